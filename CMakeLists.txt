@@ -1,0 +1,21 @@
+cmake_minimum_required(VERSION 3.25)
+project(slotkv VERSION 0.1.0 LANGUAGES CXX)
+
+option(SLOTKV_BUILD_TESTS "Build the tests and microbenchmarks" ON)
+option(SLOTKV_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+
+include(cmake/compiler_options.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+# Each layer depends only on the layers before it.
+foreach(layer util protocol storage wal replication topology transfer commands node net server)
+  add_subdirectory(src/${layer})
+endforeach()
+
+add_subdirectory(tools)
+
+if(SLOTKV_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

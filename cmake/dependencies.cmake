@@ -1,0 +1,24 @@
+# Third-party code is header-only or linked statically, so the programs need only glibc.
+
+find_package(Threads REQUIRED)
+find_package(Boost 1.81 REQUIRED)
+
+# Defines the interface target `target`, which links the static archives named after it.
+function(slotkv_import_archives target)
+  add_library(${target} INTERFACE)
+  foreach(archive ${ARGN})
+    find_library(${archive}_ARCHIVE lib${archive}.a REQUIRED)
+    target_link_libraries(${target} INTERFACE ${${archive}_ARCHIVE})
+  endforeach()
+endfunction()
+
+slotkv_import_archives(jemalloc_archive jemalloc_pic)
+
+add_library(header_libraries INTERFACE)
+target_compile_definitions(header_libraries INTERFACE FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL
+                                                      XXH_INLINE_ALL)
+target_link_libraries(header_libraries INTERFACE Boost::headers Threads::Threads)
+
+if(SLOTKV_BUILD_TESTS)
+  find_package(GTest REQUIRED)
+endif()

@@ -1,0 +1,1 @@
+slotkv_add_library(commands slotkv_protocol slotkv_replication slotkv_transfer)

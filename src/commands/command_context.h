@@ -1,0 +1,27 @@
+#pragma once
+
+#include "commands/command_table.h"
+#include "protocol/reply_writer.h"
+#include "storage/key_writer.h"
+
+namespace slotkv {
+
+// What every data command receives.
+struct CommandContext {
+  Arguments arguments;
+  std::span<const SlotKey> keys;
+  // The base of relative deadlines. On a replica it can be later than the reader's instant, and so
+  // later than the deadline of a key that the reader returns.
+  UnixTime now;
+  Random& random;
+};
+
+struct ReadContext : CommandContext {
+  KeyReader& reader;
+};
+
+struct WriteContext : CommandContext {
+  KeyWriter& writer;  // Addresses a staging area when the command is part of an import.
+};
+
+}  // namespace slotkv

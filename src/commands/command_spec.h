@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <variant>
+
+namespace slotkv {
+
+class ReplyWriter;
+struct ReadContext;
+struct WriteContext;
+struct ServerContext;
+
+// A handler's type decides what it can reach: only a WriteHandler receives a KeyWriter, and only a
+// primary runs one. Arity, key sizes, slot ownership and role are checked before a handler runs.
+// A handler that writes an error writes nothing else, and its changes are rolled back.
+using ReadHandler = void (*)(ReadContext& context, ReplyWriter& reply);
+using WriteHandler = void (*)(WriteContext& context, ReplyWriter& reply);
+using ServerHandler = void (*)(ServerContext& context, ReplyWriter& reply);
+// Commands that the executor implements itself.
+enum class TransactionControl : uint8_t { kMulti, kExec, kDiscard, kWatch };
+
+using CommandHandler = std::variant<ServerHandler, ReadHandler, WriteHandler, TransactionControl>;
+
+struct CommandFlags {
+  bool is_fast : 1 = false;
+  bool is_admin : 1 = false;
+  bool grows_memory : 1 = false;      // Refused at maxmemory.
+  bool is_keyspace_wide : 1 = false;  // Reaches keys that its arguments do not name.
+  bool allows_unauthenticated : 1 = false;
+  // Refused inside MULTI, because a rollback could not undo it.
+  bool forbids_transaction : 1 = false;
+  bool bypasses_transaction : 1 = false;  // Runs at once inside MULTI, as QUIT and RESET do.
+  // A ServerHandler that changes replicated state. It is admitted as a keyless write, and its reply
+  // is held until the batch commits.
+  bool requires_primary : 1 = false;
+  // A ServerHandler that reports replicated state. On a primary its reply is held as a read's is.
+  bool reads_replicated_state : 1 = false;
+};
+
+// Which arguments are keys. The command name has index 0.
+struct KeyPositions {
+  int16_t first = 0;  // Zero if there are none.
+  int16_t last = 0;   // A negative index counts from the end.
+  int16_t step = 1;
+  int16_t count_index = 0;  // If not zero, this argument is the key count, and `last` is unused.
+};
+
+// One row of the command table.
+struct CommandSpec {
+  std::string_view name;  // Lower case. A subcommand is written "cluster|slots".
+  int16_t arity = 0;      // The argument count with the name, or its minimum if negative.
+  CommandHandler handler;
+  KeyPositions keys;
+  CommandFlags flags;
+  std::string_view summary;
+
+  bool is_write() const {
+    return std::holds_alternative<WriteHandler>(handler) || flags.requires_primary;
+  }
+};
+
+}  // namespace slotkv

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "commands/command_spec.h"
+#include "storage/slot_key.h"
+#include "util/result.h"
+
+namespace slotkv {
+
+using Arguments = std::span<const std::string_view>;
+
+// A parsed request. Its spans point into buffers that the caller owns.
+struct Request {
+  const CommandSpec* command = nullptr;  // Null if the request is invalid.
+  Arguments arguments;
+  std::span<const SlotKey> keys;  // In argument order.
+};
+
+// All commands and subcommands, contiguous, so that a row's offset can index statistics.
+std::span<const CommandSpec> get_command_table();
+
+// Finds the command or subcommand of the non-empty `arguments` and appends its keys to `keys`.
+// Returns null and appends nothing for an unknown name, a wrong argument or key count, or an
+// oversized key.
+const CommandSpec* resolve_command(Arguments arguments, const KeyHasher& hasher,
+                                   std::vector<SlotKey>& keys);
+
+// Returns the error reply for `arguments` that resolve_command has refused.
+Error describe_invalid_request(Arguments arguments);
+
+}  // namespace slotkv

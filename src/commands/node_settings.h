@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "protocol/request_parser.h"
+#include "replication/replication_config.h"
+#include "transfer/transfer_config.h"
+#include "util/endpoint.h"
+#include "util/memory_limits.h"
+#include "wal/disk_request.h"
+
+namespace slotkv {
+
+// Limits on the memory of client connections. The byte limits are for all connections together.
+struct ClientLimits {
+  size_t max_client_count = 20'000;
+  size_t max_input_bytes = 256 * kMiB;
+  size_t max_queued_transaction_bytes = 128 * kMiB;  // Queued commands and watched keys.
+  size_t max_output_bytes = 256 * kMiB;              // Held and unsent replies.
+};
+
+struct NodeSettings {
+  NodeAddress address;  // As announced to clients and peers.
+  std::string bind_host = "127.0.0.1";
+  std::string data_directory;
+  std::string password;  // Empty if clients need none.
+  std::string cluster_secret;
+  Durability durability = Durability::kFsync;
+
+  // How long a request waits for a moving slot before it is redirected.
+  Duration slot_move_timeout = 100ms;
+  // How long a request waits for a primary or a barrier before it is refused.
+  Duration unavailable_timeout = 1s;
+  // How long a deposed primary waits to learn the outcome of a write before it answers UNKNOWN.
+  Duration unknown_outcome_timeout = 2s;
+
+  MemoryLimits memory;
+  RequestLimits requests;
+  ClientLimits clients;
+  ReplicationConfig replication;
+  TransferConfig transfer;
+};
+
+}  // namespace slotkv

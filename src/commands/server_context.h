@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "commands/command_table.h"
+#include "commands/node_settings.h"
+#include "commands/node_statistics.h"
+#include "commands/session.h"
+
+namespace slotkv {
+
+class ClusterMap;
+class Keyspace;
+class ReplicatedLog;
+class TransferManager;
+
+struct ClientSummary {
+  const Session* session = nullptr;
+  size_t input_bytes = 0;
+  size_t output_bytes = 0;
+};
+
+struct ClientTotals {
+  size_t client_count = 0;
+  size_t waiting_client_count = 0;
+  size_t buffer_bytes = 0;
+};
+
+// The operations that server commands need from the layer above.
+class NodeControl {
+ public:
+  virtual ~NodeControl() = default;
+
+  virtual std::vector<ClientSummary> list_clients() const = 0;
+  virtual ClientTotals get_client_totals() const = 0;
+  // Closes the connection at the end of the batch.
+  virtual void kill_client(ClientId id) = 0;
+  virtual ProcessUsage read_process_usage() = 0;
+  // Founds the shard in which `map` lists this node, with the slots that `map` assigns to it.
+  virtual Status bootstrap_shard(const ClusterMap& map) = 0;
+};
+
+// An encoded reply that is valid while the cluster map has `map_version`.
+struct CachedReply {
+  uint64_t map_version = UINT64_MAX;
+  ByteBuffer encoded;
+};
+
+// The parts of a node that commands use.
+struct NodeServices {
+  NodeSettings& settings;
+  NodeStatistics& statistics;
+  const Keyspace& keyspace;
+  ReplicatedLog& log;
+  ClusterMap& cluster_map;
+  TransferManager& transfers;
+  NodeControl& control;
+  ClockReading now;
+  std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
+};
+
+struct ServerContext {
+  Arguments arguments;
+  Session& session;
+  NodeServices& node;
+
+  // Waiting. A handler that cannot answer yet sets `should_retry` and writes no reply. It then runs
+  // again, with the same arguments, after a commit or at most 10 ms. Its changes are kept, so it
+  // must be idempotent. If it has `requires_primary` and the node is deposed, the reply is UNKNOWN.
+  bool can_wait = false;  // False inside a transaction.
+  bool is_retry = false;
+  Duration waited{};
+  bool should_retry = false;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "commands/node_settings.h"
+#include "node/node_io.h"
+#include "wal/stored_state.h"
+
+namespace slotkv {
+
+// One copy of one shard: everything between the sockets and the disk. Performs no I/O and reads no
+// clock, so equal inputs and `random_seed` give equal outputs. Not thread-safe.
+//
+// After loading, each loop iteration calls begin_iteration, the input functions, and run_batch.
+class Node {
+ public:
+  Node(NodeSettings settings, const NodeIo& io, ClockReading now, uint64_t random_seed);
+  ~Node();
+
+  // Receives the data directory's contents before the first iteration.
+  StoredStateLoader& get_loader();
+
+  void begin_iteration(ClockReading now);
+
+  // `id` must be nonzero and never used before.
+  void handle_client_connected(ClientId id, std::string remote_address);
+  // Copies `bytes`.
+  void handle_client_input(ClientId id, std::string_view bytes);
+  void handle_client_writable(ClientId id);
+  // The client will send nothing more. Its complete requests are still answered.
+  void handle_client_end_of_input(ClientId id);
+  // The connection is broken. ClientIo::close_client follows within this iteration.
+  void handle_client_error(ClientId id);
+
+  // `sender` is the peer endpoint that the sending node announces.
+  void handle_peer_message(const Endpoint& sender, PeerChannel channel, std::string_view message);
+  void handle_peer_disconnect(const Endpoint& peer, PeerChannel channel);
+  void handle_disk_completion(const DiskCompletion& completion);
+
+  // Executes the requests that have arrived, and emits peer messages and disk requests.
+  void run_batch();
+  // Ends the iteration: sends the released replies and closes finished connections. Separate from
+  // run_batch so that the caller can first flush the peer messages and disk requests.
+  void send_replies();
+
+  // The latest time for the next iteration if no input arrives.
+  MonotonicTime get_next_wakeup() const;
+
+  // Starts an orderly stop: a primary hands over leadership, and held replies are resolved.
+  void begin_shutdown();
+  // Becomes true within a bounded time after begin_shutdown.
+  bool is_shutdown_complete() const;
+};
+
+}  // namespace slotkv

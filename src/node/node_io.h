@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string_view>
+
+#include "commands/node_statistics.h"
+#include "util/identifiers.h"
+#include "util/peer_sender.h"
+#include "wal/disk_request.h"
+
+namespace slotkv {
+
+// A node's outputs. The server implements them with sockets and threads, and the simulator with
+// queues. None of them blocks or calls back into the node.
+class ClientIo {
+ public:
+  virtual ~ClientIo() = default;
+
+  // Returns how many bytes were accepted. After a short count, Node::handle_client_writable or
+  // Node::handle_client_error follows.
+  virtual size_t send_to_client(ClientId id, std::string_view bytes) = 0;
+  // Backpressure. Reading is enabled for a new connection.
+  virtual void set_client_reading(ClientId id, bool is_enabled) = 0;
+  // Called exactly once for each connection. No input for `id` may follow.
+  virtual void close_client(ClientId id) = 0;
+};
+
+class ProcessMonitor {
+ public:
+  virtual ~ProcessMonitor() = default;
+  virtual ProcessUsage read_process_usage() = 0;
+};
+
+struct NodeIo {
+  ClientIo& clients;
+  PeerSender& peers;
+  DiskQueue& disk;
+  ProcessMonitor& process;
+};
+
+}  // namespace slotkv

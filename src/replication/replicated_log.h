@@ -1,0 +1,131 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "replication/membership.h"
+#include "replication/replication_config.h"
+#include "replication/state_machine.h"
+#include "util/memory_limits.h"
+#include "util/peer_sender.h"
+#include "wal/stored_state.h"
+
+namespace slotkv {
+
+using QuorumRound = Ordinal<struct QuorumRoundTag>;
+using BarrierId = Ordinal<struct BarrierIdTag>;
+
+// What a node may serve.
+enum class ServingRole : uint8_t {
+  kUnconfigured,  // Not a member of a shard.
+  kUnavailable,   // Recovering, too far behind, cut off, or taking or handing over leadership.
+  kReplica,       // Its state is a committed prefix, no older than any that it has served.
+  kPrimary,       // It leads, and has committed an entry of its own term.
+};
+
+// The primary's view of one member, itself included.
+struct MemberProgress {
+  Member member;
+  LogIndex match_index;     // Its log is durable through this index.
+  bool is_serving = false;  // It answers, and reports kReplica or is the primary.
+  Duration silence{};       // Time since its last reply.
+};
+
+// One node's part in replicating a shard's log: elections, replication, group commit, the restart
+// protocol, checkpoints, snapshots, membership and the shard clock. Performs no I/O and reads no
+// clock: equal inputs and `random_seed` give equal outputs. Not thread-safe.
+//
+// Each loop iteration calls, in this order: set_time; the handle_* functions; run_timers; the
+// requests; flush_output. A primary changes its state before it proposes the change, and does both
+// between run_timers and flush_output. The serving role does not change in that interval, and the
+// StateMachine is not called.
+class ReplicatedLog : public StoredStateLoader {
+ public:
+  ReplicatedLog(const ReplicationConfig& config, NodeAddress address, StateMachine& state_machine,
+                PeerSender& peers, DiskQueue& disk, ClockReading now, uint64_t random_seed);
+  ~ReplicatedLog() override;
+
+  Status load_checkpoint_chunk(std::string_view chunk) override;
+  Status load_checkpoint_metadata(const CheckpointMetadata& metadata) override;
+  Status load_entry(LogEntry entry) override;
+  void finish_loading(const HardState& hard_state, DiskTrust trust) override;
+
+  // Inputs and outputs.
+
+  void set_time(ClockReading now);
+  // Takes a message of PeerChannel::kReplication or kSnapshot. Drops a malformed one.
+  void handle_message(const Endpoint& sender, std::string_view message);
+  // The replication link to `peer` was reset or refused.
+  void handle_peer_disconnect(const Endpoint& peer);
+  void handle_disk_completion(const DiskCompletion& completion);
+  void run_timers();
+  // Appends the entries that the log itself needs, advances snapshots by a bounded amount, and
+  // emits messages and disk requests.
+  void flush_output();
+  // The latest time for the next iteration if no input arrives.
+  MonotonicTime get_next_wakeup() const;
+
+  // Requests of a kPrimary.
+
+  // False at max_uncommitted_bytes. The caller then stops executing writes.
+  bool has_proposal_capacity() const;
+  // Appends effects that the state already includes, with the time get_shard_time.
+  LogPosition propose_effects(std::string_view effects);
+  // Returns a round that begins after this call. Rounds increase across terms.
+  QuorumRound request_quorum_round();
+  // The latest round in which a quorum recognized this node's present term as primary.
+  QuorumRound get_confirmed_round() const;
+
+  // Requests of a kReplica.
+
+  // Returns a barrier, which completes once this node has applied an entry that a primary appended
+  // after this call. Concurrent barriers share messages, and lost messages are repeated.
+  BarrierId request_barrier();
+  BarrierId get_completed_barrier() const;
+
+  // Administration. Each validates and records a request that flush_output starts. Repeating a
+  // request that is under way or done succeeds. Errors start with "ERR".
+
+  // Founds a shard, on one of its `members` only, which becomes the first primary. The others join
+  // when it contacts them. `effects` become the first kEffects entry.
+  Status bootstrap_shard(ShardId shard_id, std::vector<Member> members, std::string_view effects);
+  // On the primary, hands leadership to `successor`, or to the best voter if it is zero. On a
+  // replica, `successor` is the node itself, which asks the primary.
+  Status transfer_leadership(NodeId successor);
+  Status add_learner(NodeId id, const NodeAddress& address);
+  Status promote_learner(NodeId id);
+  Status remove_member(NodeId id);
+  // An operator's decision that this node's log is authoritative, where recovery cannot proceed.
+  Status force_recovery();
+  void request_checkpoint();
+  // Sets the limits that this node reports to its primary.
+  void set_memory_limits(const MemoryLimits& limits);
+
+  // State.
+
+  ServingRole get_serving_role() const;
+  // Says why the role is kUnconfigured or kUnavailable, and what the node is waiting for.
+  std::string describe_unavailability() const;
+  NodeId get_node_id() const;  // Random until the node belongs to a shard.
+  ShardId get_shard_id() const;
+  Term get_term() const;
+  // The leader of the present term, possibly this node. Null if unknown or presumed dead.
+  const Member* find_primary() const;
+  const Membership& get_committed_membership() const;
+  std::vector<MemberProgress> list_member_progress() const;  // Empty unless this node leads.
+  // The smallest serving memory and import budget that the members have reported.
+  MemoryLimits get_shard_memory_limits() const;
+
+  LogPosition get_last_position() const;
+  LogIndex get_commit_index() const;  // The StateMachine has received the entries through it.
+  LogIndex get_checkpoint_index() const;
+
+  // The shard clock, which is constant within an iteration. It never decreases on a primary. On a
+  // replica it is the primary's last reported time plus the elapsed time.
+  UnixTime get_shard_time() const;
+  // The shard time of the last entry that the state includes, whether committed or proposed.
+  UnixTime get_state_time() const;
+};
+
+}  // namespace slotkv

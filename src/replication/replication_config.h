@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+
+#include "util/byte_size.h"
+#include "util/clock.h"
+
+namespace slotkv {
+
+struct ReplicationConfig {
+  Duration heartbeat_interval = 100ms;
+  // Lower bound of the silence that starts an election. Slow round trips raise it.
+  Duration election_timeout = 450ms;
+  // A replica stops serving reads after this long without contact with a primary.
+  Duration replica_read_timeout = 5s;
+  // A primary whose log write takes this long hands over leadership.
+  Duration disk_stall_timeout = 1s;
+
+  size_t max_uncommitted_bytes = 32 * kMiB;
+  // Log kept in memory for members that are behind. Beyond it they receive a snapshot.
+  size_t max_backlog_bytes = 128 * kMiB;
+  // A checkpoint starts once the log exceeds both this size and that of the last checkpoint.
+  size_t checkpoint_log_bytes = 256 * kMiB;
+  size_t snapshot_chunk_bytes = 256 * kKiB;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "util/byte_buffer.h"
+#include "wal/log_entry.h"
+
+namespace slotkv {
+
+// An incremental copy of a changing state. Whenever is_caught_up, the chunks read so far reproduce
+// the present state: that of the last proposed entry on a primary, else of the last applied entry.
+class SnapshotSource {
+ public:
+  virtual ~SnapshotSource() = default;
+
+  // Appends about `target_bytes`. Changes made since the last call come first, so the copy only
+  // advances if it is read faster than the state changes.
+  virtual void read_chunk(size_t target_bytes, ByteBuffer& chunk) = 0;
+  // The size of the changes that were not read yet.
+  virtual size_t get_backlog_bytes() const = 0;
+  virtual bool is_caught_up() const = 0;
+  // A broken source must be discarded. Rolling back or clearing the state breaks it.
+  virtual bool is_broken() const = 0;
+};
+
+// The state that a ReplicatedLog replicates. These functions do not call back into the log.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Every committed entry, of any type, goes to exactly one of these two, in index order.
+  // confirm_proposal gets those from propose_effects that roll_back_proposals has not undone.
+  virtual void confirm_proposal(const LogEntry& entry) = 0;
+  virtual Status apply_entry(const LogEntry& entry) = 0;
+
+  // The node has stopped being the primary. Undoes every unconfirmed proposal.
+  virtual void roll_back_proposals() = 0;
+
+  virtual std::unique_ptr<SnapshotSource> open_snapshot() = 0;
+  // Empties the state before a snapshot is received, so that a node never holds two copies.
+  virtual void clear_state() = 0;
+  virtual Status apply_snapshot_chunk(std::string_view chunk) = 0;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string_view>
+
+#include "storage/key_reader.h"
+
+namespace slotkv {
+
+// The primitives that change keys. Each one records an effect and an undo record in the Keyspace,
+// and aborts the process if a served key's slot is not stable. Arguments may point into entries.
+//
+// A deadline at or before `now` is stored like any other, so callers need no special case for it:
+// a served key is then expired, and a staged key stays visible.
+class KeyWriter : public KeyReader {
+ public:
+  // With a nonzero `staging_id`, find_key and the primitives address that staging area, and the
+  // keyspace-wide operations must not be called.
+  KeyWriter(Keyspace& keyspace, UnixTime now, StagingId staging_id = {});
+
+  // Creates the key or replaces its value, whatever its type.
+  void set_string(const SlotKey& key, std::string_view value, UnixTime deadline);
+  // Overwrites part of a live string, extending it with zero bytes as needed. Repeated appends take
+  // amortized time proportional to bytes.size().
+  void write_string_range(const SlotKey& key, size_t offset, std::string_view bytes);
+
+  // Returns whether the key was live.
+  bool delete_key(const SlotKey& key);
+  // The key must be live.
+  void set_deadline(const SlotKey& key, UnixTime deadline);
+  // Replaces `destination` with the value and deadline of the live, distinct key `source`.
+  void copy_key(const SlotKey& source, const SlotKey& destination);
+
+  // The key must be a live hash, or not live, which creates a hash. Returns whether the field is
+  // new.
+  bool set_hash_field(const SlotKey& key, std::string_view name, std::string_view value);
+  // The key must be a live hash, or not live. Deleting the last field deletes the key. Returns
+  // whether the field existed.
+  bool delete_hash_field(const SlotKey& key, std::string_view name);
+
+  // Empties every stable slot. No slot may be migrating.
+  void delete_all_keys();
+};
+
+}  // namespace slotkv

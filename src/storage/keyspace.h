@@ -1,0 +1,125 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/slot_key.h"
+#include "storage/slot_status.h"
+#include "util/clock.h"
+#include "util/result.h"
+#include "util/slot_set.h"
+
+namespace slotkv {
+
+// Allocated bytes, including table and allocator overhead.
+struct MemoryUsage {
+  uint64_t served_bytes = 0;
+  uint64_t staged_bytes = 0;
+  uint64_t dropped_staged_bytes = 0;  // Dropped staging areas that are not freed yet.
+  uint64_t dropped_served_bytes = 0;  // Deleted, overwritten and departed data not freed yet.
+
+  uint64_t get_total_bytes() const {
+    return served_bytes + staged_bytes + dropped_staged_bytes + dropped_served_bytes;
+  }
+};
+
+// Physical counters. They include expired keys that are not reclaimed yet.
+struct KeyCounters {
+  uint64_t key_count = 0;
+  uint64_t expiring_key_count = 0;
+  uint64_t memory_bytes = 0;
+};
+
+enum class MergePolicy : uint8_t { kKeepLiveKeys, kReplaceLiveKeys };
+
+// A position in the open batch.
+struct Savepoint {
+  size_t effect_bytes = 0;
+  size_t undo_count = 0;
+};
+
+using RecordMap = std::map<std::string, std::string, std::less<>>;
+
+// The whole replicated state of a shard: served keys, staging areas, slot statuses and control
+// records. Performs no I/O and is not thread-safe.
+//
+// A primary changes it speculatively, through KeyWriter and the primitives below. Each primitive
+// adds a redo effect and an undo record to the open batch. A replica only calls apply_effects.
+class Keyspace {
+ public:
+  explicit Keyspace(uint64_t hash_seed);
+  Keyspace(const Keyspace&) = delete;
+  Keyspace& operator=(const Keyspace&) = delete;
+  ~Keyspace();
+
+  const KeyHasher& get_hasher() const;
+  const SlotStatus& get_slot_status(Slot slot) const;
+  size_t count_slots(SlotState state) const;
+  // Control records: small named values in which the upper layers keep their replicated state.
+  const RecordMap& get_records() const;
+
+  // All of these take constant time.
+  MemoryUsage get_memory_usage() const;
+  KeyCounters get_served_counters() const;
+  KeyCounters get_slot_counters(Slot slot) const;
+  KeyCounters get_staging_counters(StagingId staging_id) const;
+
+  // The two prefetch stages of a lookup. Run each over many keys before the next. Any slot is
+  // valid.
+  void prefetch_bucket(const SlotKey& key) const;
+  void prefetch_entry(const SlotKey& key) const;
+
+  // Primitives.
+
+  // Changing a slot to kAbsent drops its served keys in constant time.
+  void set_slot_status(Slot slot, const SlotStatus& status);
+  // Moves the staged keys of the stable `slot` into the served keyspace, in time proportional to
+  // the smaller side. A served key that is expired at `now` never wins.
+  void publish_staged_slot(StagingId staging_id, Slot slot, MergePolicy policy, UnixTime now);
+  void drop_staging(StagingId staging_id);
+  void set_record(std::string_view name, std::string_view value);
+  void delete_record(std::string_view name);
+  // Deletes up to `max_key_count` expired keys of stable slots. Returns whether more may be due.
+  bool reclaim_expired_keys(UnixTime now, size_t max_key_count);
+
+  // Batches.
+
+  Savepoint get_savepoint() const;
+  void roll_back_to(const Savepoint& savepoint);
+  std::string_view get_open_effects() const;
+  // Closes the open batch, which may be empty, and forwards its effects to the open streams.
+  void seal_batch();
+  // Discards the undo records of the oldest sealed batch.
+  void confirm_oldest_batch();
+  // Undoes every unconfirmed batch and breaks all open streams.
+  void roll_back_batches();
+
+  // Applies committed effects or a chunk of a whole-keyspace stream, without undo records. There
+  // must be no unconfirmed batch. Malformed input fails, possibly after a prefix was applied.
+  Status apply_effects(std::string_view effects);
+  // Applies a chunk of a stream of `slots` to a staging area, as primitives of the open batch.
+  // Fails and changes nothing if it is malformed or has a key outside `slots`.
+  Status stage_effects(StagingId staging_id, const SlotSet& slots, std::string_view effects);
+  // Returns to the initial state, without effects. Breaks open streams and signals all watches.
+  void clear();
+
+  // Performs about `max_steps` steps of deferred freeing and table resizing, each comparable to
+  // one key operation. Returns whether work remains.
+  bool run_maintenance(size_t max_steps);
+
+  // Each returns what changed, by any means including rollback and clear, since its last call.
+  std::vector<Slot> take_changed_slots();
+  std::vector<std::string> take_changed_records();
+
+  // For tests and diagnostics. Both take time proportional to the data.
+
+  // Recounts every table and compares the result with the counters and the expiry index.
+  Status verify_invariants() const;
+  // Returns a digest of the replicated state that is independent of hash seed and encodings.
+  uint64_t compute_digest() const;
+};
+
+}  // namespace slotkv

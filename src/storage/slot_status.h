@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+
+#include "util/identifiers.h"
+
+namespace slotkv {
+
+enum class SlotState : uint8_t {
+  kAbsent,     // Another shard owns the slot.
+  kStable,     // Owned, readable and writable.
+  kMigrating,  // Owned and readable. The storage primitives refuse to change its keys.
+  kReserved,   // Owned and empty. Nothing is served until an import commits.
+};
+
+// What this shard's log says about a slot.
+struct SlotStatus {
+  SlotState state = SlotState::kAbsent;
+  SlotEpoch epoch;  // Zero if this shard has never owned the slot.
+  ShardId owner;    // The owner at `epoch`: this shard, or the shard that received the slot.
+
+  friend bool operator==(const SlotStatus&, const SlotStatus&) = default;
+};
+
+// Names a staging area: keys of any slots that no command on the served keyspace can reach, and
+// that never expire. An area exists while it holds keys. The zero value names the served keyspace.
+using StagingId = Identifier<struct StagingIdTag>;
+
+}  // namespace slotkv

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "storage/keyspace.h"
+#include "topology/cluster_map.h"
+#include "transfer/transfer_config.h"
+#include "util/memory_limits.h"
+#include "util/peer_sender.h"
+
+namespace slotkv {
+
+// The node's situation during one batch.
+struct TransferEnvironment {
+  MonotonicTime now;
+  UnixTime shard_time;
+  ShardId shard_id;
+  NodeId node_id;
+  uint64_t primary_term = 0;  // Zero unless this node serves as the primary.
+  bool has_proposal_capacity = false;
+  MemoryLimits memory_limits;        // The smallest member's.
+  uint64_t source_buffer_bytes = 0;  // Input buffered for the connections of import sources.
+};
+
+enum class MovePhase : uint8_t {
+  kMigrating,  // Source: writes have stopped.
+  kImporting,  // Target: staging. The source still owns the slot.
+  kPrepared,   // Target: the source may already have handed the slot off.
+};
+
+struct SlotMove {
+  MovePhase phase = MovePhase::kMigrating;
+  ShardId peer_shard_id;
+};
+
+// Runs a shard's migrations and imports. Their replicated state is in the keyspace's control
+// records whose names start with "transfer/". Performs no I/O and reads no clock.
+//
+// It works on speculative state, as a command does. `confirmed_peers` holds each message until the
+// batch in which it was sent is committed and a quorum has confirmed this primary, and drops it if
+// the primary is deposed first. So peers only ever receive committed facts.
+class TransferManager {
+ public:
+  // `config` may change between batches.
+  TransferManager(const TransferConfig& config, Keyspace& keyspace, const ClusterMap& cluster_map,
+                  PeerSender& confirmed_peers, uint64_t random_seed);
+  ~TransferManager();
+
+  // Queues a message of PeerChannel::kTransfer for run_jobs.
+  void handle_message(const Endpoint& sender, std::string_view message);
+  void handle_client_closed(ClientId client_id);
+  // Reports a changed or deleted control record of any name, this object's own writes included.
+  void handle_record_change(std::string_view name);
+
+  // Starts each batch, on every node, after the record changes were reported. Changes no replicated
+  // state.
+  void begin_batch(const TransferEnvironment& environment);
+  // Ends each batch, on every node, while the keyspace's open batch is empty. A primary processes
+  // messages, timers and a bounded amount of data. Returns at once if there is no job.
+  void run_jobs();
+  MonotonicTime get_next_wakeup() const;
+
+  // Returns the move that `slot` is part of. A slot that is still being copied from this shard, or
+  // that this shard owns and imports keys into, has none.
+  std::optional<SlotMove> find_move(Slot slot) const;
+  bool is_import_source(ClientId client_id) const;
+  // Serving memory that committing imports and accepted migrations will occupy.
+  uint64_t get_reserved_serving_bytes() const;
+};
+
+}  // namespace slotkv

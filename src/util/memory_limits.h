@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+#include "util/byte_size.h"
+
+namespace slotkv {
+
+struct MemoryLimits {
+  uint64_t max_memory_bytes = 4 * kGiB;
+  uint64_t import_budget_bytes = kGiB;  // Set aside from max_memory_bytes.
+
+  // The memory that served keys may use.
+  uint64_t get_serving_bytes() const {
+    return max_memory_bytes > import_budget_bytes ? max_memory_bytes - import_budget_bytes : 0;
+  }
+  friend bool operator==(const MemoryLimits&, const MemoryLimits&) = default;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "util/byte_size.h"
+#include "util/endpoint.h"
+
+namespace slotkv {
+
+// Version of every message format between nodes. Links between different versions are refused.
+inline constexpr uint32_t kPeerProtocolVersion = 1;
+
+inline constexpr size_t kMaxPeerMessageBytes = kGiB;
+
+// Selects the receiving state machine. Each channel has its own connection, so bulk data does not
+// delay log replication.
+enum class PeerChannel : uint8_t { kReplication, kSnapshot, kGossip, kTransfer };
+
+// Sends messages to other nodes. A message arrives whole or not at all, and may be delayed, lost,
+// duplicated or reordered. Sending never blocks and never calls back into the sender.
+class PeerSender {
+ public:
+  virtual ~PeerSender() = default;
+
+  // Sends the concatenation of `parts`, which are copied, as one message.
+  virtual void send_parts(const Endpoint& recipient, PeerChannel channel,
+                          std::span<const std::string_view> parts) = 0;
+
+  void send_message(const Endpoint& recipient, PeerChannel channel, std::string_view message) {
+    send_parts(recipient, channel, {&message, 1});
+  }
+};
+
+}  // namespace slotkv

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <string>
+#include <utility>
+#include <variant>
+
+#include "util/check.h"
+#include "util/text.h"
+
+namespace slotkv {
+
+// A failure caused by input or by the environment. A message that is sent to clients starts with
+// its RESP error code, such as "ERR" or "IMPORTFULL".
+struct Error {
+  std::string message;
+};
+
+template <typename... Arguments>
+Error make_error(fmt::format_string<Arguments...> pattern, Arguments&&... arguments) {
+  return Error{format_text(pattern, std::forward<Arguments>(arguments)...)};
+}
+
+// Holds a value or an Error. Accessing the absent alternative aborts.
+template <typename Value>
+class [[nodiscard]] Result {
+ public:
+  Result() = default;
+  Result(Value value) : state_(std::in_place_index<0>, std::move(value)) {}
+  Result(Error error) : state_(std::in_place_index<1>, std::move(error)) {}
+
+  explicit operator bool() const { return state_.index() == 0; }
+
+  Value& operator*() & { return *operator->(); }
+  const Value& operator*() const& { return *operator->(); }
+  Value&& operator*() && { return std::move(*operator->()); }
+  Value* operator->() {
+    SLOTKV_CHECK(state_.index() == 0);
+    return std::get_if<0>(&state_);
+  }
+  const Value* operator->() const {
+    SLOTKV_CHECK(state_.index() == 0);
+    return std::get_if<0>(&state_);
+  }
+
+  const Error& get_error() const {
+    SLOTKV_CHECK(state_.index() == 1);
+    return *std::get_if<1>(&state_);
+  }
+
+ private:
+  std::variant<Value, Error> state_;
+};
+
+// The result of an operation without a value. `return {};` reports success.
+using Status = Result<std::monostate>;
+
+}  // namespace slotkv
+
+// Returns the error of a failed Result from the enclosing function.
+#define SLOTKV_RETURN_IF_ERROR(expression)                            \
+  do {                                                                \
+    if (const auto& checked_result = (expression); !checked_result) { \
+      return checked_result.get_error();                              \
+    }                                                                 \
+  } while (false)

@@ -1,0 +1,101 @@
+#pragma once
+
+// The disk as the state machines see it: requests go out, and completions come back as inputs.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "util/byte_buffer.h"
+#include "wal/log_entry.h"
+
+namespace slotkv {
+
+enum class Durability : uint8_t {
+  kFsync,  // A log write completes after fdatasync.
+  // A log write completes once it is in the page cache, which saves the latency and CPU time of a
+  // sync. It is off by default because a power loss of two nodes can then lose acknowledged writes.
+  // Use it where a shard's nodes do not share a power supply. See journal/durability.md.
+  kReplicated,
+};
+
+// What a node must remember besides its log. Synced in either durability mode.
+struct HardState {
+  ShardId shard_id;
+  NodeId node_id;
+  Term term;
+  NodeId voted_for;
+  // Opaque state of the restart protocol. While it is not empty the node is recovering: the marker
+  // file is absent, and so a restart cannot report DiskTrust::kVerified.
+  std::string recovery_state;
+
+  friend bool operator==(const HardState&, const HardState&) = default;
+};
+
+// Describes the committed state that a checkpoint holds.
+struct CheckpointMetadata {
+  LogPosition position;
+  UnixTime shard_time;
+  std::string membership;  // Opaque.
+};
+
+// One group commit. `hard_state` is never less durable than `entries`.
+struct WriteLog {
+  std::optional<HardState> hard_state;
+  // Consecutive. If the log already has the first one's index, that suffix is replaced.
+  std::vector<LogEntry> entries;
+};
+
+// Starts a checkpoint file, discarding an unfinished one.
+struct BeginCheckpoint {};
+struct AppendCheckpoint {
+  ByteBuffer chunk;
+};
+struct AbortCheckpoint {};
+// Syncs the file. A restart still ignores it until ActivateCheckpoint.
+struct FinishCheckpoint {
+  CheckpointMetadata metadata;
+};
+// Atomically makes the finished checkpoint the base of the log.
+struct ActivateCheckpoint {
+  // Set for a snapshot received from a peer: every entry is discarded, and the next one follows the
+  // checkpoint. Otherwise the written log must already reach the checkpoint's position.
+  bool discards_log = false;
+};
+// Deletes or recycles the files that the active checkpoint supersedes, and prepares the next log
+// segment, so that the log lane does neither.
+struct MaintainFiles {};
+
+using DiskRequest = std::variant<WriteLog, ActivateCheckpoint, BeginCheckpoint, AppendCheckpoint,
+                                 AbortCheckpoint, FinishCheckpoint, MaintainFiles>;
+
+// Requests of one lane run and complete in order. The two lanes run concurrently.
+enum class DiskLane : uint8_t { kLog, kBulk };
+
+inline DiskLane get_lane(const DiskRequest& request) {
+  return std::holds_alternative<WriteLog>(request) ||
+                 std::holds_alternative<ActivateCheckpoint>(request)
+             ? DiskLane::kLog
+             : DiskLane::kBulk;
+}
+
+// The result of the oldest outstanding request of `lane`.
+struct DiskCompletion {
+  DiskLane lane = DiskLane::kLog;
+  // After a failed WriteLog any prefix of it may be on disk, and the next WriteLog must repeat or
+  // replace its contents. A failed ActivateCheckpoint may be repeated. After any other failed
+  // checkpoint request, the rest of that checkpoint fails too.
+  Status status;
+  bool needs_maintenance = false;  // Asks for one MaintainFiles.
+};
+
+class DiskQueue {
+ public:
+  virtual ~DiskQueue() = default;
+  // Never blocks and never calls back. Every request gets exactly one DiskCompletion.
+  virtual void submit_request(DiskRequest request) = 0;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,3 @@
+add_subdirectory(client)
+add_subdirectory(cli)
+add_subdirectory(bench)

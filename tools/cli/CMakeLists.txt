@@ -1,0 +1,1 @@
+slotkv_add_library(cli slotkv_client slotkv_topology)
