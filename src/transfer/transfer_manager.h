@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "storage/keyspace.h"
 #include "topology/cluster_map.h"
@@ -34,6 +35,21 @@ struct SlotMove {
   ShardId peer_shard_id;
 };
 
+struct MovingSlot {
+  Slot slot;
+  SlotMove move;
+};
+
+// The fields of INFO import. All but the last are zero when no transfer runs.
+struct ImportGauges {
+  uint64_t import_jobs = 0;
+  uint64_t import_sources = 0;
+  uint64_t importing_slots = 0;
+  uint64_t migrating_slots = 0;
+  uint64_t import_memory_bytes = 0;
+  uint64_t import_budget_bytes = 0;
+};
+
 // Runs a shard's migrations and imports. Their replicated state is in the keyspace's control
 // records whose names start with "transfer/". Performs no I/O and reads no clock.
 //
@@ -56,6 +72,9 @@ class TransferManager {
   // Starts each batch, on every node, after the record changes were reported. Changes no replicated
   // state.
   void begin_batch(const TransferEnvironment& environment);
+  // Follows the last client request of each batch, before the batch is sealed. Records the progress
+  // of the imports that the batch has advanced.
+  void finish_client_batch();
   // Ends each batch, on every node, while the keyspace's open batch is empty. A primary processes
   // messages, timers and a bounded amount of data. Returns at once if there is no job.
   void run_jobs();
@@ -67,6 +86,12 @@ class TransferManager {
   bool is_import_source(ClientId client_id) const;
   // Serving memory that committing imports and accepted migrations will occupy.
   uint64_t get_reserved_serving_bytes() const;
+
+  ImportGauges get_import_gauges() const;
+  // Every slot for which find_move has a result, in ascending order.
+  std::vector<MovingSlot> list_moving_slots() const;
+  // Whether a job runs, or a decision is not yet confirmed by its target.
+  bool has_unfinished_jobs() const;
 };
 
 }  // namespace slotkv
