@@ -44,7 +44,9 @@ struct KeyPositions {
   int16_t first = 0;  // Zero if there are none.
   int16_t last = 0;   // A negative index counts from the end.
   int16_t step = 1;
-  int16_t count_index = 0;  // If not zero, this argument is the key count, and `last` is unused.
+  // If not zero, this argument counts the keys that follow it, and `last` is unused. A `first`
+  // before it is one more key. If the count is invalid, the handler gets no keys and must fail.
+  int16_t count_index = 0;
 };
 
 // One row of the command table.
@@ -56,6 +58,12 @@ struct CommandSpec {
   CommandFlags flags;
   std::string_view summary;
 
+  // "cluster" for "cluster|slots", and the whole name for a top-level command.
+  std::string_view get_top_level_name() const { return name.substr(0, name.find('|')); }
+  bool is_subcommand() const { return name.find('|') != std::string_view::npos; }
+  bool accepts_argument_count(size_t count) const {
+    return arity >= 0 ? count == static_cast<size_t>(arity) : count >= static_cast<size_t>(-arity);
+  }
   bool is_write() const {
     return std::holds_alternative<WriteHandler>(handler) || flags.requires_primary;
   }

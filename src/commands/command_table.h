@@ -19,16 +19,24 @@ struct Request {
   std::span<const SlotKey> keys;  // In argument order.
 };
 
-// All commands and subcommands, contiguous, so that a row's offset can index statistics.
+// All commands and subcommands, sorted by name and contiguous, so that a row's offset can index
+// statistics. Each container, such as CLUSTER, gets a generated HELP row.
 std::span<const CommandSpec> get_command_table();
 
+// Returns the row named "get" or "cluster|slots", in any letter case, or null.
+const CommandSpec* find_command(std::string_view name);
+// Returns the rows of the container `name`. Empty if it is not a container.
+std::span<const CommandSpec> find_subcommands(std::string_view name);
+// Returns the row that the non-empty `arguments` name, whatever their count, or null.
+const CommandSpec* find_requested_command(Arguments arguments);
+
 // Finds the command or subcommand of the non-empty `arguments` and appends its keys to `keys`.
-// Returns null and appends nothing for an unknown name, a wrong argument or key count, or an
-// oversized key.
+// Returns null and appends nothing for an unknown name, a wrong argument count or an oversized key.
 const CommandSpec* resolve_command(Arguments arguments, const KeyHasher& hasher,
                                    std::vector<SlotKey>& keys);
 
 // Returns the error reply for `arguments` that resolve_command has refused.
 Error describe_invalid_request(Arguments arguments);
+Error make_arity_error(std::string_view command_name);
 
 }  // namespace slotkv

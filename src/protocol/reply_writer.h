@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "util/byte_buffer.h"
@@ -16,31 +18,90 @@ class ReplyWriter {
   ReplyWriter(ByteBuffer& output, RespVersion version) : output_(output), version_(version) {}
 
   RespVersion get_version() const { return version_; }
+  bool is_resp3() const { return version_ == RespVersion::kResp3; }
   void set_version(RespVersion version) { version_ = version; }
   // Whether write_error was called, which fails the command.
   bool has_error() const { return has_error_; }
 
-  void write_ok();
-  void write_simple_string(std::string_view text);
+  void write_ok() { output_.append("+OK\r\n"); }
+  // `text` must not contain a line break.
+  void write_simple_string(std::string_view text) {
+    char* begin = output_.prepare_append(text.size() + 3);
+    *begin = '+';
+    output_.commit_append(encode_line(begin + 1, text) - begin);
+  }
   // `message` starts with the error code. Line breaks in it become spaces.
   void write_error(std::string_view message);
   void write_error(const Error& error) { write_error(error.message); }
   // Writes OK or the error.
-  void write_status(const Status& status);
-  void write_integer(int64_t value);
+  void write_status(const Status& status) { status ? write_ok() : write_error(status.get_error()); }
+  void write_integer(int64_t value) { write_header(':', value); }
   void write_count(uint64_t count) { write_integer(static_cast<int64_t>(count)); }
   void write_double(double value);
-  void write_bulk_string(std::string_view bytes);
+  void write_bulk_string(std::string_view bytes) {
+    char* begin = output_.prepare_append(kMaxHeaderBytes + bytes.size() + 2);
+    char* body = encode_header(begin, '$', static_cast<int64_t>(bytes.size()));
+    output_.commit_append(encode_line(body, bytes) - begin);
+  }
+  // Writes the decimal digits of `value` as a bulk string, as cursors are sent.
+  void write_bulk_unsigned(uint64_t value);
+  // Writes a bulk string, or null.
+  void write_optional_string(std::optional<std::string_view> bytes) {
+    bytes ? write_bulk_string(*bytes) : write_null();
+  }
   void write_verbatim_text(std::string_view text);
-  void write_null();
-  void write_null_array();
-  void write_array_header(size_t element_count);
-  void write_set_header(size_t element_count);
-  void write_map_header(size_t pair_count);
+  void write_null() { is_resp3() ? output_.append("_\r\n") : output_.append("$-1\r\n"); }
+  void write_null_array() { is_resp3() ? output_.append("_\r\n") : output_.append("*-1\r\n"); }
+  void write_array_header(size_t element_count) {
+    write_header('*', static_cast<int64_t>(element_count));
+  }
+  void write_set_header(size_t element_count) {
+    write_header(is_resp3() ? '~' : '*', static_cast<int64_t>(element_count));
+  }
+  void write_map_header(size_t pair_count) {
+    is_resp3() ? write_header('%', static_cast<int64_t>(pair_count))
+               : write_array_header(2 * pair_count);
+  }
   // Appends bytes that are already RESP.
   void write_encoded(std::string_view bytes) { output_.append(bytes); }
 
+  // For a handler that detects its error after it has started to reply: discard_from removes all
+  // that was written since get_offset returned `offset`.
+  size_t get_offset() const { return output_.size(); }
+  void discard_from(size_t offset) { output_.truncate_to(offset); }
+
  private:
+  static constexpr size_t kMaxHeaderBytes = 23;  // The type, a signed 64-bit integer and CRLF.
+
+  // The encode functions write at `cursor` and return the end of what they wrote.
+
+  static char* encode_line_end(char* cursor) {
+    cursor[0] = '\r';
+    cursor[1] = '\n';
+    return cursor + 2;
+  }
+  static char* encode_line(char* cursor, std::string_view bytes) {
+    return encode_line_end(std::copy_n(bytes.data(), bytes.size(), cursor));
+  }
+  static char* encode_integer(char* cursor, int64_t value);
+  static char* encode_header(char* cursor, char type, int64_t value) {
+    *cursor++ = type;
+    const auto magnitude = static_cast<uint64_t>(value);
+    if (magnitude >= 100) {
+      return encode_line_end(encode_integer(cursor, value));
+    }
+    // Without a branch: a tens digit of zero is overwritten.
+    *cursor = static_cast<char>('0' + magnitude / 10);
+    cursor += magnitude >= 10 ? 1 : 0;
+    *cursor = static_cast<char>('0' + magnitude % 10);
+    return encode_line_end(cursor + 1);
+  }
+
+  void write_header(char type, int64_t value) {
+    char* begin = output_.prepare_append(kMaxHeaderBytes);
+    output_.commit_append(encode_header(begin, type, value) - begin);
+  }
+
   ByteBuffer& output_;
   RespVersion version_;
   bool has_error_ = false;

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <forward_list>
 #include <span>
 #include <string>
 #include <string_view>
@@ -39,11 +40,28 @@ class RequestParser {
                             std::vector<std::string_view>& arguments);
 
   // Forgets the incomplete request.
-  void reset();
-  void release_arguments();
+  void reset() { scanned_bytes_ = 0; }
+  void release_arguments() { unescaped_arguments_.clear(); }
 
   // After kInvalid: "ERR Protocol error: ...".
-  const std::string& get_error() const;
+  const std::string& get_error() const { return error_; }
+
+ private:
+  ParseResult parse_array(std::string_view input, const RequestLimits& limits,
+                          std::vector<std::string_view>& arguments);
+  // Passes each of the `argument_count` bulk strings from `offset` on to `consume_argument`.
+  template <typename Consumer>
+  ParseResult scan_bulk_strings(std::string_view input, size_t offset, size_t argument_count,
+                                const RequestLimits& limits, Consumer consume_argument);
+  ParseResult parse_inline(std::string_view input, const RequestLimits& limits,
+                           std::vector<std::string_view>& arguments);
+  [[gnu::cold]] ParseResult reject_request(std::string_view reason);
+
+  // The checked prefix of the incomplete request, and the number of bulk strings after it.
+  size_t scanned_bytes_ = 0;
+  size_t missing_argument_count_ = 0;
+  std::forward_list<std::string> unescaped_arguments_;
+  std::string error_;
 };
 
 }  // namespace slotkv

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "commands/command_spec.h"
+
+namespace slotkv {
+
+// Returns the rows of all families.
+std::vector<CommandSpec> collect_family_commands();
+
+// A family is one source file that ends with its rows. To add one, declare its function here and
+// list it in command_families.cpp.
+
+// data/
+
+// server/
+
+// cluster/
+
+// transfer/
+
+// Transactions.
+
+}  // namespace slotkv

@@ -1,0 +1,188 @@
+#include "commands/command_table.h"
+
+#include <algorithm>
+#include <set>
+#include <string>
+
+#include "commands/command_families.h"
+#include "commands/command_name_index.h"
+#include "commands/server_context.h"
+#include "storage/entry.h"
+
+namespace slotkv {
+namespace {
+
+// <container> HELP
+void execute_help(ServerContext& context, ReplyWriter& reply) {
+  const std::string container = to_upper_case(context.arguments[0]);
+  const std::span<const CommandSpec> subcommands = find_subcommands(container);
+  reply.write_array_header(1 + 2 * subcommands.size());
+  reply.write_simple_string(
+      format_text("{} <subcommand> [<arg> [value] [opt] ...]. Subcommands are:", container));
+  for (const CommandSpec& subcommand : subcommands) {
+    reply.write_simple_string(to_upper_case(subcommand.name.substr(container.size() + 1)));
+    reply.write_simple_string(format_text("    {}", subcommand.summary));
+  }
+}
+
+class CommandTable {
+ public:
+  CommandTable() : rows_(collect_family_commands()) {
+    add_help_rows();
+    std::ranges::sort(rows_, {}, &CommandSpec::name);
+    SLOTKV_CHECK(std::ranges::adjacent_find(rows_, {}, &CommandSpec::name) == rows_.end());
+    for (const CommandSpec& row : rows_) {
+      CommandNameIndex::Bucket& bucket = index_.find_or_insert(row.get_top_level_name());
+      if (row.is_subcommand()) {
+        // Sorting has made the rows of one container adjacent.
+        bucket.subcommands = {&row - bucket.subcommands.size(), &row + 1};
+      } else {
+        bucket.command = &row;
+      }
+    }
+  }
+
+  std::span<const CommandSpec> get_rows() const { return rows_; }
+  const CommandNameIndex& get_index() const { return index_; }
+
+ private:
+  void add_help_rows() {
+    for (const CommandSpec& row : rows_) {
+      if (row.is_subcommand()) {
+        help_names_.insert(format_text("{}|help", row.get_top_level_name()));
+      }
+    }
+    for (const std::string& name : help_names_) {
+      rows_.push_back({name, 2, execute_help, {}, {}, "Lists the subcommands."});
+    }
+  }
+
+  CommandNameIndex index_;
+  std::vector<CommandSpec> rows_;
+  std::set<std::string> help_names_;
+};
+
+[[gnu::always_inline]] inline const CommandTable& get_table() {
+  static const CommandTable table;
+  return table;
+}
+
+const CommandSpec* find_subcommand(const CommandNameIndex::Bucket& container,
+                                   std::string_view name) {
+  for (const CommandSpec& row : container.subcommands) {
+    if (equals_ignoring_case(row.name.substr(container.name.size() + 1), name)) {
+      return &row;
+    }
+  }
+  return nullptr;
+}
+
+// Calls `visit_key` with each key among `arguments`, whose count the command accepts.
+template <typename Visitor>
+void visit_keys(const KeyPositions& positions, Arguments arguments, Visitor visit_key) {
+  if (positions.first == 0) {
+    return;
+  }
+  size_t first = positions.first;
+  size_t last = positions.last < 0 ? arguments.size() + positions.last : positions.last;
+  const size_t step = positions.step;
+  if (positions.count_index != 0) [[unlikely]] {
+    first = positions.count_index + size_t{1};
+    const int64_t key_count = parse_int64(arguments[positions.count_index]).value_or(0);
+    if (key_count <= 0 || static_cast<size_t>(key_count) > (arguments.size() - first) / step) {
+      return;
+    }
+    last = first + (key_count - 1) * step;
+    if (positions.first < positions.count_index) {
+      visit_key(arguments[positions.first]);
+    }
+  }
+  for (size_t index = first; index <= last; index += step) {
+    visit_key(arguments[index]);
+  }
+}
+
+Error describe_unknown_command(Arguments arguments) {
+  constexpr size_t kMaxQuotedBytes = 128;
+  std::string quoted;
+  for (size_t index = 1; index < arguments.size() && quoted.size() < kMaxQuotedBytes; ++index) {
+    quoted +=
+        format_text("'{}' ", sanitize_text(arguments[index], kMaxQuotedBytes - quoted.size()));
+  }
+  return make_error("ERR unknown command '{}', with args beginning with: {}",
+                    sanitize_text(arguments[0]), quoted);
+}
+
+}  // namespace
+
+std::span<const CommandSpec> get_command_table() { return get_table().get_rows(); }
+
+const CommandSpec* find_command(std::string_view name) {
+  const size_t separator = name.find('|');
+  const auto* bucket = get_table().get_index().find_name(name.substr(0, separator));
+  if (bucket == nullptr) {
+    return nullptr;
+  }
+  return separator == std::string_view::npos ? bucket->command
+                                             : find_subcommand(*bucket, name.substr(separator + 1));
+}
+
+std::span<const CommandSpec> find_subcommands(std::string_view name) {
+  const auto* bucket = get_table().get_index().find_name(name);
+  return bucket == nullptr ? std::span<const CommandSpec>() : bucket->subcommands;
+}
+
+const CommandSpec* find_requested_command(Arguments arguments) {
+  const auto* bucket = get_table().get_index().find_name(arguments[0]);
+  if (bucket == nullptr) [[unlikely]] {
+    return nullptr;
+  }
+  if (bucket->subcommands.empty() || arguments.size() == 1) [[likely]] {
+    return bucket->command;
+  }
+  return find_subcommand(*bucket, arguments[1]);
+}
+
+const CommandSpec* resolve_command(Arguments arguments, const KeyHasher& hasher,
+                                   std::vector<SlotKey>& keys) {
+  const CommandSpec* command = find_requested_command(arguments);
+  if (command == nullptr || !command->accepts_argument_count(arguments.size())) [[unlikely]] {
+    return nullptr;
+  }
+  const auto initial_count = std::ssize(keys);
+  bool has_oversized_key = false;
+  visit_keys(command->keys, arguments, [&](std::string_view name) {
+    if (name.size() > kMaxKeyBytes) [[unlikely]] {
+      has_oversized_key = true;
+    } else {
+      keys.push_back(hasher.make_key(name));
+    }
+  });
+  if (has_oversized_key) [[unlikely]] {
+    keys.erase(keys.begin() + initial_count, keys.end());
+    return nullptr;
+  }
+  return command;
+}
+
+Error describe_invalid_request(Arguments arguments) {
+  if (const CommandSpec* command = find_requested_command(arguments)) {
+    return command->accepts_argument_count(arguments.size())
+               ? make_error("ERR key exceeds the maximum size of {} bytes", kMaxKeyBytes)
+               : make_arity_error(command->name);
+  }
+  if (find_subcommands(arguments[0]).empty()) {
+    return describe_unknown_command(arguments);
+  }
+  if (arguments.size() == 1) {
+    return make_arity_error(arguments[0]);
+  }
+  return make_error("ERR unknown subcommand '{}'. Try {} HELP.", sanitize_text(arguments[1]),
+                    to_upper_case(arguments[0]));
+}
+
+Error make_arity_error(std::string_view command_name) {
+  return make_error("ERR wrong number of arguments for '{}' command", to_lower_case(command_name));
+}
+
+}  // namespace slotkv
