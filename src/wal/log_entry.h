@@ -38,6 +38,8 @@ struct LogEntryHeader {
 // to the replicas. Copies share the bytes and may be used on other threads.
 class LogEntry {
  public:
+  static constexpr size_t kHeaderBytes = 41;
+
   LogEntry(const LogEntryHeader& header, std::string_view payload);
 
   // Copies one entry from `reader` after verifying its checksum.
@@ -45,10 +47,12 @@ class LogEntry {
 
   const LogEntryHeader& get_header() const { return header_; }
   LogPosition get_position() const { return header_.position; }
-  std::string_view get_payload() const;
+  std::string_view get_payload() const { return get_encoded().substr(kHeaderBytes); }
   std::string_view get_encoded() const { return {bytes_.get(), size_}; }
 
  private:
+  LogEntry() = default;
+
   LogEntryHeader header_;
   std::shared_ptr<const char[]> bytes_;
   size_t size_ = 0;
