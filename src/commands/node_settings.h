@@ -24,6 +24,11 @@ struct NodeSettings {
   NodeAddress address;  // As announced to clients and peers.
   std::string bind_host = "127.0.0.1";
   std::string data_directory;
+  std::string marker_directory = "/dev/shm";
+  std::string pid_file;
+  std::string password_file;
+  std::string cluster_secret_file;
+  // The contents of those two files, which the server reads at startup.
   std::string password;  // Empty if clients need none.
   std::string cluster_secret;
   Durability durability = Durability::kFsync;
@@ -36,6 +41,8 @@ struct NodeSettings {
   Duration unknown_outcome_timeout = 2s;
 
   MemoryLimits memory;
+  // While false, the import budget is a quarter of max_memory_bytes.
+  bool has_explicit_import_budget = false;
   RequestLimits requests;
   ClientLimits clients;
   ReplicationConfig replication;

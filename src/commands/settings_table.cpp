@@ -1,0 +1,271 @@
+#include "commands/settings_table.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace slotkv {
+namespace {
+
+constexpr int kPeerPortOffset = 10'000;
+
+// Each codec converts one kind of value to and from text.
+
+struct PathCodec {
+  static constexpr std::string_view kValueName = "PATH";
+  static std::string format_value(const std::string& path) { return path; }
+  static Result<std::string> parse_value(std::string_view text) { return std::string(text); }
+};
+
+struct HostCodec {
+  static constexpr std::string_view kValueName = "HOST";
+  static std::string format_value(const std::string& host) { return host; }
+  static Result<std::string> parse_value(std::string_view text) {
+    constexpr size_t kMaxHostBytes = 253;
+    std::string host = to_lower_case(text);
+    if (host.empty() || host.size() > kMaxHostBytes ||
+        host.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.:-_") != std::string::npos) {
+      return make_error("'{}' is not a host name or an IP address", sanitize_text(text));
+    }
+    return host;
+  }
+};
+
+template <typename Integer, int64_t kMinimum, int64_t kMaximum>
+struct IntegerCodec {
+  static constexpr std::string_view kValueName = "INTEGER";
+  static std::string format_value(Integer value) { return std::to_string(value); }
+  static Result<Integer> parse_value(std::string_view text) {
+    const std::optional<int64_t> value = parse_int64(text);
+    if (!value || *value < kMinimum || *value > kMaximum) {
+      return make_error("'{}' is not an integer from {} to {}", sanitize_text(text), kMinimum,
+                        kMaximum);
+    }
+    return static_cast<Integer>(*value);
+  }
+};
+using PortCodec = IntegerCodec<uint16_t, 1, UINT16_MAX>;
+using CountCodec = IntegerCodec<size_t, 1, INT32_MAX>;
+
+struct DurationCodec {
+  static constexpr std::string_view kValueName = "MS";
+  static std::string format_value(Duration value) { return std::to_string(value / 1ms); }
+  static Result<Duration> parse_value(std::string_view text) {
+    const Result<int64_t> count = IntegerCodec<int64_t, 1, 24h / 1ms>::parse_value(text);
+    SLOTKV_RETURN_IF_ERROR(count);
+    return Duration(Milliseconds(*count));
+  }
+};
+
+template <uint64_t kMinimum = kKiB, uint64_t kMaximum = INT64_MAX / 4>
+struct SizeCodec {
+  static constexpr std::string_view kValueName = "SIZE";
+  static std::string format_value(uint64_t byte_count) { return std::to_string(byte_count); }
+  static Result<uint64_t> parse_value(std::string_view text) {
+    Result<uint64_t> byte_count = parse_byte_size(text);
+    if (byte_count && *byte_count < kMinimum) {
+      return make_error("'{}' is below the minimum of {} bytes", text, kMinimum);
+    }
+    if (byte_count && *byte_count > kMaximum) {
+      return make_error("'{}' is above the maximum of {} bytes", text, kMaximum);
+    }
+    return byte_count;
+  }
+};
+// For data that one log entry or peer message must be able to hold.
+using MessageSizeCodec = SizeCodec<kKiB, 256 * kMiB>;
+
+struct DurabilityCodec {
+  static constexpr std::string_view kValueName = "fsync|replicated";
+  static std::string format_value(Durability durability) {
+    return durability == Durability::kFsync ? "fsync" : "replicated";
+  }
+  static Result<Durability> parse_value(std::string_view text) {
+    for (const Durability durability : {Durability::kFsync, Durability::kReplicated}) {
+      if (equals_ignoring_case(text, format_value(durability))) {
+        return durability;
+      }
+    }
+    return make_error("'{}' is neither 'fsync' nor 'replicated'", sanitize_text(text));
+  }
+};
+
+enum class Mutability : uint8_t { kStartup, kRuntime };
+
+// `get_field` returns a reference into a const or mutable NodeSettings. `update_dependents` runs
+// after each assignment.
+template <typename Codec, typename FieldGetter>
+SettingSpec define_setting(std::string_view name, Mutability mutability, FieldGetter get_field,
+                           std::string_view description,
+                           void (*update_dependents)(NodeSettings&) = nullptr) {
+  return {name,
+          description,
+          mutability == Mutability::kRuntime,
+          Codec::kValueName,
+          [=](const NodeSettings& settings) { return Codec::format_value(get_field(settings)); },
+          [=](NodeSettings& settings, std::string_view text) -> Status {
+            const auto value = Codec::parse_value(text);
+            SLOTKV_RETURN_IF_ERROR(value);
+            get_field(settings) = *value;
+            if (update_dependents != nullptr) {
+              update_dependents(settings);
+            }
+            return {};
+          }};
+}
+
+void derive_import_budget(NodeSettings& settings) {
+  if (!settings.has_explicit_import_budget) {
+    settings.memory.import_budget_bytes = settings.memory.max_memory_bytes / 4;
+  }
+}
+
+void mark_import_budget_explicit(NodeSettings& settings) {
+  settings.has_explicit_import_budget = true;
+}
+
+#define FIELD(path) [](auto& settings) -> auto& { return settings.path; }
+
+std::vector<SettingSpec> build_settings_table() {
+  using enum Mutability;
+  // clang-format off
+  return {
+      define_setting<PortCodec>("port", kStartup, FIELD(address.client_port),
+          "TCP port for clients (required)"),
+      define_setting<PathCodec>("data-dir", kStartup, FIELD(data_directory),
+          "Directory for the log and checkpoints, created if missing (required)"),
+      define_setting<PortCodec>("peer-port", kStartup, FIELD(address.peer_port),
+          "TCP port for other nodes (default: port + 10000)"),
+      define_setting<HostCodec>("bind", kStartup, FIELD(bind_host),
+          "Address to listen on; beyond loopback it requires a password and a cluster secret"),
+      define_setting<HostCodec>("announce-host", kStartup, FIELD(address.host),
+          "Address at which clients and other nodes reach this node (default: bind)"),
+      define_setting<PathCodec>("password-file", kStartup, FIELD(password_file),
+          "File with the password that clients must give"),
+      define_setting<PathCodec>("cluster-secret-file", kStartup, FIELD(cluster_secret_file),
+          "File with the secret that all nodes of the cluster share"),
+      define_setting<PathCodec>("pid-file", kStartup, FIELD(pid_file),
+          "File that holds the process ID while the server runs"),
+      define_setting<PathCodec>("marker-dir", kStartup, FIELD(marker_directory),
+          "Directory on tmpfs for the marker that tells a process restart from an old disk"),
+      define_setting<DurabilityCodec>("durability", kStartup, FIELD(durability),
+          "Acknowledge a write once two nodes have synced it, or have it in the page cache"),
+
+      define_setting<SizeCodec<kMiB>>("maxmemory", kRuntime, FIELD(memory.max_memory_bytes),
+          "Memory for keys and transfers; at the limit, writes that grow memory are refused",
+          derive_import_budget),
+      define_setting<SizeCodec<>>("import-budget", kRuntime, FIELD(memory.import_budget_bytes),
+          "Part of maxmemory set aside for imports and migrations (default: a quarter)",
+          mark_import_budget_explicit),
+      define_setting<DurationCodec>("import-grace-ms", kStartup, FIELD(transfer.import_grace),
+          "An open import rolls back this long after its last source has left"),
+      define_setting<DurationCodec>("import-idle-timeout-ms", kStartup,
+          FIELD(transfer.import_idle_timeout),
+          "An open import rolls back after this long without a newly applied command"),
+      define_setting<MessageSizeCodec>("transfer-batch-size", kStartup,
+          FIELD(transfer.max_bytes_per_iteration),
+          "Migration and import data that one event loop iteration processes"),
+
+      define_setting<DurationCodec>("slot-move-timeout-ms", kRuntime, FIELD(slot_move_timeout),
+          "How long a request waits for a moving slot before it is redirected"),
+      define_setting<DurationCodec>("unavailable-timeout-ms", kRuntime, FIELD(unavailable_timeout),
+          "How long a request waits for a primary or a barrier before it is refused"),
+      define_setting<DurationCodec>("unknown-outcome-timeout-ms", kRuntime,
+          FIELD(unknown_outcome_timeout),
+          "How long a deposed primary waits for the outcome of a write before it answers UNKNOWN"),
+
+      define_setting<CountCodec>("maxclients", kRuntime, FIELD(clients.max_client_count),
+          "Limit on client connections"),
+      define_setting<SizeCodec<>>("max-input-memory", kRuntime, FIELD(clients.max_input_bytes),
+          "Limit on the unprocessed requests of all clients together"),
+      define_setting<MessageSizeCodec>("max-transaction-memory", kRuntime,
+          FIELD(clients.max_queued_transaction_bytes),
+          "Limit on the queued commands and watched keys of all clients together"),
+      define_setting<SizeCodec<>>("max-output-memory", kRuntime, FIELD(clients.max_output_bytes),
+          "Limit on the held and unsent replies of all clients together"),
+      define_setting<MessageSizeCodec>("proto-max-bulk-len", kRuntime,
+          FIELD(requests.max_argument_bytes), "Limit on the size of one argument"),
+      define_setting<MessageSizeCodec>("max-request-size", kRuntime,
+          FIELD(requests.max_request_bytes), "Limit on the size of one request"),
+      define_setting<MessageSizeCodec>("max-inline-size", kRuntime,
+          FIELD(requests.max_inline_bytes), "Limit on the size of one inline request"),
+      define_setting<IntegerCodec<size_t, 16, INT32_MAX>>("max-argument-count", kRuntime,
+          FIELD(requests.max_argument_count), "Limit on the arguments of one request"),
+
+      define_setting<DurationCodec>("heartbeat-interval-ms", kStartup,
+          FIELD(replication.heartbeat_interval), "Time between the messages of an idle primary"),
+      define_setting<DurationCodec>("election-timeout-ms", kStartup,
+          FIELD(replication.election_timeout),
+          "Minimum silence that starts an election; slow round trips raise it"),
+      define_setting<DurationCodec>("replica-read-timeout-ms", kStartup,
+          FIELD(replication.replica_read_timeout),
+          "A replica stops serving reads after this long without contact with a primary"),
+      define_setting<DurationCodec>("disk-stall-timeout-ms", kStartup,
+          FIELD(replication.disk_stall_timeout),
+          "A primary whose log write takes this long hands over leadership"),
+      define_setting<MessageSizeCodec>("max-uncommitted-size", kStartup,
+          FIELD(replication.max_uncommitted_bytes),
+          "Uncommitted log at which a primary pauses writers"),
+      define_setting<SizeCodec<>>("repl-backlog-size", kStartup,
+          FIELD(replication.max_backlog_bytes),
+          "Log kept in memory for members that are behind; beyond it they receive a snapshot"),
+      define_setting<SizeCodec<>>("checkpoint-log-size", kStartup,
+          FIELD(replication.checkpoint_log_bytes),
+          "A checkpoint starts once the log exceeds this size and that of the last checkpoint"),
+      define_setting<MessageSizeCodec>("snapshot-chunk-size", kStartup,
+          FIELD(replication.snapshot_chunk_bytes),
+          "Checkpoint or snapshot data that one event loop iteration encodes"),
+  };
+  // clang-format on
+}
+
+#undef FIELD
+
+}  // namespace
+
+std::span<const SettingSpec> get_settings_table() {
+  static const std::vector<SettingSpec> table = build_settings_table();
+  return table;
+}
+
+const SettingSpec* find_setting(std::string_view name) {
+  const std::span<const SettingSpec> table = get_settings_table();
+  const auto setting = std::ranges::find_if(
+      table, [&](const SettingSpec& spec) { return equals_ignoring_case(spec.name, name); });
+  return setting == table.end() ? nullptr : &*setting;
+}
+
+void derive_default_address(NodeSettings& settings) {
+  NodeAddress& address = settings.address;
+  if (address.host.empty()) {
+    address.host = settings.bind_host;
+  }
+  if (address.peer_port == 0 && address.client_port + kPeerPortOffset <= UINT16_MAX) {
+    address.peer_port = static_cast<uint16_t>(address.client_port + kPeerPortOffset);
+  }
+}
+
+Status validate_settings(const NodeSettings& settings) {
+  const NodeAddress& address = settings.address;
+  if (address.client_port != 0 && address.peer_port == 0) {
+    return make_error("port={} requires peer-port, since port + {} exceeds 65535",
+                      address.client_port, kPeerPortOffset);
+  }
+  if (address.client_port != 0 && address.peer_port == address.client_port) {
+    return make_error("port and peer-port are both {}", address.client_port);
+  }
+  if (address.host == "0.0.0.0" || address.host == "::") {
+    return make_error("clients cannot be redirected to {}: set announce-host", address.host);
+  }
+  if (settings.memory.import_budget_bytes >= settings.memory.max_memory_bytes) {
+    return make_error("import-budget={} must be less than maxmemory={}, which includes it",
+                      settings.memory.import_budget_bytes, settings.memory.max_memory_bytes);
+  }
+  if (settings.replication.election_timeout < 2 * settings.replication.heartbeat_interval) {
+    return make_error("election-timeout-ms={} must be at least twice heartbeat-interval-ms={}",
+                      settings.replication.election_timeout / 1ms,
+                      settings.replication.heartbeat_interval / 1ms);
+  }
+  return {};
+}
+
+}  // namespace slotkv
