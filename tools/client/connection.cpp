@@ -1,0 +1,121 @@
+#include "client/connection.h"
+
+#include <poll.h>
+
+#include "client/socket.h"
+#include "util/byte_size.h"
+
+namespace slotkv::client {
+namespace {
+
+// Returns the events that occurred.
+Result<int> wait_for_events(const FileDescriptor& socket, int events, Duration timeout) {
+  const auto timeout_ms = static_cast<int>(std::chrono::ceil<Milliseconds>(timeout).count());
+  pollfd request{.fd = socket.get(), .events = static_cast<int16_t>(events)};
+  while (true) {
+    const int ready_count = ::poll(&request, 1, timeout_ms);
+    if (ready_count > 0) {
+      return request.revents;
+    }
+    if (ready_count == 0) {
+      return make_error("timed out after {} ms", timeout_ms);
+    }
+    if (errno != EINTR) {
+      return make_system_error("poll");
+    }
+  }
+}
+
+}  // namespace
+
+Result<Connection> Connection::open(const Endpoint& endpoint, const ConnectionOptions& options) {
+  Connection connection(endpoint, options.reply_timeout);
+  if (const Status status = connection.connect_socket(options.connect_timeout); !status) {
+    return connection.close_with_error(status.get_error());
+  }
+  if (!options.password.empty()) {
+    SLOTKV_RETURN_IF_ERROR(connection.run_checked_command({"AUTH", options.password}));
+  }
+  return connection;
+}
+
+Status Connection::connect_socket(Duration timeout) {
+  const Result<SocketAddress> address = client::resolve_endpoint(endpoint_);
+  SLOTKV_RETURN_IF_ERROR(address);
+  Result<FileDescriptor> socket = start_connect(*address);
+  SLOTKV_RETURN_IF_ERROR(socket);
+  socket_ = *std::move(socket);
+  SLOTKV_RETURN_IF_ERROR(wait_for_events(socket_, POLLOUT, timeout));
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  ::getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+  if (error_number != 0) {
+    return make_system_error("connect", error_number);
+  }
+  return {};
+}
+
+Result<Reply> Connection::run_command(const Command& command) {
+  queue_command(command);
+  return read_reply();
+}
+
+Result<Reply> Connection::run_checked_command(const Command& command) {
+  Result<Reply> reply = run_command(command);
+  if (reply && reply->is_error()) {
+    return make_error("{}: {}", format_endpoint(endpoint_), sanitize_text(reply->text, kKiB));
+  }
+  return reply;
+}
+
+Result<std::vector<Reply>> Connection::run_pipeline(std::span<const Command> commands) {
+  for (const Command& command : commands) {
+    queue_command(command);
+  }
+  std::vector<Reply> replies;
+  replies.reserve(commands.size());
+  while (replies.size() < commands.size()) {
+    Result<Reply> reply = read_reply();
+    SLOTKV_RETURN_IF_ERROR(reply);
+    replies.push_back(*std::move(reply));
+  }
+  return replies;
+}
+
+Result<Reply> Connection::read_reply() {
+  if (!is_open()) {
+    return close_with_error({"the connection is closed"});
+  }
+  while (true) {
+    const ReplyParseStatus parse_status = parser_.parse_reply(input_.get_view());
+    if (parse_status == ReplyParseStatus::kComplete) {
+      Reply reply = copy_reply(parser_.get_reply());
+      input_.consume_front(parser_.get_reply_size());
+      return reply;
+    }
+    if (parse_status == ReplyParseStatus::kMalformed) {
+      return close_with_error({"the reply is not valid RESP"});
+    }
+    if (const Status status = transfer_bytes(); !status) {
+      return close_with_error(status.get_error());
+    }
+  }
+}
+
+Status Connection::transfer_bytes() {
+  const Result<int> events =
+      wait_for_events(socket_, output_.empty() ? POLLIN : POLLIN | POLLOUT, reply_timeout_);
+  SLOTKV_RETURN_IF_ERROR(events);
+  // Receiving first delivers the error reply of a server that has closed the connection.
+  if (*events != POLLOUT) {
+    return receive_available(socket_, input_, 64 * kKiB);
+  }
+  return send_available(socket_, output_);
+}
+
+Error Connection::close_with_error(const Error& cause) {
+  socket_ = FileDescriptor();
+  return make_error("{}: {}", format_endpoint(endpoint_), cause.message);
+}
+
+}  // namespace slotkv::client

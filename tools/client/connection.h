@@ -1,0 +1,62 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/reply.h"
+#include "client/request.h"
+#include "util/byte_buffer.h"
+#include "util/clock.h"
+#include "util/endpoint.h"
+#include "util/file_descriptor.h"
+#include "util/result.h"
+
+namespace slotkv::client {
+
+struct ConnectionOptions {
+  std::string password;  // Sent with AUTH unless it is empty.
+  Duration connect_timeout = 2s;
+  Duration reply_timeout = 10s;  // The longest wait without any byte sent or received.
+};
+
+// A blocking RESP2 connection to one node. Not thread-safe.
+//
+// An error reply is a value. A failed Result names the endpoint and means an I/O error, a timeout
+// or a malformed reply. The connection is then closed, and unanswered commands may have run.
+class Connection {
+ public:
+  static Result<Connection> open(const Endpoint& endpoint, const ConnectionOptions& options = {});
+
+  const Endpoint& get_endpoint() const { return endpoint_; }
+  bool is_open() const { return static_cast<bool>(socket_); }
+  void set_reply_timeout(Duration timeout) { reply_timeout_ = timeout; }
+
+  // These three require that the replies to all queued commands have been read.
+  Result<Reply> run_command(const Command& command);
+  // Also fails for an error reply, which leaves the connection open.
+  Result<Reply> run_checked_command(const Command& command);
+  Result<std::vector<Reply>> run_pipeline(std::span<const Command> commands);
+
+  // Buffers a command. read_reply sends buffered commands while it waits for the oldest reply, so
+  // a pipeline of any size cannot deadlock.
+  void queue_command(const Command& command) { append_command(output_, command); }
+  Result<Reply> read_reply();
+
+ private:
+  Connection(Endpoint endpoint, Duration reply_timeout)
+      : endpoint_(std::move(endpoint)), reply_timeout_(reply_timeout) {}
+
+  Status connect_socket(Duration timeout);
+  Status transfer_bytes();
+  Error close_with_error(const Error& cause);
+
+  Endpoint endpoint_;
+  Duration reply_timeout_;
+  FileDescriptor socket_;
+  ByteBuffer input_;
+  ByteBuffer output_;
+  ReplyParser parser_;
+};
+
+}  // namespace slotkv::client
