@@ -2,66 +2,86 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "util/endpoint.h"
-#include "util/identifiers.h"
-#include "util/slot_set.h"
+#include "topology/map_digest.h"
+#include "topology/map_records.h"
 
 namespace slotkv {
 
-struct NodeRecord {
-  NodeId id;
-  NodeAddress address;
-  bool is_voter = true;
-  bool is_serving = true;  // As its primary sees it.
-
-  friend bool operator==(const NodeRecord&, const NodeRecord&) = default;
-};
-
-// Published by a shard's primary. The record with the higher (term, sequence) wins.
-struct ShardRecord {
-  ShardId id;
-  uint64_t term = 0;
-  uint64_t sequence = 0;
-  NodeId primary_id;
-  std::vector<NodeRecord> nodes;
-
-  const NodeRecord* find_node(NodeId node_id) const;
-  const NodeRecord& get_primary() const;
-};
-
-// The assignment with the higher epoch wins.
-struct SlotAssignment {
-  SlotEpoch epoch;
+// A maximal range of slots with one owner, whatever their epochs.
+struct OwnedRange {
+  SlotRange slots;
   ShardId owner;
 
-  friend bool operator==(const SlotAssignment&, const SlotAssignment&) = default;
+  friend bool operator==(const OwnedRange&, const OwnedRange&) = default;
 };
 
 // A node's view of which shard owns each slot and which nodes form each shard. It holds committed
 // facts only, but may be out of date: it is a routing hint, and no safety property depends on it.
+//
+// Merging is commutative, associative and idempotent. A slot's owner may be a shard whose record
+// has not arrived yet.
 class ClusterMap {
  public:
-  ClusterId get_cluster_id() const;
+  ClusterId get_cluster_id() const { return cluster_id_; }
   void set_cluster_id(ClusterId id);
   // Increases with every change of this copy.
-  uint64_t get_version() const;
+  uint64_t get_version() const { return version_; }
+  // Increases when a node is added or removed, or changes its address.
+  uint64_t get_membership_version() const { return membership_version_; }
+  // Equal for copies that hold equal records.
+  const MapDigest& get_digest() const { return digest_; }
 
   SlotAssignment get_assignment(Slot slot) const;
-  const std::map<ShardId, ShardRecord>& get_shards() const;
+  SlotEpoch get_max_epoch() const { return max_epoch_; }
+  // Both omit unassigned slots.
+  std::vector<OwnedRange> list_owned_ranges() const;
+  std::map<ShardId, SlotSet> group_slots_by_owner() const;
+
+  // These three omit removed shards.
+  const std::map<ShardId, ShardRecord>& get_shards() const { return shards_; }
   const ShardRecord* find_shard(ShardId id) const;
-  const ShardRecord* find_shard_of_node(NodeId id) const;
+  const ShardRecord* find_shard_of_node(NodeId id) const;  // Linear in the node count.
+  bool is_shard_removed(ShardId id) const { return removed_shard_ids_.contains(id); }
 
   // Each keeps the newer of the present and the given facts.
   void merge_assignment(SlotRange slots, SlotAssignment assignment);
   void merge_shard(const ShardRecord& record);
+  // Adds a permanent tombstone, which is newer than every record of the shard.
+  void merge_shard_removal(ShardId id);
+  void merge_delta(const MapDelta& delta);
   // Adopts the cluster ID if there is none. Fails for malformed input or another cluster's map.
   Status merge_encoded(std::string_view encoded_map);
 
   std::string encode_map() const;
+  MapDelta export_buckets(const MapBucketSet& buckets) const;
+
+  // For Gossip, the only consumer: the present value of each record that changed since the last
+  // call of take_changes.
+  bool has_changes() const { return !changed_slots_.is_empty() || !changed_shard_ids_.empty(); }
+  MapDelta take_changes();
+
+ private:
+  size_t find_run_index(Slot slot) const;
+  void split_run_before(Slot slot);
+  void coalesce_runs(size_t begin_index, size_t end_index);
+  void export_assignments(const SlotSet& slots, MapDelta& delta) const;
+
+  ClusterId cluster_id_;
+  uint64_t version_ = 0;
+  uint64_t membership_version_ = 0;
+  SlotEpoch max_epoch_;
+  // Run-length encoding of all slots: ascending, and adjacent runs have different assignments.
+  std::vector<AssignedRange> runs_{AssignedRange{.slots = {Slot{0}, make_slot(kSlotCount - 1)}}};
+  std::map<ShardId, ShardRecord> shards_;
+  std::set<ShardId> removed_shard_ids_;
+  MapDigest digest_;
+  SlotSet changed_slots_;
+  std::set<ShardId> changed_shard_ids_;
 };
 
 }  // namespace slotkv

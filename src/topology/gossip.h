@@ -1,25 +1,57 @@
 #pragma once
 
 #include <string_view>
+#include <vector>
 
 #include "topology/cluster_map.h"
 #include "util/clock.h"
 #include "util/peer_sender.h"
+#include "util/random.h"
 
 namespace slotkv {
 
+// The minimum time between two pushes of one node. A change after a quiet period is pushed at once.
+inline constexpr Duration kGossipPushInterval = 20ms;
+// A node sends one digest per interval, to each of its neighbors in turn.
+inline constexpr Duration kGossipDigestInterval = 500ms;
+
 // Spreads changes of a ClusterMap, whoever merged them, to every node that it lists. Performs no
 // I/O and reads no clock.
+//
+// The nodes form a ring in the order of their random IDs. A node's neighbors are those at distances
+// 1, 2, 4, ..., so each node has ceil(log2 N) outgoing and as many incoming links. A node forwards
+// each record that is new to it to all its neighbors. No failure detector is needed: a push misses
+// a node only if all its incoming links fail, and digests repair that.
 class Gossip {
  public:
-  Gossip(ClusterMap& map, PeerSender& peers, uint64_t random_seed);
+  Gossip(ClusterMap& map, PeerSender& peers, uint64_t random_seed)
+      : map_(map), peers_(peers), random_(random_seed) {}
 
-  // Takes a message of PeerChannel::kGossip. Drops a malformed or foreign one, and every message
-  // while the map has no cluster ID.
+  // Takes a message of PeerChannel::kGossip, and may send a reply. Drops a malformed or foreign
+  // one, and every message while the map has no cluster ID.
   void handle_message(const Endpoint& sender, std::string_view message);
   // Sends the changes and digests that are due. Returns at once if there are none.
   void flush_output(NodeId local_node_id, MonotonicTime now);
+  // May be in the past. MonotonicTime::max() while the map has no cluster ID.
   MonotonicTime get_next_wakeup() const;
+
+ private:
+  void update_neighbors(NodeId local_node_id);
+  void send_to_neighbors(std::string_view message);
+
+  ClusterMap& map_;
+  PeerSender& peers_;
+  Random random_;
+
+  std::vector<Endpoint> neighbors_;
+  // The inputs from which neighbors_ was computed.
+  NodeId local_node_id_;
+  uint64_t membership_version_ = 0;
+
+  bool has_started_ = false;
+  uint64_t digest_count_ = 0;
+  MonotonicTime next_push_time_;
+  MonotonicTime next_digest_time_;
 };
 
 }  // namespace slotkv

@@ -1,0 +1,149 @@
+#include "topology/gossip.h"
+
+#include <algorithm>
+
+#include "topology/gossip_messages.h"
+#include "util/serialization.h"
+
+namespace slotkv {
+namespace {
+
+using Reply = std::optional<GossipMessage::Body>;
+
+std::string encode_message(const ClusterMap& map, GossipMessage::Body body) {
+  return encode_value(GossipMessage{map.get_cluster_id(), std::move(body)});
+}
+
+std::string encode_root_digest(const ClusterMap& map) {
+  return encode_message(map, GossipMessage::RootDigest{map.get_digest().get_root()});
+}
+
+std::vector<BucketDigest> list_digests(const ClusterMap& map, const MapBucketSet& buckets) {
+  std::vector<BucketDigest> digests;
+  for (size_t index = 0; index < kMapBucketCount; ++index) {
+    if (buckets[index]) {
+      digests.push_back({static_cast<uint8_t>(index), map.get_digest().get_bucket(index)});
+    }
+  }
+  return digests;
+}
+
+MapBucketSet find_differing_buckets(const ClusterMap& map,
+                                    const std::vector<BucketDigest>& digests) {
+  MapBucketSet buckets;
+  for (const auto [bucket_index, digest] : digests) {
+    buckets[bucket_index] = digest != map.get_digest().get_bucket(bucket_index);
+  }
+  return buckets;
+}
+
+Reply handle_body(ClusterMap& map, const MapDelta& delta) {
+  map.merge_delta(delta);
+  return std::nullopt;
+}
+
+Reply handle_body(const ClusterMap& map, const GossipMessage::RootDigest& body) {
+  if (body.digest == map.get_digest().get_root()) {
+    return std::nullopt;
+  }
+  return GossipMessage::BucketDigests{list_digests(map, MapBucketSet().set())};
+}
+
+Reply handle_body(const ClusterMap& map, const GossipMessage::BucketDigests& body) {
+  const MapBucketSet buckets = find_differing_buckets(map, body.digests);
+  if (buckets.none()) {
+    return std::nullopt;
+  }
+  return GossipMessage::BucketContents{list_digests(map, buckets), map.export_buckets(buckets)};
+}
+
+Reply handle_body(ClusterMap& map, const GossipMessage::BucketContents& body) {
+  map.merge_delta(body.records);
+  const MapBucketSet buckets = find_differing_buckets(map, body.digests);
+  if (buckets.none()) {
+    return std::nullopt;
+  }
+  return map.export_buckets(buckets);
+}
+
+// A node that `map` does not list gets the neighbors that it would have if it were listed.
+std::vector<Endpoint> select_neighbors(const ClusterMap& map, NodeId local_node_id) {
+  std::vector<std::pair<uint64_t, const NodeAddress*>> successors;
+  for (const auto& [shard_id, shard] : map.get_shards()) {
+    for (const NodeRecord& node : shard.nodes) {
+      if (node.id != local_node_id) {
+        // The subtraction wraps around, which closes the ring.
+        successors.emplace_back(node.id.value - local_node_id.value, &node.address);
+      }
+    }
+  }
+  std::ranges::stable_sort(successors, {}, [](const auto& entry) { return entry.first; });
+  std::vector<Endpoint> neighbors;
+  for (size_t distance = 1; distance <= successors.size(); distance *= 2) {
+    neighbors.push_back(successors[distance - 1].second->get_peer_endpoint());
+  }
+  return neighbors;
+}
+
+}  // namespace
+
+void Gossip::handle_message(const Endpoint& sender, std::string_view message) {
+  const std::optional<GossipMessage> decoded = decode_value<GossipMessage>(message);
+  if (!decoded || !map_.get_cluster_id() || decoded->cluster_id != map_.get_cluster_id()) {
+    return;
+  }
+  Reply reply =
+      std::visit([&](const auto& body) { return handle_body(map_, body); }, decoded->body);
+  if (reply) {
+    peers_.send_message(sender, PeerChannel::kGossip, encode_message(map_, std::move(*reply)));
+  }
+}
+
+void Gossip::flush_output(NodeId local_node_id, MonotonicTime now) {
+  if (now < get_next_wakeup()) {
+    return;
+  }
+  update_neighbors(local_node_id);
+  if (!has_started_) {
+    // The first map is almost entirely known to the neighbors, so digests replace its push.
+    has_started_ = true;
+    map_.take_changes();
+    send_to_neighbors(encode_root_digest(map_));
+    digest_count_ = random_();
+    next_digest_time_ = now + Duration(1 + random_.draw_below(kGossipDigestInterval.count()));
+  }
+  if (map_.has_changes() && now >= next_push_time_) {
+    send_to_neighbors(encode_message(map_, map_.take_changes()));
+    next_push_time_ = now + kGossipPushInterval;
+  }
+  if (now >= next_digest_time_) {
+    if (!neighbors_.empty()) {
+      peers_.send_message(neighbors_[digest_count_++ % neighbors_.size()], PeerChannel::kGossip,
+                          encode_root_digest(map_));
+    }
+    next_digest_time_ = now + kGossipDigestInterval;
+  }
+}
+
+MonotonicTime Gossip::get_next_wakeup() const {
+  if (!map_.get_cluster_id()) {
+    return MonotonicTime::max();
+  }
+  return map_.has_changes() ? std::min(next_push_time_, next_digest_time_) : next_digest_time_;
+}
+
+void Gossip::update_neighbors(NodeId local_node_id) {
+  if (local_node_id != local_node_id_ || map_.get_membership_version() != membership_version_) {
+    local_node_id_ = local_node_id;
+    membership_version_ = map_.get_membership_version();
+    neighbors_ = select_neighbors(map_, local_node_id);
+  }
+}
+
+void Gossip::send_to_neighbors(std::string_view message) {
+  for (const Endpoint& neighbor : neighbors_) {
+    peers_.send_message(neighbor, PeerChannel::kGossip, message);
+  }
+}
+
+}  // namespace slotkv

@@ -1,0 +1,42 @@
+#pragma once
+
+// The messages of PeerChannel::kGossip. A change travels as one MapDelta. Repair between nodes A
+// and B takes up to four messages, and stops at the first step that finds no difference:
+//
+//   A -> B  RootDigest
+//   B -> A  BucketDigests   all of B's buckets
+//   A -> B  BucketContents  A's records of the buckets that differ
+//   B -> A  MapDelta        B's records of the buckets that still differ
+
+#include <variant>
+#include <vector>
+
+#include "topology/map_digest.h"
+
+namespace slotkv {
+
+struct BucketDigest {
+  uint8_t bucket_index = 0;
+  uint64_t digest = 0;
+
+  bool is_valid() const { return bucket_index < kMapBucketCount; }
+};
+
+struct GossipMessage {
+  struct RootDigest {
+    uint64_t digest = 0;
+  };
+  struct BucketDigests {
+    std::vector<BucketDigest> digests;
+  };
+  struct BucketContents {
+    std::vector<BucketDigest> digests;
+    MapDelta records;
+  };
+  using Body = std::variant<MapDelta, RootDigest, BucketDigests, BucketContents>;
+
+  ClusterId cluster_id;
+  Body body;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,61 @@
+#pragma once
+
+// The records that make up a cluster map. Their field order is part of the disk and peer formats.
+
+#include <cstdint>
+#include <vector>
+
+#include "util/endpoint.h"
+#include "util/identifiers.h"
+#include "util/slot_set.h"
+
+namespace slotkv {
+
+struct NodeRecord {
+  NodeId id;
+  NodeAddress address;
+  bool is_voter = true;
+  bool is_serving = true;  // As its primary sees it.
+
+  friend auto operator<=>(const NodeRecord&, const NodeRecord&) = default;
+};
+
+// Published by a shard's primary. The record with the higher (term, sequence) wins. The remaining
+// fields break ties, so that merging is commutative for every input.
+struct ShardRecord {
+  ShardId id;
+  uint64_t term = 0;  // Zero until the shard's first primary has published the record.
+  uint64_t sequence = 0;
+  NodeId primary_id;  // One of `nodes`.
+  std::vector<NodeRecord> nodes;
+
+  const NodeRecord* find_node(NodeId node_id) const;
+  const NodeRecord& get_primary() const;
+
+  bool is_valid() const { return id && find_node(primary_id) != nullptr; }
+  friend auto operator<=>(const ShardRecord&, const ShardRecord&) = default;
+};
+
+// The assignment with the higher epoch wins. An unassigned slot has the zero value.
+struct SlotAssignment {
+  SlotEpoch epoch;
+  ShardId owner;
+
+  friend auto operator<=>(const SlotAssignment&, const SlotAssignment&) = default;
+};
+
+struct AssignedRange {
+  SlotRange slots;
+  SlotAssignment assignment;
+
+  friend bool operator==(const AssignedRange&, const AssignedRange&) = default;
+};
+
+// Any subset of a map's records.
+struct MapDelta {
+  std::vector<ShardRecord> shards;
+  std::vector<ShardId> removed_shard_ids;
+  std::vector<AssignedRange> assignments;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,169 @@
+#include "topology/gossip.h"
+
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <cstdio>
+#include <cstdlib>
+
+#include "topology/gossip_messages.h"
+#include "unit/topology/gossip_network.h"
+#include "util/serialization.h"
+
+namespace slotkv {
+namespace {
+
+std::optional<int64_t> read_integer_variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? std::nullopt : parse_int64(value);
+}
+
+// SLOTKV_GOSSIP_SHARDS=1000 runs the scenarios with 3,000 nodes.
+std::vector<int64_t> list_shard_counts() {
+  if (const auto shard_count = read_integer_variable("SLOTKV_GOSSIP_SHARDS")) {
+    return {*shard_count};
+  }
+  return {3, 120};
+}
+
+class GossipSimulationTest : public testing::TestWithParam<int64_t> {
+ protected:
+  void expect_convergence_within(Duration timeout) {
+    const std::optional<Duration> elapsed = network.run_until_converged(timeout);
+    ASSERT_TRUE(elapsed) << "seed=" << seed;
+    network.run_for(2 * kGossipPushInterval);  // Counts the last, redundant pushes too.
+    const GossipTraffic traffic = network.take_traffic();
+    std::puts(format_text("seed={} node_count={} convergence_ms={} messages_per_node={} "
+                          "bytes_per_node={} max_link_count={}",
+                          seed, node_count, *elapsed / 1ms, traffic.message_count / node_count,
+                          traffic.byte_count / node_count, network.count_max_links())
+                  .c_str());
+  }
+
+  Slot draw_slot() { return make_slot(network.get_random().draw_below(kSlotCount)); }
+  size_t draw_node_index() { return network.get_random().draw_below(node_count); }
+
+  const uint64_t seed = read_integer_variable("SLOTKV_GOSSIP_SEED").value_or(1);
+  GossipNetwork network{static_cast<size_t>(GetParam()), seed};
+  const size_t node_count = network.count_nodes();
+};
+
+INSTANTIATE_TEST_SUITE_P(Shards, GossipSimulationTest, testing::ValuesIn(list_shard_counts()),
+                         testing::PrintToStringParamName());
+
+TEST_P(GossipSimulationTest, IdleNodeSendsTwoDigestsPerSecondOverLogarithmicLinks) {
+  network.run_for(10s);
+  const GossipTraffic traffic = network.take_traffic();
+  EXPECT_EQ(traffic.message_count, 20 * node_count);
+  EXPECT_LE(traffic.byte_count, 21 * traffic.message_count);
+  EXPECT_EQ(network.count_max_links(), std::bit_width(node_count - 1));
+}
+
+TEST_P(GossipSimulationTest, SpreadsOneFailover) {
+  network.set_running(0, false);
+  network.publish_promotion(1);
+  expect_convergence_within(50ms);
+}
+
+TEST_P(GossipSimulationTest, Spreads300SimultaneousHandoffs) {
+  for (int count = 0; count < 300; ++count) {
+    network.publish_handoff(draw_node_index(), draw_slot());
+  }
+  expect_convergence_within(250ms);
+}
+
+TEST_P(GossipSimulationTest, BoundsMessageRateDuringContinuousHandoffs) {
+  for (int count = 0; count < 500; ++count) {
+    network.publish_handoff(draw_node_index(), draw_slot());
+    network.run_for(1ms);
+  }
+  const uint64_t push_count = 500ms / kGossipPushInterval * std::bit_width(node_count - 1);
+  const uint64_t repair_message_count = 4;
+  EXPECT_LE(network.take_traffic().message_count, (push_count + repair_message_count) * node_count);
+  expect_convergence_within(250ms);
+}
+
+TEST_P(GossipSimulationTest, SpreadsFailoversOfOneThirdOfThePrimaries) {
+  for (size_t index = 0; index < node_count; index += 9) {
+    network.set_running(index, false);
+    network.publish_promotion(index + 1);
+  }
+  expect_convergence_within(250ms);
+}
+
+TEST_P(GossipSimulationTest, SpreadsFailoverWhileOneThirdOfTheNodesAreDown) {
+  for (size_t index = 0; index < node_count; index += 3) {
+    network.set_running(index, false);
+  }
+  network.publish_promotion(1);
+  expect_convergence_within(50ms);
+}
+
+TEST_P(GossipSimulationTest, MergesBothSidesAfterPartitionHeals) {
+  for (size_t index = 0; index < node_count; index += 2) {
+    network.set_partition(index, 1);
+  }
+  for (size_t index = 0; index < node_count; index += 9) {
+    network.publish_promotion(index + 1);
+    network.publish_handoff(index, draw_slot());
+  }
+  ASSERT_FALSE(network.run_until_converged(2s));
+  network.take_traffic();
+  for (size_t index = 0; index < node_count; index += 2) {
+    network.set_partition(index, 0);
+  }
+  expect_convergence_within(1s);
+}
+
+TEST_P(GossipSimulationTest, RepairsNodeThatMissedPushes) {
+  network.set_running(0, false);
+  network.publish_handoff(3, draw_slot());
+  network.publish_delta(3, {.removed_shard_ids = {network.get_shard_id(2)}});
+  network.run_for(2s);
+  network.take_traffic();
+  network.set_running(0, true);
+  expect_convergence_within(1s);
+}
+
+TEST_P(GossipSimulationTest, AnnouncesAddedShard) {
+  network.add_shard();
+  expect_convergence_within(250ms);
+}
+
+TEST_P(GossipSimulationTest, ConvergesWhenHalfOfTheMessagesAreLost) {
+  network.set_loss_probability(0.5);
+  for (int count = 0; count < 30; ++count) {
+    network.publish_handoff(draw_node_index(), draw_slot());
+  }
+  expect_convergence_within(60s);
+}
+
+struct DiscardingSender : PeerSender {
+  void send_parts(const Endpoint&, PeerChannel, std::span<const std::string_view>) override {}
+};
+
+std::string encode_removal(ClusterId cluster_id) {
+  return encode_value(GossipMessage{cluster_id, MapDelta{.removed_shard_ids = {ShardId{5}}}});
+}
+
+TEST(GossipTest, DropsForeignAndMalformedMessages) {
+  ClusterMap map;
+  DiscardingSender sender;
+  Gossip gossip(map, sender, /*random_seed=*/1);
+  gossip.handle_message({}, encode_removal(ClusterId{}));
+  EXPECT_EQ(gossip.get_next_wakeup(), MonotonicTime::max());
+
+  map.set_cluster_id(ClusterId{1});
+  const uint64_t version = map.get_version();
+  gossip.handle_message({}, encode_removal(ClusterId{2}));
+  gossip.handle_message({}, encode_removal(ClusterId{1}) + "x");
+  const MapDelta without_primary{.shards = {{.id = ShardId{5}, .primary_id = NodeId{6}}}};
+  gossip.handle_message({}, encode_value(GossipMessage{ClusterId{1}, without_primary}));
+  EXPECT_EQ(map.get_version(), version);
+
+  gossip.handle_message({}, encode_removal(ClusterId{1}));
+  EXPECT_TRUE(map.is_shard_removed(ShardId{5}));
+}
+
+}  // namespace
+}  // namespace slotkv
