@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "util/clock.h"
+#include "util/slot.h"
 
 namespace slotkv {
 
@@ -11,6 +12,12 @@ struct CommandStatistics {
   uint64_t call_count = 0;
   uint64_t rejected_count = 0;  // Refused before it ran.
   uint64_t failed_count = 0;
+};
+
+// Accesses to the keys of one slot.
+struct SlotStatistics {
+  uint64_t read_count = 0;
+  uint64_t write_count = 0;
 };
 
 // Counters since the process started.
@@ -28,6 +35,7 @@ struct NodeStatistics {
   uint64_t rolled_back_transaction_count = 0;
   uint64_t unknown_outcome_count = 0;
   std::vector<CommandStatistics> commands;  // Parallel to get_command_table.
+  std::vector<SlotStatistics> slots = std::vector<SlotStatistics>(kSlotCount);
 };
 
 // What only the operating system knows.

@@ -8,6 +8,7 @@
 #include "commands/node_settings.h"
 #include "commands/node_statistics.h"
 #include "commands/session.h"
+#include "util/slot_set.h"
 
 namespace slotkv {
 
@@ -39,7 +40,7 @@ class NodeControl {
   virtual void kill_client(ClientId id) = 0;
   virtual ProcessUsage read_process_usage() = 0;
   // Founds the shard in which `map` lists this node, with the slots that `map` assigns to it.
-  virtual Status bootstrap_shard(const ClusterMap& map) = 0;
+  virtual Status bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots) = 0;
 };
 
 // An encoded reply that is valid while the cluster map has `map_version`.
