@@ -1,3 +1,4 @@
+add_subdirectory(harness)
 add_subdirectory(support)
 
 # tests/unit/<name> tests the library slotkv_<name>.

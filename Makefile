@@ -1,0 +1,58 @@
+# Entry points over the CMake presets. `make help` lists them.
+
+JOBS ?= $(shell nproc)
+# One test runs up to nine servers and their clients.
+TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 2) / 3 )))
+PYTEST = /usr/bin/python3 -m pytest -n $(TEST_JOBS) $(PYTEST_FLAGS)
+PROGRAMS = slotkv-server slotkv slotkv-bench
+
+.DEFAULT_GOAL := build
+.NOTPARALLEL:
+.PHONY: build build-tests run test sanitize faults bench lint format clean help
+
+build: packages-build build/release/build.ninja ## Build the programs into build/release/bin
+	cmake --build build/release -j $(JOBS) --target $(PROGRAMS)
+
+build-tests: packages-build packages-test build/release/build.ninja
+	cmake --build build/release -j $(JOBS)
+
+run: build ## Serve a short checked on-sale on a local cluster
+	scripts/run_onsale.sh
+
+test: build-tests ## Run the unit, simulation, integration, client and short fault tests
+	scripts/create_environments.sh valkey redis
+	ctest --test-dir build/release -j $(JOBS) --output-on-failure
+	$(PYTEST)
+
+sanitize: packages-build packages-test build/sanitize/build.ninja ## Test under ASan and UBSan
+	cmake --build build/sanitize -j $(JOBS)
+	ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure
+	SLOTKV_PRESET=sanitize $(PYTEST) -m sanitize
+
+faults: TEST_JOBS = 1
+faults: build-tests ## Run every fault scenario at full size under checked load
+	$(PYTEST) tests/faults --full-size -v -rP
+
+bench: build ## Compare with Valkey and Redis (needs micromamba)
+	scripts/create_environments.sh valkey redis
+	scripts/run_benchmark.sh
+
+lint: packages-build packages-lint build/release/build.ninja ## Check format, lint rules and types
+	scripts/create_environments.sh lint
+	JOBS=$(JOBS) scripts/lint.sh
+
+format: packages-lint ## Format all C++ and Python files
+	scripts/create_environments.sh lint
+	scripts/lint.sh --format
+
+clean: ## Delete the build directory
+	rm -rf build
+
+help: ## List the targets
+	@sed -n 's/^\([a-z]*\):.*## /\1\t/p' Makefile | expand -t 10
+
+packages-%:
+	@scripts/install_packages.sh $*
+
+build/%/build.ninja:
+	cmake --preset $*

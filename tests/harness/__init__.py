@@ -1,0 +1,41 @@
+"""Runs real slotkv processes for pytest. The fixtures are in harness.fixtures."""
+
+from checker.resp import (
+    SLOT_COUNT,
+    Client,
+    ReplyError,
+    compute_slot,
+    convert_to_dict,
+    encode_command,
+    get_error_code,
+)
+from harness.cluster import Cluster, Shard
+from harness.keys import make_key, read_strings, scan_keys, write_strings
+from harness.node import Node
+from harness.onsale import OnsaleRun
+from harness.programs import REPOSITORY_ROOT, find_optional_program, get_program, run_program
+from harness.waiting import has_reply, wait_until
+
+__all__ = [
+    "REPOSITORY_ROOT",
+    "SLOT_COUNT",
+    "Client",
+    "Cluster",
+    "Node",
+    "OnsaleRun",
+    "ReplyError",
+    "Shard",
+    "compute_slot",
+    "convert_to_dict",
+    "encode_command",
+    "find_optional_program",
+    "get_error_code",
+    "get_program",
+    "has_reply",
+    "make_key",
+    "read_strings",
+    "run_program",
+    "scan_keys",
+    "wait_until",
+    "write_strings",
+]

@@ -1,0 +1,238 @@
+"""A cluster of real server processes on loopback."""
+
+import shutil
+import signal
+import tempfile
+import uuid
+from collections.abc import Mapping
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from checker.resp import Argument, Reply, ReplyError, compute_slot, get_error_code
+from harness.network import PeerNetwork
+from harness.node import Node
+from harness.ports import reserve_port_range
+from harness.programs import BUILD_DIRECTORY, run_program
+from harness.waiting import wait_until
+
+NODES_PER_SHARD = 3
+LOG_TAIL_LINE_COUNT = 60
+
+
+@dataclass
+class Shard:
+    nodes: list[Node]
+
+    def wait_for_primary(self, excluded: Node | None = None) -> Node:
+        """Returns the only running, unpaused node besides `excluded` that reports being primary."""
+
+        def find_primary() -> Node | None:
+            primaries = [
+                node
+                for node in self.nodes
+                if node is not excluded and node.is_running() and not node.is_paused
+                if node.get_info("replication")["role"] == "master"
+            ]
+            return primaries[0] if len(primaries) == 1 else None
+
+        return wait_until(find_primary, f"{self.nodes} have one primary")
+
+    def get_replicas(self) -> list[Node]:
+        primary = self.wait_for_primary()
+        return [node for node in self.nodes if node is not primary]
+
+    def get_slots(self) -> list[int]:
+        primary = self.wait_for_primary()
+        return [
+            slot
+            for first, last, owner, *_ in primary.execute("CLUSTER", "SLOTS")
+            if owner[1] == primary.port
+            for slot in range(first, last + 1)
+        ]
+
+    def wait_until_replicated(self) -> None:
+        """Waits until every running node serves all writes acknowledged before this call."""
+        self.wait_for_primary()
+        # On a replica, a keyspace-wide command first waits for a new entry from the primary.
+        nodes = [node for node in self.nodes if node.is_running() and not node.is_paused]
+        wait_until(lambda: [node.execute("DBSIZE") for node in nodes], f"{nodes} serve reads", 60)
+
+
+class Cluster:
+    """Owns the processes, ports and files of its nodes until close is called.
+
+    `settings` maps server flags, named without dashes in front, to values. `fault_injection`
+    enables `network` and Node.set_disk_fault.
+    """
+
+    def __init__(
+        self,
+        settings: Mapping[str, object] | None = None,
+        *,
+        password: str | None = None,
+        fault_injection: bool = False,
+    ) -> None:
+        self.nodes: list[Node] = []
+        self.shards: list[Shard] = []  # Ordered by first slot at creation.
+        self.password = password
+        self._resources = ExitStack()
+        self._root_directory = self._create_temporary_directory(None)
+        self.directory = self._root_directory / "cluster"
+        self.marker_directory = self._create_temporary_directory("/dev/shm")
+        self.password_path = self._root_directory / "password"
+        self._settings = {"marker-dir": self.marker_directory, **(settings or {})}
+        self._environment: dict[str, str] = {}
+        self._network: PeerNetwork | None = None
+        if password is not None:
+            self._write_credentials(password)
+        if fault_injection:
+            self._enable_fault_injection()
+
+    @property
+    def network(self) -> PeerNetwork:
+        assert self._network is not None, "network faults need fault_injection=True"
+        return self._network
+
+    def start(self, shard_count: int) -> None:
+        """Creates `shard_count` shards with `slotkv local start`."""
+        self._create_nodes(self.directory, shard_count * NODES_PER_SHARD)
+        flags = [text for name, value in self._settings.items() for text in (f"--{name}", value)]
+        base_port = self.nodes[0].port
+        self.run_local_start("--shards", shard_count, "--base-port", base_port, "--", *flags)
+        self.discover_shards()
+
+    def run_local_start(self, *arguments: object) -> None:
+        """Runs `slotkv local start`, which without `arguments` reopens the directory."""
+        try:
+            command = ["local", "start", "--dir", self.directory, *arguments]
+            run_program("slotkv", *command, environment=self._environment)
+        finally:
+            for node in self.nodes:
+                node.attach_process()
+
+    def start_spare_nodes(self, count: int) -> list[Node]:
+        """Starts `count` servers that belong to no shard."""
+        nodes = self._create_nodes(self._root_directory / "spare", count)
+        for node in nodes:
+            node.directory.mkdir(parents=True)
+            node.update_config({"port": node.port, "data-dir": node.data_directory})
+            node.update_config(self._settings)
+            node.start()
+        return nodes
+
+    def discover_shards(self) -> None:
+        """Rebuilds `shards` from CLUSTER SLOTS, once each has all its nodes listed."""
+
+        def find_shards() -> list[Shard] | None:
+            ranges = sorted(self.get_seed().execute("CLUSTER", "SLOTS"))
+            groups = dict.fromkeys(tuple(sorted(node[1] for node in row[2:])) for row in ranges)
+            if any(len(ports) != NODES_PER_SHARD for ports in groups):
+                return None
+            return [Shard([self.get_node(port) for port in ports]) for ports in groups]
+
+        self.shards = wait_until(find_shards, "CLUSTER SLOTS lists every node")
+
+    def get_node(self, port: int) -> Node:
+        return next(node for node in self.nodes if node.port == port)
+
+    def get_seed(self) -> Node:
+        """Returns the first running, unpaused node."""
+        return next(node for node in self.nodes if node.is_running() and not node.is_paused)
+
+    def find_shard(self, key: str) -> Shard:
+        """Returns the shard that owns the slot of `key`."""
+        slot = compute_slot(key)
+        return wait_until(
+            lambda: next((shard for shard in self.shards if slot in shard.get_slots()), None),
+            f"slot {slot} has an owner",
+        )
+
+    def execute(self, *command: Argument) -> Reply:
+        """Runs a keyed command on its primary, retrying only where nothing was applied."""
+
+        def try_execute() -> list[Reply] | None:
+            node = self.get_seed()
+            for _ in self.nodes:
+                if node.is_paused:
+                    break
+                with node.connect() as client:
+                    try:
+                        reply = client.try_execute(*command)
+                    except OSError as error:
+                        raise AssertionError(f"{node} did not answer {command}") from error
+                if get_error_code(reply) != "MOVED":
+                    return None if get_error_code(reply) in ("ASK", "CLUSTERDOWN") else [reply]
+                node = self.get_node(int(str(reply).rpartition(":")[2]))
+            return None
+
+        [reply] = wait_until(try_execute, f"a primary accepts {command[:2]}")
+        if isinstance(reply, ReplyError):
+            raise reply
+        return reply
+
+    def wait_until_replicated(self) -> None:
+        for shard in self.shards:
+            shard.wait_until_replicated()
+
+    def format_logs(self) -> str:
+        """Returns the end of each node's log."""
+        return "\n".join(
+            line
+            for node in self.nodes
+            for line in [f"--- {node} ---", *node.read_log().splitlines()[-LOG_TAIL_LINE_COUNT:]]
+        )
+
+    def close(self) -> None:
+        """Stops the nodes and deletes their files. Fails if a node crashed or ignores SIGTERM."""
+        with self._resources:
+            running_nodes = [node for node in self.nodes if node.is_running()]
+            for node in running_nodes:
+                node.resume()
+                node.send_signal(signal.SIGTERM)
+            failures = []
+            for node in running_nodes:
+                with suppress(AssertionError):
+                    node.wait_for_exit()
+                if node.is_running():
+                    failures.append(f"{node} did not exit after SIGTERM")
+            failures += filter(None, (node.find_failure() for node in self.nodes))
+            if failures:
+                raise AssertionError("\n".join([*failures, self.format_logs()]))
+
+    def _create_temporary_directory(self, parent: str | None) -> Path:
+        directory = tempfile.mkdtemp(prefix="slotkv-test-", dir=parent)
+        self._resources.callback(shutil.rmtree, directory)
+        return Path(directory)
+
+    def _write_credentials(self, password: str) -> None:
+        secret_path = self._root_directory / "cluster-secret"
+        for path, content in ((self.password_path, password), (secret_path, uuid.uuid4().hex)):
+            path.touch(mode=0o600)
+            path.write_text(content)
+        self._settings |= {"password-file": self.password_path, "cluster-secret-file": secret_path}
+
+    def _enable_fault_injection(self) -> None:
+        self._network = PeerNetwork()
+        self._resources.callback(self._network.close)
+        self._environment = {
+            "LD_PRELOAD": str(BUILD_DIRECTORY / "tests/harness/libfault_injection.so"),
+            "ASAN_OPTIONS": "verify_asan_link_order=0",
+        }
+
+    def _create_nodes(self, parent: Path, count: int) -> list[Node]:
+        nodes = [
+            Node(parent / str(port), self.marker_directory, self._environment, self.password)
+            for port in self._resources.enter_context(reserve_port_range(count))
+        ]
+        self._resources.callback(_kill_running_nodes, nodes)
+        self.nodes += nodes
+        if self._network is not None:
+            self._network.add_links(self.nodes)
+        return nodes
+
+
+def _kill_running_nodes(nodes: list[Node]) -> None:
+    for node in nodes:
+        if node.is_running():
+            node.kill()

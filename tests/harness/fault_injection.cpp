@@ -1,0 +1,144 @@
+// An LD_PRELOAD library that injects faults into an unmodified `slotkv-server --config D/PORT/...`.
+// It has no effect on a process with other arguments.
+//
+// - Outgoing connections go to the proxies of network.py, at 127.1.(PORT / 256).(PORT % 256).
+// - While D/PORT/disk_full exists, writes to files under D/PORT/data fail with ENOSPC.
+// - While D/PORT/disk_stalled exists, those writes and all syncs block.
+// - While D/PORT/sync_stalled exists, only syncs block.
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <climits>
+#include <cstdint>
+#include <cstdio>
+#include <cstdlib>
+#include <string_view>
+
+namespace {
+
+using PathBuffer = std::array<char, PATH_MAX>;
+
+constexpr uint32_t kProxyNetwork = 0x7F010000;  // 127.1.0.0
+constexpr useconds_t kPollIntervalMicroseconds = 2000;
+
+std::string_view node_directory;  // Points into argv. Empty if the process is not a server.
+uint16_t node_port = 0;
+
+// glibc passes the arguments of main to ELF constructors.
+__attribute__((constructor)) void parse_arguments(int argument_count, char** arguments) {
+  if (argument_count < 3 || std::string_view(arguments[1]) != "--config") {
+    return;
+  }
+  const std::string_view config_path = arguments[2];
+  node_directory = {config_path.data(), config_path.rfind('/')};
+  const char* port_text = node_directory.data() + node_directory.rfind('/') + 1;
+  node_port = static_cast<uint16_t>(std::strtoul(port_text, nullptr, 10));
+}
+
+PathBuffer make_node_path(const char* name) {
+  PathBuffer path;
+  std::snprintf(path.data(), path.size(), "%.*s/%s", static_cast<int>(node_directory.size()),
+                node_directory.data(), name);
+  return path;
+}
+
+bool is_fault_active(const char* name) {
+  return !node_directory.empty() && access(make_node_path(name).data(), F_OK) == 0;
+}
+
+bool is_data_file(int descriptor) {
+  PathBuffer link_path;
+  std::snprintf(link_path.data(), link_path.size(), "/proc/self/fd/%d", descriptor);
+  PathBuffer file_path;
+  const ssize_t size = readlink(link_path.data(), file_path.data(), file_path.size());
+  return size > 0 &&
+         std::string_view(file_path.data(), size).starts_with(make_node_path("data").data());
+}
+
+void wait_until_cleared(const char* fault_name) {
+  while (is_fault_active(fault_name)) {
+    usleep(kPollIntervalMicroseconds);
+  }
+}
+
+// Returns false, with errno set, if a write to `descriptor` must fail.
+bool admit_write(int descriptor) {
+  if ((!is_fault_active("disk_stalled") && !is_fault_active("disk_full")) ||
+      !is_data_file(descriptor)) {
+    return true;
+  }
+  wait_until_cleared("disk_stalled");
+  if (is_fault_active("disk_full")) {
+    errno = ENOSPC;
+    return false;
+  }
+  return true;
+}
+
+void wait_until_sync_allowed() {
+  wait_until_cleared("disk_stalled");
+  wait_until_cleared("sync_stalled");
+}
+
+// Returns the definition of `name` that the interposed function `Function` hides.
+template <auto Function>
+auto find_original(const char* name) {
+  static const auto original = reinterpret_cast<decltype(Function)>(dlsym(RTLD_NEXT, name));
+  return original;
+}
+
+}  // namespace
+
+// The system headers declare these functions with reserved parameter names.
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+extern "C" {
+
+int connect(int descriptor, const sockaddr* address, socklen_t size) {
+  sockaddr_in proxy_address{};
+  if (node_port != 0 && address->sa_family == AF_INET) {
+    proxy_address = *reinterpret_cast<const sockaddr_in*>(address);
+    proxy_address.sin_addr.s_addr = htonl(kProxyNetwork | node_port);
+    address = reinterpret_cast<const sockaddr*>(&proxy_address);
+  }
+  return find_original<connect>("connect")(descriptor, address, size);
+}
+
+ssize_t write(int descriptor, const void* data, size_t size) {
+  return admit_write(descriptor) ? find_original<write>("write")(descriptor, data, size) : -1;
+}
+
+ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
+  return admit_write(descriptor) ? find_original<pwrite>("pwrite")(descriptor, data, size, offset)
+                                 : -1;
+}
+
+ssize_t pwritev(int descriptor, const iovec* buffers, int count, off_t offset) {
+  return admit_write(descriptor)
+             ? find_original<pwritev>("pwritev")(descriptor, buffers, count, offset)
+             : -1;
+}
+
+int fallocate(int descriptor, int mode, off_t offset, off_t size) {
+  return admit_write(descriptor)
+             ? find_original<fallocate>("fallocate")(descriptor, mode, offset, size)
+             : -1;
+}
+
+int fdatasync(int descriptor) {
+  wait_until_sync_allowed();
+  return find_original<fdatasync>("fdatasync")(descriptor);
+}
+
+int fsync(int descriptor) {
+  wait_until_sync_allowed();
+  return find_original<fsync>("fsync")(descriptor);
+}
+
+}  // extern "C"
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -1,0 +1,91 @@
+"""The pytest plugin: fixtures, options, and server logs in failure reports."""
+
+import resource
+from collections.abc import Callable, Generator, Iterator, Mapping
+from contextlib import ExitStack
+from typing import Any
+
+import pytest
+
+from harness.cluster import Cluster, Shard
+from harness.onsale import OnsaleRun
+from harness.ports import reserve_port_range
+
+CLUSTERS_KEY = pytest.StashKey[list[Cluster]]()
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption(
+        "--full-size",
+        action="store_true",
+        help="run the fault scenarios at their full load and duration",
+    )
+
+
+def pytest_configure() -> None:
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
+    report = (yield).get_result()
+    if report.failed and report.when != "teardown":
+        for cluster in item.stash.get(CLUSTERS_KEY, []):
+            report.sections.append(("server logs", cluster.format_logs()))
+
+
+@pytest.fixture
+def cleanup() -> Iterator[ExitStack]:
+    """An ExitStack that unwinds after the test."""
+    with ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def reserve_ports(cleanup: ExitStack) -> Callable[[int], range]:
+    """Reserves a number of consecutive ports for the test."""
+    return lambda count: cleanup.enter_context(reserve_port_range(count))
+
+
+@pytest.fixture
+def start_cluster(request: pytest.FixtureRequest, cleanup: ExitStack) -> Callable[..., Cluster]:
+    """Starts a Cluster. With shard_count=0 it has no nodes until start_spare_nodes is called."""
+
+    def start(
+        shard_count: int = 1, settings: Mapping[str, object] | None = None, **options: Any
+    ) -> Cluster:
+        cluster = Cluster(settings, **options)
+        cleanup.callback(cluster.close)
+        request.node.stash.setdefault(CLUSTERS_KEY, []).append(cluster)
+        if shard_count > 0:
+            cluster.start(shard_count)
+        return cluster
+
+    return start
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    """A new cluster of two shards."""
+    return start_cluster(2)
+
+
+@pytest.fixture
+def shard(start_cluster: Callable[..., Cluster]) -> Shard:
+    """The only shard of a new cluster."""
+    return start_cluster(1).shards[0]
+
+
+@pytest.fixture
+def start_onsale(
+    cleanup: ExitStack, tmp_path_factory: pytest.TempPathFactory
+) -> Callable[..., OnsaleRun]:
+    """Starts `slotkv-bench onsale` against a cluster, with further flags."""
+
+    def start(cluster: Cluster, *flags: object) -> OnsaleRun:
+        run = OnsaleRun(cluster.get_seed(), tmp_path_factory.mktemp("onsale"), *flags)
+        cleanup.callback(run.close)
+        return run
+
+    return start

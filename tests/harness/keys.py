@@ -1,0 +1,56 @@
+"""Builds keys in chosen slots, and reads and writes them in bulk."""
+
+import functools
+import itertools
+from collections.abc import Iterable, Mapping, Sequence
+
+from checker.resp import SLOT_COUNT, Argument, Client, Command, Reply, ReplyError, compute_slot
+
+PIPELINE_DEPTH = 500
+
+
+@functools.cache
+def _compute_tags_by_slot() -> dict[int, str]:
+    tags: dict[int, str] = {}
+    candidates = map(str, itertools.count())
+    while len(tags) < SLOT_COUNT:
+        tag = next(candidates)
+        tags.setdefault(compute_slot(tag), tag)
+    return tags
+
+
+def make_key(slot: int, name: object = "key") -> str:
+    """Returns "name:{tag}" with a hash tag that maps to `slot`."""
+    return f"{name}:{{{_compute_tags_by_slot()[slot]}}}"
+
+
+def execute_in_batches(client: Client, commands: Sequence[Command]) -> list[Reply]:
+    """Pipelines any number of `commands`, and raises the first error reply."""
+    replies = []
+    for start in range(0, len(commands), PIPELINE_DEPTH):
+        for reply in client.execute_pipeline(commands[start : start + PIPELINE_DEPTH]):
+            if isinstance(reply, ReplyError):
+                raise reply
+            replies.append(reply)
+    return replies
+
+
+def write_strings(client: Client, values: Mapping[str, str], *set_options: Argument) -> None:
+    execute_in_batches(client, [["SET", *item, *set_options] for item in values.items()])
+
+
+def read_strings(client: Client, keys: Iterable[str]) -> dict[str, str | None]:
+    key_list = list(keys)
+    replies = execute_in_batches(client, [["GET", key] for key in key_list])
+    return dict(zip(key_list, replies, strict=True))
+
+
+def scan_keys(client: Client, *scan_options: Argument) -> set[str]:
+    """Returns the keys of one complete SCAN iteration."""
+    keys: set[str] = set()
+    cursor = "0"
+    while True:
+        cursor, page = client.execute("SCAN", cursor, "COUNT", 1000, *scan_options)
+        keys.update(page)
+        if cursor == "0":
+            return keys

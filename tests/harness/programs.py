@@ -1,0 +1,57 @@
+"""Locates and runs the programs under test. SLOTKV_PRESET selects the build."""
+
+import os
+import subprocess
+from collections.abc import Mapping
+from pathlib import Path
+
+import pytest
+
+REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = REPOSITORY_ROOT / "build" / os.environ.get("SLOTKV_PRESET", "release")
+
+
+def get_program(name: str) -> Path:
+    """Returns the path of slotkv, slotkv-server or slotkv-bench."""
+    return BUILD_DIRECTORY / "bin" / name
+
+
+def find_optional_program(environment: str, name: str) -> Path:
+    """Returns a program of scripts/environments.txt. If it is missing, skips, or fails in CI."""
+    path = REPOSITORY_ROOT / "build/environments" / environment / "bin" / name
+    if not path.exists():
+        reason = f"{path} is missing: put micromamba on PATH and run `make test`"
+        if os.environ.get("CI") == "true":
+            pytest.fail(reason)
+        pytest.skip(reason)
+    return path
+
+
+def run_program(
+    program: str | Path,
+    *arguments: object,
+    check: bool = True,
+    timeout: float = 120,
+    input_text: str = "",
+    environment: Mapping[str, str] | None = None,
+) -> subprocess.CompletedProcess[str]:
+    """Runs a built program given by name, or any given by Path, and captures its output.
+
+    With `check`, a nonzero exit status fails the test. `environment` adds variables.
+    """
+    path = program if isinstance(program, Path) else get_program(program)
+    result = subprocess.run(
+        [str(path), *map(str, arguments)],
+        input=input_text,
+        capture_output=True,
+        text=True,
+        errors="replace",
+        timeout=timeout,
+        env={**os.environ, **(environment or {})},
+    )
+    if check and result.returncode != 0:
+        raise AssertionError(
+            f"{' '.join(result.args)} exited with status {result.returncode}:\n"
+            f"{result.stdout}{result.stderr}"
+        )
+    return result
