@@ -48,6 +48,7 @@ class LogEntry {
   const LogEntryHeader& get_header() const { return header_; }
   LogPosition get_position() const { return header_.position; }
   std::string_view get_payload() const { return get_encoded().substr(kHeaderBytes); }
+  uint32_t get_checksum() const { return load_fixed<uint32_t>(bytes_.get()); }
   std::string_view get_encoded() const { return {bytes_.get(), size_}; }
 
  private:

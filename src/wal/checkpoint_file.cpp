@@ -1,0 +1,132 @@
+#include "wal/checkpoint_file.h"
+
+#include <array>
+
+#include "util/byte_size.h"
+#include "util/serialization.h"
+#include "wal/file_format.h"
+
+namespace slotkv {
+namespace {
+
+// Bounds the checkpoint data that can be queued in the device ahead of a log sync.
+constexpr uint64_t kMaxUnsyncedBytes = 2 * kMiB;
+
+class CheckpointReader {
+ public:
+  CheckpointReader(File& file, std::string name, uint64_t file_bytes)
+      : file_(file), name_(std::move(name)), file_bytes_(file_bytes) {}
+
+  Status load_file(const CheckpointReference& reference, StoredStateLoader& loader) {
+    Result<ByteReader> header = read_bytes(kFileHeaderBytes);
+    SLOTKV_RETURN_IF_ERROR(header);
+    SLOTKV_RETURN_IF_ERROR(read_file_header(*header, kCheckpointFile, name_));
+    for (uint64_t chunk_index = 0; chunk_index < reference.chunk_count; ++chunk_index) {
+      const Result<std::string_view> chunk = read_record();
+      SLOTKV_RETURN_IF_ERROR(chunk);
+      SLOTKV_RETURN_IF_ERROR(add_location(loader.load_checkpoint_chunk(*chunk)));
+    }
+    const Result<std::string_view> trailer = read_record();
+    SLOTKV_RETURN_IF_ERROR(trailer);
+    const std::optional<CheckpointMetadata> metadata = decode_value<CheckpointMetadata>(*trailer);
+    if (!metadata || metadata->position != reference.position) {
+      return make_corruption_error(name_, record_offset_, "metadata contradicts the state file");
+    }
+    return add_location(loader.load_checkpoint_metadata(*metadata));
+  }
+
+ private:
+  // The result is valid until the next read.
+  Result<ByteReader> read_bytes(uint64_t byte_count) {
+    if (byte_count > file_bytes_ - offset_) {
+      return make_corruption_error(name_, record_offset_, "record extends beyond the file");
+    }
+    char* bytes = buffer_.prepare_append(byte_count);
+    SLOTKV_RETURN_IF_ERROR(file_.read_at(offset_, {bytes, byte_count}));
+    offset_ += byte_count;
+    return ByteReader({bytes, byte_count});
+  }
+
+  Result<std::string_view> read_record() {
+    record_offset_ = offset_;
+    Result<ByteReader> reader = read_bytes(kRecordHeaderBytes);
+    SLOTKV_RETURN_IF_ERROR(reader);
+    const RecordHeader header = read_record_header(*reader);
+    reader = read_bytes(header.body_bytes);
+    SLOTKV_RETURN_IF_ERROR(reader);
+    if (header != make_record_header(reader->get_remaining())) {
+      return make_corruption_error(name_, record_offset_, "wrong record checksum");
+    }
+    return reader->get_remaining();
+  }
+
+  Status add_location(const Status& status) const {
+    if (!status) {
+      return make_error("cannot load {} at offset {}: {}", name_, record_offset_,
+                        status.get_error().message);
+    }
+    return {};
+  }
+
+  File& file_;
+  std::string name_;
+  uint64_t file_bytes_;
+  uint64_t offset_ = 0;
+  uint64_t record_offset_ = 0;
+  ByteBuffer buffer_;
+};
+
+}  // namespace
+
+Status CheckpointWriter::create_file() {
+  Result<std::unique_ptr<File>> file = file_system_.open_file(
+      format_file_name(kCheckpointFile, reference_.file_number), {.should_create = true});
+  SLOTKV_RETURN_IF_ERROR(file);
+  file_ = *std::move(file);
+  ByteBuffer header;
+  append_file_header(header, kCheckpointFile);
+  written_bytes_ = header.size();
+  return file_->write_at(0, header.get_view());
+}
+
+Status CheckpointWriter::append_chunk(std::string_view chunk) {
+  ++reference_.chunk_count;
+  SLOTKV_RETURN_IF_ERROR(append_record(chunk));
+  return written_bytes_ - synced_bytes_ >= kMaxUnsyncedBytes ? sync_file() : Status();
+}
+
+Result<CheckpointReference> CheckpointWriter::finish_file(const CheckpointMetadata& metadata) {
+  SLOTKV_RETURN_IF_ERROR(append_record(encode_value(metadata)));
+  SLOTKV_RETURN_IF_ERROR(sync_file());
+  SLOTKV_RETURN_IF_ERROR(file_system_.sync_directory());
+  reference_.position = metadata.position;
+  return reference_;
+}
+
+Status CheckpointWriter::append_record(std::string_view body) {
+  ByteBuffer header;
+  append_record_header(header, body);
+  SLOTKV_RETURN_IF_ERROR(
+      file_->write_parts_at(written_bytes_, std::array{header.get_view(), body}));
+  written_bytes_ += header.size() + body.size();
+  return {};
+}
+
+Status CheckpointWriter::sync_file() {
+  SLOTKV_RETURN_IF_ERROR(file_->sync_data());
+  file_->drop_cache();  // Only a restart reads the file.
+  synced_bytes_ = written_bytes_;
+  return {};
+}
+
+Status load_checkpoint(FileSystem& file_system, const CheckpointReference& reference,
+                       StoredStateLoader& loader) {
+  std::string name = format_file_name(kCheckpointFile, reference.file_number);
+  const Result<std::unique_ptr<File>> file = file_system.open_file(name, {});
+  SLOTKV_RETURN_IF_ERROR(file);
+  const Result<uint64_t> file_bytes = (*file)->get_size();
+  SLOTKV_RETURN_IF_ERROR(file_bytes);
+  return CheckpointReader(**file, std::move(name), *file_bytes).load_file(reference, loader);
+}
+
+}  // namespace slotkv

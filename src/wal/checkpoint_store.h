@@ -1,0 +1,46 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "wal/checkpoint_file.h"
+
+namespace slotkv {
+
+// The life cycle of checkpoint files: the bulk lane writes and removes them, and the log lane
+// activates them. A file is pinned while a state file may refer to it.
+class CheckpointStore {
+ public:
+  explicit CheckpointStore(FileSystem& file_system) : file_system_(file_system) {}
+
+  // Before the lanes start. Removes every checkpoint file except `active`.
+  Status open_store(const std::optional<CheckpointReference>& active);
+
+  // Bulk lane.
+  Status begin_checkpoint();
+  Status append_chunk(std::string_view chunk);
+  Status finish_checkpoint(const CheckpointMetadata& metadata);
+  Status abort_checkpoint();
+  Status remove_unused_files();
+
+  // Log lane.
+  Result<CheckpointReference> pin_finished_checkpoint();
+  // Reports that both state files refer to `active`.
+  void unpin_other_checkpoints(const std::optional<CheckpointReference>& active);
+
+ private:
+  // If `status` is an error, discards the unfinished checkpoint and fails its remaining requests.
+  Status abort_on_error(Status status);
+
+  FileSystem& file_system_;
+  std::optional<CheckpointWriter> writer_;
+  Error writer_error_ = {"no checkpoint has begun"};  // Why there is no writer.
+  uint64_t next_file_number_ = 1;
+
+  std::mutex mutex_;  // Guards the members below. Never held during I/O.
+  std::optional<CheckpointReference> finished_;
+  std::set<uint64_t> pinned_file_numbers_;
+};
+
+}  // namespace slotkv

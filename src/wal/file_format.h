@@ -1,0 +1,62 @@
+#pragma once
+
+// What the files of a data directory have in common: a versioned header, checksummed records and
+// numbered names. docs/formats.md describes the layouts.
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "util/byte_codec.h"
+#include "util/result.h"
+
+namespace slotkv {
+
+struct FileKind {
+  std::string_view name_prefix;
+  std::string_view magic;  // 8 bytes.
+  uint32_t version = 0;    // The version that this program writes, and the newest that it reads.
+};
+
+inline constexpr FileKind kStateFile = {"state-", "SLOTKVST", 1};
+inline constexpr FileKind kSegmentFile = {"log-", "SLOTKVLG", 1};
+inline constexpr FileKind kCheckpointFile = {"checkpoint-", "SLOTKVCP", 1};
+
+inline constexpr size_t kFileHeaderBytes = 16;
+inline constexpr size_t kRecordHeaderBytes = 12;
+
+std::string format_file_name(const FileKind& kind, uint64_t number);
+// Returns the numbers of the files of `kind` among `names`, in ascending order.
+std::vector<uint64_t> find_file_numbers(const FileKind& kind, std::span<const std::string> names);
+
+// Corruption means that synced data has changed or is missing. A node recovers from it with the
+// help of its peers, whereas any other error while loading needs an operator.
+Error make_corruption_error(std::string_view file_name, uint64_t offset, std::string_view reason);
+bool is_corruption_error(const Error& error);
+// Reports corruption unless the file is among the sorted `names`.
+Status require_file(const FileKind& kind, uint64_t number, std::span<const std::string> names);
+
+void append_file_header(ByteBuffer& output, const FileKind& kind);
+// An intact header of a newer version is an error, but not corruption.
+Status read_file_header(ByteReader& reader, const FileKind& kind, std::string_view file_name);
+
+struct RecordHeader {
+  uint64_t body_bytes = 0;
+  uint32_t checksum = 0;
+
+  friend bool operator==(const RecordHeader&, const RecordHeader&) = default;
+};
+
+RecordHeader make_record_header(std::string_view body);
+void append_record_header(ByteBuffer& output, std::string_view body);
+RecordHeader read_record_header(ByteReader& reader);
+
+// A file header and one record, with which state files and segments start.
+ByteBuffer encode_leading_record(const FileKind& kind, std::string_view body);
+Result<std::string_view> read_leading_record(ByteReader& reader, const FileKind& kind,
+                                             std::string_view file_name);
+
+}  // namespace slotkv

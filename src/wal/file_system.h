@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "util/byte_buffer.h"
+#include "util/result.h"
+
+namespace slotkv {
+
+// An open file, used by one thread at a time. A power loss keeps any subset of the blocks written
+// since the last sync, and never changes a byte that those writes left unchanged.
+class File {
+ public:
+  virtual ~File() = default;
+
+  virtual Result<uint64_t> get_size() = 0;
+  // Fills `destination` or fails.
+  virtual Status read_at(uint64_t offset, std::span<char> destination) = 0;
+  // Writes the concatenation of `parts`. After a failure any prefix may have been written.
+  virtual Status write_parts_at(uint64_t offset, std::span<const std::string_view> parts) = 0;
+  // After a failure, unsynced writes may stay readable and yet never reach the disk, even if a
+  // later sync succeeds. They must be written again.
+  virtual Status sync_data() = 0;
+  // Evicts the clean pages, so that reads return what the disk holds.
+  virtual void drop_cache() = 0;
+
+  Status write_at(uint64_t offset, std::string_view bytes) {
+    return write_parts_at(offset, {&bytes, 1});
+  }
+};
+
+struct OpenOptions {
+  bool should_create = false;  // If it is missing. An existing file is not truncated.
+  // Writes bypass the page cache where possible, and may zero the rest of their last block. The
+  // file cannot be read.
+  bool is_direct = false;
+};
+
+// The files of one data directory. The two disk lanes call it concurrently, for different files.
+// A power loss keeps any subset of the directory operations since the last sync_directory.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  // Returns the sorted names of the files and subdirectories.
+  virtual Result<std::vector<std::string>> list_names() = 0;
+  virtual Result<std::unique_ptr<File>> open_file(const std::string& name, OpenOptions options) = 0;
+  // Atomically replaces `new_name` if it exists.
+  virtual Status rename_file(const std::string& name, const std::string& new_name) = 0;
+  // Succeeds if the file is missing.
+  virtual Status remove_file(const std::string& name) = 0;
+  virtual Status sync_directory() = 0;
+  // Moves the file durably, and creates `subdirectory` if it is missing.
+  virtual Status move_to_subdirectory(const std::string& name, const std::string& subdirectory) = 0;
+};
+
+// Syncs the file, then replaces `contents` with what a power loss would leave of it.
+Status read_durable_file(FileSystem& file_system, const std::string& name, ByteBuffer& contents);
+
+}  // namespace slotkv

@@ -1,0 +1,266 @@
+#include "wal/posix_file_system.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <cstring>
+#include <filesystem>
+
+#include "util/byte_size.h"
+#include "util/file_descriptor.h"
+
+namespace slotkv {
+namespace {
+
+constexpr mode_t kFileMode = 0600;
+constexpr mode_t kDirectoryMode = 0700;
+
+Error make_path_error(std::string_view action, std::string_view path, int error_number = errno) {
+  return make_system_error(format_text("cannot {} {}", action, path), error_number);
+}
+
+class PosixFile : public File {
+ public:
+  PosixFile(FileDescriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  Result<uint64_t> get_size() override {
+    const off_t size = ::lseek(descriptor_.get(), 0, SEEK_END);
+    if (size < 0) {
+      return make_path_error("seek in", path_);
+    }
+    return static_cast<uint64_t>(size);
+  }
+
+  Status read_at(uint64_t offset, std::span<char> destination) override {
+    return read_at_least(offset, destination, destination.size());
+  }
+
+  Status write_parts_at(uint64_t offset, std::span<const std::string_view> parts) override {
+    vectors_.clear();
+    for (const std::string_view part : parts) {
+      vectors_.push_back({const_cast<char*>(part.data()), part.size()});
+    }
+    for (std::span<iovec> remaining = vectors_; !remaining.empty();) {
+      const ssize_t byte_count =
+          ::pwritev(descriptor_.get(), remaining.data(),
+                    static_cast<int>(std::min<size_t>(remaining.size(), IOV_MAX)),
+                    static_cast<off_t>(offset));
+      if (byte_count < 0) {
+        return make_path_error("write", path_);
+      }
+      offset += byte_count;
+      remaining = skip_bytes(remaining, byte_count);
+    }
+    return {};
+  }
+
+  Status sync_data() override {
+    if (::fdatasync(descriptor_.get()) != 0) {
+      return make_path_error("sync", path_);
+    }
+    return {};
+  }
+
+  void drop_cache() override { ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+
+ protected:
+  Status read_at_least(uint64_t offset, std::span<char> destination, size_t min_bytes) {
+    for (size_t filled_bytes = 0; filled_bytes < min_bytes;) {
+      const ssize_t byte_count =
+          ::pread(descriptor_.get(), destination.data() + filled_bytes,
+                  destination.size() - filled_bytes, static_cast<off_t>(offset + filled_bytes));
+      if (byte_count < 0) {
+        return make_path_error("read", path_);
+      }
+      if (byte_count == 0) {
+        return make_error("cannot read {}: it ends before offset {}", path_, offset + min_bytes);
+      }
+      filled_bytes += byte_count;
+    }
+    return {};
+  }
+
+ private:
+  static std::span<iovec> skip_bytes(std::span<iovec> vectors, size_t byte_count) {
+    for (; !vectors.empty() && vectors[0].iov_len <= byte_count; vectors = vectors.subspan(1)) {
+      byte_count -= vectors[0].iov_len;
+    }
+    if (!vectors.empty()) {
+      vectors[0] = {static_cast<char*>(vectors[0].iov_base) + byte_count,
+                    vectors[0].iov_len - byte_count};
+    }
+    return vectors;
+  }
+
+  FileDescriptor descriptor_;
+  std::string path_;
+  std::vector<iovec> vectors_;
+};
+
+// Extends each write to whole blocks, as O_DIRECT requires. It keeps the last partial block, so
+// sequential writes need no read.
+class DirectFile final : public PosixFile {
+ public:
+  using PosixFile::PosixFile;
+
+  Status write_parts_at(uint64_t offset, std::span<const std::string_view> parts) override {
+    char* buffer = buffer_->bytes.data();
+    size_t filled_bytes = offset % kBlockBytes;
+    uint64_t buffer_offset = offset - filled_bytes;
+    if (std::exchange(end_offset_, 0) != offset) {
+      SLOTKV_RETURN_IF_ERROR(read_at_least(buffer_offset, {buffer, kBlockBytes}, filled_bytes));
+    }
+    for (std::string_view part : parts) {
+      while (!part.empty()) {
+        if (filled_bytes == kBufferBytes) {
+          SLOTKV_RETURN_IF_ERROR(write_buffer(buffer_offset, filled_bytes));
+          buffer_offset += std::exchange(filled_bytes, 0);
+        }
+        const size_t byte_count = part.copy(buffer + filled_bytes, kBufferBytes - filled_bytes);
+        part.remove_prefix(byte_count);
+        filled_bytes += byte_count;
+      }
+    }
+    SLOTKV_RETURN_IF_ERROR(write_buffer(buffer_offset, filled_bytes));
+    const size_t partial_bytes = filled_bytes % kBlockBytes;
+    std::memmove(buffer, buffer + filled_bytes - partial_bytes, partial_bytes);
+    end_offset_ = buffer_offset + filled_bytes;
+    return {};
+  }
+
+ private:
+  static constexpr size_t kBlockBytes = 4 * kKiB;
+  static constexpr size_t kBufferBytes = 512 * kKiB;
+
+  struct alignas(kBlockBytes) AlignedBuffer {
+    std::array<char, kBufferBytes> bytes;
+  };
+
+  Status write_buffer(uint64_t offset, size_t filled_bytes) {
+    char* buffer = buffer_->bytes.data();
+    const size_t padded_bytes = (filled_bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+    std::fill(buffer + filled_bytes, buffer + padded_bytes, 0);
+    const std::string_view blocks(buffer, padded_bytes);
+    return PosixFile::write_parts_at(offset, {&blocks, 1});
+  }
+
+  std::unique_ptr<AlignedBuffer> buffer_ = std::make_unique_for_overwrite<AlignedBuffer>();
+  uint64_t end_offset_ = 0;  // The buffer starts with the partial block that ends here.
+};
+
+Status sync_directory_path(const std::filesystem::path& path) {
+  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory || ::fsync(directory.get()) != 0) {
+    return make_path_error("sync directory", path.native());
+  }
+  return {};
+}
+
+// Creates `path` and its missing ancestors, and syncs the parent of each.
+Status create_directories_durably(const std::filesystem::path& path) {
+  if (::access(path.c_str(), F_OK) == 0) {
+    return {};
+  }
+  if (errno != ENOENT) {
+    return make_path_error("access directory", path.native());
+  }
+  const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
+  SLOTKV_RETURN_IF_ERROR(create_directories_durably(parent));
+  if (::mkdir(path.c_str(), kDirectoryMode) != 0 && errno != EEXIST) {
+    return make_path_error("create directory", path.native());
+  }
+  return sync_directory_path(parent);
+}
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  PosixFileSystem(FileDescriptor directory, std::filesystem::path path)
+      : directory_(std::move(directory)), path_(std::move(path)) {}
+
+  Result<std::vector<std::string>> list_names() override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error) {
+      return make_path_error("list", path_.native(), error.value());
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Result<std::unique_ptr<File>> open_file(const std::string& name, OpenOptions options) override {
+    const int flags = O_RDWR | O_CLOEXEC | (options.should_create ? O_CREAT : 0);
+    FileDescriptor descriptor(::openat(directory_.get(), name.c_str(), flags, kFileMode));
+    if (!descriptor) {
+      return make_file_error("open", name);
+    }
+    // File systems without direct I/O refuse the flag.
+    if (options.is_direct && ::fcntl(descriptor.get(), F_SETFL, O_DIRECT) == 0) {
+      return {std::make_unique<DirectFile>(std::move(descriptor), path_ / name)};
+    }
+    return {std::make_unique<PosixFile>(std::move(descriptor), path_ / name)};
+  }
+
+  Status rename_file(const std::string& name, const std::string& new_name) override {
+    if (::renameat(directory_.get(), name.c_str(), directory_.get(), new_name.c_str()) != 0) {
+      return make_file_error("rename", name);
+    }
+    return {};
+  }
+
+  Status remove_file(const std::string& name) override {
+    if (::unlinkat(directory_.get(), name.c_str(), 0) != 0 && errno != ENOENT) {
+      return make_file_error("remove", name);
+    }
+    return {};
+  }
+
+  Status sync_directory() override {
+    if (::fsync(directory_.get()) != 0) {
+      return make_path_error("sync directory", path_.native());
+    }
+    return {};
+  }
+
+  Status move_to_subdirectory(const std::string& name, const std::string& subdirectory) override {
+    SLOTKV_RETURN_IF_ERROR(create_directories_durably(path_ / subdirectory));
+    SLOTKV_RETURN_IF_ERROR(rename_file(name, subdirectory + "/" + name));
+    SLOTKV_RETURN_IF_ERROR(sync_directory_path(path_ / subdirectory));
+    return sync_directory();
+  }
+
+ private:
+  Error make_file_error(std::string_view action, const std::string& name,
+                        int error_number = errno) const {
+    return make_path_error(action, (path_ / name).native(), error_number);
+  }
+
+  FileDescriptor directory_;
+  std::filesystem::path path_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& path) {
+  SLOTKV_RETURN_IF_ERROR(create_directories_durably(path));
+  FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory) {
+    return make_path_error("open data directory", path);
+  }
+  if (::flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
+    return errno == EWOULDBLOCK ? make_error("data directory {} is locked by another process", path)
+                                : make_path_error("lock data directory", path);
+  }
+  return {std::make_unique<PosixFileSystem>(std::move(directory), path)};
+}
+
+}  // namespace slotkv

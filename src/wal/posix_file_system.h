@@ -1,0 +1,13 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "wal/file_system.h"
+
+namespace slotkv {
+
+// Creates the directory `path` if it is missing, and locks it for the lifetime of the result.
+Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& path);
+
+}  // namespace slotkv

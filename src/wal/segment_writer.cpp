@@ -1,0 +1,78 @@
+#include "wal/segment_writer.h"
+
+#include <algorithm>
+
+namespace slotkv {
+
+SegmentWriter::SegmentWriter(SegmentPool& pool, Durability durability, uint64_t run_id,
+                             OpenSegment segment, LogLayout layout)
+    : pool_(pool),
+      durability_(durability),
+      run_id_(run_id),
+      segment_(std::move(segment)),
+      layout_(std::move(layout)),
+      synced_batch_count_(layout_.end.batch_count),
+      maintenance_offset_(segment_.capacity_bytes / 2) {}
+
+void SegmentWriter::invalidate_suffix(LogIndex first_index) {
+  layout_.last_index = std::min(layout_.last_index, first_index - 1);
+}
+
+Status SegmentWriter::append_batch(std::span<const LogEntry> entries) {
+  SLOTKV_CHECK(!entries.empty() && are_consecutive(entries));
+  const LogIndex first_index = entries.front().get_position().index;
+  if (first_index > layout_.last_index + 1) {
+    return make_error("cannot write log entry {}: the written log ends at index {}",
+                      first_index.value, layout_.last_index.value);
+  }
+
+  BatchHeader header = {.run_id = run_id_,
+                        .synced_batch_count = synced_batch_count_,
+                        .digest = compute_batch_digest(layout_.end.digest, run_id_, entries)};
+  parts_.resize(1);
+  for (const LogEntry& entry : entries) {
+    header.body_bytes += parts_.emplace_back(entry.get_encoded()).size();
+  }
+  if (!must_overwrite_tail_ &&
+      layout_.end.offset + kBatchHeaderBytes + header.body_bytes > segment_.capacity_bytes) {
+    switch_to_spare_segment();
+  }
+  header.salt = segment_.salt;
+  header_buffer_.clear();
+  append_batch_header(header_buffer_, header);
+  parts_.front() = header_buffer_.get_view();
+
+  must_overwrite_tail_ = true;
+  SLOTKV_RETURN_IF_ERROR(segment_.file->write_parts_at(layout_.end.offset, parts_));
+  if (durability_ == Durability::kFsync) {
+    SLOTKV_RETURN_IF_ERROR(sync_segment());
+    ++synced_batch_count_;
+  }
+  must_overwrite_tail_ = false;
+
+  layout_.end.advance_past(header);
+  layout_.last_index = entries.back().get_position().index;
+  LogIndex& max_index = layout_.extents.back().max_index;
+  max_index = std::max(max_index, layout_.last_index);
+  return {};
+}
+
+bool SegmentWriter::take_maintenance_request() {
+  if (layout_.end.offset < maintenance_offset_) {
+    return false;
+  }
+  maintenance_offset_ = layout_.end.offset + segment_.capacity_bytes / 2;
+  return true;
+}
+
+// Without a spare segment, the present one grows beyond its capacity.
+void SegmentWriter::switch_to_spare_segment() {
+  if (std::optional<OpenSegment> spare = pool_.take_spare_segment()) {
+    segment_ = *std::move(spare);
+    layout_.end = layout_.end.move_to_segment(segment_.number);
+    layout_.extents.push_back({.start = layout_.end});
+    maintenance_offset_ = segment_.capacity_bytes / 2;
+  }
+}
+
+}  // namespace slotkv

@@ -1,0 +1,76 @@
+#include "wal/state_store.h"
+
+#include "util/serialization.h"
+
+namespace slotkv {
+
+Status StateStore::load_state(std::span<const std::string> names) {
+  state_ = {};
+  intact_copy_index_ = 1;
+  // The first copy is durable before any other file is created.
+  bool is_state_required = !find_file_numbers(kSegmentFile, names).empty() ||
+                           !find_file_numbers(kCheckpointFile, names).empty();
+  Status corruption = require_file(kStateFile, 0, names);
+  for (size_t copy_index = 0; copy_index < kCopyCount; ++copy_index) {
+    if (!require_file(kStateFile, copy_index, names)) {
+      continue;
+    }
+    is_state_required |= copy_index > 0;
+    Result<DirectoryState> copy = read_copy(copy_index);
+    if (!copy && !is_corruption_error(copy.get_error())) {
+      return copy.get_error();
+    }
+    if (!copy) {
+      corruption = copy.get_error();
+    } else if (copy->generation > state_.generation) {
+      state_ = *std::move(copy);
+      intact_copy_index_ = copy_index;
+    }
+  }
+  last_generation_ = state_.generation;
+  if (state_.generation == 0 && is_state_required) {
+    return corruption;
+  }
+  return {};
+}
+
+Status StateStore::write_state(DirectoryState state) {
+  state.generation = ++last_generation_;
+  const ByteBuffer contents = encode_leading_record(kStateFile, encode_value(state));
+  for (size_t step = 0; step < kCopyCount; ++step) {
+    const size_t copy_index = 1 - intact_copy_index_;
+    SLOTKV_RETURN_IF_ERROR(write_copy(copy_index, contents.get_view()));
+    intact_copy_index_ = copy_index;
+  }
+  state_ = std::move(state);
+  return {};
+}
+
+Result<DirectoryState> StateStore::read_copy(size_t copy_index) {
+  const std::string name = format_file_name(kStateFile, copy_index);
+  ByteBuffer contents;
+  SLOTKV_RETURN_IF_ERROR(read_durable_file(file_system_, name, contents));
+  ByteReader reader(contents.get_view());
+  const Result<std::string_view> body = read_leading_record(reader, kStateFile, name);
+  SLOTKV_RETURN_IF_ERROR(body);
+  std::optional<DirectoryState> state = decode_value<DirectoryState>(*body);
+  if (!state || state->generation == 0) {
+    return make_corruption_error(name, kFileHeaderBytes, "invalid state record");
+  }
+  return *std::move(state);
+}
+
+Status StateStore::write_copy(size_t copy_index, std::string_view contents) {
+  std::unique_ptr<File>& file = files_[copy_index];
+  if (!file) {
+    Result<std::unique_ptr<File>> opened =
+        file_system_.open_file(format_file_name(kStateFile, copy_index), {.should_create = true});
+    SLOTKV_RETURN_IF_ERROR(opened);
+    SLOTKV_RETURN_IF_ERROR(file_system_.sync_directory());
+    file = *std::move(opened);
+  }
+  SLOTKV_RETURN_IF_ERROR(file->write_at(0, contents));
+  return file->sync_data();
+}
+
+}  // namespace slotkv
