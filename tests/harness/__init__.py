@@ -9,8 +9,9 @@ from checker.resp import (
     encode_command,
     get_error_code,
 )
+from harness.assertions import assert_shard_contents, make_redirect
 from harness.cluster import Cluster, Shard
-from harness.keys import make_key, read_strings, scan_keys, write_strings
+from harness.keys import make_key, make_strings, read_strings, scan_keys, write_strings
 from harness.node import Node
 from harness.onsale import OnsaleRun
 from harness.programs import REPOSITORY_ROOT, find_optional_program, get_program, run_program
@@ -25,6 +26,7 @@ __all__ = [
     "OnsaleRun",
     "ReplyError",
     "Shard",
+    "assert_shard_contents",
     "compute_slot",
     "convert_to_dict",
     "encode_command",
@@ -33,6 +35,8 @@ __all__ = [
     "get_program",
     "has_reply",
     "make_key",
+    "make_redirect",
+    "make_strings",
     "read_strings",
     "run_program",
     "scan_keys",

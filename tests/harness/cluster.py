@@ -18,6 +18,12 @@ from harness.waiting import wait_until
 
 NODES_PER_SHARD = 3
 LOG_TAIL_LINE_COUNT = 60
+# Keeps a loaded test machine from causing a failover that the test did not ask for.
+EXTENDED_TIMEOUTS = {
+    "election-timeout-ms": 2000,
+    "disk-stall-timeout-ms": 10000,
+    "unavailable-timeout-ms": 3000,
+}
 
 
 @dataclass
@@ -63,7 +69,7 @@ class Cluster:
     """Owns the processes, ports and files of its nodes until close is called.
 
     `settings` maps server flags, named without dashes in front, to values. `fault_injection`
-    enables `network` and Node.set_disk_fault.
+    enables `network` and Node.set_disk_fault. `default_timeouts` leaves out EXTENDED_TIMEOUTS.
     """
 
     def __init__(
@@ -72,6 +78,7 @@ class Cluster:
         *,
         password: str | None = None,
         fault_injection: bool = False,
+        default_timeouts: bool = False,
     ) -> None:
         self.nodes: list[Node] = []
         self.shards: list[Shard] = []  # Ordered by first slot at creation.
@@ -81,7 +88,8 @@ class Cluster:
         self.directory = self._root_directory / "cluster"
         self.marker_directory = self._create_temporary_directory("/dev/shm")
         self.password_path = self._root_directory / "password"
-        self._settings = {"marker-dir": self.marker_directory, **(settings or {})}
+        timeouts = {} if default_timeouts else EXTENDED_TIMEOUTS
+        self._settings = {"marker-dir": self.marker_directory, **timeouts, **(settings or {})}
         self._environment: dict[str, str] = {}
         self._network: PeerNetwork | None = None
         if password is not None:

@@ -54,3 +54,14 @@ def scan_keys(client: Client, *scan_options: Argument) -> set[str]:
         keys.update(page)
         if cursor == "0":
             return keys
+
+
+def make_strings(
+    count: int, slots: Sequence[int] = range(SLOT_COUNT), prefix: str = "key", value_size: int = 0
+) -> dict[str, str]:
+    """Returns `count` keys spread over `slots`, with distinct values padded to `value_size`."""
+    names = (f"{prefix}:{index}" for index in range(count))
+    return {
+        make_key(slot, name): name.ljust(value_size, ".")
+        for slot, name in zip(itertools.cycle(slots), names)
+    }

@@ -161,6 +161,18 @@ class Node:
         self.wipe_disk()
         (self.directory / "saved_data").rename(self.data_directory)
 
+    def corrupt_disk(self, pattern: bytes) -> None:
+        """Flips one bit in the first occurrence of `pattern` in each data file that has one."""
+        assert not self.is_running(), f"{self} must be stopped"
+        corrupted_count = 0
+        for path in filter(Path.is_file, self.data_directory.rglob("*")):
+            content = bytearray(path.read_bytes())
+            if (offset := content.find(pattern)) >= 0:
+                content[offset] ^= 1
+                path.write_bytes(content)
+                corrupted_count += 1
+        assert corrupted_count > 0, f"no file of {self} contains {pattern!r}"
+
     def discard_marker(self) -> None:
         """Makes the next start find no marker file, as after a reboot of the machine."""
         self._marker_directory /= f"reboot-{self.port}"
