@@ -12,6 +12,8 @@ std::vector<CommandSpec> collect_family_commands() {
       // cluster/
 
       // transfer/
+      get_import_commands(),
+      get_migration_commands(),
 
       // Transactions.
   };

@@ -20,6 +20,8 @@ std::vector<CommandSpec> collect_family_commands();
 // cluster/
 
 // transfer/
+std::span<const CommandSpec> get_import_commands();
+std::span<const CommandSpec> get_migration_commands();
 
 // Transactions.
 

@@ -12,6 +12,13 @@ struct TransferConfig {
   Duration import_grace = 5s;
   // An open import rolls back after this long without a newly applied command.
   Duration import_idle_timeout = 30s;
+  // A migration that can still roll back does so after this long without a message from its peer.
+  Duration migration_timeout = 10s;
+  // A source resumes writes if its target has not prepared within this time, and tries again later
+  // with twice the time.
+  Duration freeze_timeout = 250ms;
+  // The migration data that one target has not acknowledged yet.
+  size_t max_window_bytes = 2 * kMiB;
   // The migration data, and the import input, that one loop iteration processes.
   size_t max_bytes_per_iteration = 256 * kKiB;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -7,22 +8,13 @@
 #include "storage/keyspace.h"
 #include "topology/cluster_map.h"
 #include "transfer/transfer_config.h"
-#include "util/memory_limits.h"
+#include "transfer/transfer_environment.h"
 #include "util/peer_sender.h"
 
 namespace slotkv {
 
-// The node's situation during one batch.
-struct TransferEnvironment {
-  MonotonicTime now;
-  UnixTime shard_time;
-  ShardId shard_id;
-  NodeId node_id;
-  uint64_t primary_term = 0;  // Zero unless this node serves as the primary.
-  bool has_proposal_capacity = false;
-  MemoryLimits memory_limits;        // The smallest member's.
-  uint64_t source_buffer_bytes = 0;  // Input buffered for the connections of import sources.
-};
+class ImportJobs;
+class MigrationControl;
 
 enum class MovePhase : uint8_t {
   kMigrating,  // Source: writes have stopped.
@@ -92,6 +84,19 @@ class TransferManager {
   std::vector<MovingSlot> list_moving_slots() const;
   // Whether a job runs, or a decision is not yet confirmed by its target.
   bool has_unfinished_jobs() const;
+  // The part of the import budget that is set aside for buffered input.
+  uint64_t get_max_source_buffer_bytes() const;
+
+  // The operations behind the client commands.
+  ImportJobs& get_imports();
+  MigrationControl& get_migrations();
+
+ private:
+  struct Components;
+
+  void process_messages();
+
+  std::unique_ptr<Components> components_;
 };
 
 }  // namespace slotkv

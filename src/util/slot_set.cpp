@@ -25,6 +25,12 @@ void SlotSet::insert_range(SlotRange range) {
   ranges.insert(ranges.erase(merged_begin, merged_end), range);
 }
 
+void SlotSet::insert_set(const SlotSet& other) {
+  for (const SlotRange range : other.ranges) {
+    insert_range(range);
+  }
+}
+
 bool SlotSet::is_valid() const {
   return std::ranges::adjacent_find(ranges, [](SlotRange lower, SlotRange upper) {
            return !has_gap_between(lower, upper);

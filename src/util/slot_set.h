@@ -24,6 +24,7 @@ struct SlotSet {
 
   void insert_range(SlotRange range);
   void insert_slot(Slot slot) { insert_range({slot, slot}); }
+  void insert_set(const SlotSet& other);
 
   bool is_valid() const;
   bool is_empty() const { return ranges.empty(); }

@@ -1,0 +1,145 @@
+#include "commands/command_context.h"
+#include "commands/command_errors.h"
+#include "commands/command_families.h"
+#include "commands/transfer/transfer_command_support.h"
+#include "transfer/import_jobs.h"
+#include "transfer/transfer_manager.h"
+
+namespace slotkv {
+namespace {
+
+// Runs the write command `request` and discards its reply, unless that is an error.
+Status execute_staged_write(const Request& request, KeyWriter& writer, UnixTime now,
+                            Random& random) {
+  ByteBuffer output;
+  ReplyWriter reply(output, RespVersion::kResp2);
+  WriteContext context{{request.arguments, request.keys, now, random}, writer};
+  std::get<WriteHandler>(request.command->handler)(context, reply);
+  if (reply.has_error()) {
+    const std::string_view line = output.get_view();
+    return Error{std::string(line.substr(1, line.find('\r') - 1))};
+  }
+  return {};
+}
+
+void write_summary(const ImportSummary& summary, ReplyWriter& reply) {
+  reply.write_map_header(7);
+  reply.write_bulk_string("id");
+  reply.write_bulk_string(summary.id);
+  reply.write_bulk_string("state");
+  reply.write_bulk_string(summary.state);
+  reply.write_bulk_string("command_count");
+  reply.write_count(summary.command_count);
+  reply.write_bulk_string("key_count");
+  reply.write_count(summary.keys.key_count);
+  reply.write_bulk_string("bytes");
+  reply.write_count(summary.keys.memory_bytes);
+  reply.write_bulk_string("source_count");
+  reply.write_count(summary.source_count);
+  reply.write_bulk_string("reason");
+  reply.write_bulk_string(summary.reason);
+}
+
+// IMPORT BEGIN id SLOTSRANGE first last [first last ...] [REPLACE]
+void execute_import_begin(ServerContext& context, ReplyWriter& reply) {
+  Arguments remaining = context.arguments.subspan(3);
+  Result<SlotSet> slots = consume_slot_ranges(remaining, "replace");
+  if (!slots) {
+    return reply.write_error(slots.get_error());
+  }
+  if (remaining.size() > 1) {
+    return reply.write_error(kSyntaxError);
+  }
+  const MergePolicy policy =
+      remaining.empty() ? MergePolicy::kKeepLiveKeys : MergePolicy::kReplaceLiveKeys;
+  reply.write_status(context.node.transfers.get_imports().begin_import(
+      context.session.id, context.arguments[2], *std::move(slots), policy));
+}
+
+// IMPORT APPLY id source sequence command [argument ...]
+void execute_import_apply(ServerContext& context, ReplyWriter& reply) {
+  const int64_t sequence = parse_int64(context.arguments[4]).value_or(0);
+  if (sequence <= 0) {
+    return reply.write_error("ERR sequence must be a positive integer");
+  }
+  const Arguments arguments = context.arguments.subspan(5);
+  std::vector<SlotKey> keys;
+  const CommandSpec* spec = resolve_command(arguments, context.node.keyspace.get_hasher(), keys);
+  if (spec == nullptr) {
+    return reply.write_error(describe_invalid_request(arguments));
+  }
+  const Request request{spec, arguments, keys};
+  ImportCommand command{context.arguments[2], context.arguments[3], static_cast<uint64_t>(sequence),
+                        keys};
+  if (std::holds_alternative<WriteHandler>(spec->handler) && !spec->flags.is_keyspace_wide) {
+    command.execute = [&request](KeyWriter& writer, UnixTime now, Random& random) {
+      return execute_staged_write(request, writer, now, random);
+    };
+  } else if (spec->name != "ping") {
+    return reply.write_error(make_error(
+        "ERR IMPORT APPLY takes PING or a write command with keys, not '{}'", spec->name));
+  }
+  reply.write_status(
+      context.node.transfers.get_imports().apply_command(context.session.id, command));
+}
+
+// IMPORT COMMIT id command_count
+void execute_import_commit(ServerContext& context, ReplyWriter& reply) {
+  const int64_t command_count = parse_int64(context.arguments[3]).value_or(-1);
+  if (command_count < 0) {
+    return reply.write_error("ERR command_count must be a non-negative integer");
+  }
+  const Result<StepProgress> progress =
+      context.node.transfers.get_imports().commit_import(context.arguments[2], command_count);
+  if (!progress) {
+    return reply.write_error(progress.get_error());
+  }
+  reply_or_retry(*progress, context, reply);
+}
+
+// IMPORT ABORT id
+void execute_import_abort(ServerContext& context, ReplyWriter& reply) {
+  reply.write_status(context.node.transfers.get_imports().abort_import(context.arguments[2]));
+}
+
+// IMPORT STATUS id
+void execute_import_status(ServerContext& context, ReplyWriter& reply) {
+  const Result<ImportSummary> summary =
+      context.node.transfers.get_imports().describe_import(context.arguments[2]);
+  if (!summary) {
+    return reply.write_error(summary.get_error());
+  }
+  write_summary(*summary, reply);
+}
+
+// IMPORT LIST
+void execute_import_list(ServerContext& context, ReplyWriter& reply) {
+  const std::vector<ImportSummary> summaries = context.node.transfers.get_imports().list_imports();
+  reply.write_array_header(summaries.size());
+  for (const ImportSummary& summary : summaries) {
+    write_summary(summary, reply);
+  }
+}
+
+// clang-format off
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"import|abort", 3, execute_import_abort, {}, kChangesTransferJobs,
+     "Rolls an import back."},
+    {"import|apply", -6, execute_import_apply, {}, kChangesTransferJobs,
+     "Runs a numbered write command against an import's staging area."},
+    {"import|begin", -6, execute_import_begin, {}, kChangesTransferJobs,
+     "Opens an import into slots that this shard is to own."},
+    {"import|commit", 4, execute_import_commit, {}, kChangesTransferJobs,
+     "Publishes an import's keys and takes over its slots, atomically."},
+    {"import|list", 2, execute_import_list, {}, kReadsTransferJobs,
+     "Returns the status of the running and recent imports."},
+    {"import|status", 3, execute_import_status, {}, kReadsTransferJobs,
+     "Returns the state and counters of an import."},
+});
+// clang-format on
+
+}  // namespace
+
+std::span<const CommandSpec> get_import_commands() { return kCommands; }
+
+}  // namespace slotkv

@@ -1,0 +1,152 @@
+#include "commands/command_errors.h"
+#include "commands/command_families.h"
+#include "commands/transfer/transfer_command_support.h"
+#include "transfer/migration_control.h"
+#include "transfer/transfer_manager.h"
+
+namespace slotkv {
+namespace {
+
+// Adds the error code, which the errors of MigrationControl lack.
+void write_migration_status(const Status& status, ReplyWriter& reply) {
+  reply.write_status(status ? status : Error{"ERR " + status.get_error().message});
+}
+
+// Returns the shard of any of its members, or zero for an unknown `node_name`.
+ShardId find_shard_id(const ServerContext& context, std::string_view node_name) {
+  const NodeId node_id{parse_identifier(node_name).value_or(0)};
+  const ShardRecord* shard = context.node.cluster_map.find_shard_of_node(node_id);
+  return shard ? shard->id : ShardId{};
+}
+
+// Unlike format_slot_set, writes a single slot as a range: valkey-cli compares this text.
+std::string format_slot_ranges(const SlotSet& slots) {
+  std::string text;
+  for (const SlotRange range : slots.ranges) {
+    text += format_text("{}{}-{}", text.empty() ? "" : " ", range.first.value, range.last.value);
+  }
+  return text;
+}
+
+void write_summary(const MigrationSummary& summary, const ClusterMap& cluster_map,
+                   ReplyWriter& reply) {
+  const auto write_text = [&](std::string_view name, std::string_view value) {
+    reply.write_bulk_string(name);
+    reply.write_bulk_string(value);
+  };
+  const auto write_number = [&](std::string_view name, uint64_t value) {
+    reply.write_bulk_string(name);
+    reply.write_count(value);
+  };
+  const auto write_primary = [&](std::string_view name, ShardId shard_id) {
+    const ShardRecord* shard = cluster_map.find_shard(shard_id);
+    write_text(name, shard ? format_identifier(shard->primary_id) : "");
+  };
+  reply.write_map_header(12);
+  write_text("name", format_identifier(summary.id));
+  write_text("operation", summary.is_outgoing ? "EXPORT" : "IMPORT");
+  write_text("slot_ranges", format_slot_ranges(summary.slots));
+  write_primary("target_node", summary.target);
+  write_primary("source_node", summary.source);
+  write_number("create_time", summary.create_time.time_since_epoch() / 1s);
+  write_number("last_update_time", summary.update_time.time_since_epoch() / 1s);
+  write_number("last_ack_time", summary.update_time.time_since_epoch() / 1s);
+  write_text("state", summary.state);
+  write_text("message", summary.message);
+  write_number("cow_size", 0);  // There is no fork.
+  write_number("remaining_repl_size", summary.pending_bytes);
+}
+
+// CLUSTER MIGRATESLOTS SLOTSRANGE first last [first last ...] NODE id [SLOTSRANGE ...]
+void execute_cluster_migrateslots(ServerContext& context, ReplyWriter& reply) {
+  std::vector<MigrationRequest> requests;
+  for (Arguments remaining = context.arguments.subspan(2); !remaining.empty();
+       remaining = remaining.subspan(2)) {
+    Result<SlotSet> slots = consume_slot_ranges(remaining, "node");
+    if (!slots) {
+      return reply.write_error(slots.get_error());
+    }
+    if (remaining.size() < 2) {
+      return reply.write_error(kSyntaxError);
+    }
+    const ShardId target = find_shard_id(context, remaining[1]);
+    if (!target) {
+      return reply.write_error(
+          make_error("ERR Unknown node name: {}", sanitize_text(remaining[1])));
+    }
+    requests.push_back({*std::move(slots), target});
+  }
+  write_migration_status(context.node.transfers.get_migrations().start_migrations(requests), reply);
+}
+
+// CLUSTER GETSLOTMIGRATIONS
+void execute_cluster_getslotmigrations(ServerContext& context, ReplyWriter& reply) {
+  const std::vector<MigrationSummary> summaries =
+      context.node.transfers.get_migrations().list_migrations();
+  reply.write_array_header(summaries.size());
+  for (const MigrationSummary& summary : summaries) {
+    write_summary(summary, context.node.cluster_map, reply);
+  }
+}
+
+// CLUSTER CANCELSLOTMIGRATIONS
+void execute_cluster_cancelslotmigrations(ServerContext& context, ReplyWriter& reply) {
+  write_migration_status(context.node.transfers.get_migrations().cancel_migrations(), reply);
+}
+
+Result<StepProgress> run_setslot_step(ServerContext& context, Slot slot) {
+  using NodeStep = decltype(&MigrationControl::set_slot_owner);
+  constexpr auto kNodeSteps = std::to_array<std::pair<std::string_view, NodeStep>>({
+      {"importing", &MigrationControl::set_slot_importing},
+      {"migrating", &MigrationControl::set_slot_migrating},
+      {"node", &MigrationControl::set_slot_owner},
+  });
+  MigrationControl& migrations = context.node.transfers.get_migrations();
+  const Arguments arguments = context.arguments;
+  const auto waited = context.is_retry ? std::optional(context.waited) : std::nullopt;
+  if (arguments.size() == 4 && equals_ignoring_case(arguments[3], "stable")) {
+    return migrations.set_slot_stable(slot, waited);
+  }
+  for (const auto& [name, step] : kNodeSteps) {
+    if (arguments.size() == 5 && equals_ignoring_case(arguments[3], name)) {
+      const ShardId shard_id = find_shard_id(context, arguments[4]);
+      if (!shard_id) {
+        return make_error("I don't know about node {}", sanitize_text(arguments[4]));
+      }
+      return (migrations.*step)(slot, shard_id, waited);
+    }
+  }
+  return Error{"Invalid CLUSTER SETSLOT action or number of arguments. Try CLUSTER HELP"};
+}
+
+// CLUSTER SETSLOT slot IMPORTING id | MIGRATING id | NODE id | STABLE
+void execute_cluster_setslot(ServerContext& context, ReplyWriter& reply) {
+  const Result<Slot> slot = parse_slot_argument(context.arguments[2]);
+  if (!slot) {
+    return reply.write_error(slot.get_error());
+  }
+  const Result<StepProgress> progress = run_setslot_step(context, *slot);
+  if (!progress) {
+    return write_migration_status(progress.get_error(), reply);
+  }
+  reply_or_retry(*progress, context, reply);
+}
+
+// clang-format off
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"cluster|cancelslotmigrations", 2, execute_cluster_cancelslotmigrations, {},
+     kChangesTransferJobs, "Cancels every migration that leaves this shard."},
+    {"cluster|getslotmigrations", 2, execute_cluster_getslotmigrations, {}, kReadsTransferJobs,
+     "Returns the running and recent migrations of this shard."},
+    {"cluster|migrateslots", -4, execute_cluster_migrateslots, {}, kChangesTransferJobs,
+     "Starts moving slots of this shard to other shards."},
+    {"cluster|setslot", -4, execute_cluster_setslot, {}, kChangesTransferJobs,
+     "Runs one step of a slot's migration."},
+});
+// clang-format on
+
+}  // namespace
+
+std::span<const CommandSpec> get_migration_commands() { return kCommands; }
+
+}  // namespace slotkv

@@ -1,0 +1,30 @@
+#include "transfer/chunk_window.h"
+
+namespace slotkv {
+
+void ChunkWindow::append_chunk(ByteBuffer effects, std::optional<uint64_t> sealed_key_count) {
+  digest_ = extend_chunk_digest(digest_, effects.get_view());
+  unacknowledged_bytes_ += effects.size();
+  chunks_.push_back({.effects = std::move(effects)});
+  if (sealed_key_count) {
+    chunks_.back().seal = ChunkSeal{*sealed_key_count, digest_};
+  }
+}
+
+void ChunkWindow::acknowledge_chunks(uint64_t chunk_count) {
+  SLOTKV_CHECK(chunk_count <= get_sent_count());
+  for (; acknowledged_count_ < chunk_count; ++acknowledged_count_) {
+    unacknowledged_bytes_ -= chunks_.front().effects.size();
+    chunks_.pop_front();
+  }
+}
+
+std::vector<MigrationChunk> ChunkWindow::list_chunks(uint64_t first_sequence) const {
+  std::vector<MigrationChunk> chunks;
+  for (size_t index = first_sequence - acknowledged_count_; index < chunks_.size(); ++index) {
+    chunks.push_back({chunks_[index].effects.get_view(), chunks_[index].seal});
+  }
+  return chunks;
+}
+
+}  // namespace slotkv

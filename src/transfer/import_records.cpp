@@ -1,0 +1,64 @@
+#include "transfer/import_records.h"
+
+#include "util/log.h"
+#include "util/serialization.h"
+
+namespace slotkv {
+namespace {
+
+std::string make_source_record_name(JobNumber number, std::string_view source_name) {
+  return format_text("transfer/source/{}/{}", number.value, source_name);
+}
+
+void delete_source_records(Keyspace& keyspace, JobNumber number) {
+  const std::string prefix = make_source_record_name(number, "");
+  const RecordMap& records = keyspace.get_records();
+  auto position = records.lower_bound(prefix);
+  while (position != records.end() && position->first.starts_with(prefix)) {
+    const std::string name = (position++)->first;
+    keyspace.delete_record(name);
+  }
+}
+
+void end_import(TransferContext& context, const ImportJob& job, EndedImport result) {
+  result.id = job.id;
+  result.command_count = job.command_count;
+  context.jobs.add_to_history(std::move(result));
+  context.keyspace.drop_staging(get_staging_id(job.number));
+  delete_source_records(context.keyspace, job.number);
+  context.jobs.imports.erase_record(job.number);
+}
+
+}  // namespace
+
+uint64_t read_source_sequence(const Keyspace& keyspace, JobNumber number,
+                              std::string_view source_name) {
+  return read_counter_record(keyspace, make_source_record_name(number, source_name));
+}
+
+void write_source_sequence(Keyspace& keyspace, JobNumber number, std::string_view source_name,
+                           uint64_t sequence) {
+  keyspace.set_record(make_source_record_name(number, source_name), encode_value(sequence));
+}
+
+void publish_import(TransferContext& context, const ImportJob& job) {
+  Keyspace& keyspace = context.keyspace;
+  const StagingId staging_id = get_staging_id(job.number);
+  const KeyCounters counters = keyspace.get_staging_counters(staging_id);
+  for (const Slot slot : job.slots.list_slots()) {
+    if (const SlotStatus status = keyspace.get_slot_status(slot);
+        status.state == SlotState::kReserved) {
+      keyspace.set_slot_status(slot, {SlotState::kStable, status.epoch, status.owner});
+    }
+    keyspace.publish_staged_slot(staging_id, slot, job.policy, context.environment.shard_time);
+  }
+  log_info("import '{}' publishes {} keys", job.id, counters.key_count);
+  end_import(context, job, {.is_committed = true, .published = counters});
+}
+
+void roll_back_import(TransferContext& context, const ImportJob& job, std::string reason) {
+  log_info("import '{}' rolls back: {}", job.id, reason);
+  end_import(context, job, {.reason = std::move(reason)});
+}
+
+}  // namespace slotkv

@@ -1,0 +1,131 @@
+#pragma once
+
+// The replicated state of transfer jobs. These structs are part of the disk format.
+
+#include <optional>
+#include <string>
+
+#include "storage/keyspace.h"
+
+namespace slotkv {
+
+// Orders the jobs of one shard by age.
+using JobNumber = Ordinal<struct JobNumberTag>;
+// Names a migration on both shards. Only the source draws one, so no delayed message can make a
+// source run an ended migration again.
+using MigrationId = Identifier<struct MigrationIdTag>;
+
+inline StagingId get_staging_id(JobNumber number) { return StagingId{number.value}; }
+
+enum class MigrationOutcome : uint8_t { kSuccess, kFailed, kCancelled };
+
+struct MigrationDecision {
+  MigrationOutcome outcome = MigrationOutcome::kFailed;
+  std::string reason;
+  UnixTime time;  // The shard time of the deciding shard.
+
+  bool is_handoff() const { return outcome == MigrationOutcome::kSuccess; }
+  bool is_valid() const { return outcome <= MigrationOutcome::kCancelled && time >= UnixTime{}; }
+};
+
+enum class SourceState : uint8_t {
+  kAnnounced,  // SETSLOT IMPORTING has run on the target. Waits for SETSLOT MIGRATING.
+  kCopying,
+  kFrozen,    // Writes have stopped and the last chunk is sent.
+  kPrepared,  // Frozen, and the target has prepared. Waits for SETSLOT NODE.
+  kDecided,   // Waits for the target's confirmation.
+};
+
+struct OutgoingMigration {
+  JobNumber number;
+  MigrationId id;
+  SlotSet slots;
+  ShardId peer_shard_id;
+  UnixTime create_time;
+  UnixTime update_time;
+  SourceState state = SourceState::kAnnounced;
+  MigrationId request_id;  // Nonzero if the target asked for the slots.
+  bool is_manual = false;  // Stops in kPrepared.
+  SlotEpoch epoch;         // Of all the slots after the handoff.
+  uint64_t attempt = 0;    // Counts the starts of the copy.
+  MigrationDecision decision;
+
+  bool is_decided() const { return state == SourceState::kDecided; }
+  bool is_frozen() const {
+    return state == SourceState::kFrozen || state == SourceState::kPrepared;
+  }
+  bool is_valid() const { return state <= SourceState::kDecided; }
+};
+
+enum class TargetState : uint8_t {
+  kRequested,  // Asks the source to offer the slots.
+  kAnnounced,  // Waits for SETSLOT MIGRATING on the source.
+  kQueued,     // Waits for the import budget.
+  kReceiving,
+  kPrepared,  // Holds the frozen slots' exact contents. Only the source can end this state.
+};
+
+// A SETSLOT step that ran on the target, and that the source has to carry out.
+enum class RequestedStep : uint8_t { kNone, kCommit, kRollBack };
+
+struct IncomingMigration {
+  JobNumber number;
+  MigrationId id;  // In kRequested, the ID of the request.
+  SlotSet slots;
+  ShardId peer_shard_id;
+  UnixTime create_time;
+  UnixTime update_time;
+  TargetState state = TargetState::kRequested;
+  RequestedStep requested_step = RequestedStep::kNone;
+  std::optional<JobNumber> import_number;  // The import that ends together with this migration.
+  bool is_manual = false;
+  SlotEpoch epoch;
+  uint64_t attempt = 0;
+  uint64_t offered_bytes = 0;
+  uint64_t reserved_bytes = 0;  // Of the import budget.
+  uint64_t chunk_count = 0;     // Staged in this attempt.
+  uint64_t digest = 0;          // Of those chunks.
+
+  // Whether the job holds a reservation that it will release without an operator's step.
+  bool is_in_progress() const {
+    return state == TargetState::kReceiving || (state == TargetState::kPrepared && !is_manual);
+  }
+  bool is_valid() const {
+    return state <= TargetState::kPrepared && requested_step <= RequestedStep::kRollBack;
+  }
+};
+
+struct EndedMigration {
+  JobNumber number;  // Drawn when the job ended.
+  MigrationId id;
+  SlotSet slots;
+  ShardId peer_shard_id;
+  UnixTime create_time;
+  UnixTime update_time;
+  bool is_outgoing = false;
+  MigrationId request_id;
+  MigrationDecision decision;
+};
+
+struct ImportJob {
+  JobNumber number;
+  std::string id;
+  SlotSet slots;
+  MergePolicy policy = MergePolicy::kKeepLiveKeys;
+  bool is_committing = false;
+  uint64_t command_count = 0;
+  uint64_t source_name_count = 0;
+
+  bool is_valid() const { return policy <= MergePolicy::kReplaceLiveKeys; }
+};
+
+struct EndedImport {
+  JobNumber number;  // Drawn when the job ended.
+  std::string id;
+  bool is_committed = false;
+  uint64_t command_count = 0;
+  KeyCounters published;
+  std::string reason;
+};
+
+}  // namespace slotkv

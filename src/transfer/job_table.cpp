@@ -1,0 +1,71 @@
+#include "transfer/job_table.h"
+
+#include "util/serialization.h"
+
+namespace slotkv {
+namespace {
+
+constexpr std::string_view kLastNumberRecord = "transfer/last_number";
+
+template <typename Record>
+void append_bounded(RecordTable<Record>& history, JobNumber number, Record record) {
+  record.number = number;
+  history.store_record(std::move(record));
+  if (history.count_records() > kMaxEndedJobCount) {
+    history.erase_record(history.get_records().front().number);
+  }
+}
+
+}  // namespace
+
+JobTable::JobTable(Keyspace& keyspace)
+    : outgoing(keyspace, "transfer/outgoing/"),
+      incoming(keyspace, "transfer/incoming/"),
+      imports(keyspace, "transfer/import/"),
+      ended_migrations(keyspace, "transfer/ended_migration/"),
+      ended_imports(keyspace, "transfer/ended_import/"),
+      keyspace_(keyspace) {}
+
+void JobTable::reload_record(std::string_view name) {
+  outgoing.reload_record(name);
+  incoming.reload_record(name);
+  imports.reload_record(name);
+  ended_migrations.reload_record(name);
+  ended_imports.reload_record(name);
+}
+
+JobNumber JobTable::allocate_number() {
+  const uint64_t number = read_counter_record(keyspace_, kLastNumberRecord) + 1;
+  keyspace_.set_record(kLastNumberRecord, encode_value(number));
+  return {number};
+}
+
+void JobTable::add_to_history(EndedMigration record) {
+  append_bounded(ended_migrations, allocate_number(), std::move(record));
+}
+
+void JobTable::add_to_history(EndedImport record) {
+  append_bounded(ended_imports, allocate_number(), std::move(record));
+}
+
+const OutgoingMigration* JobTable::find_outgoing(const SlotSet& slots) const {
+  return outgoing.find_record(
+      [&](const OutgoingMigration& job) { return !job.is_decided() && job.slots.overlaps(slots); });
+}
+
+const IncomingMigration* JobTable::find_incoming(const SlotSet& slots) const {
+  return incoming.find_record(
+      [&](const IncomingMigration& job) { return job.slots.overlaps(slots); });
+}
+
+const ImportJob* JobTable::find_import(const SlotSet& slots) const {
+  return imports.find_record([&](const ImportJob& job) { return job.slots.overlaps(slots); });
+}
+
+uint64_t read_counter_record(const Keyspace& keyspace, std::string_view name) {
+  const RecordMap& records = keyspace.get_records();
+  const auto position = records.find(name);
+  return position == records.end() ? 0 : decode_value<uint64_t>(position->second).value_or(0);
+}
+
+}  // namespace slotkv

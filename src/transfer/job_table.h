@@ -1,0 +1,44 @@
+#pragma once
+
+#include "transfer/record_table.h"
+
+namespace slotkv {
+
+// Limits for each kind of job.
+inline constexpr size_t kMaxRunningJobCount = 1024;
+inline constexpr size_t kMaxEndedJobCount = 1000;
+
+// All transfer jobs of a shard. Slot phases, gauges and budget reservations are derived from it, so
+// none of them can outlive its job.
+class JobTable {
+ public:
+  explicit JobTable(Keyspace& keyspace);
+
+  void reload_record(std::string_view name);
+  JobNumber allocate_number();
+  // Each assigns the record's number, and evicts the oldest record at kMaxEndedJobCount.
+  void add_to_history(EndedMigration record);
+  void add_to_history(EndedImport record);
+
+  bool has_running_jobs() const {
+    return !outgoing.is_empty() || !incoming.is_empty() || !imports.is_empty();
+  }
+  // Each returns a job that includes one of `slots`. A decided outgoing migration includes none.
+  const OutgoingMigration* find_outgoing(const SlotSet& slots) const;
+  const IncomingMigration* find_incoming(const SlotSet& slots) const;
+  const ImportJob* find_import(const SlotSet& slots) const;
+
+  RecordTable<OutgoingMigration> outgoing;
+  RecordTable<IncomingMigration> incoming;
+  RecordTable<ImportJob> imports;
+  RecordTable<EndedMigration> ended_migrations;
+  RecordTable<EndedImport> ended_imports;
+
+ private:
+  Keyspace& keyspace_;
+};
+
+// Reads a control record that holds one integer. An absent record reads as zero.
+uint64_t read_counter_record(const Keyspace& keyspace, std::string_view name);
+
+}  // namespace slotkv

@@ -1,0 +1,255 @@
+#include "transfer/migration_control.h"
+
+#include <array>
+
+namespace slotkv {
+namespace {
+
+// How long a step waits for news that it does not depend on: gossip, or the confirmation of an
+// abort.
+constexpr Duration kPropagationTimeout = 1s;
+
+// Indexed by MigrationOutcome, SourceState and TargetState.
+constexpr std::array kOutcomeNames = {"success", "failed", "cancelled"};
+constexpr std::array kSourceStateNames = {"waiting-to-snapshot", "snapshotting", "failover-paused",
+                                          "failover-paused", "failover-granted"};
+constexpr std::array kTargetStateNames = {"waiting-for-ack", "waiting-for-ack",
+                                          "waiting-for-budget", "receiving-snapshot",
+                                          "failover-requested"};
+
+SlotSet make_slot_set(Slot slot) { return {{{slot, slot}}}; }
+
+template <typename Record>
+MigrationSummary summarize_job(const Record& job, bool is_outgoing, ShardId local_shard_id,
+                               std::string_view state) {
+  return {.id = job.id,
+          .is_outgoing = is_outgoing,
+          .slots = job.slots,
+          .source = is_outgoing ? local_shard_id : job.peer_shard_id,
+          .target = is_outgoing ? job.peer_shard_id : local_shard_id,
+          .create_time = job.create_time,
+          .update_time = job.update_time,
+          .state = state};
+}
+
+void add_decision(MigrationSummary& summary, const MigrationDecision& decision) {
+  summary.state = kOutcomeNames[static_cast<size_t>(decision.outcome)];
+  summary.message = decision.reason;
+}
+
+Error describe_other_migration(Slot slot) {
+  return make_error("Slot {} is part of another migration", slot.value);
+}
+
+Error describe_missing_copy(Slot slot) {
+  return make_error(
+      "Slot {0} is not migrating: run CLUSTER SETSLOT {0} MIGRATING on its owner first",
+      slot.value);
+}
+
+}  // namespace
+
+Status MigrationControl::start_migrations(std::span<const MigrationRequest> requests) {
+  SlotSet all_slots;
+  for (const MigrationRequest& request : requests) {
+    if (all_slots.overlaps(request.slots)) {
+      return Error{"Slot ranges in migrations overlap"};
+    }
+    if (!serves_all_slots(request.slots)) {
+      return Error{"Slots are not served by this node."};
+    }
+    if (request.target == context_.environment.shard_id) {
+      return Error{"Target node can not be this node."};
+    }
+    all_slots.insert_set(request.slots);
+  }
+  SLOTKV_RETURN_IF_ERROR(source_.check_can_migrate(all_slots, requests.size()));
+  for (const MigrationRequest& request : requests) {
+    source_.start_attempt(source_.create_job(request.slots, request.target, /*is_manual=*/false));
+  }
+  return {};
+}
+
+Status MigrationControl::cancel_migrations() {
+  Status status = Error{"No migrations ongoing"};
+  for (const OutgoingMigration& job : context_.jobs.outgoing.get_records()) {
+    if (!job.is_decided()) {
+      source_.decide_job(job, MigrationOutcome::kCancelled,
+                         "cancelled by CLUSTER CANCELSLOTMIGRATIONS");
+      status = {};
+    }
+  }
+  return status;
+}
+
+std::vector<MigrationSummary> MigrationControl::list_migrations() const {
+  const JobTable& jobs = context_.jobs;
+  const ShardId shard_id = context_.environment.shard_id;
+  std::vector<MigrationSummary> summaries;
+  for (const OutgoingMigration& job : jobs.outgoing.get_records() | std::views::reverse) {
+    summaries.push_back(summarize_job(job, /*is_outgoing=*/true, shard_id,
+                                      kSourceStateNames[static_cast<size_t>(job.state)]));
+    summaries.back().pending_bytes = source_.get_pending_bytes(job);
+    // A handoff is reported as a success only once the target serves.
+    if (job.is_decided() && !job.decision.is_handoff()) {
+      add_decision(summaries.back(), job.decision);
+    }
+  }
+  for (const IncomingMigration& job : jobs.incoming.get_records() | std::views::reverse) {
+    summaries.push_back(summarize_job(job, /*is_outgoing=*/false, shard_id,
+                                      kTargetStateNames[static_cast<size_t>(job.state)]));
+  }
+  for (const EndedMigration& job : jobs.ended_migrations.get_records() | std::views::reverse) {
+    summaries.push_back(summarize_job(job, job.is_outgoing, shard_id, {}));
+    add_decision(summaries.back(), job.decision);
+  }
+  return summaries;
+}
+
+Result<StepProgress> MigrationControl::set_slot_importing(Slot slot, ShardId source,
+                                                          WaitTime waited) {
+  if (const IncomingMigration* job = context_.jobs.find_incoming(make_slot_set(slot))) {
+    if (job->peer_shard_id != source) {
+      return describe_other_migration(slot);
+    }
+    // Waiting for the source's offer lets SETSLOT STABLE on the source roll back both sides.
+    return job->state == TargetState::kRequested ? StepProgress::kPending : StepProgress::kDone;
+  }
+  const ShardId owner = context_.find_owner(slot);
+  if (owner == context_.environment.shard_id) {
+    return make_error("I'm already the owner of hash slot {}", slot.value);
+  }
+  if (waited) {
+    return describe_ended_migration(slot);
+  }
+  if (owner != source) {
+    return make_error("The source node is not the owner of hash slot {}", slot.value);
+  }
+  target_.request_slots(make_slot_set(slot), source, std::nullopt);
+  return StepProgress::kPending;
+}
+
+Result<StepProgress> MigrationControl::set_slot_migrating(Slot slot, ShardId target,
+                                                          WaitTime waited) {
+  const SlotSet slots = make_slot_set(slot);
+  const OutgoingMigration* job = context_.jobs.find_outgoing(slots);
+  if (!job && waited) {
+    if (context_.find_owner(slot) == target) {
+      return StepProgress::kDone;
+    }
+    return describe_ended_migration(slot);
+  }
+  if (!job) {
+    if (!serves_all_slots(slots)) {
+      return make_error("I'm not the owner of hash slot {}", slot.value);
+    }
+    if (target == context_.environment.shard_id) {
+      return Error{"Target node is myself"};
+    }
+    SLOTKV_RETURN_IF_ERROR(source_.check_can_migrate(slots));
+    job = &source_.create_job(slots, target, /*is_manual=*/true);
+  }
+  if (job->peer_shard_id != target || (!job->is_manual && !waited)) {
+    return describe_other_migration(slot);
+  }
+  if (job->state == SourceState::kAnnounced) {
+    source_.start_attempt(*job);
+  }
+  return job->state == SourceState::kPrepared ? StepProgress::kDone : StepProgress::kPending;
+}
+
+Result<StepProgress> MigrationControl::set_slot_owner(Slot slot, ShardId owner, WaitTime waited) {
+  const ShardId local_shard_id = context_.environment.shard_id;
+  const ShardId current_owner = context_.find_owner(slot);
+  if (current_owner == owner) {
+    const OutgoingMigration* job = find_unconfirmed_decision(slot);
+    return job && job->decision.is_handoff() ? StepProgress::kPending : StepProgress::kDone;
+  }
+  if (const OutgoingMigration* job = context_.jobs.find_outgoing(make_slot_set(slot))) {
+    if (job->peer_shard_id != owner) {
+      return describe_other_migration(slot);
+    }
+    if (job->state == SourceState::kAnnounced) {
+      return describe_missing_copy(slot);
+    }
+    source_.allow_handoff(*job);
+    return StepProgress::kPending;
+  }
+  if (const IncomingMigration* job = context_.jobs.find_incoming(make_slot_set(slot))) {
+    if (owner != local_shard_id) {
+      return describe_other_migration(slot);
+    }
+    if (job->state <= TargetState::kAnnounced) {
+      return describe_missing_copy(slot);
+    }
+    target_.request_step(*job, RequestedStep::kCommit);
+    return StepProgress::kPending;
+  }
+  if (current_owner == local_shard_id || owner == local_shard_id) {
+    return waited ? describe_ended_migration(slot) : describe_missing_copy(slot);
+  }
+  // Tools also send this step to uninvolved shards, which learn the new owner by gossip.
+  if (waited < kPropagationTimeout) {
+    return StepProgress::kPending;
+  }
+  return describe_missing_copy(slot);
+}
+
+Result<StepProgress> MigrationControl::set_slot_stable(Slot slot, WaitTime waited) {
+  const SlotSet slots = make_slot_set(slot);
+  const std::string reason = "cancelled by CLUSTER SETSLOT STABLE";
+  if (const OutgoingMigration* job = context_.jobs.find_outgoing(slots)) {
+    source_.decide_job(*job, MigrationOutcome::kCancelled, reason);
+    return StepProgress::kPending;
+  }
+  if (const IncomingMigration* job = context_.jobs.find_incoming(slots)) {
+    if (job->state == TargetState::kRequested) {
+      target_.abort_job(*job, reason);
+      return StepProgress::kDone;
+    }
+    target_.request_step(*job, RequestedStep::kRollBack);
+    return StepProgress::kPending;
+  }
+  const Error handed_off = make_error("Slot {} was already handed off", slot.value);
+  if (const OutgoingMigration* job = find_unconfirmed_decision(slot)) {
+    if (job->decision.is_handoff() && !waited) {
+      return handed_off;
+    }
+    return waited < kPropagationTimeout ? StepProgress::kPending : StepProgress::kDone;
+  }
+  // The source may have decided before the target's request reached it.
+  if (const std::optional<MigrationSummary> latest = find_latest_migration(slot);
+      waited && latest && !latest->is_outgoing && serves_all_slots(slots)) {
+    return handed_off;
+  }
+  return StepProgress::kDone;
+}
+
+bool MigrationControl::serves_all_slots(const SlotSet& slots) const {
+  return std::ranges::all_of(slots.list_slots(), [this](Slot slot) {
+    const SlotState state = context_.keyspace.get_slot_status(slot).state;
+    return state == SlotState::kStable || state == SlotState::kMigrating;
+  });
+}
+
+const OutgoingMigration* MigrationControl::find_unconfirmed_decision(Slot slot) const {
+  return context_.jobs.outgoing.find_record(
+      [&](const OutgoingMigration& job) { return job.is_decided() && job.slots.contains(slot); });
+}
+
+std::optional<MigrationSummary> MigrationControl::find_latest_migration(Slot slot) const {
+  for (MigrationSummary& summary : list_migrations()) {
+    if (summary.slots.contains(slot)) {
+      return std::move(summary);
+    }
+  }
+  return std::nullopt;
+}
+
+Error MigrationControl::describe_ended_migration(Slot slot) const {
+  const std::optional<MigrationSummary> latest = find_latest_migration(slot);
+  return make_error("The migration of slot {} has ended: {}", slot.value,
+                    latest && !latest->message.empty() ? latest->message : "the slot has moved");
+}
+
+}  // namespace slotkv

@@ -1,0 +1,400 @@
+#include "transfer/migration_source.h"
+
+#include "storage/entry.h"
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+constexpr size_t kMaxBacklogBytes = 2 * kMaxValueBytes;
+constexpr uint64_t kMaxAttemptCount = 16;
+constexpr unsigned kMaxFreezeTimeoutDoublings = 6;
+
+KeyCounters sum_slot_counters(const Keyspace& keyspace, const SlotSet& slots) {
+  KeyCounters total;
+  for (const Slot slot : slots.list_slots()) {
+    const KeyCounters counters = keyspace.get_slot_counters(slot);
+    total.key_count += counters.key_count;
+    total.memory_bytes += counters.memory_bytes;
+  }
+  return total;
+}
+
+}  // namespace
+
+Status MigrationSource::check_can_migrate(const SlotSet& slots, size_t new_job_count) const {
+  if (const OutgoingMigration* job = context_.jobs.find_outgoing(slots)) {
+    const std::vector<Slot> candidates = slots.list_slots();
+    const auto is_migrating = [&](Slot slot) { return job->slots.contains(slot); };
+    return make_error("I am already migrating slot {}.",
+                      std::ranges::find_if(candidates, is_migrating)->value);
+  }
+  if (const ImportJob* job = context_.jobs.find_import(slots)) {
+    return make_error("The slots cannot leave their shard while import '{}' is open",
+                      sanitize_text(job->id));
+  }
+  if (context_.jobs.outgoing.count_records() + new_job_count > kMaxRunningJobCount) {
+    return make_error("A shard runs at most {} outgoing migrations", kMaxRunningJobCount);
+  }
+  return {};
+}
+
+const OutgoingMigration& MigrationSource::create_job(SlotSet slots, ShardId target, bool is_manual,
+                                                     MigrationId request_id) {
+  SlotEpoch highest_epoch;
+  for (const Slot slot : slots.list_slots()) {
+    highest_epoch = std::max(highest_epoch, context_.keyspace.get_slot_status(slot).epoch);
+  }
+  return context_.jobs.outgoing.store_record({.number = context_.jobs.allocate_number(),
+                                              .id = {context_.random() | 1},
+                                              .slots = std::move(slots),
+                                              .peer_shard_id = target,
+                                              .create_time = context_.environment.shard_time,
+                                              .update_time = context_.environment.shard_time,
+                                              .request_id = request_id,
+                                              .is_manual = is_manual,
+                                              .epoch = highest_epoch + 1});
+}
+
+void MigrationSource::start_attempt(const OutgoingMigration& job) {
+  if (job.attempt == kMaxAttemptCount) {
+    return decide_job(
+        job, MigrationOutcome::kFailed,
+        format_text("failovers or the write rate interrupted the copy {} times", job.attempt));
+  }
+  change_slot_states(job.slots, SlotState::kMigrating, SlotState::kStable);
+  context_.jobs.outgoing.modify_record(job, [](OutgoingMigration& record) { ++record.attempt; });
+  set_state(job, SourceState::kCopying);
+  replace_session(job);
+}
+
+void MigrationSource::allow_handoff(const OutgoingMigration& job) {
+  if (job.state == SourceState::kPrepared) {
+    decide_job(job, MigrationOutcome::kSuccess, {});
+  } else if (job.is_manual) {
+    context_.jobs.outgoing.modify_record(
+        job, [](OutgoingMigration& record) { record.is_manual = false; });
+  }
+}
+
+void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome outcome,
+                                 std::string reason) {
+  SLOTKV_CHECK(!job.is_decided());
+  if (outcome == MigrationOutcome::kSuccess) {
+    SLOTKV_CHECK(job.is_frozen());
+    for (const Slot slot : job.slots.list_slots()) {
+      context_.keyspace.set_slot_status(slot, {SlotState::kAbsent, job.epoch, job.peer_shard_id});
+    }
+  } else {
+    change_slot_states(job.slots, SlotState::kMigrating, SlotState::kStable);
+  }
+  context_.jobs.outgoing.modify_record(job, [&](OutgoingMigration& record) {
+    record.state = SourceState::kDecided;
+    record.update_time = context_.environment.shard_time;
+    record.decision = {outcome, std::move(reason), record.update_time};
+  });
+  replace_session(job);
+}
+
+uint64_t MigrationSource::get_pending_bytes(const OutgoingMigration& job) const {
+  const auto position = sessions_.find(job.number);
+  if (position == sessions_.end() || !position->second.stream) {
+    return 0;
+  }
+  const Session& session = position->second;
+  return session.window.get_unacknowledged_bytes() + session.stream->get_backlog_bytes();
+}
+
+MigrationSource::Session& MigrationSource::get_session(const OutgoingMigration& job) {
+  if (const auto position = sessions_.find(job.number); position != sessions_.end()) {
+    return position->second;
+  }
+  if (job.state == SourceState::kCopying || job.state == SourceState::kFrozen) {
+    start_attempt(job);
+  }
+  return replace_session(job);
+}
+
+MigrationSource::Session& MigrationSource::replace_session(const OutgoingMigration& job) {
+  return sessions_[job.number] = Session{.last_contact_time = context_.environment.now};
+}
+
+void MigrationSource::set_state(const OutgoingMigration& job, SourceState state) {
+  context_.jobs.outgoing.modify_record(job, [&](OutgoingMigration& record) {
+    record.state = state;
+    record.update_time = context_.environment.shard_time;
+  });
+}
+
+void MigrationSource::change_slot_states(const SlotSet& slots, SlotState from, SlotState to) {
+  for (const Slot slot : slots.list_slots()) {
+    const SlotStatus status = context_.keyspace.get_slot_status(slot);
+    if (status.state == from) {
+      context_.keyspace.set_slot_status(slot, {to, status.epoch, status.owner});
+    }
+  }
+}
+
+void MigrationSource::send_chunks() {
+  // The jobs for one target share a window, which bounds the queue ahead of a sealed chunk.
+  std::map<ShardId, size_t> window_bytes_by_target;
+  std::vector<std::pair<const OutgoingMigration*, Session*>> copying_jobs;
+  for (auto& [number, session] : sessions_) {
+    if (session.is_accepted) {
+      const OutgoingMigration* job = context_.jobs.outgoing.find_by_number(number);
+      window_bytes_by_target[job->peer_shard_id] += session.window.get_unacknowledged_bytes();
+      if (job->state == SourceState::kCopying && !(session.stream && session.stream->is_broken())) {
+        copying_jobs.emplace_back(job, &session);
+      }
+    }
+  }
+
+  const size_t max_sent_bytes = context_.config.max_bytes_per_iteration;
+  size_t sent_bytes = 0;
+  std::vector<const OutgoingMigration*> sealed_jobs;
+  for (const auto& [job, session] : copying_jobs) {
+    size_t& window_bytes = window_bytes_by_target[job->peer_shard_id];
+    if (window_bytes >= context_.config.max_window_bytes) {
+      continue;
+    }
+    if (sent_bytes >= max_sent_bytes) {
+      context_.request_wakeup(context_.environment.now);
+      break;
+    }
+    const size_t previous_bytes = session->window.get_unacknowledged_bytes();
+    if (send_next_chunk(*job, *session, max_sent_bytes - sent_bytes)) {
+      sealed_jobs.push_back(job);
+    }
+    const size_t chunk_bytes = session->window.get_unacknowledged_bytes() - previous_bytes;
+    window_bytes += chunk_bytes;
+    sent_bytes += chunk_bytes;
+  }
+  // Freezing comes last, because no stream can be read after a change.
+  for (const OutgoingMigration* job : sealed_jobs) {
+    freeze_slots(*job);
+  }
+}
+
+bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& session,
+                                      size_t target_bytes) {
+  if (!session.stream) {
+    session.stream = std::make_unique<SlotStream>(context_.keyspace, job.slots, kMaxBacklogBytes);
+  }
+  ByteBuffer effects;
+  session.stream->read_chunk(target_bytes, effects);
+
+  const ChunkWindow& window = session.window;
+  std::optional<uint64_t> sealed_key_count;
+  if (session.stream->is_caught_up()) {
+    if (!session.catch_up_chunk_count) {
+      session.catch_up_chunk_count = window.get_sent_count();
+    }
+    if (window.get_acknowledged_count() >= *session.catch_up_chunk_count) {
+      sealed_key_count = sum_slot_counters(context_.keyspace, job.slots).key_count;
+    }
+  } else {
+    context_.request_wakeup(context_.environment.now);
+  }
+  if (!effects.empty() || sealed_key_count) {
+    send_new_chunk(job, session, std::move(effects), sealed_key_count);
+  }
+  return sealed_key_count.has_value();
+}
+
+void MigrationSource::send_new_chunk(const OutgoingMigration& job, Session& session,
+                                     ByteBuffer effects, std::optional<uint64_t> sealed_key_count) {
+  if (session.window.is_empty()) {
+    session.retry_timer.restart_timer(context_.environment.now, kMinTransferRetryInterval);
+  }
+  session.window.append_chunk(std::move(effects), sealed_key_count);
+  send_data(job, session, session.window.get_sent_count() - 1);
+}
+
+void MigrationSource::send_data(const OutgoingMigration& job, const Session& session,
+                                uint64_t first_sequence) {
+  context_.messenger.send_to_primary(job.peer_shard_id,
+                                     MigrationData{job.id, job.attempt, first_sequence,
+                                                   session.window.list_chunks(first_sequence)});
+}
+
+void MigrationSource::freeze_slots(const OutgoingMigration& job) {
+  change_slot_states(job.slots, SlotState::kStable, SlotState::kMigrating);
+  set_state(job, SourceState::kFrozen);
+  Session& session = get_session(job);
+  const int factor = 1 << std::min(session.freeze_timeout_count, kMaxFreezeTimeoutDoublings);
+  session.freeze_deadline = context_.environment.now + factor * context_.config.freeze_timeout;
+}
+
+void MigrationSource::resume_writes(const OutgoingMigration& job, Session& session) {
+  change_slot_states(job.slots, SlotState::kMigrating, SlotState::kStable);
+  set_state(job, SourceState::kCopying);
+  // An unsealed chunk revokes the seal, and its acknowledgement shows that the target is back.
+  send_new_chunk(job, session, {}, std::nullopt);
+  session.catch_up_chunk_count = session.window.get_sent_count();
+  ++session.freeze_timeout_count;
+}
+
+void MigrationSource::run_timers() {
+  context_.jobs.outgoing.visit_records([this](const OutgoingMigration& job) {
+    if (const Session& session = get_session(job); session.stream && session.stream->is_broken()) {
+      start_attempt(job);
+    }
+    if (!job.is_decided()) {
+      run_undecided_timers(job);
+    }
+    if (job.is_decided()) {
+      run_decided_timers(job);
+    }
+  });
+}
+
+void MigrationSource::run_undecided_timers(const OutgoingMigration& job) {
+  Session& session = get_session(job);
+  const Duration timeout = context_.config.migration_timeout;
+  const bool awaits_operator =
+      job.state == SourceState::kAnnounced || job.state == SourceState::kPrepared;
+  if (!awaits_operator && context_.poll_deadline(session.last_contact_time + timeout)) {
+    return decide_job(job, MigrationOutcome::kFailed,
+                      format_text("the target shard did not respond for {} ms", timeout / 1ms));
+  }
+  if (job.state == SourceState::kFrozen && context_.poll_deadline(session.freeze_deadline)) {
+    resume_writes(job, session);
+  }
+  if (session.retry_timer.poll_timer(context_)) {
+    context_.messenger.send_to_members(
+        job.peer_shard_id,
+        MigrationOffer{.id = job.id,
+                       .request_id = job.request_id,
+                       .slots = job.slots,
+                       .epoch = job.epoch,
+                       .is_manual = job.is_manual,
+                       .attempt = job.attempt,
+                       .memory_bytes = sum_slot_counters(context_.keyspace, job.slots).memory_bytes,
+                       .chunk_count = session.window.get_sent_count()});
+  }
+}
+
+void MigrationSource::run_decided_timers(const OutgoingMigration& job) {
+  Session& session = get_session(job);
+  // An abort can be forgotten unconfirmed, because an unknown migration counts as aborted.
+  if (!job.decision.is_handoff() &&
+      context_.poll_deadline(session.last_contact_time + context_.config.migration_timeout)) {
+    return end_job(job);
+  }
+  if (session.retry_timer.poll_timer(context_)) {
+    context_.messenger.send_to_members(job.peer_shard_id, DecisionNotice{job.id, job.decision});
+  }
+}
+
+void MigrationSource::end_job(const OutgoingMigration& job) {
+  log_info("migration of slots {} to shard {} ended: {}", format_slot_set(job.slots),
+           format_identifier(job.peer_shard_id),
+           job.decision.is_handoff() ? "success" : job.decision.reason);
+  context_.jobs.add_to_history(EndedMigration{.id = job.id,
+                                              .slots = job.slots,
+                                              .peer_shard_id = job.peer_shard_id,
+                                              .create_time = job.create_time,
+                                              .update_time = context_.environment.shard_time,
+                                              .is_outgoing = true,
+                                              .request_id = job.request_id,
+                                              .decision = job.decision});
+  sessions_.erase(job.number);
+  context_.jobs.outgoing.erase_record(job.number);
+}
+
+void MigrationSource::handle_message(const TransferSender& sender,
+                                     const MigrationProgress& progress) {
+  const OutgoingMigration* job = context_.jobs.outgoing.find_by_id(progress.id);
+  if (!job) {
+    // A handoff is remembered until the target has activated it, so this cannot contradict one.
+    const MigrationDecision decision{.reason = "the source shard has ended the migration"};
+    return context_.messenger.send_to_primary(sender.shard_id,
+                                              DecisionNotice{progress.id, decision});
+  }
+  get_session(*job);  // A new primary must not take progress for that of its own attempt.
+  if (job->is_decided()) {
+    return;
+  }
+  if (progress.requested_step == RequestedStep::kRollBack) {
+    return decide_job(*job, MigrationOutcome::kCancelled,
+                      "cancelled by CLUSTER SETSLOT STABLE on the target");
+  }
+  if (const Status status = context_.check_clock_skew(sender); !status) {
+    return decide_job(*job, MigrationOutcome::kFailed, status.get_error().message);
+  }
+  handle_acknowledgement(*job, progress);
+  if (progress.requested_step == RequestedStep::kCommit && !job->is_decided()) {
+    allow_handoff(*job);
+  }
+}
+
+void MigrationSource::handle_acknowledgement(const OutgoingMigration& job,
+                                             const MigrationProgress& progress) {
+  Session& session = get_session(job);
+  ChunkWindow& window = session.window;
+  if (progress.attempt != job.attempt || progress.chunk_count < window.get_acknowledged_count() ||
+      progress.chunk_count > window.get_sent_count()) {
+    return;
+  }
+  const MonotonicTime now = context_.environment.now;
+  const bool has_advanced = progress.chunk_count > window.get_acknowledged_count();
+  session.last_contact_time = now;
+  session.is_accepted |= progress.state >= TargetState::kReceiving;
+  window.acknowledge_chunks(progress.chunk_count);
+  if (window.is_empty()) {
+    session.retry_timer.restart_timer(now, kTransferHeartbeatInterval);
+  } else if (progress.has_missing_chunks) {
+    send_data(job, session, progress.chunk_count);
+  } else if (has_advanced) {
+    session.retry_timer.restart_timer(now, kMinTransferRetryInterval);
+  }
+
+  // An empty window shows that the target has prepared the latest seal, not a revoked one.
+  if (job.state == SourceState::kFrozen && progress.state == TargetState::kPrepared &&
+      window.is_empty()) {
+    if (job.is_manual) {
+      set_state(job, SourceState::kPrepared);
+      replace_session(job);
+    } else {
+      decide_job(job, MigrationOutcome::kSuccess, {});
+    }
+  }
+}
+
+void MigrationSource::handle_message(const TransferSender&, const MigrationRefusal& refusal) {
+  const OutgoingMigration* job = context_.jobs.outgoing.find_by_id(refusal.id);
+  if (job && !job->is_decided()) {
+    decide_job(*job, MigrationOutcome::kFailed, refusal.reason);
+  }
+}
+
+void MigrationSource::handle_message(const TransferSender&,
+                                     const DecisionConfirmation& confirmation) {
+  const OutgoingMigration* job = context_.jobs.outgoing.find_by_id(confirmation.id);
+  if (job && job->is_decided()) {
+    end_job(*job);
+  }
+}
+
+void MigrationSource::handle_message(const TransferSender& sender, const PullRequest& request) {
+  const auto has_request_id = [&](const auto& job) { return job.request_id == request.request_id; };
+  // A requester with an outdated cluster map asks the real owner once gossip has reached it.
+  if (context_.find_common_owner(request.slots) != context_.environment.shard_id ||
+      context_.jobs.outgoing.find_record(has_request_id) ||
+      context_.jobs.ended_migrations.find_record(has_request_id)) {
+    return;
+  }
+  if (const Status status = check_can_migrate(request.slots); !status) {
+    const OutgoingMigration* conflict = context_.jobs.find_outgoing(request.slots);
+    const bool is_temporary = conflict && !conflict->is_manual && !request.is_manual;
+    return context_.messenger.send_to_primary(
+        sender.shard_id, PullRefusal{request.request_id, status.get_error().message, is_temporary});
+  }
+  const OutgoingMigration& job =
+      create_job(request.slots, sender.shard_id, request.is_manual, request.request_id);
+  if (!request.is_manual) {
+    start_attempt(job);
+  }
+}
+
+}  // namespace slotkv

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "storage/slot_stream.h"
+#include "transfer/chunk_window.h"
+#include "transfer/retry_timer.h"
+
+namespace slotkv {
+
+// The source's side of migrations: copies slots, freezes them, and alone decides the outcome. Only
+// a primary calls the non-const functions.
+class MigrationSource {
+ public:
+  explicit MigrationSource(TransferContext& context) : context_(context) {}
+
+  // Fails, without an error code, if another job needs one of `slots` or there are too many jobs.
+  Status check_can_migrate(const SlotSet& slots, size_t new_job_count = 1) const;
+  // Creates a job in kAnnounced for owned `slots` that have passed check_can_migrate.
+  const OutgoingMigration& create_job(SlotSet slots, ShardId target, bool is_manual,
+                                      MigrationId request_id = {});
+  // Starts the copy from the beginning.
+  void start_attempt(const OutgoingMigration& job);
+  // Lets a manual job hand its slots off as soon as the target has prepared.
+  void allow_handoff(const OutgoingMigration& job);
+  // Hands the slots off or resumes serving them. `job` must be undecided.
+  void decide_job(const OutgoingMigration& job, MigrationOutcome outcome, std::string reason);
+
+  // The data that is read or forwarded, but not acknowledged.
+  uint64_t get_pending_bytes(const OutgoingMigration& job) const;
+
+  // Forgets all volatile state, when the node's role or term changes.
+  void reset_sessions() { sessions_.clear(); }
+  // Sends a bounded amount of data and freezes the slots whose copy is complete. The open batch
+  // must be empty.
+  void send_chunks();
+  void run_timers();
+
+  void handle_message(const TransferSender& sender, const MigrationProgress& progress);
+  void handle_message(const TransferSender& sender, const MigrationRefusal& refusal);
+  void handle_message(const TransferSender& sender, const DecisionConfirmation& confirmation);
+  void handle_message(const TransferSender& sender, const PullRequest& request);
+
+ private:
+  // The volatile state of one attempt, or of the delivery of a decision.
+  struct Session {
+    MonotonicTime last_contact_time;
+    TransferRetryTimer retry_timer;
+    bool is_accepted = false;  // The target has reserved its budget.
+    std::unique_ptr<SlotStream> stream;
+    ChunkWindow window;
+    // Once this many chunks are acknowledged, the target is at most one round trip behind.
+    std::optional<uint64_t> catch_up_chunk_count;
+    MonotonicTime freeze_deadline;
+    unsigned freeze_timeout_count = 0;
+  };
+
+  // Restarts the copy if an earlier primary was running it.
+  Session& get_session(const OutgoingMigration& job);
+  Session& replace_session(const OutgoingMigration& job);
+  void set_state(const OutgoingMigration& job, SourceState state);
+  void change_slot_states(const SlotSet& slots, SlotState from, SlotState to);
+
+  // Returns whether the chunk is sealed, in which case the caller must freeze the slots.
+  bool send_next_chunk(const OutgoingMigration& job, Session& session, size_t target_bytes);
+  void send_new_chunk(const OutgoingMigration& job, Session& session, ByteBuffer effects,
+                      std::optional<uint64_t> sealed_key_count);
+  void send_data(const OutgoingMigration& job, const Session& session, uint64_t first_sequence);
+  void freeze_slots(const OutgoingMigration& job);
+  void resume_writes(const OutgoingMigration& job, Session& session);
+  void handle_acknowledgement(const OutgoingMigration& job, const MigrationProgress& progress);
+  void run_undecided_timers(const OutgoingMigration& job);
+  void run_decided_timers(const OutgoingMigration& job);
+  void end_job(const OutgoingMigration& job);
+
+  TransferContext& context_;
+  std::map<JobNumber, Session> sessions_;
+};
+
+}  // namespace slotkv

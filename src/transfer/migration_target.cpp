@@ -1,0 +1,345 @@
+#include "transfer/migration_target.h"
+
+#include "transfer/import_records.h"
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+// Leaves space for the writes that the source accepts during the copy.
+uint64_t add_growth_margin(uint64_t offered_bytes) {
+  return offered_bytes + offered_bytes / 4 + 64 * kKiB;
+}
+
+MigrationProgress make_progress(const IncomingMigration& job, bool has_missing_chunks = false) {
+  return {job.id, job.attempt, job.state, job.requested_step, job.chunk_count, has_missing_chunks};
+}
+
+bool is_import_request(const IncomingMigration& job) {
+  return job.state == TargetState::kRequested && job.import_number;
+}
+
+bool is_leased(const IncomingMigration& job) {
+  if (job.state == TargetState::kAnnounced) {
+    return job.requested_step == RequestedStep::kRollBack;
+  }
+  return job.state != TargetState::kPrepared;
+}
+
+}  // namespace
+
+template <typename Modifier>
+void MigrationTarget::update_job(const IncomingMigration& job, Modifier modifier) {
+  context_.jobs.incoming.modify_record(job, [&](IncomingMigration& record) {
+    modifier(record);
+    record.update_time = context_.environment.shard_time;
+  });
+}
+
+const IncomingMigration& MigrationTarget::create_job(IncomingMigration job) {
+  job.number = context_.jobs.allocate_number();
+  job.create_time = job.update_time = context_.environment.shard_time;
+  return context_.jobs.incoming.store_record(std::move(job));
+}
+
+MigrationTarget::Session& MigrationTarget::get_session(const IncomingMigration& job) {
+  return sessions_.try_emplace(job.number, Session{.last_contact_time = context_.environment.now})
+      .first->second;
+}
+
+void MigrationTarget::renew_lease(const IncomingMigration& job) {
+  Session& session = get_session(job);
+  session.last_contact_time = context_.environment.now;
+  session.retry_timer.restart_timer(context_.environment.now, 2 * kTransferHeartbeatInterval);
+}
+
+void MigrationTarget::request_slots(SlotSet slots, ShardId source,
+                                    std::optional<JobNumber> import_number) {
+  create_job({.id = {context_.random() | 1},
+              .slots = std::move(slots),
+              .peer_shard_id = source,
+              .import_number = import_number,
+              .is_manual = !import_number});
+}
+
+void MigrationTarget::request_step(const IncomingMigration& job, RequestedStep step) {
+  // A rollback overrides a commit, so two waiting commands do not alternate.
+  if (step > job.requested_step) {
+    update_job(job, [&](IncomingMigration& record) { record.requested_step = step; });
+    get_session(job).retry_timer = {};
+  }
+}
+
+void MigrationTarget::abort_job(const IncomingMigration& job, const std::string& reason) {
+  SLOTKV_CHECK(job.state != TargetState::kPrepared);
+  context_.messenger.send_to_primary(job.peer_shard_id, MigrationRefusal{job.id, reason});
+  end_job(job, {MigrationOutcome::kFailed, reason, context_.environment.shard_time});
+}
+
+void MigrationTarget::handle_message(const TransferSender& sender, const MigrationOffer& offer) {
+  const IncomingMigration* job = context_.jobs.incoming.find_by_id(offer.id);
+  if (!job) {
+    job = accept_offer(sender.shard_id, offer);
+  }
+  if (!job || offer.attempt < job->attempt) {
+    return;
+  }
+  if (offer.attempt > job->attempt) {
+    // The source has committed the new attempt, so it will never hand off an earlier one.
+    context_.keyspace.drop_staging(get_staging_id(job->number));
+    update_job(*job, [&](IncomingMigration& record) {
+      record.state = TargetState::kQueued;
+      record.attempt = offer.attempt;
+      record.reserved_bytes = record.chunk_count = record.digest = 0;
+    });
+  }
+  if (job->state == TargetState::kQueued && job->offered_bytes != offer.memory_bytes) {
+    update_job(*job, [&](IncomingMigration& record) { record.offered_bytes = offer.memory_bytes; });
+  }
+  renew_lease(*job);
+  context_.messenger.send_to_primary(sender.shard_id,
+                                     make_progress(*job, offer.chunk_count > job->chunk_count));
+}
+
+const IncomingMigration* MigrationTarget::accept_offer(ShardId source,
+                                                       const MigrationOffer& offer) {
+  if (const Status status = check_offer(offer); !status) {
+    context_.messenger.send_to_primary(source,
+                                       MigrationRefusal{offer.id, status.get_error().message});
+    return nullptr;
+  }
+  const IncomingMigration* job = context_.jobs.incoming.find_by_id(offer.request_id);
+  if (!job) {
+    // The source defers an import's request until this migration has ended.
+    context_.jobs.incoming.visit_records([&](const IncomingMigration& other) {
+      if (is_import_request(other) && other.slots.overlaps(offer.slots)) {
+        withdraw_request(other);
+      }
+    });
+    // Of two overlapping migrations one has ended on its source, which a heartbeat will reveal.
+    if (context_.jobs.find_incoming(offer.slots) ||
+        context_.jobs.incoming.count_records() >= kMaxRunningJobCount) {
+      return nullptr;
+    }
+    job = &create_job({.id = offer.id, .slots = offer.slots, .peer_shard_id = source});
+  }
+  update_job(*job, [&](IncomingMigration& record) {
+    record.id = offer.id;
+    record.state = TargetState::kAnnounced;
+    record.is_manual = offer.is_manual;
+    record.epoch = offer.epoch;
+  });
+  return job;
+}
+
+Status MigrationTarget::check_offer(const MigrationOffer& offer) const {
+  if (const EndedMigration* ended = context_.jobs.ended_migrations.find_by_id(offer.id)) {
+    return Error{ended->decision.reason};
+  }
+  if (offer.request_id && !context_.jobs.incoming.find_by_id(offer.request_id)) {
+    return Error{"the target shard has withdrawn its request"};
+  }
+  // The history is bounded. The epochs are what keeps a migration from being activated twice.
+  for (const Slot slot : offer.slots.list_slots()) {
+    const SlotStatus& status = context_.keyspace.get_slot_status(slot);
+    if (status.state != SlotState::kAbsent || status.epoch >= offer.epoch) {
+      return make_error("slot {} is offered at epoch {}, but the target shard knows epoch {}",
+                        slot.value, offer.epoch.value, status.epoch.value);
+    }
+  }
+  return context_.check_accepts_slots();
+}
+
+void MigrationTarget::admit_queued_jobs() {
+  TransferBudget& budget = context_.budget;
+  bool is_blocked = false;
+  bool has_running_job = false;
+  context_.jobs.incoming.visit_records([&](const IncomingMigration& job) {
+    has_running_job |= job.is_in_progress();
+    if (job.state != TargetState::kQueued || is_blocked) {
+      return;
+    }
+    budget.recompute_reservations();
+    if (const Status status = check_capacity(job); !status) {
+      return abort_job(job,
+                       "the slots do not fit on the target shard: " + status.get_error().message);
+    }
+    // A job does without its full margin only if waiting for older ones would not provide it.
+    const uint64_t preferred_bytes = add_growth_margin(job.offered_bytes);
+    const uint64_t available_bytes = budget.get_available_bytes();
+    is_blocked = available_bytes < (has_running_job ? preferred_bytes : job.offered_bytes);
+    if (!is_blocked) {
+      update_job(job, [&](IncomingMigration& record) {
+        record.state = TargetState::kReceiving;
+        record.reserved_bytes = std::min(preferred_bytes, available_bytes);
+      });
+      has_running_job = true;
+      context_.messenger.send_to_primary(job.peer_shard_id, make_progress(job));
+    }
+  });
+}
+
+Status MigrationTarget::check_capacity(const IncomingMigration& job) const {
+  const uint64_t staging_limit = context_.budget.get_staging_limit();
+  if (job.offered_bytes > staging_limit) {
+    return make_error(
+        "requested_bytes={} exceeds staging_limit_bytes={} of import_budget_bytes={}; raise it "
+        "with CONFIG SET import-budget, or move fewer slots at once",
+        job.offered_bytes, staging_limit, context_.environment.memory_limits.import_budget_bytes);
+  }
+  return context_.budget.check_serving_headroom(job.offered_bytes);
+}
+
+void MigrationTarget::handle_message(const TransferSender& sender, const MigrationData& data) {
+  const IncomingMigration* job = context_.jobs.incoming.find_by_id(data.id);
+  if (!job || job->state < TargetState::kReceiving || data.attempt != job->attempt ||
+      data.first_sequence > job->chunk_count) {
+    return;
+  }
+  for (size_t index = job->chunk_count - data.first_sequence; index < data.chunks.size(); ++index) {
+    if (job->state == TargetState::kPrepared) {
+      // A chunk after a seal shows that the source has committed to resuming writes.
+      update_job(*job, [](IncomingMigration& record) { record.state = TargetState::kReceiving; });
+    }
+    Status status = context_.check_clock_skew(sender);
+    if (status) {
+      status = stage_chunk(*job, data.chunks[index]);
+    }
+    if (!status) {
+      return abort_job(*job, status.get_error().message);
+    }
+  }
+  renew_lease(*job);
+  context_.messenger.send_to_primary(sender.shard_id, make_progress(*job));
+}
+
+Status MigrationTarget::stage_chunk(const IncomingMigration& job, const MigrationChunk& chunk) {
+  Keyspace& keyspace = context_.keyspace;
+  const StagingId staging_id = get_staging_id(job.number);
+  const Savepoint savepoint = keyspace.get_savepoint();
+  SLOTKV_RETURN_IF_ERROR(keyspace.stage_effects(staging_id, job.slots, chunk.effects));
+
+  const KeyCounters staged = keyspace.get_staging_counters(staging_id);
+  if (staged.memory_bytes > job.reserved_bytes) {
+    context_.budget.recompute_reservations();
+    if (context_.budget.is_exceeded()) {
+      keyspace.roll_back_to(savepoint);
+      return make_error(
+          "the slots grew to {} bytes during the copy, beyond reserved_bytes={}, and "
+          "import_budget_bytes={} is used up",
+          staged.memory_bytes, job.reserved_bytes,
+          context_.environment.memory_limits.import_budget_bytes);
+    }
+  }
+  const uint64_t digest = extend_chunk_digest(job.digest, chunk.effects);
+  if (chunk.seal && (chunk.seal->key_count != staged.key_count || chunk.seal->digest != digest)) {
+    return make_error("the copy has key_count={} and digest={:x}, but the source has {} and {:x}",
+                      staged.key_count, digest, chunk.seal->key_count, chunk.seal->digest);
+  }
+  update_job(job, [&](IncomingMigration& record) {
+    ++record.chunk_count;
+    record.digest = digest;
+    record.state = chunk.seal ? TargetState::kPrepared : TargetState::kReceiving;
+  });
+  return {};
+}
+
+void MigrationTarget::handle_message(const TransferSender& sender, const DecisionNotice& notice) {
+  if (const IncomingMigration* job = context_.jobs.incoming.find_by_id(notice.id)) {
+    if (notice.decision.is_handoff()) {
+      if (job->state == TargetState::kPrepared) {
+        get_session(*job).handoff_time = notice.decision.time;
+      }
+      return;
+    }
+    end_job(*job, notice.decision);
+  }
+  context_.messenger.send_to_primary(sender.shard_id, DecisionConfirmation{notice.id});
+}
+
+void MigrationTarget::handle_message(const TransferSender&, const PullRefusal& refusal) {
+  const IncomingMigration* job = context_.jobs.incoming.find_by_id(refusal.request_id);
+  if (!job || job->state != TargetState::kRequested) {
+    return;
+  }
+  if (refusal.is_temporary) {
+    get_session(*job).last_contact_time = context_.environment.now;
+  } else {
+    abort_job(*job, "the source shard refused: " + refusal.reason);
+  }
+}
+
+void MigrationTarget::run_timers() {
+  context_.jobs.incoming.visit_records(
+      [this](const IncomingMigration& job) { run_job_timers(job); });
+}
+
+void MigrationTarget::run_job_timers(const IncomingMigration& job) {
+  Session& session = get_session(job);
+  if (session.handoff_time) {
+    // Serving before the source's time would revive the keys that the source saw expire.
+    const Milliseconds remaining = *session.handoff_time - context_.environment.shard_time;
+    if (remaining <= 0ms) {
+      return activate_slots(job);
+    }
+    return context_.request_wakeup(context_.environment.now + std::min(remaining, 100ms));
+  }
+  if (is_import_request(job) && context_.find_common_owner(job.slots) != job.peer_shard_id) {
+    return withdraw_request(job);
+  }
+  const Duration timeout = context_.config.migration_timeout;
+  if (is_leased(job) && context_.poll_deadline(session.last_contact_time + timeout)) {
+    return abort_job(job, format_text("the source shard did not respond for {} ms", timeout / 1ms));
+  }
+  if (!session.retry_timer.poll_timer(context_)) {
+    return;
+  }
+  if (job.state == TargetState::kRequested) {
+    context_.messenger.send_to_members(job.peer_shard_id,
+                                       PullRequest{job.id, job.slots, job.is_manual});
+  } else {
+    context_.messenger.send_to_members(job.peer_shard_id, make_progress(job));
+  }
+}
+
+void MigrationTarget::activate_slots(const IncomingMigration& job) {
+  const TransferEnvironment& environment = context_.environment;
+  for (const Slot slot : job.slots.list_slots()) {
+    context_.keyspace.set_slot_status(slot, {SlotState::kStable, job.epoch, environment.shard_id});
+    context_.keyspace.publish_staged_slot(get_staging_id(job.number), slot,
+                                          MergePolicy::kReplaceLiveKeys, environment.shard_time);
+  }
+  context_.messenger.send_to_primary(job.peer_shard_id, DecisionConfirmation{job.id});
+  end_job(job, {.outcome = MigrationOutcome::kSuccess, .time = environment.shard_time});
+}
+
+void MigrationTarget::withdraw_request(const IncomingMigration& job) {
+  sessions_.erase(job.number);
+  context_.jobs.incoming.erase_record(job.number);
+}
+
+void MigrationTarget::end_job(const IncomingMigration& job, const MigrationDecision& decision) {
+  log_info("migration of slots {} from shard {} ended: {}", format_slot_set(job.slots),
+           format_identifier(job.peer_shard_id),
+           decision.is_handoff() ? "success" : decision.reason);
+  if (job.import_number) {
+    const ImportJob* import_job = context_.jobs.imports.find_by_number(*job.import_number);
+    SLOTKV_CHECK(import_job);
+    if (decision.is_handoff()) {
+      publish_import(context_, *import_job);
+    } else {
+      roll_back_import(context_, *import_job, decision.reason);
+    }
+  }
+  context_.keyspace.drop_staging(get_staging_id(job.number));
+  context_.jobs.add_to_history(EndedMigration{.id = job.id,
+                                              .slots = job.slots,
+                                              .peer_shard_id = job.peer_shard_id,
+                                              .create_time = job.create_time,
+                                              .update_time = context_.environment.shard_time,
+                                              .decision = decision});
+  sessions_.erase(job.number);
+  context_.jobs.incoming.erase_record(job.number);
+}
+
+}  // namespace slotkv

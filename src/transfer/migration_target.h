@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "transfer/retry_timer.h"
+
+namespace slotkv {
+
+// The target's side of migrations: reserves the budget, stages chunks, prepares, and carries out
+// the source's decision. Its progress is replicated, so a new primary continues the same attempt.
+// Only a primary uses it.
+class MigrationTarget {
+ public:
+  explicit MigrationTarget(TransferContext& context) : context_(context) {}
+
+  // Asks `source` for `slots`, which no incoming migration may include. With an `import_number`,
+  // that import ends together with the migration. Without one, the migration is manual.
+  void request_slots(SlotSet slots, ShardId source, std::optional<JobNumber> import_number);
+  void request_step(const IncomingMigration& job, RequestedStep step);
+  // Rolls back without the source's decision, and erases `job`, which must not be prepared.
+  void abort_job(const IncomingMigration& job, const std::string& reason);
+
+  // Forgets all volatile state, when the node's role or term changes.
+  void reset_sessions() { sessions_.clear(); }
+  void run_timers();
+  // Starts queued migrations, oldest first, while the budget has space for them.
+  void admit_queued_jobs();
+
+  void handle_message(const TransferSender& sender, const MigrationOffer& offer);
+  void handle_message(const TransferSender& sender, const MigrationData& data);
+  void handle_message(const TransferSender& sender, const DecisionNotice& notice);
+  void handle_message(const TransferSender& sender, const PullRefusal& refusal);
+
+ private:
+  struct Session {
+    MonotonicTime last_contact_time;
+    TransferRetryTimer retry_timer;
+    std::optional<UnixTime> handoff_time;  // Present once the source has handed the slots off.
+  };
+
+  Session& get_session(const IncomingMigration& job);
+  void renew_lease(const IncomingMigration& job);
+  template <typename Modifier>
+  void update_job(const IncomingMigration& job, Modifier modifier);
+  const IncomingMigration& create_job(IncomingMigration job);
+
+  // Returns the job for an offer with an unknown ID, or null if it is refused or has to wait.
+  const IncomingMigration* accept_offer(ShardId source, const MigrationOffer& offer);
+  Status check_offer(const MigrationOffer& offer) const;
+  Status check_capacity(const IncomingMigration& job) const;
+  Status stage_chunk(const IncomingMigration& job, const MigrationChunk& chunk);
+  void run_job_timers(const IncomingMigration& job);
+  void activate_slots(const IncomingMigration& job);
+  // Erases a request without ending its import, which then requests its slots again.
+  void withdraw_request(const IncomingMigration& job);
+  void end_job(const IncomingMigration& job, const MigrationDecision& decision);
+
+  TransferContext& context_;
+  std::map<JobNumber, Session> sessions_;
+};
+
+}  // namespace slotkv

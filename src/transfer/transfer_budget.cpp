@@ -1,0 +1,67 @@
+#include "transfer/transfer_budget.h"
+
+#include <algorithm>
+
+namespace slotkv {
+namespace {
+
+uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
+
+}  // namespace
+
+void TransferBudget::recompute_reservations() {
+  unused_reserved_bytes_ = record_bytes_ = reserved_serving_bytes_ = 0;
+  for (const IncomingMigration& job : jobs_.incoming.get_records()) {
+    const uint64_t staged_bytes = get_staged_bytes(keyspace_, job.number);
+    unused_reserved_bytes_ += subtract_saturating(job.reserved_bytes, staged_bytes);
+    if (job.state >= TargetState::kReceiving) {
+      reserved_serving_bytes_ += std::max(job.offered_bytes, staged_bytes);
+    }
+  }
+  for (const ImportJob& job : jobs_.imports.get_records()) {
+    record_bytes_ += (1 + job.source_name_count) * kImportRecordBytes;
+    if (job.is_committing) {
+      reserved_serving_bytes_ += get_staged_bytes(keyspace_, job.number);
+    }
+  }
+}
+
+uint64_t TransferBudget::get_used_bytes() const {
+  const MemoryUsage usage = keyspace_.get_memory_usage();
+  return usage.staged_bytes + usage.dropped_staged_bytes + unused_reserved_bytes_ + record_bytes_;
+}
+
+uint64_t TransferBudget::get_available_bytes() const {
+  return subtract_saturating(get_staging_limit(), get_used_bytes());
+}
+
+Status TransferBudget::check_staging_space(uint64_t requested_bytes) const {
+  return requested_bytes > get_available_bytes() ? describe_shortage(requested_bytes) : Status{};
+}
+
+Error TransferBudget::describe_shortage(uint64_t requested_bytes) const {
+  return make_error("requested_bytes={} exceeds available_bytes={} of import_budget_bytes={}",
+                    requested_bytes, get_available_bytes(),
+                    environment_.memory_limits.import_budget_bytes);
+}
+
+Status TransferBudget::check_serving_headroom(uint64_t requested_bytes) const {
+  const uint64_t serving_bytes = environment_.memory_limits.get_serving_bytes();
+  const uint64_t available_bytes =
+      subtract_saturating(serving_bytes - serving_bytes / 10,
+                          keyspace_.get_memory_usage().served_bytes + reserved_serving_bytes_);
+  if (requested_bytes > available_bytes) {
+    return make_error(
+        "requested_bytes={} exceeds available_bytes={} of serving memory (maxmemory={}, "
+        "import_budget_bytes={})",
+        requested_bytes, available_bytes, environment_.memory_limits.max_memory_bytes,
+        environment_.memory_limits.import_budget_bytes);
+  }
+  return {};
+}
+
+uint64_t get_staged_bytes(const Keyspace& keyspace, JobNumber number) {
+  return keyspace.get_staging_counters(get_staging_id(number)).memory_bytes;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "transfer/job_table.h"
+#include "transfer/transfer_environment.h"
+
+namespace slotkv {
+
+// The charge for the control record of one import job or source name.
+inline constexpr uint64_t kImportRecordBytes = 320;
+
+// Accounts for the memory of migrations and imports. One eighth of the import budget is set aside
+// for buffered input. The rest, the staging limit, holds staged data until it is freed, control
+// records, and the unused part of each migration's reservation.
+//
+// A reservation is a field of its job's record, so ending or undoing the job releases it.
+class TransferBudget {
+ public:
+  TransferBudget(const Keyspace& keyspace, const JobTable& jobs,
+                 const TransferEnvironment& environment)
+      : keyspace_(keyspace), jobs_(jobs), environment_(environment) {}
+
+  // Derives the reservations and record charges from the job table.
+  void recompute_reservations();
+  // Charges for a record that the job table will show at the end of the batch.
+  void charge_record() { record_bytes_ += kImportRecordBytes; }
+  // Accounts for an import that has begun to commit in this batch.
+  void reserve_serving_bytes(uint64_t byte_count) { reserved_serving_bytes_ += byte_count; }
+
+  uint64_t get_buffer_limit() const { return environment_.memory_limits.import_budget_bytes / 8; }
+  uint64_t get_staging_limit() const {
+    return environment_.memory_limits.import_budget_bytes - get_buffer_limit();
+  }
+  uint64_t get_used_bytes() const;
+  uint64_t get_available_bytes() const;
+  bool is_exceeded() const { return get_used_bytes() > get_staging_limit(); }
+  uint64_t get_reserved_serving_bytes() const { return reserved_serving_bytes_; }
+
+  // The errors of these checks state the figures and have no error code.
+  Status check_staging_space(uint64_t requested_bytes) const;
+  Error describe_shortage(uint64_t requested_bytes) const;
+  // Fails if serving `requested_bytes` more would leave less than a tenth of the serving memory.
+  Status check_serving_headroom(uint64_t requested_bytes) const;
+
+ private:
+  const Keyspace& keyspace_;
+  const JobTable& jobs_;
+  const TransferEnvironment& environment_;
+  uint64_t unused_reserved_bytes_ = 0;
+  uint64_t record_bytes_ = 0;
+  uint64_t reserved_serving_bytes_ = 0;
+};
+
+uint64_t get_staged_bytes(const Keyspace& keyspace, JobNumber number);
+
+}  // namespace slotkv

@@ -1,0 +1,61 @@
+#include "transfer/transfer_context.h"
+
+namespace slotkv {
+namespace {
+
+constexpr Milliseconds kMaxClockSkew = 1s;
+
+}  // namespace
+
+TransferContext::TransferContext(const TransferConfig& config, Keyspace& keyspace,
+                                 const ClusterMap& cluster_map, PeerSender& confirmed_peers,
+                                 uint64_t random_seed)
+    : config(config),
+      keyspace(keyspace),
+      cluster_map(cluster_map),
+      random(random_seed),
+      jobs(keyspace),
+      budget(keyspace, jobs, environment),
+      messenger(cluster_map, confirmed_peers, environment) {}
+
+bool TransferContext::poll_deadline(MonotonicTime deadline) {
+  if (environment.now >= deadline) {
+    return true;
+  }
+  request_wakeup(deadline);
+  return false;
+}
+
+ShardId TransferContext::find_owner(Slot slot) const {
+  const SlotStatus& status = keyspace.get_slot_status(slot);
+  if (status.state != SlotState::kAbsent) {
+    return environment.shard_id;
+  }
+  const SlotAssignment assignment = cluster_map.get_assignment(slot);
+  return assignment.epoch > status.epoch ? assignment.owner : status.owner;
+}
+
+ShardId TransferContext::find_common_owner(const SlotSet& slots) const {
+  const ShardId owner = find_owner(slots.ranges.front().first);
+  const auto has_same_owner = [&](Slot slot) { return find_owner(slot) == owner; };
+  return std::ranges::all_of(slots.list_slots(), has_same_owner) ? owner : ShardId{};
+}
+
+Status TransferContext::check_accepts_slots() const {
+  if (keyspace.get_records().contains(kRetiredRecordName)) {
+    return Error{"the target shard is being removed from the cluster"};
+  }
+  return {};
+}
+
+Status TransferContext::check_clock_skew(const TransferSender& sender) const {
+  const Milliseconds skew = sender.shard_time - environment.shard_time;
+  if (skew > kMaxClockSkew) {
+    return make_error("the clock of shard {} is {} ms ahead of shard {}; the limit is {} ms",
+                      format_identifier(sender.shard_id), skew.count(),
+                      format_identifier(environment.shard_id), kMaxClockSkew.count());
+  }
+  return {};
+}
+
+}  // namespace slotkv

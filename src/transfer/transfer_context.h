@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+
+#include "transfer/job_table.h"
+#include "transfer/shard_messenger.h"
+#include "transfer/transfer_budget.h"
+#include "transfer/transfer_config.h"
+#include "util/random.h"
+
+namespace slotkv {
+
+// The result of an operation that may have to wait. The caller repeats it while it is kPending.
+enum class StepProgress : uint8_t { kDone, kPending };
+
+// What the parts of a TransferManager share.
+struct TransferContext {
+  TransferContext(const TransferConfig& config, Keyspace& keyspace, const ClusterMap& cluster_map,
+                  PeerSender& confirmed_peers, uint64_t random_seed);
+  TransferContext(const TransferContext&) = delete;
+  TransferContext& operator=(const TransferContext&) = delete;
+
+  void request_wakeup(MonotonicTime time) { next_wakeup = std::min(next_wakeup, time); }
+  // Requests a wakeup for `deadline` if it is still ahead.
+  bool poll_deadline(MonotonicTime deadline);
+
+  // Exact for this shard's own slots, and a hint for the others. Zero if the slot is unassigned.
+  ShardId find_owner(Slot slot) const;
+  // Zero unless all `slots` have the same owner.
+  ShardId find_common_owner(const SlotSet& slots) const;
+  Status check_accepts_slots() const;
+  // Fails if the sender's shard time is over a second ahead. Each side checks only this direction,
+  // in which a message's delay cannot be mistaken for a difference between the clocks.
+  Status check_clock_skew(const TransferSender& sender) const;
+
+  const TransferConfig& config;
+  Keyspace& keyspace;
+  const ClusterMap& cluster_map;
+  TransferEnvironment environment;
+  Random random;
+  JobTable jobs;
+  TransferBudget budget;
+  ShardMessenger messenger;
+  MonotonicTime next_wakeup = MonotonicTime::max();
+};
+
+}  // namespace slotkv

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string_view>
+
+#include "util/clock.h"
+#include "util/identifiers.h"
+#include "util/memory_limits.h"
+
+namespace slotkv {
+
+// While this control record exists, the shard is leaving the cluster and accepts no slots.
+inline constexpr std::string_view kRetiredRecordName = "topology/retired";
+
+// The node's situation during one batch.
+struct TransferEnvironment {
+  MonotonicTime now;
+  UnixTime shard_time;
+  ShardId shard_id;
+  NodeId node_id;
+  uint64_t primary_term = 0;  // Zero unless this node serves as the primary.
+  bool has_proposal_capacity = false;
+  MemoryLimits memory_limits;        // The smallest member's.
+  uint64_t source_buffer_bytes = 0;  // Input buffered for the connections of import sources.
+};
+
+}  // namespace slotkv

@@ -1,0 +1,205 @@
+#include "transfer/transfer_manager.h"
+
+#include "transfer/import_jobs.h"
+#include "transfer/migration_control.h"
+
+namespace slotkv {
+namespace {
+
+constexpr size_t kFreeingStepCount = 256;
+constexpr Duration kCapacityPollInterval = 10ms;
+
+// Calls `visitor` with the slots and the move of each job that keeps transactions off its slots.
+template <typename Visitor>
+void visit_moves(const JobTable& jobs, Visitor visitor) {
+  for (const OutgoingMigration& job : jobs.outgoing.get_records()) {
+    if (job.is_frozen()) {
+      visitor(job.slots, SlotMove{MovePhase::kMigrating, job.peer_shard_id});
+    }
+  }
+  for (const IncomingMigration& job : jobs.incoming.get_records()) {
+    const bool is_prepared = job.state == TargetState::kPrepared;
+    visitor(job.slots, SlotMove{is_prepared ? MovePhase::kPrepared : MovePhase::kImporting,
+                                job.peer_shard_id});
+  }
+}
+
+}  // namespace
+
+struct TransferManager::Components {
+  TransferContext context;
+  MigrationSource source{context};
+  MigrationTarget target{context};
+  MigrationControl control{context, source, target};
+  ImportJobs imports{context, target};
+};
+
+TransferManager::TransferManager(const TransferConfig& config, Keyspace& keyspace,
+                                 const ClusterMap& cluster_map, PeerSender& confirmed_peers,
+                                 uint64_t random_seed)
+    : components_(new Components{{config, keyspace, cluster_map, confirmed_peers, random_seed}}) {}
+
+TransferManager::~TransferManager() = default;
+
+void TransferManager::handle_message(const Endpoint& sender, std::string_view message) {
+  TransferContext& context = components_->context;
+  if (context.environment.primary_term != 0) {
+    context.messenger.enqueue_message(sender, message);
+    context.request_wakeup(context.environment.now);
+  }
+}
+
+void TransferManager::handle_client_closed(ClientId client_id) {
+  if (is_import_source(client_id)) {
+    components_->imports.handle_client_closed(client_id);
+    components_->context.request_wakeup(components_->context.environment.now);
+  }
+}
+
+void TransferManager::handle_record_change(std::string_view name) {
+  components_->context.jobs.reload_record(name);
+}
+
+void TransferManager::begin_batch(const TransferEnvironment& environment) {
+  auto& [context, source, target, control, imports] = *components_;
+  if (environment.primary_term != context.environment.primary_term) {
+    source.reset_sessions();
+    target.reset_sessions();
+    imports.reset_sessions();
+    context.messenger.release_buffers();
+  }
+  context.environment = environment;
+  context.budget.recompute_reservations();
+  // A replica can apply a rollback and the next job's data faster than it frees in the background.
+  while (context.keyspace.get_memory_usage().dropped_staged_bytes > 0 &&
+         context.budget.is_exceeded() && context.keyspace.run_maintenance(kFreeingStepCount)) {
+  }
+}
+
+void TransferManager::finish_client_batch() { components_->imports.record_progress(); }
+
+void TransferManager::run_jobs() {
+  auto& [context, source, target, control, imports] = *components_;
+  const auto has_work = [](const TransferContext& state) {
+    return state.jobs.has_running_jobs() || state.messenger.has_queued_messages();
+  };
+  context.next_wakeup = MonotonicTime::max();
+  if (context.environment.primary_term == 0 || !has_work(context)) {
+    return;
+  }
+  if (!context.environment.has_proposal_capacity) {
+    return context.request_wakeup(context.environment.now + kCapacityPollInterval);
+  }
+  source.send_chunks();
+  process_messages();
+  source.run_timers();
+  target.run_timers();
+  target.admit_queued_jobs();
+  imports.run_timers();
+  context.budget.recompute_reservations();
+  imports.resolve_budget_deadlock();
+  if (!has_work(context)) {
+    context.messenger.release_buffers();
+  }
+}
+
+void TransferManager::process_messages() {
+  TransferContext& context = components_->context;
+  ShardMessenger& messenger = context.messenger;
+  MigrationSource& source = components_->source;
+  MigrationTarget& target = components_->target;
+  const size_t initial_bytes = messenger.get_queued_bytes();
+  while (messenger.has_queued_messages() &&
+         initial_bytes - messenger.get_queued_bytes() < context.config.max_bytes_per_iteration) {
+    // More messages may remain, and an acknowledgement lets the next iteration send more.
+    context.request_wakeup(context.environment.now);
+    const std::optional<TransferMessage> message = messenger.dequeue_message();
+    if (!message) {
+      continue;
+    }
+    const auto dispatch_body = [&](const auto& body) {
+      if constexpr (requires { source.handle_message(message->sender, body); }) {
+        source.handle_message(message->sender, body);
+      } else {
+        target.handle_message(message->sender, body);
+      }
+    };
+    std::visit(dispatch_body, message->body);
+  }
+}
+
+MonotonicTime TransferManager::get_next_wakeup() const { return components_->context.next_wakeup; }
+
+std::optional<SlotMove> TransferManager::find_move(Slot slot) const {
+  const TransferContext& context = components_->context;
+  std::optional<SlotMove> result;
+  if (context.keyspace.get_slot_status(slot).state != SlotState::kStable) {
+    visit_moves(context.jobs, [&](const SlotSet& slots, SlotMove move) {
+      if (slots.contains(slot)) {
+        result = move;
+      }
+    });
+  }
+  return result;
+}
+
+bool TransferManager::is_import_source(ClientId client_id) const {
+  return components_->imports.get_connections().contains_client(client_id);
+}
+
+uint64_t TransferManager::get_reserved_serving_bytes() const {
+  return components_->context.budget.get_reserved_serving_bytes();
+}
+
+ImportGauges TransferManager::get_import_gauges() const {
+  const TransferContext& context = components_->context;
+  const JobTable& jobs = context.jobs;
+  SlotSet importing_slots;
+  for (const IncomingMigration& job : jobs.incoming.get_records()) {
+    importing_slots.insert_set(job.slots);
+  }
+  for (const ImportJob& job : jobs.imports.get_records()) {
+    importing_slots.insert_set(job.slots);
+  }
+  uint64_t migrating_slot_count = 0;
+  for (const OutgoingMigration& job : jobs.outgoing.get_records()) {
+    if (job.state == SourceState::kCopying || job.is_frozen()) {
+      migrating_slot_count += job.slots.count_slots();
+    }
+  }
+  // Input beyond the budget's share counts toward the limits of the client and peer buffers.
+  const uint64_t queued_bytes = jobs.incoming.is_empty() ? 0 : context.messenger.get_queued_bytes();
+  const uint64_t buffer_bytes = std::min(context.environment.source_buffer_bytes + queued_bytes,
+                                         context.budget.get_buffer_limit());
+  return {.import_jobs = jobs.imports.count_records(),
+          .import_sources = components_->imports.get_connections().count_clients(),
+          .importing_slots = importing_slots.count_slots(),
+          .migrating_slots = migrating_slot_count,
+          .import_memory_bytes = context.budget.get_used_bytes() + buffer_bytes,
+          .import_budget_bytes = context.environment.memory_limits.import_budget_bytes};
+}
+
+std::vector<MovingSlot> TransferManager::list_moving_slots() const {
+  std::vector<MovingSlot> moving_slots;
+  visit_moves(components_->context.jobs, [&](const SlotSet& slots, SlotMove move) {
+    for (const Slot slot : slots.list_slots()) {
+      moving_slots.push_back({slot, move});
+    }
+  });
+  std::ranges::sort(moving_slots, {}, &MovingSlot::slot);
+  return moving_slots;
+}
+
+bool TransferManager::has_unfinished_jobs() const {
+  return components_->context.jobs.has_running_jobs();
+}
+
+uint64_t TransferManager::get_max_source_buffer_bytes() const {
+  return components_->context.budget.get_buffer_limit();
+}
+
+ImportJobs& TransferManager::get_imports() { return components_->imports; }
+
+MigrationControl& TransferManager::get_migrations() { return components_->control; }
+
+}  // namespace slotkv

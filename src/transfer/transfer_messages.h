@@ -1,0 +1,117 @@
+#pragma once
+
+// The messages of PeerChannel::kTransfer. Each states a committed fact, and handling one is safe
+// however late or often it arrives. docs/transfers.md describes the protocol.
+
+#include <optional>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "transfer/job_records.h"
+
+namespace slotkv {
+
+// Source to target. Opens a migration or a new attempt, and is repeated as the source's heartbeat.
+struct MigrationOffer {
+  MigrationId id;
+  MigrationId request_id;
+  SlotSet slots;
+  SlotEpoch epoch;
+  bool is_manual = false;
+  uint64_t attempt = 0;  // Zero until the copy starts.
+  uint64_t memory_bytes = 0;
+  uint64_t chunk_count = 0;  // Sent in this attempt.
+
+  bool is_valid() const { return id && !slots.is_empty(); }
+};
+
+// Marks the chunk after which the target holds the exact contents of the frozen slots.
+struct ChunkSeal {
+  uint64_t key_count = 0;
+  uint64_t digest = 0;
+};
+
+struct MigrationChunk {
+  std::string_view effects;
+  std::optional<ChunkSeal> seal;
+};
+
+inline uint64_t extend_chunk_digest(uint64_t digest, std::string_view effects) {
+  return XXH3_64bits_withSeed(effects.data(), effects.size(), digest);
+}
+
+// Source to target. Consecutive chunks, whose sequence numbers count from zero in each attempt.
+struct MigrationData {
+  MigrationId id;
+  uint64_t attempt = 0;
+  uint64_t first_sequence = 0;
+  std::vector<MigrationChunk> chunks;
+};
+
+// Source to target.
+struct DecisionNotice {
+  MigrationId id;
+  MigrationDecision decision;
+};
+
+// Target to source. Answers an offer or data, and asks for the decision if the source is silent.
+struct MigrationProgress {
+  MigrationId id;
+  uint64_t attempt = 0;
+  TargetState state = TargetState::kAnnounced;
+  RequestedStep requested_step = RequestedStep::kNone;
+  uint64_t chunk_count = 0;
+  bool has_missing_chunks = false;
+
+  bool is_valid() const {
+    return state <= TargetState::kPrepared && requested_step <= RequestedStep::kRollBack;
+  }
+};
+
+// Target to source. Unlike a confirmation, it says nothing about a decision.
+struct MigrationRefusal {
+  MigrationId id;
+  std::string reason;
+};
+
+// Target to source: the decision is carried out, so the source may forget it.
+struct DecisionConfirmation {
+  MigrationId id;
+};
+
+// Target to source. Asks for an offer, for IMPORT COMMIT or SETSLOT IMPORTING.
+struct PullRequest {
+  MigrationId request_id;
+  SlotSet slots;
+  bool is_manual = false;
+
+  bool is_valid() const { return request_id && !slots.is_empty(); }
+};
+
+// Source to target.
+struct PullRefusal {
+  MigrationId request_id;
+  std::string reason;
+  bool is_temporary = false;
+};
+
+using TransferMessageBody =
+    std::variant<MigrationOffer, MigrationData, DecisionNotice, MigrationProgress, MigrationRefusal,
+                 DecisionConfirmation, PullRequest, PullRefusal>;
+
+struct TransferSender {
+  ShardId shard_id;
+  uint64_t term = 0;
+  UnixTime shard_time;
+
+  bool is_valid() const { return shard_id && shard_time >= UnixTime{}; }
+};
+
+struct TransferMessage {
+  TransferSender sender;
+  ShardId recipient_shard_id;
+  TransferMessageBody body;
+};
+
+}  // namespace slotkv
