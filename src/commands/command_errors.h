@@ -2,6 +2,8 @@
 
 #include <string_view>
 
+#include "util/result.h"
+
 namespace slotkv {
 
 // Error replies that several command families share. The texts are Valkey's, since clients match
@@ -11,9 +13,21 @@ inline constexpr std::string_view kNotIntegerError = "ERR value is not an intege
 inline constexpr std::string_view kNotFloatError = "ERR value is not a valid float";
 inline constexpr std::string_view kNegativeCountError =
     "ERR value is out of range, must be positive";
-inline constexpr std::string_view kOverflowError = "ERR increment or decrement would overflow";
 inline constexpr std::string_view kNoSuchKeyError = "ERR no such key";
 inline constexpr std::string_view kWrongTypeError =
     "WRONGTYPE Operation against a key holding the wrong kind of value";
 
 }  // namespace slotkv
+
+// The counterparts of SLOTKV_ASSIGN_OR_RETURN and SLOTKV_RETURN_IF_ERROR for handlers: an error is
+// written to `reply`, and the handler returns.
+#define SLOTKV_ASSIGN_OR_REPLY(target, expression, reply)                               \
+  SLOTKV_ASSIGN_OR_HANDLE(target, expression, SLOTKV_CONCATENATE(result_, __COUNTER__), \
+                          (reply).write_error)
+
+#define SLOTKV_REPLY_IF_ERROR(expression, reply)                                   \
+  do {                                                                             \
+    if (const auto& checked_result = (expression); !checked_result) [[unlikely]] { \
+      return (reply).write_error(checked_result.get_error());                      \
+    }                                                                              \
+  } while (false)

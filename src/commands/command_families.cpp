@@ -6,6 +6,15 @@ std::vector<CommandSpec> collect_family_commands() {
   // clang-format off
   const std::initializer_list<std::span<const CommandSpec>> families = {
       // data/
+      get_string_commands(),
+      get_string_assignment_commands(),
+      get_counter_commands(),
+      get_subsequence_commands(),
+      get_hash_commands(),
+      get_key_commands(),
+      get_expiry_commands(),
+      get_keyspace_commands(),
+      get_assertion_commands(),
 
       // server/
 

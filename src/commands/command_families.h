@@ -14,6 +14,15 @@ std::vector<CommandSpec> collect_family_commands();
 // list it in command_families.cpp.
 
 // data/
+std::span<const CommandSpec> get_string_commands();
+std::span<const CommandSpec> get_string_assignment_commands();
+std::span<const CommandSpec> get_counter_commands();
+std::span<const CommandSpec> get_subsequence_commands();
+std::span<const CommandSpec> get_hash_commands();
+std::span<const CommandSpec> get_key_commands();
+std::span<const CommandSpec> get_expiry_commands();
+std::span<const CommandSpec> get_keyspace_commands();
+std::span<const CommandSpec> get_assertion_commands();
 
 // server/
 

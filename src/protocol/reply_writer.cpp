@@ -36,6 +36,9 @@ void ReplyWriter::write_verbatim_text(std::string_view text) {
   if (!is_resp3()) {
     return write_bulk_string(text);
   }
+  if (!admit_bytes(text.size())) {
+    return;
+  }
   constexpr std::string_view kFormatPrefix = "txt:";
   write_header('=', static_cast<int64_t>(kFormatPrefix.size() + text.size()));
   output_.append(kFormatPrefix);

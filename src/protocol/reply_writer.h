@@ -15,13 +15,17 @@ enum class RespVersion : uint8_t { kResp2 = 2, kResp3 = 3 };
 // Appends one command's reply to `output`, using the RESP2 equivalents of RESP3 types as needed.
 class ReplyWriter {
  public:
-  ReplyWriter(ByteBuffer& output, RespVersion version) : output_(output), version_(version) {}
+  ReplyWriter(ByteBuffer& output, RespVersion version, size_t max_output_size = SIZE_MAX)
+      : output_(output), max_output_size_(max_output_size), version_(version) {}
 
   RespVersion get_version() const { return version_; }
   bool is_resp3() const { return version_ == RespVersion::kResp3; }
   void set_version(RespVersion version) { version_ = version; }
   // Whether write_error was called, which fails the command.
   bool has_error() const { return has_error_; }
+  // Whether a string was dropped because `output` would have exceeded `max_output_size`. The
+  // reply is then malformed and must be discarded.
+  bool has_overflowed() const { return has_overflowed_; }
 
   void write_ok() { output_.append("+OK\r\n"); }
   // `text` must not contain a line break.
@@ -39,6 +43,9 @@ class ReplyWriter {
   void write_count(uint64_t count) { write_integer(static_cast<int64_t>(count)); }
   void write_double(double value);
   void write_bulk_string(std::string_view bytes) {
+    if (!admit_bytes(bytes.size())) [[unlikely]] {
+      return;
+    }
     char* begin = output_.prepare_append(kMaxHeaderBytes + bytes.size() + 2);
     char* body = encode_header(begin, '$', static_cast<int64_t>(bytes.size()));
     output_.commit_append(encode_line(body, bytes) - begin);
@@ -63,12 +70,11 @@ class ReplyWriter {
                : write_array_header(2 * pair_count);
   }
   // Appends bytes that are already RESP.
-  void write_encoded(std::string_view bytes) { output_.append(bytes); }
-
-  // For a handler that detects its error after it has started to reply: discard_from removes all
-  // that was written since get_offset returned `offset`.
-  size_t get_offset() const { return output_.size(); }
-  void discard_from(size_t offset) { output_.truncate_to(offset); }
+  void write_encoded(std::string_view bytes) {
+    if (admit_bytes(bytes.size())) {
+      output_.append(bytes);
+    }
+  }
 
  private:
   static constexpr size_t kMaxHeaderBytes = 23;  // The type, a signed 64-bit integer and CRLF.
@@ -97,14 +103,23 @@ class ReplyWriter {
     return encode_line_end(cursor + 1);
   }
 
+  bool admit_bytes(size_t byte_count) {
+    if (output_.size() + byte_count > max_output_size_) [[unlikely]] {
+      has_overflowed_ = true;
+      return false;
+    }
+    return true;
+  }
   void write_header(char type, int64_t value) {
     char* begin = output_.prepare_append(kMaxHeaderBytes);
     output_.commit_append(encode_header(begin, type, value) - begin);
   }
 
   ByteBuffer& output_;
+  size_t max_output_size_;
   RespVersion version_;
   bool has_error_ = false;
+  bool has_overflowed_ = false;
 };
 
 }  // namespace slotkv

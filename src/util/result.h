@@ -63,3 +63,21 @@ using Status = Result<std::monostate>;
       return checked_result.get_error();                              \
     }                                                                 \
   } while (false)
+
+// Initializes or assigns `target`, such as `const int64_t count`, with the value of a Result, or
+// returns its error from the enclosing function.
+#define SLOTKV_ASSIGN_OR_RETURN(target, expression)                                     \
+  SLOTKV_ASSIGN_OR_HANDLE(target, expression, SLOTKV_CONCATENATE(result_, __COUNTER__), \
+                          ::slotkv::Error)
+
+// NOLINTBEGIN(bugprone-macro-parentheses): `target` and `result` are declarations.
+#define SLOTKV_ASSIGN_OR_HANDLE(target, expression, result, handle_error) \
+  auto result = (expression);                                             \
+  if (!result) [[unlikely]] {                                             \
+    return handle_error(result.get_error());                              \
+  }                                                                       \
+  target = *std::move(result)
+// NOLINTEND(bugprone-macro-parentheses)
+
+#define SLOTKV_CONCATENATE(left, right) SLOTKV_CONCATENATE_EXPANDED(left, right)
+#define SLOTKV_CONCATENATE_EXPANDED(left, right) left##right

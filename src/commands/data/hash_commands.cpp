@@ -1,0 +1,262 @@
+#include <cmath>
+#include <vector>
+
+#include "commands/data/arithmetic.h"
+#include "commands/data/family_support.h"
+#include "commands/data/pair_reply.h"
+#include "commands/data/sampling.h"
+#include "commands/data/scan_options.h"
+
+namespace slotkv {
+namespace {
+
+// `entry` is a hash or null in these three functions.
+
+std::optional<std::string_view> find_field(const Entry* entry, std::string_view name) {
+  return entry != nullptr ? entry->get_hash().find_field(name) : std::nullopt;
+}
+
+size_t count_fields(const Entry* entry) {
+  return entry != nullptr ? entry->get_hash().count_fields() : 0;
+}
+
+void visit_fields(const Entry* entry, const auto& visitor) {
+  if (entry != nullptr) {
+    entry->get_hash().visit_fields(visitor);
+  }
+}
+
+// Returns the number of new fields.
+Result<size_t> set_fields(WriteContext& context) {
+  if (context.arguments.size() % 2 != 0) {
+    return make_arity_error(context.arguments[0]);
+  }
+  SLOTKV_RETURN_IF_ERROR(find_hash(context));
+  size_t added_count = 0;
+  for (size_t index = 2; index < context.arguments.size(); index += 2) {
+    added_count += context.writer.set_hash_field(context.keys[0], context.arguments[index],
+                                                 context.arguments[index + 1]);
+  }
+  return added_count;
+}
+
+// HSET key field value [field value ...]
+void execute_hset(WriteContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const size_t added_count, set_fields(context), reply);
+  reply.write_count(added_count);
+}
+
+// HMSET key field value [field value ...]
+void execute_hmset(WriteContext& context, ReplyWriter& reply) {
+  SLOTKV_REPLY_IF_ERROR(set_fields(context), reply);
+  reply.write_ok();
+}
+
+// HSETNX key field value
+void execute_hsetnx(WriteContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
+  if (find_field(entry, context.arguments[2])) {
+    return reply.write_integer(0);
+  }
+  context.writer.set_hash_field(context.keys[0], context.arguments[2], context.arguments[3]);
+  reply.write_integer(1);
+}
+
+// HDEL key field [field ...]
+void execute_hdel(WriteContext& context, ReplyWriter& reply) {
+  SLOTKV_REPLY_IF_ERROR(find_hash(context), reply);
+  size_t deleted_count = 0;
+  for (const std::string_view name : context.arguments.subspan(2)) {
+    deleted_count += context.writer.delete_hash_field(context.keys[0], name);
+  }
+  reply.write_count(deleted_count);
+}
+
+// HGETDEL key FIELDS numfields field [field ...]
+void execute_hgetdel(WriteContext& context, ReplyWriter& reply) {
+  const Arguments names = context.arguments.subspan(4);
+  SLOTKV_ASSIGN_OR_REPLY(const int64_t field_count, parse_integer(context.arguments[3]), reply);
+  if (field_count != std::ssize(names)) {
+    return reply.write_error(
+        "ERR numfields should be greater than 0 and match the provided number of fields");
+  }
+  if (!equals_ignoring_case(context.arguments[2], "fields")) {
+    return reply.write_error(kSyntaxError);
+  }
+  SLOTKV_REPLY_IF_ERROR(find_hash(context), reply);
+  reply.write_array_header(names.size());
+  for (const std::string_view name : names) {
+    reply.write_optional_string(find_field(context.writer.find_key(context.keys[0]), name));
+    context.writer.delete_hash_field(context.keys[0], name);
+  }
+}
+
+// HINCRBY key field increment
+void execute_hincrby(WriteContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const int64_t increment, parse_integer(context.arguments[3]), reply);
+  SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
+  const std::string_view text = find_field(entry, context.arguments[2]).value_or("0");
+  SLOTKV_ASSIGN_OR_REPLY(const int64_t value,
+                         parse_integer(text, "ERR hash value is not an integer"), reply);
+  SLOTKV_ASSIGN_OR_REPLY(const int64_t sum, add_integers(value, increment), reply);
+  context.writer.set_hash_field(context.keys[0], context.arguments[2], IntegerText(sum).get_view());
+  reply.write_integer(sum);
+}
+
+// HINCRBYFLOAT key field increment
+void execute_hincrbyfloat(WriteContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const long double increment, parse_long_double(context.arguments[3]),
+                         reply);
+  if (std::isinf(increment)) {
+    return reply.write_error("ERR value is NaN or Infinity");
+  }
+  SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
+  const std::string_view text = find_field(entry, context.arguments[2]).value_or("0");
+  SLOTKV_ASSIGN_OR_REPLY(const long double value,
+                         parse_long_double(text, "ERR hash value is not a float"), reply);
+  SLOTKV_ASSIGN_OR_REPLY(const std::string sum, format_float_sum(value, increment), reply);
+  context.writer.set_hash_field(context.keys[0], context.arguments[2], sum);
+  reply.write_bulk_string(sum);
+}
+
+// HGET key field
+void execute_hget(ReadContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
+  reply.write_optional_string(find_field(entry, context.arguments[2]));
+}
+
+// HMGET key field [field ...]
+void execute_hmget(ReadContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
+  reply.write_array_header(context.arguments.size() - 2);
+  for (const std::string_view name : context.arguments.subspan(2)) {
+    reply.write_optional_string(find_field(entry, name));
+  }
+}
+
+// HEXISTS key field
+void execute_hexists(ReadContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
+  reply.write_integer(find_field(entry, context.arguments[2]).has_value());
+}
+
+// HSTRLEN key field
+void execute_hstrlen(ReadContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
+  reply.write_count(find_field(entry, context.arguments[2]).value_or("").size());
+}
+
+// HLEN key
+void execute_hlen(ReadContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
+  reply.write_count(count_fields(entry));
+}
+
+// HGETALL key
+void execute_hgetall(ReadContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
+  reply.write_map_header(count_fields(entry));
+  visit_fields(entry, [&reply](HashField field) {
+    reply.write_bulk_string(field.name);
+    reply.write_bulk_string(field.value);
+  });
+}
+
+// HKEYS key
+void execute_hkeys(ReadContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
+  reply.write_array_header(count_fields(entry));
+  visit_fields(entry, [&reply](HashField field) { reply.write_bulk_string(field.name); });
+}
+
+// HVALS key
+void execute_hvals(ReadContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
+  reply.write_array_header(count_fields(entry));
+  visit_fields(entry, [&reply](HashField field) { reply.write_bulk_string(field.value); });
+}
+
+// HSCAN key cursor [MATCH pattern] [COUNT count] [NOVALUES]
+void execute_hscan(ReadContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const CollectionScan scan,
+                         prepare_collection_scan(context, ValueType::kHash), reply);
+  if (scan.entry == nullptr) {
+    return write_scan_header(0, 0, reply);
+  }
+  std::vector<HashField> fields;
+  const uint64_t next_cursor =
+      scan.entry->get_hash().scan_fields(scan.cursor, scan.options.count, [&](HashField field) {
+        if (scan.options.matches_pattern(field.name)) {
+          fields.push_back(field);
+        }
+      });
+  write_scan_header(next_cursor, fields.size() * (scan.options.omits_values ? 1 : 2), reply);
+  for (const HashField& field : fields) {
+    reply.write_bulk_string(field.name);
+    if (!scan.options.omits_values) {
+      reply.write_bulk_string(field.value);
+    }
+  }
+}
+
+std::vector<HashField> sample_fields(const HashView& hash, const SampleRequest& request,
+                                     Random& random) {
+  const auto list_fields = [&hash] {
+    std::vector<HashField> fields;
+    hash.visit_fields([&fields](HashField field) { fields.push_back(field); });
+    return fields;
+  };
+  const auto draw_field = [&] { return hash.sample_field(random); };
+  return draw_samples<HashField>({hash.count_fields(), draw_field, list_fields, &HashField::name},
+                                 request, random);
+}
+
+// HRANDFIELD key [count [WITHVALUES]]
+void execute_hrandfield(ReadContext& context, ReplyWriter& reply) {
+  if (context.arguments.size() == 2) {
+    SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
+    return entry ? reply.write_bulk_string(entry->get_hash().sample_field(context.random).name)
+                 : reply.write_null();
+  }
+  SLOTKV_ASSIGN_OR_REPLY(const SampleRequest request,
+                         parse_sample_request(context.arguments, "withvalues"), reply);
+  SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
+  if (entry == nullptr) {
+    return reply.write_array_header(0);
+  }
+  const std::vector<HashField> fields = sample_fields(entry->get_hash(), request, context.random);
+  write_pair_array_header(fields.size(), request.includes_values, reply);
+  for (const HashField& field : fields) {
+    write_pair_name(field.name, request.includes_values, reply);
+    if (request.includes_values) {
+      reply.write_bulk_string(field.value);
+    }
+  }
+}
+
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"hdel", -3, execute_hdel, kOneKey, kFast, "Deletes fields."},
+    {"hexists", 3, execute_hexists, kOneKey, kFast, "Returns whether a field exists."},
+    {"hget", 3, execute_hget, kOneKey, kFast, "Returns the value of a field."},
+    {"hgetall", 2, execute_hgetall, kOneKey, kSlow, "Returns all fields and values."},
+    {"hgetdel", -5, execute_hgetdel, kOneKey, kFast, "Returns and deletes fields."},
+    {"hincrby", 4, execute_hincrby, kOneKey, kFastGrowing, "Adds to an integer field."},
+    {"hincrbyfloat", 4, execute_hincrbyfloat, kOneKey, kFastGrowing,
+     "Adds to a floating-point field."},
+    {"hkeys", 2, execute_hkeys, kOneKey, kSlow, "Returns all field names."},
+    {"hlen", 2, execute_hlen, kOneKey, kFast, "Returns the number of fields."},
+    {"hmget", -3, execute_hmget, kOneKey, kFast, "Returns the values of several fields."},
+    {"hmset", -4, execute_hmset, kOneKey, kFastGrowing, "Sets fields."},
+    {"hrandfield", -2, execute_hrandfield, kOneKey, kSlow, "Returns random fields."},
+    {"hscan", -3, execute_hscan, kOneKey, kSlow, "Iterates over fields."},
+    {"hset", -4, execute_hset, kOneKey, kFastGrowing, "Sets fields and counts the new ones."},
+    {"hsetnx", 4, execute_hsetnx, kOneKey, kFastGrowing, "Sets a field if it is absent."},
+    {"hstrlen", 3, execute_hstrlen, kOneKey, kFast, "Returns the length of a field's value."},
+    {"hvals", 2, execute_hvals, kOneKey, kSlow, "Returns all values."},
+});
+
+}  // namespace
+
+std::span<const CommandSpec> get_hash_commands() { return kCommands; }
+
+}  // namespace slotkv

@@ -1,0 +1,123 @@
+// Commands on named keys of any type.
+
+#include "commands/data/family_support.h"
+#include "commands/data/type_names.h"
+
+namespace slotkv {
+namespace {
+
+// DEL key [key ...], UNLINK key [key ...]
+void execute_del(WriteContext& context, ReplyWriter& reply) {
+  size_t deleted_count = 0;
+  for (const SlotKey& key : context.keys) {
+    deleted_count += context.writer.delete_key(key);
+  }
+  reply.write_count(deleted_count);
+}
+
+// EXISTS key [key ...], TOUCH key [key ...]
+void execute_exists(ReadContext& context, ReplyWriter& reply) {
+  size_t live_count = 0;
+  for (const SlotKey& key : context.keys) {
+    live_count += context.reader.find_key(key) != nullptr;
+  }
+  reply.write_count(live_count);
+}
+
+// TYPE key
+void execute_type(ReadContext& context, ReplyWriter& reply) {
+  const Entry* entry = context.reader.find_key(context.keys[0]);
+  reply.write_simple_string(entry != nullptr ? get_type_name(entry->get_type()) : "none");
+}
+
+bool has_equal_keys(const CommandContext& context) {
+  return context.keys[0].get_name() == context.keys[1].get_name();
+}
+
+void rename_key(WriteContext& context) {
+  context.writer.copy_key(context.keys[0], context.keys[1]);
+  context.writer.delete_key(context.keys[0]);
+}
+
+// RENAME key newkey
+void execute_rename(WriteContext& context, ReplyWriter& reply) {
+  if (context.writer.find_key(context.keys[0]) == nullptr) {
+    return reply.write_error(kNoSuchKeyError);
+  }
+  if (!has_equal_keys(context)) {
+    rename_key(context);
+  }
+  reply.write_ok();
+}
+
+// RENAMENX key newkey
+void execute_renamenx(WriteContext& context, ReplyWriter& reply) {
+  if (context.writer.find_key(context.keys[0]) == nullptr) {
+    return reply.write_error(kNoSuchKeyError);
+  }
+  if (context.writer.find_key(context.keys[1]) != nullptr) {
+    return reply.write_integer(0);
+  }
+  rename_key(context);
+  reply.write_integer(1);
+}
+
+// COPY source destination [DB 0] [REPLACE]
+void execute_copy(WriteContext& context, ReplyWriter& reply) {
+  bool replaces_destination = false;
+  for (OptionReader reader(context.arguments, 3); reader.has_more();) {
+    if (reader.consume_keyword("replace")) {
+      replaces_destination = true;
+    } else if (reader.consume_keyword("db", 1)) {
+      SLOTKV_REPLY_IF_ERROR(check_database_index(reader.consume_argument()), reply);
+    } else {
+      return reply.write_error(kSyntaxError);
+    }
+  }
+  if (has_equal_keys(context)) {
+    return reply.write_error("ERR source and destination objects are the same");
+  }
+  if (context.writer.find_key(context.keys[0]) == nullptr ||
+      (!replaces_destination && context.writer.find_key(context.keys[1]) != nullptr)) {
+    return reply.write_integer(0);
+  }
+  context.writer.copy_key(context.keys[0], context.keys[1]);
+  reply.write_integer(1);
+}
+
+// MEMORY USAGE key [SAMPLES count]. Sizes are tracked exactly, so `count` is only validated.
+void execute_memory_usage(ReadContext& context, ReplyWriter& reply) {
+  for (OptionReader reader(context.arguments, 3); reader.has_more();) {
+    if (!reader.consume_keyword("samples", 1)) {
+      return reply.write_error(kSyntaxError);
+    }
+    SLOTKV_ASSIGN_OR_REPLY(const int64_t count, parse_integer(reader.consume_argument()), reply);
+    if (count < 0) {
+      return reply.write_error(kSyntaxError);
+    }
+  }
+  const Entry* entry = context.reader.find_key(context.keys[0]);
+  entry != nullptr ? reply.write_count(entry->get_memory_bytes()) : reply.write_null();
+}
+
+constexpr KeyPositions kSubcommandKey{.first = 2, .last = 2};
+
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"copy", -3, execute_copy, kTwoKeys, kSlowGrowing, "Copies a key with its deadline."},
+    {"del", -2, execute_del, kAllKeys, kSlow, "Deletes keys."},
+    {"exists", -2, execute_exists, kAllKeys, kFast, "Counts the given keys that exist."},
+    {"memory|usage", -3, execute_memory_usage, kSubcommandKey, kSlow,
+     "Returns the bytes that a key occupies."},
+    {"rename", 3, execute_rename, kTwoKeys, kSlow, "Renames a key, replacing the destination."},
+    {"renamenx", 3, execute_renamenx, kTwoKeys, kFast,
+     "Renames a key if the destination is absent."},
+    {"touch", -2, execute_exists, kAllKeys, kFast, "Same as EXISTS."},
+    {"type", 2, execute_type, kOneKey, kFast, "Returns the type of a key."},
+    {"unlink", -2, execute_del, kAllKeys, kFast, "Same as DEL."},
+});
+
+}  // namespace
+
+std::span<const CommandSpec> get_key_commands() { return kCommands; }
+
+}  // namespace slotkv

@@ -1,0 +1,126 @@
+// Commands over all live keys of the slots that the node owns.
+
+#include <algorithm>
+#include <vector>
+
+#include "commands/data/family_support.h"
+#include "commands/data/scan_options.h"
+
+namespace slotkv {
+namespace {
+
+void write_key_names(std::span<const Entry* const> entries, ReplyWriter& reply) {
+  for (const Entry* entry : entries) {
+    reply.write_bulk_string(entry->get_key());
+  }
+}
+
+// SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]
+void execute_scan(ReadContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const uint64_t cursor, parse_scan_cursor(context.arguments[1]), reply);
+  SLOTKV_ASSIGN_OR_REPLY(const ScanOptions options,
+                         parse_scan_options(context.arguments, 2, std::nullopt), reply);
+  if (options.has_unsupported_type) {
+    return write_scan_header(0, 0, reply);
+  }
+  std::vector<const Entry*> entries;
+  const uint64_t next_cursor =
+      context.reader.scan_keys(cursor, options.count, options.filter, entries);
+  write_scan_header(next_cursor, entries.size(), reply);
+  write_key_names(entries, reply);
+}
+
+// KEYS pattern
+void execute_keys(ReadContext& context, ReplyWriter& reply) {
+  std::vector<const Entry*> entries;
+  context.reader.scan_keys(0, SIZE_MAX, {.pattern = context.arguments[1]}, entries);
+  reply.write_array_header(entries.size());
+  write_key_names(entries, reply);
+}
+
+// RANDOMKEY [MATCH pattern]
+void execute_randomkey(ReadContext& context, ReplyWriter& reply) {
+  KeyFilter filter;
+  OptionReader reader(context.arguments, 1);
+  if (reader.consume_keyword("match", 1)) {
+    filter.pattern = reader.consume_argument();
+  }
+  if (reader.has_more()) {
+    return reply.write_error(kSyntaxError);
+  }
+  const Entry* entry = context.reader.sample_key(filter, context.random);
+  entry != nullptr ? reply.write_bulk_string(entry->get_key()) : reply.write_null();
+}
+
+// DBSIZE
+void execute_dbsize(ReadContext& context, ReplyWriter& reply) {
+  reply.write_count(context.reader.count_keys());
+}
+
+// FLUSHALL [ASYNC | SYNC], FLUSHDB [ASYNC | SYNC]. Memory is freed in the background either way.
+void execute_flushall(WriteContext& context, ReplyWriter& reply) {
+  OptionReader reader(context.arguments, 1);
+  if (!reader.consume_keyword("async")) {
+    reader.consume_keyword("sync");
+  }
+  if (reader.has_more()) {
+    return reply.write_error(kSyntaxError);
+  }
+  context.writer.delete_all_keys();
+  reply.write_ok();
+}
+
+// CLUSTER COUNTKEYSINSLOT slot
+void execute_countkeysinslot(ReadContext& context, ReplyWriter& reply) {
+  SLOTKV_REPLY_IF_ERROR(parse_integer(context.arguments[2]), reply);
+  const std::optional<Slot> slot = parse_slot(context.arguments[2]);
+  if (!slot) {
+    return reply.write_error("ERR Invalid slot");
+  }
+  reply.write_count(context.reader.count_keys_in_slot(*slot));
+}
+
+// CLUSTER GETKEYSINSLOT slot count
+void execute_getkeysinslot(ReadContext& context, ReplyWriter& reply) {
+  SLOTKV_REPLY_IF_ERROR(parse_integer(context.arguments[2]), reply);
+  SLOTKV_ASSIGN_OR_REPLY(const int64_t count, parse_integer(context.arguments[3]), reply);
+  const std::optional<Slot> slot = parse_slot(context.arguments[2]);
+  if (!slot || count < 0) {
+    return reply.write_error("ERR Invalid slot or number of keys");
+  }
+  // Expired keys count as examined, so one call may return fewer keys than it was asked for.
+  std::vector<const Entry*> entries;
+  for (uint64_t cursor = 0; std::ssize(entries) < count;) {
+    cursor = context.reader.scan_slot(*slot, cursor, count - entries.size(), {}, entries);
+    if (cursor == 0) {
+      break;
+    }
+  }
+  entries.resize(std::min<size_t>(entries.size(), count));
+  reply.write_array_header(entries.size());
+  write_key_names(entries, reply);
+}
+
+constexpr KeyPositions kNoKeys;
+constexpr CommandFlags kWide{.is_keyspace_wide = true};
+constexpr CommandFlags kFastWide{.is_fast = true, .is_keyspace_wide = true};
+
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"cluster|countkeysinslot", 3, execute_countkeysinslot, kNoKeys, kWide,
+     "Counts the live keys of a slot."},
+    {"cluster|getkeysinslot", 4, execute_getkeysinslot, kNoKeys, kWide,
+     "Returns live keys of a slot."},
+    {"dbsize", 1, execute_dbsize, kNoKeys, kFastWide, "Counts the node's live keys."},
+    {"flushall", -1, execute_flushall, kNoKeys, kWide, "Deletes all keys of the shard."},
+    {"flushdb", -1, execute_flushall, kNoKeys, kWide, "Same as FLUSHALL."},
+    {"keys", 2, execute_keys, kNoKeys, kWide, "Returns the node's keys that match a pattern."},
+    {"randomkey", -1, execute_randomkey, kNoKeys, kWide,
+     "Returns a uniformly drawn key, optionally among those that match a pattern."},
+    {"scan", -2, execute_scan, kNoKeys, kWide, "Iterates over the node's keys."},
+});
+
+}  // namespace
+
+std::span<const CommandSpec> get_keyspace_commands() { return kCommands; }
+
+}  // namespace slotkv
