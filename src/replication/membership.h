@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "util/endpoint.h"
@@ -7,6 +10,8 @@
 #include "wal/log_entry.h"
 
 namespace slotkv {
+
+inline constexpr size_t kMaxShardMembers = 16;
 
 struct Member {
   NodeId id;
@@ -21,7 +26,17 @@ struct Membership {
   std::vector<Member> members;
 
   const Member* find_member(NodeId id) const;
+  bool has_voter(NodeId id) const;
+  size_t count_voters() const;
+  bool is_valid() const { return members.size() <= kMaxShardMembers; }
   friend bool operator==(const Membership&, const Membership&) = default;
 };
+
+// Checks the member count, that there is a voter, and that IDs and addresses are unique.
+Status validate_members(const std::vector<Member>& members);
+
+// Converts to and from the payload of a kMembership entry and CheckpointMetadata::membership.
+std::string encode_membership(const Membership& membership);
+std::optional<Membership> decode_membership(std::string_view bytes);
 
 }  // namespace slotkv

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "replication/membership.h"
 #include "replication/replication_config.h"
+#include "replication/replication_types.h"
 #include "replication/state_machine.h"
 #include "util/memory_limits.h"
 #include "util/peer_sender.h"
@@ -13,24 +15,8 @@
 
 namespace slotkv {
 
-using QuorumRound = Ordinal<struct QuorumRoundTag>;
-using BarrierId = Ordinal<struct BarrierIdTag>;
-
-// What a node may serve.
-enum class ServingRole : uint8_t {
-  kUnconfigured,  // Not a member of a shard.
-  kUnavailable,   // Recovering, too far behind, cut off, or taking or handing over leadership.
-  kReplica,       // Its state is a committed prefix, no older than any that it has served.
-  kPrimary,       // It leads, and has committed an entry of its own term.
-};
-
-// The primary's view of one member, itself included.
-struct MemberProgress {
-  Member member;
-  LogIndex match_index;     // Its log is durable through this index.
-  bool is_serving = false;  // It answers, and reports kReplica or is the primary.
-  Duration silence{};       // Time since its last reply.
-};
+class RaftNode;
+struct ReplicationContext;
 
 // One node's part in replicating a shard's log: elections, replication, group commit, the restart
 // protocol, checkpoints, snapshots, membership and the shard clock. Performs no I/O and reads no
@@ -96,7 +82,8 @@ class ReplicatedLog : public StoredStateLoader {
   Status add_learner(NodeId id, const NodeAddress& address);
   Status promote_learner(NodeId id);
   Status remove_member(NodeId id);
-  // An operator's decision that this node's log is authoritative, where recovery cannot proceed.
+  // An operator's decision, where recovery cannot proceed, that the newest log among this node and
+  // the members that answer it is authoritative. If they are no quorum, the others are removed.
   Status force_recovery();
   void request_checkpoint();
   // Sets the limits that this node reports to its primary.
@@ -126,6 +113,10 @@ class ReplicatedLog : public StoredStateLoader {
   UnixTime get_shard_time() const;
   // The shard time of the last entry that the state includes, whether committed or proposed.
   UnixTime get_state_time() const;
+
+ private:
+  std::unique_ptr<ReplicationContext> context_;
+  std::unique_ptr<RaftNode> node_;
 };
 
 }  // namespace slotkv

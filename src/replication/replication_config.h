@@ -15,7 +15,13 @@ struct ReplicationConfig {
   Duration replica_read_timeout = 5s;
   // A primary whose log write takes this long hands over leadership.
   Duration disk_stall_timeout = 1s;
+  // How long a new commit index waits for a message to carry it before it is sent alone.
+  Duration commit_notification_delay = 2ms;
 
+  // Entries sent to one member and not yet durable there. One entry may exceed it.
+  size_t max_inflight_bytes = 8 * kMiB;
+  // Entries in one message. One entry may exceed it.
+  size_t max_append_bytes = kMiB;
   size_t max_uncommitted_bytes = 32 * kMiB;
   // Log kept in memory for members that are behind. Beyond it they receive a snapshot.
   size_t max_backlog_bytes = 128 * kMiB;

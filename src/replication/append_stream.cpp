@@ -1,0 +1,193 @@
+#include "replication/append_stream.h"
+
+#include <algorithm>
+
+namespace slotkv {
+namespace {
+
+constexpr int kRoundTripsPerTimeout = 4;
+constexpr int kRoundTripSmoothing = 8;
+constexpr int kMaxTimeoutMultiplier = 8;
+
+}  // namespace
+
+AppendStream::AppendStream(ReplicationContext& context, const Member& member)
+    : context_(context),
+      peer_{member.id, member.address.get_peer_endpoint()},
+      stream_id_(context.allocate_exchange_id()),
+      first_valid_stream_id_(stream_id_),
+      sent_index_(context.log.get_last().index),
+      window_index_(sent_index_),
+      resume_index_(context.log.get_entries().get_base().index),
+      last_reply_time_(context.now) {}
+
+Duration AppendStream::get_timeout() const {
+  const ReplicationConfig& config = context_.config;
+  return std::clamp(config.heartbeat_interval + kRoundTripsPerTimeout * smoothed_round_trip_,
+                    config.election_timeout, kMaxTimeoutMultiplier * config.election_timeout);
+}
+
+void AppendStream::handle_incarnation(IncarnationId incarnation) {
+  needs_heartbeat_ = true;
+  if (incarnation == peer_.incarnation) {
+    return;
+  }
+  peer_.incarnation = incarnation;
+  stream_id_ = first_valid_stream_id_ = context_.allocate_exchange_id();
+  match_index_ = {};
+  barrier_ = {};
+  last_reply_.reset();
+  snapshot_.reset();
+}
+
+void AppendStream::handle_disconnect() {
+  // One immediate attempt reconnects to a live member. A dead one then gets only heartbeats.
+  needs_heartbeat_ = needs_heartbeat_ || !is_disconnected_;
+  is_disconnected_ = true;
+}
+
+bool AppendStream::handle_reply(IncarnationId incarnation, const AppendReply& reply) {
+  const LogIndex last_index = context_.log.get_last().index;
+  if (reply.stream_id < first_valid_stream_id_ || reply.match_index > last_index) {
+    return false;
+  }
+  if (peer_.incarnation && peer_.incarnation != incarnation) {
+    handle_incarnation(incarnation);
+    return false;
+  }
+  peer_.incarnation = incarnation;
+  last_reply_ = reply;
+  last_reply_time_ = context_.now;
+  is_disconnected_ = false;
+  if (reply.send_time) {
+    const Duration sample = std::clamp(context_.now - *reply.send_time, {}, get_timeout());
+    smoothed_round_trip_ += (sample - smoothed_round_trip_) / kRoundTripSmoothing;
+  }
+  acknowledged_round_ = std::max(acknowledged_round_, reply.round);
+  match_index_ = std::max(match_index_, reply.match_index);
+  resume_index_ = std::max(resume_index_, match_index_);
+  window_index_ = std::max(window_index_, reply.match_index);
+  sent_index_ = std::max(sent_index_, window_index_);
+  if (reply.barrier > barrier_) {
+    barrier_ = reply.barrier;
+    barrier_index_ = last_index + 1;
+  }
+  if (reply.stream_id == stream_id_) {
+    if (reply.is_rejected && !snapshot_) {
+      rewind_stream(reply);
+    } else if (!reply.is_rejected && reply.send_time) {
+      has_common_position_ = true;
+    }
+  }
+  return true;
+}
+
+// A log that ends in a conflict still matches at its commit position, so one step suffices.
+void AppendStream::rewind_stream(const AppendReply& reply) {
+  const MemoryLog& entries = context_.log.get_entries();
+  const LogPosition common = entries.contains(reply.last) ? reply.last : reply.commit;
+  stream_id_ = context_.allocate_exchange_id();
+  if (reply.has_state && entries.contains(common)) {
+    sent_index_ = resume_index_ = common.index;
+    window_index_ = std::min(common.index, reply.durable_index);
+    has_common_position_ = needs_heartbeat_ = true;
+    return;
+  }
+  // Heartbeats now name the base. A member that has it accepts them and refuses the snapshot.
+  sent_index_ = window_index_ = {};
+  has_common_position_ = false;
+  if (reply.is_disk_healthy) {
+    snapshot_.emplace(context_, peer_, reply.commit);
+  }
+}
+
+void AppendStream::handle_snapshot_reply(const SnapshotReply& reply) {
+  if (snapshot_) {
+    snapshot_->handle_reply(reply);
+  }
+}
+
+void AppendStream::advance_snapshot() {
+  snapshot_->flush_output();
+  const SnapshotOutcome outcome = snapshot_->get_outcome();
+  // Until the member has discarded its state, it may turn out to have the base.
+  const bool is_accepted = last_reply_ && !last_reply_->has_state;
+  resume_index_ =
+      std::max(resume_index_, is_accepted ? snapshot_->get_resume_index()
+                                          : context_.log.get_entries().get_base().index);
+  if (outcome != SnapshotOutcome::kInProgress) {
+    snapshot_.reset();
+    stream_id_ = context_.allocate_exchange_id();
+    // After a failure, the next periodic heartbeat starts another attempt.
+    needs_heartbeat_ = needs_heartbeat_ || outcome == SnapshotOutcome::kInstalled;
+  }
+}
+
+bool AppendStream::can_send_entries() const {
+  const MemoryLog& entries = context_.log.get_entries();
+  return sent_index_ < entries.get_last().index && has_common_position_ && is_responsive() &&
+         window_index_ >= entries.get_base().index &&
+         entries.count_bytes(window_index_, sent_index_) < context_.config.max_inflight_bytes;
+}
+
+bool AppendStream::needs_round() const {
+  return sent_round_ < context_.last_round && is_responsive() &&
+         (context_.log.get_latest_membership().has_voter(peer_.id) ||
+          context_.log.get_committed_membership().has_voter(peer_.id));
+}
+
+bool AppendStream::is_commit_notification_due() {
+  const LogIndex commit_index = std::min(context_.log.get_commit().index, sent_index_);
+  if (commit_index <= sent_commit_index_ || !has_common_position_ || !is_responsive()) {
+    commit_notification_time_ = MonotonicTime::max();
+    return false;
+  }
+  commit_notification_time_ =
+      std::min(commit_notification_time_, context_.now + context_.config.commit_notification_delay);
+  const bool is_barrier_waiting = barrier_index_ > sent_commit_index_;
+  return is_barrier_waiting || context_.now >= commit_notification_time_;
+}
+
+void AppendStream::flush_output(bool is_established, bool should_campaign) {
+  if (snapshot_) {
+    advance_snapshot();
+  }
+  const bool has_entries = can_send_entries();
+  // A round that travels with entries is answered by their acknowledgement.
+  const bool needs_reply = needs_heartbeat_ || (!has_entries && needs_round());
+  if (!has_entries && !needs_reply && !is_commit_notification_due()) {
+    return;
+  }
+  const MemoryLog& entries = context_.log.get_entries();
+  const LogIndex previous = std::max(sent_index_, entries.get_base().index);
+  const AppendRequest request{.stream_id = stream_id_,
+                              .previous = entries.get_position(previous),
+                              .commit_index = context_.log.get_commit().index,
+                              .trim_index = context_.trim_index,
+                              .round = context_.last_round,
+                              .shard_time = context_.clock.get_time(),
+                              .election_timeout = get_timeout(),
+                              .send_time = needs_reply ? std::optional(context_.now) : std::nullopt,
+                              .barrier = barrier_,
+                              .barrier_index = barrier_index_,
+                              .is_established = is_established,
+                              .should_campaign = should_campaign};
+  if (has_entries) {
+    sent_index_ = entries.find_batch_end(previous, context_.config.max_append_bytes);
+  }
+  context_.send_entries(peer_, request, previous, sent_index_);
+  sent_round_ = request.round;
+  sent_commit_index_ = std::min(request.commit_index, sent_index_);
+  commit_notification_time_ = MonotonicTime::max();
+  needs_heartbeat_ = false;
+}
+
+MonotonicTime AppendStream::get_next_wakeup() const {
+  if (can_send_entries()) {
+    return context_.now;
+  }
+  return std::min(commit_notification_time_,
+                  snapshot_ ? snapshot_->get_next_wakeup() : MonotonicTime::max());
+}
+
+}  // namespace slotkv

@@ -1,0 +1,110 @@
+#include "replication/durable_log_writer.h"
+
+#include <algorithm>
+
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kRetryInterval = 100ms;
+
+}  // namespace
+
+HardState& DurableLogWriter::modify_hard_state() {
+  ++hard_state_version_;
+  return hard_state_;
+}
+
+void DurableLogWriter::handle_truncation(LogIndex index) {
+  durable_index_ = std::min(durable_index_, index);
+  if (inflight_ && inflight_->last_index) {
+    inflight_->last_index = std::min(*inflight_->last_index, index);
+  }
+}
+
+void DurableLogWriter::request_activation(ActivateCheckpoint request, LogIndex required_index) {
+  SLOTKV_CHECK(!activation_);
+  activation_ = Activation{request, required_index};
+}
+
+bool DurableLogWriter::is_healthy(MonotonicTime now, Duration stall_timeout) const {
+  return !write_retry_time_ && (!inflight_ || now - inflight_->start_time < stall_timeout);
+}
+
+void DurableLogWriter::handle_completion(const Status& status, MonotonicTime now) {
+  SLOTKV_CHECK(inflight_);
+  const InflightRequest request = *std::exchange(inflight_, std::nullopt);
+  if (!request.is_activation) {
+    complete_write(request, status, now);
+  } else if (status) {
+    activation_.reset();
+  } else {
+    if (activation_->retry_time == MonotonicTime::min()) {
+      log_error("checkpoint activation failed and will be retried: {}", status.get_error().message);
+    }
+    activation_->retry_time = now + kRetryInterval;
+  }
+}
+
+void DurableLogWriter::complete_write(const InflightRequest& write, const Status& status,
+                                      MonotonicTime now) {
+  if (!status) {
+    if (!write_retry_time_) {
+      log_error("log write failed and will be retried: {}", status.get_error().message);
+    }
+    write_retry_time_ = now + kRetryInterval;
+    return;
+  }
+  if (std::exchange(write_retry_time_, std::nullopt)) {
+    log_info("log writes succeed again");
+  }
+  durable_version_ = write.hard_state_version;
+  durable_index_ = write.last_index.value_or(durable_index_);
+}
+
+MonotonicTime DurableLogWriter::get_activation_time() const {
+  const bool is_ready = activation_ && durable_index_ >= activation_->required_index;
+  // The hard state comes first, so that no checkpoint on disk has a later term than it.
+  return is_ready && is_hard_state_durable() ? activation_->retry_time : MonotonicTime::max();
+}
+
+MonotonicTime DurableLogWriter::get_write_time() const {
+  if (is_hard_state_durable() && durable_index_ == entries_.get_last().index) {
+    return MonotonicTime::max();
+  }
+  return write_retry_time_.value_or(MonotonicTime::min());
+}
+
+MonotonicTime DurableLogWriter::get_next_wakeup() const {
+  return inflight_ ? MonotonicTime::max() : std::min(get_activation_time(), get_write_time());
+}
+
+void DurableLogWriter::submit_next_request(MonotonicTime now) {
+  if (inflight_) {
+    return;
+  }
+  if (now >= get_activation_time()) {
+    inflight_ = InflightRequest{.start_time = now, .is_activation = true};
+    disk_.submit_request(activation_->request);
+  } else if (now >= get_write_time()) {
+    submit_write(now);
+  }
+}
+
+void DurableLogWriter::submit_write(MonotonicTime now) {
+  inflight_ = InflightRequest{.start_time = now, .hard_state_version = hard_state_version_};
+  WriteLog write;
+  if (!is_hard_state_durable()) {
+    write.hard_state = hard_state_;
+  }
+  const LogIndex last_index = entries_.get_last().index;
+  write.entries.reserve(last_index - durable_index_);
+  for (LogIndex index = durable_index_ + 1; index <= last_index; ++index) {
+    write.entries.push_back(entries_.get_entry(index));
+    inflight_->last_index = index;
+  }
+  disk_.submit_request(std::move(write));
+}
+
+}  // namespace slotkv

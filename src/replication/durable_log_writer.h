@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/memory_log.h"
+#include "wal/disk_request.h"
+
+namespace slotkv {
+
+// Drives DiskLane::kLog with one request in flight. Whatever is appended meanwhile forms the next
+// group commit. A failed request is repeated until it succeeds.
+class DurableLogWriter {
+ public:
+  DurableLogWriter(const MemoryLog& entries, DiskQueue& disk) : entries_(entries), disk_(disk) {}
+
+  const HardState& get_hard_state() const { return hard_state_; }
+  // The next write includes the caller's changes.
+  HardState& modify_hard_state();
+  // Sets the hard state without writing it.
+  void restore_hard_state(HardState hard_state) { hard_state_ = std::move(hard_state); }
+  bool is_hard_state_durable() const { return durable_version_ == hard_state_version_; }
+
+  LogIndex get_durable_index() const { return durable_index_; }
+  // Records that loading or a snapshot made the whole log durable.
+  void mark_log_durable() { durable_index_ = entries_.get_last().index; }
+  // The entries after `index` are being replaced.
+  void handle_truncation(LogIndex index);
+
+  // Submits `request` once the log is durable through `required_index`.
+  void request_activation(ActivateCheckpoint request, LogIndex required_index);
+  bool has_pending_activation() const { return activation_.has_value(); }
+
+  // False after a failed log write, and while a request has taken `stall_timeout` or longer.
+  bool is_healthy(MonotonicTime now, Duration stall_timeout) const;
+
+  void handle_completion(const Status& status, MonotonicTime now);
+  void submit_next_request(MonotonicTime now);
+  MonotonicTime get_next_wakeup() const;
+
+ private:
+  struct Activation {
+    ActivateCheckpoint request;
+    LogIndex required_index;
+    MonotonicTime retry_time = MonotonicTime::min();
+  };
+  struct InflightRequest {
+    MonotonicTime start_time;
+    bool is_activation = false;
+    uint64_t hard_state_version = 0;
+    std::optional<LogIndex> last_index;  // Absent if it has no entries.
+  };
+
+  MonotonicTime get_activation_time() const;
+  MonotonicTime get_write_time() const;
+  void submit_write(MonotonicTime now);
+  void complete_write(const InflightRequest& write, const Status& status, MonotonicTime now);
+
+  const MemoryLog& entries_;
+  DiskQueue& disk_;
+  HardState hard_state_;
+  uint64_t hard_state_version_ = 0;
+  uint64_t durable_version_ = 0;
+  LogIndex durable_index_;
+  std::optional<Activation> activation_;
+  std::optional<InflightRequest> inflight_;
+  std::optional<MonotonicTime> write_retry_time_;  // Set while the last write has failed.
+};
+
+}  // namespace slotkv

@@ -1,0 +1,174 @@
+#include "replication/election.h"
+
+#include <algorithm>
+
+#include "replication/quorum.h"
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+// Short, because a voter may refuse only since it has not seen the leader's link reset yet.
+constexpr Duration kFirstRetryInterval = 5ms;
+// Repeated elections get up to this many timeouts, so that slow disks or links can finish one.
+constexpr int kMaxTimeoutMultiplier = 4;
+
+}  // namespace
+
+MonotonicTime RaftElection::draw_deadline(Duration timeout) {
+  return context_.now + timeout + Duration(context_.random.draw_below(timeout.count() / 3));
+}
+
+void RaftElection::handle_leader_contact(Duration timeout) {
+  timeout_ = std::max(timeout, context_.config.election_timeout);
+  timer_deadline_ = draw_deadline(timeout_);
+  election_count_ = 0;
+  next_yield_time_ = MonotonicTime::min();
+  campaign_.reset();
+}
+
+bool RaftElection::is_eligible() const {
+  const LocalLog& log = context_.log;
+  const Membership& committed = log.get_committed_membership();
+  const NodeId id = context_.get_node_id();
+  // A recovering voter probes the voters that it can learn of, so it could miss its own lost vote
+  // for a node whose promotion is uncommitted. A sole voter has nobody to probe in any case.
+  const bool is_known_voter = committed.has_voter(id) || committed.count_voters() == 1;
+  return is_known_voter && log.get_latest_membership().has_voter(id) && log.has_state() &&
+         context_.is_disk_healthy() && log.get_writer().is_hard_state_durable() &&
+         log.get_writer().get_durable_index() >= committed.position.index;
+}
+
+void RaftElection::start_campaign(bool is_pre_vote) {
+  const int multiplier = std::clamp(election_count_, 1, kMaxTimeoutMultiplier);
+  campaign_ = Campaign{.id = context_.allocate_exchange_id(),
+                       .is_pre_vote = is_pre_vote,
+                       .deadline = draw_deadline(timeout_ * multiplier),
+                       .send_time = context_.now,
+                       .retry_interval = kFirstRetryInterval,
+                       .granted_ids = {context_.get_node_id()}};
+}
+
+void RaftElection::start_election() {
+  ++election_count_;
+  context_.set_term(context_.get_term() + 1, context_.get_node_id());
+  log_info("starting an election in term {}", context_.get_term().value);
+  start_campaign(/*is_pre_vote=*/false);
+}
+
+bool RaftElection::has_granted(NodeId id) const {
+  return std::ranges::find(campaign_->granted_ids, id) != campaign_->granted_ids.end();
+}
+
+bool RaftElection::has_quorum_of_grants() const {
+  return has_quorum(context_.log, [&](NodeId id) { return has_granted(id); });
+}
+
+bool RaftElection::has_won() const {
+  return campaign_ && !campaign_->is_pre_vote && context_.log.has_state() &&
+         context_.log.get_writer().is_hard_state_durable() && has_quorum_of_grants();
+}
+
+bool RaftElection::handle_pre_vote(const ShardPeer& sender, Term term, const VoteRequest& request,
+                                   bool has_live_leader) {
+  const bool is_granted =
+      !has_live_leader && term >= context_.get_term() && request.last >= context_.log.get_last();
+  context_.send_message(sender, VoteReply{request.campaign_id, is_granted});
+  if (is_granted) {
+    yield_to_candidate(sender.id, request.last);
+  }
+  return is_granted;
+}
+
+// When a leader dies, its followers start their pre-votes at the same instant. All but the one with
+// the newest log, or else the highest ID, withdraw, so the vote is not split. Yielding is rate
+// limited, because a candidate that cannot receive would otherwise suppress every campaign.
+void RaftElection::yield_to_candidate(NodeId candidate_id, LogPosition candidate_last) {
+  const bool has_priority = campaign_ && campaign_->is_pre_vote &&
+                            candidate_last == context_.log.get_last() &&
+                            context_.get_node_id() > candidate_id;
+  if (has_priority || context_.now < next_yield_time_) {
+    return;
+  }
+  campaign_.reset();
+  timer_deadline_ = std::max(timer_deadline_, draw_deadline(timeout_ / 3));
+  next_yield_time_ = context_.now + 2 * timeout_;
+}
+
+void RaftElection::handle_vote(const ShardPeer& sender, Term term, const VoteRequest& request) {
+  const NodeId voted_for = context_.get_hard_state().voted_for;
+  if (term != context_.get_term() || (voted_for && voted_for != sender.id) ||
+      request.last < context_.log.get_last()) {
+    context_.send_message(sender, VoteReply{request.campaign_id, false});
+    return;
+  }
+  if (!voted_for) {
+    context_.set_term(term, sender.id);
+  }
+  campaign_.reset();
+  timer_deadline_ = draw_deadline(timeout_);
+  pending_vote_ = PendingVote{sender, term, request.campaign_id};
+}
+
+void RaftElection::handle_reply(NodeId sender_id, const VoteReply& reply) {
+  if (campaign_ && campaign_->id == reply.campaign_id && reply.is_granted &&
+      !has_granted(sender_id) && context_.log.find_member(sender_id) != nullptr) {
+    campaign_->granted_ids.push_back(sender_id);
+  }
+}
+
+void RaftElection::run_timers() {
+  if (campaign_ && context_.now >= campaign_->deadline && !has_won()) {
+    // A pre-vote without grants has nothing that could be outdated, and replies may be on the way.
+    if (campaign_->is_pre_vote && campaign_->granted_ids.size() == 1 && is_eligible()) {
+      campaign_->deadline = draw_deadline(timeout_);
+    } else {
+      campaign_.reset();
+    }
+  }
+  if (!campaign_ && is_timer_expired() && is_eligible()) {
+    start_campaign(/*is_pre_vote=*/true);
+  }
+  if (campaign_ && campaign_->is_pre_vote && has_quorum_of_grants() && is_eligible()) {
+    start_election();
+  }
+}
+
+// Requests leave while this node's own vote is being synced. If it crashes first, the replies name
+// a former incarnation and are dropped.
+void RaftElection::send_requests() {
+  const VoteRequest request{campaign_->id, campaign_->is_pre_vote, context_.log.get_last()};
+  const Membership& committed = context_.log.get_committed_membership();
+  const Membership& latest = context_.log.get_latest_membership();
+  // They differ by one member, so the larger set of voters includes the other.
+  const Membership& larger = latest.count_voters() > committed.count_voters() ? latest : committed;
+  for (const Member& member : larger.members) {
+    if (member.is_voter && !has_granted(member.id)) {
+      context_.send_message({member.id, member.address.get_peer_endpoint()}, request);
+    }
+  }
+  campaign_->send_time = context_.now + campaign_->retry_interval;
+  campaign_->retry_interval =
+      std::min(2 * campaign_->retry_interval, context_.config.heartbeat_interval);
+}
+
+void RaftElection::flush_output() {
+  if (pending_vote_ && context_.log.get_writer().is_hard_state_durable()) {
+    if (pending_vote_->term == context_.get_term()) {
+      context_.send_message(pending_vote_->candidate, VoteReply{pending_vote_->campaign_id, true});
+    }
+    pending_vote_.reset();
+  }
+  if (campaign_ && context_.now >= campaign_->send_time) {
+    send_requests();
+  }
+}
+
+MonotonicTime RaftElection::get_next_wakeup() const {
+  if (campaign_) {
+    return std::min(campaign_->send_time, campaign_->deadline);
+  }
+  return is_timer_expired() ? MonotonicTime::max() : timer_deadline_;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "replication/replication_context.h"
+
+namespace slotkv {
+
+// The election timer, this node's campaigns, and its votes in those of others.
+class RaftElection {
+ public:
+  // The timer starts expired: a pre-vote cannot disturb a live leader.
+  explicit RaftElection(ReplicationContext& context)
+      : context_(context), timeout_(context.config.election_timeout) {}
+
+  bool is_timer_expired() const { return context_.now >= timer_deadline_; }
+  void expire_timer() { timer_deadline_ = MonotonicTime::min(); }
+  // A leader exists, and asks for `timeout`. Ends the campaign and restarts the timer.
+  void handle_leader_contact(Duration timeout);
+  void cancel_campaign() { campaign_.reset(); }
+  // Skips the pre-vote, as the leader's chosen successor does.
+  void start_election();
+  // Whether the log, the membership and the disk let this node lead.
+  bool is_eligible() const;
+  // Whether a quorum, this node included, has durably voted for it in the present term.
+  bool has_won() const;
+
+  // `term` is the sender's. Returns whether the pre-vote was granted.
+  bool handle_pre_vote(const ShardPeer& sender, Term term, const VoteRequest& request,
+                       bool has_live_leader);
+  void handle_vote(const ShardPeer& sender, Term term, const VoteRequest& request);
+  void handle_reply(NodeId sender_id, const VoteReply& reply);
+
+  void run_timers();
+  void flush_output();
+  MonotonicTime get_next_wakeup() const;
+
+ private:
+  struct Campaign {
+    ExchangeId id;
+    bool is_pre_vote = true;
+    MonotonicTime deadline;
+    MonotonicTime send_time;
+    Duration retry_interval{};
+    std::vector<NodeId> granted_ids;
+  };
+  // A vote that may be sent once it is durable.
+  struct PendingVote {
+    ShardPeer candidate;
+    Term term;
+    ExchangeId campaign_id;
+  };
+
+  MonotonicTime draw_deadline(Duration timeout);
+  void start_campaign(bool is_pre_vote);
+  bool has_granted(NodeId id) const;
+  bool has_quorum_of_grants() const;
+  void yield_to_candidate(NodeId candidate_id, LogPosition candidate_last);
+  void send_requests();
+
+  ReplicationContext& context_;
+  Duration timeout_;
+  MonotonicTime timer_deadline_ = MonotonicTime::min();
+  int election_count_ = 0;  // Since the last contact with a leader.
+  std::optional<Campaign> campaign_;
+  std::optional<PendingVote> pending_vote_;
+  MonotonicTime next_yield_time_ = MonotonicTime::min();
+};
+
+}  // namespace slotkv

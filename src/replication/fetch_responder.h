@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+
+#include "replication/replication_context.h"
+#include "replication/snapshot_sender.h"
+
+namespace slotkv {
+
+// Gives the log or a snapshot to recovering peers while the shard has no leader. After a reboot of
+// the whole shard nobody can be elected until a second node has reached its floor this way.
+class FetchResponder {
+ public:
+  explicit FetchResponder(ReplicationContext& context) : context_(context) {}
+
+  void handle_request(const ShardPeer& sender, const FetchRequest& request);
+  void handle_snapshot_reply(NodeId sender_id, const SnapshotReply& reply);
+  void cancel_snapshots() { snapshots_.clear(); }
+
+  void flush_output();
+  MonotonicTime get_next_wakeup() const;
+
+ private:
+  void send_entries(const ShardPeer& recipient, LogPosition previous);
+  void start_snapshot(const ShardPeer& recipient, LogPosition recipient_commit);
+
+  ReplicationContext& context_;
+  std::map<NodeId, SnapshotSender> snapshots_;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,115 @@
+#include "replication/follower.h"
+
+#include <algorithm>
+
+#include "util/log.h"
+
+namespace slotkv {
+
+const ShardPeer* RaftFollower::find_leader() const {
+  return session_.is_leader_alive && session_.term == context_.get_term() ? &session_.leader
+                                                                          : nullptr;
+}
+
+bool RaftFollower::has_recent_contact() const {
+  const ReplicationConfig& config = context_.config;
+  return find_leader() != nullptr && context_.now - session_.last_contact_time <
+                                         config.election_timeout - config.heartbeat_interval;
+}
+
+bool RaftFollower::is_current() const { return context_.reading.monotonic < current_until_; }
+
+void RaftFollower::request_leadership() {
+  session_.leadership_request_deadline = context_.now + context_.config.election_timeout;
+  session_.needs_reply = true;
+}
+
+void RaftFollower::begin_session(const Endpoint& sender, const ReplicationHeader& header) {
+  log_info("following {} in term {}", format_endpoint(sender), header.term.value);
+  session_ = {.term = header.term, .leader = {header.sender_id, sender, header.sender_incarnation}};
+  barriers_.discard_grants();
+}
+
+void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& request,
+                                 ReplicationMessage& message) {
+  if (session_.term != message.header.term) {
+    begin_session(sender, message.header);
+  }
+  session_.is_leader_alive = true;
+  session_.last_contact_time = context_.now;
+  session_.round = std::max(session_.round, request.round);
+  if (request.stream_id > session_.stream_id) {
+    session_.stream_id = request.stream_id;
+    session_.is_rejected = false;
+  }
+  if (request.send_time) {
+    session_.send_time = request.send_time;
+    session_.needs_reply = true;
+  }
+  context_.trim_index = request.trim_index;
+
+  accept_entries(request, message.entries);
+  if (request.is_established) {
+    context_.clock.follow_leader(request.shard_time);
+    track_lag(request.commit_index);
+  }
+  context_.clock.advance_to(context_.log.get_state_time());
+  if (message.header.recipient_incarnation == context_.incarnation) {
+    barriers_.record_grant(request.barrier, {session_.term, request.barrier_index});
+  }
+  barriers_.complete_through(context_.log.get_commit());
+}
+
+void RaftFollower::accept_entries(const AppendRequest& request, std::span<LogEntry> entries) {
+  if (context_.log.merge_entries(request.previous, entries)) {
+    session_.match_index = std::max(session_.match_index, request.previous.index + entries.size());
+    context_.log.commit_through(std::min(request.commit_index, session_.match_index));
+  } else if (request.stream_id == session_.stream_id) {
+    session_.is_rejected = session_.needs_reply = true;
+  }
+}
+
+// Under load the leader's commit index may always be ahead, so one target is kept until reached.
+void RaftFollower::track_lag(LogIndex leader_commit_index) {
+  const LogIndex applied_index = std::min(context_.log.get_commit().index, session_.match_index);
+  std::optional<CommitTarget>& target = session_.commit_target;
+  if (!target || applied_index >= leader_commit_index) {
+    target = CommitTarget{leader_commit_index, context_.reading.monotonic};
+  }
+  if (applied_index >= target->index) {
+    current_until_ = target->receive_time + context_.config.replica_read_timeout;
+    target.reset();
+  }
+}
+
+void RaftFollower::flush_output(bool is_serving) {
+  const LocalLog& log = context_.log;
+  const LogIndex durable_index = log.get_writer().get_durable_index();
+  const LogIndex match_index = std::min(session_.match_index, durable_index);
+  const bool is_due =
+      session_.needs_reply || match_index > session_.reported_index || barriers_.needs_message();
+  if (!is_due || find_leader() == nullptr || !log.get_writer().is_hard_state_durable()) {
+    return;
+  }
+  session_.needs_reply = false;
+  session_.reported_index = match_index;
+  context_.send_message(
+      session_.leader,
+      AppendReply{.stream_id = session_.stream_id,
+                  .is_rejected = std::exchange(session_.is_rejected, false),
+                  .match_index = match_index,
+                  .durable_index = durable_index,
+                  .last = log.get_last(),
+                  .commit = log.get_commit(),
+                  .round = session_.round,
+                  .send_time = std::exchange(session_.send_time, std::nullopt),
+                  .barrier = barriers_.report_barrier(),
+                  .wall_time = context_.reading.wall,
+                  .memory_limits = context_.memory_limits,
+                  .has_state = log.has_state(),
+                  .is_disk_healthy = context_.is_disk_healthy(),
+                  .is_serving = is_serving,
+                  .requests_leadership = context_.now < session_.leadership_request_deadline});
+}
+
+}  // namespace slotkv

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/barrier_tracker.h"
+#include "replication/replication_context.h"
+
+namespace slotkv {
+
+// Accepts the leader's entries and acknowledges them, with at most one reply per iteration.
+class RaftFollower {
+ public:
+  explicit RaftFollower(ReplicationContext& context) : context_(context) {}
+
+  // The leader of the present term. Null if unknown or presumed dead.
+  const ShardPeer* find_leader() const;
+  // Whether the leader was heard so recently that no other member can have timed out on it.
+  bool has_recent_contact() const;
+  // Presumes the leader dead until its next message.
+  void suspect_leader() { session_.is_leader_alive = false; }
+  // Whether the state includes all that a leader had committed replica_read_timeout ago.
+  bool is_current() const;
+  // Entries from another node may have replaced those that matched the leader's.
+  void reset_match() { session_.match_index = session_.reported_index = {}; }
+
+  BarrierTracker& get_barriers() { return barriers_; }
+  void request_leadership();
+
+  // The message's term must be the present one.
+  void handle_append(const Endpoint& sender, const AppendRequest& request,
+                     ReplicationMessage& message);
+  void flush_output(bool is_serving);
+
+ private:
+  // A commit index of the leader, and when it was received.
+  struct CommitTarget {
+    LogIndex index;
+    MonotonicTime receive_time;
+  };
+  // What is valid for one term only.
+  struct LeaderSession {
+    Term term;
+    ShardPeer leader;
+    bool is_leader_alive = false;
+    MonotonicTime last_contact_time;
+    ExchangeId stream_id;
+    LogIndex match_index;  // In memory.
+    LogIndex reported_index;
+    QuorumRound round;
+    std::optional<MonotonicTime> send_time;
+    std::optional<CommitTarget> commit_target;
+    bool is_rejected = false;
+    bool needs_reply = false;
+    MonotonicTime leadership_request_deadline = MonotonicTime::min();
+  };
+
+  void begin_session(const Endpoint& sender, const ReplicationHeader& header);
+  void accept_entries(const AppendRequest& request, std::span<LogEntry> entries);
+  void track_lag(LogIndex leader_commit_index);
+
+  ReplicationContext& context_;
+  LeaderSession session_;
+  BarrierTracker barriers_;
+  // On the machine's clock, because the state also ages while the process is paused.
+  MonotonicTime current_until_ = MonotonicTime::min();
+};
+
+}  // namespace slotkv

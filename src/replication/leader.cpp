@@ -1,0 +1,347 @@
+#include "replication/leader.h"
+
+#include <algorithm>
+
+#include "replication/quorum.h"
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+NodeId get_member_id(const AppendStream& stream) { return stream.get_peer().id; }
+
+}  // namespace
+
+RaftLeader::RaftLeader(ReplicationContext& context)
+    : context_(context),
+      election_time_(context.now),
+      heartbeat_time_(context.now + context.config.heartbeat_interval),
+      first_index_(context.log.get_last().index + 1) {
+  context_.clock.advance_to(context_.log.get_last_time());
+  update_streams();
+  update_trim_index();
+  append_empty_entry();
+}
+
+AppendStream* RaftLeader::find_stream(NodeId id) {
+  const auto stream = std::ranges::find(streams_, id, get_member_id);
+  return stream == streams_.end() ? nullptr : &*stream;
+}
+
+const AppendStream& RaftLeader::get_stream(NodeId id) const {
+  const auto stream = std::ranges::find(streams_, id, get_member_id);
+  SLOTKV_CHECK(stream != streams_.end());
+  return *stream;
+}
+
+// A removed member keeps its stream while it answers, until it knows of its removal.
+void RaftLeader::update_streams() {
+  const LocalLog& log = context_.log;
+  const Membership& committed = log.get_committed_membership();
+  streams_.remove_if([&](const AppendStream& stream) {
+    if (const Member* member = log.find_member(get_member_id(stream))) {
+      return member->address.get_peer_endpoint() != stream.get_peer().endpoint;
+    }
+    const std::optional<AppendReply>& reply = stream.get_last_reply();
+    return !stream.is_responsive() || (reply && reply->commit >= committed.position);
+  });
+  for (const Membership* membership : {&committed, &log.get_latest_membership()}) {
+    for (const Member& member : membership->members) {
+      if (member.id != context_.get_node_id() && find_stream(member.id) == nullptr) {
+        streams_.emplace_back(context_, member);
+      }
+    }
+  }
+}
+
+bool RaftLeader::is_sole_voter() const {
+  return context_.log.get_committed_membership().count_voters() == 1;
+}
+
+// A snapshot of speculative state completes only when that state commits. If its recipient is
+// needed for that commit, stepping down rolls the state back, and the next term can send it.
+bool RaftLeader::has_active_quorum() const {
+  return has_quorum(context_.log, [&](NodeId id) {
+    if (id == context_.get_node_id()) {
+      return true;
+    }
+    const AppendStream& stream = get_stream(id);
+    return stream.get_silence() < 2 * stream.get_timeout() &&
+           !(stream.is_sending_snapshot() && context_.log.has_proposals());
+  });
+}
+
+bool RaftLeader::is_behind_quorum() const {
+  return has_quorum(context_.log, [&](NodeId id) {
+    return id != context_.get_node_id() &&
+           get_stream(id).get_match_index() > context_.log.get_writer().get_durable_index();
+  });
+}
+
+bool RaftLeader::is_member_serving(NodeId id) const {
+  return id == context_.get_node_id() ||
+         (context_.log.find_member(id) != nullptr && get_stream(id).is_serving());
+}
+
+std::vector<MemberProgress> RaftLeader::list_member_progress() const {
+  std::vector<MemberProgress> progress;
+  for (const Member& member : context_.log.get_committed_membership().members) {
+    if (member.id == context_.get_node_id()) {
+      progress.push_back({member, context_.log.get_writer().get_durable_index(), true});
+    } else {
+      const AppendStream& stream = get_stream(member.id);
+      progress.push_back(
+          {member, stream.get_match_index(), stream.is_serving(), stream.get_silence()});
+    }
+  }
+  return progress;
+}
+
+MemoryLimits RaftLeader::compute_memory_limits() const {
+  uint64_t serving_bytes = context_.memory_limits.get_serving_bytes();
+  uint64_t import_bytes = context_.memory_limits.import_budget_bytes;
+  for (const AppendStream& stream : streams_) {
+    if (const std::optional<AppendReply>& reply = stream.get_last_reply()) {
+      serving_bytes = std::min(serving_bytes, reply->memory_limits.get_serving_bytes());
+      import_bytes = std::min(import_bytes, reply->memory_limits.import_budget_bytes);
+    }
+  }
+  return {serving_bytes + import_bytes, import_bytes};
+}
+
+QuorumRound RaftLeader::request_round() {
+  is_round_requested_ = true;
+  return context_.last_round + 1;
+}
+
+void RaftLeader::update_confirmed_round() {
+  const QuorumRound round = compute_quorum_value(context_.log, [&](NodeId id) {
+    return id == context_.get_node_id() ? context_.last_round
+                                        : get_stream(id).get_acknowledged_round();
+  });
+  confirmed_round_ = std::clamp(round, confirmed_round_, context_.last_round);
+}
+
+void RaftLeader::advance_commit() {
+  const LogIndex durable_index = context_.log.get_writer().get_durable_index();
+  const LogIndex quorum_index = compute_quorum_value(context_.log, [&](NodeId id) {
+    return id == context_.get_node_id() ? durable_index : get_stream(id).get_match_index();
+  });
+  const LogIndex index = std::min(durable_index, quorum_index);
+  if (index >= first_index_) {
+    context_.log.commit_through(index);
+  }
+}
+
+void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply& reply) {
+  AppendStream* stream = find_stream(header.sender_id);
+  if (stream == nullptr || !stream->handle_reply(header.sender_incarnation, reply)) {
+    return;
+  }
+  // A member without a state accepts no snapshot older than the state that it had.
+  if (reply.commit.index < first_index_) {
+    context_.log.adopt_commit(reply.commit);
+  }
+  context_.clock.record_wall_time(header.sender_id, reply.wall_time);
+  advance_commit();
+  update_confirmed_round();
+  if (reply.requests_leadership && is_serving() && can_succeed(*stream)) {
+    requested_successor_id_ = header.sender_id;
+  }
+}
+
+void RaftLeader::handle_disconnect(const Endpoint& endpoint) {
+  for (AppendStream& stream : streams_) {
+    if (stream.get_peer().endpoint == endpoint) {
+      stream.handle_disconnect();
+    }
+  }
+}
+
+const std::vector<Member>& RaftLeader::get_target_members() const {
+  return requested_members_ ? *requested_members_ : context_.log.get_latest_membership().members;
+}
+
+Status RaftLeader::request_membership(std::vector<Member> members) {
+  if (members == get_target_members()) {
+    return {};
+  }
+  SLOTKV_RETURN_IF_ERROR(validate_members(members));
+  if (requested_members_ || context_.log.has_pending_membership()) {
+    return make_error("ERR another membership change is in progress");
+  }
+  requested_members_ = std::move(members);
+  return {};
+}
+
+bool RaftLeader::can_succeed(const AppendStream& stream) const {
+  const NodeId id = get_member_id(stream);
+  return context_.log.get_committed_membership().has_voter(id) &&
+         context_.log.get_latest_membership().has_voter(id) && stream.is_serving() &&
+         stream.get_last_reply()->is_disk_healthy;
+}
+
+const AppendStream* RaftLeader::find_best_successor() const {
+  const AppendStream* best = nullptr;
+  for (const AppendStream& stream : streams_) {
+    if (can_succeed(stream) &&
+        (best == nullptr || stream.get_match_index() > best->get_match_index())) {
+      best = &stream;
+    }
+  }
+  return best;
+}
+
+Status RaftLeader::request_handover(NodeId successor_id) {
+  if (handover_) {
+    if (successor_id && successor_id != handover_->successor_id) {
+      return make_error("ERR leadership is already being transferred to node {}",
+                        format_identifier(handover_->successor_id));
+    }
+    return {};
+  }
+  if (successor_id == context_.get_node_id()) {
+    return {};
+  }
+  const AppendStream* stream = successor_id ? find_stream(successor_id) : find_best_successor();
+  if (stream == nullptr || !can_succeed(*stream)) {
+    return successor_id ? make_error("ERR node {} is not a healthy voter of this shard",
+                                     format_identifier(successor_id))
+                        : make_error("ERR this shard has no other healthy voter");
+  }
+  requested_successor_id_ = get_member_id(*stream);
+  return {};
+}
+
+// The successor must have written what this node could not. Otherwise its disk is no better.
+void RaftLeader::check_disk_health() {
+  if (handover_ || context_.is_disk_healthy()) {
+    return;
+  }
+  const AppendStream* best = find_best_successor();
+  if (best != nullptr && best->get_match_index() > context_.log.get_writer().get_durable_index()) {
+    log_warning("the log write has failed or stalled");
+    requested_successor_id_ = get_member_id(*best);
+  }
+}
+
+void RaftLeader::advance_handover() {
+  if (const NodeId id = std::exchange(requested_successor_id_, {}); id && !handover_) {
+    log_info("transferring leadership to node {}", format_identifier(id));
+    handover_ = Handover{id, context_.now + 2 * context_.config.election_timeout};
+  }
+  if (!handover_) {
+    return;
+  }
+  AppendStream* stream = find_stream(handover_->successor_id);
+  if (stream == nullptr || !can_succeed(*stream) || context_.now >= handover_->deadline) {
+    log_warning("node {} did not take over leadership", format_identifier(handover_->successor_id));
+    handover_.reset();
+    return;
+  }
+  // With a working disk, every held reply is released first, so no client sees an unknown outcome.
+  const LogIndex last_index = context_.log.get_last().index;
+  const bool is_drained =
+      context_.log.get_commit().index == last_index && confirmed_round_ == context_.last_round;
+  if (!handover_->is_successor_ready && stream->get_match_index() == last_index &&
+      (is_drained || !context_.is_disk_healthy())) {
+    handover_->is_successor_ready = true;
+    stream->request_heartbeat();
+  }
+}
+
+void RaftLeader::try_establish() {
+  if (context_.log.get_commit().index < first_index_) {
+    return;
+  }
+  // If the first two wall clocks disagree after an outage, the third is worth a short wait.
+  ShardClock& clock = context_.clock;
+  if (!clock.is_synchronized() && !is_sole_voter() && !clock.has_agreement() &&
+      context_.now - election_time_ < context_.config.election_timeout) {
+    return;
+  }
+  const bool was_synchronized = clock.is_synchronized();
+  clock.step_to_median(is_sole_voter());
+  if (!was_synchronized) {
+    append_empty_entry();  // Replicas read at the time of their last entry.
+  }
+  is_established_ = true;
+  heartbeat_time_ = context_.now;
+  log_info("serving as the primary in term {}: commit_index={}", context_.get_term().value,
+           context_.log.get_commit().index.value);
+}
+
+void RaftLeader::run_timers() {
+  if (!is_established_) {
+    try_establish();
+  }
+  if (context_.now >= heartbeat_time_) {
+    heartbeat_time_ = context_.now + context_.config.heartbeat_interval;
+    update_streams();
+    std::ranges::for_each(streams_, &AppendStream::request_heartbeat);
+    if (is_established_) {
+      context_.clock.steer_to_median(is_sole_voter());
+    }
+  }
+  check_disk_health();
+}
+
+void RaftLeader::append_empty_entry() {
+  recorded_commit_index_ = context_.log.get_commit().index;
+  context_.log.append_entry(context_.make_effects_entry({}));
+}
+
+void RaftLeader::append_required_entries() {
+  const LocalLog& log = context_.log;
+  if (requested_members_) {
+    context_.append_membership(*std::exchange(requested_members_, std::nullopt),
+                               /*is_committed=*/false);
+    log_info("changing the membership: member_count={} voter_count={}",
+             log.get_latest_membership().members.size(),
+             log.get_latest_membership().count_voters());
+    update_streams();
+  }
+  const bool has_barrier = std::ranges::any_of(streams_, [&](const AppendStream& stream) {
+    return stream.get_barrier_index() > log.get_last().index;
+  });
+  // A restarted node needs the former voters until its disk shows that the change is committed.
+  if (has_barrier || log.get_committed_membership().position.index > recorded_commit_index_) {
+    append_empty_entry();
+  }
+}
+
+// A member that needs entries which are already gone will get a snapshot, and retains nothing.
+void RaftLeader::update_trim_index() {
+  context_.trim_index = context_.log.get_commit().index;
+  for (const AppendStream& stream : streams_) {
+    if (stream.get_resume_index() >= context_.log.get_entries().get_base().index) {
+      context_.trim_index = std::min(context_.trim_index, stream.get_resume_index());
+    }
+  }
+}
+
+void RaftLeader::flush_output() {
+  if (std::exchange(is_round_requested_, false)) {
+    ++context_.last_round;
+    update_confirmed_round();
+  }
+  if (is_serving()) {
+    append_required_entries();
+  }
+  advance_handover();
+  for (AppendStream& stream : streams_) {
+    stream.flush_output(is_established_, handover_ && handover_->is_successor_ready &&
+                                             handover_->successor_id == get_member_id(stream));
+  }
+  update_trim_index();
+}
+
+MonotonicTime RaftLeader::get_next_wakeup() const {
+  MonotonicTime wakeup = heartbeat_time_;
+  for (const AppendStream& stream : streams_) {
+    wakeup = std::min(wakeup, stream.get_next_wakeup());
+  }
+  return wakeup;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "replication/append_stream.h"
+#include "replication/replication_context.h"
+
+namespace slotkv {
+
+// One term of leadership: commits entries, confirms rounds, steers the shard clock, changes the
+// membership and hands over to a successor.
+class RaftLeader {
+ public:
+  // Appends the first entry of the term.
+  explicit RaftLeader(ReplicationContext& context);
+
+  // Whether an entry of this term is committed and the shard clock is set.
+  bool is_established() const { return is_established_; }
+  bool is_serving() const { return is_established_ && !handover_; }
+  // False if the members that answer cannot commit. The node must then step down.
+  bool has_active_quorum() const;
+  // Whether a quorum of other members has written entries that this node has not.
+  bool is_behind_quorum() const;
+
+  QuorumRound request_round();
+  QuorumRound get_confirmed_round() const { return confirmed_round_; }
+  std::vector<MemberProgress> list_member_progress() const;
+  MemoryLimits compute_memory_limits() const;
+  // Whether `id` is this node, or a member that answers and serves.
+  bool is_member_serving(NodeId id) const;
+
+  // `successor_id` zero selects the voter with the longest log.
+  Status request_handover(NodeId successor_id);
+  // The members once the requested change, if any, is made.
+  const std::vector<Member>& get_target_members() const;
+  // `members` must differ from get_target_members in at most one member.
+  Status request_membership(std::vector<Member> members);
+
+  AppendStream* find_stream(NodeId id);
+  void handle_reply(const ReplicationHeader& header, const AppendReply& reply);
+  void handle_disconnect(const Endpoint& endpoint);
+  // Commits what this node and a quorum hold durably.
+  void advance_commit();
+
+  void run_timers();
+  void flush_output();
+  MonotonicTime get_next_wakeup() const;
+
+ private:
+  struct Handover {
+    NodeId successor_id;
+    MonotonicTime deadline;
+    bool is_successor_ready = false;
+  };
+
+  const AppendStream& get_stream(NodeId id) const;
+  bool is_sole_voter() const;
+  void update_confirmed_round();
+  void try_establish();
+  void update_streams();
+  void update_trim_index();
+  void append_empty_entry();
+  void append_required_entries();
+  bool can_succeed(const AppendStream& stream) const;
+  const AppendStream* find_best_successor() const;
+  void check_disk_health();
+  void advance_handover();
+
+  ReplicationContext& context_;
+  std::list<AppendStream> streams_;  // One for each other member, and for those just removed.
+  MonotonicTime election_time_;
+  MonotonicTime heartbeat_time_;
+  LogIndex first_index_;
+  LogIndex recorded_commit_index_;  // The commit index in the last empty entry.
+  bool is_established_ = false;
+  bool is_round_requested_ = false;
+  QuorumRound confirmed_round_;
+  std::optional<std::vector<Member>> requested_members_;
+  NodeId requested_successor_id_;
+  std::optional<Handover> handover_;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,187 @@
+#include "replication/local_log.h"
+
+#include <algorithm>
+
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+// Bounds the stall when a long backlog becomes unnecessary at once.
+constexpr uint64_t kMaxTrimmedEntries = 4096;
+
+// A running node whose state no longer follows its log must not serve or vote.
+void abort_unless_applied(const Status& is_applied) {
+  if (!is_applied) {
+    log_error("cannot apply a committed entry: {}", is_applied.get_error().message);
+  }
+  SLOTKV_CHECK(is_applied);
+}
+
+}  // namespace
+
+UnixTime LocalLog::get_last_time() const {
+  return get_last() == commit_ ? commit_time_
+                               : entries_.get_entry(get_last().index).get_header().shard_time;
+}
+
+const Member* LocalLog::find_member(NodeId id) const {
+  const Member* member = get_latest_membership().find_member(id);
+  return member != nullptr ? member : committed_membership_.find_member(id);
+}
+
+void LocalLog::append_entry(LogEntry entry) {
+  abort_unless_applied(try_append_entry(std::move(entry)));
+}
+
+Status LocalLog::load_entry(LogEntry entry) {
+  SLOTKV_RETURN_IF_ERROR(try_append_entry(std::move(entry)));
+  writer_.mark_log_durable();
+  return {};
+}
+
+Status LocalLog::try_append_entry(LogEntry entry) {
+  SLOTKV_CHECK(has_state_);
+  const LogEntryHeader header = entry.get_header();
+  if (header.type == LogEntryType::kMembership) {
+    // A leader appends a membership only after the previous one is committed.
+    SLOTKV_RETURN_IF_ERROR(try_commit_through(std::min(header.commit_index, get_last().index)));
+    pending_membership_ = decode_membership(entry.get_payload());
+    SLOTKV_CHECK(pending_membership_);
+  }
+  entries_.append_entry(std::move(entry));
+  return try_commit_through(header.commit_index);
+}
+
+void LocalLog::append_proposal(LogEntry entry) {
+  proposals_.push_back(entry.get_position().index);
+  entries_.append_entry(std::move(entry));
+}
+
+bool LocalLog::merge_entries(LogPosition previous, std::span<LogEntry> entries) {
+  if (!has_state_ || !entries_.contains(previous)) {
+    return false;
+  }
+  for (LogEntry& entry : entries) {
+    const LogPosition position = entry.get_position();
+    if (entries_.contains(position)) {
+      continue;
+    }
+    if (position.index <= commit_.index) {
+      return false;  // A forced recovery abandoned this history. A snapshot replaces it.
+    }
+    if (position.index <= get_last().index) {
+      truncate_after(position.index - 1);
+    }
+    append_entry(std::move(entry));
+  }
+  return true;
+}
+
+void LocalLog::truncate_after(LogIndex index) {
+  SLOTKV_CHECK(index >= commit_.index && proposals_.empty());
+  entries_.truncate_after(index);
+  writer_.handle_truncation(index);
+  if (pending_membership_ && pending_membership_->position.index > index) {
+    pending_membership_.reset();
+  }
+}
+
+void LocalLog::trim_entries(LogIndex trim_index, size_t max_bytes) {
+  const LogIndex limit = std::min(
+      {commit_.index, writer_.get_durable_index(), entries_.get_base().index + kMaxTrimmedEntries});
+  while (entries_.get_base().index < limit &&
+         (entries_.get_base().index < trim_index || entries_.get_memory_bytes() > max_bytes)) {
+    entries_.drop_first_entry();
+  }
+}
+
+void LocalLog::commit_through(LogIndex index) { abort_unless_applied(try_commit_through(index)); }
+
+Status LocalLog::try_commit_through(LogIndex index) {
+  while (commit_.index < index) {
+    SLOTKV_RETURN_IF_ERROR(commit_entry(entries_.get_entry(commit_.index + 1)));
+  }
+  return {};
+}
+
+Status LocalLog::commit_entry(const LogEntry& entry) {
+  commit_ = entry.get_position();
+  commit_time_ = entry.get_header().shard_time;
+  if (pending_membership_ && pending_membership_->position == commit_) {
+    committed_membership_ = *std::exchange(pending_membership_, std::nullopt);
+  }
+  if (!proposals_.empty() && proposals_.front() == commit_.index) {
+    proposals_.pop_front();
+    state_machine_.confirm_proposal(entry);
+    return {};
+  }
+  return state_machine_.apply_entry(entry);
+}
+
+void LocalLog::adopt_commit(LogPosition position) {
+  if (position.index > commit_.index && has_state_ && entries_.contains(position)) {
+    commit_through(position.index);
+  }
+}
+
+void LocalLog::roll_back_proposals() {
+  proposals_.clear();
+  state_machine_.roll_back_proposals();
+}
+
+LogPosition LocalLog::get_state_position() const {
+  return proposals_.empty() ? commit_ : entries_.get_position(proposals_.back());
+}
+
+UnixTime LocalLog::get_state_time() const {
+  return proposals_.empty() ? commit_time_
+                            : entries_.get_entry(proposals_.back()).get_header().shard_time;
+}
+
+CheckpointMetadata LocalLog::describe_state() const {
+  const LogPosition position = get_state_position();
+  const Membership& latest = get_latest_membership();
+  return {position, get_state_time(),
+          encode_membership(latest.position <= position ? latest : committed_membership_)};
+}
+
+void LocalLog::discard_state() {
+  SLOTKV_CHECK(proposals_.empty());
+  has_state_ = false;
+  state_machine_.clear_state();
+}
+
+Status LocalLog::apply_snapshot_chunk(std::string_view chunk) {
+  has_state_ = false;
+  return state_machine_.apply_snapshot_chunk(chunk);
+}
+
+Status LocalLog::install_snapshot(const CheckpointMetadata& metadata) {
+  std::optional<Membership> membership = decode_membership(metadata.membership);
+  if (!membership) {
+    return make_error("the checkpoint at index={} has a malformed membership",
+                      metadata.position.index.value);
+  }
+  if (!entries_.contains(metadata.position)) {
+    entries_.reset_to(metadata.position);
+    writer_.mark_log_durable();
+    pending_membership_.reset();
+  } else if (pending_membership_ && pending_membership_->position <= metadata.position) {
+    pending_membership_.reset();
+  }
+  committed_membership_ = *std::move(membership);
+  commit_ = metadata.position;
+  commit_time_ = metadata.shard_time;
+  has_state_ = true;
+  return {};
+}
+
+void LocalLog::discard_loaded_data() {
+  truncate_after(LogIndex{});
+  if (!std::exchange(has_state_, true)) {
+    state_machine_.clear_state();
+  }
+}
+
+}  // namespace slotkv

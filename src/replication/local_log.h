@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "replication/durable_log_writer.h"
+#include "replication/membership.h"
+#include "replication/memory_log.h"
+#include "replication/state_machine.h"
+
+namespace slotkv {
+
+// This node's copy of the log, and what derives from it: the commit position, the membership and
+// the contents of the StateMachine. An entry is applied as soon as it is known to be committed.
+class LocalLog {
+ public:
+  LocalLog(StateMachine& state_machine, DiskQueue& disk)
+      : state_machine_(state_machine), writer_(entries_, disk) {}
+
+  const MemoryLog& get_entries() const { return entries_; }
+  DurableLogWriter& get_writer() { return writer_; }
+  const DurableLogWriter& get_writer() const { return writer_; }
+
+  LogPosition get_last() const { return entries_.get_last(); }
+  LogPosition get_commit() const { return commit_; }
+  UnixTime get_last_time() const;
+
+  // The log has at most one uncommitted membership.
+  const Membership& get_committed_membership() const { return committed_membership_; }
+  const Membership& get_latest_membership() const {
+    return pending_membership_ ? *pending_membership_ : committed_membership_;
+  }
+  bool has_pending_membership() const { return pending_membership_.has_value(); }
+  // Searches the latest and the committed membership.
+  const Member* find_member(NodeId id) const;
+
+  // Also commits through the entry's commit_index.
+  void append_entry(LogEntry entry);
+  // Appends an entry that is already on disk.
+  Status load_entry(LogEntry entry);
+  // Appends an entry whose effects the state already includes.
+  void append_proposal(LogEntry entry);
+  // Adds the `entries` that follow `previous` in another log, replacing a conflicting suffix. Fails
+  // if this log lacks `previous`, if a committed entry conflicts, or if there is no state.
+  bool merge_entries(LogPosition previous, std::span<LogEntry> entries);
+  // Frees a bounded number of entries that are committed and durable: those through `trim_index`,
+  // and later ones while the log occupies more than `max_bytes`.
+  void trim_entries(LogIndex trim_index, size_t max_bytes);
+
+  void commit_through(LogIndex index);
+  // Commits through a peer's commit position if this log contains it.
+  void adopt_commit(LogPosition position);
+  void roll_back_proposals();
+  bool has_proposals() const { return !proposals_.empty(); }
+
+  // False from the start of a snapshot transfer until one is installed. The log and the commit
+  // position do not change in that interval.
+  bool has_state() const { return has_state_; }
+  // These three describe the last entry that the state includes, whether committed or proposed.
+  LogPosition get_state_position() const;
+  UnixTime get_state_time() const;
+  CheckpointMetadata describe_state() const;
+
+  std::unique_ptr<SnapshotSource> open_snapshot() { return state_machine_.open_snapshot(); }
+  void discard_state();
+  Status apply_snapshot_chunk(std::string_view chunk);
+  // Declares the applied chunks a complete and durable state. Keeps the entries if they contain
+  // its position.
+  Status install_snapshot(const CheckpointMetadata& metadata);
+  // Returns to the empty log and state after loading found nothing committed.
+  void discard_loaded_data();
+
+ private:
+  Status try_append_entry(LogEntry entry);
+  Status try_commit_through(LogIndex index);
+  Status commit_entry(const LogEntry& entry);
+  void truncate_after(LogIndex index);
+
+  StateMachine& state_machine_;
+  MemoryLog entries_;
+  DurableLogWriter writer_;
+  LogPosition commit_;
+  UnixTime commit_time_;
+  Membership committed_membership_;
+  std::optional<Membership> pending_membership_;
+  std::deque<LogIndex> proposals_;  // Unconfirmed, in increasing order.
+  bool has_state_ = true;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,59 @@
+#include "replication/membership.h"
+
+#include <algorithm>
+
+#include "util/serialization.h"
+
+namespace slotkv {
+
+const Member* Membership::find_member(NodeId id) const {
+  const auto member = std::ranges::find(members, id, &Member::id);
+  return member == members.end() ? nullptr : &*member;
+}
+
+bool Membership::has_voter(NodeId id) const {
+  const Member* member = find_member(id);
+  return member != nullptr && member->is_voter;
+}
+
+size_t Membership::count_voters() const {
+  return static_cast<size_t>(std::ranges::count_if(members, &Member::is_voter));
+}
+
+Status validate_members(const std::vector<Member>& members) {
+  if (members.size() > kMaxShardMembers) {
+    return make_error("ERR member_count={} exceeds the limit of {} members in a shard",
+                      members.size(), kMaxShardMembers);
+  }
+  if (std::ranges::none_of(members, &Member::is_voter)) {
+    return make_error("ERR a shard needs at least one voter");
+  }
+  for (auto member = members.begin(); member != members.end(); ++member) {
+    const Endpoint endpoint = member->address.get_peer_endpoint();
+    if (!member->id) {
+      return make_error("ERR the member at {} has no node ID", format_endpoint(endpoint));
+    }
+    for (auto earlier = members.begin(); earlier != member; ++earlier) {
+      if (earlier->id == member->id) {
+        return make_error("ERR node {} is already a member", format_identifier(member->id));
+      }
+      if (earlier->address.get_peer_endpoint() == endpoint) {
+        return make_error("ERR peer address {} already belongs to member {}",
+                          format_endpoint(endpoint), format_identifier(earlier->id));
+      }
+    }
+  }
+  return {};
+}
+
+std::string encode_membership(const Membership& membership) { return encode_value(membership); }
+
+std::optional<Membership> decode_membership(std::string_view bytes) {
+  std::optional<Membership> membership = decode_value<Membership>(bytes);
+  if (!membership || !validate_members(membership->members)) {
+    return std::nullopt;
+  }
+  return membership;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,160 @@
+#pragma once
+
+// The messages between the members of a shard. The order of fields and alternatives is part of the
+// peer format (util/serialization.h).
+
+#include <optional>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "replication/membership.h"
+#include "replication/replication_types.h"
+#include "util/memory_limits.h"
+#include "wal/disk_request.h"
+
+namespace slotkv {
+
+// Identifies one run of a process. Drawn at random, because a counter on disk could be old.
+using IncarnationId = Identifier<struct IncarnationIdTag>;
+
+// Identifies a campaign, a snapshot transfer or an append stream. Increases within an incarnation.
+using ExchangeId = Ordinal<struct ExchangeIdTag>;
+
+// From the leader. Followed by the entries after `previous`, if any.
+struct AppendRequest {
+  ExchangeId stream_id;  // Changes whenever the leader rewinds, to identify outdated rejections.
+  LogPosition previous;
+  LogIndex commit_index;
+  LogIndex trim_index;  // No member needs the entries through this index.
+  QuorumRound round;
+  UnixTime shard_time;
+  Duration election_timeout{};
+  // Asks for an immediate reply that echoes it. Otherwise only durable entries are acknowledged.
+  std::optional<MonotonicTime> send_time;
+  // The recipient's `barrier` completes when it applies this term's entry at `barrier_index`.
+  BarrierId barrier;
+  LogIndex barrier_index;
+  bool is_established = false;   // The leader has committed an entry of its term.
+  bool should_campaign = false;  // The leader hands leadership to the recipient.
+
+  bool is_valid() const;
+};
+
+// Cumulative, so any reply replaces the lost ones before it.
+struct AppendReply {
+  ExchangeId stream_id;
+  bool is_rejected = false;  // The log lacked AppendRequest::previous, or there is no state.
+  LogIndex match_index;      // The log is durable and equal to the leader's through this index.
+  LogIndex durable_index;
+  LogPosition last;
+  LogPosition commit;
+  QuorumRound round;
+  std::optional<MonotonicTime> send_time;
+  BarrierId barrier;  // The latest incomplete barrier, or zero.
+  UnixTime wall_time;
+  MemoryLimits memory_limits;
+  bool has_state = true;
+  bool is_disk_healthy = true;
+  bool is_serving = false;
+  bool requests_leadership = false;
+
+  bool is_valid() const;
+};
+
+// A pre-vote carries the sender's present term, and changes no term.
+struct VoteRequest {
+  ExchangeId campaign_id;
+  bool is_pre_vote = false;
+  LogPosition last;
+};
+
+struct VoteReply {
+  ExchangeId campaign_id;
+  bool is_granted = false;
+};
+
+// From a node that does not trust its disk.
+struct ProbeRequest {
+  bool is_forced = false;  // An operator has forced recovery on the sender.
+};
+
+struct ProbeReply {
+  LogPosition last;  // In memory, because the asker may have acknowledged an unsynced entry.
+  LogPosition commit;
+  Membership committed_membership;
+  Membership latest_membership;
+  bool is_leader = false;
+  bool is_damaged = false;  // The sender knows that it lost data, and has not recovered yet.
+  std::optional<LogPosition> floor;
+};
+
+// From a recovering node that has no leader, to a peer that reaches its floor.
+struct FetchRequest {
+  LogPosition last;
+  LogPosition fetched;  // The last entry of the previous FetchReply.
+  LogPosition commit;
+  bool has_state = true;
+};
+
+// Followed by the entries after `previous`.
+struct FetchReply {
+  LogPosition previous;
+  LogPosition last;  // Of the sender's whole log.
+};
+
+struct SnapshotChunk {
+  ExchangeId transfer_id;
+  // A committed position. A recipient that has it and has a state refuses the transfer.
+  LogPosition missing_position;
+  uint64_t sequence = 0;  // Counts from zero.
+  uint64_t acknowledged_count = 0;
+  // Marks the last chunk, which has no data and is sent once the snapshot's position is committed.
+  std::optional<CheckpointMetadata> metadata;
+
+  bool is_valid() const;
+};
+
+enum class SnapshotOutcome : uint8_t { kInProgress, kInstalled, kFailed };
+
+struct SnapshotReply {
+  ExchangeId transfer_id;
+  uint64_t written_count = 0;  // Chunks that were applied and written to disk.
+  SnapshotOutcome outcome = SnapshotOutcome::kInProgress;
+
+  bool is_valid() const { return outcome <= SnapshotOutcome::kFailed; }
+};
+
+// The most chunks that are sent and not acknowledged.
+inline constexpr uint64_t kSnapshotWindowChunks = 8;
+
+using ReplicationBody =
+    std::variant<AppendRequest, AppendReply, VoteRequest, VoteReply, ProbeRequest, ProbeReply,
+                 FetchRequest, FetchReply, SnapshotChunk, SnapshotReply>;
+
+struct ReplicationHeader {
+  ShardId shard_id;
+  NodeId sender_id;
+  NodeId recipient_id;
+  IncarnationId sender_incarnation;
+  IncarnationId recipient_incarnation;  // Zero if unknown.
+  Term term;
+};
+
+struct ReplicationMessage {
+  ReplicationHeader header;
+  ReplicationBody body;
+  std::vector<LogEntry> entries;  // What follows an AppendRequest or a FetchReply.
+  std::string_view chunk_data;    // What follows a SnapshotChunk. Points into the input.
+};
+
+// Encodes everything but the entries or the chunk data, which the caller sends after it.
+void encode_replication_message(const ReplicationHeader& header, const ReplicationBody& body,
+                                ByteBuffer& output);
+// Returns nullopt if `bytes` is malformed, or if its entries cannot follow `previous`.
+std::optional<ReplicationMessage> decode_replication_message(std::string_view bytes);
+
+// Whether `entry` is well formed and can follow the entry at `previous`.
+bool is_valid_successor(LogPosition previous, const LogEntry& entry);
+
+}  // namespace slotkv

@@ -1,0 +1,46 @@
+#pragma once
+
+// While a membership is uncommitted, a quorum is a majority of its voters and a majority of the
+// previous voters. Plain Raft needs only the former. The restart protocol needs both, so that a
+// node with an old disk learns of each membership from another voter of the one before.
+
+#include <algorithm>
+#include <array>
+
+#include "replication/local_log.h"
+
+namespace slotkv {
+
+// Returns the greatest value that `get_value(NodeId)` reaches for a majority of the voters.
+template <typename GetValue>
+auto compute_majority_value(const Membership& membership, const GetValue& get_value) {
+  using Value = decltype(get_value(NodeId{}));
+  std::array<Value, kMaxShardMembers> descending{};
+  size_t voter_count = 0;
+  for (const Member& member : membership.members) {
+    if (member.is_voter) {
+      size_t index = voter_count++;
+      descending[index] = get_value(member.id);
+      for (; index > 0 && descending[index - 1] < descending[index]; --index) {
+        std::swap(descending[index - 1], descending[index]);
+      }
+    }
+  }
+  return descending[voter_count / 2];
+}
+
+// Returns the greatest value that `get_value(NodeId)` reaches for a quorum.
+template <typename GetValue>
+auto compute_quorum_value(const LocalLog& log, const GetValue& get_value) {
+  const auto value = compute_majority_value(log.get_committed_membership(), get_value);
+  return log.has_pending_membership()
+             ? std::min(value, compute_majority_value(log.get_latest_membership(), get_value))
+             : value;
+}
+
+template <typename Predicate>
+bool has_quorum(const LocalLog& log, const Predicate& is_included) {
+  return compute_quorum_value(log, is_included);
+}
+
+}  // namespace slotkv

@@ -1,0 +1,292 @@
+#include "replication/raft_node.h"
+
+#include <algorithm>
+
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+// The term of a shard's first two entries. It has no leader.
+constexpr Term kBootstrapTerm{1};
+
+}  // namespace
+
+RaftNode::RaftNode(ReplicationContext& context, NodeAddress address, DiskQueue& disk)
+    : context_(context),
+      address_(std::move(address)),
+      initial_node_id_{std::max<uint64_t>(context.random(), 1)},
+      checkpoint_output_(context.log, disk),
+      checkpointer_(context, checkpoint_output_),
+      snapshot_receiver_(context, checkpoint_output_, checkpointer_),
+      fetch_responder_(context),
+      election_(context),
+      follower_(context) {}
+
+void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
+  LocalLog& log = context_.log;
+  const bool is_log_empty = log.get_commit().index == LogIndex{};
+  if (is_log_empty) {
+    log.discard_loaded_data();
+  }
+  context_.clock.advance_to(log.get_last_time());
+  // A founder contacts nobody until its first entries are durable, so that shard never existed.
+  const bool is_torn_bootstrap = is_log_empty && hard_state.term == kBootstrapTerm &&
+                                 hard_state.voted_for == hard_state.node_id &&
+                                 hard_state.recovery_state.empty();
+  if (!hard_state.shard_id || is_torn_bootstrap) {
+    return;
+  }
+  is_configured_ = true;
+  log.get_writer().restore_hard_state(hard_state);
+  if (log.get_last().term > hard_state.term) {
+    context_.set_term(log.get_last().term, hard_state.node_id);  // A damaged disk lost the term.
+  }
+  if (trust != DiskTrust::kVerified || !hard_state.recovery_state.empty()) {
+    recovery_.emplace(context_,
+                      trust == DiskTrust::kDamaged || LogRecovery::is_damage_recorded(hard_state));
+    recovery_->record_start();
+    log_warning(
+        "recovering because the data directory {}",
+        recovery_->is_damaged() ? "has lost data" : "may be an old copy, as after a reboot");
+  }
+}
+
+void RaftNode::join_shard(ShardId shard_id) {
+  log_info("joining shard {} as node {}", format_identifier(shard_id),
+           format_identifier(initial_node_id_));
+  context_.log.get_writer().modify_hard_state() = {shard_id, initial_node_id_};
+  is_configured_ = true;
+  recovery_.reset();
+}
+
+Status RaftNode::request_bootstrap(ShardId shard_id, std::vector<Member> members,
+                                   std::string_view effects) {
+  if (is_configured_ || bootstrap_request_) {
+    const ShardId own_id =
+        is_configured_ ? context_.get_hard_state().shard_id : bootstrap_request_->shard_id;
+    if (own_id == shard_id) {
+      return {};
+    }
+    return make_error("ERR this node already belongs to shard {}", format_identifier(own_id));
+  }
+  if (!shard_id) {
+    return make_error("ERR the shard ID must not be zero");
+  }
+  if (context_.log.get_last().index != LogIndex{}) {
+    return make_error("ERR the data directory holds data of another shard");
+  }
+  SLOTKV_RETURN_IF_ERROR(validate_members(members));
+  if (!Membership{.members = members}.has_voter(initial_node_id_)) {
+    return make_error("ERR the voters do not include this node, {} at {}",
+                      format_identifier(initial_node_id_),
+                      format_endpoint(address_.get_client_endpoint()));
+  }
+  bootstrap_request_ = BootstrapRequest{shard_id, std::move(members), std::string(effects)};
+  return {};
+}
+
+// The membership comes second and commits both entries, so no shard exists without its effects.
+// Only this node has a log, so it wins the election that follows.
+void RaftNode::bootstrap_shard(BootstrapRequest request) {
+  join_shard(request.shard_id);
+  context_.set_term(kBootstrapTerm, initial_node_id_);
+  context_.log.append_entry(context_.make_effects_entry(request.effects));
+  context_.append_membership(std::move(request.members), /*is_committed=*/true);
+}
+
+Status RaftNode::request_handover(NodeId successor_id) {
+  if (leader_) {
+    return leader_->request_handover(successor_id);
+  }
+  if (successor_id != get_node_id()) {
+    return make_error("ERR this node is not the primary of its shard");
+  }
+  if (get_serving_role() != ServingRole::kReplica || follower_.find_leader() == nullptr) {
+    return make_error("ERR this node is not in sync with a primary");
+  }
+  if (!context_.log.get_committed_membership().has_voter(successor_id)) {
+    return make_error("ERR this node is a learner and cannot become the primary");
+  }
+  follower_.request_leadership();
+  return {};
+}
+
+Status RaftNode::request_forced_recovery() {
+  if (!is_configured_ && !recovery_) {
+    return make_error("ERR this node does not belong to a shard");
+  }
+  if (!leader_ && follower_.find_leader() == nullptr) {
+    is_force_requested_ = was_forced_ = true;
+  } else if (!was_forced_) {
+    return make_error("ERR the shard has a primary and needs no forced recovery");
+  }
+  return {};
+}
+
+void RaftNode::force_recovery() {
+  if (!recovery_) {
+    recovery_.emplace(context_, /*is_damaged=*/false);
+  }
+  election_.cancel_campaign();
+  recovery_->force_completion();
+}
+
+void RaftNode::step_down(std::string_view reason) {
+  log_warning("no longer the primary of term {}: {}", context_.get_term().value, reason);
+  const bool was_established = leader_->is_established();
+  leader_.reset();
+  if (was_established) {
+    context_.log.roll_back_proposals();
+  }
+  election_.handle_leader_contact(context_.config.election_timeout);
+}
+
+void RaftNode::handle_peer_disconnect(const Endpoint& peer) {
+  const ShardPeer* leader = follower_.find_leader();
+  if (leader_) {
+    leader_->handle_disconnect(peer);
+  } else if (leader != nullptr && leader->endpoint == peer) {
+    log_warning("the link to the primary {} was reset", format_endpoint(peer));
+    follower_.suspect_leader();
+    election_.expire_timer();
+  }
+}
+
+void RaftNode::handle_disk_completion(const DiskCompletion& completion) {
+  if (completion.lane == DiskLane::kLog) {
+    context_.log.get_writer().handle_completion(completion.status, context_.now);
+    if (leader_) {
+      leader_->advance_commit();
+    }
+  }
+  checkpoint_output_.handle_completion(completion);
+}
+
+void RaftNode::run_recovery() {
+  recovery_->run_timers(follower_.find_leader() != nullptr);
+  // Recovery stores an adopted identity once the other voters or an operator have confirmed it.
+  is_configured_ = is_configured_ || !context_.get_hard_state().recovery_state.empty();
+  if (recovery_->is_complete()) {
+    recovery_->record_completion();
+    recovery_.reset();
+  }
+}
+
+void RaftNode::run_leader() {
+  if (!leader_->has_active_quorum()) {
+    step_down("no quorum acknowledges it");
+    election_.expire_timer();  // Its pre-vote tells any follower that still hears it.
+  } else if (!leader_->is_established() && !context_.is_disk_healthy() &&
+             leader_->is_behind_quorum()) {
+    step_down("its first log write has failed or stalled");
+  } else {
+    leader_->run_timers();
+  }
+}
+
+void RaftNode::run_timers() {
+  snapshot_receiver_.run_timers();
+  if (const ShardPeer* leader = follower_.find_leader(); leader && election_.is_timer_expired()) {
+    log_warning("the primary {} is silent", format_endpoint(leader->endpoint));
+    follower_.suspect_leader();
+  }
+  if (recovery_) {
+    run_recovery();
+  }
+  if (!recovery_ && !leader_) {
+    election_.run_timers();
+    if (election_.has_won()) {
+      election_.cancel_campaign();
+      fetch_responder_.cancel_snapshots();
+      leader_.emplace(context_);
+    }
+  }
+  if (leader_) {
+    run_leader();
+  }
+}
+
+void RaftNode::flush_output() {
+  if (bootstrap_request_) {
+    bootstrap_shard(*std::exchange(bootstrap_request_, std::nullopt));
+  }
+  if (std::exchange(is_force_requested_, false)) {
+    force_recovery();
+  }
+  if (leader_) {
+    leader_->flush_output();
+  } else {
+    if (recovery_) {
+      recovery_->flush_output(follower_.find_leader() != nullptr);
+    }
+    follower_.flush_output(get_serving_role() == ServingRole::kReplica);
+    election_.flush_output();
+    fetch_responder_.flush_output();
+    snapshot_receiver_.flush_output();
+  }
+  context_.log.get_writer().submit_next_request(context_.now);
+  if (is_configured_) {
+    checkpointer_.flush_output();
+  }
+  context_.log.trim_entries(context_.trim_index, context_.config.max_backlog_bytes);
+}
+
+MonotonicTime RaftNode::get_next_wakeup() const {
+  return context_.compute_wakeup(
+      std::min({leader_ ? leader_->get_next_wakeup() : election_.get_next_wakeup(),
+                recovery_ ? recovery_->get_next_wakeup() : MonotonicTime::max(),
+                context_.log.get_writer().get_next_wakeup(), checkpointer_.get_next_wakeup(),
+                fetch_responder_.get_next_wakeup()}));
+}
+
+ServingRole RaftNode::get_serving_role() const {
+  if (leader_) {
+    return leader_->is_serving() ? ServingRole::kPrimary : ServingRole::kUnavailable;
+  }
+  if (!is_configured_) {
+    return ServingRole::kUnconfigured;
+  }
+  const bool can_serve = !recovery_ && context_.log.has_state() && follower_.is_current() &&
+                         context_.log.find_member(context_.get_node_id()) != nullptr;
+  return can_serve ? ServingRole::kReplica : ServingRole::kUnavailable;
+}
+
+std::string RaftNode::describe_unavailability() const {
+  const LocalLog& log = context_.log;
+  const ServingRole role = get_serving_role();
+  if (role == ServingRole::kPrimary || role == ServingRole::kReplica) {
+    return {};
+  }
+  if (recovery_) {
+    return "recovering: " + recovery_->get_status();
+  }
+  if (!is_configured_) {
+    return "this node does not belong to a shard";
+  }
+  if (leader_) {
+    return leader_->is_established() ? "transferring leadership"
+                                     : "elected, and waiting for the first commit of its term";
+  }
+  if (!log.has_state()) {
+    return snapshot_receiver_.is_receiving() ? "receiving a snapshot" : "waiting for a snapshot";
+  }
+  if (log.get_commit().index != LogIndex{} && log.find_member(get_node_id()) == nullptr) {
+    return "this node is not in its shard's membership";
+  }
+  if (follower_.find_leader() != nullptr) {
+    return format_text("catching up with the primary: commit_index={}",
+                       log.get_commit().index.value);
+  }
+  return "no primary is known: waiting for a quorum of voters";
+}
+
+const Member* RaftNode::find_primary() const {
+  if (leader_) {
+    return context_.log.find_member(context_.get_node_id());
+  }
+  const ShardPeer* leader = follower_.find_leader();
+  return leader != nullptr ? context_.log.find_member(leader->id) : nullptr;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/checkpointer.h"
+#include "replication/election.h"
+#include "replication/fetch_responder.h"
+#include "replication/follower.h"
+#include "replication/leader.h"
+#include "replication/recovery.h"
+#include "replication/replication_context.h"
+#include "replication/snapshot_receiver.h"
+#include "wal/stored_state.h"
+
+namespace slotkv {
+
+// Owns the node's identity and the parts of the protocol, and makes the transitions between roles.
+// raft_node_messages.cpp routes the incoming messages to those parts.
+class RaftNode {
+ public:
+  RaftNode(ReplicationContext& context, NodeAddress address, DiskQueue& disk);
+
+  void finish_loading(const HardState& hard_state, DiskTrust trust);
+
+  void handle_message(const Endpoint& sender, ReplicationMessage& message);
+  void handle_peer_disconnect(const Endpoint& peer);
+  void handle_disk_completion(const DiskCompletion& completion);
+  void run_timers();
+  void flush_output();
+  MonotonicTime get_next_wakeup() const;
+
+  Status request_bootstrap(ShardId shard_id, std::vector<Member> members, std::string_view effects);
+  Status request_handover(NodeId successor_id);
+  Status request_forced_recovery();
+
+  bool is_configured() const { return is_configured_; }
+  NodeId get_node_id() const { return is_configured_ ? context_.get_node_id() : initial_node_id_; }
+  ServingRole get_serving_role() const;
+  std::string describe_unavailability() const;
+  const Member* find_primary() const;
+
+  // Null unless this node leads.
+  RaftLeader* find_leader() { return leader_ ? &*leader_ : nullptr; }
+  BarrierTracker& get_barriers() { return follower_.get_barriers(); }
+  CheckpointOutput& get_checkpoint_output() { return checkpoint_output_; }
+  Checkpointer& get_checkpointer() { return checkpointer_; }
+
+ private:
+  struct BootstrapRequest {
+    ShardId shard_id;
+    std::vector<Member> members;
+    std::string effects;
+  };
+  // An incoming message with its origin.
+  struct Delivery {
+    const Endpoint& endpoint;
+    ReplicationMessage& message;
+
+    const ReplicationHeader& get_header() const { return message.header; }
+    ShardPeer get_sender() const {
+      return {message.header.sender_id, endpoint, message.header.sender_incarnation};
+    }
+  };
+
+  void join_shard(ShardId shard_id);
+  void adopt_identity(const ReplicationMessage& message);
+  void bootstrap_shard(BootstrapRequest request);
+  void force_recovery();
+  void run_recovery();
+  void run_leader();
+  void step_down(std::string_view reason);
+  bool is_probing() const { return recovery_ && !recovery_->get_floor(); }
+
+  bool is_addressed_to_this_node(const ReplicationMessage& message) const;
+  bool can_raise_term(const ReplicationMessage& message) const;
+  AppendStream* find_stream(const Delivery& delivery);
+  void handle_body(const Delivery& delivery, const AppendRequest& request);
+  void handle_body(const Delivery& delivery, const AppendReply& reply);
+  void handle_body(const Delivery& delivery, const VoteRequest& request);
+  void handle_body(const Delivery& delivery, const VoteReply& reply);
+  void handle_body(const Delivery& delivery, const ProbeRequest& request);
+  void handle_body(const Delivery& delivery, const ProbeReply& reply);
+  void handle_body(const Delivery& delivery, const FetchRequest& request);
+  void handle_body(const Delivery& delivery, const FetchReply& reply);
+  void handle_body(const Delivery& delivery, const SnapshotChunk& chunk);
+  void handle_body(const Delivery& delivery, const SnapshotReply& reply);
+
+  ReplicationContext& context_;
+  NodeAddress address_;
+  NodeId initial_node_id_;  // Drawn by this process, so no state was ever stored under it.
+  // False while the identity in the hard state is absent, or only claimed by a peer.
+  bool is_configured_ = false;
+  MonotonicTime next_adoption_time_ = MonotonicTime::min();
+  std::optional<BootstrapRequest> bootstrap_request_;
+  bool is_force_requested_ = false;
+  bool was_forced_ = false;
+
+  CheckpointOutput checkpoint_output_;
+  Checkpointer checkpointer_;
+  SnapshotReceiver snapshot_receiver_;
+  FetchResponder fetch_responder_;
+  RaftElection election_;
+  RaftFollower follower_;
+  std::optional<RaftLeader> leader_;
+  std::optional<LogRecovery> recovery_;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,178 @@
+// RaftNode's handling of incoming messages: who may send what, and which part receives it.
+
+#include "replication/raft_node.h"
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+template <typename... Bodies>
+bool has_body(const ReplicationMessage& message) {
+  return (std::holds_alternative<Bodies>(message.body) || ...);
+}
+
+// Whether `message` can be sent without having heard from the recipient's present incarnation.
+bool is_unsolicited(const ReplicationMessage& message) {
+  return has_body<AppendRequest, VoteRequest, ProbeRequest>(message);
+}
+
+}  // namespace
+
+// A node that is addressed under another ID than its own has lost its disk, unless the sender has
+// an outdated membership. So the identity is not stored until recovery confirms it, and another
+// claim can replace it until then.
+void RaftNode::adopt_identity(const ReplicationMessage& message) {
+  const ReplicationHeader& header = message.header;
+  if (header.recipient_id == initial_node_id_) {
+    if (context_.log.get_last().index == LogIndex{}) {
+      join_shard(header.shard_id);
+    }
+  } else if (!is_addressed_to_this_node(message) && context_.now >= next_adoption_time_) {
+    log_warning("recovering because the data directory is empty and peers know this node as {}",
+                format_identifier(header.recipient_id));
+    next_adoption_time_ = context_.now + 2 * context_.config.election_timeout;
+    context_.log.get_writer().restore_hard_state({header.shard_id, header.recipient_id});
+    recovery_.emplace(context_, /*is_damaged=*/true);
+  }
+}
+
+bool RaftNode::is_addressed_to_this_node(const ReplicationMessage& message) const {
+  const ReplicationHeader& header = message.header;
+  return header.shard_id == context_.get_hard_state().shard_id &&
+         header.recipient_id == context_.get_node_id() &&
+         (header.recipient_incarnation == context_.incarnation || is_unsolicited(message));
+}
+
+// A sender outside the membership is either newer than this node's log, or removed. A removed
+// node's term must not depose a leader.
+bool RaftNode::can_raise_term(const ReplicationMessage& message) const {
+  const bool is_member = context_.log.find_member(message.header.sender_id) != nullptr;
+  if (const auto* request = std::get_if<VoteRequest>(&message.body)) {
+    return !request->is_pre_vote && (is_member || request->last > context_.log.get_last());
+  }
+  if (has_body<ProbeRequest, ProbeReply>(message)) {
+    return false;
+  }
+  return is_member || has_body<AppendRequest>(message) || find_primary() == nullptr;
+}
+
+void RaftNode::handle_message(const Endpoint& sender, ReplicationMessage& message) {
+  if (!is_configured_ && is_unsolicited(message)) {
+    adopt_identity(message);
+  }
+  if (!is_addressed_to_this_node(message)) {
+    return;
+  }
+  const Delivery delivery{sender, message};
+  if (recovery_) {
+    recovery_->add_contact(delivery.get_sender());
+    if (is_probing() && !has_body<ProbeRequest, ProbeReply>(message)) {
+      return;
+    }
+  }
+  if (message.header.term > context_.get_term() && can_raise_term(message)) {
+    if (leader_) {
+      step_down(
+          format_text("{} is in term {}", format_endpoint(sender), message.header.term.value));
+    }
+    election_.cancel_campaign();
+    context_.set_term(message.header.term, NodeId{});
+  }
+  std::visit([&](const auto& body) { handle_body(delivery, body); }, message.body);
+}
+
+AppendStream* RaftNode::find_stream(const Delivery& delivery) {
+  return leader_ ? leader_->find_stream(delivery.get_header().sender_id) : nullptr;
+}
+
+void RaftNode::handle_body(const Delivery& delivery, const AppendRequest& request) {
+  if (delivery.get_header().term < context_.get_term() || leader_) {
+    context_.send_message(delivery.get_sender(), AppendReply{});  // Its term deposes the sender.
+    return;
+  }
+  election_.handle_leader_contact(request.election_timeout);
+  follower_.handle_append(delivery.endpoint, request, delivery.message);
+  if (request.should_campaign && !recovery_ && election_.is_eligible()) {
+    election_.start_election();
+  }
+}
+
+void RaftNode::handle_body(const Delivery& delivery, const AppendReply& reply) {
+  if (leader_ && delivery.get_header().term == context_.get_term()) {
+    leader_->handle_reply(delivery.get_header(), reply);
+  }
+}
+
+void RaftNode::handle_body(const Delivery& delivery, const VoteRequest& request) {
+  const ReplicationHeader& header = delivery.get_header();
+  if (recovery_) {
+    return;
+  }
+  if (!request.is_pre_vote) {
+    return election_.handle_vote(delivery.get_sender(), header.term, request);
+  }
+  if (AppendStream* stream = find_stream(delivery)) {
+    stream->request_heartbeat();
+  }
+  // A leader that campaigns from its own term has stepped down.
+  const ShardPeer* leader = follower_.find_leader();
+  const bool is_from_leader =
+      leader != nullptr && leader->id == header.sender_id && header.term == context_.get_term();
+  const bool has_live_leader = leader_ || (follower_.has_recent_contact() && !is_from_leader);
+  if (election_.handle_pre_vote(delivery.get_sender(), header.term, request, has_live_leader)) {
+    follower_.suspect_leader();
+  }
+}
+
+void RaftNode::handle_body(const Delivery& delivery, const VoteReply& reply) {
+  election_.handle_reply(delivery.get_header().sender_id, reply);
+}
+
+void RaftNode::handle_body(const Delivery& delivery, const ProbeRequest& request) {
+  const ReplicationHeader& header = delivery.get_header();
+  if (AppendStream* stream = find_stream(delivery)) {
+    stream->handle_incarnation(header.sender_incarnation);
+  }
+  if (recovery_ && request.is_forced && header.recipient_incarnation == context_.incarnation) {
+    recovery_->handle_forced_probe(header.term);
+    is_configured_ = true;
+  }
+  context_.send_message(
+      delivery.get_sender(),
+      make_probe_reply(context_.log, recovery_ ? &*recovery_ : nullptr, leader_.has_value()));
+}
+
+void RaftNode::handle_body(const Delivery& delivery, const ProbeReply& reply) {
+  if (recovery_) {
+    recovery_->handle_probe_reply(delivery.get_sender(), delivery.get_header().term, reply);
+  }
+}
+
+void RaftNode::handle_body(const Delivery& delivery, const FetchRequest& request) {
+  if (!leader_) {
+    fetch_responder_.handle_request(delivery.get_sender(), request);
+  }
+}
+
+void RaftNode::handle_body(const Delivery& delivery, const FetchReply& reply) {
+  if (recovery_ && follower_.find_leader() == nullptr &&
+      recovery_->handle_fetch_reply(reply, delivery.message.entries)) {
+    follower_.reset_match();
+  }
+}
+
+void RaftNode::handle_body(const Delivery& delivery, const SnapshotChunk& chunk) {
+  if (!leader_ && delivery.get_header().term == context_.get_term()) {
+    snapshot_receiver_.handle_chunk(delivery.get_sender(), chunk, delivery.message.chunk_data);
+  }
+}
+
+void RaftNode::handle_body(const Delivery& delivery, const SnapshotReply& reply) {
+  if (AppendStream* stream = find_stream(delivery)) {
+    stream->handle_snapshot_reply(reply);
+  } else {
+    fetch_responder_.handle_snapshot_reply(delivery.get_header().sender_id, reply);
+  }
+}
+
+}  // namespace slotkv

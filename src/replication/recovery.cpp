@@ -1,0 +1,241 @@
+#include "replication/recovery.h"
+
+#include <algorithm>
+
+#include "replication/quorum.h"
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+// The values of HardState::recovery_state.
+constexpr std::string_view kDamagedState = "damaged";
+constexpr std::string_view kUnverifiedState = "unverified";
+
+constexpr size_t kMaxContacts = 4 * kMaxShardMembers;
+// A report expires after this many election timeouts, so a dead node's log stops being the floor.
+constexpr int kReportLifetimeTimeouts = 4;
+// A forced recovery skips this many terms, so that it reuses none that an absent voter has seen.
+constexpr uint64_t kForcedTermIncrement = 1 << 20;
+
+}  // namespace
+
+ProbeReply make_probe_reply(const LocalLog& log, const LogRecovery* recovery, bool is_leader) {
+  return {.last = log.get_last(),
+          .commit = log.get_commit(),
+          .committed_membership = log.get_committed_membership(),
+          .latest_membership = log.get_latest_membership(),
+          .is_leader = is_leader,
+          .is_damaged = recovery != nullptr && recovery->is_damaged(),
+          .floor = recovery != nullptr ? recovery->get_floor() : std::nullopt};
+}
+
+LogRecovery::LogRecovery(ReplicationContext& context, bool is_damaged)
+    : context_(context),
+      is_damaged_(is_damaged),
+      status_("probing the other voters"),
+      probe_time_(context.now),
+      fetch_time_(context.now) {}
+
+bool LogRecovery::is_damage_recorded(const HardState& hard_state) {
+  return !hard_state.recovery_state.empty() && hard_state.recovery_state != kUnverifiedState;
+}
+
+void LogRecovery::record_start() {
+  context_.log.get_writer().modify_hard_state().recovery_state =
+      is_damaged_ ? kDamagedState : kUnverifiedState;
+}
+
+bool LogRecovery::is_complete() const {
+  const LocalLog& log = context_.log;
+  const DurableLogWriter& writer = log.get_writer();
+  return floor_ && log.has_state() && writer.is_hard_state_durable() &&
+         log.get_entries().get_position(writer.get_durable_index()) >= *floor_;
+}
+
+void LogRecovery::record_completion() {
+  log_info("recovery is complete: term={} last_index={}", context_.get_term().value,
+           context_.log.get_last().index.value);
+  context_.log.get_writer().modify_hard_state().recovery_state.clear();
+  if (is_forced_locally_) {
+    remove_silent_members();
+  }
+}
+
+// Without a quorum no membership change could ever commit, so this one takes effect by itself.
+void LogRecovery::remove_silent_members() {
+  const std::vector<RecoveryReport> reports = collect_reports();
+  const auto has_reported = [&](NodeId id) {
+    return std::ranges::find(reports, id, &RecoveryReport::node_id) != reports.end();
+  };
+  std::vector<Member> members = list_possible_members(reports);
+  std::erase_if(members, [&](const Member& member) { return !has_reported(member.id); });
+  if (members.empty() || has_quorum(context_.log, has_reported)) {
+    return;
+  }
+  for (Member& member : members) {
+    member.is_voter = true;
+  }
+  log_warning("forced recovery found no quorum and removed the silent members: voter_count={}",
+              members.size());
+  context_.set_term(context_.get_term() + 1, context_.get_node_id());
+  context_.append_membership(std::move(members), /*is_committed=*/true);
+}
+
+void LogRecovery::force_completion() {
+  if (std::exchange(is_forced_locally_, true)) {
+    return;
+  }
+  log_warning("recovery was forced: acknowledged writes may be lost");
+  const std::vector<RecoveryReport> reports = collect_reports();
+  floor_.reset();
+  handle_forced_probe(std::ranges::max_element(reports, {}, &RecoveryReport::term)->term +
+                      kForcedTermIncrement);
+}
+
+void LogRecovery::handle_forced_probe(Term term) {
+  if (term > context_.get_term()) {
+    record_start();
+    context_.set_term(term, context_.get_node_id());
+  }
+  if (!force_time_) {
+    force_time_ = context_.now + 2 * context_.config.election_timeout;
+  }
+}
+
+LogRecovery::Contact& LogRecovery::find_or_add_contact(const ShardPeer& peer) {
+  const auto known =
+      std::ranges::find(contacts_, peer.id, [](const Contact& contact) { return contact.peer.id; });
+  if (known != contacts_.end()) {
+    return *known;
+  }
+  if (contacts_.size() == kMaxContacts) {
+    contacts_.erase(contacts_.begin());
+  }
+  return contacts_.emplace_back(Contact{.peer = peer});
+}
+
+void LogRecovery::add_contact(const ShardPeer& peer) { find_or_add_contact(peer); }
+
+void LogRecovery::handle_probe_reply(const ShardPeer& sender, Term term, const ProbeReply& reply) {
+  Contact& contact = find_or_add_contact(sender);
+  contact.peer = sender;
+  contact.report = RecoveryReport{sender.id, term, reply};
+  contact.report_time = context_.now;
+  has_new_report_ = true;
+}
+
+std::vector<RecoveryReport> LogRecovery::collect_reports() const {
+  std::vector<RecoveryReport> reports{{context_.get_node_id(), context_.get_term(),
+                                       make_probe_reply(context_.log, this, /*is_leader=*/false)}};
+  for (const Contact& contact : contacts_) {
+    if (contact.report) {
+      reports.push_back(*contact.report);
+    }
+  }
+  return reports;
+}
+
+void LogRecovery::set_status(std::string status) {
+  if (status != status_) {
+    status_ = std::move(status);
+    log_info("recovering: {}", status_);
+  }
+}
+
+// Any complete set of reports gives a valid floor, so a later one replaces an unreachable one.
+void LogRecovery::update_floor() {
+  const std::vector<RecoveryReport> reports = collect_reports();
+  for (const Member& member : list_possible_members(reports)) {
+    if (member.id != context_.get_node_id() && (member.is_voter || force_time_)) {
+      add_contact({member.id, member.address.get_peer_endpoint()});
+    }
+  }
+  const Result<RecoveryFloor> floor =
+      compute_recovery_floor(reports, force_time_ && context_.now >= *force_time_);
+  if (!floor) {
+    set_status(floor.get_error().message);
+    return;
+  }
+  if (!floor_ || floor->term > context_.get_term()) {
+    record_start();
+    // The node may already have voted in this term. A vote for itself prevents a second one.
+    context_.set_term(floor->term, context_.get_node_id());
+  }
+  floor_ = floor->position;
+  set_status(format_text("copying the log through term={} index={}", floor_->term.value,
+                         floor_->index.value));
+}
+
+void LogRecovery::run_timers(bool has_leader) {
+  const bool is_probe_due = context_.now >= probe_time_;
+  if (is_probe_due) {
+    probe_time_ = context_.now + context_.config.heartbeat_interval;
+  }
+  // A leader's log reaches the floor. Probing on would only move the floor along with that log.
+  if (floor_ && has_leader) {
+    return;
+  }
+  const Duration report_lifetime = kReportLifetimeTimeouts * context_.config.election_timeout;
+  for (Contact& contact : contacts_) {
+    contact.needs_probe = contact.needs_probe || is_probe_due;
+    if (contact.report && (floor_ || force_time_) &&
+        context_.now - contact.report_time >= report_lifetime) {
+      contact.report.reset();
+    }
+  }
+  if (std::exchange(has_new_report_, false) || is_probe_due) {
+    update_floor();
+  }
+}
+
+// Entries are only replaced by those of a newer log, which has every committed one among them.
+bool LogRecovery::handle_fetch_reply(const FetchReply& reply, std::span<LogEntry> entries) {
+  if (!floor_ || reply.last < *floor_ || reply.last <= context_.log.get_last() || entries.empty()) {
+    return false;
+  }
+  const LogPosition end = entries.back().get_position();
+  if (!context_.log.merge_entries(reply.previous, entries)) {
+    return false;
+  }
+  if (std::exchange(fetched_, end) != end) {
+    fetch_time_ = context_.now;
+  }
+  return true;
+}
+
+void LogRecovery::send_fetch_request() {
+  const Contact* source = nullptr;
+  for (const Contact& contact : contacts_) {
+    if (!contact.report) {
+      continue;
+    }
+    if (contact.report->reply.is_leader && contact.report->term == context_.get_term()) {
+      return;  // Its next heartbeat starts ordinary replication.
+    }
+    if (source == nullptr && contact.report->reply.last >= *floor_) {
+      source = &contact;
+    }
+  }
+  if (source != nullptr) {
+    const LocalLog& log = context_.log;
+    const LogPosition fetched = log.get_entries().contains(fetched_) ? fetched_ : log.get_commit();
+    context_.send_message(source->peer,
+                          FetchRequest{log.get_last(), fetched, log.get_commit(), log.has_state()});
+    fetch_time_ = context_.now + context_.config.heartbeat_interval;
+  }
+}
+
+void LogRecovery::flush_output(bool has_leader) {
+  for (Contact& contact : contacts_) {
+    if (std::exchange(contact.needs_probe, false)) {
+      context_.send_message(contact.peer, ProbeRequest{is_forced_locally_});
+    }
+  }
+  if (floor_ && !has_leader && context_.now >= fetch_time_ &&
+      (context_.log.get_last() < *floor_ || !context_.log.has_state())) {
+    send_fetch_request();
+  }
+}
+
+}  // namespace slotkv

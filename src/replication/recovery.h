@@ -1,0 +1,78 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/recovery_floor.h"
+#include "replication/replication_context.h"
+
+namespace slotkv {
+
+// The restart protocol of a node that does not trust its disk. It probes the other voters for a
+// floor, and then gets the log from the leader or, if there is none, fetches it from a peer.
+// Without a floor the node takes no part in Raft. With one it follows a leader but does not vote.
+class LogRecovery {
+ public:
+  // `is_damaged`: the node knows that it lost data.
+  LogRecovery(ReplicationContext& context, bool is_damaged);
+
+  // Whether a recovery that `hard_state` records had found the node damaged.
+  static bool is_damage_recorded(const HardState& hard_state);
+  // Writes the hard state, so that a restart continues the recovery.
+  void record_start();
+
+  bool is_damaged() const { return is_damaged_; }
+  const std::optional<LogPosition>& get_floor() const { return floor_; }
+  const std::string& get_status() const { return status_; }
+  // Whether the durable log reaches the floor.
+  bool is_complete() const;
+  // Requires is_complete. The node may vote afterwards.
+  void record_completion();
+
+  // Proceeds without the voters that are damaged or do not answer, and tells the others to do so.
+  void force_completion();
+
+  // Probes `peer`, which may know a newer membership than this node.
+  void add_contact(const ShardPeer& peer);
+  void handle_forced_probe(Term term);
+  void handle_probe_reply(const ShardPeer& sender, Term term, const ProbeReply& reply);
+  // Returns whether the log may have changed.
+  bool handle_fetch_reply(const FetchReply& reply, std::span<LogEntry> entries);
+
+  void run_timers(bool has_leader);
+  void flush_output(bool has_leader);
+  MonotonicTime get_next_wakeup() const { return probe_time_; }
+
+ private:
+  struct Contact {
+    ShardPeer peer;
+    bool needs_probe = true;
+    std::optional<RecoveryReport> report;
+    MonotonicTime report_time;
+  };
+
+  Contact& find_or_add_contact(const ShardPeer& peer);
+  std::vector<RecoveryReport> collect_reports() const;
+  void update_floor();
+  void set_status(std::string status);
+  void send_fetch_request();
+  void remove_silent_members();
+
+  ReplicationContext& context_;
+  bool is_damaged_;
+  std::vector<Contact> contacts_;
+  bool has_new_report_ = true;
+  std::optional<LogPosition> floor_;
+  std::string status_;
+  MonotonicTime probe_time_;
+  MonotonicTime fetch_time_;
+  LogPosition fetched_;
+  std::optional<MonotonicTime> force_time_;  // When missing and damaged voters stop counting.
+  bool is_forced_locally_ = false;
+};
+
+// Describes the local log. `recovery` is null unless the node is recovering.
+ProbeReply make_probe_reply(const LocalLog& log, const LogRecovery* recovery, bool is_leader);
+
+}  // namespace slotkv

@@ -1,0 +1,102 @@
+#include "replication/recovery_floor.h"
+
+#include <algorithm>
+
+namespace slotkv {
+namespace {
+
+void append_address(std::string& list, const Member& member) {
+  list += list.empty() ? "" : ", ";
+  list += format_endpoint(member.address.get_client_endpoint());
+}
+
+// What the reports say about the possible voters.
+struct VoterSummary {
+  size_t voter_count = 0;
+  size_t damaged_count = 0;
+  size_t unbounded_count = 0;  // Damaged, and without a floor that bounds what it lost.
+  std::string missing_addresses;
+  std::string damaged_addresses;
+  LogPosition highest_damaged_floor;
+};
+
+VoterSummary summarize_voters(const std::vector<Member>& members,
+                              std::span<const RecoveryReport> reports) {
+  VoterSummary summary;
+  for (const Member& member : members) {
+    if (!member.is_voter) {
+      continue;
+    }
+    ++summary.voter_count;
+    const auto report = std::ranges::find(reports, member.id, &RecoveryReport::node_id);
+    if (report == reports.end()) {
+      append_address(summary.missing_addresses, member);
+    } else if (report->reply.is_damaged) {
+      append_address(summary.damaged_addresses, member);
+      ++summary.damaged_count;
+      summary.unbounded_count += report->reply.floor ? 0 : 1;
+      summary.highest_damaged_floor =
+          std::max(summary.highest_damaged_floor, report->reply.floor.value_or(LogPosition{}));
+    }
+  }
+  return summary;
+}
+
+}  // namespace
+
+std::vector<Member> list_possible_members(std::span<const RecoveryReport> reports) {
+  const ProbeReply& newest =
+      std::ranges::max_element(reports, {}, [](const RecoveryReport& report) {
+        return report.reply.commit;
+      })->reply;
+  std::vector<Member> members = newest.committed_membership.members;
+  for (const RecoveryReport& report : reports) {
+    if (report.reply.latest_membership.position <= newest.commit) {
+      continue;
+    }
+    for (const Member& member : report.reply.latest_membership.members) {
+      const auto known = std::ranges::find(members, member.id, &Member::id);
+      if (known == members.end()) {
+        members.push_back(member);
+      } else {
+        known->is_voter = known->is_voter || member.is_voter;
+      }
+    }
+  }
+  return members;
+}
+
+Result<RecoveryFloor> compute_recovery_floor(std::span<const RecoveryReport> reports,
+                                             bool is_forced) {
+  const std::vector<Member> members = list_possible_members(reports);
+  if (std::ranges::find(members, reports.front().node_id, &Member::id) == members.end()) {
+    return make_error("waiting for a membership that includes this node");
+  }
+  RecoveryFloor floor;
+  for (const RecoveryReport& report : reports) {
+    floor.term = std::max(floor.term, report.term);
+    floor.position = std::max(floor.position, report.reply.last);
+  }
+  if (is_forced) {
+    return floor;
+  }
+  const VoterSummary voters = summarize_voters(members, reports);
+  if (!voters.missing_addresses.empty()) {
+    return make_error(
+        "waiting for an answer from {}; if it cannot return, run `slotkv shard recover`",
+        voters.missing_addresses);
+  }
+  // With one damaged voter, the others hold every committed entry, and its floor may name an
+  // uncommitted entry that no longer exists. With more, each floor stands for a lost log.
+  const bool is_floor_lost =
+      voters.damaged_count >= 2 && voters.highest_damaged_floor > floor.position;
+  if (is_floor_lost || voters.unbounded_count >= std::min<size_t>(2, voters.voter_count)) {
+    return make_error(
+        "acknowledged writes may be missing because {} lost data; restore a disk, or run `slotkv "
+        "shard recover` to continue from the newest remaining log",
+        voters.damaged_addresses);
+  }
+  return floor;
+}
+
+}  // namespace slotkv

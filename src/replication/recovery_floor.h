@@ -1,0 +1,35 @@
+#pragma once
+
+// The restart rule, as pure functions of the probe replies. models/restart.pml verifies it.
+
+#include <span>
+#include <vector>
+
+#include "replication/messages.h"
+
+namespace slotkv {
+
+// What one node said about itself after the recovering node started.
+struct RecoveryReport {
+  NodeId node_id;
+  Term term;
+  ProbeReply reply;
+};
+
+// Bounds everything that the recovering node can have promised before it restarted.
+struct RecoveryFloor {
+  Term term;  // It has voted and acknowledged in no later term.
+  LogPosition
+      position;  // A log that reaches it has every entry that its acknowledgements committed.
+};
+
+// The members of the newest committed membership in `reports` and of every later one that may be or
+// become committed. A member is a voter if it is one in any of them.
+std::vector<Member> list_possible_members(std::span<const RecoveryReport> reports);
+
+// `reports` begins with the recovering node's own. Fails, with what the node is waiting for, unless
+// every possible voter has reported and at most one has lost data. `is_forced` waives both.
+Result<RecoveryFloor> compute_recovery_floor(std::span<const RecoveryReport> reports,
+                                             bool is_forced);
+
+}  // namespace slotkv

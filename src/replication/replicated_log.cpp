@@ -1,0 +1,181 @@
+#include "replication/replicated_log.h"
+
+#include "replication/membership_change.h"
+#include "replication/raft_node.h"
+
+namespace slotkv {
+namespace {
+
+Status require_primary(const RaftNode& node) {
+  if (node.get_serving_role() != ServingRole::kPrimary) {
+    return make_error("ERR this node is not the primary of its shard");
+  }
+  return {};
+}
+
+}  // namespace
+
+ReplicatedLog::ReplicatedLog(const ReplicationConfig& config, NodeAddress address,
+                             StateMachine& state_machine, PeerSender& peers, DiskQueue& disk,
+                             ClockReading now, uint64_t random_seed)
+    : context_(std::make_unique<ReplicationContext>(config, state_machine, peers, disk, now,
+                                                    random_seed)),
+      node_(std::make_unique<RaftNode>(*context_, std::move(address), disk)) {}
+
+ReplicatedLog::~ReplicatedLog() = default;
+
+Status ReplicatedLog::load_checkpoint_chunk(std::string_view chunk) {
+  node_->get_checkpoint_output().record_loaded_chunk(chunk.size());
+  return context_->log.apply_snapshot_chunk(chunk);
+}
+
+Status ReplicatedLog::load_checkpoint_metadata(const CheckpointMetadata& metadata) {
+  node_->get_checkpoint_output().record_loaded_index(metadata.position.index);
+  return context_->log.install_snapshot(metadata);
+}
+
+Status ReplicatedLog::load_entry(LogEntry entry) {
+  LocalLog& log = context_->log;
+  if (!log.has_state() || !is_valid_successor(log.get_last(), entry)) {
+    return make_error("the log entry at index={} is malformed or cannot follow index={}",
+                      entry.get_position().index.value, log.get_last().index.value);
+  }
+  SLOTKV_RETURN_IF_ERROR(log.load_entry(std::move(entry)));
+  // Until a leader says what the other members need, as much as allowed is kept for them.
+  log.trim_entries(LogIndex{}, context_->config.max_backlog_bytes);
+  return {};
+}
+
+void ReplicatedLog::finish_loading(const HardState& hard_state, DiskTrust trust) {
+  node_->finish_loading(hard_state, trust);
+}
+
+void ReplicatedLog::set_time(ClockReading now) { context_->set_time(now); }
+
+void ReplicatedLog::handle_message(const Endpoint& sender, std::string_view message) {
+  if (std::optional<ReplicationMessage> decoded = decode_replication_message(message)) {
+    node_->handle_message(sender, *decoded);
+  }
+}
+
+void ReplicatedLog::handle_peer_disconnect(const Endpoint& peer) {
+  node_->handle_peer_disconnect(peer);
+}
+
+void ReplicatedLog::handle_disk_completion(const DiskCompletion& completion) {
+  node_->handle_disk_completion(completion);
+}
+
+void ReplicatedLog::run_timers() { node_->run_timers(); }
+
+void ReplicatedLog::flush_output() { node_->flush_output(); }
+
+MonotonicTime ReplicatedLog::get_next_wakeup() const { return node_->get_next_wakeup(); }
+
+bool ReplicatedLog::has_proposal_capacity() const {
+  const LocalLog& log = context_->log;
+  return log.get_entries().count_bytes(log.get_commit().index, log.get_last().index) <
+         context_->config.max_uncommitted_bytes;
+}
+
+LogPosition ReplicatedLog::propose_effects(std::string_view effects) {
+  SLOTKV_CHECK(get_serving_role() == ServingRole::kPrimary);
+  context_->log.append_proposal(context_->make_effects_entry(effects));
+  return context_->log.get_last();
+}
+
+QuorumRound ReplicatedLog::request_quorum_round() {
+  RaftLeader* leader = node_->find_leader();
+  SLOTKV_CHECK(leader != nullptr);
+  return leader->request_round();
+}
+
+QuorumRound ReplicatedLog::get_confirmed_round() const {
+  const RaftLeader* leader = node_->find_leader();
+  return leader != nullptr ? leader->get_confirmed_round() : QuorumRound{};
+}
+
+BarrierId ReplicatedLog::request_barrier() { return node_->get_barriers().request_barrier(); }
+
+BarrierId ReplicatedLog::get_completed_barrier() const {
+  return node_->get_barriers().get_completed();
+}
+
+Status ReplicatedLog::bootstrap_shard(ShardId shard_id, std::vector<Member> members,
+                                      std::string_view effects) {
+  return node_->request_bootstrap(shard_id, std::move(members), effects);
+}
+
+Status ReplicatedLog::transfer_leadership(NodeId successor) {
+  return node_->request_handover(successor);
+}
+
+Status ReplicatedLog::add_learner(NodeId id, const NodeAddress& address) {
+  SLOTKV_RETURN_IF_ERROR(require_primary(*node_));
+  return request_learner_addition(*node_->find_leader(), id, address);
+}
+
+Status ReplicatedLog::promote_learner(NodeId id) {
+  SLOTKV_RETURN_IF_ERROR(require_primary(*node_));
+  return request_learner_promotion(*node_->find_leader(), id);
+}
+
+Status ReplicatedLog::remove_member(NodeId id) {
+  SLOTKV_RETURN_IF_ERROR(require_primary(*node_));
+  if (id == get_node_id()) {
+    return make_error("ERR the primary cannot remove itself: transfer leadership first");
+  }
+  return request_member_removal(*node_->find_leader(), id);
+}
+
+Status ReplicatedLog::force_recovery() { return node_->request_forced_recovery(); }
+
+void ReplicatedLog::request_checkpoint() { node_->get_checkpointer().request_checkpoint(); }
+
+void ReplicatedLog::set_memory_limits(const MemoryLimits& limits) {
+  context_->memory_limits = limits;
+}
+
+ServingRole ReplicatedLog::get_serving_role() const { return node_->get_serving_role(); }
+
+std::string ReplicatedLog::describe_unavailability() const {
+  return node_->describe_unavailability();
+}
+
+NodeId ReplicatedLog::get_node_id() const { return node_->get_node_id(); }
+
+ShardId ReplicatedLog::get_shard_id() const {
+  return node_->is_configured() ? context_->get_hard_state().shard_id : ShardId{};
+}
+
+Term ReplicatedLog::get_term() const { return context_->get_term(); }
+
+const Member* ReplicatedLog::find_primary() const { return node_->find_primary(); }
+
+const Membership& ReplicatedLog::get_committed_membership() const {
+  return context_->log.get_committed_membership();
+}
+
+std::vector<MemberProgress> ReplicatedLog::list_member_progress() const {
+  const RaftLeader* leader = node_->find_leader();
+  return leader != nullptr ? leader->list_member_progress() : std::vector<MemberProgress>{};
+}
+
+MemoryLimits ReplicatedLog::get_shard_memory_limits() const {
+  const RaftLeader* leader = node_->find_leader();
+  return leader != nullptr ? leader->compute_memory_limits() : context_->memory_limits;
+}
+
+LogPosition ReplicatedLog::get_last_position() const { return context_->log.get_last(); }
+
+LogIndex ReplicatedLog::get_commit_index() const { return context_->log.get_commit().index; }
+
+LogIndex ReplicatedLog::get_checkpoint_index() const {
+  return node_->get_checkpoint_output().get_active_index();
+}
+
+UnixTime ReplicatedLog::get_shard_time() const { return context_->clock.get_time(); }
+
+UnixTime ReplicatedLog::get_state_time() const { return context_->log.get_state_time(); }
+
+}  // namespace slotkv

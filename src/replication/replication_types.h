@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+
+#include "replication/membership.h"
+#include "util/clock.h"
+
+namespace slotkv {
+
+using QuorumRound = Ordinal<struct QuorumRoundTag>;
+using BarrierId = Ordinal<struct BarrierIdTag>;
+
+// What a node may serve.
+enum class ServingRole : uint8_t {
+  kUnconfigured,  // Not a member of a shard.
+  kUnavailable,   // Recovering, too far behind, cut off, or taking or handing over leadership.
+  kReplica,       // Its state is a committed prefix, no older than any that it has served.
+  kPrimary,       // It leads, and has committed an entry of its own term.
+};
+
+// The primary's view of one member, itself included.
+struct MemberProgress {
+  Member member;
+  LogIndex match_index;     // Its log is durable through this index.
+  bool is_serving = false;  // It answers, and reports kReplica or is the primary.
+  Duration silence{};       // Time since its last reply.
+};
+
+}  // namespace slotkv

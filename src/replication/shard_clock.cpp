@@ -1,0 +1,85 @@
+#include "replication/shard_clock.h"
+
+#include <algorithm>
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kAgreementTolerance = 500ms;
+constexpr Duration kSampleLifetime = 500ms;
+constexpr Duration kStepThreshold = 500ms;
+// A gradual correction changes the clock's rate by one part in this many.
+constexpr int kSlewDivisor = 20;
+
+}  // namespace
+
+void ShardClock::set_reading(ClockReading now) {
+  // Dividing before subtracting keeps the remainders of short iterations.
+  const Duration max_slew = now.monotonic.time_since_epoch() / kSlewDivisor -
+                            reading_.monotonic.time_since_epoch() / kSlewDivisor;
+  const Duration slew = std::clamp(correction_, -max_slew, max_slew);
+  time_ += now.monotonic - reading_.monotonic + slew;
+  correction_ -= slew;
+  reading_ = now;
+}
+
+void ShardClock::advance_to(UnixTime time) {
+  time_ = std::max<Duration>(time_, time.time_since_epoch());
+}
+
+void ShardClock::follow_leader(UnixTime reported_time) {
+  // A report that is further behind than a slowed leader could be was delayed on its way.
+  const Duration max_lag = (reading_.monotonic - last_report_time_) * 2 / kSlewDivisor;
+  time_ = std::max<Duration>(reported_time.time_since_epoch(), time_ - max_lag);
+  last_report_time_ = reading_.monotonic;
+  correction_ = {};
+  is_synchronized_ = true;
+}
+
+void ShardClock::record_wall_time(NodeId member_id, UnixTime wall_time) {
+  const auto sample = std::ranges::find(samples_, member_id, &WallSample::member_id);
+  (sample == samples_.end() ? samples_.emplace_back() : *sample) = {member_id, wall_time,
+                                                                    reading_.monotonic};
+}
+
+// Of two middle clocks this takes the earlier, so one fast clock never expires a key.
+ShardClock::Median ShardClock::compute_median() const {
+  std::vector<Duration> times{reading_.wall.time_since_epoch()};
+  for (const WallSample& sample : samples_) {
+    const Duration age = reading_.monotonic - sample.receive_time;
+    if (age < kSampleLifetime) {
+      times.push_back(sample.wall_time.time_since_epoch() + age);
+    }
+  }
+  std::ranges::sort(times);
+  const Duration median = times[(times.size() - 1) / 2];
+  const auto agreeing_count = std::ranges::count_if(
+      times, [&](Duration time) { return std::chrono::abs(time - median) <= kAgreementTolerance; });
+  return {median, times.size(), agreeing_count >= 2};
+}
+
+bool ShardClock::has_agreement() const { return compute_median().has_agreement; }
+
+void ShardClock::steer_to_median(bool is_sole_voter) {
+  std::erase_if(samples_, [&](const WallSample& sample) {
+    return reading_.monotonic - sample.receive_time >= kSampleLifetime;
+  });
+  const Median median = compute_median();
+  const Duration error = median.time - time_;
+  correction_ = median.has_agreement || is_sole_voter ? error : Duration{};
+  if (error > kStepThreshold) {
+    step_to_median(is_sole_voter);
+  }
+  last_report_time_ = reading_.monotonic;
+}
+
+void ShardClock::step_to_median(bool is_sole_voter) {
+  const Median median = compute_median();
+  if (median.clock_count >= 2 || is_sole_voter) {
+    time_ = std::max(time_, median.time);
+  }
+  correction_ = {};
+  is_synchronized_ = true;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+
+#include "replication/local_log.h"
+
+namespace slotkv {
+
+// Reads a snapshot of the local state. Its position is that of the state when the last chunk is
+// read, which may be speculative, so it is complete only once that position commits.
+class SnapshotReader {
+ public:
+  enum class Phase : uint8_t { kReading, kAwaitingCommit, kComplete, kFailed };
+
+  SnapshotReader(LocalLog& log, size_t chunk_bytes)
+      : log_(log), chunk_bytes_(chunk_bytes), source_(log.open_snapshot()) {}
+
+  Phase get_phase() const { return phase_; }
+  // Must run in each iteration before the log is trimmed.
+  void update_phase();
+  // Requires kReading.
+  ByteBuffer read_chunk();
+  // Valid once the last chunk is read.
+  const CheckpointMetadata& get_metadata() const { return metadata_; }
+
+ private:
+  const LocalLog& log_;
+  size_t chunk_bytes_;
+  std::unique_ptr<SnapshotSource> source_;
+  Phase phase_ = Phase::kReading;
+  CheckpointMetadata metadata_;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,131 @@
+#include "replication/snapshot_receiver.h"
+
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+// The transfer fails after this many election timeouts without a chunk.
+constexpr int kMaxSilentTimeouts = 20;
+
+}  // namespace
+
+bool SnapshotReceiver::is_superseded_by(const ShardPeer& sender, ExchangeId transfer_id) const {
+  if (sender.incarnation == transfer_.sender.incarnation) {
+    return transfer_id > transfer_.id;
+  }
+  return !is_receiving() || context_.get_term() > transfer_.term ||
+         context_.now - transfer_.last_chunk_time >= 2 * context_.config.election_timeout;
+}
+
+bool SnapshotReceiver::needs_snapshot(LogPosition missing_position) const {
+  const LocalLog& log = context_.log;
+  return !log.has_state() ||
+         (missing_position > log.get_commit() && !log.get_entries().contains(missing_position));
+}
+
+bool SnapshotReceiver::try_begin_transfer(const ShardPeer& sender, const SnapshotChunk& chunk) {
+  if (chunk.acknowledged_count > 0 || !needs_snapshot(chunk.missing_position)) {
+    context_.send_message(sender, SnapshotReply{chunk.transfer_id, 0, SnapshotOutcome::kFailed});
+    return false;
+  }
+  // The sender retransmits, so a transfer that cannot begin yet is only delayed.
+  if (!is_superseded_by(sender, chunk.transfer_id) || !checkpointer_.try_cancel() ||
+      output_.count_pending_requests() > 2 * kSnapshotWindowChunks ||
+      (is_receiving() && output_.get_phase() != CheckpointOutput::Phase::kWriting)) {
+    return false;
+  }
+  log_info("receiving a snapshot from {}: last_index={}", format_endpoint(sender.endpoint),
+           context_.log.get_last().index.value);
+  transfer_ = {sender, context_.get_term(), chunk.transfer_id, SnapshotOutcome::kInProgress};
+  context_.log.discard_state();
+  output_.close_file();
+  output_.begin_file();
+  return true;
+}
+
+void SnapshotReceiver::handle_chunk(const ShardPeer& sender, const SnapshotChunk& chunk,
+                                    std::string_view data) {
+  const bool is_known =
+      sender.incarnation == transfer_.sender.incarnation && chunk.transfer_id == transfer_.id;
+  if (!is_known && !try_begin_transfer(sender, chunk)) {
+    return;
+  }
+  transfer_.last_chunk_time = context_.now;
+  if (!is_receiving() || output_.get_phase() != CheckpointOutput::Phase::kWriting ||
+      chunk.sequence < output_.get_appended_count()) {
+    transfer_.needs_reply = true;
+  } else if (chunk.sequence <= output_.get_written_count() + kSnapshotWindowChunks) {
+    BufferedChunk buffered{.metadata = chunk.metadata};
+    buffered.data.append(data);
+    transfer_.buffered_chunks.emplace(chunk.sequence, std::move(buffered));
+    consume_buffered_chunks();
+  }
+}
+
+void SnapshotReceiver::consume_buffered_chunks() {
+  while (output_.get_phase() == CheckpointOutput::Phase::kWriting) {
+    auto next = transfer_.buffered_chunks.extract(output_.get_appended_count());
+    if (!next) {
+      return;
+    }
+    if (const Status status = consume_chunk(std::move(next.mapped())); !status) {
+      log_warning("snapshot refused: {}", status.get_error().message);
+      end_transfer(SnapshotOutcome::kFailed);
+    }
+  }
+}
+
+Status SnapshotReceiver::consume_chunk(BufferedChunk chunk) {
+  if (!chunk.metadata) {
+    SLOTKV_RETURN_IF_ERROR(context_.log.apply_snapshot_chunk(chunk.data.get_view()));
+    output_.append_chunk(std::move(chunk.data));
+    return {};
+  }
+  // Clients may have read the state at the commit position, and must never see an older one.
+  if (chunk.metadata->position < context_.log.get_commit()) {
+    return make_error("its index={} precedes commit_index={}", chunk.metadata->position.index.value,
+                      context_.log.get_commit().index.value);
+  }
+  output_.finish_file(*std::move(chunk.metadata));
+  return {};
+}
+
+void SnapshotReceiver::end_transfer(SnapshotOutcome outcome) {
+  output_.close_file();
+  transfer_.outcome = outcome;
+  transfer_.buffered_chunks.clear();
+  transfer_.needs_reply = true;
+}
+
+void SnapshotReceiver::run_timers() {
+  if (!is_receiving()) {
+    return;
+  }
+  const CheckpointOutput::Phase phase = output_.get_phase();
+  const bool is_sender_silent = context_.now - transfer_.last_chunk_time >=
+                                context_.config.election_timeout * kMaxSilentTimeouts;
+  if (phase == CheckpointOutput::Phase::kActive) {
+    SLOTKV_CHECK(context_.log.install_snapshot(output_.get_metadata()));
+    log_info("installed a snapshot: index={} bytes={}", output_.get_active_index().value,
+             output_.get_active_bytes());
+    end_transfer(SnapshotOutcome::kInstalled);
+  } else if (phase == CheckpointOutput::Phase::kFailed ||
+             (phase == CheckpointOutput::Phase::kWriting && is_sender_silent)) {
+    log_warning("the snapshot from {} failed", format_endpoint(transfer_.sender.endpoint));
+    end_transfer(SnapshotOutcome::kFailed);
+  }
+}
+
+void SnapshotReceiver::flush_output() {
+  if (is_receiving() && output_.get_written_count() > transfer_.reported_count) {
+    transfer_.reported_count = output_.get_written_count();
+    transfer_.needs_reply = true;
+  }
+  if (std::exchange(transfer_.needs_reply, false)) {
+    context_.send_message(transfer_.sender,
+                          SnapshotReply{transfer_.id, transfer_.reported_count, transfer_.outcome});
+  }
+}
+
+}  // namespace slotkv

@@ -1,0 +1,104 @@
+#include "replication/snapshot_sender.h"
+
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+// The transfer fails after this many election timeouts without a reply.
+constexpr int kMaxSilentTimeouts = 10;
+
+// A recipient that has the base can continue from the log. If its commit position is beyond the
+// base and it still cannot, it has no state, or a forced recovery has abandoned its history.
+LogPosition select_missing_position(const LocalLog& log, LogPosition recipient_commit) {
+  const LogPosition base = log.get_entries().get_base();
+  return recipient_commit.index < base.index ? base : log.get_commit();
+}
+
+}  // namespace
+
+SnapshotSender::SnapshotSender(ReplicationContext& context, ShardPeer recipient,
+                               LogPosition recipient_commit)
+    : context_(context),
+      recipient_(std::move(recipient)),
+      missing_position_(select_missing_position(context.log, recipient_commit)),
+      transfer_id_(context.allocate_exchange_id()),
+      reader_(context.log, context.config.snapshot_chunk_bytes),
+      last_reply_time_(context.now),
+      retransmit_time_(context.now + context.config.election_timeout) {
+  log_info("sending a snapshot to {}", format_endpoint(recipient_.endpoint));
+}
+
+LogIndex SnapshotSender::get_resume_index() const {
+  return reader_.get_phase() == SnapshotReader::Phase::kReading
+             ? context_.log.get_commit().index
+             : reader_.get_metadata().position.index;
+}
+
+void SnapshotSender::handle_reply(const SnapshotReply& reply) {
+  if (reply.transfer_id != transfer_id_ || outcome_ != SnapshotOutcome::kInProgress) {
+    return;
+  }
+  outcome_ = reply.outcome;
+  last_reply_time_ = context_.now;
+  while (acknowledged_count_ < reply.written_count && !unacknowledged_.empty()) {
+    unacknowledged_.pop_front();
+    ++acknowledged_count_;
+    retransmit_time_ = context_.now + context_.config.election_timeout;
+  }
+}
+
+bool SnapshotSender::can_read_chunk() const {
+  return reader_.get_phase() == SnapshotReader::Phase::kReading &&
+         unacknowledged_.size() < kSnapshotWindowChunks;
+}
+
+void SnapshotSender::send_chunk(size_t offset) {
+  SnapshotChunk chunk{.transfer_id = transfer_id_,
+                      .missing_position = missing_position_,
+                      .sequence = acknowledged_count_ + offset,
+                      .acknowledged_count = acknowledged_count_};
+  if (offset < unacknowledged_.size()) {
+    context_.send_message(recipient_, chunk, unacknowledged_[offset].get_view());
+  } else {
+    chunk.metadata = reader_.get_metadata();
+    context_.send_message(recipient_, chunk);
+  }
+}
+
+void SnapshotSender::retransmit_chunks() {
+  const size_t chunk_count = unacknowledged_.size() + (has_sent_metadata_ ? 1 : 0);
+  for (size_t offset = 0; offset < chunk_count; ++offset) {
+    send_chunk(offset);
+  }
+  retransmit_time_ = context_.now + context_.config.election_timeout;
+}
+
+void SnapshotSender::flush_output() {
+  if (outcome_ != SnapshotOutcome::kInProgress) {
+    return;
+  }
+  reader_.update_phase();
+  if (reader_.get_phase() == SnapshotReader::Phase::kFailed ||
+      context_.now - last_reply_time_ >= context_.config.election_timeout * kMaxSilentTimeouts) {
+    outcome_ = SnapshotOutcome::kFailed;
+    return;
+  }
+  if (context_.now >= retransmit_time_) {
+    retransmit_chunks();
+  }
+  if (can_read_chunk()) {
+    unacknowledged_.push_back(reader_.read_chunk());
+    send_chunk(unacknowledged_.size() - 1);
+  }
+  if (reader_.get_phase() == SnapshotReader::Phase::kComplete && !has_sent_metadata_) {
+    has_sent_metadata_ = true;
+    send_chunk(unacknowledged_.size());
+  }
+}
+
+MonotonicTime SnapshotSender::get_next_wakeup() const {
+  return can_read_chunk() ? context_.now : retransmit_time_;
+}
+
+}  // namespace slotkv
