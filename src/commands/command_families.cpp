@@ -25,6 +25,7 @@ std::vector<CommandSpec> collect_family_commands() {
       get_migration_commands(),
 
       // Transactions.
+      get_transaction_commands(),
   };
   // clang-format on
   std::vector<CommandSpec> rows;

@@ -33,5 +33,6 @@ std::span<const CommandSpec> get_import_commands();
 std::span<const CommandSpec> get_migration_commands();
 
 // Transactions.
+std::span<const CommandSpec> get_transaction_commands();
 
 }  // namespace slotkv

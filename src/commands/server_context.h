@@ -41,6 +41,8 @@ class NodeControl {
   virtual ProcessUsage read_process_usage() = 0;
   // Founds the shard in which `map` lists this node, with the slots that `map` assigns to it.
   virtual Status bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots) = 0;
+  // On a primary: once the batch commits, the shard's members remove it from the cluster map.
+  virtual void retire_shard() = 0;
 };
 
 // An encoded reply that is valid while the cluster map has `map_version`.

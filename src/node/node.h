@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -8,6 +9,8 @@
 #include "wal/stored_state.h"
 
 namespace slotkv {
+
+struct NodeServices;
 
 // One copy of one shard: everything between the sockets and the disk. Performs no I/O and reads no
 // clock, so equal inputs and `random_seed` give equal outputs. Not thread-safe.
@@ -51,6 +54,22 @@ class Node {
   void begin_shutdown();
   // Becomes true within a bounded time after begin_shutdown.
   bool is_shutdown_complete() const;
+
+  // The node's state, for monitoring and tests.
+  const NodeServices& get_services() const;
+
+ private:
+  struct Components;
+
+  void adopt_state_changes();
+  void begin_batch();
+  void reclaim_expired_keys();
+  void seal_batch();
+
+  std::unique_ptr<Components> parts_;
+  MonotonicTime next_reclaim_time_;
+  bool has_background_work_ = false;
+  std::optional<MonotonicTime> shutdown_deadline_;
 };
 
 }  // namespace slotkv

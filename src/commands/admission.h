@@ -1,0 +1,99 @@
+#pragma once
+
+// Decides whether a command, transaction or script may run on this node now. The decision depends
+// only on the arguments, and changes nothing.
+
+#include <optional>
+#include <span>
+
+#include "commands/command_spec.h"
+#include "commands/node_settings.h"
+#include "replication/replicated_log.h"
+#include "storage/keyspace.h"
+#include "topology/cluster_map.h"
+#include "transfer/transfer_manager.h"
+
+namespace slotkv {
+
+inline constexpr std::string_view kOutOfMemoryError =
+    "OOM command not allowed when used memory > 'maxmemory'.";
+
+// What one command, or all commands of a transaction together, need from the node.
+struct RequestNeeds {
+  std::span<const SlotKey> keys;
+  bool is_write = false;
+  bool is_keyspace_wide = false;
+  bool writes_all_slots = false;
+  bool grows_memory = false;
+  bool is_transaction = false;
+  bool has_watches = false;
+  bool allows_replica_reads = false;
+
+  void add_command(const CommandSpec& command) {
+    is_write |= command.is_write();
+    is_keyspace_wide |= command.flags.is_keyspace_wide;
+    writes_all_slots |= command.is_write() && command.flags.is_keyspace_wide;
+    grows_memory |= command.flags.grows_memory;
+  }
+  bool uses_replicated_state() const {
+    return !keys.empty() || is_write || is_keyspace_wide || has_watches;
+  }
+};
+
+// What earlier attempts to run a request have waited for.
+struct RequestProgress {
+  Duration waited{};
+  bool has_passed_barrier = false;  // One that was requested after the request arrived.
+  std::optional<Term> retry_term;   // The term in which its handler first asked for a retry.
+};
+
+// The node's situation during one batch.
+struct AdmissionState {
+  const NodeSettings& settings;
+  const Keyspace& keyspace;
+  const ClusterMap& cluster_map;
+  const TransferManager& transfers;
+  ServingRole role = ServingRole::kUnconfigured;
+  ShardId shard_id;
+  const NodeAddress* remote_primary = nullptr;  // Null if it is unknown or is this node.
+  bool has_proposal_capacity = false;
+  uint64_t max_served_bytes = 0;
+
+  bool is_out_of_memory() const {
+    return keyspace.get_memory_usage().served_bytes >= max_served_bytes;
+  }
+};
+
+enum class WaitReason : uint8_t {
+  kNone,
+  kRouting,  // A change of role, slot state or cluster map.
+  kBarrier,  // A barrier that is requested now.
+  kLog,      // Log capacity, or memory that a commit frees.
+  kHandler,  // A ServerHandler has asked for a retry.
+  kOutput,   // Room for the reply.
+};
+
+// The request runs if it neither waits nor is refused.
+struct Admission {
+  WaitReason wait_reason = WaitReason::kNone;
+  std::optional<Error> refusal;
+
+  bool is_granted() const { return wait_reason == WaitReason::kNone && !refusal; }
+};
+
+Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
+                        const RequestProgress& progress);
+
+// Admits a replica's request that must first pass a barrier.
+Admission admit_after_barrier(const AdmissionState& state, const RequestNeeds& needs,
+                              const RequestProgress& progress);
+
+// Returns MOVED to the shard's primary, or CLUSTERDOWN if no other node is known to be it. A
+// request without keys has no `slot`.
+Error redirect_to_primary(const AdmissionState& state, std::optional<Slot> slot);
+
+inline std::optional<Slot> get_first_slot(std::span<const SlotKey> keys) {
+  return keys.empty() ? std::nullopt : std::optional(keys.front().get_slot());
+}
+
+}  // namespace slotkv

@@ -1,0 +1,364 @@
+#include "commands/executor.h"
+
+#include <algorithm>
+
+namespace slotkv {
+namespace {
+
+// A transaction of up to this size is queued even when others have exhausted the node-wide limit.
+constexpr size_t kGuaranteedQueueBytes = 16 * kKiB;
+
+// Bounds what one command or transaction adds to a log entry, which must fit in one peer message.
+constexpr size_t kMaxUnitEffectBytes = 256 * kMiB;
+
+ReplyWriter make_reply_writer(Attempt& attempt) {
+  return {attempt.output, attempt.session.resp_version,
+          attempt.output.size() + attempt.max_reply_bytes};
+}
+
+// Extracts the message from the encoded error reply "-<message>\r\n".
+std::string_view get_error_message(std::string_view encoded_reply) {
+  return encoded_reply.substr(1, encoded_reply.size() - 3);
+}
+
+}  // namespace
+
+struct Executor::Unit {
+  const Request& request;
+  RequestNeeds needs;
+  bool reads_replicated_state = false;  // Besides what `needs` says.
+};
+
+Executor::Executor(NodeServices& node, Keyspace& keyspace, size_t& queued_bytes,
+                   uint64_t random_seed)
+    : node_(node),
+      keyspace_(keyspace),
+      queued_bytes_(queued_bytes),
+      random_(random_seed),
+      admission_state_{node.settings, keyspace, node.cluster_map, node.transfers},
+      first_command_(get_command_table().data()) {
+  node_.statistics.commands.resize(get_command_table().size());
+}
+
+void Executor::begin_batch() {
+  const ReplicatedLog& log = node_.log;
+  const Member* primary = log.find_primary();
+  const bool is_remote = primary != nullptr && primary->id != log.get_node_id();
+  admission_state_.role = log.get_serving_role();
+  admission_state_.shard_id = log.get_shard_id();
+  admission_state_.remote_primary = is_remote ? &primary->address : nullptr;
+
+  shard_time_ = log.get_shard_time();
+  state_time_ = log.get_state_time();
+  present_estimate_ = std::max(shard_time_, node_.now.wall);
+
+  writer_.reset();
+  if (admission_state_.role == ServingRole::kPrimary) {
+    writer_.emplace(keyspace_, shard_time_);
+    const uint64_t serving_bytes = log.get_shard_memory_limits().get_serving_bytes();
+    admission_state_.has_proposal_capacity = log.has_proposal_capacity();
+    admission_state_.max_served_bytes =
+        serving_bytes - std::min(serving_bytes, node_.transfers.get_reserved_serving_bytes());
+  }
+}
+
+bool Executor::needs_time_entry() const {
+  return writer_ && writer_->get_expiry_dependency().latest_expired > node_.log.get_state_time();
+}
+
+ExecutionResult Executor::execute_request(const Request& request, Attempt& attempt) {
+  Session& session = attempt.session;
+  if (request.command == nullptr) [[unlikely]] {
+    return refuse_before_admission(request, attempt, describe_invalid_request(request.arguments));
+  }
+  const CommandSpec& command = *request.command;
+  session.last_command = &command;
+  if (!session.is_authenticated && !command.flags.allows_unauthenticated) [[unlikely]] {
+    return refuse_before_admission(request, attempt, Error{"NOAUTH Authentication required."});
+  }
+  if (session.transaction.is_open() && !command.flags.bypasses_transaction) {
+    return queue_request(request, attempt);
+  }
+  if (std::holds_alternative<TransactionControl>(command.handler)) {
+    return execute_control(request, attempt);
+  }
+  if (attempt.progress.retry_term && command.flags.requires_primary &&
+      (!writer_ || attempt.progress.retry_term != node_.log.get_term())) [[unlikely]] {
+    ++node_.statistics.unknown_outcome_count;
+    return refuse_before_admission(request, attempt, Error{std::string(kUnknownOutcomeError)});
+  }
+  Unit unit{request,
+            {.keys = request.keys, .allows_replica_reads = session.allows_replica_reads},
+            command.flags.reads_replicated_state};
+  unit.needs.add_command(command);
+  return execute_unit(unit, attempt);
+}
+
+ExecutionResult Executor::refuse_before_admission(const Request& request, Attempt& attempt,
+                                                  const Error& error) {
+  TransactionQueue& transaction = attempt.session.transaction;
+  if (request.command != nullptr) {
+    ++get_statistics(*request.command).rejected_count;
+  }
+  // Even a malformed EXEC ends the transaction.
+  if (equals_ignoring_case(request.arguments.front(), "exec")) {
+    transaction.reset();
+    const std::string_view cause = error.message;
+    make_reply_writer(attempt).write_error(
+        make_error("EXECABORT Transaction discarded because of: {}",
+                   cause.substr(cause.starts_with("ERR ") ? 4 : 0)));
+  } else {
+    transaction.fail_transaction();
+    make_reply_writer(attempt).write_error(error);
+  }
+  return {};
+}
+
+std::optional<Error> Executor::check_queue_limit(const Session& session,
+                                                 Arguments arguments) const {
+  size_t added_bytes = 0;
+  for (const std::string_view argument : arguments) {
+    added_bytes += argument.size();
+  }
+  const size_t max_bytes = node_.settings.clients.max_queued_transaction_bytes;
+  if (queued_bytes_ + added_bytes <= max_bytes ||
+      session.transaction.get_memory_bytes() + added_bytes <= kGuaranteedQueueBytes) {
+    return std::nullopt;
+  }
+  return make_error(
+      "OOM queued transactions and watched keys need {} bytes, which exceeds the limit of {} bytes",
+      queued_bytes_ + added_bytes, max_bytes);
+}
+
+ExecutionResult Executor::queue_request(const Request& request, Attempt& attempt) {
+  if (request.command->flags.forbids_transaction) {
+    return refuse_before_admission(
+        request, attempt,
+        make_error("ERR Command '{}' not allowed inside a transaction", request.command->name));
+  }
+  if (const std::optional<Error> error = check_queue_limit(attempt.session, request.arguments)) {
+    return refuse_before_admission(request, attempt, *error);
+  }
+  attempt.session.transaction.queue_request(request.arguments, queued_bytes_);
+  make_reply_writer(attempt).write_simple_string("QUEUED");
+  return {};
+}
+
+ExecutionResult Executor::execute_control(const Request& request, Attempt& attempt) {
+  Session& session = attempt.session;
+  ReplyWriter reply = make_reply_writer(attempt);
+  switch (std::get<TransactionControl>(request.command->handler)) {
+    case TransactionControl::kMulti:
+      session.transaction.open_transaction();
+      reply.write_ok();
+      break;
+    case TransactionControl::kExec:
+      if (!session.transaction.is_open()) {
+        reply.write_error("ERR EXEC without MULTI");
+      } else if (session.transaction.has_failed()) {
+        session.transaction.reset();
+        reply.write_error("EXECABORT Transaction discarded because of previous errors.");
+      } else {
+        return execute_transaction(request, attempt);
+      }
+      break;
+    case TransactionControl::kDiscard:
+      if (session.transaction.is_open()) {
+        session.transaction.reset();
+        reply.write_ok();
+      } else {
+        reply.write_error("ERR DISCARD without MULTI");
+      }
+      break;
+    case TransactionControl::kWatch:
+      return execute_watch(request, attempt);
+  }
+  ++get_statistics(*request.command).call_count;
+  return {};
+}
+
+ExecutionResult Executor::execute_watch(const Request& request, Attempt& attempt) {
+  Session& session = attempt.session;
+  if (const std::optional<Error> error = check_queue_limit(session, request.arguments)) {
+    return refuse_before_admission(request, attempt, *error);
+  }
+  const ExecutionResult result = execute_unit(
+      {request, {.keys = request.keys, .allows_replica_reads = session.allows_replica_reads}},
+      attempt);
+  if (result.wait_reason == WaitReason::kNone && !result.is_refused) {
+    for (const SlotKey& key : request.keys) {
+      session.transaction.watch_key(get_reader(), key, queued_bytes_);
+    }
+  }
+  return result;
+}
+
+ExecutionResult Executor::execute_transaction(const Request& request, Attempt& attempt) {
+  TransactionQueue& transaction = attempt.session.transaction;
+  transaction.resolve_requests(keyspace_.get_hasher(), transaction_requests_);
+  Unit unit{request,
+            {.keys = transaction_requests_.get_all_keys(),
+             .is_transaction = true,
+             .has_watches = transaction.count_watches() > 0,
+             .allows_replica_reads = attempt.session.allows_replica_reads}};
+  for (size_t index = 0; index < transaction_requests_.size(); ++index) {
+    const CommandSpec& command = *transaction_requests_.get_request(index).command;
+    unit.needs.add_command(command);
+    unit.reads_replicated_state |= command.flags.reads_replicated_state;
+  }
+  const ExecutionResult result = execute_unit(unit, attempt);
+  transaction_requests_.clear();
+  if (result.wait_reason == WaitReason::kNone) {
+    transaction.reset();
+  }
+  return result;
+}
+
+ExecutionResult Executor::execute_unit(const Unit& unit, Attempt& attempt) {
+  if (const Admission admission = admit_request(admission_state_, unit.needs, attempt.progress);
+      !admission.is_granted()) [[unlikely]] {
+    return defer_or_refuse(admission, unit, attempt);
+  }
+
+  const size_t reply_offset = attempt.output.size();
+  const Savepoint savepoint = keyspace_.get_savepoint();
+  if (!writer_) {
+    reader_.emplace(keyspace_, state_time_);
+  }
+  ReplyWriter reply = make_reply_writer(attempt);
+  Admission outcome;
+  if (unit.needs.is_transaction) {
+    outcome.refusal = run_transaction(attempt, reply);
+  } else if (run_handler(unit.request, attempt, reply)) {
+    return {WaitReason::kHandler};
+  }
+
+  if (reply.has_overflowed()) [[unlikely]] {
+    outcome = attempt.max_reply_bytes < get_max_reply_bytes()
+                  ? Admission{WaitReason::kOutput}
+                  : Admission{.refusal = make_error("ERR the reply exceeds the limit of {} bytes",
+                                                    attempt.max_reply_bytes)};
+  } else if (keyspace_.get_savepoint().effect_bytes >
+             savepoint.effect_bytes + kMaxUnitEffectBytes) {
+    outcome.refusal =
+        make_error("ERR the changes exceed the limit of {} bytes", kMaxUnitEffectBytes);
+  } else if (!writer_ && reader_->get_expiry_dependency().earliest_live <= present_estimate_) {
+    // The key may have expired, or a renewal may be in flight. Only the primary knows which.
+    if (Admission admission = admit_after_barrier(admission_state_, unit.needs, attempt.progress);
+        !admission.is_granted()) {
+      outcome = std::move(admission);
+    }
+  }
+  if (writer_ && (reply.has_error() || !outcome.is_granted())) [[unlikely]] {
+    keyspace_.roll_back_to(savepoint);
+  }
+  if (!outcome.is_granted()) [[unlikely]] {
+    attempt.output.truncate_to(reply_offset);
+    return defer_or_refuse(outcome, unit, attempt);
+  }
+
+  ExecutionResult result{.slot = get_first_slot(unit.needs.keys)};
+  if (writer_ && (unit.needs.uses_replicated_state() || unit.reads_replicated_state)) {
+    const size_t effect_bytes = keyspace_.get_savepoint().effect_bytes;
+    const bool has_written =
+        effect_bytes != savepoint.effect_bytes || unit.request.command->flags.requires_primary;
+    result.reply_kind = !has_written                  ? ReplyKind::kRead
+                        : attempt.progress.retry_term ? ReplyKind::kMultiBatchWrite
+                                                      : ReplyKind::kWrite;
+    admission_state_.has_proposal_capacity &=
+        effect_bytes < node_.settings.replication.max_uncommitted_bytes;
+  }
+  return result;
+}
+
+ExecutionResult Executor::defer_or_refuse(const Admission& admission, const Unit& unit,
+                                          Attempt& attempt) {
+  if (!admission.refusal) {
+    return {admission.wait_reason};
+  }
+  const std::string& message = admission.refusal->message;
+  if (message.starts_with("MOVED ") || message.starts_with("ASK ")) {
+    ++node_.statistics.redirect_count;
+  }
+  ++get_statistics(*unit.request.command).rejected_count;
+  make_reply_writer(attempt).write_error(message);
+  return {.reply_kind = writer_ ? ReplyKind::kRead : ReplyKind::kLocal,
+          .is_refused = true,
+          .slot = get_first_slot(unit.needs.keys)};
+}
+
+std::optional<Error> Executor::run_transaction(Attempt& attempt, ReplyWriter& reply) {
+  ++get_statistics(*attempt.session.last_command).call_count;
+  if (attempt.session.transaction.has_changed_watch(get_reader())) {
+    reply.write_null_array();
+    return std::nullopt;
+  }
+  const size_t max_effect_bytes = keyspace_.get_savepoint().effect_bytes + kMaxUnitEffectBytes;
+  reply.write_array_header(transaction_requests_.size());
+  for (size_t index = 0; index < transaction_requests_.size() && !reply.has_overflowed(); ++index) {
+    const Request request = transaction_requests_.get_request(index);
+    if (request.command->flags.grows_memory && admission_state_.is_out_of_memory()) {
+      return Error{std::string(kOutOfMemoryError)};
+    }
+    const size_t reply_offset = attempt.output.size();
+    run_handler(request, attempt, reply);
+    if (reply.has_error()) {
+      ++node_.statistics.rolled_back_transaction_count;
+      return make_error("EXECABORT Transaction rolled back: command {} ({}): {}", index + 1,
+                        to_upper_case(request.command->name),
+                        get_error_message(attempt.output.get_view().substr(reply_offset)));
+    }
+    if (keyspace_.get_savepoint().effect_bytes > max_effect_bytes) {
+      break;
+    }
+  }
+  return std::nullopt;
+}
+
+bool Executor::run_handler(const Request& request, Attempt& attempt, ReplyWriter& reply) {
+  const CommandHandler& handler = request.command->handler;
+  const CommandContext common{request.arguments, request.keys, shard_time_, random_};
+  if (const auto* read_handler = std::get_if<ReadHandler>(&handler)) {
+    ReadContext context{common, get_reader()};
+    (*read_handler)(context, reply);
+    for (const SlotKey& key : request.keys) {
+      ++node_.statistics.slots[key.get_slot().value].read_count;
+    }
+  } else if (const auto* write_handler = std::get_if<WriteHandler>(&handler)) {
+    SLOTKV_CHECK(writer_);
+    WriteContext context{common, *writer_};
+    (*write_handler)(context, reply);
+    for (const SlotKey& key : request.keys) {
+      ++node_.statistics.slots[key.get_slot().value].write_count;
+    }
+  } else if (const auto* server_handler = std::get_if<ServerHandler>(&handler)) {
+    ServerContext context{
+        .arguments = request.arguments,
+        .session = attempt.session,
+        .node = node_,
+        .can_wait = !attempt.session.transaction.is_open(),
+        .is_retry = attempt.progress.retry_term.has_value(),
+        .waited = attempt.progress.retry_term ? attempt.progress.waited : Duration{}};
+    (*server_handler)(context, reply);
+    if (context.should_retry) {
+      SLOTKV_CHECK(context.can_wait);
+      return true;
+    }
+  } else {
+    // WATCH looks its keys up here. execute_watch registers them once nothing has to be repeated.
+    for (const SlotKey& key : request.keys) {
+      get_reader().find_key(key);
+    }
+    reply.write_ok();
+  }
+  CommandStatistics& statistics = get_statistics(*request.command);
+  ++statistics.call_count;
+  statistics.failed_count += reply.has_error() ? 1 : 0;
+  return false;
+}
+
+CommandStatistics& Executor::get_statistics(const CommandSpec& command) {
+  return node_.statistics.commands[&command - first_command_];
+}
+
+}  // namespace slotkv

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <optional>
+
+#include "commands/admission.h"
+#include "commands/command_context.h"
+#include "commands/request_list.h"
+#include "commands/server_context.h"
+
+namespace slotkv {
+
+// What must happen before a reply may be sent, and what replaces it if the primary is deposed
+// first.
+enum class ReplyKind : uint8_t {
+  kLocal,  // It depends on no uncommitted state.
+  kRead,   // It may have observed uncommitted state. Becomes a redirect.
+  kWrite,  // Its changes are in this batch. Becomes a redirect once the batch can never commit.
+  kMultiBatchWrite,  // Earlier batches may hold some of its changes. Becomes UNKNOWN.
+};
+
+inline constexpr std::string_view kUnknownOutcomeError =
+    "UNKNOWN The primary was replaced before the command was confirmed; it may have been applied";
+
+// A request that waits has changed nothing, unless its handler has asked for the retry, and has
+// written no reply. The caller passes it again later.
+struct ExecutionResult {
+  WaitReason wait_reason = WaitReason::kNone;
+  ReplyKind reply_kind = ReplyKind::kLocal;
+  bool is_refused = false;
+  std::optional<Slot> slot;  // Of the first key, for a later redirect.
+};
+
+// One attempt to run one request.
+struct Attempt {
+  Session& session;
+  RequestProgress progress;
+  ByteBuffer& output;
+  // A larger reply waits for kOutput if this is below Executor::get_max_reply_bytes, else it fails.
+  size_t max_reply_bytes = 0;
+};
+
+// Runs requests: authentication, MULTI queueing, admission, the handler, and rollback on failure.
+// A single command runs as a transaction of one command.
+class Executor {
+ public:
+  // `queued_bytes` counts the memory of all sessions' transactions, and must outlive them.
+  Executor(NodeServices& node, Keyspace& keyspace, size_t& queued_bytes, uint64_t random_seed);
+
+  // Fixes the role and the instant at which the batch's requests run.
+  void begin_batch();
+  ExecutionResult execute_request(const Request& request, Attempt& attempt);
+
+  const AdmissionState& get_admission_state() const { return admission_state_; }
+  size_t get_max_reply_bytes() const { return node_.settings.clients.max_output_bytes / 2; }
+  // Whether a reply of this batch depends on an expiry that is later than the log's last entry.
+  bool needs_time_entry() const;
+
+ private:
+  // The commands that run atomically: one request, or the queue of an EXEC.
+  struct Unit;
+
+  ExecutionResult refuse_before_admission(const Request& request, Attempt& attempt,
+                                          const Error& error);
+  ExecutionResult queue_request(const Request& request, Attempt& attempt);
+  ExecutionResult execute_control(const Request& request, Attempt& attempt);
+  ExecutionResult execute_watch(const Request& request, Attempt& attempt);
+  ExecutionResult execute_transaction(const Request& request, Attempt& attempt);
+  ExecutionResult execute_unit(const Unit& unit, Attempt& attempt);
+  ExecutionResult defer_or_refuse(const Admission& admission, const Unit& unit, Attempt& attempt);
+
+  // Each returns the error that replaces the reply, if there is one.
+  std::optional<Error> run_transaction(Attempt& attempt, ReplyWriter& reply);
+  std::optional<Error> check_queue_limit(const Session& session, Arguments arguments) const;
+  // Returns whether the handler has asked for a retry.
+  bool run_handler(const Request& request, Attempt& attempt, ReplyWriter& reply);
+
+  KeyReader& get_reader() { return writer_ ? *writer_ : *reader_; }
+  CommandStatistics& get_statistics(const CommandSpec& command);
+
+  NodeServices& node_;
+  Keyspace& keyspace_;
+  size_t& queued_bytes_;
+  Random random_;
+  AdmissionState admission_state_;
+  const CommandSpec* first_command_;
+
+  UnixTime shard_time_;
+  UnixTime state_time_;
+  // A replica may not return a key whose deadline is at or before this without a barrier.
+  UnixTime present_estimate_;
+  std::optional<KeyWriter> writer_;  // Only a primary has one.
+  std::optional<KeyReader> reader_;  // Otherwise each request has its own.
+
+  RequestList transaction_requests_;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <optional>
+
+#include "commands/admission.h"
+#include "commands/session.h"
+#include "protocol/request_parser.h"
+#include "util/byte_buffer.h"
+#include "util/byte_charge.h"
+
+namespace slotkv {
+
+// Why a connection's next request has not run yet. Offsets count the connection's input bytes.
+struct RequestWait {
+  WaitReason reason = WaitReason::kNone;
+  MonotonicTime retry_time;
+  std::optional<Term> retry_term;
+
+  // Requests that end at or before `timed_offset` have waited since `start_time`.
+  MonotonicTime start_time;
+  uint64_t timed_offset = 0;
+  bool is_timeout_shared = false;  // `timed_offset` was extended past the request that waited.
+
+  // `barrier` was requested after the input through `barrier_offset` had arrived.
+  BarrierId barrier;
+  uint64_t barrier_offset = 0;
+};
+
+// A client connection inside the node. Bytes flow from `input` through `held_replies` to `output`.
+struct ClientConnection {
+  using ListHook = boost::intrusive::list_member_hook<
+      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+  ByteBuffer input;
+  uint64_t input_offset = 0;  // Of the first byte of `input`.
+  RequestParser parser;
+  ByteBuffer held_replies;  // Waiting for a commit. The connection is not destroyed until empty.
+  ByteBuffer output;
+  ByteCharge input_charge;
+  ByteCharge output_charge;
+  ByteCharge source_charge;
+
+  ListHook schedule_hook;  // In the list of ready or of waiting connections.
+  ListHook update_hook;
+  ListHook throttle_hook;
+
+  bool is_import_source = false;
+  bool is_reading = true;
+  bool is_socket_full = false;
+  bool has_released_replies = false;  // Since the last send.
+  bool has_ended_input = false;
+  bool is_aborted = false;  // Its replies are discarded.
+  bool is_closed = false;
+  MonotonicTime last_input_time;
+  MonotonicTime last_send_time;
+
+  RequestWait wait;
+  Session session;
+};
+
+template <ClientConnection::ListHook ClientConnection::* kHook>
+using ConnectionList = boost::intrusive::list<
+    ClientConnection,
+    boost::intrusive::member_hook<ClientConnection, ClientConnection::ListHook, kHook>,
+    boost::intrusive::constant_time_size<false>>;
+
+using ScheduleList = ConnectionList<&ClientConnection::schedule_hook>;
+
+}  // namespace slotkv

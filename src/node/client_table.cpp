@@ -1,0 +1,307 @@
+#include "node/client_table.h"
+
+#include <algorithm>
+
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kPressureCheckInterval = 20ms;
+// Under memory pressure, a connection that transfers nothing for this long is closed.
+constexpr Duration kStallTimeout = 2s;
+// The capacity that all empty buffers of one kind may keep together.
+constexpr size_t kRetainedBufferBytes = 8 * kMiB;
+
+// Whether the connection has nothing left to execute or to send.
+bool is_finished(const ClientConnection& connection) {
+  const bool accepts_requests =
+      !connection.session.is_closing &&
+      (!connection.has_ended_input || connection.schedule_hook.is_linked());
+  return !accepts_requests && connection.held_replies.empty() && connection.output.empty();
+}
+
+}  // namespace
+
+ClientTable::ClientTable(const NodeSettings& settings, NodeStatistics& statistics, ClientIo& io)
+    : settings_(settings), statistics_(statistics), io_(io) {}
+
+void ClientTable::open_connection(ClientId id, std::string remote_address) {
+  const auto [position, is_new] = connections_.emplace(id, std::make_unique<ClientConnection>());
+  SLOTKV_CHECK(is_new);
+  ClientConnection& connection = *position->second;
+  connection.session.id = id;
+  connection.session.remote_address = std::move(remote_address);
+  connection.session.is_authenticated = settings_.password.empty();
+  connection.session.connect_time = connection.session.last_request_time = now_;
+  if (++open_count_ <= settings_.clients.max_client_count) {
+    ++statistics_.accepted_connection_count;
+    return;
+  }
+  ++statistics_.rejected_connection_count;
+  ReplyWriter(connection.output, RespVersion::kResp2)
+      .write_error("ERR max number of clients reached");
+  connection.session.is_closing = true;
+  schedule_update(connection);
+}
+
+void ClientTable::receive_input(ClientId id, std::string_view bytes) {
+  ClientConnection& connection = get_connection(id);
+  statistics_.input_bytes += bytes.size();
+  if (connection.session.is_closing) {
+    return;
+  }
+  connection.input.append(bytes);
+  connection.last_input_time = now_;
+  if (!connection.schedule_hook.is_linked()) {
+    ready_.push_back(connection);
+  }
+  if (connection.is_import_source) {
+    source_quota_bytes_ -= std::ssize(bytes);
+    if ((source_quota_bytes_ <= 0 || !throttled_.empty()) &&
+        !connection.throttle_hook.is_linked()) {
+      throttled_.push_back(connection);
+    }
+  }
+  schedule_update(connection);
+}
+
+void ClientTable::resume_sending(ClientId id) {
+  ClientConnection& connection = get_connection(id);
+  connection.is_socket_full = false;
+  connection.has_released_replies = true;
+  schedule_update(connection);
+}
+
+void ClientTable::end_input(ClientId id) {
+  ClientConnection& connection = get_connection(id);
+  connection.has_ended_input = true;
+  schedule_update(connection);
+}
+
+void ClientTable::abort_connection(ClientId id) {
+  ClientConnection& connection = get_connection(id);
+  connection.session.is_closing = true;
+  connection.is_aborted = true;
+  schedule_update(connection);
+}
+
+void ClientTable::release_replies(ClientConnection& connection, size_t byte_count) {
+  if (connection.output.empty() && connection.held_replies.size() == byte_count) {
+    connection.output.swap(connection.held_replies);
+  } else {
+    connection.output.append(connection.held_replies.get_view().substr(0, byte_count));
+    connection.held_replies.consume_front(byte_count);
+  }
+  connection.has_released_replies = true;
+  schedule_update(connection);
+}
+
+void ClientTable::replace_reply(ClientConnection& connection, size_t byte_count,
+                                std::string_view error) {
+  connection.held_replies.consume_front(byte_count);
+  ReplyWriter(connection.output, connection.session.resp_version).write_error(error);
+  connection.has_released_replies = true;
+  schedule_update(connection);
+}
+
+void ClientTable::grant_source_input(size_t byte_count) {
+  const auto granted_bytes = static_cast<int64_t>(byte_count);
+  source_quota_bytes_ = std::min(source_quota_bytes_ + granted_bytes, granted_bytes);
+  // Each resumed source is expected to deliver up to one small buffer.
+  for (int64_t remaining = source_quota_bytes_; remaining > 0 && !throttled_.empty();
+       remaining -= static_cast<int64_t>(kSmallBufferBytes)) {
+    schedule_update(throttled_.front());
+    throttled_.pop_front();
+  }
+}
+
+std::vector<ClientId> ClientTable::flush_connections() {
+  if (next_pressure_check_ && *next_pressure_check_ <= now_) {
+    next_pressure_check_.reset();
+    relieve_input_pressure();
+    relieve_output_pressure();
+  }
+  std::vector<ClientId> closed_sources;
+  while (!updated_.empty()) {
+    ClientConnection& connection = updated_.front();
+    updated_.pop_front();
+    update_connection(connection, closed_sources);
+  }
+  if (input_bytes_ > settings_.clients.max_input_bytes) {
+    next_pressure_check_ = now_;
+  } else if (has_input_pressure() || has_output_pressure()) {
+    schedule_pressure_check();
+  }
+  return closed_sources;
+}
+
+MonotonicTime ClientTable::get_next_wakeup() const {
+  return ready_.empty() ? next_pressure_check_.value_or(MonotonicTime::max()) : now_;
+}
+
+std::vector<ClientSummary> ClientTable::list_clients() const {
+  std::vector<ClientSummary> clients;
+  for (const auto& [id, connection] : connections_) {
+    if (!connection->is_aborted) {
+      clients.push_back(
+          {&connection->session, connection->input.size(), connection->output_charge.get_bytes()});
+    }
+  }
+  std::ranges::sort(clients, {}, [](const ClientSummary& client) { return client.session->id; });
+  return clients;
+}
+
+ClientTotals ClientTable::get_totals() const {
+  return {.client_count = open_count_, .buffer_bytes = input_bytes_ + output_bytes_};
+}
+
+ClientConnection& ClientTable::get_connection(ClientId id) {
+  const auto position = connections_.find(id);
+  SLOTKV_CHECK(position != connections_.end());
+  return *position->second;
+}
+
+void ClientTable::update_connection(ClientConnection& connection,
+                                    std::vector<ClientId>& closed_sources) {
+  const ClientId id = connection.session.id;
+  if (connection.is_aborted) {
+    connection.output = {};
+  }
+  if (connection.session.is_closing) {
+    connection.input = {};
+    connection.schedule_hook.unlink();
+  }
+  send_output(connection);
+  update_buffers(connection);
+
+  if (!connection.is_closed && (connection.is_aborted || is_finished(connection))) {
+    connection.is_closed = true;
+    --open_count_;
+    io_.close_client(id);
+    if (connection.is_import_source) {
+      closed_sources.push_back(id);
+    }
+  }
+  if (connection.is_closed) {
+    if (connection.held_replies.empty()) {
+      connections_.erase(id);
+    }
+    return;
+  }
+  if (has_input_pressure()) {
+    schedule_pressure_check();
+  }
+  if (should_read(connection) != connection.is_reading) {
+    connection.is_reading = !connection.is_reading;
+    connection.last_input_time = now_;
+    io_.set_client_reading(id, connection.is_reading);
+  }
+}
+
+void ClientTable::send_output(ClientConnection& connection) {
+  // Replies that need no commit, such as QUEUED, share one send with the held reply behind them.
+  const bool is_due = connection.has_released_replies || connection.held_replies.empty();
+  if (connection.output.empty() || connection.is_socket_full || !is_due) {
+    return;
+  }
+  const size_t sent_bytes = io_.send_to_client(connection.session.id, connection.output.get_view());
+  statistics_.output_bytes += sent_bytes;
+  connection.output.consume_front(sent_bytes);
+  connection.is_socket_full = !connection.output.empty();
+  connection.has_released_replies = false;
+  connection.last_send_time = now_;
+  if (connection.wait.reason == WaitReason::kOutput && !connection.session.is_closing) {
+    wake_connection(connection);
+  }
+}
+
+void ClientTable::update_buffers(ClientConnection& connection) {
+  charge_output(connection);
+  connection.input_charge.set_bytes(input_bytes_, connection.input.size());
+  connection.source_charge.set_bytes(source_bytes_,
+                                     connection.is_import_source ? connection.input.size() : 0);
+  for (ByteBuffer* buffer : {&connection.input, &connection.held_replies, &connection.output}) {
+    if (buffer->capacity() * connections_.size() > kRetainedBufferBytes &&
+        buffer->size() < buffer->capacity() / 4) {
+      buffer->shrink_to_fit();
+    }
+  }
+}
+
+bool ClientTable::should_read(const ClientConnection& connection) const {
+  if (connection.has_ended_input || connection.throttle_hook.is_linked()) {
+    return false;
+  }
+  const bool has_backlog = connection.schedule_hook.is_linked();
+  if (connection.input.size() < kSmallBufferBytes) {
+    return !(has_backlog && connection.is_import_source);
+  }
+  if (has_input_pressure()) {
+    return connection.session.id == preferred_reader_id_ && !has_backlog;
+  }
+  // Many clients write a whole pipeline before they read, and would deadlock if both directions
+  // paused.
+  return !has_backlog || connection.is_socket_full;
+}
+
+void ClientTable::schedule_pressure_check() {
+  next_pressure_check_ = next_pressure_check_.value_or(now_ + kPressureCheckInterval);
+}
+
+std::vector<ClientConnection*> ClientTable::list_largest_first(
+    ByteCharge ClientConnection::* charge) {
+  std::vector<ClientConnection*> connections;
+  for (const auto& [id, connection] : connections_) {
+    if (!connection->is_aborted && (connection.get()->*charge).get_bytes() > 0) {
+      connections.push_back(connection.get());
+    }
+  }
+  std::ranges::sort(connections, std::greater(), [&](const ClientConnection* connection) {
+    return std::pair((connection->*charge).get_bytes(), connection->session.id);
+  });
+  return connections;
+}
+
+void ClientTable::relieve_input_pressure() {
+  preferred_reader_id_ = {};
+  for (ClientConnection* connection : list_largest_first(&ClientConnection::input_charge)) {
+    const bool is_sender_stalled =
+        connection->is_reading && now_ - connection->last_input_time >= kStallTimeout;
+    const bool is_stalled = connection->input.size() >= kSmallBufferBytes &&
+                            (is_sender_stalled || is_receiver_stalled(*connection));
+    if (input_bytes_ > settings_.clients.max_input_bytes || (has_input_pressure() && is_stalled)) {
+      evict_connection(*connection, "input");
+    } else if (!preferred_reader_id_ && !connection->schedule_hook.is_linked()) {
+      preferred_reader_id_ = connection->session.id;
+    }
+    schedule_update(*connection);
+  }
+}
+
+void ClientTable::relieve_output_pressure() {
+  for (ClientConnection* connection : list_largest_first(&ClientConnection::output_charge)) {
+    if ((output_bytes_ > settings_.clients.max_output_bytes && connection->is_socket_full) ||
+        (has_output_pressure() && is_receiver_stalled(*connection))) {
+      evict_connection(*connection, "output");
+    }
+  }
+}
+
+bool ClientTable::is_receiver_stalled(const ClientConnection& connection) const {
+  return connection.is_socket_full && now_ - connection.last_send_time >= kStallTimeout;
+}
+
+void ClientTable::evict_connection(ClientConnection& connection, std::string_view buffer_kind) {
+  log_warning(
+      "closing client {} at {} to bound the node's {} buffers: input_bytes={} output_bytes={}",
+      connection.session.id.value, connection.session.remote_address, buffer_kind,
+      connection.input.size(), connection.output_charge.get_bytes());
+  ++statistics_.evicted_connection_count;
+  abort_connection(connection.session.id);
+  connection.input = {};
+  connection.output = {};
+  update_buffers(connection);
+}
+
+}  // namespace slotkv

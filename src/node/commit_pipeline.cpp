@@ -1,0 +1,138 @@
+#include "node/commit_pipeline.h"
+
+namespace slotkv {
+
+CommitPipeline::CommitPipeline(const NodeSettings& settings, NodeStatistics& statistics,
+                               ClientTable& clients, PeerSender& peers, ClusterMap& cluster_map)
+    : settings_(settings),
+      statistics_(statistics),
+      clients_(clients),
+      peers_(peers),
+      cluster_map_(cluster_map) {}
+
+void CommitPipeline::send_parts(const Endpoint& recipient, PeerChannel channel,
+                                std::span<const std::string_view> parts) {
+  open_batch_.messages.push_back({recipient, channel});
+  for (const std::string_view part : parts) {
+    open_batch_.messages.back().bytes += part;
+  }
+}
+
+void CommitPipeline::seal_with_entry(LogPosition position, size_t entry_bytes,
+                                     std::vector<SlotFact> slot_facts) {
+  open_batch_.position = position;
+  open_batch_.entry_bytes = entry_bytes;
+  open_batch_.slot_facts = std::move(slot_facts);
+  unresolved_entry_bytes_ += entry_bytes;
+  seal_open_batch();
+}
+
+void CommitPipeline::seal_with_round(LogPosition position, QuorumRound round) {
+  open_batch_.position = position;
+  open_batch_.round = round;
+  seal_open_batch();
+}
+
+void CommitPipeline::seal_open_batch() {
+  batches_.push_back(std::exchange(open_batch_, {}));
+  open_batch_.replies.reserve(batches_.back().replies.size());
+}
+
+void CommitPipeline::handle_committed_entry(LogPosition position) {
+  for (size_t index = decided_count_; index < batches_.size(); ++index) {
+    Batch& batch = batches_[index];
+    if (batch.position > position) {
+      return;
+    }
+    if (batch.position.term < position.term) {
+      // Terms never decrease along the log, so no further entry of the batch's term can commit.
+      batch.outcome = Outcome::kDiscarded;
+      decided_count_ = index + 1;
+    } else if (batch.position == position && !batch.round) {
+      for (; decided_count_ <= index; ++decided_count_) {
+        batches_[decided_count_].outcome = Outcome::kConfirmed;
+      }
+      return;
+    }
+  }
+}
+
+void CommitPipeline::handle_deposition() {
+  for (size_t index = decided_count_; index < batches_.size(); ++index) {
+    batches_[index].outcome = Outcome::kOrphaned;
+  }
+}
+
+void CommitPipeline::handle_skipped_entries() {
+  for (; decided_count_ < batches_.size(); ++decided_count_) {
+    batches_[decided_count_].outcome = Outcome::kUnknown;
+  }
+}
+
+void CommitPipeline::resolve_batches(const ReplicatedLog& log, const AdmissionState& state,
+                                     MonotonicTime now) {
+  for (; !batches_.empty(); batches_.pop_front()) {
+    const Batch& batch = batches_.front();
+    if (batch.outcome == Outcome::kPending) {
+      if (!batch.round || *batch.round > log.get_confirmed_round() ||
+          batch.position.index > log.get_commit_index()) {
+        break;
+      }
+      release_batch(batch);
+    } else if (batch.outcome == Outcome::kConfirmed) {
+      release_batch(batch);
+    } else {
+      orphan_deadline_ = orphan_deadline_.value_or(now + settings_.unknown_outcome_timeout);
+      const bool knows_primary =
+          state.remote_primary != nullptr || state.role == ServingRole::kPrimary;
+      const bool may_commit = batch.outcome == Outcome::kOrphaned && batch.has_writes;
+      if ((may_commit || !knows_primary) && now < *orphan_deadline_) {
+        return;
+      }
+      replace_replies(batch, state);
+    }
+    unresolved_entry_bytes_ -= batch.entry_bytes;
+    decided_count_ -= decided_count_ > 0 ? 1 : 0;
+  }
+  orphan_deadline_.reset();
+}
+
+MonotonicTime CommitPipeline::get_next_wakeup() const {
+  return orphan_deadline_.value_or(MonotonicTime::max());
+}
+
+void CommitPipeline::release_batch(const Batch& batch) {
+  for (const SlotFact& fact : batch.slot_facts) {
+    cluster_map_.merge_assignment({fact.slot, fact.slot}, fact.assignment);
+  }
+  for (const HeldMessage& message : batch.messages) {
+    peers_.send_message(message.recipient, message.channel, message.bytes);
+  }
+  for (auto reply = batch.replies.begin(); reply != batch.replies.end();) {
+    ClientConnection* connection = reply->connection;
+    size_t byte_count = 0;
+    for (; reply != batch.replies.end() && reply->connection == connection; ++reply) {
+      byte_count += reply->size;
+    }
+    clients_.release_replies(*connection, byte_count);
+  }
+}
+
+void CommitPipeline::replace_replies(const Batch& batch, const AdmissionState& state) {
+  const bool has_changed_nothing = batch.outcome == Outcome::kDiscarded || batch.round;
+  for (const HeldReply& reply : batch.replies) {
+    if (reply.kind == ReplyKind::kLocal) {
+      clients_.release_replies(*reply.connection, reply.size);
+    } else if (reply.kind == ReplyKind::kRead ||
+               (reply.kind == ReplyKind::kWrite && has_changed_nothing)) {
+      ++statistics_.redirect_count;
+      clients_.replace_reply(*reply.connection, reply.size,
+                             redirect_to_primary(state, reply.slot).message);
+    } else {
+      ++statistics_.unknown_outcome_count;
+      clients_.replace_reply(*reply.connection, reply.size, kUnknownOutcomeError);
+    }
+  }
+}
+
+}  // namespace slotkv

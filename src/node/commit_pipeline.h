@@ -1,0 +1,105 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "commands/executor.h"
+#include "node/client_table.h"
+
+namespace slotkv {
+
+// A slot's owner according to this shard's log.
+struct SlotFact {
+  Slot slot;
+  SlotAssignment assignment;
+};
+
+// Holds everything that a primary derives from speculative state (replies, messages to other shards
+// and changes of slot ownership) until the batch that produced it is confirmed: all that it could
+// have observed is committed, and a quorum has recognized the primary since the batch ran.
+//
+// The batches of a deposed primary are orphans. An orphan is still confirmed if its own entry, or a
+// later one of the same term, commits. Otherwise its replies are replaced as ReplyKind describes.
+class CommitPipeline : public PeerSender {
+ public:
+  CommitPipeline(const NodeSettings& settings, NodeStatistics& statistics, ClientTable& clients,
+                 PeerSender& peers, ClusterMap& cluster_map);
+
+  // Adds to the open batch the reply that forms the last `size` bytes of connection.held_replies.
+  void hold_reply(ClientConnection& connection, size_t size, const ExecutionResult& result) {
+    open_batch_.replies.push_back(
+        {&connection, static_cast<uint32_t>(size), result.slot, result.reply_kind});
+    open_batch_.has_writes |= result.reply_kind >= ReplyKind::kWrite;
+  }
+  // Adds a message to the open batch.
+  void send_parts(const Endpoint& recipient, PeerChannel channel,
+                  std::span<const std::string_view> parts) override;
+  bool has_open_output() const {
+    return !open_batch_.replies.empty() || !open_batch_.messages.empty();
+  }
+
+  // Closes the open batch, which has appended the entry at `position`.
+  void seal_with_entry(LogPosition position, size_t entry_bytes, std::vector<SlotFact> slot_facts);
+  // Closes the open batch, which has only observed the log through `position`.
+  void seal_with_round(LogPosition position, QuorumRound round);
+
+  // Reports every committed entry, in index order.
+  void handle_committed_entry(LogPosition position);
+  void handle_deposition();
+  // Reports that a snapshot replaces entries, which handle_committed_entry will therefore not see.
+  void handle_skipped_entries();
+
+  // Releases or replaces the output of the oldest batches, as far as their outcome is known.
+  void resolve_batches(const ReplicatedLog& log, const AdmissionState& state, MonotonicTime now);
+
+  bool is_empty() const { return batches_.empty(); }
+  size_t get_unresolved_entry_bytes() const { return unresolved_entry_bytes_; }
+  MonotonicTime get_next_wakeup() const;
+
+ private:
+  enum class Outcome : uint8_t { kPending, kOrphaned, kConfirmed, kDiscarded, kUnknown };
+
+  struct HeldReply {
+    ClientConnection* connection;
+    uint32_t size;
+    std::optional<Slot> slot;
+    ReplyKind kind;
+  };
+
+  struct HeldMessage {
+    Endpoint recipient;
+    PeerChannel channel;
+    std::string bytes;
+  };
+
+  struct Batch {
+    LogPosition position;
+    std::optional<QuorumRound> round;  // Absent if `position` is the batch's own entry.
+    size_t entry_bytes = 0;
+    bool has_writes = false;
+    Outcome outcome = Outcome::kPending;
+    std::vector<HeldReply> replies;
+    std::vector<HeldMessage> messages;
+    std::vector<SlotFact> slot_facts;
+  };
+
+  void seal_open_batch();
+  void release_batch(const Batch& batch);
+  void replace_replies(const Batch& batch, const AdmissionState& state);
+
+  const NodeSettings& settings_;
+  NodeStatistics& statistics_;
+  ClientTable& clients_;
+  PeerSender& peers_;
+  ClusterMap& cluster_map_;
+
+  Batch open_batch_;
+  std::deque<Batch> batches_;
+  size_t decided_count_ = 0;  // This many of the oldest batches are neither pending nor orphaned.
+  size_t unresolved_entry_bytes_ = 0;
+  std::optional<MonotonicTime> orphan_deadline_;
+};
+
+}  // namespace slotkv

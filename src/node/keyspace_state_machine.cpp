@@ -1,0 +1,57 @@
+#include "node/keyspace_state_machine.h"
+
+#include "storage/slot_stream.h"
+
+namespace slotkv {
+namespace {
+
+class KeyspaceSnapshot : public SnapshotSource {
+ public:
+  KeyspaceSnapshot(Keyspace& keyspace, size_t max_backlog_bytes)
+      : stream_(keyspace, max_backlog_bytes) {}
+
+  void read_chunk(size_t target_bytes, ByteBuffer& chunk) override {
+    stream_.read_chunk(target_bytes, chunk);
+  }
+  size_t get_backlog_bytes() const override { return stream_.get_backlog_bytes(); }
+  bool is_caught_up() const override { return stream_.is_caught_up(); }
+  bool is_broken() const override { return stream_.is_broken(); }
+
+ private:
+  SlotStream stream_;
+};
+
+}  // namespace
+
+void KeyspaceStateMachine::confirm_proposal(const LogEntry& entry) {
+  keyspace_.confirm_oldest_batch();
+  pipeline_.handle_committed_entry(entry.get_position());
+}
+
+Status KeyspaceStateMachine::apply_entry(const LogEntry& entry) {
+  pipeline_.handle_committed_entry(entry.get_position());
+  if (entry.get_header().type != LogEntryType::kEffects) {
+    return {};
+  }
+  return keyspace_.apply_effects(entry.get_payload());
+}
+
+void KeyspaceStateMachine::roll_back_proposals() {
+  keyspace_.roll_back_batches();
+  pipeline_.handle_deposition();
+}
+
+std::unique_ptr<SnapshotSource> KeyspaceStateMachine::open_snapshot() {
+  return std::make_unique<KeyspaceSnapshot>(keyspace_, config_.max_backlog_bytes);
+}
+
+void KeyspaceStateMachine::clear_state() {
+  keyspace_.clear();
+  pipeline_.handle_skipped_entries();
+}
+
+Status KeyspaceStateMachine::apply_snapshot_chunk(std::string_view chunk) {
+  return keyspace_.apply_effects(chunk);
+}
+
+}  // namespace slotkv

@@ -1,0 +1,269 @@
+#include "node/node.h"
+
+#include <algorithm>
+
+#include "node/keyspace_state_machine.h"
+#include "node/request_scheduler.h"
+#include "node/topology_publisher.h"
+#include "topology/gossip.h"
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kReclaimInterval = 50ms;
+constexpr size_t kReclaimedKeysPerBatch = 512;
+constexpr size_t kMaintenanceStepsPerBatch = 2048;
+// Import sources pause while this many iterations' worth of input is uncommitted, so that a
+// client's write never queues behind more.
+constexpr size_t kMaxUncommittedSourceIterations = 8;
+constexpr Duration kShutdownTimeout = 2s;
+
+}  // namespace
+
+// The node's state machines, each after those that it uses.
+struct Node::Components final : NodeControl {
+  Components(NodeSettings initial_settings, const NodeIo& io, ClockReading now,
+             uint64_t random_seed)
+      : settings(std::move(initial_settings)),
+        process(io.process),
+        random(random_seed),
+        statistics{.start_time = now.monotonic, .run_id = random()},
+        keyspace(random()),
+        clients(settings, statistics, io.clients),
+        pipeline(settings, statistics, clients, io.peers, cluster_map),
+        log(settings.replication, settings.address, state_machine, io.peers, io.disk, now,
+            random()),
+        gossip(cluster_map, io.peers, random()),
+        transfers(settings.transfer, keyspace, cluster_map, pipeline, random()),
+        services{settings, statistics, keyspace, log, cluster_map, transfers, *this, now} {}
+
+  std::vector<ClientSummary> list_clients() const override { return clients.list_clients(); }
+  ClientTotals get_client_totals() const override {
+    ClientTotals totals = clients.get_totals();
+    totals.waiting_client_count = wait_list.count_connections();
+    totals.buffer_bytes += queued_transaction_bytes;
+    return totals;
+  }
+  void kill_client(ClientId id) override { clients.abort_connection(id); }
+  ProcessUsage read_process_usage() override { return process.read_process_usage(); }
+  Status bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots) override {
+    return topology.bootstrap_shard(map, reserved_slots);
+  }
+  void retire_shard() override { topology.retire_shard(); }
+
+  // Returns the owners of the slots whose status has changed since the last call.
+  std::vector<SlotFact> take_slot_facts() {
+    std::vector<SlotFact> facts;
+    for (const Slot slot : keyspace.take_changed_slots()) {
+      wait_list.handle_slot_change();
+      if (const SlotStatus& status = keyspace.get_slot_status(slot); status.owner) {
+        facts.push_back({slot, {status.epoch, status.owner}});
+      }
+    }
+    return facts;
+  }
+  bool is_primary() const { return executor.get_admission_state().role == ServingRole::kPrimary; }
+  bool accepts_source_input() const {
+    return pipeline.get_unresolved_entry_bytes() <
+           kMaxUncommittedSourceIterations * settings.transfer.max_bytes_per_iteration;
+  }
+
+  NodeSettings settings;
+  ProcessMonitor& process;
+  Random random;
+  NodeStatistics statistics;
+  Keyspace keyspace;
+  ClusterMap cluster_map;
+  size_t queued_transaction_bytes = 0;
+  ClientTable clients;
+  CommitPipeline pipeline;
+  KeyspaceStateMachine state_machine{settings.replication, keyspace, pipeline};
+  ReplicatedLog log;
+  Gossip gossip;
+  TransferManager transfers;
+  TopologyPublisher topology{keyspace, log, cluster_map};
+  NodeServices services;
+  Executor executor{services, keyspace, queued_transaction_bytes, random()};
+  WaitList wait_list{services, clients};
+  RequestScheduler scheduler{services, clients, wait_list, executor, pipeline};
+};
+
+Node::Node(NodeSettings settings, const NodeIo& io, ClockReading now, uint64_t random_seed)
+    : parts_(std::make_unique<Components>(std::move(settings), io, now, random_seed)) {}
+
+Node::~Node() = default;
+
+StoredStateLoader& Node::get_loader() { return parts_->log; }
+
+const NodeServices& Node::get_services() const { return parts_->services; }
+
+void Node::begin_iteration(ClockReading now) {
+  parts_->services.now = now;
+  parts_->log.set_time(now);
+  parts_->log.set_memory_limits(parts_->settings.memory);
+  parts_->clients.set_time(now.monotonic);
+}
+
+void Node::handle_client_connected(ClientId id, std::string remote_address) {
+  parts_->clients.open_connection(id, std::move(remote_address));
+}
+
+void Node::handle_client_input(ClientId id, std::string_view bytes) {
+  parts_->clients.receive_input(id, bytes);
+}
+
+void Node::handle_client_writable(ClientId id) { parts_->clients.resume_sending(id); }
+
+void Node::handle_client_end_of_input(ClientId id) { parts_->clients.end_input(id); }
+
+void Node::handle_client_error(ClientId id) { parts_->clients.abort_connection(id); }
+
+void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
+                               std::string_view message) {
+  switch (channel) {
+    case PeerChannel::kReplication:
+    case PeerChannel::kSnapshot:
+      return parts_->log.handle_message(sender, message);
+    case PeerChannel::kGossip:
+      return parts_->gossip.handle_message(sender, message);
+    case PeerChannel::kTransfer:
+      return parts_->transfers.handle_message(sender, message);
+  }
+}
+
+void Node::handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) {
+  if (channel == PeerChannel::kReplication) {
+    parts_->log.handle_peer_disconnect(peer);
+  }
+}
+
+void Node::handle_disk_completion(const DiskCompletion& completion) {
+  parts_->log.handle_disk_completion(completion);
+}
+
+void Node::run_batch() {
+  Components& parts = *parts_;
+  const MonotonicTime now = parts.services.now.monotonic;
+
+  parts.log.run_timers();
+  adopt_state_changes();
+  begin_batch();
+  parts.pipeline.resolve_batches(parts.log, parts.executor.get_admission_state(), now);
+  parts.topology.publish_changes(now);
+  parts.wait_list.wake_connections();
+
+  parts.scheduler.run_requests();
+  parts.transfers.finish_client_batch();
+  reclaim_expired_keys();
+  seal_batch();
+
+  parts.transfers.run_jobs();
+  seal_batch();
+
+  parts.log.flush_output();
+  parts.gossip.flush_output(parts.log.get_node_id(), now);
+}
+
+void Node::send_replies() {
+  Components& parts = *parts_;
+  if (parts.accepts_source_input()) {
+    parts.clients.grant_source_input(parts.settings.transfer.max_bytes_per_iteration);
+  }
+  for (const ClientId source_id : parts.clients.flush_connections()) {
+    parts.transfers.handle_client_closed(source_id);
+  }
+  has_background_work_ |= parts.keyspace.run_maintenance(kMaintenanceStepsPerBatch);
+}
+
+// Passes on what the log has applied, rolled back or loaded since the last batch.
+void Node::adopt_state_changes() {
+  Components& parts = *parts_;
+  for (const std::string& name : parts.keyspace.take_changed_records()) {
+    parts.topology.handle_record_change(name);
+    parts.transfers.handle_record_change(name);
+  }
+  // In other roles the state may be part of an uncommitted snapshot.
+  const ServingRole role = parts.log.get_serving_role();
+  if (role == ServingRole::kPrimary || role == ServingRole::kReplica) {
+    for (const SlotFact& fact : parts.take_slot_facts()) {
+      parts.cluster_map.merge_assignment({fact.slot, fact.slot}, fact.assignment);
+    }
+  }
+}
+
+void Node::begin_batch() {
+  Components& parts = *parts_;
+  const ReplicatedLog& log = parts.log;
+  const bool is_primary = log.get_serving_role() == ServingRole::kPrimary;
+  parts.transfers.begin_batch({.now = parts.services.now.monotonic,
+                               .shard_time = log.get_shard_time(),
+                               .shard_id = log.get_shard_id(),
+                               .node_id = log.get_node_id(),
+                               .primary_term = is_primary ? log.get_term().value : 0,
+                               .has_proposal_capacity = is_primary && log.has_proposal_capacity(),
+                               .memory_limits = log.get_shard_memory_limits(),
+                               .source_buffer_bytes = parts.clients.get_source_buffer_bytes()});
+  parts.executor.begin_batch();
+  has_background_work_ = false;
+}
+
+// Expired keys are already invisible, so their deletion is collected into few log entries.
+void Node::reclaim_expired_keys() {
+  Components& parts = *parts_;
+  const MonotonicTime now = parts.services.now.monotonic;
+  if (!parts.is_primary() || now < next_reclaim_time_ || !parts.log.has_proposal_capacity()) {
+    return;
+  }
+  if (parts.keyspace.reclaim_expired_keys(parts.log.get_shard_time(), kReclaimedKeysPerBatch)) {
+    has_background_work_ = true;
+  } else {
+    next_reclaim_time_ = now + kReclaimInterval;
+  }
+}
+
+void Node::seal_batch() {
+  Components& parts = *parts_;
+  const std::string_view effects = parts.keyspace.get_open_effects();
+  if (!parts.is_primary()) {
+    SLOTKV_CHECK(effects.empty() && !parts.pipeline.has_open_output());
+  } else if (!effects.empty() || parts.executor.needs_time_entry()) {
+    parts.pipeline.seal_with_entry(parts.log.propose_effects(effects), effects.size(),
+                                   parts.take_slot_facts());
+    parts.keyspace.seal_batch();
+  } else if (parts.pipeline.has_open_output()) {
+    parts.pipeline.seal_with_round(parts.log.get_last_position(), parts.log.request_quorum_round());
+  }
+}
+
+MonotonicTime Node::get_next_wakeup() const {
+  const Components& parts = *parts_;
+  if (has_background_work_ ||
+      (parts.clients.has_throttled_sources() && parts.accepts_source_input())) {
+    return parts.services.now.monotonic;
+  }
+  return std::min({parts.log.get_next_wakeup(), parts.gossip.get_next_wakeup(),
+                   parts.transfers.get_next_wakeup(), parts.clients.get_next_wakeup(),
+                   parts.wait_list.get_next_wakeup(), parts.pipeline.get_next_wakeup(),
+                   shutdown_deadline_.value_or(MonotonicTime::max())});
+}
+
+void Node::begin_shutdown() {
+  shutdown_deadline_ = parts_->services.now.monotonic;
+  if (parts_->log.get_serving_role() != ServingRole::kPrimary) {
+    return;
+  }
+  if (const Status status = parts_->log.transfer_leadership({}); !status) {
+    log_warning("stopping without a successor: {}", status.get_error().message);
+    return;
+  }
+  *shutdown_deadline_ += kShutdownTimeout;
+}
+
+bool Node::is_shutdown_complete() const {
+  const bool has_successor = parts_->executor.get_admission_state().remote_primary != nullptr;
+  return shutdown_deadline_ && (parts_->services.now.monotonic >= *shutdown_deadline_ ||
+                                (has_successor && parts_->pipeline.is_empty()));
+}
+
+}  // namespace slotkv

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "commands/executor.h"
+#include "node/client_table.h"
+#include "node/commit_pipeline.h"
+#include "node/wait_list.h"
+
+namespace slotkv {
+
+// Runs the requests of all ready connections, each connection's in order.
+//
+// Requests are taken in windows that span connections. A whole window is parsed, hashed and
+// prefetched before its first request runs, so that its cache misses overlap.
+class RequestScheduler {
+ public:
+  RequestScheduler(NodeServices& node, ClientTable& clients, WaitList& wait_list,
+                   Executor& executor, CommitPipeline& pipeline);
+
+  // Runs a bounded number of requests. Connections with more stay ready.
+  void run_requests();
+
+ private:
+  struct WindowItem {
+    ClientConnection* connection;
+    size_t request_bytes;  // Zero for a protocol error.
+  };
+
+  void fill_window();
+  // Returns whether the connection has no further complete request.
+  bool parse_requests(ClientConnection& connection);
+  void run_window();
+  void run_request(ClientConnection& connection, const Request& request, size_t request_bytes);
+  ExecutionResult attempt_request(ClientConnection& connection, const Request& request,
+                                  uint64_t end_offset);
+  // Passes on the reply that starts at `reply_offset` of the held replies.
+  void hold_reply(ClientConnection& connection, size_t reply_offset, const ExecutionResult& result);
+  void report_protocol_error(ClientConnection& connection);
+
+  NodeServices& node_;
+  ClientTable& clients_;
+  WaitList& wait_list_;
+  Executor& executor_;
+  CommitPipeline& pipeline_;
+
+  RequestList window_requests_;
+  std::vector<WindowItem> window_items_;  // Parallel to window_requests_.
+};
+
+}  // namespace slotkv

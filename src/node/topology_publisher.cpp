@@ -1,0 +1,125 @@
+#include "node/topology_publisher.h"
+
+#include <algorithm>
+
+#include "transfer/transfer_environment.h"
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+constexpr std::string_view kMapRecordName = "topology/map";
+
+constexpr Duration kPublishInterval = 10ms;
+constexpr Duration kStoreInterval = 2s;
+
+std::string encode_initial_effects(const ClusterMap& map, ShardId shard_id,
+                                   const SlotSet& reserved_slots) {
+  Keyspace initial_state(/*hash_seed=*/0);
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    const Slot slot = make_slot(index);
+    if (const SlotAssignment assignment = map.get_assignment(slot); assignment.owner == shard_id) {
+      const SlotState state =
+          reserved_slots.contains(slot) ? SlotState::kReserved : SlotState::kStable;
+      initial_state.set_slot_status(slot, {state, assignment.epoch, shard_id});
+    }
+  }
+  initial_state.set_record(kMapRecordName, map.encode_map());
+  return std::string(initial_state.get_open_effects());
+}
+
+}  // namespace
+
+Status TopologyPublisher::bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots) {
+  const ShardRecord* shard = map.find_shard_of_node(log_.get_node_id());
+  if (shard == nullptr) {
+    return make_error("ERR the cluster map does not list this node, {}",
+                      format_identifier(log_.get_node_id()));
+  }
+  std::vector<Member> members;
+  members.reserve(shard->nodes.size());
+  for (const NodeRecord& node : shard->nodes) {
+    members.push_back({node.id, node.address, node.is_voter});
+  }
+  return log_.bootstrap_shard(shard->id, std::move(members),
+                              encode_initial_effects(map, shard->id, reserved_slots));
+}
+
+void TopologyPublisher::retire_shard() {
+  if (!keyspace_.get_records().contains(kRetiredRecordName)) {
+    keyspace_.set_record(kRetiredRecordName, "");
+  }
+}
+
+void TopologyPublisher::handle_record_change(std::string_view name) {
+  if (name != kMapRecordName) {
+    return;
+  }
+  const auto record = keyspace_.get_records().find(name);
+  if (record == keyspace_.get_records().end()) {
+    return;
+  }
+  // The stored map holds committed facts only, even while the record itself is uncommitted.
+  if (const Status status = cluster_map_.merge_encoded(record->second); !status) {
+    log_error("cannot use the cluster map in the log: {}", status.get_error().message);
+  }
+}
+
+void TopologyPublisher::publish_changes(MonotonicTime now) {
+  const ServingRole role = log_.get_serving_role();
+  const bool is_new_primary =
+      role == ServingRole::kPrimary && log_.get_term().value != published_record_.term;
+  if (now < next_publish_time_ && !is_new_primary) {
+    return;
+  }
+  next_publish_time_ = now + kPublishInterval;
+  if (role == ServingRole::kPrimary || role == ServingRole::kReplica) {
+    publish_retirement();
+  }
+  if (role == ServingRole::kPrimary) {
+    publish_members();
+    store_map(now);
+  }
+}
+
+void TopologyPublisher::publish_members() {
+  const std::vector<MemberProgress> progress = log_.list_member_progress();
+  ShardRecord record{.id = log_.get_shard_id(),
+                     .term = log_.get_term().value,
+                     .sequence = published_record_.sequence + 1,
+                     .primary_id = log_.get_node_id()};
+  for (const Member& member : log_.get_committed_membership().members) {
+    const bool is_serving = std::ranges::any_of(progress, [&](const MemberProgress& candidate) {
+      return candidate.member.id == member.id && candidate.is_serving;
+    });
+    record.nodes.push_back({member.id, member.address, member.is_voter, is_serving});
+  }
+  const bool has_changed =
+      record.term != published_record_.term || record.nodes != published_record_.nodes;
+  if (has_changed && record.find_node(record.primary_id) != nullptr) {
+    cluster_map_.merge_shard(record);
+    published_record_ = std::move(record);
+  }
+}
+
+void TopologyPublisher::publish_retirement() {
+  if (!keyspace_.get_records().contains(kRetiredRecordName)) {
+    return;
+  }
+  // A retired shard has no slots, so its primary soon has no uncommitted entry either.
+  if (log_.get_serving_role() == ServingRole::kReplica ||
+      log_.get_commit_index() == log_.get_last_position().index) {
+    cluster_map_.merge_shard_removal(log_.get_shard_id());
+  }
+}
+
+void TopologyPublisher::store_map(MonotonicTime now) {
+  if (cluster_map_.get_version() == stored_map_version_ || now < next_store_time_) {
+    return;
+  }
+  stored_map_version_ = cluster_map_.get_version();
+  next_store_time_ = now + kStoreInterval;
+  keyspace_.set_record(kMapRecordName, cluster_map_.encode_map());
+}
+
+}  // namespace slotkv

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "replication/replicated_log.h"
+#include "storage/keyspace.h"
+#include "topology/cluster_map.h"
+
+namespace slotkv {
+
+// Connects a shard's log with the cluster map, in both directions: the primary publishes the
+// shard's members in the map, and stores the map in the log. Replicas and restarted nodes get their
+// first map, and so their gossip peers, from there.
+class TopologyPublisher {
+ public:
+  TopologyPublisher(Keyspace& keyspace, ReplicatedLog& log, ClusterMap& cluster_map)
+      : keyspace_(keyspace), log_(log), cluster_map_(cluster_map) {}
+
+  // See NodeControl.
+  Status bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots);
+  void retire_shard();
+
+  void handle_record_change(std::string_view name);
+  // Runs while the open batch is empty. On a primary it may add to that batch.
+  void publish_changes(MonotonicTime now);
+
+ private:
+  void publish_members();
+  void publish_retirement();
+  void store_map(MonotonicTime now);
+
+  Keyspace& keyspace_;
+  ReplicatedLog& log_;
+  ClusterMap& cluster_map_;
+
+  ShardRecord published_record_;
+  MonotonicTime next_publish_time_;
+  uint64_t stored_map_version_ = 0;
+  MonotonicTime next_store_time_;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,93 @@
+#include "node/wait_list.h"
+
+#include <algorithm>
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kPollInterval = 10ms;
+// A client that has ended its input may have left, which only a send would reveal.
+constexpr Duration kMaxWaitAfterEndOfInput = 10s;
+
+}  // namespace
+
+void WaitList::park_connection(ClientConnection& connection, WaitReason reason,
+                               uint64_t end_offset) {
+  RequestWait& wait = connection.wait;
+  const MonotonicTime now = node_.now.monotonic;
+  const bool starts_retries = reason == WaitReason::kHandler && !wait.retry_term;
+  const bool has_timeout = reason == WaitReason::kRouting || reason == WaitReason::kBarrier;
+  if (starts_retries || (has_timeout && end_offset > wait.timed_offset)) {
+    wait.start_time = now;
+    wait.timed_offset = end_offset;
+    wait.is_timeout_shared = false;
+  }
+  if (starts_retries) {
+    wait.retry_term = node_.log.get_term();
+  }
+  if (reason == WaitReason::kBarrier && end_offset > wait.barrier_offset) {
+    ++node_.statistics.barrier_wait_count;
+    wait.barrier = node_.log.request_barrier();
+    wait.barrier_offset = connection.input_offset + connection.input.size();
+  }
+  if (reason == WaitReason::kHandler && connection.has_ended_input &&
+      now - wait.start_time >= kMaxWaitAfterEndOfInput) {
+    connection.session.is_closing = true;
+  }
+  wait.reason = reason;
+  wait.retry_time = compute_retry_time(connection);
+  next_retry_time_ = std::min(next_retry_time_, wait.retry_time);
+  connection.schedule_hook.unlink();
+  waiting_.push_back(connection);
+}
+
+void WaitList::wake_connections() {
+  const ObservedState previous = std::exchange(seen_, observe_state());
+  const bool has_routing_change =
+      std::exchange(has_slot_change_, false) || seen_.routing != previous.routing;
+  const bool has_commit = seen_.commit_index != previous.commit_index;
+
+  next_retry_time_ = MonotonicTime::max();
+  for (auto position = waiting_.begin(); position != waiting_.end();) {
+    ClientConnection& connection = *position++;
+    const RequestWait& wait = connection.wait;
+    const bool waits_for_commit =
+        wait.reason == WaitReason::kLog || wait.reason == WaitReason::kHandler;
+    if (has_routing_change || wait.retry_time <= node_.now.monotonic ||
+        (waits_for_commit && has_commit) ||
+        (wait.reason == WaitReason::kBarrier && wait.barrier <= seen_.completed_barrier)) {
+      clients_.wake_connection(connection);
+    } else {
+      next_retry_time_ = std::min(next_retry_time_, wait.retry_time);
+    }
+  }
+}
+
+MonotonicTime WaitList::get_next_wakeup() const {
+  return has_slot_change_ && !waiting_.empty() ? node_.now.monotonic : next_retry_time_;
+}
+
+WaitList::ObservedState WaitList::observe_state() const {
+  const ReplicatedLog& log = node_.log;
+  const Member* primary = log.find_primary();
+  return {{log.get_serving_role(), primary != nullptr ? primary->id : NodeId{},
+           node_.cluster_map.get_version()},
+          log.get_commit_index(),
+          log.get_completed_barrier()};
+}
+
+MonotonicTime WaitList::compute_retry_time(const ClientConnection& connection) const {
+  const RequestWait& wait = connection.wait;
+  const MonotonicTime now = node_.now.monotonic;
+  if (wait.reason == WaitReason::kOutput && connection.output_charge.get_bytes() > 0) {
+    return MonotonicTime::max();  // Its next send wakes it.
+  }
+  if (wait.reason != WaitReason::kRouting && wait.reason != WaitReason::kBarrier) {
+    return now + kPollInterval;
+  }
+  const auto [first_timeout, last_timeout] =
+      std::minmax(node_.settings.slot_move_timeout, node_.settings.unavailable_timeout);
+  return wait.start_time + (now < wait.start_time + first_timeout ? first_timeout : last_timeout);
+}
+
+}  // namespace slotkv
