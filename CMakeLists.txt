@@ -9,7 +9,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 # Each layer depends only on the layers before it.
-foreach(layer util protocol storage wal replication topology transfer commands node net server)
+foreach(layer util socket protocol storage wal replication topology transfer commands node net server)
   add_subdirectory(src/${layer})
 endforeach()
 

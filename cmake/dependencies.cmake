@@ -13,6 +13,7 @@ function(slotkv_import_archives target)
 endfunction()
 
 slotkv_import_archives(jemalloc_archive jemalloc_pic)
+slotkv_import_archives(openssl_archives ssl crypto)
 
 add_library(header_libraries INTERFACE)
 target_compile_definitions(header_libraries INTERFACE FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL

@@ -1,0 +1,1 @@
+slotkv_add_library(socket slotkv_util openssl_archives)

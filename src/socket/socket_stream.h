@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "socket/tls_context.h"
+#include "util/byte_buffer.h"
+#include "util/file_descriptor.h"
+
+namespace slotkv {
+
+enum class StreamState : uint8_t { kOpen, kEndOfInput };
+
+// A non-blocking connection, with or without TLS. The TLS handshake advances as a side effect of
+// sending and receiving. After an error the stream must be closed.
+class SocketStream {
+ public:
+  SocketStream() = default;
+  // `tls_session` may be null. If it is a client session, the first call must be send_bytes.
+  SocketStream(FileDescriptor socket, TlsSession tls_session);
+
+  explicit operator bool() const { return static_cast<bool>(socket_); }
+  const FileDescriptor& get_socket() const { return socket_; }
+
+  // Reads at most `max_bytes` from the socket with one system call, and appends the data to
+  // `input`. TLS holds back only an incomplete record, so the socket's readiness stays meaningful.
+  // Data may be appended whatever the result.
+  Result<StreamState> receive_bytes(ByteBuffer& input, size_t max_bytes);
+
+  // Returns how many bytes were accepted. The next call must start with the remaining ones.
+  Result<size_t> send_bytes(std::string_view bytes);
+  // True if sending can continue only after receive_bytes, rather than when the socket is writable.
+  bool is_send_waiting_for_input() const { return is_send_waiting_for_input_; }
+
+ private:
+  Result<StreamState> decrypt_records(std::string_view ciphertext, ByteBuffer& input);
+  Result<size_t> send_records(std::string_view bytes);
+  Error describe_tls_failure(int error_code) const;
+
+  FileDescriptor socket_;
+  bool is_send_waiting_for_input_ = false;
+  TlsSession tls_session_;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,44 @@
+#pragma once
+
+// Creates TCP sockets. All of them are non-blocking and have TCP_NODELAY.
+
+#include <sys/socket.h>
+
+#include <chrono>
+#include <optional>
+
+#include "util/clock.h"
+#include "util/endpoint.h"
+#include "util/file_descriptor.h"
+
+namespace slotkv {
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof(storage);
+
+  sockaddr* get_pointer() { return reinterpret_cast<sockaddr*>(&storage); }
+  const sockaddr* get_pointer() const { return reinterpret_cast<const sockaddr*>(&storage); }
+};
+
+// Prefers IPv4 if the host has both kinds of address. May block on DNS.
+Result<SocketAddress> resolve_endpoint(const Endpoint& endpoint);
+// Never blocks. Fails unless the host is an IP address.
+Result<SocketAddress> resolve_numeric_endpoint(const Endpoint& endpoint);
+
+Endpoint to_endpoint(const SocketAddress& address);
+bool is_loopback_address(const SocketAddress& address);
+
+// The socket becomes writable once the attempt has ended.
+Result<FileDescriptor> start_connect(const SocketAddress& address);
+// Connections are refused until the caller starts listening.
+Result<FileDescriptor> bind_socket(const SocketAddress& address);
+
+// Sockets accepted from `socket` inherit these two options.
+
+// Probes the remote host after each `idle_time` of silence.
+void enable_keepalive(const FileDescriptor& socket, std::chrono::seconds idle_time);
+// Breaks the connection when sent bytes or probes stay unacknowledged for `timeout`.
+void set_acknowledgement_timeout(const FileDescriptor& socket, Milliseconds timeout);
+
+}  // namespace slotkv

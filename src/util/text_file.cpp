@@ -1,0 +1,49 @@
+#include "util/text_file.h"
+
+#include <fcntl.h>
+
+#include <array>
+
+#include "util/byte_size.h"
+#include "util/file_descriptor.h"
+
+namespace slotkv {
+
+Result<std::string> read_text_file(const std::string& path) {
+  constexpr size_t kMaxFileBytes = kMiB;
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) {
+    return make_system_error("cannot open " + path);
+  }
+  std::string text;
+  std::array<char, 4 * kKiB> block;
+  while (const ssize_t byte_count = ::read(file.get(), block.data(), block.size())) {
+    if (byte_count < 0) {
+      return make_system_error("cannot read " + path);
+    }
+    text.append(block.data(), byte_count);
+    if (text.size() > kMaxFileBytes) {
+      return make_error("{} is larger than the limit of {} bytes", path, kMaxFileBytes);
+    }
+  }
+  if (text.find('\0') != std::string::npos) {
+    return make_error("{} contains zero bytes: save it as UTF-8 text", path);
+  }
+  return text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text;
+}
+
+Result<std::string> read_secret_file(const std::string& path) {
+  if (path.empty()) {
+    return std::string();
+  }
+  Result<std::string> secret = read_text_file(path);
+  SLOTKV_RETURN_IF_ERROR(secret);
+  secret->erase(secret->find_last_not_of("\r\n") + 1);
+  if (secret->empty()) {
+    return make_error("{} is empty, but must contain a password or secret", path);
+  }
+  return secret;
+}
+
+}  // namespace slotkv
