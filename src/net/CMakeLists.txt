@@ -1,1 +1,1 @@
-slotkv_add_library(net slotkv_node)
+slotkv_add_library(net slotkv_node slotkv_socket)

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "net/listener.h"
+#include "node/node.h"
+#include "socket/socket_stream.h"
+
+namespace slotkv {
+
+// The client connections of a node. It holds no buffers: a request costs one recv and one send, and
+// the interest of a connection changes only under backpressure.
+class ClientTransport final : public ClientIo {
+ public:
+  // `socket` is bound. `max_connection_count` is the share of the descriptors that clients may use.
+  ClientTransport(Poller& poller, FileDescriptor socket, TlsContext tls,
+                  size_t max_connection_count);
+
+  Status start_listening();
+
+  // Passes the input of the client events among `events` to `node`.
+  void handle_events(std::span<const PollEvent> events, MonotonicTime now, Node& node);
+  MonotonicTime get_next_wakeup() const { return listener_.get_next_wakeup(); }
+
+  size_t send_to_client(ClientId id, std::string_view bytes) override;
+  void set_client_reading(ClientId id, bool is_enabled) override;
+  void close_client(ClientId id) override;
+
+ private:
+  struct Connection {
+    SocketStream stream;
+    uint32_t interest = EPOLLIN;
+    bool has_input_ended = false;
+    bool has_failed = false;
+  };
+
+  void add_connection(AcceptedSocket accepted, MonotonicTime now, Node& node);
+  void handle_connection_event(const PollEvent& event, size_t max_input_bytes, Node& node);
+  void receive_input(ClientId id, Connection& connection, size_t max_bytes, Node& node);
+  void set_interest_flag(ClientId id, Connection& connection, uint32_t flag, bool is_set);
+
+  Poller& poller_;
+  Listener listener_;
+  TlsContext tls_;
+  size_t max_connection_count_;
+  boost::unordered_flat_map<ClientId, Connection> connections_;
+  ClientId last_id_;
+  ByteBuffer input_;
+  WarningThrottle warnings_;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "net/peer_session.h"
+#include "net/poller.h"
+#include "socket/socket_stream.h"
+
+namespace slotkv {
+
+// A PeerSession on a socket. After an error it must be destroyed.
+class PeerLink {
+ public:
+  PeerLink(Poller& poller, uint64_t id, SocketStream stream, PeerHandshake handshake)
+      : poller_(poller), id_(id), stream_(std::move(stream)), session_(std::move(handshake)) {}
+
+  uint64_t get_id() const { return id_; }
+  PeerSession& get_session() { return session_; }
+  const PeerHandshake& get_handshake() const { return session_.get_handshake(); }
+
+  // Sets the socket options and starts polling.
+  Status start_polling();
+  // Appends a bounded number of bytes to the session's input. The end of the stream is an error.
+  Status receive_input();
+  // Sends as much of the session's output as the socket accepts. Once the socket is full, it does
+  // nothing until mark_writable.
+  Status send_output();
+  void mark_writable() { is_socket_full_ = false; }
+  // Frees the empty buffers, which have grown to the size of the largest burst.
+  void release_memory();
+
+ private:
+  Poller& poller_;
+  uint64_t id_;
+  SocketStream stream_;
+  PeerSession session_;
+  size_t receive_bytes_ = 2 * kMaxHandshakeMessageBytes;  // Grows while reads fill it.
+  bool is_socket_full_ = false;
+  uint32_t interest_ = EPOLLIN;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "util/clock.h"
+#include "util/file_descriptor.h"
+
+namespace slotkv {
+
+enum class EventSource : uint8_t {
+  kClient,
+  kClientListener,
+  kPeerLink,
+  kPeerListener,
+  kDisk,
+  kSignal,
+};
+
+// Names the owner of a descriptor. IDs are never reused, so a stale event finds no owner.
+struct PollToken {
+  EventSource source = EventSource::kClient;
+  uint64_t id = 0;  // Below 2^56.
+};
+
+struct PollEvent {
+  PollToken token;
+  uint32_t flags = 0;
+
+  bool is_readable() const { return (flags & EPOLLIN) != 0; }
+  bool is_writable() const { return (flags & EPOLLOUT) != 0; }
+  // Reported whatever the interest.
+  bool is_broken() const { return (flags & (EPOLLERR | EPOLLHUP)) != 0; }
+};
+
+// An epoll instance. An interest is a set of EPOLL flags. Closing a descriptor removes it.
+class Poller {
+ public:
+  // Bounds the work of one iteration. The kernel reports the remaining descriptors first next time.
+  static constexpr size_t kMaxEventCount = 256;
+
+  static Result<Poller> create();
+
+  Status add_descriptor(const FileDescriptor& descriptor, PollToken token, uint32_t interest);
+  void change_interest(const FileDescriptor& descriptor, PollToken token, uint32_t interest);
+
+  // The result is valid until the next call.
+  std::span<const PollEvent> wait_for_events(Duration timeout);
+
+ private:
+  explicit Poller(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+
+  int control_descriptor(int operation, const FileDescriptor& descriptor, PollToken token,
+                         uint32_t interest);
+
+  FileDescriptor descriptor_;
+  bool has_precise_timeout_ = true;  // epoll_pwait2 needs Linux 5.11.
+  std::array<PollEvent, kMaxEventCount> events_;
+};
+
+}  // namespace slotkv
