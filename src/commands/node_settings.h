@@ -8,6 +8,7 @@
 #include "transfer/transfer_config.h"
 #include "util/endpoint.h"
 #include "util/memory_limits.h"
+#include "util/tls_files.h"
 #include "wal/disk_request.h"
 
 namespace slotkv {
@@ -31,6 +32,8 @@ struct NodeSettings {
   // The contents of those two files, which the server reads at startup.
   std::string password;  // Empty if clients need none.
   std::string cluster_secret;
+  TlsFiles tls;  // With a certificate, both ports use TLS.
+  bool requires_client_certificate = false;
   Durability durability = Durability::kFsync;
 
   // How long a request waits for a moving slot before it is redirected.

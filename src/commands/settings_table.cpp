@@ -74,18 +74,32 @@ struct SizeCodec {
 // For data that one log entry or peer message must be able to hold.
 using MessageSizeCodec = SizeCodec<kKiB, 256 * kMiB>;
 
+template <typename Codec, typename Value>
+Result<Value> parse_choice(std::string_view text, Value first, Value second) {
+  for (const Value value : {first, second}) {
+    if (equals_ignoring_case(text, Codec::format_value(value))) {
+      return value;
+    }
+  }
+  return make_error("'{}' is neither '{}' nor '{}'", sanitize_text(text),
+                    Codec::format_value(first), Codec::format_value(second));
+}
+
+struct BooleanCodec {
+  static constexpr std::string_view kValueName = "yes|no";
+  static std::string format_value(bool value) { return value ? "yes" : "no"; }
+  static Result<bool> parse_value(std::string_view text) {
+    return parse_choice<BooleanCodec>(text, true, false);
+  }
+};
+
 struct DurabilityCodec {
   static constexpr std::string_view kValueName = "fsync|replicated";
   static std::string format_value(Durability durability) {
     return durability == Durability::kFsync ? "fsync" : "replicated";
   }
   static Result<Durability> parse_value(std::string_view text) {
-    for (const Durability durability : {Durability::kFsync, Durability::kReplicated}) {
-      if (equals_ignoring_case(text, format_value(durability))) {
-        return durability;
-      }
-    }
-    return make_error("'{}' is neither 'fsync' nor 'replicated'", sanitize_text(text));
+    return parse_choice<DurabilityCodec>(text, Durability::kFsync, Durability::kReplicated);
   }
 };
 
@@ -143,6 +157,14 @@ std::vector<SettingSpec> build_settings_table() {
           "File with the password that clients must give"),
       define_setting<PathCodec>("cluster-secret-file", kStartup, FIELD(cluster_secret_file),
           "File with the secret that all nodes of the cluster share"),
+      define_setting<PathCodec>("tls-cert-file", kStartup, FIELD(tls.certificate_file),
+          "PEM certificate chain, valid for announce-host; enables TLS for clients and peers"),
+      define_setting<PathCodec>("tls-key-file", kStartup, FIELD(tls.key_file),
+          "Unencrypted PEM private key of tls-cert-file"),
+      define_setting<PathCodec>("tls-ca-cert-file", kStartup, FIELD(tls.ca_file),
+          "PEM authorities that verify peers and clients (default for peers: the system's)"),
+      define_setting<BooleanCodec>("tls-auth-clients", kStartup, FIELD(requires_client_certificate),
+          "Require clients to present a certificate signed by tls-ca-cert-file"),
       define_setting<PathCodec>("pid-file", kStartup, FIELD(pid_file),
           "File that holds the process ID while the server runs"),
       define_setting<PathCodec>("marker-dir", kStartup, FIELD(marker_directory),
@@ -255,6 +277,13 @@ Status validate_settings(const NodeSettings& settings) {
   }
   if (address.host == "0.0.0.0" || address.host == "::") {
     return make_error("clients cannot be redirected to {}: set announce-host", address.host);
+  }
+  if (settings.tls.certificate_file.empty() &&
+      !(settings.tls.key_file.empty() && settings.tls.ca_file.empty())) {
+    return make_error("tls-key-file and tls-ca-cert-file require tls-cert-file");
+  }
+  if (settings.requires_client_certificate && settings.tls.ca_file.empty()) {
+    return make_error("tls-auth-clients=yes requires tls-ca-cert-file");
   }
   if (settings.memory.import_budget_bytes >= settings.memory.max_memory_bytes) {
     return make_error("import-budget={} must be less than maxmemory={}, which includes it",

@@ -1,0 +1,79 @@
+#include "server/process.h"
+
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+
+namespace slotkv {
+namespace {
+
+Duration to_duration(timeval time) {
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_usec);
+}
+
+}  // namespace
+
+uint64_t raise_descriptor_limit() {
+  rlimit limit = {};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit raised_limit = {.rlim_cur = limit.rlim_max, .rlim_max = limit.rlim_max};
+  return ::setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? raised_limit.rlim_cur : limit.rlim_cur;
+}
+
+Result<DescriptorBudget> divide_descriptors(uint64_t descriptor_limit) {
+  constexpr uint64_t kMinDescriptorLimit = 64;
+  constexpr uint64_t kReservedCount = 32;  // Data files, listeners, the poller and name lookups.
+  constexpr uint64_t kMaxPeerLinkCount = 4096;
+  if (descriptor_limit < kMinDescriptorLimit) {
+    return make_error("the descriptor limit (ulimit -n) is {}, but must be at least {}",
+                      descriptor_limit, kMinDescriptorLimit);
+  }
+  const uint64_t peer_link_count = std::min(descriptor_limit / 4, kMaxPeerLinkCount);
+  return DescriptorBudget{.max_client_count = descriptor_limit - kReservedCount - peer_link_count,
+                          .max_peer_link_count = peer_link_count};
+}
+
+Result<FileDescriptor> open_termination_signals() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGTERM);
+  ::sigaddset(&signals, SIGINT);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  FileDescriptor descriptor(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
+  if (!descriptor) {
+    return make_system_error("signalfd");
+  }
+  return descriptor;
+}
+
+std::string_view read_signal(const FileDescriptor& signals) {
+  signalfd_siginfo information = {};
+  SLOTKV_CHECK(::read(signals.get(), &information, sizeof(information)) == sizeof(information));
+  return information.ssi_signo == SIGINT ? "SIGINT" : "SIGTERM";
+}
+
+ProcessUsage SystemProcessMonitor::read_process_usage() {
+  rusage usage = {};
+  ::getrusage(RUSAGE_SELF, &usage);
+  uint64_t virtual_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
+  return {.process_id = ::getpid(),
+          .resident_bytes = resident_page_count * ::sysconf(_SC_PAGESIZE),
+          .user_cpu_time = to_duration(usage.ru_utime),
+          .system_cpu_time = to_duration(usage.ru_stime)};
+}
+
+Status write_pid_file(const std::string& path) {
+  const std::string temporary_path = path + ".tmp";
+  if (!(std::ofstream(temporary_path) << ::getpid() << '\n').flush() ||
+      ::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_system_error("cannot write pid-file " + path);
+  }
+  return {};
+}
+
+}  // namespace slotkv

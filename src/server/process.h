@@ -1,0 +1,36 @@
+#pragma once
+
+// Process-wide resources: descriptors, signals, usage counters and the PID file.
+
+#include <string>
+
+#include "node/node_io.h"
+#include "util/file_descriptor.h"
+
+namespace slotkv {
+
+// Clients, peers and the disk each have their own share, so that none can starve another.
+struct DescriptorBudget {
+  size_t max_client_count = 0;
+  size_t max_peer_link_count = 0;
+};
+
+// Raises the soft RLIMIT_NOFILE to the hard limit, and returns the resulting limit.
+uint64_t raise_descriptor_limit();
+Result<DescriptorBudget> divide_descriptors(uint64_t descriptor_limit);
+
+// Blocks SIGTERM and SIGINT, and returns a descriptor that reports them. Call it before starting
+// threads, which inherit the mask.
+Result<FileDescriptor> open_termination_signals();
+// Consumes one pending signal and returns its description.
+std::string_view read_signal(const FileDescriptor& signals);
+
+class SystemProcessMonitor final : public ProcessMonitor {
+ public:
+  ProcessUsage read_process_usage() override;
+};
+
+// Replaces the file atomically, so that a reader never finds it empty.
+Status write_pid_file(const std::string& path);
+
+}  // namespace slotkv

@@ -1,0 +1,118 @@
+#include "server/server.h"
+
+#include <algorithm>
+
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+uint64_t generate_random_seed() {
+  uint64_t seed = 0;
+  SLOTKV_CHECK(::getentropy(&seed, sizeof(seed)) == 0);
+  return seed;
+}
+
+}  // namespace
+
+Server::Server(NodeSettings settings, ServerResources resources)
+    : settings_(std::move(settings)),
+      poller_(std::move(resources.poller)),
+      file_system_(std::move(resources.file_system)),
+      marker_store_(std::move(resources.marker_store)),
+      directory_(*file_system_, *marker_store_, {.durability = settings_.durability},
+                 generate_random_seed()),
+      disk_(directory_),
+      clients_(poller_, std::move(resources.client_socket), std::move(resources.client_tls),
+               resources.max_client_count),
+      peers_(poller_, std::move(resources.peer_socket), std::move(resources.peer_options), *this) {}
+
+Status Server::run_until_stopped() {
+  SLOTKV_RETURN_IF_ERROR(load_node());
+  SLOTKV_RETURN_IF_ERROR(start_serving());
+  while (signal_count_ == 0 || (signal_count_ == 1 && !node_->is_shutdown_complete())) {
+    run_iteration();
+  }
+  log_info("stopped");
+  return {};
+}
+
+Status Server::load_node() {
+  const MonotonicTime start_time = read_monotonic_clock();
+  // The second attempt follows a quarantine, and finds an empty directory.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    node_.emplace(settings_, NodeIo{clients_, peers_, disk_, process_monitor_}, read_clocks(),
+                  generate_random_seed());
+    const Result<LoadOutcome> outcome = directory_.load_contents(node_->get_loader());
+    if (!outcome) {
+      return make_error("cannot load data directory {}: {}", settings_.data_directory,
+                        outcome.get_error().message);
+    }
+    if (*outcome == LoadOutcome::kLoaded) {
+      log_info("loaded data directory {} in {} ms", settings_.data_directory,
+               (read_monotonic_clock() - start_time) / 1ms);
+      return {};
+    }
+  }
+  return make_error("data directory {} corrupts newly written files", settings_.data_directory);
+}
+
+Status Server::start_serving() {
+  Result<FileDescriptor> signals = open_termination_signals();
+  SLOTKV_RETURN_IF_ERROR(signals);
+  signals_ = *std::move(signals);
+  SLOTKV_RETURN_IF_ERROR(poller_.add_descriptor(signals_, {EventSource::kSignal}, EPOLLIN));
+  SLOTKV_RETURN_IF_ERROR(disk_.start_threads(poller_));
+  SLOTKV_RETURN_IF_ERROR(peers_.start_listening());
+  SLOTKV_RETURN_IF_ERROR(clients_.start_listening());
+  log_info("listening on {} with port={} peer-port={}", settings_.bind_host,
+           settings_.address.client_port, settings_.address.peer_port);
+  return {};
+}
+
+void Server::run_iteration() {
+  const std::span<const PollEvent> events = poller_.wait_for_events(compute_poll_timeout());
+  const ClockReading now = read_clocks();
+  node_->begin_iteration(now);
+
+  for (const DiskCompletion& completion : disk_.take_completions()) {
+    node_->handle_disk_completion(completion);
+  }
+  peers_.handle_events(events, now.monotonic);
+  clients_.handle_events(events, now.monotonic, *node_);
+  for (const PollEvent& event : events) {
+    if (event.token.source == EventSource::kSignal) {
+      handle_signal();
+    }
+  }
+
+  node_->run_batch();
+  peers_.flush_messages();  // The replicas work on this batch while earlier replies are sent.
+  node_->send_replies();
+  peers_.flush_messages();  // Closing a connection can produce messages.
+}
+
+Duration Server::compute_poll_timeout() {
+  const MonotonicTime wakeup =
+      std::min({node_->get_next_wakeup(), peers_.get_next_wakeup(), clients_.get_next_wakeup()});
+  const MonotonicTime now = read_monotonic_clock();
+  return wakeup > now && disk_.prepare_to_block() ? wakeup - now : Duration::zero();
+}
+
+void Server::handle_signal() {
+  log_info("received {}: stopping", read_signal(signals_));
+  if (++signal_count_ == 1) {
+    node_->begin_shutdown();
+  }
+}
+
+void Server::handle_peer_message(const Endpoint& sender, PeerChannel channel,
+                                 std::string_view message) {
+  node_->handle_peer_message(sender, channel, message);
+}
+
+void Server::handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) {
+  node_->handle_peer_disconnect(peer, channel);
+}
+
+}  // namespace slotkv

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+
+#include "net/client_transport.h"
+#include "net/peer_transport.h"
+#include "node/node.h"
+#include "server/disk_threads.h"
+#include "server/process.h"
+#include "server/server_resources.h"
+
+namespace slotkv {
+
+// Connects a Node to sockets, a disk, clocks and signals, and runs its event loop.
+class Server final : private PeerReceiver {
+ public:
+  Server(NodeSettings settings, ServerResources resources);
+
+  // Loads the data directory, and serves until SIGTERM or SIGINT has stopped the node. A second
+  // signal ends it at once.
+  Status run_until_stopped();
+
+ private:
+  Status load_node();
+  Status start_serving();
+  void run_iteration();
+  Duration compute_poll_timeout();
+  void handle_signal();
+
+  void handle_peer_message(const Endpoint& sender, PeerChannel channel,
+                           std::string_view message) override;
+  void handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) override;
+
+  NodeSettings settings_;  // As of the start. The node has the current ones.
+  Poller poller_;
+  std::unique_ptr<FileSystem> file_system_;
+  std::unique_ptr<MarkerStore> marker_store_;
+  DataDirectory directory_;
+  DiskThreads disk_;
+  ClientTransport clients_;
+  PeerTransport peers_;
+  SystemProcessMonitor process_monitor_;
+  std::optional<Node> node_;
+
+  FileDescriptor signals_;
+  size_t signal_count_ = 0;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "commands/node_settings.h"
+
+namespace slotkv {
+
+struct ServerArguments {
+  std::string config_file;
+  std::map<std::string, std::string> flags;  // The keys are names from the settings table.
+};
+
+// Applies the configuration file and then the flags to the default settings, validates the result
+// and reads the secrets. Refuses to bind beyond loopback without a password and a cluster secret.
+Result<NodeSettings> load_settings(const ServerArguments& arguments);
+
+}  // namespace slotkv
