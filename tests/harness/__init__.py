@@ -1,17 +1,10 @@
 """Runs real slotkv processes for pytest. The fixtures are in harness.fixtures."""
 
-from checker.resp import (
-    SLOT_COUNT,
-    Client,
-    ReplyError,
-    compute_slot,
-    convert_to_dict,
-    encode_command,
-    get_error_code,
-)
+from checker.resp import Client, ReplyError, convert_to_dict, encode_command, get_error_code
+from checker.slots import SLOT_COUNT, compute_slot, make_key
 from harness.assertions import assert_shard_contents, make_redirect
 from harness.cluster import Cluster, Shard
-from harness.keys import make_key, make_strings, read_strings, scan_keys, write_strings
+from harness.keys import make_strings, read_strings, scan_keys, write_strings
 from harness.node import Node
 from harness.onsale import OnsaleRun
 from harness.programs import REPOSITORY_ROOT, find_optional_program, get_program, run_program

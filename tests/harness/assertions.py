@@ -2,7 +2,8 @@
 
 from collections.abc import Mapping
 
-from checker.resp import ReplyError, compute_slot
+from checker.resp import ReplyError
+from checker.slots import compute_slot
 from harness.cluster import Shard
 from harness.keys import read_strings, scan_keys
 from harness.node import Node

@@ -9,7 +9,8 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from checker.resp import Argument, Reply, ReplyError, compute_slot, get_error_code
+from checker.resp import Argument, Reply, ReplyError, get_error_code
+from checker.slots import compute_slot
 from harness.network import PeerNetwork
 from harness.node import Node
 from harness.ports import reserve_port_range

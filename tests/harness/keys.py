@@ -1,27 +1,12 @@
 """Builds keys in chosen slots, and reads and writes them in bulk."""
 
-import functools
 import itertools
 from collections.abc import Iterable, Mapping, Sequence
 
-from checker.resp import SLOT_COUNT, Argument, Client, Command, Reply, ReplyError, compute_slot
+from checker.resp import Argument, Client, Command, Reply, ReplyError
+from checker.slots import SLOT_COUNT, make_key
 
 PIPELINE_DEPTH = 500
-
-
-@functools.cache
-def _compute_tags_by_slot() -> dict[int, str]:
-    tags: dict[int, str] = {}
-    candidates = map(str, itertools.count())
-    while len(tags) < SLOT_COUNT:
-        tag = next(candidates)
-        tags.setdefault(compute_slot(tag), tag)
-    return tags
-
-
-def make_key(slot: int, name: object = "key") -> str:
-    """Returns "name:{tag}" with a hash tag that maps to `slot`."""
-    return f"{name}:{{{_compute_tags_by_slot()[slot]}}}"
 
 
 def execute_in_batches(client: Client, commands: Sequence[Command]) -> list[Reply]:

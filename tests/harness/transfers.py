@@ -4,12 +4,12 @@ from collections.abc import Mapping
 from typing import Any
 
 from checker.resp import Argument, Client, Reply, ReplyError, convert_to_dict
+from checker.transfer_worker import TERMINAL_MIGRATION_STATES
 from harness.cluster import Cluster, Shard
 from harness.keys import execute_in_batches
 from harness.node import Node
 from harness.waiting import wait_until
 
-TERMINAL_MIGRATION_STATES = {"success", "failed", "cancelled"}
 TRANSFER_GAUGES = (
     "import_jobs",
     "import_sources",

@@ -1,11 +1,8 @@
 """A blocking RESP2 and RESP3 client that never retries, reconnects or follows a redirect."""
 
-import binascii
 import socket
 from collections.abc import Iterable, Sequence
 from typing import Any, Self
-
-SLOT_COUNT = 16384
 
 Argument = str | bytes | int | float
 Command = Sequence[Argument]
@@ -43,13 +40,6 @@ def encode_argument(argument: Argument) -> bytes:
 def encode_command(command: Command) -> bytes:
     arguments = [b"$%d\r\n%b\r\n" % (len(data), data) for data in map(encode_argument, command)]
     return b"*%d\r\n%b" % (len(arguments), b"".join(arguments))
-
-
-def compute_slot(key: str | bytes) -> int:
-    """Returns the hash slot of `key`, honoring its hash tag."""
-    data = encode_argument(key)
-    tag, closing_brace, _ = data.partition(b"{")[2].partition(b"}")
-    return binascii.crc_hqx(tag if tag and closing_brace else data, 0) % SLOT_COUNT
 
 
 def convert_to_dict(reply: Reply) -> dict[str, Reply]:

@@ -1,0 +1,68 @@
+"""Runs the workers of one recorder process."""
+
+import random
+import threading
+import uuid
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+from dataclasses import dataclass
+
+from checker.history import HistoryWriter
+from checker.request_worker import RequestWorker
+from checker.routing import Router
+from checker.transfer_worker import TransferWorker
+from checker.workload import Workload
+
+# Clients with the short timeout move on to a new primary, while those with the long one still wait
+# for whatever the old primary answers.
+SHORT_TIMEOUT_SECONDS = 0.5
+LONG_TIMEOUT_SECONDS = 15
+
+
+@dataclass(frozen=True)
+class RecorderOptions:
+    seed_address: str
+    password: str | None
+    run_id: str
+    random_seed: int
+    duration_seconds: float
+    client_count: int
+    register_count: int
+    rate: float
+    runs_transfers: bool
+
+
+def record_history(
+    options: RecorderOptions, writer: HistoryWriter, stop_event: threading.Event
+) -> None:
+    """Records for the duration or until `stop_event` is set, and then reads every register."""
+    name = uuid.uuid4().hex[:8]
+    workload = Workload(options.run_id, options.register_count)
+    seeds = random.Random(options.random_seed)
+
+    def create_router(timeout: float = LONG_TIMEOUT_SECONDS) -> Router:
+        return Router(options.seed_address, options.password, timeout)
+
+    final_reader = RequestWorker(f"{name}-final", create_router(), writer)
+    with ThreadPoolExecutor(options.client_count + 1) as executor:
+        futures = []
+        try:
+            for index in range(options.client_count):
+                timeout = LONG_TIMEOUT_SECONDS if index % 4 == 3 else SHORT_TIMEOUT_SECONDS
+                worker = RequestWorker(f"{name}-{index}", create_router(timeout), writer)
+                generator = random.Random(seeds.random())
+                rate = options.rate / options.client_count
+                futures.append(
+                    executor.submit(worker.run_workload, workload, generator, rate, stop_event)
+                )
+            if options.runs_transfers:
+                transfers = TransferWorker(f"{name}-import", create_router(), writer, workload)
+                futures.append(executor.submit(transfers.run_transfers, seeds, stop_event))
+            wait(futures, options.duration_seconds, return_when=FIRST_COMPLETED)
+        finally:
+            stop_event.set()
+    for future in futures:
+        future.result()
+    for register in workload.registers:
+        final_reader.read_final_state([register])
+    for registers in workload.import_register_groups:
+        final_reader.read_final_state(registers)

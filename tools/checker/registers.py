@@ -1,0 +1,91 @@
+"""Translates accesses to registers into commands, and replies into observations."""
+
+import itertools
+from dataclasses import dataclass, field
+from typing import Literal
+
+from checker.history import Access, Operation
+from checker.resp import Command, Reply
+
+HOLD_SUFFIX = ":hold"
+
+HoldAction = Literal["create", "renew", "release", "keep"]
+
+
+@dataclass(frozen=True)
+class Write:
+    hold_action: HoldAction
+    hold_duration_ms: int = 0
+
+
+def list_register_keys(register: str) -> list[str]:
+    """Returns the keys of the version, the writer ID and the hold."""
+    return [f"{register}:version", f"{register}:writer", register + HOLD_SUFFIX]
+
+
+def build_write_commands(register: str, write: Write, operation_id: str) -> list[Command]:
+    version_key, writer_key, hold_key = list_register_keys(register)
+    hold_commands: dict[HoldAction, list[Command]] = {
+        "create": [["SET", hold_key, operation_id, "PX", write.hold_duration_ms]],
+        "renew": [["PEXPIRE", hold_key, write.hold_duration_ms]],
+        "release": [["DEL", hold_key]],
+        "keep": [],
+    }
+    return [
+        ["INCR", version_key],
+        ["SET", writer_key, operation_id],
+        *hold_commands[write.hold_action],
+    ]
+
+
+@dataclass
+class Request:
+    """Reads `registers`, then runs `listing`, then writes some of the registers."""
+
+    registers: list[str]
+    writes: dict[str, Write] = field(default_factory=dict)
+    listing: Command | None = None  # KEYS, SCAN or RANDOMKEY, matching only holds.
+    is_transaction: bool = True  # False only for a read without a listing, sent as one MGET.
+    rolls_back: bool = False  # Appends a command that fails after the writes.
+
+    def list_accesses(self) -> list[Access]:
+        created = [name for name, write in self.writes.items() if write.hold_action == "create"]
+        return [
+            Access(register, is_write=register in self.writes, creates_hold=register in created)
+            for register in self.registers
+        ]
+
+    def build_commands(self, operation_id: str) -> list[Command]:
+        key_groups = [list_register_keys(register) for register in self.registers]
+        if not self.is_transaction:
+            return [["MGET", *itertools.chain(*key_groups)]]
+        commands: list[Command] = [["MGET", *keys] for keys in key_groups]
+        if self.listing is not None:
+            commands.append(self.listing)
+        for register, write in self.writes.items():
+            commands += build_write_commands(register, write, operation_id)
+        commands += [["PEXPIRETIME", register + HOLD_SUFFIX] for register in self.writes]
+        if self.rolls_back:
+            commands.append(["ASSERT", f"{self.registers[0]}:missing", "EXISTS"])
+        return [["MULTI"], *commands, ["EXEC"]]
+
+    def parse_reply(self, reply: list[Reply], operation: Operation) -> None:
+        """Fills in `operation` from the successful reply to the last command."""
+        for index, access in enumerate(operation.accesses):
+            values = reply[index] if self.is_transaction else reply[3 * index : 3 * index + 3]
+            version, access.writer_id, hold = values
+            access.version = int(version or 0)
+            access.has_hold = hold is not None
+            if access.is_write:
+                deadline_ms = reply[list(self.writes).index(access.register) - len(self.writes)]
+                access.new_deadline = deadline_ms / 1000 if deadline_ms > 0 else None
+        if self.listing is not None:
+            keys = _parse_listed_keys(self.listing, reply[len(self.registers)])
+            operation.listed_registers = [key.removesuffix(HOLD_SUFFIX) for key in keys]
+            operation.is_listing_complete = self.listing[0] == "KEYS"
+
+
+def _parse_listed_keys(listing: Command, reply: Reply) -> list[str]:
+    if listing[0] == "RANDOMKEY":
+        return [] if reply is None else [reply]
+    return list(reply[1] if listing[0] == "SCAN" else reply)

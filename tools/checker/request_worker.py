@@ -1,0 +1,79 @@
+"""Sends requests one at a time and records each attempt as an operation."""
+
+import itertools
+import random
+import threading
+import time
+
+from checker.history import HistoryWriter, Operation
+from checker.registers import Request
+from checker.resp import ReplyError
+from checker.routing import Router
+from checker.slots import compute_slot
+from checker.workload import Workload
+
+RETRY_INTERVAL_SECONDS = 0.05
+FINAL_READ_TIMEOUT_SECONDS = 60
+
+
+class RequestWorker:
+    def __init__(self, name: str, router: Router, writer: HistoryWriter) -> None:
+        self._operation_ids = (f"{name}-{index}" for index in itertools.count())
+        self._router = router
+        self._writer = writer
+
+    def run_workload(
+        self, workload: Workload, generator: random.Random, rate: float, stop_event: threading.Event
+    ) -> None:
+        """Sends at most `rate` requests per second until `stop_event` is set."""
+        next_send_time = time.monotonic()
+        while not stop_event.wait(next_send_time - time.monotonic()):
+            next_send_time = time.monotonic() + generator.expovariate(rate)
+            request = workload.generate_request(generator, self._router)
+            shard = self._router.get_shard(compute_slot(request.registers[0]))
+            # Some writes, and some reads without READONLY, deliberately go to replicas.
+            readonly = generator.random() < (0.03 if request.writes else 0.6)
+            use_replica = shard.replicas and (readonly or generator.random() < 0.02)
+            address = generator.choice(shard.replicas) if use_replica else shard.primary
+            self._send_request(request, address, readonly)
+
+    def read_final_state(self, registers: list[str]) -> None:
+        """Reads `registers` of one shard from its primary, which exposes a lost last write."""
+        deadline = time.monotonic() + FINAL_READ_TIMEOUT_SECONDS
+        while True:
+            address = self._router.get_shard(compute_slot(registers[0])).primary
+            operation = self._send_request(Request(registers), address, readonly=False)
+            if operation.outcome == "ok":
+                return
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"the final read of {registers[0]} failed: {operation.error}")
+            time.sleep(RETRY_INTERVAL_SECONDS)
+
+    def _send_request(self, request: Request, address: str, readonly: bool) -> Operation:
+        operation = Operation(next(self._operation_ids), time.time(), 0, request.list_accesses())
+        operation.address = address
+        try:
+            self._execute_request(request, operation, readonly)
+        except ReplyError as error:
+            operation.outcome = "unknown" if error.code == "UNKNOWN" else "refused"
+            operation.error = str(error)
+        except OSError as error:
+            operation.outcome = "unknown"
+            operation.error = f"{type(error).__name__} {error}"
+            self._router.close_sessions(address)
+        operation.end_time = time.time()
+        self._writer.write_record(operation)
+        if operation.outcome != "ok" and not request.rolls_back:
+            self._router.refresh_map()
+        return operation
+
+    def _execute_request(self, request: Request, operation: Operation, readonly: bool) -> None:
+        session = self._router.open_session(operation.address, readonly=readonly)
+        operation.replica_session = session.replica_session
+        commands = request.build_commands(operation.id)
+        operation.start_time = time.time()
+        reply = session.client.execute_pipeline(commands)[-1]
+        if isinstance(reply, ReplyError):
+            raise reply
+        operation.shard_id = session.shard_id
+        request.parse_reply(reply, operation)

@@ -1,0 +1,90 @@
+"""Determines which operation wrote each version of each register.
+
+This finds lost writes, refused writes that were applied, writes applied twice, and transactions
+with an unknown outcome that were applied in part.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from checker.history import Access, Operation, Violation
+
+
+@dataclass
+class RegisterVersions:
+    # A version is missing here only if both its write and the next one had unknown outcomes.
+    writers: dict[int, Operation] = field(default_factory=dict)
+    # The deadline of each version's hold, or None. Missing if the write had an unknown outcome.
+    deadlines: dict[int, float | None] = field(default_factory=lambda: {0: None})
+    last_version: int = 0
+    versions_by_writer_id: dict[str, int] = field(default_factory=dict)
+    unknown_writes: list[Operation] = field(default_factory=list)
+
+
+class VersionIndex:
+    def __init__(self, operations: list[Operation]) -> None:
+        self.registers: defaultdict[str, RegisterVersions] = defaultdict(RegisterVersions)
+        self.violations: list[Violation] = []
+        self._operations_by_id = {operation.id: operation for operation in operations}
+        self._applied_ids: set[str] = set()
+        for operation in operations:
+            for access in operation.accesses:
+                self._add_access(operation, access)
+        for register in self.registers:
+            self._check_unobserved_versions(register)
+
+    def _add_access(self, operation: Operation, access: Access) -> None:
+        versions = self.registers[access.register]
+        if operation.outcome == "ok":
+            self._add_observation(operation, access)
+            if access.is_write:
+                self._assign_writer(access.register, access.version + 1, operation)
+                versions.deadlines[access.version + 1] = access.new_deadline
+        elif operation.outcome == "unknown" and access.is_write:
+            versions.unknown_writes.append(operation)
+
+    def _add_observation(self, reader: Operation, access: Access) -> None:
+        if access.version == 0 and access.writer_id is None:
+            return
+        state = f"{access.register} has version={access.version}, writer_id={access.writer_id}"
+        writer = self._operations_by_id.get(access.writer_id or "")
+        if writer is None or not any(
+            write.is_write and write.register == access.register for write in writer.accesses
+        ):
+            self.violations.append(Violation("unexplained_write", state, [reader]))
+            return
+        if writer.outcome == "refused":
+            self.violations.append(Violation("refused_write_applied", state, [writer, reader]))
+        if access.version == 0:
+            self.violations.append(Violation("partial_transaction", state, [writer, reader]))
+        else:
+            self._assign_writer(access.register, access.version, writer)
+
+    def _assign_writer(self, register: str, version: int, writer: Operation) -> None:
+        versions = self.registers[register]
+        versions.last_version = max(versions.last_version, version)
+        self._applied_ids.add(writer.id)
+        if (other_writer := versions.writers.setdefault(version, writer)) is not writer:
+            message = f"two operations wrote version {version} of {register}"
+            self.violations.append(Violation("lost_write", message, [other_writer, writer]))
+        other_version = versions.versions_by_writer_id.setdefault(writer.id, version)
+        if other_version != version:
+            message = f"one operation wrote versions {other_version} and {version} of {register}"
+            self.violations.append(Violation("duplicate_write", message, [writer]))
+
+    def _check_unobserved_versions(self, register: str) -> None:
+        """Compares the versions that nobody read with the writes that could explain them."""
+        versions = self.registers[register]
+        unobserved_count = versions.last_version - len(versions.writers)
+        candidates = [
+            write
+            for write in versions.unknown_writes
+            if write.id not in versions.versions_by_writer_id
+        ]
+        applied_candidates = [write for write in candidates if write.id in self._applied_ids]
+        if unobserved_count > len(candidates):
+            message = f"{unobserved_count} versions of {register} have no known writer"
+            self.violations.append(Violation("unexplained_write", message, candidates))
+        if unobserved_count < len(applied_candidates):
+            message = f"{register} lacks a write that other registers have"
+            self.violations.append(Violation("partial_transaction", message, applied_candidates))

@@ -1,0 +1,63 @@
+"""Generates random requests on a small, contended set of registers."""
+
+import random
+
+from checker.registers import HOLD_SUFFIX, HoldAction, Request, Write
+from checker.resp import Command
+from checker.routing import Router
+from checker.slots import SLOT_COUNT, make_key
+
+# Half of the registers lie in the slots that the transfer worker moves.
+MOVING_SLOTS = range(300)
+MAX_REGISTERS_PER_REQUEST = 4
+MAX_HOLD_DURATION_MS = 250
+HOLD_ACTIONS: list[HoldAction] = ["create", "create", "renew", "renew", "release", "keep"]
+
+
+class Workload:
+    """The registers of one run. Recorders with equal arguments share the same registers."""
+
+    def __init__(self, run_id: str, register_count: int) -> None:
+        self.key_prefix = f"checker:{run_id}"
+        self.slots_by_register: dict[str, int] = {}
+        for index in range(register_count):
+            slots = MOVING_SLOTS if index % 2 == 0 else range(SLOT_COUNT)
+            slot = slots[index * len(slots) // register_count]
+            self.slots_by_register[make_key(slot, f"{self.key_prefix}:{index}")] = slot
+        self.registers = list(self.slots_by_register)
+        # The registers that each import creates. Requests only read them.
+        self.import_register_groups: list[list[str]] = []
+
+    def generate_request(self, generator: random.Random, router: Router) -> Request:
+        if self.import_register_groups and generator.random() < 0.1:
+            group = generator.choice(self.import_register_groups[-2:])
+            return Request(generator.sample(group, MAX_REGISTERS_PER_REQUEST))
+        request = Request(self._choose_registers(generator, router))
+        if generator.random() < 0.15:
+            request.listing = self._generate_listing(generator)
+        if generator.random() < 0.35:
+            for register in request.registers[: generator.randint(1, MAX_REGISTERS_PER_REQUEST)]:
+                duration_ms = generator.randint(1, MAX_HOLD_DURATION_MS)
+                request.writes[register] = Write(generator.choice(HOLD_ACTIONS), duration_ms)
+            request.rolls_back = generator.random() < 0.05
+        elif request.listing is None:
+            request.is_transaction = generator.random() < 0.5
+        return request
+
+    def _choose_registers(self, generator: random.Random, router: Router) -> list[str]:
+        """Chooses registers of one shard, or rarely of any shards, which must then be refused."""
+        registers = list(dict.fromkeys(generator.choices(self.registers, k=8)))
+        if generator.random() < 0.98:
+            shards = [router.get_shard(self.slots_by_register[name]) for name in registers]
+            registers = [name for index, name in enumerate(registers) if shards[index] == shards[0]]
+        return registers[: generator.randint(1, MAX_REGISTERS_PER_REQUEST)]
+
+    def _generate_listing(self, generator: random.Random) -> Command:
+        pattern = f"{self.key_prefix}:*{HOLD_SUFFIX}"
+        listings: list[Command] = [
+            ["KEYS", pattern],
+            ["RANDOMKEY", "MATCH", pattern],
+            ["SCAN", 0, "MATCH", pattern, "COUNT", 1000],
+        ]
+        # The first two may visit every key of the node.
+        return generator.choices(listings, weights=[1, 1, 8])[0]
