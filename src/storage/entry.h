@@ -1,50 +1,123 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
-#include <functional>
-#include <optional>
 #include <string_view>
 
+#include "storage/collection_view.h"
+#include "storage/storage_context.h"
+#include "util/byte_codec.h"
 #include "util/byte_size.h"
 #include "util/clock.h"
-#include "util/random.h"
 
 namespace slotkv {
 
-// Limits that callers of the storage primitives enforce.
+// Limits that callers of the storage primitives enforce. kMaxValueBytes also bounds each field
+// name, member and list item.
 inline constexpr size_t kMaxKeyBytes = 64 * kKiB - 1;
 inline constexpr size_t kMaxValueBytes = 64 * kMiB;
 
-enum class ValueType : uint8_t { kString, kHash };
+// The values are part of the effect format.
+enum class ValueType : uint8_t { kString, kHash, kSet, kSortedSet, kList };
 
-struct HashField {
-  std::string_view name;
-  std::string_view value;
-};
-
-// Read access to a hash. Valid until the next mutation of the keyspace.
-class HashView {
- public:
-  size_t count_fields() const;
-  std::optional<std::string_view> find_field(std::string_view name) const;
-  void visit_fields(const std::function<void(HashField)>& visitor) const;
-  // Visits about `count` fields and returns the next cursor, or zero at the end.
-  uint64_t scan_fields(uint64_t cursor, size_t count,
-                       const std::function<void(HashField)>& visitor) const;
-  HashField sample_field(Random& random) const;
-};
+class LargeCollection;
+class LargeString;
 
 // A stored key with its value and deadline. Valid until the next mutation of the keyspace.
+//
+// One allocation holds a 6-byte header, the deadline if there is one, the key and the payload. The
+// payload of an inline entry is a string or a packed collection, and never changes. That of a large
+// entry points to a LargeString or LargeCollection. Large collections store elements as entries.
 class Entry {
  public:
-  std::string_view get_key() const;
-  ValueType get_type() const;
-  UnixTime get_deadline() const;  // kNoDeadline for a persistent key.
-  size_t get_memory_bytes() const;
+  Entry(const Entry&) = delete;
+  Entry& operator=(const Entry&) = delete;
+
+  std::string_view get_key() const { return {get_key_data(), get_flags() >> kKeySizeShift}; }
+  ValueType get_type() const { return static_cast<ValueType>(get_flags() & kTypeMask); }
+  // Returns kNoDeadline for a persistent key.
+  UnixTime get_deadline() const {
+    return (get_flags() & kDeadlineFlag) == 0 ? kNoDeadline
+                                              : make_unix_time(load_fixed<int64_t>(get_body()));
+  }
+  // The one expiry predicate.
+  bool is_expired(UnixTime now) const { return get_deadline() <= now; }
+  size_t get_memory_bytes() const {
+    return SlabAllocator::get_block_bytes(get_size()) + (is_large() ? get_large_value_bytes() : 0);
+  }
 
   // Each requires the matching type.
-  std::string_view get_string() const;
-  HashView get_hash() const;
+  std::string_view get_string() const { return is_large() ? view_large_string() : get_payload(); }
+  HashView get_hash() const { return HashView(*this); }
+  SetView get_set() const { return SetView(*this); }
+  SortedSetView get_sorted_set() const { return SortedSetView(*this); }
+  ListView get_list() const { return ListView(*this); }
+
+  bool is_large() const { return (get_flags() & kLargeFlag) != 0; }
+
+  // The remaining functions are for the storage layer.
+
+  static Entry* create_string(StorageContext& context, std::string_view key, std::string_view value,
+                              UnixTime deadline);
+  static Entry* create_inline(StorageContext& context, ValueType type, std::string_view key,
+                              std::string_view payload, UnixTime deadline);
+  // The value starts empty.
+  static Entry* create_large(StorageContext& context, ValueType type, std::string_view key,
+                             UnixTime deadline);
+  // A large collection must have been drained.
+  static void destroy_entry(StorageContext& context, Entry* entry);
+
+  std::string_view get_payload() const {
+    const std::string_view key = get_key();
+    return {key.data() + key.size(), load_fixed<uint16_t>(&header_[sizeof(uint32_t)])};
+  }
+  CollectionElement get_element() const { return {get_key(), get_string()}; }
+
+  // Each requires a large entry.
+  LargeString& get_large_string() { return *get_large_value<LargeString>(); }
+  LargeCollection& get_large_collection() { return *get_large_value<LargeCollection>(); }
+  const LargeCollection& get_large_collection() const {
+    return *get_large_value<LargeCollection>();
+  }
+  void overwrite_deadline(UnixTime deadline);
+
+ private:
+  static constexpr uint32_t kTypeMask = 7;
+  static constexpr uint32_t kDeadlineFlag = sizeof(int64_t);  // Also the size of the field.
+  static constexpr uint32_t kLargeFlag = 16;
+  static constexpr uint32_t kKeySizeShift = 5;
+
+  Entry() = default;
+
+  static Entry* create_entry(StorageContext& context, uint32_t flags, std::string_view key,
+                             std::string_view payload, UnixTime deadline);
+
+  uint32_t get_flags() const { return load_fixed<uint32_t>(header_.data()); }
+  const char* get_body() const { return reinterpret_cast<const char*>(this) + sizeof(Entry); }
+  const char* get_key_data() const { return get_body() + (get_flags() & kDeadlineFlag); }
+  size_t get_size() const {
+    return sizeof(Entry) + (get_flags() & kDeadlineFlag) + get_key().size() + get_payload().size();
+  }
+  template <typename Value>
+  Value* get_large_value() const {
+    return std::bit_cast<Value*>(load_fixed<uintptr_t>(get_payload().data()));
+  }
+  size_t get_large_value_bytes() const;
+  std::string_view view_large_string() const;
+
+  std::array<char, 6> header_;  // 32 bits of flags and key size, then 16 bits of payload size.
 };
+
+// The empty statement keeps GCC from deleting calls to a function that only prefetches.
+inline void prefetch_line(const void* address) {
+  __builtin_prefetch(address);
+  asm volatile("");
+}
+
+// Starts loading the header, deadline and key of `entry`, and a short value.
+inline void prefetch_entry_bytes(const Entry* entry) {
+  prefetch_line(entry);
+  prefetch_line(reinterpret_cast<const char*>(entry) + 55);
+}
 
 }  // namespace slotkv

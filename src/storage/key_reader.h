@@ -25,11 +25,20 @@ struct KeyFilter {
 // is expired if its deadline is at or before `now`. Cheap to construct.
 class KeyReader {
  public:
-  KeyReader(const Keyspace& keyspace, UnixTime now);
+  KeyReader(const Keyspace& keyspace, UnixTime now) : keyspace_(keyspace), now_(now) {}
 
   // Returns null if the key is absent or expired.
-  const Entry* find_key(const SlotKey& key);
+  const Entry* find_key(const SlotKey& key) {
+    const Entry* entry = find_stored_entry(key);
+    if (entry == nullptr || !check_liveness(*entry)) {
+      return nullptr;
+    }
+    dependency_.earliest_live = std::min(dependency_.earliest_live, entry->get_deadline());
+    return entry;
+  }
 
+  // Both are exact. They take time proportional to the keys that have expired since the expiry
+  // index last advanced.
   uint64_t count_keys();
   uint64_t count_keys_in_slot(Slot slot);
 
@@ -44,7 +53,39 @@ class KeyReader {
   // Samples uniformly among the matching live keys. Returns null only if there is none.
   const Entry* sample_key(const KeyFilter& filter, Random& random);
 
-  const ExpiryDependency& get_expiry_dependency() const;
+  const ExpiryDependency& get_expiry_dependency() const { return dependency_; }
+
+ protected:
+  KeyReader(const Keyspace& keyspace, UnixTime now, StagingId staging_id)
+      : keyspace_(keyspace), now_(now), staging_id_(staging_id) {}
+
+  StagingId get_staging_id() const { return staging_id_; }
+  // The result may be expired.
+  const Entry* find_stored_entry(const SlotKey& key) const {
+    return get_tables().find_entry(staging_id_, key);
+  }
+  // Returns whether `entry` is live, and otherwise records the dependency on its deadline.
+  bool check_liveness(const Entry& entry) {
+    if (!entry.is_expired(now_) || staging_id_) [[likely]] {
+      return true;
+    }
+    dependency_.latest_expired = std::max(dependency_.latest_expired, entry.get_deadline());
+    return false;
+  }
+
+ private:
+  friend class KeyWatch;
+
+  const TableStore& get_tables() const { return keyspace_.state_.tables; }
+  void depend_on_marks();
+  uint64_t scan_table(const EntryTable& table, uint64_t position, size_t& count,
+                      const KeyFilter& filter, std::vector<const Entry*>& entries);
+  const Entry* sample_key_by_scan(const KeyFilter& filter, Random& random);
+
+  const Keyspace& keyspace_;
+  UnixTime now_;
+  StagingId staging_id_;
+  ExpiryDependency dependency_;
 };
 
 }  // namespace slotkv

@@ -12,11 +12,27 @@ class KeyWatch {
   KeyWatch& operator=(KeyWatch&& other) noexcept;
   ~KeyWatch();
 
-  std::string_view get_key() const;
+  std::string_view get_key() const { return key_.get_name(); }
 
   // Returns whether, since construction, the key was written, deleted, flushed, imported or has
   // expired, its slot has left the shard, or sealed batches were rolled back.
-  bool has_changed(KeyReader& reader) const;
+  bool has_changed(KeyReader& reader) const { return observe_key(reader) != observation_; }
+
+ private:
+  struct Observation {
+    uint64_t generation = 0;
+    uint64_t version = 0;
+    bool is_live = false;
+
+    friend bool operator==(const Observation&, const Observation&) = default;
+  };
+
+  Observation observe_key(KeyReader& reader) const;
+
+  WatchRegistry* registry_;  // Null after a move.
+  const WatchRegistry::WatchedKey* watched_key_;
+  SlotKey key_;  // Points into watched_key_.
+  Observation observation_;
 };
 
 }  // namespace slotkv

@@ -15,7 +15,8 @@ class KeyWriter : public KeyReader {
  public:
   // With a nonzero `staging_id`, find_key and the primitives address that staging area, and the
   // keyspace-wide operations must not be called.
-  KeyWriter(Keyspace& keyspace, UnixTime now, StagingId staging_id = {});
+  KeyWriter(Keyspace& keyspace, UnixTime now, StagingId staging_id = {})
+      : KeyReader(keyspace, now, staging_id), keyspace_(keyspace) {}
 
   // Creates the key or replaces its value, whatever its type.
   void set_string(const SlotKey& key, std::string_view value, UnixTime deadline);
@@ -37,8 +38,30 @@ class KeyWriter : public KeyReader {
   // whether the field existed.
   bool delete_hash_field(const SlotKey& key, std::string_view name);
 
+  // These follow the rules of the hash primitives. Adding an existing set member changes nothing.
+  bool add_set_member(const SlotKey& key, std::string_view name);
+  bool delete_set_member(const SlotKey& key, std::string_view name);
+  // `score` must not be NaN.
+  bool set_sorted_set_score(const SlotKey& key, std::string_view name, double score);
+  bool delete_sorted_set_member(const SlotKey& key, std::string_view name);
+
+  // The key must be a live list, or not live, which creates a list. `index` is at most its length.
+  void insert_list_item(const SlotKey& key, size_t index, std::string_view item);
+  // For both, the key must be a live list that has the indexes. Erasing every item deletes the key.
+  void set_list_item(const SlotKey& key, size_t index, std::string_view item);
+  void erase_list_items(const SlotKey& key, size_t index, size_t count);
+
   // Empties every stable slot. No slot may be migrating.
   void delete_all_keys();
+
+ private:
+  // Returns whether the effect added an element.
+  bool execute_effect(const SlotKey& key, Effect&& effect);
+  void delete_expired_key(const SlotKey& key);
+  bool set_element(const SlotKey& key, ValueType type, CollectionElement element);
+  bool delete_element(const SlotKey& key, ValueType type, std::string_view name);
+
+  Keyspace& keyspace_;
 };
 
 }  // namespace slotkv

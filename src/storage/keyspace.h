@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "storage/effect.h"
+#include "storage/keyspace_state.h"
 #include "storage/slot_key.h"
 #include "storage/slot_status.h"
 #include "util/clock.h"
@@ -26,22 +28,13 @@ struct MemoryUsage {
   }
 };
 
-// Physical counters. They include expired keys that are not reclaimed yet.
-struct KeyCounters {
-  uint64_t key_count = 0;
-  uint64_t expiring_key_count = 0;
-  uint64_t memory_bytes = 0;
-};
-
-enum class MergePolicy : uint8_t { kKeepLiveKeys, kReplaceLiveKeys };
-
 // A position in the open batch.
 struct Savepoint {
   size_t effect_bytes = 0;
   size_t undo_count = 0;
 };
 
-using RecordMap = std::map<std::string, std::string, std::less<>>;
+class SlotStream;
 
 // The whole replicated state of a shard: served keys, staging areas, slot statuses and control
 // records. Performs no I/O and is not thread-safe.
@@ -55,26 +48,41 @@ class Keyspace {
   Keyspace& operator=(const Keyspace&) = delete;
   ~Keyspace();
 
-  const KeyHasher& get_hasher() const;
-  const SlotStatus& get_slot_status(Slot slot) const;
-  size_t count_slots(SlotState state) const;
+  const KeyHasher& get_hasher() const { return state_.context.hasher; }
+  const SlotStatus& get_slot_status(Slot slot) const { return state_.tables.get_slot_status(slot); }
+  size_t count_slots(SlotState state) const { return state_.tables.count_slots(state); }
   // Control records: small named values in which the upper layers keep their replicated state.
-  const RecordMap& get_records() const;
+  const RecordMap& get_records() const { return state_.records; }
 
   // All of these take constant time.
-  MemoryUsage get_memory_usage() const;
-  KeyCounters get_served_counters() const;
+  MemoryUsage get_memory_usage() const {
+    return {.served_bytes = get_served_counters().memory_bytes,
+            .staged_bytes = state_.tables.get_staged_bytes(),
+            .dropped_staged_bytes = state_.undo_log.get_dropped_staged_bytes(),
+            .dropped_served_bytes = state_.undo_log.get_dropped_served_bytes()};
+  }
+  KeyCounters get_served_counters() const { return state_.tables.get_served_counters(); }
   KeyCounters get_slot_counters(Slot slot) const;
-  KeyCounters get_staging_counters(StagingId staging_id) const;
+  KeyCounters get_staging_counters(StagingId staging_id) const {
+    return state_.tables.get_staging_counters(staging_id);
+  }
 
   // The two prefetch stages of a lookup. Run each over many keys before the next. Any slot is
   // valid.
-  void prefetch_bucket(const SlotKey& key) const;
-  void prefetch_entry(const SlotKey& key) const;
+  void prefetch_bucket(const SlotKey& key) const {
+    if (const EntryTable* table = state_.tables.find_served_table(key.get_slot())) {
+      prefetch_line(&table->get_home_bucket(key.get_hash()));
+    }
+  }
+  void prefetch_entry(const SlotKey& key) const {
+    if (const EntryTable* table = state_.tables.find_served_table(key.get_slot())) {
+      table->get_home_bucket(key.get_hash()).prefetch_match(key.get_hash());
+    }
+  }
 
   // Primitives.
 
-  // Changing a slot to kAbsent drops its served keys in constant time.
+  // Changing a slot to kAbsent or kReserved drops its served keys in constant time.
   void set_slot_status(Slot slot, const SlotStatus& status);
   // Moves the staged keys of the stable `slot` into the served keyspace, in time proportional to
   // the smaller side. A served key that is expired at `now` never wins.
@@ -84,16 +92,21 @@ class Keyspace {
   void delete_record(std::string_view name);
   // Deletes up to `max_key_count` expired keys of stable slots. Returns whether more may be due.
   bool reclaim_expired_keys(UnixTime now, size_t max_key_count);
+  // Returns a time at or before the next one at which reclaim_expired_keys has work, or
+  // kNoDeadline.
+  UnixTime get_next_reclaim_time() const;
 
   // Batches.
 
-  Savepoint get_savepoint() const;
+  Savepoint get_savepoint() const {
+    return {open_effects_.size(), state_.undo_log.count_open_records()};
+  }
   void roll_back_to(const Savepoint& savepoint);
-  std::string_view get_open_effects() const;
+  std::string_view get_open_effects() const { return open_effects_.get_view(); }
   // Closes the open batch, which may be empty, and forwards its effects to the open streams.
   void seal_batch();
   // Discards the undo records of the oldest sealed batch.
-  void confirm_oldest_batch();
+  void confirm_oldest_batch() { state_.undo_log.confirm_oldest_batch(); }
   // Undoes every unconfirmed batch and breaks all open streams.
   void roll_back_batches();
 
@@ -106,12 +119,18 @@ class Keyspace {
   // Returns to the initial state, without effects. Breaks open streams and signals all watches.
   void clear();
 
-  // Performs about `max_steps` steps of deferred freeing and table resizing, each comparable to
-  // one key operation. Returns whether work remains.
-  bool run_maintenance(size_t max_steps);
+  // Performs about `max_steps` steps of deferred freeing, each comparable to one key operation.
+  // Returns whether work remains.
+  bool run_maintenance(size_t max_steps) { return state_.undo_log.free_garbage(max_steps); }
+  // Advances the expiry index to `now` by about `max_steps` steps, without changing replicated
+  // state, so that KeyReader::count_keys need not catch up. For replicas: reclaim_expired_keys
+  // includes it. Returns whether work remains.
+  bool mark_expired_keys(UnixTime now, size_t max_steps) const {
+    return !state_.tables.mark_expired_keys(now, max_steps);
+  }
 
   // Each returns what changed, by any means including rollback and clear, since its last call.
-  std::vector<Slot> take_changed_slots();
+  std::vector<Slot> take_changed_slots() { return state_.tables.take_changed_slots(); }
   std::vector<std::string> take_changed_records();
 
   // For tests and diagnostics. Both take time proportional to the data.
@@ -120,6 +139,26 @@ class Keyspace {
   Status verify_invariants() const;
   // Returns a digest of the replicated state that is independent of hash seed and encodings.
   uint64_t compute_digest() const;
+
+ private:
+  friend class KeyReader;
+  friend class KeyWatch;
+  friend class KeyWriter;
+  friend class SlotStream;
+
+  // Each adds `effect` to the open batch and applies it. The first returns whether that added an
+  // element.
+  bool execute_key_effect(const Effect& effect, const SlotKey& key);
+  void execute_structural_effect(const Effect& effect);
+
+  Status stage_effect(const SlotSet& slots, const Effect& effect,
+                      const std::optional<SlotKey>& key);
+  void forward_effect(const Effect& effect, const std::optional<SlotKey>& key);
+
+  KeyspaceState state_;
+  ByteBuffer open_effects_;
+  std::vector<SlotStream*> streams_;
+  std::vector<const Entry*> reclaimed_entries_;  // Kept for its capacity.
 };
 
 }  // namespace slotkv

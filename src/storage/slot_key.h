@@ -9,8 +9,8 @@
 
 namespace slotkv {
 
-// A key together with its slot and table hash. Only KeyHasher and a slot's own table construct one,
-// so a key cannot be looked up in another key's slot. Does not own the key's bytes.
+// A key together with its slot and table hash. Only KeyHasher constructs one, so a key cannot be
+// looked up in another key's slot. Does not own the key's bytes.
 class SlotKey {
  public:
   std::string_view get_name() const { return {data_, size_}; }
@@ -19,7 +19,6 @@ class SlotKey {
 
  private:
   friend class KeyHasher;
-  friend class SlotTable;
 
   SlotKey(std::string_view name, Slot slot, uint64_t hash)
       : data_(name.data()), hash_(hash), size_(static_cast<uint32_t>(name.size())), slot_(slot) {}

@@ -13,6 +13,10 @@ enum class SlotState : uint8_t {
   kReserved,   // Owned and empty. Nothing is served until an import commits.
 };
 
+constexpr bool can_hold_keys(SlotState state) {
+  return state == SlotState::kStable || state == SlotState::kMigrating;
+}
+
 // What this shard's log says about a slot.
 struct SlotStatus {
   SlotState state = SlotState::kAbsent;

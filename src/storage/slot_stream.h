@@ -1,6 +1,12 @@
 #pragma once
 
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
 #include "storage/keyspace.h"
+#include "storage/value_encoder.h"
 #include "util/byte_buffer.h"
 
 namespace slotkv {
@@ -26,14 +32,56 @@ class SlotStream {
   // Appends about `target_bytes` of whole effects: the backlog first, then keys at the cursor.
   void read_chunk(size_t target_bytes, ByteBuffer& chunk);
 
-  bool has_copied_all_keys() const;
+  bool has_copied_all_keys() const { return phase_ == Phase::kFinished && !is_broken_; }
   // Forwarded effects that were not read yet.
-  size_t get_backlog_bytes() const;
+  size_t get_backlog_bytes() const { return backlog_.size(); }
   bool is_caught_up() const { return has_copied_all_keys() && get_backlog_bytes() == 0; }
 
   // A broken stream must be discarded: the keyspace was rolled back or cleared, a streamed slot has
-  // left, or the backlog exceeded `max_backlog_bytes`.
-  bool is_broken() const;
+  // left or received published keys, or the backlog exceeded `max_backlog_bytes`.
+  bool is_broken() const { return is_broken_; }
+
+ private:
+  friend class Keyspace;
+
+  // The first two repeat for each slot. A stream of `slots` has only kKeys and kFinished.
+  enum class Phase : uint8_t { kSlotStatus, kKeys, kRecords, kFinished };
+
+  bool is_copying_slot(Slot slot) const { return phase_ == Phase::kKeys && slot == table_id_.slot; }
+  bool has_reached_slot(Slot slot) const {
+    return phase_ > Phase::kKeys || slot < table_id_.slot || is_copying_slot(slot);
+  }
+
+  void read_backlog(size_t target_bytes, ByteBuffer& chunk);
+  void seek_slot(size_t first_index);
+  void copy_slot_status(ByteBuffer& chunk);
+  void copy_next_keys(size_t target_bytes, ByteBuffer& chunk);
+  void copy_partial_value(size_t target_bytes, ByteBuffer& chunk);
+  void copy_next_record(ByteBuffer& chunk);
+
+  // These read only the cursor, since the keyspace may already reflect later effects.
+  void forward_effect(const Effect& effect, const std::optional<SlotKey>& key);
+  void forward_key_effect(const Effect& effect, const SlotKey& key);
+  void forward_to_slot_receiver(const Effect& effect);
+  void forward_to_state_receiver(const Effect& effect);
+  void forward_structural_effect(const Effect& effect, bool drops_current_table);
+  void mark_broken();
+
+  Keyspace& keyspace_;
+  std::optional<SlotSet> slots_;  // Absent for a stream of the whole state.
+  size_t max_backlog_bytes_;
+  ByteBuffer backlog_;
+  bool is_broken_ = false;
+
+  // The cursor.
+  Phase phase_ = Phase::kSlotStatus;
+  TableId table_id_;
+  uint64_t position_ = 0;
+  // The large values before position_ that the receiver does not have whole yet.
+  std::map<std::string, LargeValueEncoder, std::less<>> partial_values_;
+  std::string next_record_name_;
+
+  std::vector<const Entry*> entries_;  // Kept for its capacity.
 };
 
 }  // namespace slotkv

@@ -1,0 +1,68 @@
+#pragma once
+
+// The redo format of the log, checkpoints and migration streams. docs/storage.md specifies it.
+
+#include <cstdint>
+#include <string_view>
+
+#include "storage/entry.h"
+#include "storage/slot_status.h"
+#include "util/byte_codec.h"
+
+namespace slotkv {
+
+enum class MergePolicy : uint8_t { kKeepLiveKeys, kReplaceLiveKeys };
+
+// The values are stored on disk. A new format adds kinds and never changes existing ones.
+enum class EffectKind : uint8_t {
+  // Effects on one key.
+  kSetString = 1,
+  kSetCollection = 2,
+  kDeleteKey = 3,
+  kSetDeadline = 4,
+  kWriteStringRange = 5,
+  kSetElement = 6,
+  kDeleteElement = 7,
+  kInsertListItem = 8,
+  kEraseListItems = 9,
+  // Structural effects.
+  kSetSlotStatus = 10,
+  kPublishStagedSlot = 11,
+  kDropStagedSlot = 12,
+  kDropStaging = 13,
+  kDropSlotTables = 14,
+  kDeleteAllKeys = 15,
+  kSetRecord = 16,
+  kDeleteRecord = 17,
+};
+
+// A decoded effect. Each kind uses a few of the fields. Does not own its bytes.
+struct Effect {
+  EffectKind kind = EffectKind::kSetString;
+  ValueType type = ValueType::kString;
+  MergePolicy policy = MergePolicy::kKeepLiveKeys;
+  Slot slot;
+  StagingId staging_id;
+  std::string_view key;
+  std::string_view name;  // Of an element or control record, or a list item.
+  std::string_view value;
+  uint64_t index = 0;  // Into a string or list.
+  uint64_t count = 0;
+  UnixTime time = kNoDeadline;  // A key's deadline, or the instant of a publication.
+  SlotStatus status;
+
+  bool has_key() const { return kind <= EffectKind::kEraseListItems; }
+  std::optional<SlotKey> make_key(const KeyHasher& hasher) const {
+    return has_key() ? std::optional(hasher.make_key(key)) : std::nullopt;
+  }
+};
+
+void encode_effect(const Effect& effect, ByteBuffer& output);
+
+// Reads one effect from untrusted bytes. Returns false if it is malformed or exceeds a size limit.
+[[nodiscard]] bool decode_effect(ByteReader& reader, Effect& effect);
+
+// Calls `visitor` for each of the `effects`, which this process has encoded.
+void visit_effects(std::string_view effects, const std::function<void(const Effect&)>& visitor);
+
+}  // namespace slotkv

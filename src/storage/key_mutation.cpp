@@ -1,0 +1,303 @@
+#include "storage/large_collection.h"
+#include "storage/large_string.h"
+#include "storage/mutation.h"
+#include "storage/packed_collection.h"
+
+namespace slotkv {
+namespace {
+
+using enum MutationOutcome;
+
+// A range write copies a string of up to this size, and converts a longer one to a LargeString.
+constexpr size_t kMaxCopiedStringBytes = 512;
+
+// Applies one effect to one key. An inline entry is replaced by a modified copy. A large entry is
+// modified in place, and never becomes inline again.
+class KeyMutation {
+ public:
+  KeyMutation(KeyspaceState& state, const Effect& effect, const SlotKey& key)
+      : state_(state), effect_(effect), key_(key) {}
+
+  MutationOutcome apply_effect() {
+    switch (effect_.kind) {
+      case EffectKind::kSetString:
+        return replace_entry(
+            Entry::create_string(state_.context, effect_.key, effect_.value, effect_.time));
+      case EffectKind::kSetCollection:
+        return replace_entry(Entry::create_inline(state_.context, effect_.type, effect_.key,
+                                                  effect_.value, effect_.time));
+      case EffectKind::kDeleteKey:
+        return replace_entry(nullptr);
+      default:
+        return apply_partial_effect();
+    }
+  }
+
+ private:
+  using Iterator = PackedCollection::Iterator;
+
+  TableId get_table_id() const { return {key_.get_slot(), effect_.staging_id}; }
+  UnixTime get_deadline() const { return entry_ == nullptr ? kNoDeadline : entry_->get_deadline(); }
+  bool is_large() const { return entry_ != nullptr && entry_->is_large(); }
+  PackedCollection get_packed_collection() const {
+    return PackedCollection(entry_ == nullptr ? std::string_view() : entry_->get_payload());
+  }
+
+  MutationOutcome apply_partial_effect() {
+    entry_ = state_.tables.find_entry(effect_.staging_id, key_);
+    const bool can_create_key =
+        effect_.kind == EffectKind::kSetElement || effect_.kind == EffectKind::kInsertListItem;
+    if (entry_ == nullptr
+            ? !can_create_key
+            : effect_.kind != EffectKind::kSetDeadline && entry_->get_type() != effect_.type) {
+      return kInapplicable;
+    }
+    switch (effect_.kind) {
+      case EffectKind::kSetDeadline:
+        return set_deadline();
+      case EffectKind::kWriteStringRange:
+        return write_string_range();
+      case EffectKind::kSetElement:
+        return set_element();
+      case EffectKind::kDeleteElement:
+        return delete_element();
+      case EffectKind::kInsertListItem:
+        return insert_list_item();
+      default:
+        return erase_list_items();
+    }
+  }
+
+  MutationOutcome replace_entry(Entry* new_entry) {
+    Entry* old_entry =
+        state_.tables.exchange_entry(get_table_id(), effect_.key, key_.get_hash(), new_entry);
+    if (old_entry != new_entry) {
+      state_.undo_log.record_exchange(get_table_id(), key_.get_hash(), old_entry, new_entry);
+    }
+    entry_ = new_entry;
+    return kApplied;
+  }
+
+  // Calls `modify` with the large entry. It returns the function that reverts its change.
+  template <typename Function>
+  MutationOutcome modify_in_place(const Function& modify) {
+    const auto run_modification = [&tables = state_.tables, id = get_table_id(),
+                                   hash = key_.get_hash(), entry = entry_](const auto& function) {
+      tables.modify_table(id, [&](EntryTable& table) {
+        table.modify_entry(*entry, hash, [&] { function(*entry); });
+      });
+    };
+    run_modification([&](Entry& entry) {
+      state_.undo_log.record_action(
+          [run_modification, undo = modify(entry)] { run_modification(undo); });
+    });
+    return kApplied;
+  }
+
+  Entry* create_element(CollectionElement element) {
+    return Entry::create_string(state_.context, element.name, element.value, kNoDeadline);
+  }
+
+  // Replaces the inline or absent entry with an equal large one.
+  void convert_to_large() {
+    Entry* entry = Entry::create_large(state_.context, effect_.type, effect_.key, get_deadline());
+    if (effect_.type == ValueType::kString) {
+      entry->get_large_string().write_range(0, entry_->get_payload());
+    } else {
+      LargeCollection& collection = entry->get_large_collection();
+      for (const CollectionElement element : get_packed_collection()) {
+        if (effect_.type == ValueType::kList) {
+          collection.insert_item(collection.count_elements(), create_element(element));
+        } else {
+          collection.exchange_element(element.name, create_element(element));
+        }
+      }
+    }
+    replace_entry(entry);
+  }
+
+  // Removes the packed elements [first, last), and inserts the effect's element before `insertion`
+  // if that is given. If the result would exceed the packed encoding, converts the unchanged
+  // collection to a large one instead and returns false.
+  bool splice_packed_collection(Iterator first, Iterator last, std::optional<Iterator> insertion) {
+    PackedCollectionBuilder builder;
+    const auto append_range = [&](Iterator begin, Iterator end) {
+      if (insertion && insertion->get_data() <= end.get_data()) {
+        builder.append_range(std::exchange(begin, *insertion), *insertion);
+        builder.append_element({effect_.name, effect_.value});
+        insertion.reset();
+      }
+      builder.append_range(begin, end);
+    };
+    append_range(get_packed_collection().begin(), first);
+    append_range(last, get_packed_collection().end());
+    if (builder.has_overflowed()) {
+      convert_to_large();
+      return false;
+    }
+    replace_entry(builder.get_bytes().empty()
+                      ? nullptr
+                      : Entry::create_inline(state_.context, effect_.type, effect_.key,
+                                             builder.get_bytes(), get_deadline()));
+    return true;
+  }
+
+  MutationOutcome set_deadline() {
+    if (!is_large()) {
+      return replace_entry(Entry::create_inline(state_.context, entry_->get_type(), effect_.key,
+                                                entry_->get_payload(), effect_.time));
+    }
+    return modify_in_place([&](Entry& entry) {
+      const UnixTime old_deadline = entry.get_deadline();
+      entry.overwrite_deadline(effect_.time);
+      return [old_deadline](Entry& changed) { changed.overwrite_deadline(old_deadline); };
+    });
+  }
+
+  MutationOutcome write_string_range() {
+    const size_t offset = effect_.index;
+    const size_t old_size = entry_->get_string().size();
+    const size_t new_size = std::max(old_size, offset + effect_.value.size());
+    if (new_size <= kMaxCopiedStringBytes) {
+      std::array<char, kMaxCopiedStringBytes> buffer{};
+      std::ranges::copy(entry_->get_string(), buffer.data());
+      std::ranges::copy(effect_.value, buffer.data() + offset);
+      return replace_entry(Entry::create_string(state_.context, effect_.key,
+                                                {buffer.data(), new_size}, get_deadline()));
+    }
+    if (!is_large()) {
+      convert_to_large();
+    }
+    return modify_in_place([&](Entry& entry) {
+      std::string old_bytes(
+          entry.get_string().substr(std::min(offset, old_size), effect_.value.size()));
+      entry.get_large_string().write_range(offset, effect_.value);
+      return [offset, old_size, old_bytes = std::move(old_bytes)](Entry& changed) {
+        changed.get_large_string().write_range(offset, old_bytes);
+        changed.get_large_string().truncate_to(old_size);
+      };
+    });
+  }
+
+  // Returns whether the large collection had an element with the effect's name.
+  bool exchange_large_element(Entry* new_element) {
+    Entry* old_element = nullptr;
+    modify_in_place([&](Entry& entry) {
+      old_element = entry.get_large_collection().exchange_element(effect_.name, new_element);
+      return [&undo_log = state_.undo_log, origin = effect_.staging_id, old_element,
+              new_element](Entry& changed) {
+        const Entry* element = new_element != nullptr ? new_element : old_element;
+        changed.get_large_collection().exchange_element(element->get_key(), old_element);
+        if (new_element != nullptr) {
+          undo_log.discard_object(origin, new_element);
+        }
+      };
+    });
+    if (old_element != nullptr) {
+      state_.undo_log.retire_object(effect_.staging_id, old_element);
+    }
+    return old_element != nullptr;
+  }
+
+  MutationOutcome set_element() {
+    const CollectionElement element{effect_.name, effect_.value};
+    if (!is_large()) {
+      const PackedCollection packed = get_packed_collection();
+      const Iterator existing = packed.find_element(element.name);
+      const bool is_new = existing == packed.end();
+      const Iterator insertion =
+          effect_.type == ValueType::kSortedSet ? packed.find_lower_bound(element) : existing;
+      if (splice_packed_collection(existing, existing.skip_elements(is_new ? 0 : 1), insertion)) {
+        return is_new ? kAddedElement : kApplied;
+      }
+    }
+    return exchange_large_element(create_element(element)) ? kApplied : kAddedElement;
+  }
+
+  MutationOutcome delete_element() {
+    if (!is_large()) {
+      const Iterator existing = get_packed_collection().find_element(effect_.name);
+      if (existing == get_packed_collection().end()) {
+        return kInapplicable;
+      }
+      splice_packed_collection(existing, existing.skip_elements(1), std::nullopt);
+      return kApplied;
+    }
+    const LargeCollection& collection = entry_->get_large_collection();
+    if (collection.find_element(effect_.name) == nullptr) {
+      return kInapplicable;
+    }
+    if (collection.count_elements() == 1) {
+      return replace_entry(nullptr);
+    }
+    exchange_large_element(nullptr);
+    return kApplied;
+  }
+
+  MutationOutcome insert_list_item() {
+    const size_t index = effect_.index;
+    if (index > (entry_ == nullptr ? 0 : count_collection_elements(*entry_))) {
+      return kInapplicable;
+    }
+    if (!is_large()) {
+      const Iterator insertion = get_packed_collection().begin().skip_elements(index);
+      if (splice_packed_collection(insertion, insertion, insertion)) {
+        return kApplied;
+      }
+    }
+    return modify_in_place([&](Entry& entry) {
+      entry.get_large_collection().insert_item(index, create_element({effect_.name, {}}));
+      return [&undo_log = state_.undo_log, origin = effect_.staging_id, index](Entry& changed) {
+        undo_log.discard_object(origin, changed.get_large_collection().erase_item(index));
+      };
+    });
+  }
+
+  MutationOutcome erase_list_items() {
+    const size_t index = effect_.index;
+    const size_t item_count = count_collection_elements(*entry_);
+    if (effect_.count > item_count || index > item_count - effect_.count) {
+      return kInapplicable;
+    }
+    if (effect_.count == item_count) {
+      return replace_entry(nullptr);
+    }
+    if (!is_large()) {
+      const Iterator first = get_packed_collection().begin().skip_elements(index);
+      splice_packed_collection(first, first.skip_elements(effect_.count), std::nullopt);
+      return kApplied;
+    }
+    return modify_in_place([&](Entry& entry) {
+      std::vector<Entry*> items(effect_.count);
+      for (Entry*& item : items) {
+        item = entry.get_large_collection().erase_item(index);
+        state_.undo_log.retire_object(effect_.staging_id, item);
+      }
+      return [index, items = std::move(items)](Entry& changed) {
+        for (size_t offset = 0; offset < items.size(); ++offset) {
+          changed.get_large_collection().insert_item(index + offset, items[offset]);
+        }
+      };
+    });
+  }
+
+  KeyspaceState& state_;
+  const Effect& effect_;
+  const SlotKey& key_;
+  Entry* entry_ = nullptr;  // The key's present entry, for effects that change part of it.
+};
+
+}  // namespace
+
+MutationOutcome apply_key_effect(KeyspaceState& state, const Effect& effect, const SlotKey& key) {
+  if (!effect.staging_id && !can_hold_keys(state.tables.get_slot_status(key.get_slot()).state)) {
+    return kInapplicable;
+  }
+  const MutationOutcome outcome = KeyMutation(state, effect, key).apply_effect();
+  if (!effect.staging_id && effect.kind != EffectKind::kDeleteKey) {
+    state.watches.signal_key(key);
+  }
+  return outcome;
+}
+
+}  // namespace slotkv

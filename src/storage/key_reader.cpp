@@ -1,0 +1,128 @@
+#include "storage/key_reader.h"
+
+#include "util/glob.h"
+
+namespace slotkv {
+namespace {
+
+// The number of expired keys that sample_key draws before it marks all of them.
+constexpr size_t kMaxExpiredDrawCount = 64;
+
+bool has_unmarked_keys(const SlotSummary& summary) { return summary.unmarked_key_count > 0; }
+
+bool matches_filter(const Entry& entry, const KeyFilter& filter) {
+  return (!filter.type || entry.get_type() == *filter.type) &&
+         (!filter.pattern || matches_glob(*filter.pattern, entry.get_key()));
+}
+
+}  // namespace
+
+// Must precede every result that skips marked keys.
+void KeyReader::depend_on_marks() {
+  SLOTKV_CHECK(!staging_id_);
+  get_tables().validate_marks(now_);
+  dependency_.latest_expired =
+      std::max(dependency_.latest_expired, get_tables().get_latest_marked_deadline());
+}
+
+uint64_t KeyReader::count_keys() {
+  get_tables().mark_expired_keys(now_, SIZE_MAX);
+  depend_on_marks();
+  return get_tables().get_summary_tree().get_total().unmarked_key_count;
+}
+
+uint64_t KeyReader::count_keys_in_slot(Slot slot) {
+  get_tables().mark_expired_keys_in_slot(now_, slot);
+  depend_on_marks();
+  return get_tables().get_summary_tree().get_summary(slot).unmarked_key_count;
+}
+
+// Returns the next position, and subtracts the number of examined keys from `count`.
+uint64_t KeyReader::scan_table(const EntryTable& table, uint64_t position, size_t& count,
+                               const KeyFilter& filter, std::vector<const Entry*>& entries) {
+  const auto is_excluded = [&](const Entry* entry) {
+    return !check_liveness(*entry) || !matches_filter(*entry, filter);
+  };
+  while (position < kEndTablePosition && count > 0) {
+    const auto old_size = std::ssize(entries);
+    position = table.scan_entries(position, count, MarkedEntries::kSkip, entries);
+    count -= std::min(count, entries.size() - old_size);
+    entries.erase(std::remove_if(entries.begin() + old_size, entries.end(), is_excluded),
+                  entries.end());
+  }
+  return position;
+}
+
+// A cursor is slot * 2^32 + position, which is below 2^46.
+uint64_t KeyReader::scan_keys(uint64_t cursor, size_t count, const KeyFilter& filter,
+                              std::vector<const Entry*>& entries) {
+  depend_on_marks();
+  count = std::max<size_t>(count, 1);
+  const SlotSummaryTree& summaries = get_tables().get_summary_tree();
+  while (const auto slot =
+             summaries.find_next_slot(cursor / kEndTablePosition, has_unmarked_keys)) {
+    const uint64_t slot_cursor = slot->value * kEndTablePosition;
+    cursor = std::max(cursor, slot_cursor);
+    if (count == 0) {
+      return cursor;
+    }
+    cursor = slot_cursor + scan_table(*get_tables().find_served_table(*slot), cursor - slot_cursor,
+                                      count, filter, entries);
+  }
+  return 0;
+}
+
+uint64_t KeyReader::scan_slot(Slot slot, uint64_t cursor, size_t count, const KeyFilter& filter,
+                              std::vector<const Entry*>& entries) {
+  depend_on_marks();
+  const EntryTable* table = get_tables().find_served_table(slot);
+  if (table == nullptr) {
+    return 0;
+  }
+  count = std::max<size_t>(count, 1);
+  cursor = scan_table(*table, cursor, count, filter, entries);
+  return cursor < kEndTablePosition ? cursor : 0;
+}
+
+// Rejection sampling is uniform whenever it succeeds. It gives way to a scan once it has cost about
+// half as much as one.
+const Entry* KeyReader::sample_key(const KeyFilter& filter, Random& random) {
+  depend_on_marks();
+  const SlotSummaryTree& summaries = get_tables().get_summary_tree();
+  const SlotSummary& total = summaries.get_total();
+  size_t expired_count = 0;
+  size_t mismatch_count = 0;
+  while (mismatch_count * 32 < total.unmarked_key_count) {
+    const Slot slot = summaries.find_slot_by_rank(random.draw_below(total.unmarked_key_count));
+    const Entry* entry = get_tables().find_served_table(slot)->sample_unmarked_entry(random);
+    if (!check_liveness(*entry)) {
+      if (++expired_count == kMaxExpiredDrawCount) {
+        count_keys();
+      }
+    } else if (matches_filter(*entry, filter)) {
+      return entry;
+    } else {
+      ++mismatch_count;
+    }
+  }
+  return sample_key_by_scan(filter, random);
+}
+
+const Entry* KeyReader::sample_key_by_scan(const KeyFilter& filter, Random& random) {
+  constexpr size_t kScanCount = 4096;
+  const Entry* sample = nullptr;
+  std::vector<const Entry*> entries;
+  uint64_t match_count = 0;
+  uint64_t cursor = 0;
+  do {
+    entries.clear();
+    cursor = scan_keys(cursor, kScanCount, filter, entries);
+    match_count += entries.size();
+    if (const uint64_t index = random.draw_below(match_count); index < entries.size()) {
+      sample = entries[index];
+    }
+  } while (cursor != 0);
+  return sample;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,136 @@
+#include "storage/key_writer.h"
+
+#include "storage/packed_collection.h"
+#include "storage/value_encoder.h"
+
+namespace slotkv {
+
+bool KeyWriter::execute_effect(const SlotKey& key, Effect&& effect) {
+  effect.staging_id = get_staging_id();
+  effect.key = key.get_name();
+  return keyspace_.execute_key_effect(effect, key);
+}
+
+// Effects never consult a clock, so one that extends a collection must not find an expired key.
+void KeyWriter::delete_expired_key(const SlotKey& key) {
+  const Entry* entry = find_stored_entry(key);
+  if (entry != nullptr && !check_liveness(*entry)) {
+    execute_effect(key, {.kind = EffectKind::kDeleteKey});
+  }
+}
+
+void KeyWriter::set_string(const SlotKey& key, std::string_view value, UnixTime deadline) {
+  execute_effect(key, {.kind = EffectKind::kSetString, .value = value, .time = deadline});
+}
+
+void KeyWriter::write_string_range(const SlotKey& key, size_t offset, std::string_view bytes) {
+  execute_effect(key, {.kind = EffectKind::kWriteStringRange, .value = bytes, .index = offset});
+}
+
+bool KeyWriter::delete_key(const SlotKey& key) {
+  if (find_key(key) == nullptr) {
+    return false;
+  }
+  execute_effect(key, {.kind = EffectKind::kDeleteKey});
+  return true;
+}
+
+void KeyWriter::set_deadline(const SlotKey& key, UnixTime deadline) {
+  SLOTKV_CHECK(find_key(key) != nullptr);
+  execute_effect(key, {.kind = EffectKind::kSetDeadline, .time = deadline});
+}
+
+void KeyWriter::copy_key(const SlotKey& source, const SlotKey& destination) {
+  constexpr size_t kPieceBytes = 256 * kKiB;
+  const Entry* entry = find_key(source);
+  SLOTKV_CHECK(entry != nullptr && source.get_name() != destination.get_name());
+  if (entry->get_type() == ValueType::kString) {
+    set_string(destination, entry->get_string(), entry->get_deadline());
+    return;
+  }
+  if (find_stored_entry(destination) != nullptr) {
+    execute_effect(destination, {.kind = EffectKind::kDeleteKey});
+  }
+  LargeValueEncoder encoder(keyspace_.get_hasher(), entry->get_type());
+  for (ByteBuffer piece; !encoder.is_finished(); piece.clear()) {
+    encoder.encode_piece(*entry, destination.get_name(), get_staging_id(), kPieceBytes, piece);
+    visit_effects(piece.get_view(),
+                  [&](const Effect& effect) { keyspace_.execute_key_effect(effect, destination); });
+  }
+}
+
+bool KeyWriter::set_element(const SlotKey& key, ValueType type, CollectionElement element) {
+  delete_expired_key(key);
+  return execute_effect(key, {.kind = EffectKind::kSetElement,
+                              .type = type,
+                              .name = element.name,
+                              .value = element.value});
+}
+
+bool KeyWriter::delete_element(const SlotKey& key, ValueType type, std::string_view name) {
+  const Entry* entry = find_key(key);
+  SLOTKV_CHECK(entry == nullptr || entry->get_type() == type);
+  if (entry == nullptr || !HashView(*entry).find_field(name)) {
+    return false;
+  }
+  execute_effect(key, {.kind = EffectKind::kDeleteElement, .type = type, .name = name});
+  return true;
+}
+
+bool KeyWriter::set_hash_field(const SlotKey& key, std::string_view name, std::string_view value) {
+  return set_element(key, ValueType::kHash, {name, value});
+}
+
+bool KeyWriter::delete_hash_field(const SlotKey& key, std::string_view name) {
+  return delete_element(key, ValueType::kHash, name);
+}
+
+bool KeyWriter::add_set_member(const SlotKey& key, std::string_view name) {
+  const Entry* entry = find_key(key);
+  SLOTKV_CHECK(entry == nullptr || entry->get_type() == ValueType::kSet);
+  if (entry != nullptr && entry->get_set().has_member(name)) {
+    return false;
+  }
+  return set_element(key, ValueType::kSet, {name, {}});
+}
+
+bool KeyWriter::delete_set_member(const SlotKey& key, std::string_view name) {
+  return delete_element(key, ValueType::kSet, name);
+}
+
+bool KeyWriter::set_sorted_set_score(const SlotKey& key, std::string_view name, double score) {
+  return set_element(key, ValueType::kSortedSet, {name, EncodedScore(score).get_view()});
+}
+
+bool KeyWriter::delete_sorted_set_member(const SlotKey& key, std::string_view name) {
+  return delete_element(key, ValueType::kSortedSet, name);
+}
+
+void KeyWriter::insert_list_item(const SlotKey& key, size_t index, std::string_view item) {
+  delete_expired_key(key);
+  execute_effect(key, {.kind = EffectKind::kInsertListItem,
+                       .type = ValueType::kList,
+                       .name = item,
+                       .index = index});
+}
+
+void KeyWriter::set_list_item(const SlotKey& key, size_t index, std::string_view item) {
+  insert_list_item(key, index, item);
+  erase_list_items(key, index + 1, 1);
+}
+
+void KeyWriter::erase_list_items(const SlotKey& key, size_t index, size_t count) {
+  if (count > 0) {
+    execute_effect(key, {.kind = EffectKind::kEraseListItems,
+                         .type = ValueType::kList,
+                         .index = index,
+                         .count = count});
+  }
+}
+
+void KeyWriter::delete_all_keys() {
+  SLOTKV_CHECK(!get_staging_id() && keyspace_.count_slots(SlotState::kMigrating) == 0);
+  keyspace_.execute_structural_effect({.kind = EffectKind::kDeleteAllKeys});
+}
+
+}  // namespace slotkv

@@ -1,0 +1,151 @@
+#include "storage/keyspace.h"
+
+#include "storage/mutation.h"
+#include "storage/slot_stream.h"
+
+namespace slotkv {
+
+Keyspace::Keyspace(uint64_t hash_seed) : state_(hash_seed) {}
+
+Keyspace::~Keyspace() {
+  SLOTKV_CHECK(streams_.empty());
+  clear();
+}
+
+KeyCounters Keyspace::get_slot_counters(Slot slot) const {
+  const EntryTable* table = state_.tables.find_served_table(slot);
+  return table == nullptr ? KeyCounters{} : table->get_counters();
+}
+
+bool Keyspace::execute_key_effect(const Effect& effect, const SlotKey& key) {
+  SLOTKV_CHECK(effect.staging_id || get_slot_status(key.get_slot()).state == SlotState::kStable);
+  encode_effect(effect, open_effects_);
+  const MutationOutcome outcome = apply_key_effect(state_, effect, key);
+  SLOTKV_CHECK(outcome != MutationOutcome::kInapplicable);
+  return outcome == MutationOutcome::kAddedElement;
+}
+
+void Keyspace::execute_structural_effect(const Effect& effect) {
+  encode_effect(effect, open_effects_);
+  SLOTKV_CHECK(apply_structural_effect(state_, effect) == MutationOutcome::kApplied);
+}
+
+void Keyspace::set_slot_status(Slot slot, const SlotStatus& status) {
+  execute_structural_effect({.kind = EffectKind::kSetSlotStatus, .slot = slot, .status = status});
+}
+
+void Keyspace::publish_staged_slot(StagingId staging_id, Slot slot, MergePolicy policy,
+                                   UnixTime now) {
+  if (state_.tables.find_table({slot, staging_id}) != nullptr) {
+    execute_structural_effect({.kind = EffectKind::kPublishStagedSlot,
+                               .policy = policy,
+                               .slot = slot,
+                               .staging_id = staging_id,
+                               .time = now});
+  }
+}
+
+void Keyspace::drop_staging(StagingId staging_id) {
+  if (get_staging_counters(staging_id).key_count > 0) {
+    execute_structural_effect({.kind = EffectKind::kDropStaging, .staging_id = staging_id});
+  }
+}
+
+void Keyspace::set_record(std::string_view name, std::string_view value) {
+  execute_structural_effect({.kind = EffectKind::kSetRecord, .name = name, .value = value});
+}
+
+void Keyspace::delete_record(std::string_view name) {
+  if (state_.records.contains(name)) {
+    execute_structural_effect({.kind = EffectKind::kDeleteRecord, .name = name});
+  }
+}
+
+bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count) {
+  const SlotSummaryTree& summaries = state_.tables.get_summary_tree();
+  const auto is_reclaimable = [](const SlotSummary& summary) {
+    return summary.reclaimable_key_count > 0;
+  };
+  const bool has_unmarked_keys = mark_expired_keys(now, max_key_count);
+  reclaimed_entries_.clear();
+  for (std::optional<Slot> slot = summaries.find_next_slot(0, is_reclaimable);
+       slot && reclaimed_entries_.size() < max_key_count;
+       slot = summaries.find_next_slot(slot->value + 1, is_reclaimable)) {
+    state_.tables.find_served_table(*slot)->collect_marked_entries(max_key_count,
+                                                                   reclaimed_entries_);
+  }
+  for (const Entry* entry : reclaimed_entries_) {
+    SLOTKV_CHECK(entry->is_expired(now));
+    execute_key_effect({.kind = EffectKind::kDeleteKey, .key = entry->get_key()},
+                       get_hasher().make_key(entry->get_key()));
+  }
+  return has_unmarked_keys || is_reclaimable(summaries.get_total());
+}
+
+UnixTime Keyspace::get_next_reclaim_time() const {
+  const SlotSummary& total = state_.tables.get_summary_tree().get_total();
+  const DeadlineBound bound = total.reclaimable_key_count > 0 ? 0 : total.deadline_bound;
+  return bound == kMaxDeadlineBound ? kNoDeadline : make_unix_time(static_cast<int64_t>(bound));
+}
+
+void Keyspace::roll_back_to(const Savepoint& savepoint) {
+  SLOTKV_CHECK(savepoint.effect_bytes <= open_effects_.size());
+  state_.undo_log.roll_back_open_batch(savepoint.undo_count);
+  open_effects_.truncate_to(savepoint.effect_bytes);
+}
+
+void Keyspace::forward_effect(const Effect& effect, const std::optional<SlotKey>& key) {
+  for (SlotStream* stream : streams_) {
+    stream->forward_effect(effect, key);
+  }
+}
+
+void Keyspace::seal_batch() {
+  constexpr size_t kMaxIdleCapacity = 4 * kMiB;
+  if (!streams_.empty()) {
+    visit_effects(get_open_effects(), [this](const Effect& effect) {
+      forward_effect(effect, effect.make_key(get_hasher()));
+    });
+  }
+  open_effects_.clear();
+  if (open_effects_.capacity() > kMaxIdleCapacity) {
+    open_effects_.shrink_to_fit();
+  }
+  state_.undo_log.seal_batch();
+}
+
+void Keyspace::roll_back_batches() {
+  if (state_.undo_log.count_sealed_batches() > 0 || !open_effects_.empty()) {
+    state_.watches.signal_all_keys();
+  }
+  state_.undo_log.roll_back_batches();
+  open_effects_.clear();
+  for (SlotStream* stream : streams_) {
+    stream->mark_broken();
+  }
+}
+
+void Keyspace::clear() {
+  roll_back_batches();
+  state_.watches.signal_all_keys();
+  state_.undo_log.set_recording(false);
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    const Slot slot = make_slot(index);
+    apply_structural_effect(state_, {.kind = EffectKind::kDropSlotTables, .slot = slot});
+    if (get_slot_status(slot) != SlotStatus{}) {
+      state_.tables.set_slot_status(slot, {});
+    }
+  }
+  for (const auto& [name, value] : std::exchange(state_.records, {})) {
+    state_.changed_records.insert(name);
+  }
+  state_.undo_log.set_recording(true);
+}
+
+std::vector<std::string> Keyspace::take_changed_records() {
+  std::vector<std::string> names(state_.changed_records.begin(), state_.changed_records.end());
+  state_.changed_records.clear();
+  return names;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,129 @@
+// The functions of Keyspace that apply encoded effects.
+
+#include <array>
+
+#include "storage/keyspace.h"
+#include "storage/mutation.h"
+
+namespace slotkv {
+namespace {
+
+// About as many cache misses as a core can have in flight.
+constexpr size_t kWindowSize = 32;
+
+struct DecodedEffect {
+  Effect effect;
+  std::optional<SlotKey> key;
+};
+
+// Calls `apply_window` with each run of up to kWindowSize effects, until it fails.
+template <typename Function>
+Status decode_in_windows(std::string_view effects, const KeyHasher& hasher,
+                         const Function& apply_window) {
+  std::array<DecodedEffect, kWindowSize> window;
+  for (ByteReader reader(effects); !reader.is_at_end();) {
+    size_t count = 0;
+    for (; count < kWindowSize && !reader.is_at_end(); ++count) {
+      const size_t offset = effects.size() - reader.get_remaining().size();
+      if (!decode_effect(reader, window[count].effect)) {
+        return make_error("malformed effect at offset {} of {} bytes", offset, effects.size());
+      }
+      window[count].key = window[count].effect.make_key(hasher);
+    }
+    SLOTKV_RETURN_IF_ERROR(apply_window(std::span(window).first(count)));
+  }
+  return {};
+}
+
+Error make_inapplicable_error(const Effect& effect) {
+  return make_error("effect of kind {} does not apply to the present state of {}",
+                    static_cast<int>(effect.kind),
+                    effect.has_key() ? format_text("key '{}'", sanitize_text(effect.key))
+                                     : format_text("slot {}", effect.slot.value));
+}
+
+void prefetch_served_keys(const Keyspace& keyspace, std::span<const DecodedEffect> window) {
+  for (const auto& [effect, key] : window) {
+    if (key && !effect.staging_id) {
+      keyspace.prefetch_bucket(*key);
+    }
+  }
+  for (const auto& [effect, key] : window) {
+    if (key && !effect.staging_id) {
+      keyspace.prefetch_entry(*key);
+    }
+  }
+}
+
+}  // namespace
+
+Status Keyspace::apply_effects(std::string_view effects) {
+  SLOTKV_CHECK(state_.undo_log.count_sealed_batches() == 0 && open_effects_.empty());
+  const auto apply_window = [this](std::span<DecodedEffect> window) -> Status {
+    prefetch_served_keys(*this, window);
+    for (const auto& [effect, key] : window) {
+      const MutationOutcome outcome =
+          key ? apply_key_effect(state_, effect, *key) : apply_structural_effect(state_, effect);
+      if (outcome == MutationOutcome::kInapplicable) {
+        return make_inapplicable_error(effect);
+      }
+      if (!streams_.empty()) {
+        forward_effect(effect, key);
+      }
+    }
+    // Frees faster than it allocates, so a snapshot that replaces the state does not double memory.
+    state_.undo_log.free_garbage(2 * window.size());
+    return {};
+  };
+  state_.undo_log.set_recording(false);
+  Status status = decode_in_windows(effects, get_hasher(), apply_window);
+  state_.undo_log.set_recording(true);
+  return status;
+}
+
+Status Keyspace::stage_effect(const SlotSet& slots, const Effect& effect,
+                              const std::optional<SlotKey>& key) {
+  if (effect.kind == EffectKind::kDeleteAllKeys) {
+    for (const Slot slot : slots.list_slots()) {
+      if (state_.tables.find_table({slot, effect.staging_id}) != nullptr) {
+        execute_structural_effect(
+            {.kind = EffectKind::kDropStagedSlot, .slot = slot, .staging_id = effect.staging_id});
+      }
+    }
+    return {};
+  }
+  if (!key) {
+    return make_error("effect of kind {} cannot be staged", static_cast<int>(effect.kind));
+  }
+  if (!slots.contains(key->get_slot())) {
+    return make_error("key '{}' is in slot {}, outside the staged slots", sanitize_text(effect.key),
+                      key->get_slot().value);
+  }
+  if (apply_key_effect(state_, effect, *key) == MutationOutcome::kInapplicable) {
+    return make_inapplicable_error(effect);
+  }
+  encode_effect(effect, open_effects_);
+  return {};
+}
+
+Status Keyspace::stage_effects(StagingId staging_id, const SlotSet& slots,
+                               std::string_view effects) {
+  SLOTKV_CHECK(staging_id);
+  const auto stage_window = [&](std::span<DecodedEffect> window) -> Status {
+    for (auto& [effect, key] : window) {
+      if (std::exchange(effect.staging_id, staging_id)) {
+        return make_error("an effect to be staged already has a staging_id");
+      }
+      SLOTKV_RETURN_IF_ERROR(stage_effect(slots, effect, key));
+    }
+    return {};
+  };
+  const Savepoint savepoint = get_savepoint();
+  Status status = decode_in_windows(effects, get_hasher(), stage_window);
+  if (!status) {
+    roll_back_to(savepoint);
+  }
+  return status;
+}
+
+}  // namespace slotkv

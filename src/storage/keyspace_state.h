@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "storage/table_store.h"
+#include "storage/undo_log.h"
+#include "storage/watch_registry.h"
+
+namespace slotkv {
+
+using RecordMap = std::map<std::string, std::string, std::less<>>;
+
+// The parts of a Keyspace that effects change.
+struct KeyspaceState {
+  explicit KeyspaceState(uint64_t hash_seed) : context(hash_seed) {}
+
+  StorageContext context;
+  TableStore tables{context};
+  UndoLog undo_log{context, tables};
+  mutable WatchRegistry watches{undo_log};  // Read-only sessions add watches too.
+  RecordMap records;
+  std::set<std::string> changed_records;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,45 @@
+#include "storage/large_string.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "storage/entry.h"
+
+namespace slotkv {
+
+LargeString::~LargeString() {
+  if (data_ != nullptr) {
+    allocator_.free_block(data_, capacity_);
+  }
+}
+
+void LargeString::write_range(size_t offset, std::string_view bytes) {
+  const size_t end_offset = offset + bytes.size();
+  LargeString previous(allocator_);  // Keeps a replaced buffer alive while `bytes` is read.
+  if (end_offset > capacity_) {
+    reallocate_buffer(std::max(end_offset, std::min(size_ + size_ / 4, kMaxValueBytes)), previous);
+  }
+  if (offset > size_) {
+    std::fill(data_ + size_, data_ + offset, '\0');
+  }
+  if (!bytes.empty()) {
+    std::memmove(data_ + offset, bytes.data(), bytes.size());
+  }
+  size_ = std::max(size_, end_offset);
+}
+
+void LargeString::truncate_to(size_t new_size) {
+  size_ = new_size;
+  if (capacity_ > size_ + size_ / 4) {
+    LargeString previous(allocator_);
+    reallocate_buffer(size_, previous);
+  }
+}
+
+void LargeString::reallocate_buffer(size_t new_capacity, LargeString& previous) {
+  previous.capacity_ = std::exchange(capacity_, new_capacity);
+  previous.data_ = std::exchange(data_, static_cast<char*>(allocator_.allocate_block(capacity_)));
+  std::copy_n(previous.data_, size_, data_);
+}
+
+}  // namespace slotkv

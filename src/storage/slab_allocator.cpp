@@ -1,0 +1,188 @@
+#include "storage/slab_allocator.h"
+
+#include <sys/mman.h>
+
+#include <cstdlib>
+
+#include "util/byte_size.h"
+#include "util/check.h"
+
+namespace slotkv {
+namespace {
+
+#ifdef SLOTKV_SANITIZE
+constexpr bool kUsesSlabs = false;
+#else
+constexpr bool kUsesSlabs = true;
+#endif
+
+constexpr size_t kSlabBytes = 64 * kKiB;
+constexpr size_t kChunkBytes = 2 * kMiB;
+constexpr size_t kSlabsPerChunk = kChunkBytes / kSlabBytes;
+// A huge page is resident as a whole, which a nearly empty node should not pay for.
+constexpr size_t kSmallPageChunkCount = 2;
+
+struct FreeBlock {
+  FreeBlock* next;
+};
+
+constexpr size_t get_size_class(size_t block_bytes) {
+  if (block_bytes <= 256) {
+    return block_bytes / 8 - 1;
+  }
+  const size_t exponent = std::bit_width(block_bytes - 1) - 1;
+  return 8 * (exponent - 5) + ((block_bytes - 1) >> (exponent - 3));
+}
+
+bool is_slab_block(size_t block_bytes) {
+  return kUsesSlabs && block_bytes <= SlabAllocator::kMaxSlabBlockBytes;
+}
+
+size_t get_chunk_offset(const void* address) {
+  return reinterpret_cast<uintptr_t>(address) % kChunkBytes;
+}
+
+}  // namespace
+
+struct SlabAllocator::Slab {
+  Slab* previous = nullptr;
+  Slab* next = nullptr;
+  FreeBlock* free_blocks = nullptr;
+  uint32_t unused_offset = 0;  // Chunk offset of the first block that was never allocated.
+  uint16_t used_block_count = 0;
+  uint16_t block_count = 0;
+};
+
+// Occupies the start of its first slab.
+struct alignas(64) SlabAllocator::Chunk {
+  std::array<Slab, kSlabsPerChunk> slabs;
+  size_t used_slab_count = 0;
+
+  static Chunk& find_owner(void* address) {
+    return *reinterpret_cast<Chunk*>(static_cast<char*>(address) - get_chunk_offset(address));
+  }
+};
+
+void SlabAllocator::SlabList::push_slab(Slab& slab) {
+  slab.previous = nullptr;
+  slab.next = head;
+  if (head != nullptr) {
+    head->previous = &slab;
+  }
+  head = &slab;
+}
+
+void SlabAllocator::SlabList::remove_slab(Slab& slab) {
+  (slab.previous != nullptr ? slab.previous->next : head) = slab.next;
+  if (slab.next != nullptr) {
+    slab.next->previous = slab.previous;
+  }
+}
+
+SlabAllocator::~SlabAllocator() {
+  static_assert(get_size_class(kMaxSlabBlockBytes) + 1 == kSizeClassCount);
+  SLOTKV_CHECK(allocated_bytes_ == 0);
+  while (empty_slabs_.head != nullptr) {
+    unmap_chunk(Chunk::find_owner(empty_slabs_.head));
+  }
+}
+
+void* SlabAllocator::allocate_block(size_t byte_count) {
+  const size_t block_bytes = get_block_bytes(byte_count);
+  allocated_bytes_ += block_bytes;
+  if (!is_slab_block(block_bytes)) {
+    void* block = std::malloc(byte_count);
+    SLOTKV_CHECK(block != nullptr);
+    return block;
+  }
+  SlabList& partial_slabs = partial_slabs_[get_size_class(block_bytes)];
+  if (partial_slabs.head == nullptr) [[unlikely]] {
+    partial_slabs.push_slab(acquire_slab(block_bytes));
+  }
+  Slab& slab = *partial_slabs.head;
+  if (++slab.used_block_count == slab.block_count) {
+    partial_slabs.remove_slab(slab);
+  }
+  if (slab.free_blocks != nullptr) {
+    return std::exchange(slab.free_blocks, slab.free_blocks->next);
+  }
+  char* block = reinterpret_cast<char*>(&Chunk::find_owner(&slab)) + slab.unused_offset;
+  slab.unused_offset += block_bytes;
+  return block;
+}
+
+void SlabAllocator::free_block(void* block, size_t byte_count) {
+  const size_t block_bytes = get_block_bytes(byte_count);
+  allocated_bytes_ -= block_bytes;
+  if (!is_slab_block(block_bytes)) {
+    std::free(block);
+    return;
+  }
+  SlabList& partial_slabs = partial_slabs_[get_size_class(block_bytes)];
+  Slab& slab = Chunk::find_owner(block).slabs[get_chunk_offset(block) / kSlabBytes];
+  slab.free_blocks = new (block) FreeBlock{slab.free_blocks};
+  if (slab.used_block_count == slab.block_count) {
+    partial_slabs.push_slab(slab);
+  }
+  if (--slab.used_block_count == 0) [[unlikely]] {
+    partial_slabs.remove_slab(slab);
+    release_slab(slab);
+  }
+}
+
+SlabAllocator::Slab& SlabAllocator::acquire_slab(size_t block_bytes) {
+  if (empty_slabs_.head == nullptr) {
+    map_chunk();
+  }
+  Slab& slab = *empty_slabs_.head;
+  empty_slabs_.remove_slab(slab);
+  --empty_slab_count_;
+  Chunk& chunk = Chunk::find_owner(&slab);
+  ++chunk.used_slab_count;
+  const size_t slab_index = &slab - chunk.slabs.data();
+  slab.free_blocks = nullptr;
+  slab.unused_offset = slab_index == 0 ? sizeof(Chunk) : slab_index * kSlabBytes;
+  slab.block_count = ((slab_index + 1) * kSlabBytes - slab.unused_offset) / block_bytes;
+  return slab;
+}
+
+void SlabAllocator::release_slab(Slab& slab) {
+  empty_slabs_.push_slab(slab);
+  ++empty_slab_count_;
+  Chunk& chunk = Chunk::find_owner(&slab);
+  // One chunk's worth of empty slabs stays mapped, so that a steady load makes no system calls.
+  if (--chunk.used_slab_count == 0 && empty_slab_count_ >= 2 * kSlabsPerChunk) {
+    unmap_chunk(chunk);
+  }
+}
+
+void SlabAllocator::map_chunk() {
+  void* mapping =
+      mmap(nullptr, 2 * kChunkBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  SLOTKV_CHECK(mapping != MAP_FAILED);
+  // Keeping the highest aligned range makes successive chunks adjacent, so the kernel merges them.
+  const size_t tail_bytes = get_chunk_offset(mapping);
+  char* address = static_cast<char*>(mapping) + kChunkBytes - tail_bytes;
+  munmap(mapping, kChunkBytes - tail_bytes);
+  if (tail_bytes != 0) {
+    munmap(address + kChunkBytes, tail_bytes);
+  }
+  madvise(address, kChunkBytes,
+          chunk_count_ < kSmallPageChunkCount ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
+  for (Slab& slab : (new (address) Chunk)->slabs) {
+    empty_slabs_.push_slab(slab);
+  }
+  empty_slab_count_ += kSlabsPerChunk;
+  ++chunk_count_;
+}
+
+void SlabAllocator::unmap_chunk(Chunk& chunk) {
+  for (Slab& slab : chunk.slabs) {
+    empty_slabs_.remove_slab(slab);
+  }
+  empty_slab_count_ -= kSlabsPerChunk;
+  --chunk_count_;
+  munmap(&chunk, kChunkBytes);
+}
+
+}  // namespace slotkv

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <new>
+#include <utility>
+
+namespace slotkv {
+
+// Allocates blocks of up to kMaxSlabBlockBytes from 64 KiB slabs, and larger ones with malloc.
+// Size classes are 8 bytes apart up to 256 bytes, then eight to each doubling. A slab block whose
+// size class is a multiple of 64 is aligned to a cache line.
+//
+// An empty slab serves any size class, and an empty 2 MiB chunk of slabs is unmapped. Chunks use
+// huge pages once the heap is large. The sanitizer build uses malloc for every block.
+class SlabAllocator {
+ public:
+  static constexpr size_t kMaxSlabBlockBytes = 8192;
+
+  SlabAllocator() = default;
+  SlabAllocator(const SlabAllocator&) = delete;
+  SlabAllocator& operator=(const SlabAllocator&) = delete;
+  // Every block must have been freed.
+  ~SlabAllocator();
+
+  // Returns the bytes that a request for `byte_count` bytes occupies.
+  static constexpr size_t get_block_bytes(size_t byte_count) {
+    size_t step = 8;
+    if (byte_count > 256) {
+      step = byte_count > kMaxSlabBlockBytes ? 2048 : std::bit_floor(byte_count - 1) / 8;
+    }
+    return (byte_count + step - 1) & ~(step - 1);
+  }
+
+  // `byte_count` is positive, and equal in both calls. Aborts if the system is out of memory.
+  void* allocate_block(size_t byte_count);
+  void free_block(void* block, size_t byte_count);
+
+  template <typename Object, typename... Arguments>
+  Object* create_object(Arguments&&... arguments) {
+    return new (allocate_block(sizeof(Object))) Object(std::forward<Arguments>(arguments)...);
+  }
+  template <typename Object>
+  void destroy_object(Object* object) {
+    object->~Object();
+    free_block(object, sizeof(Object));
+  }
+
+  // The sum of get_block_bytes over all live blocks.
+  uint64_t get_allocated_bytes() const { return allocated_bytes_; }
+  size_t count_chunks() const { return chunk_count_; }
+
+ private:
+  struct Slab;
+  struct Chunk;
+
+  struct SlabList {
+    Slab* head = nullptr;
+
+    void push_slab(Slab& slab);
+    void remove_slab(Slab& slab);
+  };
+
+  static constexpr size_t kSizeClassCount = 72;
+
+  Slab& acquire_slab(size_t block_bytes);
+  void release_slab(Slab& slab);
+  void map_chunk();
+  void unmap_chunk(Chunk& chunk);
+
+  uint64_t allocated_bytes_ = 0;
+  std::array<SlabList, kSizeClassCount> partial_slabs_;  // Slabs with a free block.
+  SlabList empty_slabs_;
+  size_t empty_slab_count_ = 0;
+  size_t chunk_count_ = 0;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "storage/slab_allocator.h"
+#include "storage/slot_key.h"
+
+namespace slotkv {
+
+// What all tables and values of one Keyspace share.
+struct StorageContext {
+  explicit StorageContext(uint64_t hash_seed) : hasher(hash_seed) {}
+
+  KeyHasher hasher;
+  SlabAllocator allocator;
+};
+
+}  // namespace slotkv

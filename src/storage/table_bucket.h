@@ -1,0 +1,113 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+
+#include "storage/entry.h"
+
+namespace slotkv {
+
+// A lower bound on the deadlines of some entries, in Unix milliseconds clamped to 48 bits.
+using DeadlineBound = uint64_t;
+
+inline constexpr DeadlineBound kMaxDeadlineBound = (uint64_t{1} << 48) - 1;
+
+constexpr DeadlineBound make_deadline_bound(UnixTime deadline) {
+  return std::clamp<int64_t>(to_unix_ms(deadline), 0, kMaxDeadlineBound);
+}
+
+// Returns whether an entry under `bound` may be expired at `now`, a time before the year 10889.
+constexpr bool is_bound_due(DeadlineBound bound, UnixTime now) {
+  return bound <= std::min(make_deadline_bound(now), kMaxDeadlineBound - 1);
+}
+
+// A set of cell indexes of one bucket, which is also its own iterator.
+struct BucketCellMask {
+  unsigned bits = 0;
+
+  BucketCellMask begin() const { return *this; }
+  static BucketCellMask end() { return {}; }
+  unsigned operator*() const { return std::countr_zero(bits); }
+  void operator++() { bits &= bits - 1; }
+  friend bool operator==(BucketCellMask, BucketCellMask) = default;
+};
+
+// One cache line of a hash table: eight cells, each with a hash tag and a 48-bit entry address, and
+// the leaf of the expiry index. A cell is *marked* once its entry is known to be expired.
+class TableBucket {
+ public:
+  static constexpr unsigned kCellCount = 8;
+
+  TableBucket() { set_deadline_bound(kMaxDeadlineBound); }
+
+  BucketCellMask match_hash(uint64_t hash) const { return match_tag(make_tag(hash)); }
+  BucketCellMask get_empty_cells() const { return match_tag(0); }
+  BucketCellMask get_used_cells() const { return {get_empty_cells().bits ^ 0xff}; }
+  BucketCellMask get_marked_cells() const { return {marked_cells_}; }
+  BucketCellMask get_unmarked_cells() const { return {get_used_cells().bits ^ marked_cells_}; }
+
+  Entry* get_entry(size_t cell) const {
+    return std::bit_cast<Entry*>(load_field(kAddressesOffset + cell * kFieldBytes));
+  }
+  void set_entry(size_t cell, Entry* entry, uint64_t hash) {
+    bytes_[cell] = static_cast<char>(make_tag(hash));
+    store_field(kAddressesOffset + cell * kFieldBytes, std::bit_cast<uintptr_t>(entry));
+  }
+  void clear_entry(size_t cell) { bytes_[cell] = 0; }
+
+  // Starts loading the entry that `hash` probably selects, or else the next bucket to be probed.
+  void prefetch_match(uint64_t hash) const {
+    if (const BucketCellMask cells = match_hash(hash); cells.bits != 0) {
+      prefetch_entry_bytes(get_entry(*cells));
+    } else if (has_overflow()) {
+      prefetch_line(this + 1);
+    }
+  }
+
+  bool is_marked(size_t cell) const { return (marked_cells_ >> cell & 1) != 0; }
+  void toggle_mark(size_t cell) { marked_cells_ ^= 1U << cell; }
+
+  // Covers the unmarked cells.
+  DeadlineBound get_deadline_bound() const { return load_field(kBoundOffset); }
+  void set_deadline_bound(DeadlineBound bound) { store_field(kBoundOffset, bound); }
+
+  // Counts the entries that probed past this bucket. A saturated count stays saturated.
+  bool has_overflow() const { return overflow_count_ != 0; }
+  void adjust_overflow_count(int delta) {
+    if (overflow_count_ != UINT8_MAX) {
+      overflow_count_ += delta;
+    }
+  }
+
+ private:
+  static constexpr size_t kFieldBytes = 6;
+  static constexpr size_t kAddressesOffset = kCellCount;
+  static constexpr size_t kBoundOffset = kAddressesOffset + kCellCount * kFieldBytes;
+
+  static uint8_t make_tag(uint64_t hash) { return std::max<uint8_t>(hash & 0xff, 1); }
+
+  BucketCellMask match_tag(uint8_t tag) const {
+    constexpr uint64_t kLowBits = 0x7f7f7f7f7f7f7f7f;
+    const uint64_t difference = load_fixed<uint64_t>(bytes_.data()) ^ (tag * 0x0101010101010101U);
+    const uint64_t zero_bytes = ~(((difference & kLowBits) + kLowBits) | difference | kLowBits);
+    // The multiplication gathers the high bit of each byte in the top byte.
+    return {static_cast<unsigned>(zero_bytes * 0x0002040810204081U >> 56)};
+  }
+  uint64_t load_field(size_t offset) const {
+    return load_fixed<uint64_t>(&bytes_[offset - 2]) >> 16;
+  }
+  void store_field(size_t offset, uint64_t value) {
+    std::memcpy(&bytes_[offset], &value, kFieldBytes);
+  }
+
+  std::array<char, kBoundOffset + kFieldBytes> bytes_{};  // Tags (zero if empty), addresses, bound.
+  uint8_t marked_cells_ = 0;
+  uint8_t overflow_count_ = 0;
+};
+
+static_assert(sizeof(TableBucket) == 64);
+
+}  // namespace slotkv

@@ -1,0 +1,139 @@
+#include "storage/table_store.h"
+
+#include "util/check.h"
+
+namespace slotkv {
+
+void TableStore::set_slot_status(Slot slot, const SlotStatus& status) {
+  --slot_counts_[static_cast<size_t>(statuses_[slot.value].state)];
+  ++slot_counts_[static_cast<size_t>(status.state)];
+  statuses_[slot.value] = status;
+  update_summary(slot);
+  if (!is_slot_changed_[slot.value]) {
+    is_slot_changed_[slot.value] = true;
+    changed_slots_.push_back(slot);
+  }
+}
+
+std::vector<Slot> TableStore::take_changed_slots() {
+  for (const Slot slot : changed_slots_) {
+    is_slot_changed_[slot.value] = false;
+  }
+  return std::exchange(changed_slots_, {});
+}
+
+EntryTable* TableStore::find_staged_table(TableId id) const {
+  const auto iterator = staged_tables_.find(id);
+  return iterator == staged_tables_.end() ? nullptr : iterator->second;
+}
+
+std::optional<TableId> TableStore::find_next_staged_table(TableId id) const {
+  const auto iterator = staged_tables_.upper_bound(id);
+  if (iterator == staged_tables_.end() || iterator->first.slot != id.slot) {
+    return std::nullopt;
+  }
+  return iterator->first;
+}
+
+KeyCounters TableStore::get_staging_counters(StagingId staging_id) const {
+  const auto iterator = staging_counters_.find(staging_id);
+  return iterator == staging_counters_.end() ? KeyCounters{} : iterator->second;
+}
+
+void TableStore::update_staging_counters(StagingId staging_id, KeyCounters removed,
+                                         KeyCounters added) {
+  staged_bytes_ += added.memory_bytes - removed.memory_bytes;
+  KeyCounters& counters = staging_counters_[staging_id];
+  counters -= removed;
+  counters += added;
+  if (counters.memory_bytes == 0) {
+    staging_counters_.erase(staging_id);
+  }
+}
+
+SlotSummary TableStore::summarize_slot(Slot slot) const {
+  const EntryTable* table = find_served_table(slot);
+  SlotSummary summary = table == nullptr ? SlotSummary{} : summarize_table(*table);
+  if (summary.reclaimable_key_count > 0 && get_slot_status(slot).state != SlotState::kStable) {
+    summary.reclaimable_key_count = 0;
+  }
+  return summary;
+}
+
+Entry* TableStore::exchange_entry(TableId id, std::string_view key, uint64_t hash, Entry* entry) {
+  Entry* old_entry = nullptr;
+  modify_table(id, [&](EntryTable& table) {
+    old_entry = entry != nullptr ? table.put_entry(entry, hash) : table.erase_entry(key, hash);
+  });
+  return old_entry;
+}
+
+void TableStore::attach_table(TableId id, EntryTable* table) {
+  SLOTKV_CHECK(find_table(id) == nullptr);
+  if (table == nullptr) {
+    return;
+  }
+  update_counters(id.staging_id, {}, table->get_counters());
+  if (id.staging_id) {
+    staged_tables_.emplace(id, table);
+  } else {
+    served_tables_[id.slot.value] = table;
+    update_summary(id.slot);
+  }
+}
+
+EntryTable* TableStore::detach_table(TableId id) {
+  EntryTable* table = find_table(id);
+  if (table == nullptr) {
+    return nullptr;
+  }
+  update_counters(id.staging_id, table->get_counters(), {});
+  if (id.staging_id) {
+    staged_tables_.erase(id);
+  } else {
+    served_tables_[id.slot.value] = nullptr;
+    update_summary(id.slot);
+  }
+  return table;
+}
+
+void TableStore::mark_slot(Slot slot, ExpiryMarkPass& pass) const {
+  find_served_table(slot)->mark_expired_entries(pass);
+  latest_marked_deadline_ = std::max(latest_marked_deadline_, pass.latest_marked_deadline);
+  update_summary(slot);
+}
+
+bool TableStore::mark_expired_keys(UnixTime now, size_t max_step_count) const {
+  validate_marks(now);
+  const auto is_due = [now](const SlotSummary& summary) {
+    return is_bound_due(summary.deadline_bound, now);
+  };
+  ExpiryMarkPass pass{.now = now, .max_step_count = max_step_count};
+  for (std::optional<Slot> slot = summary_tree_.find_next_slot(0, is_due);
+       slot && pass.has_budget(); slot = summary_tree_.find_next_slot(slot->value + 1, is_due)) {
+    mark_slot(*slot, pass);
+  }
+  return !is_due(summary_tree_.get_total());
+}
+
+void TableStore::mark_expired_keys_in_slot(UnixTime now, Slot slot) const {
+  validate_marks(now);
+  if (is_bound_due(summary_tree_.get_summary(slot).deadline_bound, now)) {
+    ExpiryMarkPass pass{.now = now};
+    mark_slot(slot, pass);
+  }
+}
+
+void TableStore::clear_marks() const {
+  latest_marked_deadline_ = UnixTime::min();
+  for (size_t index = 0; summary_tree_.get_total().unmarked_key_count < served_counters_.key_count;
+       ++index) {
+    EntryTable* table = served_tables_[index];
+    if (table != nullptr && table->count_marked_entries() > 0) {
+      table->clear_marks();
+      update_summary(make_slot(index));
+    }
+  }
+}
+
+}  // namespace slotkv
