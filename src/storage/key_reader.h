@@ -27,6 +27,8 @@ class KeyReader {
  public:
   KeyReader(const Keyspace& keyspace, UnixTime now) : keyspace_(keyspace), now_(now) {}
 
+  const Keyspace& get_keyspace() const { return keyspace_; }
+
   // Returns null if the key is absent or expired.
   const Entry* find_key(const SlotKey& key) {
     const Entry* entry = find_stored_entry(key);
