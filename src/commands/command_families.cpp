@@ -19,6 +19,11 @@ std::vector<CommandSpec> collect_family_commands() {
       // server/
 
       // cluster/
+      get_cluster_admin_commands(),
+      get_cluster_discovery_commands(),
+      get_cluster_inspection_commands(),
+      get_cluster_legacy_commands(),
+      get_slot_stats_commands(),
 
       // transfer/
       get_import_commands(),

@@ -27,6 +27,11 @@ std::span<const CommandSpec> get_assertion_commands();
 // server/
 
 // cluster/
+std::span<const CommandSpec> get_cluster_admin_commands();
+std::span<const CommandSpec> get_cluster_discovery_commands();
+std::span<const CommandSpec> get_cluster_inspection_commands();
+std::span<const CommandSpec> get_cluster_legacy_commands();
+std::span<const CommandSpec> get_slot_stats_commands();
 
 // transfer/
 std::span<const CommandSpec> get_import_commands();

@@ -48,6 +48,7 @@ class NodeControl {
 // An encoded reply that is valid while the cluster map has `map_version`.
 struct CachedReply {
   uint64_t map_version = UINT64_MAX;
+  bool is_serving = false;  // Whether this node was serving when the reply was encoded.
   ByteBuffer encoded;
 };
 

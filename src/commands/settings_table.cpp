@@ -6,8 +6,6 @@
 namespace slotkv {
 namespace {
 
-constexpr int kPeerPortOffset = 10'000;
-
 // Each codec converts one kind of value to and from text.
 
 struct PathCodec {
@@ -261,8 +259,8 @@ void derive_default_address(NodeSettings& settings) {
   if (address.host.empty()) {
     address.host = settings.bind_host;
   }
-  if (address.peer_port == 0 && address.client_port + kPeerPortOffset <= UINT16_MAX) {
-    address.peer_port = static_cast<uint16_t>(address.client_port + kPeerPortOffset);
+  if (address.peer_port == 0 && address.client_port + kDefaultPeerPortOffset <= UINT16_MAX) {
+    address.peer_port = static_cast<uint16_t>(address.client_port + kDefaultPeerPortOffset);
   }
 }
 
@@ -270,7 +268,7 @@ Status validate_settings(const NodeSettings& settings) {
   const NodeAddress& address = settings.address;
   if (address.client_port != 0 && address.peer_port == 0) {
     return make_error("port={} requires peer-port, since port + {} exceeds 65535",
-                      address.client_port, kPeerPortOffset);
+                      address.client_port, kDefaultPeerPortOffset);
   }
   if (address.client_port != 0 && address.peer_port == address.client_port) {
     return make_error("port and peer-port are both {}", address.client_port);

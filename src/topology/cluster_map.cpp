@@ -92,7 +92,6 @@ void ClusterMap::merge_assignment(SlotRange slots, SlotAssignment assignment) {
     }
   }
   coalesce_runs(std::max<size_t>(begin_index, 1) - 1, std::min(end_index + 1, runs_.size()));
-  max_epoch_ = std::max(max_epoch_, assignment.epoch);
   ++version_;
 }
 

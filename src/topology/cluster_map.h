@@ -37,7 +37,6 @@ class ClusterMap {
   const MapDigest& get_digest() const { return digest_; }
 
   SlotAssignment get_assignment(Slot slot) const;
-  SlotEpoch get_max_epoch() const { return max_epoch_; }
   // Both omit unassigned slots.
   std::vector<OwnedRange> list_owned_ranges() const;
   std::map<ShardId, SlotSet> group_slots_by_owner() const;
@@ -46,6 +45,8 @@ class ClusterMap {
   const std::map<ShardId, ShardRecord>& get_shards() const { return shards_; }
   const ShardRecord* find_shard(ShardId id) const;
   const ShardRecord* find_shard_of_node(NodeId id) const;  // Linear in the node count.
+
+  const std::set<ShardId>& get_removed_shard_ids() const { return removed_shard_ids_; }
   bool is_shard_removed(ShardId id) const { return removed_shard_ids_.contains(id); }
 
   // Each keeps the newer of the present and the given facts.
@@ -74,7 +75,6 @@ class ClusterMap {
   ClusterId cluster_id_;
   uint64_t version_ = 0;
   uint64_t membership_version_ = 0;
-  SlotEpoch max_epoch_;
   // Run-length encoding of all slots: ascending, and adjacent runs have different assignments.
   std::vector<AssignedRange> runs_{AssignedRange{.slots = {Slot{0}, make_slot(kSlotCount - 1)}}};
   std::map<ShardId, ShardRecord> shards_;

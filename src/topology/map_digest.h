@@ -23,6 +23,7 @@ size_t get_shard_bucket(ShardId id);
 class MapDigest {
  public:
   uint64_t get_root() const { return root_; }
+  std::string format_root() const { return format_text("{:016x}", root_); }
   uint64_t get_bucket(size_t bucket_index) const { return buckets_[bucket_index]; }
 
   void replace_assignment(SlotRange slots, SlotAssignment previous, SlotAssignment next);

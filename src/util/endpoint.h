@@ -8,6 +8,9 @@
 
 namespace slotkv {
 
+// Unless it is configured, a node's peer port is its client port plus this.
+inline constexpr uint16_t kDefaultPeerPortOffset = 10'000;
+
 struct Endpoint {
   std::string host;
   uint16_t port = 0;

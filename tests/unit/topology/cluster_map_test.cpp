@@ -49,7 +49,6 @@ TEST(ClusterMapTest, KeepsTheHigherEpochOfEachSlot) {
 
   EXPECT_EQ(map.get_assignment(Slot{4}), SlotAssignment{});
   EXPECT_EQ(map.get_assignment(Slot{19}), make_assignment(3, 1));
-  EXPECT_EQ(map.get_max_epoch(), SlotEpoch{4});
   EXPECT_THAT(map.list_owned_ranges(), ElementsAre(OwnedRange{make_range(5, 9), ShardId{2}},
                                                    OwnedRange{make_range(10, 21), ShardId{1}},
                                                    OwnedRange{make_range(22, 24), ShardId{2}}));

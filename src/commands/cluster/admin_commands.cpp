@@ -1,0 +1,137 @@
+// The CLUSTER subcommands that change a shard's membership or leadership. Each starts one step and
+// is idempotent. The `slotkv` program combines them into operations.
+
+#include <array>
+
+#include "commands/command_errors.h"
+#include "commands/command_families.h"
+#include "commands/server_context.h"
+#include "replication/replicated_log.h"
+#include "transfer/transfer_manager.h"
+
+namespace slotkv {
+namespace {
+
+Result<NodeId> parse_node_id(std::string_view text) {
+  const NodeId id{parse_identifier(text).value_or(0)};
+  if (!id) {
+    return make_error("ERR Invalid node name: {}", sanitize_text(text));
+  }
+  return id;
+}
+
+Status bootstrap_shard(ServerContext& context) {
+  const Arguments options = context.arguments.subspan(3);
+  if (!options.empty() && (options.size() != 2 || !equals_ignoring_case(options[0], "reserve"))) {
+    return Error{std::string(kSyntaxError)};
+  }
+  const Result<SlotSet> reserved_slots = options.empty() ? SlotSet{} : parse_slot_set(options[1]);
+  if (!reserved_slots) {
+    return make_error("ERR {}", reserved_slots.get_error().message);
+  }
+  ClusterMap map;
+  if (const Status status = map.merge_encoded(context.arguments[2]); !status) {
+    return make_error("ERR {}", status.get_error().message);
+  }
+  return context.node.control.bootstrap_shard(map, *reserved_slots);
+}
+
+// FORCE changes nothing, because the replicas of a dead primary hold an election by themselves.
+Status start_failover(ServerContext& context) {
+  const Arguments options = context.arguments.subspan(2);
+  if (options.size() == 1 && equals_ignoring_case(options[0], "takeover")) {
+    return make_error(
+        "ERR TAKEOVER is not supported, because it can lose acknowledged writes. For a shard that "
+        "has lost two disks, use 'slotkv shard recover'");
+  }
+  if (!options.empty() && (options.size() > 1 || !equals_ignoring_case(options[0], "force"))) {
+    return Error{std::string(kSyntaxError)};
+  }
+  ReplicatedLog& log = context.node.log;
+  if (log.get_serving_role() == ServingRole::kPrimary) {
+    return make_error("ERR You should send CLUSTER FAILOVER to a replica");
+  }
+  return log.transfer_leadership(log.get_node_id());
+}
+
+Status add_learner(ServerContext& context) {
+  const Result<NodeId> id = parse_node_id(context.arguments[2]);
+  SLOTKV_RETURN_IF_ERROR(id);
+  const Result<Endpoint> endpoint = parse_endpoint(context.arguments[3]);
+  if (!endpoint) {
+    return make_error("ERR {}", endpoint.get_error().message);
+  }
+  // The host becomes part of redirects and of the space-separated lines of CLUSTER NODES.
+  constexpr size_t kMaxHostBytes = 255;
+  const std::string host = sanitize_text(endpoint->host, kMaxHostBytes);
+  if (host.empty() || host != endpoint->host || host.find(' ') != std::string::npos) {
+    return make_error("ERR '{}' is not a host name or an IP address", host);
+  }
+  const int64_t peer_port = parse_int64(context.arguments[4]).value_or(0);
+  if (peer_port < 1 || peer_port > UINT16_MAX) {
+    return make_error("ERR invalid peer port '{}': expected 1 to 65535",
+                      sanitize_text(context.arguments[4]));
+  }
+  return context.node.log.add_learner(*id,
+                                      {host, endpoint->port, static_cast<uint16_t>(peer_port)});
+}
+
+Status promote_learner(ServerContext& context) {
+  const Result<NodeId> id = parse_node_id(context.arguments[2]);
+  SLOTKV_RETURN_IF_ERROR(id);
+  return context.node.log.promote_learner(*id);
+}
+
+Status remove_member(ServerContext& context) {
+  const Result<NodeId> id = parse_node_id(context.arguments[2]);
+  SLOTKV_RETURN_IF_ERROR(id);
+  return context.node.log.remove_member(*id);
+}
+
+Status force_recovery(ServerContext& context) { return context.node.log.force_recovery(); }
+
+Status retire_shard(ServerContext& context) {
+  const size_t slot_count = kSlotCount - context.node.keyspace.count_slots(SlotState::kAbsent);
+  if (slot_count > 0) {
+    return make_error("ERR the shard still owns {} slots", slot_count);
+  }
+  if (context.node.transfers.has_unfinished_jobs()) {
+    return make_error("ERR the shard has a running transfer or an unconfirmed handoff");
+  }
+  context.node.control.retire_shard();
+  return {};
+}
+
+template <Status (*Operation)(ServerContext&)>
+void execute_operation(ServerContext& context, ReplyWriter& reply) {
+  reply.write_status(Operation(context));
+}
+
+constexpr CommandFlags kOnAnyNode{.is_admin = true, .forbids_transaction = true};
+constexpr CommandFlags kOnPrimary{
+    .is_admin = true, .forbids_transaction = true, .requires_primary = true};
+
+// clang-format off
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"cluster|addlearner", 5, execute_operation<add_learner>, {}, kOnPrimary,
+     "Adds a non-voting member to this shard. Arguments: node-id host:port peer-port."},
+    {"cluster|bootstrap", -3, execute_operation<bootstrap_shard>, {}, kOnAnyNode,
+     "Creates a shard with this node as its primary. Arguments: encoded-map [RESERVE slots]."},
+    {"cluster|failover", -2, execute_operation<start_failover>, {}, kOnAnyNode,
+     "Asks the primary to transfer leadership to this replica."},
+    {"cluster|promotelearner", 3, execute_operation<promote_learner>, {}, kOnPrimary,
+     "Makes a learner of this shard a voter. Arguments: node-id."},
+    {"cluster|recover", 2, execute_operation<force_recovery>, {}, kOnAnyNode,
+     "Declares this node's log authoritative in a shard that cannot recover by itself."},
+    {"cluster|removemember", 3, execute_operation<remove_member>, {}, kOnPrimary,
+     "Removes a member from this shard. Arguments: node-id."},
+    {"cluster|retireshard", 2, execute_operation<retire_shard>, {}, kOnPrimary,
+     "Permanently removes this shard, which must own no slot, from the cluster."},
+});
+// clang-format on
+
+}  // namespace
+
+std::span<const CommandSpec> get_cluster_admin_commands() { return kCommands; }
+
+}  // namespace slotkv

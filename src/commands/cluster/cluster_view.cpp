@@ -1,0 +1,25 @@
+#include "commands/cluster/cluster_view.h"
+
+#include "replication/replicated_log.h"
+
+namespace slotkv {
+
+bool is_node_serving(const NodeServices& node) {
+  const ServingRole role = node.log.get_serving_role();
+  return role == ServingRole::kPrimary || role == ServingRole::kReplica;
+}
+
+ClusterView::ClusterView(const NodeServices& node)
+    : local_node_id_(node.log.get_node_id()), is_local_serving_(is_node_serving(node)) {
+  for (const auto& [id, shard] : node.cluster_map.get_shards()) {
+    shards_.push_back(&shard);
+  }
+  if (node.cluster_map.find_shard_of_node(local_node_id_) == nullptr) {
+    unlisted_shard_ = {.primary_id = local_node_id_,
+                       .nodes = {{local_node_id_, node.settings.address}}};
+    shards_.push_back(&unlisted_shard_);
+    is_local_serving_ = true;  // An empty node has not failed.
+  }
+}
+
+}  // namespace slotkv

@@ -1,0 +1,101 @@
+// The CLUSTER subcommands that report a node's exact state to operators and to `slotkv`.
+
+#include <array>
+
+#include "commands/cluster/cluster_view.h"
+#include "commands/command_families.h"
+#include "commands/reply_fields.h"
+#include "replication/replicated_log.h"
+#include "transfer/transfer_manager.h"
+
+namespace slotkv {
+namespace {
+
+std::string_view get_role_name(ServingRole role) {
+  switch (role) {
+    case ServingRole::kUnconfigured:
+      return "unconfigured";
+    case ServingRole::kReplica:
+      return "replica";
+    case ServingRole::kPrimary:
+      return "primary";
+    case ServingRole::kUnavailable:
+      break;
+  }
+  return "unavailable";
+}
+
+std::string format_slots_if(const Keyspace& keyspace, bool (*predicate)(SlotState)) {
+  SlotSet slots;
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    if (predicate(keyspace.get_slot_status(make_slot(index)).state)) {
+      slots.insert_slot(make_slot(index));
+    }
+  }
+  return format_slot_set(slots);
+}
+
+bool is_owned(SlotState state) { return state != SlotState::kAbsent; }
+bool is_reserved(SlotState state) { return state == SlotState::kReserved; }
+
+void write_members(const std::vector<MemberProgress>& members, ReplyWriter& reply) {
+  reply.write_array_header(members.size());
+  for (const MemberProgress& progress : members) {
+    reply.write_map_header(6);
+    write_field(reply, "id", format_identifier(progress.member.id));
+    write_field(reply, "endpoint", format_endpoint(progress.member.address.get_client_endpoint()));
+    write_field(reply, "is_voter", progress.member.is_voter);
+    write_field(reply, "is_serving", progress.is_serving);
+    write_field(reply, "match_index", progress.match_index.value);
+    write_field(reply, "silence_ms", progress.silence / 1ms);
+  }
+}
+
+// CLUSTER NODESTATE. Answers in every role and without a quorum, so it may show uncommitted state.
+void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
+  const NodeServices& node = context.node;
+  const KeyCounters counters = node.keyspace.get_served_counters();
+  const ImportGauges gauges = node.transfers.get_import_gauges();
+  reply.write_map_header(20);
+  write_field(reply, "id", format_identifier(node.log.get_node_id()));
+  write_field(reply, "shard_id", format_identifier(node.log.get_shard_id()));
+  write_field(reply, "cluster_id", format_identifier(node.cluster_map.get_cluster_id()));
+  write_field(reply, "host", node.settings.address.host);
+  write_field(reply, "port", node.settings.address.client_port);
+  write_field(reply, "peer_port", node.settings.address.peer_port);
+  write_field(reply, "process_id", node.control.read_process_usage().process_id);
+  write_field(reply, "role", get_role_name(node.log.get_serving_role()));
+  write_field(reply, "reason", is_node_serving(node) ? "" : node.log.describe_unavailability());
+  write_field(reply, "term", node.log.get_term().value);
+  write_field(reply, "commit_index", node.log.get_commit_index().value);
+  write_field(reply, "map_digest", node.cluster_map.get_digest().format_root());
+  write_field(reply, "owned_slots", format_slots_if(node.keyspace, is_owned));
+  write_field(reply, "reserved_slots", format_slots_if(node.keyspace, is_reserved));
+  write_field(reply, "migrating_slot_count", gauges.migrating_slots);
+  write_field(reply, "importing_slot_count", gauges.importing_slots);
+  write_field(reply, "key_count", counters.key_count);
+  write_field(reply, "memory_bytes", counters.memory_bytes);
+  write_field(reply, "import_budget_bytes", gauges.import_budget_bytes);
+  reply.write_bulk_string("members");
+  write_members(node.log.list_member_progress(), reply);
+}
+
+// CLUSTER GETMAP
+void execute_getmap(ServerContext& context, ReplyWriter& reply) {
+  reply.write_bulk_string(context.node.cluster_map.encode_map());
+}
+
+// clang-format off
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"cluster|getmap", 2, execute_getmap, {}, {},
+     "Returns this node's cluster map in binary form."},
+    {"cluster|nodestate", 2, execute_nodestate, {}, {},
+     "Returns this node's identity, role, log position, slots and members."},
+});
+// clang-format on
+
+}  // namespace
+
+std::span<const CommandSpec> get_cluster_inspection_commands() { return kCommands; }
+
+}  // namespace slotkv

@@ -1,0 +1,126 @@
+#include "cli/cluster/bootstrap.h"
+
+#include <algorithm>
+#include <random>
+
+#include "cli/cluster/placement.h"
+#include "cli/retry.h"
+
+namespace slotkv::cli {
+namespace {
+
+bool is_unconfigured(const NodeState& node) { return node.role == NodeRole::kUnconfigured; }
+
+// An unconfigured node draws a new ID when it restarts, so a record from an interrupted run may be
+// out of date. Returns nullopt unless all members are in `unconfigured_ids`.
+std::optional<ShardRecord> update_node_ids(const ShardRecord& planned,
+                                           const std::map<NodeAddress, NodeId>& unconfigured_ids) {
+  ShardRecord updated = planned;
+  for (NodeRecord& node : updated.nodes) {
+    if (!unconfigured_ids.contains(node.address)) {
+      return std::nullopt;
+    }
+    node.id = unconfigured_ids.at(node.address);
+  }
+  updated.primary_id = unconfigured_ids.at(planned.get_primary().address);
+  if (updated != planned) {
+    ++updated.sequence;
+  }
+  return updated;
+}
+
+}  // namespace
+
+Result<std::vector<NodeState>> fetch_distinct_nodes(ClusterClient& cluster,
+                                                    std::span<const Endpoint> endpoints) {
+  std::vector<NodeState> nodes;
+  std::map<NodeAddress, Endpoint> endpoints_by_address;
+  for (Result<NodeState>& state : cluster.fetch_node_states(endpoints)) {
+    SLOTKV_RETURN_IF_ERROR(state);
+    const Endpoint& endpoint = endpoints[nodes.size()];
+    if (const auto [entry, is_new] = endpoints_by_address.emplace(state->address, endpoint);
+        !is_new) {
+      return make_error("{} and {} announce the same address, {}", format_endpoint(entry->second),
+                        format_endpoint(endpoint), format_address(state->address));
+    }
+    nodes.push_back(*std::move(state));
+  }
+  return nodes;
+}
+
+Result<std::vector<NodeRecord>> make_node_records(std::span<const NodeState> nodes) {
+  std::vector<NodeRecord> records;
+  for (const NodeState& node : nodes) {
+    if (!is_unconfigured(node)) {
+      return make_error("{} already belongs to shard {}; a new node needs an empty data directory",
+                        format_address(node.address), abbreviate_id(node.shard_id));
+    }
+    records.push_back({.id = node.id, .address = node.address, .is_serving = false});
+  }
+  if (nodes.empty() || nodes.size() % kNodesPerShard != 0) {
+    return make_error(
+        "new_node_count={} is not a multiple of {}: a shard has a primary and {} replicas",
+        nodes.size(), kNodesPerShard, kNodesPerShard - 1);
+  }
+  return records;
+}
+
+Random make_id_generator() {
+  std::random_device device;
+  return Random(std::uniform_int_distribution<uint64_t>()(device));
+}
+
+Status bootstrap_shards(ClusterClient& cluster, ClusterMap map, std::span<const NodeState> nodes,
+                        const SlotSet& reserved_slots) {
+  std::map<NodeAddress, NodeId> unconfigured_ids;
+  for (const NodeState& node : nodes) {
+    if (is_unconfigured(node)) {
+      unconfigured_ids.emplace(node.address, node.id);
+    }
+  }
+  MapDelta pending;
+  std::vector<Endpoint> primaries;
+  for (const auto& [id, planned] : map.get_shards()) {
+    if (const auto shard = update_node_ids(planned, unconfigured_ids); shard && shard->term == 0) {
+      pending.shards.push_back(*shard);
+      primaries.push_back(shard->get_primary().address.get_client_endpoint());
+    }
+  }
+  map.merge_delta(pending);
+
+  client::Command command{"CLUSTER", "BOOTSTRAP", map.encode_map()};
+  if (!reserved_slots.is_empty()) {
+    command.insert(command.end(), {"RESERVE", format_slot_set(reserved_slots)});
+  }
+  for (const auto& reply : cluster.get_connections().broadcast_command(primaries, command)) {
+    SLOTKV_RETURN_IF_ERROR(reply);
+  }
+  return {};
+}
+
+Result<ClusterMap> fetch_or_plan_map(ClusterClient& cluster, std::span<const Endpoint> endpoints,
+                                     std::span<const NodeState> nodes) {
+  if (!std::ranges::all_of(nodes, is_unconfigured)) {
+    SLOTKV_RETURN_IF_ERROR(wait_for_map(cluster, endpoints));
+    return cluster.get_map();
+  }
+  Result<std::vector<NodeRecord>> records = make_node_records(nodes);
+  SLOTKV_RETURN_IF_ERROR(records);
+  Random random = make_id_generator();
+  return plan_cluster(*std::move(records), random);
+}
+
+Status wait_for_map(ClusterClient& cluster, std::span<const Endpoint> endpoints) {
+  return retry_until_success(cluster.get_timeout(), [&] {
+    Status status;
+    for (const Endpoint& endpoint : endpoints) {
+      status = cluster.fetch_map(endpoint);
+      if (status) {
+        break;
+      }
+    }
+    return status;
+  });
+}
+
+}  // namespace slotkv::cli

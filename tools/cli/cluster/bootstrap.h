@@ -1,0 +1,35 @@
+#pragma once
+
+// The steps that `cluster create`, `cluster add-shard` and `local start` share.
+
+#include <span>
+#include <vector>
+
+#include "cli/cluster/cluster_client.h"
+#include "util/random.h"
+
+namespace slotkv::cli {
+
+// Fails unless every node answers and no node is named twice.
+Result<std::vector<NodeState>> fetch_distinct_nodes(ClusterClient& cluster,
+                                                    std::span<const Endpoint> endpoints);
+
+// Fails unless `nodes` are unconfigured and form whole shards.
+Result<std::vector<NodeRecord>> make_node_records(std::span<const NodeState> nodes);
+
+// A generator for new IDs, seeded by the operating system.
+Random make_id_generator();
+
+// Creates each shard of `map` that has never had a primary and whose members are all among the
+// unconfigured `nodes`.
+Status bootstrap_shards(ClusterClient& cluster, ClusterMap map, std::span<const NodeState> nodes,
+                        const SlotSet& reserved_slots);
+
+// Returns the map of the cluster to which some of `nodes` belong, or else that of a new cluster.
+Result<ClusterMap> fetch_or_plan_map(ClusterClient& cluster, std::span<const Endpoint> endpoints,
+                                     std::span<const NodeState> nodes);
+
+// Waits until one of `endpoints` has a map, and fetches it.
+Status wait_for_map(ClusterClient& cluster, std::span<const Endpoint> endpoints);
+
+}  // namespace slotkv::cli

@@ -1,0 +1,93 @@
+#include "cli/cluster/cluster_client.h"
+
+#include <algorithm>
+
+namespace slotkv::cli {
+namespace {
+
+client::Command make_state_command() { return {"CLUSTER", "NODESTATE"}; }
+
+Result<NodeState> to_node_state(const Result<client::Reply>& reply) {
+  SLOTKV_RETURN_IF_ERROR(reply);
+  return parse_node_state(*reply);
+}
+
+}  // namespace
+
+Status ClusterClient::fetch_map(const Endpoint& source) {
+  const Result<client::Reply> reply = connections_.run_command(source, {"CLUSTER", "GETMAP"});
+  SLOTKV_RETURN_IF_ERROR(reply);
+  if (const Status status = map_.merge_encoded(reply->text); !status) {
+    return make_error("{}: {}", format_endpoint(source), status.get_error().message);
+  }
+  if (!map_.get_cluster_id()) {
+    return make_error("{} has no cluster map: it is unconfigured or still recovering",
+                      format_endpoint(source));
+  }
+  map_source_ = source;
+  return {};
+}
+
+Status ClusterClient::refresh_map() {
+  Status status = fetch_current_map(map_source_);
+  if (!status) {
+    for (const Endpoint& endpoint : list_endpoints(map_)) {
+      if (endpoint != map_source_ && fetch_current_map(endpoint)) {
+        return {};
+      }
+    }
+  }
+  return status;
+}
+
+// A node that is cut off or removed still answers, but its map may never change again.
+Status ClusterClient::fetch_current_map(const Endpoint& source) {
+  const Result<NodeState> state = fetch_node_state(source);
+  SLOTKV_RETURN_IF_ERROR(state);
+  if (!state->is_serving()) {
+    return make_error("{} is not serving: {}", format_endpoint(source), state->reason);
+  }
+  return fetch_map(source);
+}
+
+Result<NodeState> ClusterClient::fetch_node_state(const Endpoint& endpoint) {
+  return to_node_state(connections_.run_command(endpoint, make_state_command()));
+}
+
+std::vector<Result<NodeState>> ClusterClient::fetch_node_states(
+    std::span<const Endpoint> endpoints) {
+  std::vector<Result<NodeState>> states;
+  std::ranges::transform(connections_.broadcast_command(endpoints, make_state_command()),
+                         std::back_inserter(states), to_node_state);
+  return states;
+}
+
+Result<client::Reply> ClusterClient::run_on_primary(ShardId shard_id,
+                                                    const client::Command& command) {
+  const ShardRecord* shard = map_.find_shard(shard_id);
+  if (shard == nullptr) {
+    return make_error("the cluster has no shard {}", abbreviate_id(shard_id));
+  }
+  return connections_.run_command(shard->get_primary().address.get_client_endpoint(), command);
+}
+
+Result<NodeState> ClusterClient::fetch_primary_state(ShardId shard_id) {
+  Result<NodeState> state = to_node_state(run_on_primary(shard_id, make_state_command()));
+  if (state && (state->role != NodeRole::kPrimary || state->shard_id != shard_id)) {
+    return make_error("{} is not serving as the primary of shard {}",
+                      format_address(state->address), abbreviate_id(shard_id));
+  }
+  return state;
+}
+
+std::vector<Endpoint> list_endpoints(const ClusterMap& map) {
+  std::vector<Endpoint> endpoints;
+  for (const auto& [id, shard] : map.get_shards()) {
+    for (const NodeRecord& node : shard.nodes) {
+      endpoints.push_back(node.address.get_client_endpoint());
+    }
+  }
+  return endpoints;
+}
+
+}  // namespace slotkv::cli

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "cli/cluster/connection_pool.h"
+#include "cli/cluster/node_state.h"
+#include "topology/cluster_map.h"
+
+namespace slotkv::cli {
+
+// Administrative access to one cluster. It keeps no state of an operation: every subcommand derives
+// its next step from the nodes, so it can be killed and run again.
+class ClusterClient {
+ public:
+  // `timeout` limits each wait for the cluster to make progress.
+  ClusterClient(std::string password, Duration timeout)
+      : connections_(std::move(password)), timeout_(timeout) {}
+
+  ConnectionPool& get_connections() { return connections_; }
+  Duration get_timeout() const { return timeout_; }
+  // The merge of all fetched maps. Fetching invalidates pointers into it.
+  const ClusterMap& get_map() const { return map_; }
+
+  Status fetch_map(const Endpoint& source);
+  // Fetches from the last source while that is serving, and otherwise from another node.
+  Status refresh_map();
+
+  Result<NodeState> fetch_node_state(const Endpoint& endpoint);
+  // The results are parallel to `endpoints`.
+  std::vector<Result<NodeState>> fetch_node_states(std::span<const Endpoint> endpoints);
+
+  // Both address the primary that the map names, and fail if that is out of date.
+  Result<client::Reply> run_on_primary(ShardId shard_id, const client::Command& command);
+  Result<NodeState> fetch_primary_state(ShardId shard_id);
+
+ private:
+  Status fetch_current_map(const Endpoint& source);
+
+  ConnectionPool connections_;
+  Duration timeout_;
+  ClusterMap map_;
+  Endpoint map_source_;
+};
+
+// The client endpoints of all nodes, in the order of the shards and of their nodes.
+std::vector<Endpoint> list_endpoints(const ClusterMap& map);
+
+}  // namespace slotkv::cli

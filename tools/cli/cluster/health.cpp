@@ -1,0 +1,167 @@
+#include "cli/cluster/health.h"
+
+#include <algorithm>
+#include <set>
+
+#include "cli/console.h"
+#include "cli/retry.h"
+
+namespace slotkv::cli {
+namespace {
+
+using Problems = std::vector<std::string>;
+
+void check_slot_coverage(const ClusterMap& map, Problems& problems) {
+  SlotSet unowned_slots;
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    if (map.find_shard(map.get_assignment(make_slot(index)).owner) == nullptr) {
+      unowned_slots.insert_slot(make_slot(index));
+    }
+  }
+  if (!unowned_slots.is_empty()) {
+    problems.push_back(format_text("slots {} have no owner", format_slot_set(unowned_slots)));
+  }
+}
+
+Status check_node(const ShardRecord& shard, const NodeRecord& node,
+                  const Result<NodeState>& state) {
+  SLOTKV_RETURN_IF_ERROR(state);
+  const std::string address = format_address(node.address);
+  if (!state->is_serving()) {
+    return make_error("{} is {}: {}", address, get_role_name(state->role), state->reason);
+  }
+  if (state->id != node.id) {
+    return make_error("{} is node {}, expected {}", address, abbreviate_id(state->id),
+                      abbreviate_id(node.id));
+  }
+  if ((state->role == NodeRole::kPrimary) != (node.id == shard.primary_id)) {
+    return make_error("{} is a {}, but the map names {} as the primary", address,
+                      get_role_name(state->role), format_address(shard.get_primary().address));
+  }
+  if (!node.is_serving) {
+    return make_error("{} is not in sync with its primary", address);
+  }
+  return {};
+}
+
+void check_members(const ClusterSnapshot& snapshot, const ShardRecord& shard, Problems& problems) {
+  for (const NodeRecord& node : shard.nodes) {
+    if (const Status status = check_node(shard, node, snapshot.states.at(node.id)); !status) {
+      problems.push_back(
+          format_text("shard {}: {}", abbreviate_id(shard.id), status.get_error().message));
+    }
+  }
+  const size_t voter_count = std::ranges::count_if(shard.nodes, &NodeRecord::is_voter);
+  if (voter_count != kNodesPerShard || shard.nodes.size() != kNodesPerShard) {
+    problems.push_back(format_text(
+        "shard {}: voter_count={} learner_count={}, expected {} and 0; run replace-node again",
+        abbreviate_id(shard.id), voter_count, shard.nodes.size() - voter_count, kNodesPerShard));
+  }
+}
+
+void check_slot_ownership(const ClusterSnapshot& snapshot, Problems& problems) {
+  std::map<ShardId, SlotSet> slots_by_owner = snapshot.map.group_slots_by_owner();
+  for (const auto& [id, shard] : snapshot.map.get_shards()) {
+    const NodeState* primary = snapshot.find_state(shard.primary_id);
+    if (primary != nullptr && primary->is_serving() && primary->owned_slots != slots_by_owner[id]) {
+      problems.push_back(format_text("shard {}: its log has slots [{}], but the map has [{}]",
+                                     abbreviate_id(id), format_slot_set(primary->owned_slots),
+                                     format_slot_set(slots_by_owner[id])));
+    }
+  }
+}
+
+void check_map_agreement(const ClusterSnapshot& snapshot, Problems& problems) {
+  const std::string expected_digest = snapshot.map.get_digest().format_root();
+  std::vector<const NodeState*> differing_nodes;
+  for (const auto& [id, state] : snapshot.states) {
+    if (state && state->is_serving() && state->map_digest != expected_digest) {
+      differing_nodes.push_back(&*state);
+    }
+  }
+  if (!differing_nodes.empty()) {
+    problems.push_back(format_text("the cluster map differs on {} of {} nodes, including {}",
+                                   differing_nodes.size(), snapshot.states.size(),
+                                   format_address(differing_nodes.front()->address)));
+  }
+}
+
+Status to_status(const Problems& problems) {
+  return problems.empty() ? Status() : Error{problems.front()};
+}
+
+}  // namespace
+
+const NodeState* ClusterSnapshot::find_state(NodeId id) const {
+  const Result<NodeState>& state = states.at(id);
+  return state ? &*state : nullptr;
+}
+
+ClusterSnapshot fetch_snapshot(ClusterClient& cluster) {
+  ClusterSnapshot snapshot{.map = cluster.get_map()};
+  std::vector<Result<NodeState>> states = cluster.fetch_node_states(list_endpoints(snapshot.map));
+  size_t index = 0;
+  for (const auto& [id, shard] : snapshot.map.get_shards()) {
+    for (const NodeRecord& node : shard.nodes) {
+      snapshot.states.emplace(node.id, std::move(states[index++]));
+    }
+  }
+  return snapshot;
+}
+
+std::vector<std::string> find_problems(const ClusterSnapshot& snapshot) {
+  Problems problems;
+  check_slot_coverage(snapshot.map, problems);
+  for (const auto& [id, shard] : snapshot.map.get_shards()) {
+    check_members(snapshot, shard, problems);
+  }
+  check_slot_ownership(snapshot, problems);
+  check_map_agreement(snapshot, problems);
+  return problems;
+}
+
+size_t count_colocated_shards(const ClusterMap& map) {
+  return std::ranges::count_if(map.get_shards(), [](const auto& entry) {
+    std::set<std::string_view> hosts;
+    return std::ranges::any_of(entry.second.nodes, [&](const NodeRecord& node) {
+      return node.is_voter && !hosts.insert(node.address.host).second;
+    });
+  });
+}
+
+void print_health(const ClusterMap& map, const std::vector<std::string>& problems) {
+  if (const size_t shard_count = count_colocated_shards(map); shard_count > 0) {
+    print_line("Warning: {} of {} shards have several nodes on one host, and stop if it fails.",
+               shard_count, map.get_shards().size());
+  }
+  for (const std::string& problem : problems) {
+    print_line("Problem: {}", problem);
+  }
+  if (problems.empty()) {
+    print_line(
+        "OK: all {} slots have one owner, and all {} nodes are in sync and agree on the map.",
+        kSlotCount, list_endpoints(map).size());
+  }
+}
+
+Status check_health(ClusterClient& cluster) {
+  SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
+  return to_status(find_problems(fetch_snapshot(cluster)));
+}
+
+Status wait_until_healthy(ClusterClient& cluster) {
+  return retry_until_success(cluster.get_timeout(), [&] { return check_health(cluster); });
+}
+
+Status wait_until_shard_healthy(ClusterClient& cluster, ShardId shard_id) {
+  return retry_until_success(cluster.get_timeout(), [&]() -> Status {
+    SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
+    SLOTKV_RETURN_IF_ERROR(cluster.fetch_primary_state(shard_id));
+    const ClusterSnapshot snapshot = fetch_snapshot(cluster);
+    Problems problems;
+    check_members(snapshot, *snapshot.map.find_shard(shard_id), problems);
+    return to_status(problems);
+  });
+}
+
+}  // namespace slotkv::cli

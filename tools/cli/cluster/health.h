@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cli/cluster/cluster_client.h"
+
+namespace slotkv::cli {
+
+// A cluster map, and what each node that it lists has said about itself.
+struct ClusterSnapshot {
+  ClusterMap map;
+  std::map<NodeId, Result<NodeState>> states;
+
+  // Null if the node did not answer.
+  const NodeState* find_state(NodeId id) const;
+};
+
+// Uses the client's present map.
+ClusterSnapshot fetch_snapshot(ClusterClient& cluster);
+
+// Empty if every slot is served, every shard has three serving voters, and all nodes agree.
+std::vector<std::string> find_problems(const ClusterSnapshot& snapshot);
+
+// Counts the shards that have several voters on one host, and so lose their quorum with it.
+size_t count_colocated_shards(const ClusterMap& map);
+
+// Prints the problems or a line that says there are none, and any warning.
+void print_health(const ClusterMap& map, const std::vector<std::string>& problems);
+
+// Refreshes the map, and fails with the first problem.
+Status check_health(ClusterClient& cluster);
+Status wait_until_healthy(ClusterClient& cluster);
+// Waits until the map lists the shard and all its members are serving. Ignores other shards.
+Status wait_until_shard_healthy(ClusterClient& cluster, ShardId shard_id);
+
+}  // namespace slotkv::cli

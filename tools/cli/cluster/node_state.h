@@ -1,0 +1,64 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/reply.h"
+#include "util/endpoint.h"
+#include "util/identifiers.h"
+#include "util/slot_set.h"
+
+namespace slotkv::cli {
+
+inline constexpr size_t kNodesPerShard = 3;
+
+enum class NodeRole : uint8_t { kUnconfigured, kUnavailable, kReplica, kPrimary };
+
+std::string_view get_role_name(NodeRole role);
+
+// A primary's view of one member of its shard.
+struct MemberState {
+  NodeId id;
+  Endpoint endpoint;
+  bool is_voter = false;
+  bool is_serving = false;
+  uint64_t match_index = 0;
+};
+
+// The reply to CLUSTER NODESTATE.
+struct NodeState {
+  NodeId id;
+  ShardId shard_id;
+  ClusterId cluster_id;
+  NodeAddress address;
+  int64_t process_id = 0;
+  NodeRole role = NodeRole::kUnconfigured;
+  std::string reason;  // Why the node is not serving.
+  uint64_t term = 0;
+  uint64_t commit_index = 0;
+  std::string map_digest;
+  SlotSet owned_slots;  // According to its log, and including reserved_slots.
+  SlotSet reserved_slots;
+  uint64_t migrating_slot_count = 0;
+  uint64_t importing_slot_count = 0;
+  uint64_t key_count = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t import_budget_bytes = 0;
+  std::vector<MemberState> members;  // Empty unless the node leads its shard.
+
+  bool is_serving() const { return role == NodeRole::kPrimary || role == NodeRole::kReplica; }
+  const MemberState* find_member(const Endpoint& endpoint) const;
+};
+
+NodeState parse_node_state(const client::Reply& reply);
+
+// The client endpoint as "HOST:PORT".
+std::string format_address(const NodeAddress& address);
+
+// The first digits of an ID, which every subcommand accepts in place of the whole.
+template <typename Tag>
+std::string abbreviate_id(Identifier<Tag> id) {
+  return format_identifier(id).substr(0, 8);
+}
+
+}  // namespace slotkv::cli

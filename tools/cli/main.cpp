@@ -1,0 +1,297 @@
+// The command line of `slotkv`. This is the only file that includes CLI11, which compiles slowly.
+
+#include <CLI/CLI.hpp>
+
+#include "cli/subcommands/subcommands.h"
+#include "client/password_file.h"
+
+namespace slotkv::cli {
+namespace {
+
+constexpr int64_t kMaxSeconds = 86'400;
+
+template <typename Value>
+Value require_valid(const std::string& option_name, Result<Value> result) {
+  if (!result) {
+    throw CLI::ValidationError(option_name, result.get_error().message);
+  }
+  return *std::move(result);
+}
+
+template <typename Value>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Value& value,
+                               Result<Value> (*parse)(std::string_view), const std::string& help) {
+  return command.add_option_function<std::string>(
+      name, [=, &value](const std::string& text) { value = require_valid(name, parse(text)); },
+      help);
+}
+
+template <typename Value>
+CLI::Option* add_parsed_list(CLI::App& command, const std::string& name, std::vector<Value>& values,
+                             Result<Value> (*parse)(std::string_view), const std::string& help) {
+  const auto parse_all = [=, &values](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) {
+      values.push_back(require_valid(name, parse(text)));
+    }
+  };
+  return command.add_option_function<std::vector<std::string>>(name, parse_all, help);
+}
+
+void add_endpoint_option(CLI::App& command, const std::string& name, Endpoint& endpoint,
+                         const std::string& help) {
+  add_parsed_option(command, name, endpoint, parse_endpoint, help)
+      ->type_name("HOST:PORT")
+      ->required();
+}
+
+CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& help) {
+  CLI::App& command = *parent.add_subcommand(name, help);
+  command.set_version_flag("--version", parent.version());
+  return command;
+}
+
+CLI::App& add_command_group(CLI::App& parent, const std::string& name, const std::string& help) {
+  return *add_command(parent, name, help).require_subcommand(1);
+}
+
+class CommandLine {
+ public:
+  CommandLine() {
+    app_.set_version_flag("--version", "slotkv " SLOTKV_VERSION);
+    app_.require_subcommand(1);
+    app_.footer(
+        "Example: slotkv local start --dir /tmp/slotkv && slotkv cluster status --seed "
+        "127.0.0.1:7000");
+
+    CLI::App& local = add_command_group(app_, "local", "Run a whole cluster on this machine");
+    define_local_start(local);
+    define_local_stop(local);
+    CLI::App& cluster = add_command_group(app_, "cluster", "Create, inspect and change a cluster");
+    define_create(cluster);
+    define_status(cluster);
+    define_check(cluster);
+    define_add_shard(cluster);
+    define_remove_shard(cluster);
+    define_replace_node(cluster);
+    define_rebalance(cluster);
+    define_failover(cluster);
+    define_recover(add_command_group(app_, "shard", "Repair a shard that has lost its quorum"));
+  }
+
+  int run_program(int argument_count, char** arguments) {
+    CLI11_PARSE(app_, argument_count, arguments);
+    if (!status_) {
+      std::fprintf(stderr, "slotkv: %s\n", status_.get_error().message.c_str());
+    }
+    return status_ ? EXIT_SUCCESS : EXIT_FAILURE;
+  }
+
+ private:
+  using Operation = std::function<Status(ClusterClient&)>;
+
+  // Adds the options of every command that connects to nodes. `action` receives the timeout.
+  CLI::App& add_connecting_command(CLI::App& parent, const std::string& name,
+                                   const std::string& help, Duration default_timeout,
+                                   const std::function<Status(Duration)>& action) {
+    CLI::App& command = add_command(parent, name, help);
+    command.add_option("--password-file", password_path_, "File with the nodes' password")
+        ->type_name("FILE");
+    command.add_option("--timeout", timeout_seconds_, "Longest wait for one step")
+        ->check(CLI::Range(int64_t{0}, kMaxSeconds).description(""))
+        ->type_name("SECONDS")
+        ->default_str(std::to_string(default_timeout / 1s));
+    return *command.callback([=, this] {
+      status_ = action(timeout_seconds_ ? *timeout_seconds_ * 1s : default_timeout);
+    });
+  }
+
+  CLI::App& add_node_command(CLI::App& parent, const std::string& name, const std::string& help,
+                             Duration default_timeout, const Operation& operation) {
+    const auto action = [=, this](Duration timeout) -> Status {
+      const Result<std::string> password = client::read_password_file(password_path_);
+      SLOTKV_RETURN_IF_ERROR(password);
+      ClusterClient cluster(*password, timeout);
+      return operation(cluster);
+    };
+    return add_connecting_command(parent, name, help, default_timeout, action);
+  }
+
+  CLI::App& add_seeded_command(CLI::App& parent, const std::string& name, const std::string& help,
+                               Duration default_timeout, const Operation& operation) {
+    CLI::App& command = add_node_command(parent, name, help, default_timeout,
+                                         [=, this](ClusterClient& cluster) -> Status {
+                                           SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(endpoint_));
+                                           return operation(cluster);
+                                         });
+    add_endpoint_option(command, "--seed", endpoint_, "Any node of the cluster");
+    return command;
+  }
+
+  void add_directory_option(CLI::App& command) {
+    command.add_option("--dir", directory_, "Directory with one subdirectory for each node")
+        ->type_name("DIRECTORY")
+        ->required();
+  }
+
+  void add_new_nodes_option(CLI::App& command) {
+    add_parsed_list(command, "nodes", new_endpoints_, parse_endpoint,
+                    "Running servers with empty data directories, three for each shard")
+        ->type_name("HOST:PORT")
+        ->required();
+  }
+
+  void add_planning_options(CLI::App& command) {
+    add_parsed_list(command, "--keep-together", rebalance_.groups, parse_slot_set,
+                    "Slots that must share a shard, such as 0-99,512. May be repeated")
+        ->type_name("SLOTS");
+    command.add_flag("--dry-run", rebalance_.is_dry_run, "Print the plan and change nothing");
+  }
+
+  void define_local_start(CLI::App& parent) {
+    const auto action = [this](Duration timeout) {
+      if (!password_path_.empty()) {
+        local_.server_flags.insert(local_.server_flags.begin(),
+                                   "--password-file=" + password_path_);
+      }
+      local_.directory = directory_;
+      local_.timeout = timeout;
+      return run_local_start(local_);
+    };
+    CLI::App& command = add_connecting_command(
+        parent, "start", "Create or reopen a cluster, and wait until it serves", 120s, action);
+    add_directory_option(command);
+    command.add_option("--shards", local_.shard_count, "Number of shards, each with three nodes")
+        ->check(CLI::Range(size_t{1}, kSlotCount))
+        ->default_str(std::to_string(kDefaultLocalShardCount));
+    command.add_option("--base-port", local_.base_port, "First of the nodes' consecutive ports")
+        ->check(CLI::Range(1, UINT16_MAX))
+        ->default_str(std::to_string(kDefaultLocalBasePort));
+    command.add_option("server-flags", local_.server_flags,
+                       "Flags for every slotkv-server, after --, such as: -- --maxmemory 8gb");
+  }
+
+  void define_local_stop(CLI::App& parent) {
+    CLI::App& command = add_command(parent, "stop", "Stop the nodes and keep their data");
+    add_directory_option(command);
+    command.callback([this] { status_ = run_local_stop(directory_); });
+  }
+
+  void define_create(CLI::App& parent) {
+    CLI::App& command = add_node_command(
+        parent, "create", "Form a cluster, with each shard's nodes on different hosts", 120s,
+        [this](auto& cluster) { return run_create(cluster, new_endpoints_, reserved_slots_); });
+    add_new_nodes_option(command);
+    add_parsed_option(command, "--reserve", reserved_slots_, parse_slot_set,
+                      "Slots that serve nothing until an import commits, such as 0-299")
+        ->type_name("SLOTS");
+  }
+
+  void define_status(CLI::App& parent) {
+    CLI::App& command =
+        add_seeded_command(parent, "status", "Show the shards, their nodes and any problems", 0s,
+                           [this](auto& cluster) { return run_status(cluster, is_json_); });
+    command.remove_option(command.get_option("--timeout"));
+    command.add_flag("--json", is_json_, "Print JSON");
+  }
+
+  void define_check(CLI::App& parent) {
+    add_seeded_command(parent, "check",
+                       "Fail unless all nodes serve and agree on the slots' owners", 2s, run_check);
+  }
+
+  void define_add_shard(CLI::App& parent) {
+    add_new_nodes_option(add_seeded_command(
+        parent, "add-shard", "Add shards that own no slots yet", 60s,
+        [this](auto& cluster) { return run_add_shard(cluster, new_endpoints_); }));
+  }
+
+  void define_remove_shard(CLI::App& parent) {
+    CLI::App& command = add_seeded_command(
+        parent, "remove-shard", "Move a shard's slots to the others, then remove it", 120s,
+        [this](auto& cluster) { return run_remove_shard(cluster, selector_, rebalance_); });
+    command.add_option("shard,--shard", selector_, "The shard, or any of its nodes")
+        ->type_name("ID|HOST:PORT")
+        ->required();
+    add_planning_options(command);
+  }
+
+  void define_replace_node(CLI::App& parent) {
+    CLI::App& command = add_seeded_command(
+        parent, "replace-node", "Replace a dead or running node with a new one", 1800s,
+        [this](auto& cluster) { return run_replace_node(cluster, selector_, new_endpoint_); });
+    command.add_option("--old", selector_, "The node to remove")
+        ->type_name("ID|HOST:PORT")
+        ->required();
+    add_endpoint_option(command, "--new", new_endpoint_,
+                        "A running server with an empty data directory");
+  }
+
+  void define_rebalance(CLI::App& parent) {
+    const std::map<std::string, BalanceMetric> metrics{{"slots", BalanceMetric::kSlots},
+                                                       {"memory", BalanceMetric::kMemory},
+                                                       {"load", BalanceMetric::kLoad}};
+    CLI::App& command =
+        add_seeded_command(parent, "rebalance", "Move slots until the shards are even", 120s,
+                           [this, metrics](auto& cluster) {
+                             rebalance_.metric = metrics.at(metric_name_);
+                             rebalance_.sample_duration = sample_seconds_ * 1s;
+                             return run_rebalance(cluster, rebalance_);
+                           });
+    command.add_option("--by", metric_name_, "The quantity to balance")
+        ->check(CLI::IsMember(metrics))
+        ->capture_default_str();
+    command
+        .add_option("--tolerance", rebalance_.tolerance_percent,
+                    "Accepted deviation from the mean. Default: 0 for slots, otherwise 5")
+        ->check(CLI::Range(0.0, 100.0).description(""))
+        ->type_name("PERCENT");
+    command.add_option("--sample-seconds", sample_seconds_, "How long --by load measures")
+        ->check(CLI::Range(int64_t{1}, kMaxSeconds).description(""))
+        ->capture_default_str();
+    add_planning_options(command);
+  }
+
+  void define_failover(CLI::App& parent) {
+    CLI::App& command = add_seeded_command(
+        parent, "failover", "Transfer a shard's leadership without losing a write", 30s,
+        [this](auto& cluster) { return run_failover(cluster, selector_, failover_direction_); });
+    CLI::App& choice = *command.add_option_group("Node")->require_option(1);
+    choice.add_option("--to,--node", selector_, "Make this node the primary of its shard")
+        ->type_name("ID|HOST:PORT");
+    choice.add_option("--from", selector_, "Make another node of its shard the primary")
+        ->type_name("ID|HOST:PORT")
+        ->each([this](const std::string&) { failover_direction_ = FailoverDirection::kFromNode; });
+  }
+
+  void define_recover(CLI::App& parent) {
+    CLI::App& command = add_node_command(
+        parent, "recover", "Restart a shard from one node's log. Writes that it lacks are lost",
+        120s, [this](auto& cluster) { return run_recover(cluster, endpoint_); });
+    add_endpoint_option(command, "--node", endpoint_, "The member with the newest log");
+  }
+
+  CLI::App app_{"Operates slotkv clusters. An interrupted command finishes when it is run again.",
+                "slotkv"};
+  Status status_;
+
+  // The values of the options. Only one subcommand runs, so subcommands share them.
+  std::string password_path_;
+  std::optional<int64_t> timeout_seconds_;
+  Endpoint endpoint_;
+  Endpoint new_endpoint_;
+  std::vector<Endpoint> new_endpoints_;
+  std::string selector_;
+  std::string directory_;
+  LocalStartOptions local_;
+  SlotSet reserved_slots_;
+  bool is_json_ = false;
+  RebalanceOptions rebalance_;
+  std::string metric_name_ = "slots";
+  int64_t sample_seconds_ = rebalance_.sample_duration / 1s;
+  FailoverDirection failover_direction_ = FailoverDirection::kToNode;
+};
+
+}  // namespace
+}  // namespace slotkv::cli
+
+int main(int argc, char** argv) { return slotkv::cli::CommandLine().run_program(argc, argv); }

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "util/identifiers.h"
+#include "util/slot_set.h"
+
+namespace slotkv::cli {
+
+struct SlotUsage {
+  ShardId owner;
+  uint64_t weight = 0;  // The quantity to balance.
+  uint64_t memory_bytes = 0;
+  bool is_pinned = false;  // The slot cannot migrate.
+};
+
+struct RebalanceInput {
+  std::vector<SlotUsage> slots = std::vector<SlotUsage>(kSlotCount);
+  // The shards that are to own slots; at least one. Every other owner is drained.
+  std::vector<ShardId> shard_ids;
+  // Disjoint sets, each of which must end on one shard. One with a pinned slot does not move.
+  std::vector<SlotSet> groups;
+  // No slot moves while every shard's weight is within this fraction of the mean.
+  double tolerance = 0;
+  // A job exceeds these only if a single slot or group does.
+  size_t max_job_slot_count = kSlotCount;
+  uint64_t max_job_bytes = UINT64_MAX;
+};
+
+// Slots that change their owner in one step.
+struct MigrationJob {
+  ShardId source_id;
+  ShardId target_id;
+  SlotSet slots;
+  uint64_t memory_bytes = 0;
+};
+
+// Returns the jobs that even out the shards' weights. They are independent: a slot is in at most
+// one. The heaviest slots move first, so few slots move, and slots of equal weight move as ranges.
+std::vector<MigrationJob> plan_rebalance(const RebalanceInput& input);
+
+// Returns each shard's total weight once `jobs` have run.
+std::map<ShardId, uint64_t> compute_shard_weights(const RebalanceInput& input,
+                                                  const std::vector<MigrationJob>& jobs);
+
+}  // namespace slotkv::cli

@@ -1,0 +1,44 @@
+#include <algorithm>
+
+#include "cli/cluster/bootstrap.h"
+#include "cli/cluster/health.h"
+#include "cli/console.h"
+#include "cli/subcommands/subcommands.h"
+
+namespace slotkv::cli {
+namespace {
+
+// Distinguishes an interrupted creation of this cluster from nodes of another one.
+Status check_same_nodes(const ClusterMap& map, const std::vector<NodeState>& nodes) {
+  const std::vector<Endpoint> members = list_endpoints(map);
+  const bool has_same_nodes =
+      members.size() == nodes.size() && std::ranges::all_of(nodes, [&](const NodeState& node) {
+        return std::ranges::count(members, node.address.get_client_endpoint()) == 1;
+      });
+  for (const NodeState& node : nodes) {
+    if (node.shard_id && (!has_same_nodes || map.find_shard(node.shard_id) == nullptr)) {
+      return make_error(
+          "{} already belongs to a cluster with other nodes; to extend that cluster, use 'slotkv "
+          "cluster add-shard'",
+          format_address(node.address));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status run_create(ClusterClient& cluster, const std::vector<Endpoint>& endpoints,
+                  const SlotSet& reserved_slots) {
+  const Result<std::vector<NodeState>> nodes = fetch_distinct_nodes(cluster, endpoints);
+  SLOTKV_RETURN_IF_ERROR(nodes);
+  const Result<ClusterMap> map = fetch_or_plan_map(cluster, endpoints, *nodes);
+  SLOTKV_RETURN_IF_ERROR(map);
+  SLOTKV_RETURN_IF_ERROR(check_same_nodes(*map, *nodes));
+  SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, *map, *nodes, reserved_slots));
+  SLOTKV_RETURN_IF_ERROR(wait_for_map(cluster, endpoints));
+  SLOTKV_RETURN_IF_ERROR(wait_until_healthy(cluster));
+  return run_status(cluster, /*is_json=*/false);
+}
+
+}  // namespace slotkv::cli

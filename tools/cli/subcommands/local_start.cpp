@@ -1,0 +1,208 @@
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <fstream>
+
+#include "cli/cluster/bootstrap.h"
+#include "cli/cluster/health.h"
+#include "cli/console.h"
+#include "cli/local/server_process.h"
+#include "cli/retry.h"
+#include "cli/subcommands/subcommands.h"
+#include "client/password_file.h"
+
+namespace slotkv::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxClientPort = UINT16_MAX - kDefaultPeerPortOffset;
+
+Result<std::vector<LocalNode>> plan_new_nodes(const LocalStartOptions& options) {
+  const size_t first_port = options.base_port.value_or(kDefaultLocalBasePort);
+  const size_t node_count = options.shard_count.value_or(kDefaultLocalShardCount) * kNodesPerShard;
+  if (first_port + node_count - 1 > kMaxClientPort) {
+    return make_error("{} nodes from --base-port {} exceed port {}: a peer port is its port + {}",
+                      node_count, first_port, kMaxClientPort, kDefaultPeerPortOffset);
+  }
+  std::vector<LocalNode> nodes(node_count);
+  for (size_t index = 0; index < node_count; ++index) {
+    nodes[index] = {options.directory, static_cast<uint16_t>(first_port + index)};
+  }
+  return nodes;
+}
+
+Status check_existing_nodes(const LocalStartOptions& options, const std::vector<LocalNode>& nodes) {
+  if ((options.shard_count && *options.shard_count * kNodesPerShard != nodes.size()) ||
+      (options.base_port && *options.base_port != nodes.front().port)) {
+    return make_error("{} already holds {} nodes from port {}; omit --shards and --base-port",
+                      options.directory.native(), nodes.size(), nodes.front().port);
+  }
+  return {};
+}
+
+std::string read_last_line(const fs::path& path) {
+  std::ifstream file(path);
+  std::string last_line;
+  for (std::string line; std::getline(file, line);) {
+    last_line = line.empty() ? last_line : line;
+  }
+  return last_line;
+}
+
+std::string choose_client_host(ServerConfig config) {
+  const std::string& host = config["bind"];
+  if (host == "::") {
+    return "::1";
+  }
+  return host.empty() || host == "0.0.0.0" ? "127.0.0.1" : host;
+}
+
+// One attempt to start a local cluster, which can be undone.
+class ClusterLauncher {
+ public:
+  ClusterLauncher(std::vector<LocalNode> nodes, bool is_new_cluster)
+      : nodes_(std::move(nodes)), is_new_cluster_(is_new_cluster) {}
+
+  Status start_cluster(const ServerConfig& overrides, Duration timeout) {
+    for (const LocalNode& node : nodes_) {
+      SLOTKV_RETURN_IF_ERROR(configure_node(node, overrides));
+    }
+    const Result<std::string> password = client::read_password_file(password_path_);
+    SLOTKV_RETURN_IF_ERROR(password);
+    for (const LocalNode& node : nodes_) {
+      SLOTKV_RETURN_IF_ERROR(start_node(node));
+    }
+    ClusterClient cluster(*password, timeout);
+    const auto check_processes = [&] { return check_all_running(); };
+    SLOTKV_RETURN_IF_ERROR(
+        retry_until_success(timeout, [&] { return fetch_states(cluster); }, check_processes));
+    const Result<ClusterMap> map = fetch_or_plan_map(cluster, endpoints_, states_);
+    SLOTKV_RETURN_IF_ERROR(map);
+    created_directories_.clear();  // From here on they may hold acknowledged writes.
+    SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, *map, states_, /*reserved_slots=*/{}));
+    SLOTKV_RETURN_IF_ERROR(wait_for_map(cluster, endpoints_));
+    SLOTKV_RETURN_IF_ERROR(
+        retry_until_success(timeout, [&] { return check_health(cluster); }, check_processes));
+    print_line("{} shards are serving on {}-{}, with their files in {}.",
+               cluster.get_map().get_shards().size(), format_endpoint(endpoints_.front()),
+               nodes_.back().port, nodes_.front().cluster_directory.native());
+    return {};
+  }
+
+  // Stops the started servers, restores changed configurations and deletes new, empty nodes.
+  Status roll_back() {
+    SLOTKV_RETURN_IF_ERROR(stop_servers(spawned_processes_));
+    for (size_t index = 0; index < previous_configs_.size(); ++index) {
+      SLOTKV_RETURN_IF_ERROR(write_node_config(nodes_[index], previous_configs_[index]));
+    }
+    for (const fs::path& directory : created_directories_) {
+      if (std::error_code error; fs::remove_all(directory, error) == UINTMAX_MAX) {
+        return make_error("cannot delete {}: {}", directory.native(), error.message());
+      }
+    }
+    return {};
+  }
+
+ private:
+  Status configure_node(const LocalNode& node, ServerConfig config) {
+    if (!is_new_cluster_) {
+      const Result<ServerConfig> previous = read_node_config(node);
+      SLOTKV_RETURN_IF_ERROR(previous);
+      previous_configs_.push_back(*previous);
+      config.insert(previous->begin(), previous->end());
+    } else if (::access(node.get_directory().c_str(), F_OK) != 0 && errno == ENOENT) {
+      created_directories_.push_back(node.get_directory());
+    }
+    SLOTKV_RETURN_IF_ERROR(write_node_config(node, config));
+    endpoints_.push_back({choose_client_host(config), node.port});
+    password_path_ = config["password-file"];
+    return {};
+  }
+
+  Status start_node(const LocalNode& node) {
+    if (const std::optional<ServerProcess> running = ServerProcess::find_server(node)) {
+      processes_.push_back(*running);
+      return {};
+    }
+    const Result<ServerProcess> spawned = ServerProcess::spawn_server(node);
+    SLOTKV_RETURN_IF_ERROR(spawned);
+    processes_.push_back(*spawned);
+    spawned_processes_.push_back(*spawned);
+    return {};
+  }
+
+  Status check_all_running() const {
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      if (!processes_[index].is_running()) {
+        return make_error("the node on port {} exited: {}", nodes_[index].port,
+                          read_last_line(nodes_[index].get_log_path()));
+      }
+    }
+    return {};
+  }
+
+  Status fetch_states(ClusterClient& cluster) {
+    Result<std::vector<NodeState>> states = fetch_distinct_nodes(cluster, endpoints_);
+    SLOTKV_RETURN_IF_ERROR(states);
+    states_ = *std::move(states);
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      if (states_[index].process_id != processes_[index].get_id()) {
+        return make_error("port {} is in use by process {}", nodes_[index].port,
+                          states_[index].process_id);
+      }
+    }
+    return {};
+  }
+
+  std::vector<LocalNode> nodes_;
+  bool is_new_cluster_;
+  std::string password_path_;
+  // These four are parallel to nodes_.
+  std::vector<ServerConfig> previous_configs_;
+  std::vector<Endpoint> endpoints_;
+  std::vector<ServerProcess> processes_;
+  std::vector<NodeState> states_;
+
+  std::vector<ServerProcess> spawned_processes_;
+  std::vector<fs::path> created_directories_;
+};
+
+Status start_in_locked_directory(const LocalStartOptions& options, const ServerConfig& overrides) {
+  Result<std::vector<LocalNode>> nodes = list_local_nodes(options.directory);
+  SLOTKV_RETURN_IF_ERROR(nodes);
+  const bool is_new_cluster = nodes->empty();
+  if (is_new_cluster) {
+    nodes = plan_new_nodes(options);
+    SLOTKV_RETURN_IF_ERROR(nodes);
+  }
+  SLOTKV_RETURN_IF_ERROR(check_existing_nodes(options, *nodes));
+  ClusterLauncher launcher(*std::move(nodes), is_new_cluster);
+  Status status = launcher.start_cluster(overrides, options.timeout);
+  if (const Status cleanup = status ? Status() : launcher.roll_back(); !cleanup) {
+    return make_error("{}; then {}", status.get_error().message, cleanup.get_error().message);
+  }
+  return status;
+}
+
+}  // namespace
+
+Status run_local_start(LocalStartOptions options) {
+  const Result<ServerConfig> overrides = parse_server_flags(options.server_flags);
+  SLOTKV_RETURN_IF_ERROR(overrides);
+  const std::string path = options.directory;
+  std::error_code error;
+  if (fs::create_directories(path, error); !error) {
+    options.directory = fs::canonical(path, error);
+  }
+  if (error) {
+    return make_error("cannot create the directory '{}': {}", path, error.message());
+  }
+  const FileDescriptor lock(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock || ::flock(lock.get(), LOCK_EX) != 0) {
+    return make_system_error(format_text("cannot lock {}", path));
+  }
+  return start_in_locked_directory(options, *overrides);
+}
+
+}  // namespace slotkv::cli

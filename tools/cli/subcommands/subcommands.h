@@ -1,0 +1,59 @@
+#pragma once
+
+// One function for each subcommand, each in the file of the same name. All are idempotent: after an
+// interruption, running one again finishes its work. Those that operate on an existing cluster
+// expect that `cluster` has fetched the seed's map.
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/cluster/cluster_client.h"
+#include "cli/rebalance/slot_usage.h"
+
+namespace slotkv::cli {
+
+inline constexpr size_t kDefaultLocalShardCount = 3;
+inline constexpr uint16_t kDefaultLocalBasePort = 7000;
+
+struct LocalStartOptions {
+  std::filesystem::path directory;
+  // If given for an existing directory, these two must match it.
+  std::optional<size_t> shard_count;
+  std::optional<uint16_t> base_port;
+  std::vector<std::string> server_flags;
+  Duration timeout{};
+};
+
+Status run_local_start(LocalStartOptions options);
+Status run_local_stop(const std::filesystem::path& directory);
+
+Status run_create(ClusterClient& cluster, const std::vector<Endpoint>& endpoints,
+                  const SlotSet& reserved_slots);
+Status run_status(ClusterClient& cluster, bool is_json);
+Status run_check(ClusterClient& cluster);
+Status run_add_shard(ClusterClient& cluster, const std::vector<Endpoint>& endpoints);
+Status run_replace_node(ClusterClient& cluster, std::string_view old_selector,
+                        const Endpoint& new_endpoint);
+
+enum class FailoverDirection : uint8_t { kToNode, kFromNode };
+
+Status run_failover(ClusterClient& cluster, std::string_view selector, FailoverDirection direction);
+Status run_recover(ClusterClient& cluster, const Endpoint& endpoint);
+
+struct RebalanceOptions {
+  BalanceMetric metric = BalanceMetric::kSlots;
+  std::vector<SlotSet> groups;
+  std::optional<double> tolerance_percent;
+  Duration sample_duration = 5s;
+  bool is_dry_run = false;
+};
+
+// A nonzero `drained_shard_id` gives up all its slots.
+Status run_rebalance(ClusterClient& cluster, const RebalanceOptions& options,
+                     ShardId drained_shard_id = {});
+Status run_remove_shard(ClusterClient& cluster, std::string_view selector,
+                        RebalanceOptions options);
+
+}  // namespace slotkv::cli
