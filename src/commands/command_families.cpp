@@ -17,6 +17,12 @@ std::vector<CommandSpec> collect_family_commands() {
       get_assertion_commands(),
 
       // server/
+      get_connection_commands(),
+      get_client_commands(),
+      get_introspection_commands(),
+      get_config_commands(),
+      get_info_commands(),
+      get_replication_commands(),
 
       // cluster/
       get_cluster_admin_commands(),

@@ -25,6 +25,12 @@ std::span<const CommandSpec> get_keyspace_commands();
 std::span<const CommandSpec> get_assertion_commands();
 
 // server/
+std::span<const CommandSpec> get_connection_commands();
+std::span<const CommandSpec> get_client_commands();
+std::span<const CommandSpec> get_introspection_commands();
+std::span<const CommandSpec> get_config_commands();
+std::span<const CommandSpec> get_info_commands();
+std::span<const CommandSpec> get_replication_commands();
 
 // cluster/
 std::span<const CommandSpec> get_cluster_admin_commands();

@@ -47,6 +47,8 @@ struct KeyPositions {
   // If not zero, this argument counts the keys that follow it, and `last` is unused. A `first`
   // before it is one more key. If the count is invalid, the handler gets no keys and must fail.
   int16_t count_index = 0;
+  // Argument `first` is a cursor, which routes the command as a key only if it has a hash tag.
+  bool is_cursor = false;
 };
 
 // One row of the command table.
@@ -57,6 +59,7 @@ struct CommandSpec {
   KeyPositions keys;
   CommandFlags flags;
   std::string_view summary;
+  std::string_view group;  // For COMMAND DOCS. Set by the list of families, not by the row.
 
   // "cluster" for "cluster|slots", and the whole name for a top-level command.
   std::string_view get_top_level_name() const { return name.substr(0, name.find('|')); }

@@ -80,7 +80,8 @@ const CommandSpec* find_subcommand(const CommandNameIndex::Bucket& container,
 // Calls `visit_key` with each key among `arguments`, whose count the command accepts.
 template <typename Visitor>
 void visit_keys(const KeyPositions& positions, Arguments arguments, Visitor visit_key) {
-  if (positions.first == 0) {
+  if (positions.first == 0 ||
+      (positions.is_cursor && arguments[positions.first].find('{') == std::string_view::npos)) {
     return;
   }
   size_t first = positions.first;

@@ -7,6 +7,7 @@
 #include "protocol/reply_writer.h"
 #include "util/clock.h"
 #include "util/identifiers.h"
+#include "wal/log_entry.h"
 
 namespace slotkv {
 
@@ -21,6 +22,7 @@ struct Session {
   MonotonicTime connect_time;
   MonotonicTime last_request_time;
   TransactionQueue transaction;
+  LogIndex awaited_index;  // The entry that a pending WAIT needs the replicas to hold.
 
   std::string remote_address;
   std::string name;

@@ -1,0 +1,257 @@
+// The subcommands of CLIENT.
+
+#include <array>
+#include <set>
+
+#include "commands/argument_parsing.h"
+#include "commands/command_families.h"
+#include "commands/server/client_attribute.h"
+#include "commands/server/server_flags.h"
+#include "commands/server_context.h"
+
+namespace slotkv {
+namespace {
+
+int64_t get_elapsed_seconds(const NodeServices& node, MonotonicTime start_time) {
+  return std::chrono::duration_cast<std::chrono::seconds>(node.now.monotonic - start_time).count();
+}
+
+std::string format_local_address(const NodeServices& node) {
+  return format_endpoint(node.settings.address.get_client_endpoint());
+}
+
+std::string format_client_flags(const Session& session) {
+  std::string flags;
+  flags += session.transaction.is_open() ? "x" : "";
+  flags += session.is_closing ? "c" : "";
+  flags += session.allows_replica_reads ? "r" : "";
+  return flags.empty() ? "N" : flags;
+}
+
+// Clients parse the fields that are constant here, so they are present.
+std::string format_client(const NodeServices& node, const ClientSummary& client) {
+  const Session& session = *client.session;
+  const TransactionQueue& transaction = session.transaction;
+  std::string line = format_text("id={} addr={} laddr={} name={} ", session.id.value,
+                                 session.remote_address, format_local_address(node), session.name);
+  line += format_text("age={} idle={} flags={} db=0 sub=0 psub=0 ssub=0 ",
+                      get_elapsed_seconds(node, session.connect_time),
+                      get_elapsed_seconds(node, session.last_request_time),
+                      format_client_flags(session));
+  line +=
+      format_text("multi={} watch={} ",
+                  transaction.is_open() ? static_cast<int64_t>(transaction.count_requests()) : -1,
+                  transaction.count_watches());
+  line += format_text("qbuf={} qbuf-free=0 argv-mem=0 multi-mem={} obl=0 oll=0 omem={} tot-mem={} ",
+                      client.input_bytes, transaction.get_memory_bytes(), client.output_bytes,
+                      client.input_bytes + transaction.get_memory_bytes() + client.output_bytes);
+  line += format_text("cmd={} user=default resp={} lib-name={} lib-ver={}\n",
+                      session.last_command != nullptr ? session.last_command->name : "NULL",
+                      static_cast<int>(session.resp_version), session.library_name,
+                      session.library_version);
+  return line;
+}
+
+// The filters of CLIENT LIST and CLIENT KILL. A client must match all that are set.
+struct ClientFilter {
+  std::set<ClientId> ids;
+  std::optional<std::string_view> remote_address;
+  std::optional<std::string_view> name;
+  std::optional<std::string_view> library_name;
+  std::optional<std::string_view> library_version;
+  int64_t min_age_seconds = 0;
+  int64_t min_idle_seconds = 0;
+  bool skips_caller = false;
+  bool matches_nothing = false;
+
+  bool matches_session(const ServerContext& context, const Session& session) const {
+    return !matches_nothing && !(skips_caller && session.id == context.session.id) &&
+           (ids.empty() || ids.contains(session.id)) &&
+           (!remote_address || remote_address == session.remote_address) &&
+           (!name || name == session.name) &&
+           (!library_name || library_name == session.library_name) &&
+           (!library_version || library_version == session.library_version) &&
+           get_elapsed_seconds(context.node, session.connect_time) >= min_age_seconds &&
+           get_elapsed_seconds(context.node, session.last_request_time) >= min_idle_seconds;
+  }
+};
+
+Status consume_client_ids(OptionReader& reader, ClientFilter& filter) {
+  do {
+    SLOTKV_ASSIGN_OR_RETURN(
+        const uint64_t id,
+        parse_count(reader.consume_argument(), 1, "ERR client-id should be greater than 0"));
+    filter.ids.insert(ClientId{id});
+  } while (reader.has_more() && parse_int64(reader.get_remaining().front()));
+  return {};
+}
+
+// Peers use their own port, so every client has the type "normal".
+Status apply_type_filter(std::string_view type_name, ClientFilter& filter) {
+  const std::string type = to_lower_case(type_name);
+  if (type == "master" || type == "primary" || type == "slave" || type == "replica" ||
+      type == "pubsub") {
+    filter.matches_nothing = true;
+  } else if (type != "normal") {
+    return make_error("ERR Unknown client type '{}'", sanitize_text(type_name));
+  }
+  return {};
+}
+
+Status consume_client_filter(const NodeServices& node, OptionReader& reader, ClientFilter& filter) {
+  if (reader.consume_keyword("id", 1)) {
+    return consume_client_ids(reader, filter);
+  }
+  if (reader.get_remaining().size() < 2) {
+    return make_error(kSyntaxError);
+  }
+  const std::string keyword = to_lower_case(reader.consume_argument());
+  const std::string_view value = reader.consume_argument();
+  if (keyword == "type") {
+    return apply_type_filter(value, filter);
+  }
+  if (keyword == "user") {
+    return value == "default" ? Status()
+                              : make_error("ERR No such user '{}'", sanitize_text(value));
+  }
+  if (keyword == "addr") {
+    filter.remote_address = value;
+  } else if (keyword == "laddr") {
+    filter.matches_nothing |= value != format_local_address(node);
+  } else if (keyword == "name") {
+    filter.name = value;
+  } else if (keyword == "lib-name") {
+    filter.library_name = value;
+  } else if (keyword == "lib-ver") {
+    filter.library_version = value;
+  } else if (keyword == "maxage") {
+    SLOTKV_ASSIGN_OR_RETURN(filter.min_age_seconds, parse_bounded_integer(value, 1, INT64_MAX));
+  } else if (keyword == "idle") {
+    SLOTKV_ASSIGN_OR_RETURN(filter.min_idle_seconds, parse_bounded_integer(value, 1, INT64_MAX));
+  } else if (keyword == "skipme" &&
+             (equals_ignoring_case(value, "yes") || equals_ignoring_case(value, "no"))) {
+    filter.skips_caller = equals_ignoring_case(value, "yes");
+  } else {
+    return make_error(kSyntaxError);
+  }
+  return {};
+}
+
+Result<ClientFilter> parse_client_filter(const ServerContext& context, ClientFilter filter) {
+  for (OptionReader reader(context.arguments, 2); reader.has_more();) {
+    SLOTKV_RETURN_IF_ERROR(consume_client_filter(context.node, reader, filter));
+  }
+  return filter;
+}
+
+// Returns the matching clients in the order of their IDs.
+std::vector<ClientSummary> select_clients(const ServerContext& context,
+                                          const ClientFilter& filter) {
+  std::vector<ClientSummary> clients = context.node.control.list_clients();
+  std::erase_if(clients, [&](const ClientSummary& client) {
+    return !filter.matches_session(context, *client.session);
+  });
+  std::ranges::sort(clients, {}, [](const ClientSummary& client) { return client.session->id; });
+  return clients;
+}
+
+void write_client_list(const ServerContext& context, const ClientFilter& filter,
+                       ReplyWriter& reply) {
+  std::string text;
+  for (const ClientSummary& client : select_clients(context, filter)) {
+    text += format_client(context.node, client);
+  }
+  reply.write_verbatim_text(text);
+}
+
+// Returns the number of matching clients.
+size_t kill_clients(ServerContext& context, const ClientFilter& filter) {
+  const std::vector<ClientSummary> clients = select_clients(context, filter);
+  for (const ClientSummary& client : clients) {
+    if (client.session->id == context.session.id) {
+      context.session.is_closing = true;  // The caller still receives its reply.
+    } else {
+      context.node.control.kill_client(client.session->id);
+    }
+  }
+  return clients.size();
+}
+
+// CLIENT LIST [filter value ...]
+void execute_list(ServerContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const ClientFilter filter, parse_client_filter(context, {}), reply);
+  write_client_list(context, filter, reply);
+}
+
+// CLIENT INFO
+void execute_info(ServerContext& context, ReplyWriter& reply) {
+  write_client_list(context, {.ids = {context.session.id}}, reply);
+}
+
+// CLIENT KILL address, CLIENT KILL filter value [filter value ...]
+void execute_kill(ServerContext& context, ReplyWriter& reply) {
+  if (context.arguments.size() == 3) {
+    const size_t killed_count = kill_clients(context, {.remote_address = context.arguments[2]});
+    return killed_count > 0 ? reply.write_ok() : reply.write_error("ERR No such client");
+  }
+  SLOTKV_ASSIGN_OR_REPLY(const ClientFilter filter,
+                         parse_client_filter(context, {.skips_caller = true}), reply);
+  reply.write_count(kill_clients(context, filter));
+}
+
+// CLIENT ID
+void execute_id(ServerContext& context, ReplyWriter& reply) {
+  reply.write_count(context.session.id.value);
+}
+
+// CLIENT GETNAME
+void execute_getname(ServerContext& context, ReplyWriter& reply) {
+  const std::string& name = context.session.name;
+  name.empty() ? reply.write_null() : reply.write_bulk_string(name);
+}
+
+// CLIENT SETNAME name
+void execute_setname(ServerContext& context, ReplyWriter& reply) {
+  SLOTKV_REPLY_IF_ERROR(check_client_name(context.arguments[2]), reply);
+  context.session.name = context.arguments[2];
+  reply.write_ok();
+}
+
+// CLIENT SETINFO LIB-NAME name, CLIENT SETINFO LIB-VER version
+void execute_setinfo(ServerContext& context, ReplyWriter& reply) {
+  const std::string_view attribute = context.arguments[2];
+  const bool is_name = equals_ignoring_case(attribute, "lib-name");
+  if (!is_name && !equals_ignoring_case(attribute, "lib-ver")) {
+    return reply.write_error(make_error("ERR Unrecognized option '{}'", sanitize_text(attribute)));
+  }
+  SLOTKV_REPLY_IF_ERROR(check_client_attribute(attribute, context.arguments[3]), reply);
+  (is_name ? context.session.library_name : context.session.library_version) = context.arguments[3];
+  reply.write_ok();
+}
+
+// CLIENT CAPA capability [capability ...]. No capability applies in cluster mode.
+void execute_capa(ServerContext& /*context*/, ReplyWriter& reply) { reply.write_ok(); }
+
+// CLIENT NO-TOUCH ON | OFF. Keys have no access time, so no command touches one.
+void execute_no_touch(ServerContext& context, ReplyWriter& reply) {
+  const std::string mode = to_lower_case(context.arguments[2]);
+  mode == "on" || mode == "off" ? reply.write_ok() : reply.write_error(kSyntaxError);
+}
+
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"client|capa", -3, execute_capa, {}, {}, "Accepted for compatibility. Has no effect."},
+    {"client|getname", 2, execute_getname, {}, {}, "Returns the name of the connection."},
+    {"client|id", 2, execute_id, {}, {}, "Returns the ID of the connection."},
+    {"client|info", 2, execute_info, {}, {}, "Describes the connection."},
+    {"client|kill", -3, execute_kill, {}, kAdminAction, "Closes the matching connections."},
+    {"client|list", -2, execute_list, {}, kAdminQuery, "Describes the matching connections."},
+    {"client|no-touch", 3, execute_no_touch, {}, {}, "Accepted for compatibility. Has no effect."},
+    {"client|setinfo", 4, execute_setinfo, {}, kChangesSession, "Records the client library."},
+    {"client|setname", 3, execute_setname, {}, kChangesSession, "Names the connection."},
+});
+
+}  // namespace
+
+std::span<const CommandSpec> get_client_commands() { return kCommands; }
+
+}  // namespace slotkv

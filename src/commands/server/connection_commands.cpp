@@ -1,0 +1,202 @@
+// The handshake and the protocol state of one connection.
+
+#include <array>
+
+#include "commands/argument_parsing.h"
+#include "commands/command_families.h"
+#include "commands/server/client_attribute.h"
+#include "commands/server/node_role.h"
+#include "commands/server/server_flags.h"
+#include "commands/server_context.h"
+
+namespace slotkv {
+namespace {
+
+struct Credentials {
+  std::string_view user_name;
+  std::string_view password;
+};
+
+// Runs in a time that depends only on the size of `candidate`. `secret` must not be empty.
+bool equals_in_constant_time(std::string_view candidate, std::string_view secret) {
+  // Volatile, so that the compiler cannot end the loop at the first difference.
+  volatile size_t difference = candidate.size() ^ secret.size();
+  for (size_t index = 0; index < candidate.size(); ++index) {
+    const char secret_byte = secret[index * static_cast<size_t>(index < secret.size())];
+    difference = difference | static_cast<uint8_t>(candidate[index] ^ secret_byte);
+  }
+  return difference == 0;
+}
+
+Status authenticate_session(ServerContext& context, const Credentials& credentials) {
+  const std::string& password = context.node.settings.password;
+  const bool is_password_valid =
+      password.empty() || equals_in_constant_time(credentials.password, password);
+  if (!is_password_valid || credentials.user_name != "default") {
+    return Error{"WRONGPASS invalid username-password pair or user is disabled."};
+  }
+  context.session.is_authenticated = true;
+  return {};
+}
+
+// AUTH [username] password
+void execute_auth(ServerContext& context, ReplyWriter& reply) {
+  if (context.arguments.size() > 3) {
+    return reply.write_error(kSyntaxError);
+  }
+  const bool has_user_name = context.arguments.size() == 3;
+  if (!has_user_name && context.node.settings.password.empty()) {
+    return reply.write_error(
+        "ERR AUTH <password> called without any password configured for the default user. Are you "
+        "sure your configuration is correct?");
+  }
+  const std::string_view user_name = has_user_name ? context.arguments[1] : "default";
+  reply.write_status(authenticate_session(context, {user_name, context.arguments.back()}));
+}
+
+struct HelloOptions {
+  std::optional<RespVersion> version;
+  std::optional<Credentials> credentials;
+  std::optional<std::string_view> client_name;
+};
+
+Result<HelloOptions> parse_hello_options(Arguments arguments) {
+  HelloOptions options;
+  if (arguments.size() == 1) {
+    return options;
+  }
+  SLOTKV_ASSIGN_OR_RETURN(
+      const int64_t version,
+      parse_integer(arguments[1], "ERR Protocol version is not an integer or out of range"));
+  if (version != 2 && version != 3) {
+    return Error{"NOPROTO unsupported protocol version"};
+  }
+  options.version = static_cast<RespVersion>(version);
+  for (OptionReader reader(arguments, 2); reader.has_more();) {
+    if (reader.consume_keyword("auth", 2)) {
+      options.credentials = {reader.consume_argument(), reader.consume_argument()};
+    } else if (reader.consume_keyword("setname", 1)) {
+      options.client_name = reader.consume_argument();
+      SLOTKV_RETURN_IF_ERROR(check_client_name(*options.client_name));
+    } else {
+      return make_error("ERR Syntax error in HELLO option '{}'",
+                        sanitize_text(reader.consume_argument()));
+    }
+  }
+  return options;
+}
+
+void write_hello_reply(const ServerContext& context, ReplyWriter& reply) {
+  reply.write_map_header(7);
+  reply.write_bulk_string("server");
+  reply.write_bulk_string("slotkv");
+  reply.write_bulk_string("version");
+  reply.write_bulk_string(SLOTKV_VERSION);
+  reply.write_bulk_string("proto");
+  reply.write_integer(static_cast<int64_t>(context.session.resp_version));
+  reply.write_bulk_string("id");
+  reply.write_count(context.session.id.value);
+  reply.write_bulk_string("mode");
+  reply.write_bulk_string("cluster");
+  reply.write_bulk_string("role");
+  reply.write_bulk_string(is_reported_as_primary(context.node.log) ? "master" : "replica");
+  reply.write_bulk_string("modules");
+  reply.write_array_header(0);
+}
+
+// HELLO [version [AUTH username password] [SETNAME name]]
+void execute_hello(ServerContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const HelloOptions options, parse_hello_options(context.arguments), reply);
+  if (options.credentials) {
+    SLOTKV_REPLY_IF_ERROR(authenticate_session(context, *options.credentials), reply);
+  }
+  Session& session = context.session;
+  if (!session.is_authenticated) {
+    return reply.write_error(
+        "NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO "
+        "<proto> AUTH <user> <pass> option can be used to authenticate the client and select the "
+        "RESP protocol version at the same time");
+  }
+  if (options.client_name) {
+    session.name = *options.client_name;
+  }
+  session.resp_version = options.version.value_or(session.resp_version);
+  reply.set_version(session.resp_version);
+  write_hello_reply(context, reply);
+}
+
+// PING [message]
+void execute_ping(ServerContext& context, ReplyWriter& reply) {
+  if (context.arguments.size() > 2) {
+    return reply.write_error(make_arity_error("ping"));
+  }
+  context.arguments.size() == 2 ? reply.write_bulk_string(context.arguments[1])
+                                : reply.write_simple_string("PONG");
+}
+
+// ECHO message
+void execute_echo(ServerContext& context, ReplyWriter& reply) {
+  reply.write_bulk_string(context.arguments[1]);
+}
+
+// SELECT index
+void execute_select(ServerContext& context, ReplyWriter& reply) {
+  reply.write_status(check_database_index(context.arguments[1]));
+}
+
+// RESET
+void execute_reset(ServerContext& context, ReplyWriter& reply) {
+  Session& session = context.session;
+  session.transaction.reset();
+  session.resp_version = RespVersion::kResp2;
+  session.is_authenticated = context.node.settings.password.empty();
+  session.allows_replica_reads = false;
+  session.name.clear();
+  reply.write_simple_string("RESET");
+}
+
+// QUIT
+void execute_quit(ServerContext& context, ReplyWriter& reply) {
+  context.session.is_closing = true;
+  reply.write_ok();
+}
+
+// READONLY
+void execute_readonly(ServerContext& context, ReplyWriter& reply) {
+  context.session.allows_replica_reads = true;
+  reply.write_ok();
+}
+
+// READWRITE
+void execute_readwrite(ServerContext& context, ReplyWriter& reply) {
+  context.session.allows_replica_reads = false;
+  reply.write_ok();
+}
+
+// ASKING. A slot moves atomically, so there is no partly imported slot to give access to.
+void execute_asking(ServerContext& /*context*/, ReplyWriter& reply) { reply.write_ok(); }
+
+constexpr CommandFlags kStateless{.is_fast = true};
+constexpr CommandFlags kStartsSession{
+    .is_fast = true, .allows_unauthenticated = true, .forbids_transaction = true};
+constexpr CommandFlags kEndsSession{
+    .is_fast = true, .allows_unauthenticated = true, .bypasses_transaction = true};
+
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"asking", 1, execute_asking, {}, kStateless, "Accepted for compatibility. Has no effect."},
+    {"auth", -2, execute_auth, {}, kStartsSession, "Authenticates the connection."},
+    {"echo", 2, execute_echo, {}, kStateless, "Returns its argument."},
+    {"hello", -1, execute_hello, {}, kStartsSession, "Selects RESP2 or RESP3 and authenticates."},
+    {"ping", -1, execute_ping, {}, kStateless, "Returns PONG or its argument."},
+    {"quit", -1, execute_quit, {}, kEndsSession, "Closes the connection."},
+    {"readonly", 1, execute_readonly, {}, kChangesSession, "Enables reads on a replica."},
+    {"readwrite", 1, execute_readwrite, {}, kChangesSession, "Disables reads on a replica."},
+    {"reset", 1, execute_reset, {}, kEndsSession, "Restores the state of a new connection."},
+    {"select", 2, execute_select, {}, kStateless, "Accepts database 0 only."},
+});
+
+}  // namespace
+
+std::span<const CommandSpec> get_connection_commands() { return kCommands; }
+
+}  // namespace slotkv

@@ -1,0 +1,260 @@
+// INFO and TIME. A field that Valkey has keeps its name, so that existing monitoring works.
+
+#include <algorithm>
+#include <array>
+
+#include "commands/command_families.h"
+#include "commands/server/node_role.h"
+#include "commands/server_context.h"
+#include "storage/key_reader.h"
+#include "transfer/transfer_manager.h"
+
+namespace slotkv {
+namespace {
+
+// The version that Valkey 9 reports, from which clients infer the command syntax.
+constexpr std::string_view kCompatibleRedisVersion = "7.2.4";
+
+class InfoText {
+ public:
+  void begin_section(std::string_view title) {
+    text_ += format_text("{}# {}\r\n", text_.empty() ? "" : "\r\n", title);
+  }
+  void add_text(std::string_view name, std::string_view value) {
+    text_ += format_text("{}:{}\r\n", name, sanitize_text(value, value.size()));
+  }
+  void add_number(std::string_view name, std::integral auto value) {
+    add_text(name, std::to_string(value));
+  }
+  void add_size(std::string_view name, uint64_t byte_count) {
+    add_number(name, byte_count);
+    add_text(format_text("{}_human", name), format_byte_size(byte_count));
+  }
+  void add_seconds(std::string_view name, Duration duration) {
+    add_text(name, format_text("{}.{:06}", duration / 1s, (duration % 1s).count()));
+  }
+
+  const std::string& get_text() const { return text_; }
+
+ private:
+  std::string text_;
+};
+
+void add_server_section(const NodeServices& node, InfoText& info) {
+  const Duration uptime = node.now.monotonic - node.statistics.start_time;
+  info.add_text("redis_version", kCompatibleRedisVersion);
+  info.add_text("server_name", "slotkv");
+  info.add_text("slotkv_version", SLOTKV_VERSION);
+  info.add_text("redis_mode", "cluster");
+  info.add_text("server_mode", "cluster");
+  info.add_number("arch_bits", 8 * sizeof(void*));
+  info.add_number("process_id", node.control.read_process_usage().process_id);
+  info.add_text("run_id", format_identifier(node.statistics.run_id));
+  info.add_number("tcp_port", node.settings.address.client_port);
+  info.add_number("server_time_usec", Duration(node.now.wall.time_since_epoch()).count());
+  info.add_number("uptime_in_seconds", uptime / 1s);
+  info.add_number("uptime_in_days", uptime / 24h);
+}
+
+void add_clients_section(const NodeServices& node, InfoText& info) {
+  const ClientTotals totals = node.control.get_client_totals();
+  info.add_number("connected_clients", totals.client_count);
+  info.add_number("maxclients", node.settings.clients.max_client_count);
+  info.add_number("blocked_clients", totals.waiting_client_count);
+}
+
+void add_memory_section(const NodeServices& node, InfoText& info) {
+  const MemoryUsage usage = node.keyspace.get_memory_usage();
+  const size_t client_bytes = node.control.get_client_totals().buffer_bytes;
+  info.add_size("used_memory", usage.get_total_bytes() + client_bytes);
+  info.add_size("used_memory_rss", node.control.read_process_usage().resident_bytes);
+  info.add_number("used_memory_dataset", usage.served_bytes);
+  info.add_size("maxmemory", node.settings.memory.max_memory_bytes);
+  info.add_text("maxmemory_policy", "noeviction");
+  info.add_number("maxmemory_dataset", node.settings.memory.get_serving_bytes());
+  info.add_number("mem_clients_normal", client_bytes);
+  info.add_number("mem_cluster_slot_import", usage.staged_bytes);
+  info.add_number("mem_pending_free", usage.dropped_served_bytes + usage.dropped_staged_bytes);
+}
+
+void add_persistence_section(const NodeServices& node, InfoText& info) {
+  info.add_number("loading", 0);  // A node accepts clients only after it has loaded its disk.
+  info.add_number("aof_enabled", 1);
+  info.add_text("durability",
+                node.settings.durability == Durability::kFsync ? "fsync" : "replicated");
+  info.add_number("checkpoint_index", node.log.get_checkpoint_index().value);
+}
+
+void add_stats_section(const NodeServices& node, InfoText& info) {
+  const NodeStatistics& statistics = node.statistics;
+  uint64_t call_count = 0;
+  uint64_t error_count = 0;
+  for (const CommandStatistics& command : statistics.commands) {
+    call_count += command.call_count;
+    error_count += command.rejected_count + command.failed_count;
+  }
+  info.add_number("total_connections_received", statistics.accepted_connection_count);
+  info.add_number("total_commands_processed", call_count);
+  info.add_number("total_net_input_bytes", statistics.input_bytes);
+  info.add_number("total_net_output_bytes", statistics.output_bytes);
+  info.add_number("rejected_connections", statistics.rejected_connection_count);
+  info.add_number("evicted_keys", 0);
+  info.add_number("evicted_clients", statistics.evicted_connection_count);
+  info.add_number("total_error_replies", error_count);
+  info.add_number("eventloop_cycles", statistics.batch_count);
+  info.add_number("total_redirects", statistics.redirect_count);
+  info.add_number("total_barrier_waits", statistics.barrier_wait_count);
+  info.add_number("total_rolled_back_transactions", statistics.rolled_back_transaction_count);
+  info.add_number("total_unknown_outcomes", statistics.unknown_outcome_count);
+}
+
+void add_primary_fields(const ReplicatedLog& log, InfoText& info) {
+  const std::vector<MemberProgress> replicas = list_serving_replicas(log);
+  info.add_text("role", "master");
+  info.add_number("connected_slaves", replicas.size());
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    const MemberProgress& replica = replicas[index];
+    info.add_text(format_text("slave{}", index),
+                  format_text("ip={},port={},state=online,offset={},lag={}",
+                              replica.member.address.host, replica.member.address.client_port,
+                              replica.match_index.value, replica.silence / 1s));
+  }
+}
+
+void add_replica_fields(const ReplicatedLog& log, InfoText& info) {
+  const Endpoint primary = get_reported_primary_endpoint(log);
+  info.add_text("role", "slave");
+  info.add_text("master_host", primary.host);
+  info.add_number("master_port", primary.port);
+  info.add_text("master_link_status",
+                log.get_serving_role() == ServingRole::kReplica ? "up" : "down");
+  info.add_number("slave_repl_offset", log.get_commit_index().value);
+  info.add_number("slave_read_only", 1);
+  info.add_number("connected_slaves", 0);
+}
+
+void add_replication_section(const NodeServices& node, InfoText& info) {
+  static constexpr auto kRoleNames =
+      std::to_array<std::string_view>({"unconfigured", "unavailable", "replica", "primary"});
+  const ReplicatedLog& log = node.log;
+  const ServingRole role = log.get_serving_role();
+  is_reported_as_primary(log) ? add_primary_fields(log, info) : add_replica_fields(log, info);
+  info.add_text("master_replid", format_identifier(log.get_shard_id()));
+  info.add_number("master_repl_offset", log.get_commit_index().value);
+  info.add_text("serving_role", kRoleNames[static_cast<size_t>(role)]);
+  if (role == ServingRole::kUnconfigured || role == ServingRole::kUnavailable) {
+    info.add_text("unavailable_reason", log.describe_unavailability());
+  }
+  info.add_number("term", log.get_term().value);
+  info.add_number("last_log_index", log.get_last_position().index.value);
+  info.add_number("commit_index", log.get_commit_index().value);
+  info.add_number("shard_time_ms", to_unix_ms(log.get_shard_time()));
+}
+
+void add_cpu_section(const NodeServices& node, InfoText& info) {
+  const ProcessUsage usage = node.control.read_process_usage();
+  info.add_seconds("used_cpu_sys", usage.system_cpu_time);
+  info.add_seconds("used_cpu_user", usage.user_cpu_time);
+}
+
+void add_commandstats_section(const NodeServices& node, InfoText& info) {
+  for (size_t index = 0; index < node.statistics.commands.size(); ++index) {
+    const CommandStatistics& counters = node.statistics.commands[index];
+    if (counters.call_count + counters.rejected_count + counters.failed_count == 0) {
+      continue;
+    }
+    // Commands are not timed one by one, but exporters parse these fields by position.
+    info.add_text(
+        format_text("cmdstat_{}", get_command_table()[index].name),
+        format_text("calls={},usec=0,usec_per_call=0.00,rejected_calls={},failed_calls={}",
+                    counters.call_count, counters.rejected_count, counters.failed_count));
+  }
+}
+
+void add_import_section(const NodeServices& node, InfoText& info) {
+  const ImportGauges gauges = node.transfers.get_import_gauges();
+  info.add_number("import_jobs", gauges.import_jobs);
+  info.add_number("import_sources", gauges.import_sources);
+  info.add_number("importing_slots", gauges.importing_slots);
+  info.add_number("migrating_slots", gauges.migrating_slots);
+  info.add_number("import_memory_bytes", gauges.import_memory_bytes);
+  info.add_number("import_budget_bytes", gauges.import_budget_bytes);
+}
+
+void add_cluster_section(const NodeServices& /*node*/, InfoText& info) {
+  info.add_number("cluster_enabled", 1);
+}
+
+void add_keyspace_section(const NodeServices& node, InfoText& info) {
+  const KeyCounters stored = node.keyspace.get_served_counters();
+  const uint64_t live_count = KeyReader(node.keyspace, node.log.get_shard_time()).count_keys();
+  const uint64_t expired_count = stored.key_count - live_count;
+  if (live_count > 0) {
+    info.add_text("db0", format_text("keys={},expires={},avg_ttl=0", live_count,
+                                     stored.expiring_key_count - expired_count));
+  }
+}
+
+struct InfoSection {
+  std::string_view title;
+  void (*add_fields)(const NodeServices& node, InfoText& info);
+  bool is_default = true;
+
+  bool is_selected_by(std::string_view name) const {
+    return equals_ignoring_case(name, title) || equals_ignoring_case(name, "all") ||
+           equals_ignoring_case(name, "everything") ||
+           (is_default && equals_ignoring_case(name, "default"));
+  }
+};
+
+constexpr auto kSections = std::to_array<InfoSection>({
+    {"Server", add_server_section},
+    {"Clients", add_clients_section},
+    {"Memory", add_memory_section},
+    {"Persistence", add_persistence_section},
+    {"Stats", add_stats_section},
+    {"Replication", add_replication_section},
+    {"CPU", add_cpu_section},
+    {"Commandstats", add_commandstats_section, /*is_default=*/false},
+    {"Import", add_import_section},
+    {"Cluster", add_cluster_section},
+    {"Keyspace", add_keyspace_section},
+});
+
+// INFO [section ...]
+void execute_info(ServerContext& context, ReplyWriter& reply) {
+  const Arguments names = context.arguments.subspan(1);
+  InfoText info;
+  for (const InfoSection& section : kSections) {
+    const auto selects_section = [&](std::string_view name) {
+      return section.is_selected_by(name);
+    };
+    if (names.empty() ? section.is_default : std::ranges::any_of(names, selects_section)) {
+      info.begin_section(section.title);
+      section.add_fields(context.node, info);
+    }
+  }
+  reply.write_verbatim_text(info.get_text());
+}
+
+// TIME. A serving node reports the shard clock, which is the one that deadlines are compared with.
+void execute_time(ServerContext& context, ReplyWriter& reply) {
+  const ServingRole role = context.node.log.get_serving_role();
+  const bool is_serving = role == ServingRole::kPrimary || role == ServingRole::kReplica;
+  const Duration time =
+      (is_serving ? context.node.log.get_shard_time() : context.node.now.wall).time_since_epoch();
+  reply.write_array_header(2);
+  reply.write_bulk_unsigned(time / 1s);
+  reply.write_bulk_unsigned((time % 1s).count());
+}
+
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"info", -1, execute_info, {}, {}, "Returns the node's state and counters."},
+    {"time", 1, execute_time, {}, {.is_fast = true}, "Returns the time of the shard clock."},
+});
+
+}  // namespace
+
+std::span<const CommandSpec> get_info_commands() { return kCommands; }
+
+}  // namespace slotkv
