@@ -30,7 +30,7 @@ void KeyspaceStateMachine::confirm_proposal(const LogEntry& entry) {
 
 Status KeyspaceStateMachine::apply_entry(const LogEntry& entry) {
   pipeline_.handle_committed_entry(entry.get_position());
-  if (entry.get_header().type != LogEntryType::kEffects) {
+  if (entry.get_header().type != LogEntryType::kEffects || entry.get_payload().empty()) {
     return {};
   }
   return keyspace_.apply_effects(entry.get_payload());
