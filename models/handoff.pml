@@ -1,0 +1,275 @@
+// The handoff of one slot from a source shard to a target shard (src/transfer).
+//
+// Each shard has a speculative and a committed state. A step changes the speculative state, and is
+// then either committed or lost in a failover. Sent messages are part of a shard's state, reach the
+// network when that state commits, and stay there for good: so each can arrive at any later time,
+// any number of times, or never. Timeouts can fire at any time, and neither side keeps a history of
+// ended jobs. The slot's contents are a version number. Only safety is checked.
+//
+// check passes:
+// check fails: -DBUG_TARGET_SENDS_BEFORE_COMMIT
+// check fails: -DBUG_PREPARED_TARGET_TIMES_OUT
+// check fails: -DBUG_REFUSAL_CONFIRMS_HANDOFF
+// check fails: -DBUG_ACCEPTS_REVOKED_SEAL
+// check fails: -DBUG_ACCEPTS_EARLIER_ATTEMPT
+// check fails: -DBUG_IGNORES_EPOCH
+// check fails: -DBUG_IGNORES_HANDOFF_TIME
+
+#define ATTEMPT_COUNT 2
+#define CHUNK_COUNT 3
+#define MAX_VERSION 1
+
+#define CHUNK_INDEX(attempt, sequence) ((attempt) * CHUNK_COUNT + (sequence))
+#define ENCODE_CHUNK(version, is_sealed) (1 + 2 * (is_sealed) + 4 * (version))
+#define IS_SEALED(chunk) (((chunk) & 2) != 0)
+#define GET_VERSION(chunk) ((chunk) / 4)
+#define PREPARED_BIT(attempt, chunk_count) (1 << CHUNK_INDEX(attempt, (chunk_count) - 1))
+
+mtype = { COPYING, FROZEN, HANDED_OFF, ABORTED, NO_JOB, RECEIVING, PREPARED };
+
+typedef Source {
+  mtype state = COPYING;
+  bool is_owner = true;
+  byte attempt;  // Offers for the attempts up to this one are sent.
+  byte version;
+  bit time;
+  byte chunks[ATTEMPT_COUNT * CHUNK_COUNT];  // Zero if not sent.
+  bool has_sent_abort;  // The handoff notice is sent once is_owner is false.
+};
+
+typedef TargetMessages {
+  bool has_progress;
+  byte prepared_bits;
+  bool has_refusal;
+  bool has_confirmation;
+};
+
+typedef Target {
+  mtype state = NO_JOB;
+  bool is_owner;
+  bool has_owned;  // The slot's epoch has reached the offered one.
+  byte attempt;
+  byte chunk_count;
+  byte version;
+  bit time;
+};
+
+Source source, committed_source;
+Target target, committed_target;
+TargetMessages held, delivered;
+bool is_source_dirty, is_target_dirty;
+bool is_third_shard_owner;
+
+// The source primary's volatile state.
+bool has_session = true;
+byte sent_count;
+
+hidden byte chunk_index;
+
+inline copy_source(from, to) {
+  to.state = from.state;
+  to.is_owner = from.is_owner;
+  to.attempt = from.attempt;
+  to.version = from.version;
+  to.time = from.time;
+  to.has_sent_abort = from.has_sent_abort;
+  for (chunk_index : 0 .. ATTEMPT_COUNT * CHUNK_COUNT - 1) {
+    to.chunks[chunk_index] = from.chunks[chunk_index];
+  }
+  is_source_dirty = false;
+}
+
+inline copy_target(from, to) {
+  to.state = from.state;
+  to.is_owner = from.is_owner;
+  to.has_owned = from.has_owned;
+  to.attempt = from.attempt;
+  to.chunk_count = from.chunk_count;
+  to.version = from.version;
+  to.time = from.time;
+  held.has_progress = false;
+  held.prepared_bits = 0;
+  held.has_refusal = false;
+  held.has_confirmation = false;
+  is_target_dirty = false;
+}
+
+inline release_target_messages() {
+  delivered.has_progress = delivered.has_progress | held.has_progress;
+  delivered.prepared_bits = delivered.prepared_bits | held.prepared_bits;
+  delivered.has_refusal = delivered.has_refusal | held.has_refusal;
+  delivered.has_confirmation = delivered.has_confirmation | held.has_confirmation;
+}
+
+inline send_chunk(is_sealed) {
+  source.chunks[CHUNK_INDEX(source.attempt, sent_count)] = ENCODE_CHUNK(source.version, is_sealed);
+  sent_count++;
+}
+
+inline reset_target_job(new_state, new_attempt) {
+  target.state = new_state;
+  target.attempt = new_attempt;
+  target.chunk_count = 0;
+  target.version = 0;
+}
+
+// A step sees only the other shard's committed messages, so one uncommitted step at a time suffices.
+#define IS_ALL_COMMITTED (!is_source_dirty && !is_target_dirty)
+#define SOURCE_STEP(guard) d_step { IS_ALL_COMMITTED && (guard) -> is_source_dirty = true;
+#define TARGET_STEP(guard) d_step { IS_ALL_COMMITTED && (guard) -> is_target_dirty = true;
+#define END_STEP }
+
+#define IS_UNDECIDED (source.state == COPYING || source.state == FROZEN)
+#define CAN_SEND_CHUNK (has_session && sent_count < CHUNK_COUNT)
+#define NEXT_CHUNK committed_source.chunks[CHUNK_INDEX(target.attempt, target.chunk_count)]
+
+#if defined(BUG_ACCEPTS_REVOKED_SEAL)
+#define ACCEPTED_BITS (PREPARED_BIT(source.attempt, sent_count) | PREPARED_BIT(source.attempt, 1))
+#elif defined(BUG_ACCEPTS_EARLIER_ATTEMPT)
+#define ACCEPTED_BITS (PREPARED_BIT(source.attempt, sent_count) | PREPARED_BIT(0, sent_count))
+#else
+#define ACCEPTED_BITS PREPARED_BIT(source.attempt, sent_count)
+#endif
+
+#ifdef BUG_REFUSAL_CONFIRMS_HANDOFF
+#define IS_CONFIRMED (delivered.has_confirmation || delivered.has_refusal)
+#else
+#define IS_CONFIRMED delivered.has_confirmation
+#endif
+
+#ifdef BUG_PREPARED_TARGET_TIMES_OUT
+#define CAN_REFUSE true
+#else
+#define CAN_REFUSE (target.state != PREPARED)
+#endif
+
+#ifdef BUG_IGNORES_EPOCH
+#define IS_OFFER_CURRENT (!target.is_owner)
+#else
+#define IS_OFFER_CURRENT (!target.has_owned)
+#endif
+
+#ifdef BUG_IGNORES_HANDOFF_TIME
+#define HAS_REACHED_HANDOFF_TIME true
+#else
+#define HAS_REACHED_HANDOFF_TIME (target.time >= committed_source.time)
+#endif
+
+active proctype run_source() {
+  do
+  // Clients write, and keys expire.
+  :: SOURCE_STEP(source.state == COPYING && source.version < MAX_VERSION) source.version++ END_STEP
+  :: SOURCE_STEP(source.state == FROZEN && source.time == 0) source.time = 1 END_STEP
+  // Copy, freeze, and resume writes after the freeze timeout.
+  :: SOURCE_STEP(source.state == COPYING && CAN_SEND_CHUNK) send_chunk(false) END_STEP
+  :: SOURCE_STEP(source.state == COPYING && CAN_SEND_CHUNK)
+       source.state = FROZEN;
+       send_chunk(true)
+     END_STEP
+  :: SOURCE_STEP(source.state == FROZEN && CAN_SEND_CHUNK)
+       source.state = COPYING;
+       send_chunk(false)
+     END_STEP
+  // A new primary, or one whose stream broke, starts a new attempt.
+  :: SOURCE_STEP(IS_UNDECIDED && source.attempt + 1 < ATTEMPT_COUNT)
+       source.state = COPYING;
+       source.attempt++;
+       has_session = true;
+       sent_count = 0
+     END_STEP
+  // Decide.
+  :: SOURCE_STEP(source.state == FROZEN && has_session && (delivered.prepared_bits & ACCEPTED_BITS))
+       source.state = HANDED_OFF;
+       source.is_owner = false
+     END_STEP
+  :: SOURCE_STEP(IS_UNDECIDED)
+       source.state = ABORTED;
+       source.has_sent_abort = true
+     END_STEP
+  // Forget the decision, and answer later questions with an abort.
+  :: SOURCE_STEP(source.state == ABORTED || (source.state == HANDED_OFF && IS_CONFIRMED))
+       source.state = NO_JOB
+     END_STEP
+  :: SOURCE_STEP(source.state == NO_JOB && delivered.has_progress)
+       source.has_sent_abort = true
+     END_STEP
+  // Commit.
+  :: d_step { is_source_dirty -> copy_source(source, committed_source) }
+  // Fail over.
+  :: d_step {
+       copy_source(committed_source, source);
+       has_session = false;
+       sent_count = 0
+     }
+  od
+}
+
+active proctype run_target() {
+  do
+  :: TARGET_STEP(target.state == PREPARED && target.time == 0) target.time = 1 END_STEP
+  // Receive the first or the latest offer.
+  :: TARGET_STEP(target.state == NO_JOB && IS_OFFER_CURRENT)
+       reset_target_job(RECEIVING, 0);
+       held.has_progress = true
+     END_STEP
+  :: TARGET_STEP((target.state == NO_JOB && IS_OFFER_CURRENT) ||
+                 (target.state != NO_JOB && target.attempt < committed_source.attempt))
+       reset_target_job(RECEIVING, committed_source.attempt);
+       held.has_progress = true
+     END_STEP
+  // Stage the next chunk.
+  :: TARGET_STEP(target.state != NO_JOB && target.chunk_count < CHUNK_COUNT && NEXT_CHUNK != 0)
+       target.version = GET_VERSION(NEXT_CHUNK);
+       target.state = (IS_SEALED(NEXT_CHUNK) -> PREPARED : RECEIVING);
+       target.chunk_count++;
+       held.prepared_bits =
+           (target.state == PREPARED -> PREPARED_BIT(target.attempt, target.chunk_count) : 0)
+     END_STEP
+  // Refuse an offer, or roll back when the lease expires or the budget is exceeded.
+  :: TARGET_STEP(CAN_REFUSE)
+       reset_target_job(NO_JOB, 0);
+       held.has_refusal = true
+     END_STEP
+  // Receive a decision.
+  :: TARGET_STEP(target.state == PREPARED && !committed_source.is_owner && HAS_REACHED_HANDOFF_TIME)
+       assert(target.version == committed_source.version);  // No write is lost.
+       assert(target.time >= committed_source.time);        // No expired key is revived.
+       target.is_owner = true;
+       target.has_owned = true;
+       reset_target_job(NO_JOB, 0);
+       held.has_confirmation = true
+     END_STEP
+  :: TARGET_STEP(committed_source.has_sent_abort ||
+                 (target.state == NO_JOB && !committed_source.is_owner))
+       reset_target_job(NO_JOB, 0);
+       held.has_confirmation = true
+     END_STEP
+  // A later migration moves the slot on.
+  :: d_step {
+       !is_target_dirty && target.is_owner ->
+       target.is_owner = false;
+       committed_target.is_owner = false;
+       is_third_shard_owner = true
+     }
+  // Commit.
+  :: d_step {
+       is_target_dirty ->
+       release_target_messages();
+       copy_target(target, committed_target)
+     }
+  // Fail over.
+  :: d_step { copy_target(committed_target, target) }
+#ifdef BUG_TARGET_SENDS_BEFORE_COMMIT
+  :: d_step { release_target_messages() }
+#endif
+  od
+}
+
+active proctype check_invariants() {
+  d_step {
+    assert(committed_source.is_owner + committed_target.is_owner + is_third_shard_owner <= 1);
+    // Some shard holds the slot's contents.
+    assert(committed_source.is_owner || committed_target.state == PREPARED ||
+           committed_target.has_owned)
+  }
+}
