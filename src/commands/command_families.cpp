@@ -29,6 +29,7 @@ std::vector<CommandSpec> collect_family_commands() {
       get_cluster_discovery_commands(),
       get_cluster_inspection_commands(),
       get_cluster_legacy_commands(),
+      get_cluster_scan_commands(),
       get_slot_stats_commands(),
 
       // transfer/

@@ -1,0 +1,140 @@
+// CLUSTERSCAN iterates over the slots in ascending order, on whichever nodes own them.
+//
+// A cursor has the form "<fingerprint>-{<hash tag>}-<table cursor>". The hash tag routes it like a
+// key of its slot. A table cursor is valid for one hash seed only, which the fingerprint
+// identifies. So after a migration or a failover the current slot is scanned again from its start.
+
+#include <algorithm>
+#include <array>
+
+#include "commands/data/family_support.h"
+#include "commands/data/scan_options.h"
+#include "util/slot_tags.h"
+
+namespace slotkv {
+namespace {
+
+constexpr std::string_view kBoundaryCursor = "0";  // Starts and ends an iteration.
+
+struct ScanPosition {
+  size_t slot_index = 0;
+  uint64_t table_cursor = 0;
+};
+
+struct ClusterScanOptions {
+  ScanOptions scan;
+  std::optional<Slot> slot;
+};
+
+std::string compute_fingerprint(const KeyReader& reader) {
+  // The truncated hash does not determine the seed.
+  return format_text("{:012x}", reader.get_keyspace().get_hasher().hash_bytes("fingerprint") >> 16);
+}
+
+std::string format_cursor(const KeyReader& reader, ScanPosition position) {
+  return format_text("{}-{{{}}}-{}", position.table_cursor == 0 ? "0" : compute_fingerprint(reader),
+                     get_slot_hash_tag(make_slot(position.slot_index)), position.table_cursor);
+}
+
+Result<ScanPosition> parse_cursor(const ReadContext& context) {
+  const std::string_view text = context.arguments[1];
+  const size_t tag_begin = text.find("-{");
+  const size_t tag_end = text.find("}-", tag_begin);
+  const Result<uint64_t> table_cursor =
+      parse_scan_cursor(tag_end == std::string_view::npos ? "" : text.substr(tag_end + 2));
+  if (!table_cursor) {
+    return make_error("ERR Invalid cursor");
+  }
+  const bool has_same_seed = text.substr(0, tag_begin) == compute_fingerprint(context.reader);
+  return ScanPosition{context.keys[0].get_slot().value, has_same_seed ? *table_cursor : 0};
+}
+
+// Every option has one value, so the options other than SLOT can be passed on in pairs.
+Result<ClusterScanOptions> parse_options(Arguments arguments) {
+  ClusterScanOptions options;
+  std::vector<std::string_view> scan_arguments;
+  for (OptionReader reader(arguments, 2); reader.has_more();) {
+    if (scan_arguments.size() % 2 != 0 || !reader.consume_keyword("slot", 1)) {
+      scan_arguments.push_back(reader.consume_argument());
+    } else if (options.slot) {
+      return make_error("ERR SLOT option can only be specified once");
+    } else if (options.slot = parse_slot(reader.consume_argument()); !options.slot) {
+      return make_error("ERR Invalid or out of range slot");
+    }
+  }
+  SLOTKV_ASSIGN_OR_RETURN(options.scan, parse_scan_options(scan_arguments, 0, std::nullopt));
+  return options;
+}
+
+// Returns the slot of all keys that match `pattern`, if it has a hash tag before any wildcard.
+std::optional<Slot> find_pattern_slot(std::string_view pattern) {
+  const std::string_view prefix = pattern.substr(0, pattern.find_first_of("*?[\\"));
+  const size_t tag_begin = prefix.find('{');
+  const size_t tag_end = prefix.find('}', tag_begin);
+  if (tag_end == std::string_view::npos || tag_end == tag_begin + 1) {
+    return std::nullopt;
+  }
+  return compute_slot(prefix);
+}
+
+// Examines about `options.count` keys. Stops at `end_index` or at a slot of another shard.
+ScanPosition scan_owned_slots(KeyReader& reader, ScanPosition position, size_t end_index,
+                              const ScanOptions& options, std::vector<const Entry*>& entries) {
+  const Keyspace& keyspace = reader.get_keyspace();
+  for (uint64_t budget = options.count; budget > 0 && position.slot_index < end_index;) {
+    const Slot slot = make_slot(position.slot_index);
+    if (keyspace.get_slot_status(slot).state == SlotState::kAbsent) {
+      break;
+    }
+    position.table_cursor =
+        reader.scan_slot(slot, position.table_cursor, budget, options.filter, entries);
+    if (position.table_cursor != 0) {
+      break;
+    }
+    budget -= std::min(budget, keyspace.get_slot_counters(slot).key_count);
+    ++position.slot_index;
+  }
+  return position;
+}
+
+// CLUSTERSCAN cursor [MATCH pattern] [COUNT count] [TYPE type] [SLOT slot]
+void execute_clusterscan(ReadContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const ClusterScanOptions options, parse_options(context.arguments), reply);
+  const std::optional<Slot> only_slot =
+      options.slot ? options.slot : find_pattern_slot(options.scan.filter.pattern.value_or(""));
+  const size_t end_index = only_slot ? only_slot->value + size_t{1} : kSlotCount;
+
+  // Any node answers the first call, so that call returns no keys.
+  ScanPosition position{.slot_index = only_slot.value_or(Slot{0}).value};
+  std::vector<const Entry*> entries;
+  if (context.arguments[1] != kBoundaryCursor) {
+    SLOTKV_ASSIGN_OR_REPLY(position, parse_cursor(context), reply);
+    if (options.slot && options.slot->value != position.slot_index) {
+      return reply.write_error("ERR Cursor slot mismatch with SLOT argument");
+    }
+    position = scan_owned_slots(context.reader, position, end_index, options.scan, entries);
+  }
+  if (options.scan.has_unsupported_type) {
+    entries.clear();
+  }
+  reply.write_array_header(2);
+  reply.write_bulk_string(position.slot_index < end_index ? format_cursor(context.reader, position)
+                                                          : std::string(kBoundaryCursor));
+  reply.write_array_header(entries.size());
+  for (const Entry* entry : entries) {
+    reply.write_bulk_string(entry->get_key());
+  }
+}
+
+// clang-format off
+constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"clusterscan", -2, execute_clusterscan, {.first = 1, .last = 1, .is_cursor = true},
+     {.is_keyspace_wide = true}, "Iterates over the keys of the whole cluster."},
+});
+// clang-format on
+
+}  // namespace
+
+std::span<const CommandSpec> get_cluster_scan_commands() { return kCommands; }
+
+}  // namespace slotkv
