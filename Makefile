@@ -8,7 +8,7 @@ PROGRAMS = slotkv-server slotkv slotkv-bench
 
 .DEFAULT_GOAL := build
 .NOTPARALLEL:
-.PHONY: build build-tests run test sanitize faults bench lint format clean help
+.PHONY: build build-tests run test sanitize models faults bench lint format clean help
 
 build: packages-build build/release/build.ninja ## Build the programs into build/release/bin
 	cmake --build build/release -j $(JOBS) --target $(PROGRAMS)
@@ -28,6 +28,9 @@ sanitize: packages-build packages-test build/sanitize/build.ninja ## Test under 
 	cmake --build build/sanitize -j $(JOBS)
 	ctest --test-dir build/sanitize -j $(JOBS) --output-on-failure
 	SLOTKV_PRESET=sanitize $(PYTEST) -m sanitize
+
+models: packages-build packages-test ## Check the protocol models with Spin
+	/usr/bin/python3 models/check_models.py
 
 faults: TEST_JOBS = 1
 faults: build-tests ## Run every fault scenario at full size under checked load

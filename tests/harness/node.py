@@ -87,12 +87,13 @@ class Node:
                 self.pid = int(self.pid_path.read_text())
                 self._pidfd = os.pidfd_open(self.pid)
 
-    def start(self) -> None:
+    def start(self, descriptor_limit: int | None = None) -> None:
         """Starts the server and waits until it answers PING. It may still be recovering."""
         assert self._pidfd is None, f"{self} is already started"
+        launcher = ["prlimit", f"--nofile={descriptor_limit}"] if descriptor_limit else []
         with self.log_path.open("ab") as log_file:
             self._child = subprocess.Popen(
-                [get_program("slotkv-server"), "--config", self.config_path],
+                [*launcher, get_program("slotkv-server"), "--config", self.config_path],
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,

@@ -7,6 +7,7 @@ from typing import Any
 
 from harness.node import Node
 from harness.programs import get_program
+from harness.waiting import wait_until
 
 
 class OnsaleRun:
@@ -24,6 +25,15 @@ class OnsaleRun:
 
     def is_running(self) -> bool:
         return self.process.poll() is None
+
+    def wait_until_started(self) -> None:
+        """Waits for the first progress line, which follows the preload."""
+        wait_until(
+            lambda: "operations/s" in self._log_path.read_text() or not self.is_running(),
+            "the on-sale has started",
+            timeout=120,
+        )
+        assert self.is_running(), f"slotkv-bench exited:\n{self._log_path.read_text()}"
 
     def wait_for_report(self, timeout: float = 180) -> dict[str, Any]:
         """Returns the JSON report. Fails the test if the run failed or found a violation."""
