@@ -168,7 +168,6 @@ void RaftNode::run_recovery() {
   // Recovery stores an adopted identity once the other voters or an operator have confirmed it.
   is_configured_ = is_configured_ || !context_.get_hard_state().recovery_state.empty();
   if (recovery_->is_complete()) {
-    recovery_->record_completion();
     recovery_.reset();
   }
 }

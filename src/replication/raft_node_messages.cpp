@@ -50,7 +50,7 @@ bool RaftNode::can_raise_term(const ReplicationMessage& message) const {
   if (const auto* request = std::get_if<VoteRequest>(&message.body)) {
     return !request->is_pre_vote && (is_member || request->last > context_.log.get_last());
   }
-  if (has_body<ProbeRequest, ProbeReply>(message)) {
+  if (is_probing() || has_body<ProbeRequest, ProbeReply>(message)) {
     return false;
   }
   return is_member || has_body<AppendRequest>(message) || find_primary() == nullptr;
@@ -66,7 +66,7 @@ void RaftNode::handle_message(const Endpoint& sender, ReplicationMessage& messag
   const Delivery delivery{sender, message};
   if (recovery_) {
     recovery_->add_contact(delivery.get_sender());
-    if (is_probing() && !has_body<ProbeRequest, ProbeReply>(message)) {
+    if (is_probing() && !has_body<ProbeRequest, ProbeReply, FetchRequest, SnapshotReply>(message)) {
       return;
     }
   }
@@ -162,7 +162,8 @@ void RaftNode::handle_body(const Delivery& delivery, const FetchReply& reply) {
 }
 
 void RaftNode::handle_body(const Delivery& delivery, const SnapshotChunk& chunk) {
-  if (!leader_ && delivery.get_header().term == context_.get_term()) {
+  const bool is_fetching = recovery_ && follower_.find_leader() == nullptr;
+  if (!leader_ && (is_fetching || delivery.get_header().term == context_.get_term())) {
     snapshot_receiver_.handle_chunk(delivery.get_sender(), chunk, delivery.message.chunk_data);
   }
 }

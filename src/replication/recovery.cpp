@@ -42,11 +42,16 @@ bool LogRecovery::is_damage_recorded(const HardState& hard_state) {
 }
 
 void LogRecovery::record_start() {
+  is_completion_recorded_ = false;
   context_.log.get_writer().modify_hard_state().recovery_state =
       is_damaged_ ? kDamagedState : kUnverifiedState;
 }
 
 bool LogRecovery::is_complete() const {
+  return is_completion_recorded_ && context_.log.get_writer().is_hard_state_durable();
+}
+
+bool LogRecovery::has_reached_floor() const {
   const LocalLog& log = context_.log;
   const DurableLogWriter& writer = log.get_writer();
   return floor_ && log.has_state() && writer.is_hard_state_durable() &&
@@ -57,6 +62,7 @@ void LogRecovery::record_completion() {
   log_info("recovery is complete: term={} last_index={}", context_.get_term().value,
            context_.log.get_last().index.value);
   context_.log.get_writer().modify_hard_state().recovery_state.clear();
+  is_completion_recorded_ = true;
   if (is_forced_locally_) {
     remove_silent_members();
   }
@@ -172,10 +178,19 @@ void LogRecovery::run_timers(bool has_leader) {
   if (is_probe_due) {
     probe_time_ = context_.now + context_.config.heartbeat_interval;
   }
-  // A leader's log reaches the floor. Probing on would only move the floor along with that log.
-  if (floor_ && has_leader) {
+  if (is_completion_recorded_) {
     return;
   }
+  // A leader's log reaches the floor. Probing on would only move the floor along with that log.
+  if (!floor_ || !has_leader) {
+    run_probes(is_probe_due);
+  }
+  if (has_reached_floor()) {
+    record_completion();
+  }
+}
+
+void LogRecovery::run_probes(bool is_probe_due) {
   const Duration report_lifetime = kReportLifetimeTimeouts * context_.config.election_timeout;
   for (Contact& contact : contacts_) {
     contact.needs_probe = contact.needs_probe || is_probe_due;

@@ -25,10 +25,8 @@ class LogRecovery {
   bool is_damaged() const { return is_damaged_; }
   const std::optional<LogPosition>& get_floor() const { return floor_; }
   const std::string& get_status() const { return status_; }
-  // Whether the durable log reaches the floor.
+  // Whether the durable log reaches the floor and the hard state says so. The node may then vote.
   bool is_complete() const;
-  // Requires is_complete. The node may vote afterwards.
-  void record_completion();
 
   // Proceeds without the voters that are damaged or do not answer, and tells the others to do so.
   void force_completion();
@@ -57,6 +55,9 @@ class LogRecovery {
   void update_floor();
   void set_status(std::string status);
   void send_fetch_request();
+  bool has_reached_floor() const;
+  void record_completion();
+  void run_probes(bool is_probe_due);
   void remove_silent_members();
 
   ReplicationContext& context_;
@@ -70,6 +71,7 @@ class LogRecovery {
   LogPosition fetched_;
   std::optional<MonotonicTime> force_time_;  // When missing and damaged voters stop counting.
   bool is_forced_locally_ = false;
+  bool is_completion_recorded_ = false;
 };
 
 // Describes the local log. `recovery` is null unless the node is recovering.

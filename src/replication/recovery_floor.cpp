@@ -68,19 +68,20 @@ std::vector<Member> list_possible_members(std::span<const RecoveryReport> report
 
 Result<RecoveryFloor> compute_recovery_floor(std::span<const RecoveryReport> reports,
                                              bool is_forced) {
-  const std::vector<Member> members = list_possible_members(reports);
-  if (std::ranges::find(members, reports.front().node_id, &Member::id) == members.end()) {
+  const Membership possible{.members = list_possible_members(reports)};
+  if (possible.find_member(reports.front().node_id) == nullptr) {
     return make_error("waiting for a membership that includes this node");
   }
   RecoveryFloor floor;
   for (const RecoveryReport& report : reports) {
     floor.term = std::max(floor.term, report.term);
-    floor.position = std::max(floor.position, report.reply.last);
+    const bool is_witness = is_forced || possible.has_voter(report.node_id);
+    floor.position = std::max(floor.position, is_witness ? report.reply.last : report.reply.commit);
   }
   if (is_forced) {
     return floor;
   }
-  const VoterSummary voters = summarize_voters(members, reports);
+  const VoterSummary voters = summarize_voters(possible.members, reports);
   if (!voters.missing_addresses.empty()) {
     return make_error(
         "waiting for an answer from {}; if it cannot return, run `slotkv shard recover`",
