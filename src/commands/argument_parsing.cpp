@@ -25,6 +25,14 @@ Result<size_t> parse_count(std::string_view text, int64_t min, std::string_view 
   return static_cast<size_t>(*count);
 }
 
+Result<size_t> parse_limit(std::string_view text, std::string_view option_name) {
+  const std::optional<int64_t> limit = parse_int64(text);
+  if (!limit || *limit < 0) {
+    return make_error("ERR {} can't be negative", option_name);
+  }
+  return convert_zero_to_unlimited(*limit);
+}
+
 Status check_database_index(std::string_view text) {
   SLOTKV_ASSIGN_OR_RETURN(const int64_t index, parse_bounded_integer(text, INT32_MIN, INT32_MAX));
   return index == 0 ? Status() : Error{"ERR DB index is out of range"};

@@ -53,6 +53,10 @@ Result<int64_t> parse_bounded_integer(std::string_view text, int64_t min, int64_
 // Parses an integer of at least `min`. Any failure is `error`.
 Result<size_t> parse_count(std::string_view text, int64_t min, std::string_view error);
 
+inline size_t convert_zero_to_unlimited(size_t limit) { return limit == 0 ? SIZE_MAX : limit; }
+// Parses the value of an option such as LIMIT, for which zero means no limit.
+Result<size_t> parse_limit(std::string_view text, std::string_view option_name);
+
 // Accepts only database 0.
 Status check_database_index(std::string_view text);
 

@@ -13,6 +13,7 @@ inline constexpr std::string_view kNotIntegerError = "ERR value is not an intege
 inline constexpr std::string_view kNotFloatError = "ERR value is not a valid float";
 inline constexpr std::string_view kNegativeCountError =
     "ERR value is out of range, must be positive";
+inline constexpr std::string_view kKeyCountError = "ERR numkeys should be greater than 0";
 inline constexpr std::string_view kNoSuchKeyError = "ERR no such key";
 inline constexpr std::string_view kWrongTypeError =
     "WRONGTYPE Operation against a key holding the wrong kind of value";

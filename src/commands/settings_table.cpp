@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "storage/entry.h"
+
 namespace slotkv {
 namespace {
 
@@ -202,7 +204,7 @@ std::vector<SettingSpec> build_settings_table() {
           "Limit on the queued commands and watched keys of all clients together"),
       define_setting<SizeCodec<>>("max-output-memory", kRuntime, FIELD(clients.max_output_bytes),
           "Limit on the held and unsent replies of all clients together"),
-      define_setting<MessageSizeCodec>("proto-max-bulk-len", kRuntime,
+      define_setting<SizeCodec<kKiB, kMaxValueBytes>>("proto-max-bulk-len", kRuntime,
           FIELD(requests.max_argument_bytes), "Limit on the size of one argument"),
       define_setting<MessageSizeCodec>("max-request-size", kRuntime,
           FIELD(requests.max_request_bytes), "Limit on the size of one request"),

@@ -30,6 +30,15 @@ Result<const Entry*> find_string(auto& context, size_t key_index = 0) {
 Result<const Entry*> find_hash(auto& context) {
   return find_typed_key(get_reader(context), context.keys[0], ValueType::kHash);
 }
+Result<const Entry*> find_set(auto& context, size_t key_index = 0) {
+  return find_typed_key(get_reader(context), context.keys[key_index], ValueType::kSet);
+}
+Result<const Entry*> find_sorted_set(auto& context, size_t key_index = 0) {
+  return find_typed_key(get_reader(context), context.keys[key_index], ValueType::kSortedSet);
+}
+Result<const Entry*> find_list(auto& context, size_t key_index = 0) {
+  return find_typed_key(get_reader(context), context.keys[key_index], ValueType::kList);
+}
 
 // `entry` is a string or null.
 inline std::string_view get_string_or_empty(const Entry* entry) {

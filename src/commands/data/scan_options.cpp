@@ -34,6 +34,12 @@ Status consume_scan_option(OptionReader& reader, std::optional<ValueType> collec
                ? Status()
                : Error{"ERR NOVALUES option can only be used in HSCAN"};
   }
+  if (reader.consume_keyword("noscores")) {
+    options.omits_values = true;
+    return collection_type == ValueType::kSortedSet
+               ? Status()
+               : Error{"ERR NOSCORES option can only be used in ZSCAN"};
+  }
   return make_error(kSyntaxError);
 }
 

@@ -1,0 +1,35 @@
+#pragma once
+
+// Union, intersection and difference of sets and sorted sets. A member of a set has the score 1.
+
+#include <span>
+#include <vector>
+
+#include "storage/key_writer.h"
+
+namespace slotkv {
+
+enum class SetOperation : uint8_t { kUnion, kIntersection, kDifference };
+enum class ScoreAggregate : uint8_t { kSum, kMin, kMax };
+
+struct SetOperand {
+  const Entry* entry = nullptr;  // A set, a sorted set, or null for an empty one.
+  double weight = 1;
+};
+
+struct SetExpression {
+  SetOperation operation = SetOperation::kUnion;
+  std::vector<SetOperand> operands;  // Not empty.
+  ScoreAggregate aggregate = ScoreAggregate::kSum;
+  size_t max_member_count = SIZE_MAX;  // For an intersection.
+};
+
+// Returns the members in no particular order. Their names point into the operands.
+std::vector<ScoredMember> evaluate_expression(SetExpression expression);
+
+// Replaces `key` with a persistent set or sorted set of `members`, or deletes it if there are none.
+// The names may point into any entry.
+void store_members(KeyWriter& writer, const SlotKey& key, ValueType type,
+                   std::span<const ScoredMember> members);
+
+}  // namespace slotkv
