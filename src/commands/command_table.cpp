@@ -1,7 +1,7 @@
 #include "commands/command_table.h"
 
 #include <algorithm>
-#include <set>
+#include <map>
 #include <string>
 
 #include "commands/command_families.h"
@@ -49,17 +49,17 @@ class CommandTable {
   void add_help_rows() {
     for (const CommandSpec& row : rows_) {
       if (row.is_subcommand()) {
-        help_names_.insert(format_text("{}|help", row.get_top_level_name()));
+        help_groups_[format_text("{}|help", row.get_top_level_name())] = row.group;
       }
     }
-    for (const std::string& name : help_names_) {
-      rows_.push_back({name, 2, execute_help, {}, {}, "Lists the subcommands."});
+    for (const auto& [name, group] : help_groups_) {
+      rows_.push_back({name, 2, execute_help, {}, {}, "Lists the subcommands.", group});
     }
   }
 
   CommandNameIndex index_;
   std::vector<CommandSpec> rows_;
-  std::set<std::string> help_names_;
+  std::map<std::string, std::string_view> help_groups_;  // Owns the names of the HELP rows.
 };
 
 [[gnu::always_inline]] inline const CommandTable& get_table() {

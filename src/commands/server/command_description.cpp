@@ -3,7 +3,7 @@
 #include <set>
 
 #include "commands/command_table.h"
-#include "protocol/reply_writer.h"
+#include "commands/reply_fields.h"
 
 namespace slotkv {
 namespace {
@@ -48,8 +48,7 @@ void write_key_search_step(std::string_view step_name, std::string_view type,
                            ReplyWriter& reply) {
   reply.write_bulk_string(step_name);
   reply.write_map_header(2);
-  reply.write_bulk_string("type");
-  reply.write_bulk_string(type);
+  write_field(reply, "type", type);
   reply.write_bulk_string("spec");
   reply.write_map_header(fields.size());
   for (const auto& [name, value] : fields) {
@@ -154,10 +153,8 @@ void write_command_docs(const CommandSpec& command, ReplyWriter& reply) {
   const std::span<const CommandSpec> subcommands = find_subcommands(command.name);
   reply.write_bulk_string(command.name);
   reply.write_map_header(subcommands.empty() ? 2 : 3);
-  reply.write_bulk_string("summary");
-  reply.write_bulk_string(command.summary);
-  reply.write_bulk_string("group");
-  reply.write_bulk_string(command.group);
+  write_field(reply, "summary", command.summary);
+  write_field(reply, "group", command.group);
   if (!subcommands.empty()) {
     reply.write_bulk_string("subcommands");
     reply.write_map_header(subcommands.size());

@@ -4,6 +4,7 @@
 
 #include "commands/argument_parsing.h"
 #include "commands/command_families.h"
+#include "commands/reply_fields.h"
 #include "commands/server/client_attribute.h"
 #include "commands/server/node_role.h"
 #include "commands/server/server_flags.h"
@@ -88,18 +89,12 @@ Result<HelloOptions> parse_hello_options(Arguments arguments) {
 
 void write_hello_reply(const ServerContext& context, ReplyWriter& reply) {
   reply.write_map_header(7);
-  reply.write_bulk_string("server");
-  reply.write_bulk_string("slotkv");
-  reply.write_bulk_string("version");
-  reply.write_bulk_string(SLOTKV_VERSION);
-  reply.write_bulk_string("proto");
-  reply.write_integer(static_cast<int64_t>(context.session.resp_version));
-  reply.write_bulk_string("id");
-  reply.write_count(context.session.id.value);
-  reply.write_bulk_string("mode");
-  reply.write_bulk_string("cluster");
-  reply.write_bulk_string("role");
-  reply.write_bulk_string(is_reported_as_primary(context.node.log) ? "master" : "replica");
+  write_field(reply, "server", "slotkv");
+  write_field(reply, "version", SLOTKV_VERSION);
+  write_field(reply, "proto", static_cast<uint64_t>(context.session.resp_version));
+  write_field(reply, "id", context.session.id.value);
+  write_field(reply, "mode", "cluster");
+  write_field(reply, "role", is_reported_as_primary(context.node.log) ? "master" : "replica");
   reply.write_bulk_string("modules");
   reply.write_array_header(0);
 }
