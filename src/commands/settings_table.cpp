@@ -50,9 +50,9 @@ struct DurationCodec {
   static constexpr std::string_view kValueName = "MS";
   static std::string format_value(Duration value) { return std::to_string(value / 1ms); }
   static Result<Duration> parse_value(std::string_view text) {
-    const Result<int64_t> count = IntegerCodec<int64_t, 1, 24h / 1ms>::parse_value(text);
-    SLOTKV_RETURN_IF_ERROR(count);
-    return Duration(Milliseconds(*count));
+    SLOTKV_ASSIGN_OR_RETURN(const int64_t count,
+                            IntegerCodec<int64_t, 1, 24h / 1ms>::parse_value(text));
+    return Duration(Milliseconds(count));
   }
 };
 
@@ -183,6 +183,15 @@ std::vector<SettingSpec> build_settings_table() {
       define_setting<DurationCodec>("import-idle-timeout-ms", kRuntime,
           FIELD(transfer.import_idle_timeout),
           "An open import rolls back after this long without a newly applied command"),
+      define_setting<DurationCodec>("migration-timeout-ms", kRuntime,
+          FIELD(transfer.migration_timeout),
+          "A migration that can still roll back does so after this long without a message"),
+      define_setting<DurationCodec>("migration-freeze-timeout-ms", kRuntime,
+          FIELD(transfer.freeze_timeout),
+          "A source resumes writes, and tries again later, unless its target prepares in this time"),
+      define_setting<SizeCodec<kKiB, 32 * kMiB>>("migration-window-size", kRuntime,
+          FIELD(transfer.max_window_bytes),
+          "Limit on the migration data that one target has not acknowledged"),
       define_setting<MessageSizeCodec>("transfer-batch-size", kRuntime,
           FIELD(transfer.max_bytes_per_iteration),
           "Migration and import data that one event loop iteration processes"),

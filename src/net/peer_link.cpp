@@ -24,9 +24,8 @@ Status PeerLink::start_polling() {
 Status PeerLink::receive_input() {
   ByteBuffer& input = session_.get_input();
   const size_t old_size = input.size();
-  const Result<StreamState> state = stream_.receive_bytes(input, receive_bytes_);
-  SLOTKV_RETURN_IF_ERROR(state);
-  if (*state == StreamState::kEndOfInput) {
+  SLOTKV_ASSIGN_OR_RETURN(const StreamState state, stream_.receive_bytes(input, receive_bytes_));
+  if (state == StreamState::kEndOfInput) {
     return make_error("the peer closed the connection");
   }
   // No new input means that the read ended inside a TLS record.
@@ -43,9 +42,8 @@ Status PeerLink::send_output() {
   }
   ByteBuffer& output = session_.get_output();
   if (!output.empty()) {
-    const Result<size_t> sent_bytes = stream_.send_bytes(output.get_view());
-    SLOTKV_RETURN_IF_ERROR(sent_bytes);
-    output.consume_front(*sent_bytes);
+    SLOTKV_ASSIGN_OR_RETURN(const size_t sent_bytes, stream_.send_bytes(output.get_view()));
+    output.consume_front(sent_bytes);
   }
   is_socket_full_ = !output.empty() && !stream_.is_send_waiting_for_input();
   const uint32_t interest = is_socket_full_ ? EPOLLIN | EPOLLOUT : EPOLLIN;

@@ -39,10 +39,9 @@ Status PeerSession::advance_handshake() {
     if (!*message) {
       break;
     }
-    const Result<std::string> reply = handshake_.handle_message(**message);
-    SLOTKV_RETURN_IF_ERROR(reply);
-    if (!reply->empty()) {
-      enqueue_frame(output_, {{std::string_view(*reply)}});
+    SLOTKV_ASSIGN_OR_RETURN(const std::string reply, handshake_.handle_message(**message));
+    if (!reply.empty()) {
+      enqueue_frame(output_, {{std::string_view(reply)}});
     }
   }
   return {};

@@ -104,10 +104,9 @@ void PeerTransport::dial_route(Route& route) {
 }
 
 Status PeerTransport::connect_route(Route& route, const SocketAddress& address) {
-  Result<FileDescriptor> socket = start_connect(address);
-  SLOTKV_RETURN_IF_ERROR(socket);
+  SLOTKV_ASSIGN_OR_RETURN(FileDescriptor socket, start_connect(address));
   return add_link(
-      {*std::move(socket), options_.dialing_tls.create_client_session(route.endpoint.host)},
+      {std::move(socket), options_.dialing_tls.create_client_session(route.endpoint.host)},
       route.endpoint, &route);
 }
 
@@ -219,13 +218,12 @@ Status PeerTransport::receive_messages(LinkEntry& entry) {
     activate_link(entry);
   }
   while (true) {
-    const Result<std::optional<std::string_view>> message = session.take_message();
-    SLOTKV_RETURN_IF_ERROR(message);
-    if (!*message) {
+    SLOTKV_ASSIGN_OR_RETURN(const std::optional<std::string_view> message, session.take_message());
+    if (!message) {
       return stream_status;
     }
     receiver_.handle_peer_message(handshake.get_remote_endpoint(), handshake.get_channel(),
-                                  **message);
+                                  *message);
   }
 }
 

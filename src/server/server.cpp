@@ -58,9 +58,7 @@ Status Server::load_node() {
 }
 
 Status Server::start_serving() {
-  Result<FileDescriptor> signals = open_termination_signals();
-  SLOTKV_RETURN_IF_ERROR(signals);
-  signals_ = *std::move(signals);
+  SLOTKV_ASSIGN_OR_RETURN(signals_, open_termination_signals());
   SLOTKV_RETURN_IF_ERROR(poller_.add_descriptor(signals_, {EventSource::kSignal}, EPOLLIN));
   SLOTKV_RETURN_IF_ERROR(disk_.start_threads(poller_));
   SLOTKV_RETURN_IF_ERROR(peers_.start_listening());

@@ -6,58 +6,48 @@
 namespace slotkv {
 namespace {
 
-template <typename Value>
-Status assign_result(Value& destination, Result<Value> result) {
-  SLOTKV_RETURN_IF_ERROR(result);
-  destination = *std::move(result);
-  return {};
-}
-
 Status load_tls_contexts(const NodeSettings& settings, ServerResources& resources) {
   if (settings.tls.certificate_file.empty()) {
     return {};
   }
-  SLOTKV_RETURN_IF_ERROR(assign_result(
+  SLOTKV_ASSIGN_OR_RETURN(
       resources.client_tls,
-      TlsContext::create_for_server(settings.tls, settings.requires_client_certificate)));
+      TlsContext::create_for_server(settings.tls, settings.requires_client_certificate));
   // A dialing peer proves the cluster secret instead of presenting a certificate.
-  SLOTKV_RETURN_IF_ERROR(assign_result(
+  SLOTKV_ASSIGN_OR_RETURN(
       resources.peer_options.accepting_tls,
-      TlsContext::create_for_server(settings.tls, /*requires_client_certificate=*/false)));
-  return assign_result(resources.peer_options.dialing_tls,
-                       TlsContext::create_for_client({.ca_file = settings.tls.ca_file}));
+      TlsContext::create_for_server(settings.tls, /*requires_client_certificate=*/false));
+  SLOTKV_ASSIGN_OR_RETURN(resources.peer_options.dialing_tls,
+                          TlsContext::create_for_client({.ca_file = settings.tls.ca_file}));
+  return {};
 }
 
 Result<FileDescriptor> bind_endpoint(const Endpoint& endpoint) {
-  const Result<SocketAddress> address = resolve_numeric_endpoint(endpoint);
-  SLOTKV_RETURN_IF_ERROR(address);
-  return bind_socket(*address);
+  SLOTKV_ASSIGN_OR_RETURN(const SocketAddress address, resolve_numeric_endpoint(endpoint));
+  return bind_socket(address);
 }
 
 }  // namespace
 
 Result<ServerResources> acquire_server_resources(const NodeSettings& settings) {
-  const Result<DescriptorBudget> budget = divide_descriptors(raise_descriptor_limit());
-  SLOTKV_RETURN_IF_ERROR(budget);
-  Result<Poller> poller = Poller::create();
-  SLOTKV_RETURN_IF_ERROR(poller);
+  SLOTKV_ASSIGN_OR_RETURN(const DescriptorBudget budget,
+                          divide_descriptors(raise_descriptor_limit()));
+  SLOTKV_ASSIGN_OR_RETURN(Poller poller, Poller::create());
   ServerResources resources = {
-      .poller = *std::move(poller),
-      .max_client_count = budget->max_client_count,
+      .poller = std::move(poller),
+      .max_client_count = budget.max_client_count,
       .peer_options = {
           .credentials = {settings.address.get_peer_endpoint(), settings.cluster_secret},
-          .max_link_count = budget->max_peer_link_count}};
+          .max_link_count = budget.max_peer_link_count}};
 
   SLOTKV_RETURN_IF_ERROR(load_tls_contexts(settings, resources));
-  SLOTKV_RETURN_IF_ERROR(
-      assign_result(resources.file_system, open_posix_file_system(settings.data_directory)));
-  SLOTKV_RETURN_IF_ERROR(
-      assign_result(resources.marker_store,
-                    open_marker_file(settings.marker_directory, settings.data_directory)));
-  SLOTKV_RETURN_IF_ERROR(assign_result(
-      resources.client_socket, bind_endpoint({settings.bind_host, settings.address.client_port})));
-  SLOTKV_RETURN_IF_ERROR(assign_result(
-      resources.peer_socket, bind_endpoint({settings.bind_host, settings.address.peer_port})));
+  SLOTKV_ASSIGN_OR_RETURN(resources.file_system, open_posix_file_system(settings.data_directory));
+  SLOTKV_ASSIGN_OR_RETURN(resources.marker_store,
+                          open_marker_file(settings.marker_directory, settings.data_directory));
+  SLOTKV_ASSIGN_OR_RETURN(resources.client_socket,
+                          bind_endpoint({settings.bind_host, settings.address.client_port}));
+  SLOTKV_ASSIGN_OR_RETURN(resources.peer_socket,
+                          bind_endpoint({settings.bind_host, settings.address.peer_port}));
   return resources;
 }
 

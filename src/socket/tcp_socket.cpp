@@ -77,10 +77,9 @@ Result<FileDescriptor> start_connect(const SocketAddress& address) {
 }
 
 Result<FileDescriptor> bind_socket(const SocketAddress& address) {
-  Result<FileDescriptor> socket = create_socket(address);
-  SLOTKV_RETURN_IF_ERROR(socket);
-  set_option(*socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  if (::bind(socket->get(), address.get_pointer(), address.size) != 0) {
+  SLOTKV_ASSIGN_OR_RETURN(FileDescriptor socket, create_socket(address));
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (::bind(socket.get(), address.get_pointer(), address.size) != 0) {
     const int error_number = errno;
     return make_system_error("cannot listen on " + format_endpoint(to_endpoint(address)),
                              error_number);

@@ -13,9 +13,8 @@ void TlsSessionDeleter::operator()(SSL* session) const { SSL_free(session); }
 
 Result<TlsContext> TlsContext::create_for_server(const TlsFiles& files,
                                                  bool requires_client_certificate) {
-  Result<TlsContext> result = load_files(files);
-  SLOTKV_RETURN_IF_ERROR(result);
-  SSL_CTX* context = result->context_.get();
+  SLOTKV_ASSIGN_OR_RETURN(TlsContext result, load_files(files));
+  SSL_CTX* context = result.context_.get();
   // Connections are long-lived, so session resumption would only cost memory.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
@@ -26,9 +25,8 @@ Result<TlsContext> TlsContext::create_for_server(const TlsFiles& files,
 }
 
 Result<TlsContext> TlsContext::create_for_client(const TlsFiles& files) {
-  Result<TlsContext> result = load_files(files);
-  SLOTKV_RETURN_IF_ERROR(result);
-  SSL_CTX* context = result->context_.get();
+  SLOTKV_ASSIGN_OR_RETURN(TlsContext result, load_files(files));
+  SSL_CTX* context = result.context_.get();
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
   if (files.ca_file.empty() && SSL_CTX_set_default_verify_paths(context) != 1) {
     return make_tls_error("cannot load the system's certificate authorities");

@@ -37,10 +37,9 @@ Result<std::string> read_secret_file(const std::string& path) {
   if (path.empty()) {
     return std::string();
   }
-  Result<std::string> secret = read_text_file(path);
-  SLOTKV_RETURN_IF_ERROR(secret);
-  secret->erase(secret->find_last_not_of("\r\n") + 1);
-  if (secret->empty()) {
+  SLOTKV_ASSIGN_OR_RETURN(std::string secret, read_text_file(path));
+  secret.erase(secret.find_last_not_of("\r\n") + 1);
+  if (secret.empty()) {
     return make_error("{} is empty, but must contain a password or secret", path);
   }
   return secret;

@@ -18,17 +18,14 @@ class CheckpointReader {
       : file_(file), name_(std::move(name)), file_bytes_(file_bytes) {}
 
   Status load_file(const CheckpointReference& reference, StoredStateLoader& loader) {
-    Result<ByteReader> header = read_bytes(kFileHeaderBytes);
-    SLOTKV_RETURN_IF_ERROR(header);
-    SLOTKV_RETURN_IF_ERROR(read_file_header(*header, kCheckpointFile, name_));
+    SLOTKV_ASSIGN_OR_RETURN(ByteReader header, read_bytes(kFileHeaderBytes));
+    SLOTKV_RETURN_IF_ERROR(read_file_header(header, kCheckpointFile, name_));
     for (uint64_t chunk_index = 0; chunk_index < reference.chunk_count; ++chunk_index) {
-      const Result<std::string_view> chunk = read_record();
-      SLOTKV_RETURN_IF_ERROR(chunk);
-      SLOTKV_RETURN_IF_ERROR(add_location(loader.load_checkpoint_chunk(*chunk)));
+      SLOTKV_ASSIGN_OR_RETURN(const std::string_view chunk, read_record());
+      SLOTKV_RETURN_IF_ERROR(add_location(loader.load_checkpoint_chunk(chunk)));
     }
-    const Result<std::string_view> trailer = read_record();
-    SLOTKV_RETURN_IF_ERROR(trailer);
-    const std::optional<CheckpointMetadata> metadata = decode_value<CheckpointMetadata>(*trailer);
+    SLOTKV_ASSIGN_OR_RETURN(const std::string_view trailer, read_record());
+    const std::optional<CheckpointMetadata> metadata = decode_value<CheckpointMetadata>(trailer);
     if (!metadata || metadata->position != reference.position) {
       return make_corruption_error(name_, record_offset_, "metadata contradicts the state file");
     }
@@ -49,15 +46,13 @@ class CheckpointReader {
 
   Result<std::string_view> read_record() {
     record_offset_ = offset_;
-    Result<ByteReader> reader = read_bytes(kRecordHeaderBytes);
-    SLOTKV_RETURN_IF_ERROR(reader);
-    const RecordHeader header = read_record_header(*reader);
-    reader = read_bytes(header.body_bytes);
-    SLOTKV_RETURN_IF_ERROR(reader);
-    if (header != make_record_header(reader->get_remaining())) {
+    SLOTKV_ASSIGN_OR_RETURN(ByteReader reader, read_bytes(kRecordHeaderBytes));
+    const RecordHeader header = read_record_header(reader);
+    SLOTKV_ASSIGN_OR_RETURN(reader, read_bytes(header.body_bytes));
+    if (header != make_record_header(reader.get_remaining())) {
       return make_corruption_error(name_, record_offset_, "wrong record checksum");
     }
-    return reader->get_remaining();
+    return reader.get_remaining();
   }
 
   Status add_location(const Status& status) const {
@@ -79,10 +74,9 @@ class CheckpointReader {
 }  // namespace
 
 Status CheckpointWriter::create_file() {
-  Result<std::unique_ptr<File>> file = file_system_.open_file(
-      format_file_name(kCheckpointFile, reference_.file_number), {.should_create = true});
-  SLOTKV_RETURN_IF_ERROR(file);
-  file_ = *std::move(file);
+  SLOTKV_ASSIGN_OR_RETURN(
+      file_, file_system_.open_file(format_file_name(kCheckpointFile, reference_.file_number),
+                                    {.should_create = true}));
   ByteBuffer header;
   append_file_header(header, kCheckpointFile);
   written_bytes_ = header.size();
@@ -122,11 +116,9 @@ Status CheckpointWriter::sync_file() {
 Status load_checkpoint(FileSystem& file_system, const CheckpointReference& reference,
                        StoredStateLoader& loader) {
   std::string name = format_file_name(kCheckpointFile, reference.file_number);
-  const Result<std::unique_ptr<File>> file = file_system.open_file(name, {});
-  SLOTKV_RETURN_IF_ERROR(file);
-  const Result<uint64_t> file_bytes = (*file)->get_size();
-  SLOTKV_RETURN_IF_ERROR(file_bytes);
-  return CheckpointReader(**file, std::move(name), *file_bytes).load_file(reference, loader);
+  SLOTKV_ASSIGN_OR_RETURN(const std::unique_ptr<File> file, file_system.open_file(name, {}));
+  SLOTKV_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->get_size());
+  return CheckpointReader(*file, std::move(name), file_bytes).load_file(reference, loader);
 }
 
 }  // namespace slotkv

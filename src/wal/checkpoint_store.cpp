@@ -55,9 +55,8 @@ Status CheckpointStore::remove_unused_files() {
   if (writer_) {
     used_numbers.insert(writer_->get_file_number());
   }
-  const Result<std::vector<std::string>> names = file_system_.list_names();
-  SLOTKV_RETURN_IF_ERROR(names);
-  for (const uint64_t number : find_file_numbers(kCheckpointFile, *names)) {
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_.list_names());
+  for (const uint64_t number : find_file_numbers(kCheckpointFile, names)) {
     if (!used_numbers.contains(number)) {
       SLOTKV_RETURN_IF_ERROR(file_system_.remove_file(format_file_name(kCheckpointFile, number)));
     }

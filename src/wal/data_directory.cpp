@@ -59,16 +59,15 @@ Result<LoadOutcome> DataDirectory::load_contents(StoredStateLoader& loader) {
   SLOTKV_CHECK(!writer_);
   // The previous process may have died between a directory operation and its sync.
   SLOTKV_RETURN_IF_ERROR(file_system_.sync_directory());
-  const Result<std::vector<std::string>> names = file_system_.list_names();
-  SLOTKV_RETURN_IF_ERROR(names);
-  const Status status = load_files(*names, loader);
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_.list_names());
+  const Status status = load_files(names, loader);
   if (status) {
     return LoadOutcome::kLoaded;
   }
   if (!is_corruption_error(status.get_error())) {
     return status.get_error();
   }
-  SLOTKV_RETURN_IF_ERROR(quarantine_files(*names, status.get_error()));
+  SLOTKV_RETURN_IF_ERROR(quarantine_files(names, status.get_error()));
   return LoadOutcome::kQuarantined;
 }
 
@@ -94,12 +93,10 @@ Status DataDirectory::load_files(std::span<const std::string> names, StoredState
     SLOTKV_RETURN_IF_ERROR(require_file(kCheckpointFile, state.checkpoint->file_number, names));
     SLOTKV_RETURN_IF_ERROR(load_checkpoint(file_system_, *state.checkpoint, loader));
   }
-  Result<LoadedLog> log = load_log(file_system_, state, loader);
-  SLOTKV_RETURN_IF_ERROR(log);
-  const Result<std::optional<Marker>> marker = marker_store_.read_marker();
-  SLOTKV_RETURN_IF_ERROR(marker);
-  const DiskTrust trust = assess_trust(state, log->layout.end.batch_count, *marker);
-  SLOTKV_RETURN_IF_ERROR(begin_run(*std::move(log), trust, *marker));
+  SLOTKV_ASSIGN_OR_RETURN(LoadedLog log, load_log(file_system_, state, loader));
+  SLOTKV_ASSIGN_OR_RETURN(const std::optional<Marker> marker, marker_store_.read_marker());
+  const DiskTrust trust = assess_trust(state, log.layout.end.batch_count, marker);
+  SLOTKV_RETURN_IF_ERROR(begin_run(std::move(log), trust, marker));
   loader.finish_loading(state.hard_state, trust);
   return {};
 }
@@ -108,9 +105,8 @@ Status DataDirectory::create_log() {
   // A segment without a state file would look like corruption.
   DirectoryState state = state_store_.get_state();
   SLOTKV_RETURN_IF_ERROR(write_state(state));
-  const Result<OpenSegment> segment = segment_pool_.create_first_segment();
-  SLOTKV_RETURN_IF_ERROR(segment);
-  state.log_start = {.segment_number = segment->number};
+  SLOTKV_ASSIGN_OR_RETURN(const OpenSegment segment, segment_pool_.create_first_segment());
+  state.log_start = {.segment_number = segment.number};
   return write_state(state);
 }
 
@@ -131,10 +127,9 @@ Status DataDirectory::begin_run(LoadedLog log, DiskTrust trust,
   SLOTKV_RETURN_IF_ERROR(write_state(state));
 
   SLOTKV_RETURN_IF_ERROR(checkpoint_store_.open_store(state.checkpoint));
-  Result<OpenSegment> segment =
-      segment_pool_.reopen_last_segment(end.segment_number, log.last_segment_salt);
-  SLOTKV_RETURN_IF_ERROR(segment);
-  writer_.emplace(segment_pool_, durability_, state.run_id, *std::move(segment),
+  SLOTKV_ASSIGN_OR_RETURN(OpenSegment segment, segment_pool_.reopen_last_segment(
+                                                   end.segment_number, log.last_segment_salt));
+  writer_.emplace(segment_pool_, durability_, state.run_id, std::move(segment),
                   std::move(log.layout));
   is_marker_enabled_ = trust == DiskTrust::kVerified;
   return update_marker();
@@ -173,9 +168,9 @@ Status DataDirectory::run_request(const WriteLog& request) {
 }
 
 Status DataDirectory::run_request(const ActivateCheckpoint& request) {
-  const Result<CheckpointReference> checkpoint = checkpoint_store_.pin_finished_checkpoint();
-  SLOTKV_RETURN_IF_ERROR(checkpoint);
-  const LogIndex checkpoint_index = checkpoint->position.index;
+  SLOTKV_ASSIGN_OR_RETURN(const CheckpointReference checkpoint,
+                          checkpoint_store_.pin_finished_checkpoint());
+  const LogIndex checkpoint_index = checkpoint.position.index;
   LogLayout layout = trim_layout(writer_->get_layout(), checkpoint_index);
   if (request.discards_log) {
     // The new log starts in the middle of the segment, so the file must not shrink below it.
@@ -190,7 +185,7 @@ Status DataDirectory::run_request(const ActivateCheckpoint& request) {
   }
 
   DirectoryState state = state_store_.get_state();
-  state.checkpoint = *checkpoint;
+  state.checkpoint = checkpoint;
   state.checkpoint_batch_count = layout.end.batch_count;
   state.log_start = layout.extents.front().start;
   SLOTKV_RETURN_IF_ERROR(write_state(state));

@@ -18,9 +18,9 @@ ByteBuffer encode_segment_header(uint64_t segment_number, uint64_t salt) {
 Result<uint64_t> read_segment_salt(std::string_view contents, uint64_t segment_number) {
   const std::string name = format_file_name(kSegmentFile, segment_number);
   ByteReader file_reader(contents);
-  const Result<std::string_view> body = read_leading_record(file_reader, kSegmentFile, name);
-  SLOTKV_RETURN_IF_ERROR(body);
-  ByteReader reader(*body);
+  SLOTKV_ASSIGN_OR_RETURN(const std::string_view body,
+                          read_leading_record(file_reader, kSegmentFile, name));
+  ByteReader reader(body);
   const auto stored_number = reader.read_fixed<uint64_t>();
   const auto salt = reader.read_fixed<uint64_t>();
   if (reader.has_failed() || stored_number != segment_number) {

@@ -27,21 +27,19 @@ Result<OpenSegment> SegmentPool::create_first_segment() {
 }
 
 Result<OpenSegment> SegmentPool::reopen_last_segment(uint64_t number, uint64_t salt) {
-  const Result<std::vector<uint64_t>> numbers = list_segment_numbers();
-  SLOTKV_RETURN_IF_ERROR(numbers);
-  for (const uint64_t other_number : *numbers) {
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, list_segment_numbers());
+  for (const uint64_t other_number : numbers) {
     if (other_number > number) {
       SLOTKV_RETURN_IF_ERROR(
           file_system_.remove_file(format_file_name(kSegmentFile, other_number)));
     }
   }
-  Result<OpenSegment> segment =
-      open_segment(format_file_name(kSegmentFile, number), /*should_create=*/false);
-  SLOTKV_RETURN_IF_ERROR(segment);
-  segment->number = last_number_ = number;
-  segment->salt = salt;
-  segment->capacity_bytes = last_capacity_bytes_ =
-      std::max(segment->capacity_bytes, options_.min_segment_bytes);
+  SLOTKV_ASSIGN_OR_RETURN(OpenSegment segment, open_segment(format_file_name(kSegmentFile, number),
+                                                            /*should_create=*/false));
+  segment.number = last_number_ = number;
+  segment.salt = salt;
+  segment.capacity_bytes = last_capacity_bytes_ =
+      std::max(segment.capacity_bytes, options_.min_segment_bytes);
   return segment;
 }
 
@@ -56,12 +54,12 @@ void SegmentPool::release_segments_before(uint64_t number) {
 }
 
 Status SegmentPool::maintain_segments() {
-  const Result<std::optional<std::string>> recycled_name = remove_released_segments();
-  SLOTKV_RETURN_IF_ERROR(recycled_name);
+  SLOTKV_ASSIGN_OR_RETURN(const std::optional<std::string> recycled_name,
+                          remove_released_segments());
   if (const std::scoped_lock lock(mutex_); spare_) {
     return {};
   }
-  Result<OpenSegment> segment = prepare_next_segment(*recycled_name);
+  Result<OpenSegment> segment = prepare_next_segment(recycled_name);
   if (!segment) {
     // This frees space for the log on a full disk. The next attempt repeats a failed removal.
     std::ignore = file_system_.remove_file(kTemporaryName);
@@ -73,26 +71,24 @@ Status SegmentPool::maintain_segments() {
 }
 
 Result<std::vector<uint64_t>> SegmentPool::list_segment_numbers() {
-  const Result<std::vector<std::string>> names = file_system_.list_names();
-  SLOTKV_RETURN_IF_ERROR(names);
-  return find_file_numbers(kSegmentFile, *names);
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_.list_names());
+  return find_file_numbers(kSegmentFile, names);
 }
 
 Result<std::optional<std::string>> SegmentPool::remove_released_segments() {
-  Result<std::vector<uint64_t>> numbers = list_segment_numbers();
-  SLOTKV_RETURN_IF_ERROR(numbers);
+  SLOTKV_ASSIGN_OR_RETURN(std::vector<uint64_t> numbers, list_segment_numbers());
   {
     const std::scoped_lock lock(mutex_);
-    std::erase_if(*numbers, [&](uint64_t number) { return number >= first_used_number_; });
+    std::erase_if(numbers, [&](uint64_t number) { return number >= first_used_number_; });
   }
   std::optional<std::string> recycled_name;
   size_t kept_count = 0;
-  for (const uint64_t number : *numbers) {
+  for (const uint64_t number : numbers) {
     const std::string name = format_file_name(kSegmentFile, number);
     if (is_prewriting() && kept_count < options_.max_recycled_segment_count) {
-      const Result<OpenSegment> segment = open_segment(name, /*should_create=*/false);
-      SLOTKV_RETURN_IF_ERROR(segment);
-      if (segment->capacity_bytes >= options_.max_segment_bytes) {
+      SLOTKV_ASSIGN_OR_RETURN(const OpenSegment segment,
+                              open_segment(name, /*should_create=*/false));
+      if (segment.capacity_bytes >= options_.max_segment_bytes) {
         ++kept_count;
         recycled_name = name;
         continue;
@@ -104,47 +100,44 @@ Result<std::optional<std::string>> SegmentPool::remove_released_segments() {
 }
 
 Result<OpenSegment> SegmentPool::open_segment(const std::string& name, bool should_create) {
-  Result<std::unique_ptr<File>> file =
-      file_system_.open_file(name, {.should_create = should_create, .is_direct = is_prewriting()});
-  SLOTKV_RETURN_IF_ERROR(file);
-  const Result<uint64_t> file_bytes = (*file)->get_size();
-  SLOTKV_RETURN_IF_ERROR(file_bytes);
-  return OpenSegment{.capacity_bytes = std::min(*file_bytes, options_.max_segment_bytes),
-                     .file = *std::move(file)};
+  SLOTKV_ASSIGN_OR_RETURN(
+      std::unique_ptr<File> file,
+      file_system_.open_file(name, {.should_create = should_create, .is_direct = is_prewriting()}));
+  SLOTKV_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->get_size());
+  return OpenSegment{.capacity_bytes = std::min(file_bytes, options_.max_segment_bytes),
+                     .file = std::move(file)};
 }
 
 Result<OpenSegment> SegmentPool::prepare_next_segment(
     const std::optional<std::string>& recycled_name) {
-  Result<OpenSegment> segment = recycled_name
-                                    ? open_segment(*recycled_name, /*should_create=*/false)
-                                    : create_temporary_segment();
-  SLOTKV_RETURN_IF_ERROR(segment);
-  segment->number = last_number_ + 1;
-  segment->salt = random_() | 1;  // A nonzero first byte lets a search skip zeros quickly.
-  const ByteBuffer header = encode_segment_header(segment->number, segment->salt);
-  SLOTKV_RETURN_IF_ERROR(segment->file->write_at(0, header.get_view()));
-  SLOTKV_RETURN_IF_ERROR(segment->file->sync_data());
+  SLOTKV_ASSIGN_OR_RETURN(OpenSegment segment,
+                          recycled_name ? open_segment(*recycled_name, /*should_create=*/false)
+                                        : create_temporary_segment());
+  segment.number = last_number_ + 1;
+  segment.salt = random_() | 1;  // A nonzero first byte lets a search skip zeros quickly.
+  const ByteBuffer header = encode_segment_header(segment.number, segment.salt);
+  SLOTKV_RETURN_IF_ERROR(segment.file->write_at(0, header.get_view()));
+  SLOTKV_RETURN_IF_ERROR(segment.file->sync_data());
 
-  const std::string name = format_file_name(kSegmentFile, segment->number);
+  const std::string name = format_file_name(kSegmentFile, segment.number);
   SLOTKV_RETURN_IF_ERROR(file_system_.rename_file(recycled_name.value_or(kTemporaryName), name));
   SLOTKV_RETURN_IF_ERROR(file_system_.sync_directory());
   // Reopening makes I/O errors report the new name.
-  Result<OpenSegment> renamed = open_segment(name, /*should_create=*/false);
-  SLOTKV_RETURN_IF_ERROR(renamed);
-  segment->file = std::move(renamed->file);
-  last_number_ = segment->number;
-  last_capacity_bytes_ = segment->capacity_bytes;
+  SLOTKV_ASSIGN_OR_RETURN(OpenSegment renamed, open_segment(name, /*should_create=*/false));
+  segment.file = std::move(renamed.file);
+  last_number_ = segment.number;
+  last_capacity_bytes_ = segment.capacity_bytes;
   return segment;
 }
 
 Result<OpenSegment> SegmentPool::create_temporary_segment() {
   SLOTKV_RETURN_IF_ERROR(file_system_.remove_file(kTemporaryName));
-  Result<OpenSegment> segment = open_segment(kTemporaryName, /*should_create=*/true);
-  SLOTKV_RETURN_IF_ERROR(segment);
-  segment->capacity_bytes =
+  SLOTKV_ASSIGN_OR_RETURN(OpenSegment segment,
+                          open_segment(kTemporaryName, /*should_create=*/true));
+  segment.capacity_bytes =
       std::clamp(2 * last_capacity_bytes_, options_.min_segment_bytes, options_.max_segment_bytes);
   if (is_prewriting()) {
-    SLOTKV_RETURN_IF_ERROR(write_zeros(*segment->file, segment->capacity_bytes));
+    SLOTKV_RETURN_IF_ERROR(write_zeros(segment.file, segment.capacity_bytes));
   }
   return segment;
 }

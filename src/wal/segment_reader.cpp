@@ -58,9 +58,8 @@ class SegmentReader {
     }
     SLOTKV_RETURN_IF_ERROR(
         read_durable_file(file_system_, format_file_name(kSegmentFile, number), contents_));
-    const Result<uint64_t> salt = read_segment_salt(contents_.get_view(), number);
-    SLOTKV_RETURN_IF_ERROR(salt);
-    salt_ = *salt;
+    SLOTKV_ASSIGN_OR_RETURN(const uint64_t salt, read_segment_salt(contents_.get_view(), number));
+    salt_ = salt;
     return {};
   }
 
@@ -180,12 +179,11 @@ class SegmentReader {
 
 Result<LoadedLog> load_log(FileSystem& file_system, const DirectoryState& state,
                            StoredStateLoader& loader) {
-  const Result<std::vector<std::string>> names = file_system.list_names();
-  SLOTKV_RETURN_IF_ERROR(names);
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_names());
   const uint64_t first_number = state.log_start.segment_number;
-  std::vector<uint64_t> numbers = find_file_numbers(kSegmentFile, *names);
+  std::vector<uint64_t> numbers = find_file_numbers(kSegmentFile, names);
   std::erase_if(numbers, [&](uint64_t number) { return number < first_number; });
-  SLOTKV_RETURN_IF_ERROR(require_file(kSegmentFile, first_number, *names));
+  SLOTKV_RETURN_IF_ERROR(require_file(kSegmentFile, first_number, names));
   return SegmentReader(file_system, state).load_segments(numbers, loader);
 }
 

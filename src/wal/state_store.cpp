@@ -51,9 +51,9 @@ Result<DirectoryState> StateStore::read_copy(size_t copy_index) {
   ByteBuffer contents;
   SLOTKV_RETURN_IF_ERROR(read_durable_file(file_system_, name, contents));
   ByteReader reader(contents.get_view());
-  const Result<std::string_view> body = read_leading_record(reader, kStateFile, name);
-  SLOTKV_RETURN_IF_ERROR(body);
-  std::optional<DirectoryState> state = decode_value<DirectoryState>(*body);
+  SLOTKV_ASSIGN_OR_RETURN(const std::string_view body,
+                          read_leading_record(reader, kStateFile, name));
+  std::optional<DirectoryState> state = decode_value<DirectoryState>(body);
   if (!state || state->generation == 0) {
     return make_corruption_error(name, kFileHeaderBytes, "invalid state record");
   }
@@ -63,11 +63,11 @@ Result<DirectoryState> StateStore::read_copy(size_t copy_index) {
 Status StateStore::write_copy(size_t copy_index, std::string_view contents) {
   std::unique_ptr<File>& file = files_[copy_index];
   if (!file) {
-    Result<std::unique_ptr<File>> opened =
-        file_system_.open_file(format_file_name(kStateFile, copy_index), {.should_create = true});
-    SLOTKV_RETURN_IF_ERROR(opened);
+    SLOTKV_ASSIGN_OR_RETURN(
+        std::unique_ptr<File> opened,
+        file_system_.open_file(format_file_name(kStateFile, copy_index), {.should_create = true}));
     SLOTKV_RETURN_IF_ERROR(file_system_.sync_directory());
-    file = *std::move(opened);
+    file = std::move(opened);
   }
   SLOTKV_RETURN_IF_ERROR(file->write_at(0, contents));
   return file->sync_data();

@@ -1,0 +1,254 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/wal/test_disk.h"
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Not;
+using testing::StartsWith;
+
+constexpr const char* kFirstSegment = "log-00000001";
+
+std::string last_log_message;
+
+class DataDirectoryTest : public testing::Test, public TestDisk {
+ protected:
+  void SetUp() override {
+    set_log_handler([](LogLevel, std::string_view message) { last_log_message = message; });
+    ASSERT_TRUE(restart_process());
+    ASSERT_EQ(loaded.trust, DiskTrust::kEmpty);
+    ASSERT_TRUE(run_request(WriteLog{make_hard_state(1)}));
+  }
+  void TearDown() override { set_log_handler(nullptr); }
+
+  std::optional<DiskTrust> restart_and_get_trust() {
+    return restart_process() ? loaded.trust : std::nullopt;
+  }
+
+  void write_batches(uint64_t first_index, uint64_t last_index) {
+    for (uint64_t index = first_index; index <= last_index; ++index) {
+      ASSERT_TRUE(run_with_maintenance(make_write(index, {std::to_string(index)})));
+    }
+  }
+
+  void activate_checkpoint(uint64_t index) {
+    ASSERT_TRUE(write_checkpoint(index, {"first", "", "third"}));
+    ASSERT_TRUE(run_with_maintenance(ActivateCheckpoint{}));
+  }
+
+  void restore_disk(const MemoryFileSystem& copy) {
+    directory.reset();
+    file_system = copy;
+  }
+
+  void flip_bit(const std::string& name, size_t offset) {
+    std::string contents = file_system.get_contents(name);
+    contents.at(offset) ^= 1;
+    file_system.set_contents(name, contents);
+  }
+};
+
+TEST_F(DataDirectoryTest, LoadsCheckpointThenLaterEntries) {
+  write_batches(1, 4);
+  activate_checkpoint(2);
+  lose_power();
+  ASSERT_TRUE(restart_process());
+  EXPECT_EQ(loaded.contents, (LogContents{{"first", "", "third"}, 2, {"3", "4"}}));
+  EXPECT_EQ(loaded.hard_state, make_hard_state(1));
+}
+
+TEST_F(DataDirectoryTest, ReplacesSuffixThatSpansSegments) {
+  write_batches(1, 30);
+  ASSERT_TRUE(run_request(make_write(3, {"replacement"})));
+  ASSERT_TRUE(restart_process());
+  EXPECT_THAT(loaded.contents.payloads, ElementsAre("1", "2", "replacement"));
+}
+
+TEST_F(DataDirectoryTest, RefusesWriteThatSkipsFailedReplacement) {
+  write_batches(1, 3);
+  file_system.get_faults().error_probability = 1;
+  ASSERT_FALSE(run_request(make_write(2, {"x", "y"})));
+  file_system.get_faults() = {};
+  EXPECT_EQ(run_request(make_write(4, {"z"})).get_error().message,
+            "cannot write log entry 4: the written log ends at index 1");
+}
+
+TEST_F(DataDirectoryTest, IgnoresAndRemovesCheckpointThatWasNotActivated) {
+  write_batches(1, 2);
+  ASSERT_TRUE(write_checkpoint(2, {"chunk"}));
+  ASSERT_TRUE(restart_process());
+  EXPECT_EQ(loaded.contents, (LogContents{.payloads = {"1", "2"}}));
+  EXPECT_THAT(file_system.list_paths(), Not(Contains(StartsWith("checkpoint"))));
+}
+
+TEST_F(DataDirectoryTest, RefusesCheckpointBeyondLogUnlessItDiscardsLog) {
+  write_batches(1, 2);
+  ASSERT_TRUE(write_checkpoint(9, {"snapshot"}));
+  EXPECT_FALSE(run_request(ActivateCheckpoint{}));
+  ASSERT_TRUE(run_request(ActivateCheckpoint{.discards_log = true}));
+  write_batches(10, 10);
+  ASSERT_TRUE(restart_process());
+  EXPECT_EQ(loaded.contents, (LogContents{{"snapshot"}, 9, {"10"}}));
+}
+
+TEST_F(DataDirectoryTest, FullDiskFailsWholeCheckpointButNotVotesOrPrewrittenLog) {
+  ASSERT_TRUE(run_request(BeginCheckpoint{}));
+  file_system.get_faults().is_full = true;
+  EXPECT_FALSE(run_request(AppendCheckpoint{}));
+  EXPECT_THAT(file_system.list_paths(), Not(Contains(StartsWith("checkpoint"))));
+  EXPECT_TRUE(run_request(WriteLog{make_hard_state(2)}));
+  EXPECT_TRUE(run_request(make_write(1, {"a"})));
+
+  file_system.get_faults() = {};
+  EXPECT_FALSE(run_request(FinishCheckpoint{}));
+  EXPECT_FALSE(run_request(ActivateCheckpoint{}));
+}
+
+TEST_F(DataDirectoryTest, CheckpointsBoundDiskUseAndRecycledSegmentsHideOldEntries) {
+  for (uint64_t index = 0; index < 2000; index += 20) {
+    write_batches(index + 1, index + 20);
+    activate_checkpoint(index + 19);
+    ASSERT_LT(file_system.count_used_bytes(), 6 * options.max_segment_bytes);
+  }
+  ASSERT_TRUE(restart_process());
+  EXPECT_THAT(loaded.contents.payloads, ElementsAre("2000"));
+}
+
+TEST_F(DataDirectoryTest, ProcessRestartIsVerifiedAndRebootIsNotUntilHardStateIsWritten) {
+  EXPECT_EQ(restart_and_get_trust(), DiskTrust::kVerified);
+  EXPECT_EQ(restart_and_get_trust(), DiskTrust::kVerified);
+  lose_power();
+  EXPECT_EQ(restart_and_get_trust(), DiskTrust::kUnverified);
+  write_batches(1, 1);
+  EXPECT_EQ(restart_and_get_trust(), DiskTrust::kUnverified);
+  ASSERT_TRUE(run_request(WriteLog{make_hard_state(1)}));
+  EXPECT_EQ(restart_and_get_trust(), DiskTrust::kVerified);
+}
+
+TEST_F(DataDirectoryTest, RecoveryStateRemovesMarker) {
+  ASSERT_TRUE(run_request(WriteLog{make_hard_state(1, "recovering")}));
+  write_batches(1, 1);
+  EXPECT_EQ(*marker_store.read_marker(), std::nullopt);
+  EXPECT_EQ(restart_and_get_trust(), DiskTrust::kUnverified);
+}
+
+TEST_F(DataDirectoryTest, DiskWithoutLastEntryStaysDamagedAcrossReboot) {
+  const MemoryFileSystem old_disk = file_system;
+  write_batches(1, 1);
+  restore_disk(old_disk);
+  EXPECT_EQ(restart_and_get_trust(), DiskTrust::kDamaged);
+  lose_power();
+  EXPECT_EQ(restart_and_get_trust(), DiskTrust::kDamaged);
+}
+
+TEST_F(DataDirectoryTest, DiskWithoutLastVoteIsDamaged) {
+  const MemoryFileSystem old_disk = file_system;
+  ASSERT_TRUE(run_request(WriteLog{make_hard_state(2)}));
+  restore_disk(old_disk);
+  EXPECT_EQ(restart_and_get_trust(), DiskTrust::kDamaged);
+}
+
+TEST_F(DataDirectoryTest, LongerDiskOfAnotherRunIsDamaged) {
+  TestDisk other(/*seed=*/2);
+  ASSERT_TRUE(other.restart_process());
+  ASSERT_TRUE(other.run_request(WriteLog{make_hard_state(1), make_write(1, {"a"}).entries}));
+  restore_disk(other.file_system);
+  EXPECT_EQ(restart_and_get_trust(), DiskTrust::kDamaged);
+}
+
+TEST_F(DataDirectoryTest, QuarantinesCorruptSyncedBatchWithoutChangingFiles) {
+  write_batches(1, 2);
+  flip_bit(kFirstSegment, kSegmentHeaderBytes + kBatchHeaderBytes + 10);
+  const MemoryFileSystem corrupt_disk = file_system;
+  lose_power();
+
+  EXPECT_EQ(restart_and_get_trust(), DiskTrust::kDamaged);
+  EXPECT_THAT(last_log_message, StartsWith("corrupt file log-00000001 at offset 44: the log ends "
+                                           "after batch 0, but 1 were synced"));
+  EXPECT_THAT(loaded.contents.payloads, IsEmpty());
+  for (const std::string& path : corrupt_disk.list_paths()) {
+    EXPECT_EQ(file_system.get_contents("quarantine-00000001/" + path),
+              corrupt_disk.get_contents(path));
+  }
+}
+
+TEST_F(DataDirectoryTest, RepairsOneCorruptStateFileFromTheOther) {
+  for (const char* name : {"state-00000000", "state-00000001", "state-00000000"}) {
+    flip_bit(name, kFileHeaderBytes + kRecordHeaderBytes);
+    EXPECT_EQ(restart_and_get_trust(), DiskTrust::kVerified);
+    EXPECT_EQ(loaded.hard_state, make_hard_state(1));
+  }
+}
+
+class DamagedDirectoryTest : public DataDirectoryTest {
+ protected:
+  void SetUp() override {
+    DataDirectoryTest::SetUp();
+    write_batches(1, 6);
+    activate_checkpoint(1);
+    write_batches(7, 9);
+    intact_disk_ = file_system;
+    intact_marker_ = marker_store;
+  }
+
+  void restore_intact_disk() {
+    restore_disk(intact_disk_);
+    marker_store = intact_marker_;
+  }
+
+  // Restarts, and then undoes the damage.
+  bool is_damage_harmless_or_reported() {
+    const LogContents expected = {
+        {"first", "", "third"}, 1, {"2", "3", "4", "5", "6", "7", "8", "9"}};
+    const std::optional<DiskTrust> trust = restart_and_get_trust();
+    restore_intact_disk();
+    return trust == DiskTrust::kDamaged ||
+           (trust == DiskTrust::kVerified && loaded.contents == expected &&
+            loaded.hard_state == make_hard_state(1));
+  }
+
+ private:
+  MemoryFileSystem intact_disk_{0};
+  MemoryMarkerStore intact_marker_;
+};
+
+TEST_F(DamagedDirectoryTest, EveryFlippedBitTruncationAndMissingFileIsHarmlessOrReported) {
+  for (const std::string& name : file_system.list_paths()) {
+    const std::string contents = file_system.get_contents(name);
+    for (size_t offset = 0; offset < contents.size(); ++offset) {
+      flip_bit(name, offset);
+      ASSERT_TRUE(is_damage_harmless_or_reported()) << name << " changed at " << offset;
+      file_system.set_contents(name, contents.substr(0, offset));
+      ASSERT_TRUE(is_damage_harmless_or_reported()) << name << " truncated to " << offset;
+    }
+    ASSERT_TRUE(file_system.remove_file(name));
+    ASSERT_TRUE(is_damage_harmless_or_reported()) << name << " removed";
+  }
+}
+
+TEST_F(DamagedDirectoryTest, NewerFormatVersionIsFatalAndChangesNothing) {
+  for (FileKind kind : {kStateFile, kSegmentFile, kCheckpointFile}) {
+    const std::string name = format_file_name(kind, 1);
+    ++kind.version;
+    ByteBuffer header;
+    append_file_header(header, kind);
+    file_system.set_contents(name, std::string(header.get_view()));
+    const MemoryFileSystem newer_disk = file_system;
+
+    EXPECT_EQ(restart_process().get_error().message,
+              name + " has format version 2, but this server reads only up to version 1");
+    for (const std::string& path : newer_disk.list_paths()) {
+      EXPECT_EQ(file_system.get_contents(path), newer_disk.get_contents(path));
+    }
+    restore_intact_disk();
+  }
+}
+
+}  // namespace
+}  // namespace slotkv
