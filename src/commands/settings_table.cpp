@@ -44,14 +44,14 @@ struct IntegerCodec {
   }
 };
 using PortCodec = IntegerCodec<uint16_t, 1, UINT16_MAX>;
+using MillisecondCodec = IntegerCodec<int64_t, 1, 24h / 1ms>;
 using CountCodec = IntegerCodec<size_t, 1, INT32_MAX>;
 
 struct DurationCodec {
   static constexpr std::string_view kValueName = "MS";
   static std::string format_value(Duration value) { return std::to_string(value / 1ms); }
   static Result<Duration> parse_value(std::string_view text) {
-    SLOTKV_ASSIGN_OR_RETURN(const int64_t count,
-                            IntegerCodec<int64_t, 1, 24h / 1ms>::parse_value(text));
+    SLOTKV_ASSIGN_OR_RETURN(const int64_t count, MillisecondCodec::parse_value(text));
     return Duration(Milliseconds(count));
   }
 };

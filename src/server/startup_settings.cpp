@@ -1,17 +1,30 @@
 #include "server/startup_settings.h"
 
 #include "commands/settings_table.h"
-#include "server/config_file.h"
 #include "socket/tcp_socket.h"
+#include "util/config_file.h"
 #include "util/text_file.h"
 
 namespace slotkv {
 namespace {
 
+Status assign_setting(std::string_view name, std::string_view text, NodeSettings& settings) {
+  const SettingSpec* setting = find_setting(name);
+  if (setting == nullptr) {
+    return make_error("unknown setting '{}'; see --help", sanitize_text(name));
+  }
+  if (const Status status = setting->assign_value(settings, text); !status) {
+    return make_error("{}: {}", name, status.get_error().message);
+  }
+  return {};
+}
+
 Status apply_config_file(const std::string& path, NodeSettings& settings) {
-  SLOTKV_ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
-  if (const Status status = apply_config_text(text, settings); !status) {
-    return make_error("{}, {}", path, status.get_error().message);
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<ConfigLine> lines, read_config_file(path));
+  for (const ConfigLine& line : lines) {
+    if (const Status status = assign_setting(line.name, line.value, settings); !status) {
+      return make_error("{}:{}: {}", path, line.line_number, status.get_error().message);
+    }
   }
   return {};
 }
@@ -39,8 +52,8 @@ Result<NodeSettings> load_settings(const ServerArguments& arguments) {
     SLOTKV_RETURN_IF_ERROR(apply_config_file(arguments.config_file, settings));
   }
   for (const auto& [name, text] : arguments.flags) {
-    if (const Status status = find_setting(name)->assign_value(settings, text); !status) {
-      return make_error("--{}: {}", name, status.get_error().message);
+    if (const Status status = assign_setting(name, text, settings); !status) {
+      return make_error("--{}", status.get_error().message);
     }
   }
   if (settings.address.client_port == 0) {

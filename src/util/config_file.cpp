@@ -1,47 +1,65 @@
 #include "util/config_file.h"
 
-#include <fstream>
+#include <algorithm>
 
-#include "util/file_descriptor.h"
+#include "util/text_file.h"
 
 namespace slotkv {
 namespace {
 
-std::string_view trim_white_space(std::string_view text) {
-  constexpr std::string_view kWhiteSpace = " \t\r";
-  text.remove_prefix(std::min(text.find_first_not_of(kWhiteSpace), text.size()));
-  return text.substr(0, text.find_last_not_of(kWhiteSpace) + 1);
+std::string_view trim_spaces(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
+  return text.substr(0, text.find_last_not_of(" \t") + 1);
 }
 
-std::string_view remove_quotes(std::string_view text) {
-  const bool is_quoted = text.size() >= 2 && text.starts_with('"') && text.ends_with('"');
-  return is_quoted ? text.substr(1, text.size() - 2) : text;
+bool is_blank_or_comment(std::string_view text) {
+  text = trim_spaces(text);
+  return text.empty() || text.starts_with('#');
+}
+
+// Removes one line, ended by LF, CRLF or CR, from the front of `text`.
+std::string_view take_line(std::string_view& text) {
+  const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
+  text.remove_prefix(line.size());
+  text.remove_prefix(std::min<size_t>(text.starts_with("\r\n") ? 2 : 1, text.size()));
+  return line;
+}
+
+// `text` is all that follows the equals sign.
+Result<std::string_view> parse_value(std::string_view text) {
+  const std::string_view trimmed = trim_spaces(text);
+  if (!trimmed.starts_with('"') && !trimmed.starts_with('\'')) {
+    return trim_spaces(text.substr(0, std::min(text.find(" #"), text.find("\t#"))));
+  }
+  const size_t closing_quote = trimmed.find(trimmed.front(), 1);
+  if (closing_quote == std::string_view::npos ||
+      !is_blank_or_comment(trimmed.substr(closing_quote + 1))) {
+    return make_error("the value must end with its closing quote");
+  }
+  return trimmed.substr(1, closing_quote - 1);
 }
 
 }  // namespace
 
 Result<std::vector<ConfigLine>> read_config_file(const std::string& path) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  std::ifstream file(path);
+  SLOTKV_ASSIGN_OR_RETURN(const std::string contents, read_text_file(path));
   std::vector<ConfigLine> lines;
-  std::string buffer;
-  for (size_t line_number = 1; std::getline(file, buffer); ++line_number) {
-    if (buffer.starts_with(kByteOrderMark)) {
-      buffer.erase(0, kByteOrderMark.size());
-    }
-    const std::string_view line = trim_white_space(buffer);
-    if (line.empty() || line.starts_with('#')) {
+  std::string_view text = contents;
+  for (size_t line_number = 1; !text.empty(); ++line_number) {
+    const std::string_view line = take_line(text);
+    if (is_blank_or_comment(line)) {
       continue;
     }
     const size_t separator = line.find('=');
     if (separator == std::string_view::npos) {
       return make_error("{}:{}: expected 'name = value'", path, line_number);
     }
-    lines.push_back({line_number, to_lower_case(trim_white_space(line.substr(0, separator))),
-                     std::string(remove_quotes(trim_white_space(line.substr(separator + 1))))});
-  }
-  if (!file.eof()) {
-    return make_system_error(format_text("cannot read {}", path));
+    const Result<std::string_view> value = parse_value(line.substr(separator + 1));
+    if (!value) {
+      return make_error("{}:{}: {}", path, line_number, value.get_error().message);
+    }
+    lines.push_back(
+        {line_number, to_lower_case(trim_spaces(line.substr(0, separator))), std::string(*value)});
   }
   return lines;
 }

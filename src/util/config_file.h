@@ -13,8 +13,9 @@ struct ConfigLine {
   std::string value;
 };
 
-// Reads a file of `name = value` lines. Ignores a byte order mark, blank lines, lines that start
-// with '#', white space around names and values, and double quotes around a value.
+// Reads a file of `name = value` lines. Ignores a byte order mark, blank lines, white space
+// around names and values, and quotes around a value. Outside quotes, a '#' at the start of a line
+// or after white space starts a comment.
 Result<std::vector<ConfigLine>> read_config_file(const std::string& path);
 
 }  // namespace slotkv

@@ -137,7 +137,7 @@ Result<OpenSegment> SegmentPool::create_temporary_segment() {
   segment.capacity_bytes =
       std::clamp(2 * last_capacity_bytes_, options_.min_segment_bytes, options_.max_segment_bytes);
   if (is_prewriting()) {
-    SLOTKV_RETURN_IF_ERROR(write_zeros(segment.file, segment.capacity_bytes));
+    SLOTKV_RETURN_IF_ERROR(write_zeros(*segment.file, segment.capacity_bytes));
   }
   return segment;
 }
