@@ -42,11 +42,13 @@ Status SegmentWriter::append_batch(std::span<const LogEntry> entries) {
   append_batch_header(header_buffer_, header);
   parts_.front() = header_buffer_.get_view();
 
-  must_overwrite_tail_ = true;
+  const bool is_overwriting_tail = std::exchange(must_overwrite_tail_, true);
   SLOTKV_RETURN_IF_ERROR(segment_.file->write_parts_at(layout_.end.offset, parts_));
   if (durability_ == Durability::kFsync) {
     SLOTKV_RETURN_IF_ERROR(sync_segment());
     ++synced_batch_count_;
+  } else if (is_overwriting_tail) {
+    SLOTKV_RETURN_IF_ERROR(sync_segment());  // A power loss must not restore the abandoned batch.
   }
   must_overwrite_tail_ = false;
 

@@ -21,8 +21,7 @@ class Workload {
 
   void lose_power() {
     disk_.lose_power();
-    has_marker_ = false;
-    possible_contents_.merge(unsynced_contents_);
+    allow_loss_of_unsynced_writes();
   }
 
   // Returns an error if the loaded state is wrong. A load that fails because of an injected fault
@@ -34,16 +33,21 @@ class Workload {
       return make_error("an uncorrupted directory was quarantined");
     }
     if (!status) {
+      record_failure();
       return status.get_error().message.find("simulated") != std::string::npos ? Status() : status;
     }
     const RecordingLoader& loaded = disk_.loaded;
+    if (may_have_lost_writes_ && loaded.trust != DiskTrust::kVerified) {
+      allow_loss_of_unsynced_writes();
+    }
+    may_have_lost_writes_ &= loaded.trust == DiskTrust::kDamaged;
     if (!possible_contents_.contains(loaded.contents)) {
       return make_error("unexpected log with last_index={}", loaded.contents.get_last_index());
     }
     if (loaded.hard_state.term.value < durable_term_ || loaded.hard_state.term.value > term_) {
       return make_error("unexpected term={}", loaded.hard_state.term.value);
     }
-    if (loaded.trust == DiskTrust::kDamaged ||
+    if ((loaded.trust == DiskTrust::kDamaged && !may_have_lost_writes_) ||
         (has_marker_ && loaded.trust != DiskTrust::kVerified)) {
       return make_error("unexpected trust={}", static_cast<int>(*loaded.trust));
     }
@@ -71,6 +75,17 @@ class Workload {
   }
 
  private:
+  void allow_loss_of_unsynced_writes() {
+    has_marker_ = false;
+    possible_contents_.merge(unsynced_contents_);
+  }
+
+  // With Durability::kReplicated a failed sync can lose earlier writes. The next start must then
+  // not be verified.
+  void record_failure() {
+    may_have_lost_writes_ = disk_.options.durability == Durability::kReplicated;
+  }
+
   // Few distinct values, so that a repeated write often has the same size or bytes.
   std::vector<std::string> draw_payloads() {
     std::vector<std::string> payloads(1 + random_.draw_below(2));
@@ -138,6 +153,8 @@ class Workload {
     if (has_succeeded) {
       contents_ = result;
       possible_contents_.clear();
+    } else {
+      record_failure();
     }
     possible_contents_.insert(result);
     record_unsynced_contents(result);
@@ -154,6 +171,7 @@ class Workload {
   TestDisk disk_;
   bool is_running_ = false;
   bool has_marker_ = false;
+  bool may_have_lost_writes_ = false;
   uint64_t term_ = 0;
   uint64_t durable_term_ = 0;
   LogContents contents_;      // After the last successful request.
@@ -207,10 +225,7 @@ TEST_P(CrashRecoveryTest, RecoversFromRepeatedCrashesWithIoErrorsAndFullDisk) {
     Random random(~seed);
     Workload workload(seed, GetParam());
     for (int run = 0; run < 40; ++run) {
-      // If the sync at startup fails, Durability::kReplicated loses writes, which the marker
-      // reports.
-      const bool may_fail_syncs = GetParam() == Durability::kFsync && random.draw_boolean(0.3);
-      workload.get_faults() = {.error_probability = may_fail_syncs ? 0.1 : 0,
+      workload.get_faults() = {.error_probability = random.draw_boolean(0.3) ? 0.1 : 0,
                                .remaining_operation_count = random.draw_below(100)};
       const Status status = workload.restart_and_check();
       ASSERT_TRUE(status) << "seed=" << seed << " run=" << run << ": "
