@@ -1,5 +1,6 @@
 add_subdirectory(harness)
 add_subdirectory(support)
+add_subdirectory(simulation)
 
 # tests/unit/<name> tests the library slotkv_<name>.
 file(GLOB unit_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)
@@ -7,3 +8,4 @@ foreach(directory ${unit_directories})
   cmake_path(GET directory FILENAME name)
   slotkv_add_test(${name} ${directory} slotkv_${name} slotkv_support)
 endforeach()
+target_link_libraries(node_test PRIVATE slotkv_simulation)

@@ -212,7 +212,12 @@ void Node::begin_batch() {
 void Node::reclaim_expired_keys() {
   Components& parts = *parts_;
   const MonotonicTime now = parts.services.now.monotonic;
-  if (!parts.is_primary() || now < next_reclaim_time_ || !parts.log.has_proposal_capacity()) {
+  if (!parts.is_primary()) {
+    has_background_work_ =
+        parts.keyspace.mark_expired_keys(parts.log.get_state_time(), kReclaimedKeysPerBatch);
+    return;
+  }
+  if (now < next_reclaim_time_ || !parts.log.has_proposal_capacity()) {
     return;
   }
   if (parts.keyspace.reclaim_expired_keys(parts.log.get_shard_time(), kReclaimedKeysPerBatch)) {

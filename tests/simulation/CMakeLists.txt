@@ -1,0 +1,2 @@
+slotkv_add_library(simulation slotkv_node slotkv_client slotkv_support)
+slotkv_add_program(slotkv-simulate slotkv_simulation)

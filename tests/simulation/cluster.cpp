@@ -1,0 +1,104 @@
+#include "simulation/cluster.h"
+
+#include <algorithm>
+
+#include "storage/keyspace.h"
+#include "topology/cluster_map.h"
+#include "util/slot_tags.h"
+
+namespace slotkv::simulation {
+namespace {
+
+constexpr size_t kMachinesPerShard = Cluster::kFounderCount + 1;
+
+}  // namespace
+
+Cluster::Cluster(const ClusterOptions& options) : world_(options.random_seed) {
+  for (size_t shard_index = 0; shard_index < options.shard_count; ++shard_index) {
+    shards_.push_back({ShardId{shard_index + 1}});
+    for (size_t count = 0; count < kMachinesPerShard; ++count) {
+      Machine& machine =
+          machines_.emplace_back(world_, network_, machines_.size(), options.settings);
+      shards_.back().machines.push_back(&machine);
+      if (count < kFounderCount) {
+        machine.start_process();
+      }
+    }
+  }
+  bootstrap_shards();
+  const auto is_ready = [](const Machine& machine) {
+    return !machine.is_running() || machine.is_serving();
+  };
+  if (!world_.run_until([&] { return std::ranges::all_of(machines_, is_ready); }, 10s)) {
+    world_.report_violation("a new cluster does not serve after 10 s");
+  }
+}
+
+const Shard& Cluster::get_shard_of(const Machine& machine) const {
+  return shards_[machine.get_index() / kMachinesPerShard];
+}
+
+SlotRange Cluster::get_initial_slots(size_t shard_index) const {
+  return {make_slot(shard_index * kSlotCount / shards_.size()),
+          make_slot((shard_index + 1) * kSlotCount / shards_.size() - 1)};
+}
+
+Machine* Cluster::find_primary(const Shard& shard) {
+  Machine* primary = nullptr;
+  for (Machine* machine : shard.machines) {
+    if (machine->has_role(ServingRole::kPrimary) &&
+        (primary == nullptr ||
+         machine->get_services().log.get_term() > primary->get_services().log.get_term())) {
+      primary = machine;
+    }
+  }
+  return primary;
+}
+
+Machine* Cluster::find_owner(Slot slot) const {
+  for (const Shard& shard : shards_) {
+    Machine* primary = find_primary(shard);
+    if (primary != nullptr &&
+        primary->get_services().keyspace.get_slot_status(slot).state != SlotState::kAbsent) {
+      return primary;
+    }
+  }
+  return nullptr;
+}
+
+Machine& Cluster::get_machine_at(std::string_view host) {
+  const auto machine = std::ranges::find(machines_, host, &Machine::get_name);
+  SLOTKV_CHECK(machine != machines_.end());
+  return *machine;
+}
+
+std::vector<Machine*> Cluster::list_members(const Machine& primary) {
+  std::vector<Machine*> members;
+  for (const Member& member : primary.get_services().log.get_committed_membership().members) {
+    members.push_back(&get_machine_at(member.address.host));
+  }
+  return members;
+}
+
+void Cluster::bootstrap_shards() {
+  const auto map = std::make_shared<ClusterMap>();
+  map->set_cluster_id(ClusterId{1});
+  for (size_t shard_index = 0; shard_index < shards_.size(); ++shard_index) {
+    const Shard& shard = shards_[shard_index];
+    ShardRecord record{.id = shard.id};
+    for (const Machine* machine : std::span(shard.machines).first(kFounderCount)) {
+      record.nodes.push_back({machine->get_services().log.get_node_id(), machine->get_address()});
+    }
+    record.primary_id = record.nodes.front().id;
+    map->merge_shard(record);
+    map->merge_assignment(get_initial_slots(shard_index), {SlotEpoch{1}, shard.id});
+  }
+  for (const Shard& shard : shards_) {
+    shard.machines.front()->post_input(
+        [map](Node& node) { SLOTKV_CHECK(node.get_services().control.bootstrap_shard(*map, {})); });
+  }
+}
+
+std::string get_hash_tag(Slot slot) { return format_text("{{{}}}", get_slot_hash_tag(slot)); }
+
+}  // namespace slotkv::simulation

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "simulation/blocking_client.h"
+#include "simulation/machine.h"
+
+namespace slotkv::simulation {
+
+struct ClusterOptions {
+  size_t shard_count = 1;
+  uint64_t random_seed = 1;
+  NodeSettings settings;
+};
+
+struct Shard {
+  ShardId id;
+  // The first three found the shard. The fourth is a spare, which a test may start and add.
+  std::vector<Machine*> machines;
+};
+
+// A whole cluster in one thread. After construction every founding node serves.
+class Cluster {
+ public:
+  static constexpr size_t kFounderCount = 3;
+
+  explicit Cluster(const ClusterOptions& options);
+
+  World& get_world() { return world_; }
+  Network& get_network() { return network_; }
+  std::deque<Machine>& get_machines() { return machines_; }
+  const std::vector<Shard>& get_shards() const { return shards_; }
+  const Shard& get_shard_of(const Machine& machine) const;
+  // Shard i initially owns the i-th of equal ranges.
+  SlotRange get_initial_slots(size_t shard_index) const;
+
+  // These inspect the nodes directly.
+
+  // Returns the serving primary with the highest term, or null.
+  static Machine* find_primary(const Shard& shard);
+  // Returns a primary whose state owns `slot`, or null.
+  Machine* find_owner(Slot slot) const;
+  Machine& get_machine_at(std::string_view host);
+  // Returns the machines in the committed membership of `primary`.
+  std::vector<Machine*> list_members(const Machine& primary);
+
+  BlockingClient connect_to(Machine& machine) { return {world_, machine}; }
+
+ private:
+  void bootstrap_shards();
+
+  World world_;
+  Network network_{world_};
+  std::deque<Machine> machines_;
+  std::vector<Shard> shards_;
+};
+
+// Returns "{tag}", which makes a key belong to `slot`.
+std::string get_hash_tag(Slot slot);
+
+}  // namespace slotkv::simulation

@@ -1,0 +1,142 @@
+#include "simulation/cluster_inspector.h"
+
+#include "storage/keyspace.h"
+#include "topology/cluster_map.h"
+#include "transfer/transfer_manager.h"
+
+namespace slotkv::simulation {
+namespace {
+
+void record_ownership(World& world, const ClusterMap& map, History& history) {
+  for (const KeyGroup& group : history.groups) {
+    for (const Slot slot : group.slots) {
+      const auto [epoch, owner] = map.get_assignment(slot);
+      if (!owner) {
+        continue;
+      }
+      const OwnershipPeriod& period =
+          history.ownership[slot]
+              .try_emplace(epoch, OwnershipPeriod{owner, world.get_elapsed()})
+              .first->second;
+      if (period.owner != owner) {
+        world.report_violation(format_text("shards {} and {} both own slot {} in epoch {}",
+                                           period.owner.value, owner.value, slot.value,
+                                           epoch.value));
+      }
+    }
+  }
+}
+
+Status check_member(const Machine& machine, const Machine& primary) {
+  if (!machine.is_serving()) {
+    return make_error(
+        "{} does not serve: {}", machine.get_name(),
+        machine.is_running() ? machine.get_services().log.describe_unavailability() : "stopped");
+  }
+  const NodeServices& node = machine.get_services();
+  if (node.log.get_commit_index() != primary.get_services().log.get_last_position().index) {
+    return make_error("{} has not applied the whole log", machine.get_name());
+  }
+  const ImportGauges gauges = node.transfers.get_import_gauges();
+  const MemoryUsage memory = node.keyspace.get_memory_usage();
+  const uint64_t gauge_sum = gauges.import_jobs + gauges.import_sources + gauges.importing_slots +
+                             gauges.migrating_slots + gauges.import_memory_bytes;
+  if (node.transfers.has_unfinished_jobs() || gauge_sum > 0 ||
+      node.transfers.get_reserved_serving_bytes() > 0 ||
+      memory.get_total_bytes() != memory.served_bytes) {
+    return make_error(
+        "{} has unfinished transfers: jobs={} sources={} importing_slots={} migrating_slots={} "
+        "memory_bytes={} unserved_bytes={}",
+        machine.get_name(), gauges.import_jobs, gauges.import_sources, gauges.importing_slots,
+        gauges.migrating_slots, gauges.import_memory_bytes,
+        memory.get_total_bytes() - memory.served_bytes);
+  }
+  return {};
+}
+
+Status check_routing(const Machine& machine, const std::vector<Machine*>& primaries) {
+  const ClusterMap& map = machine.get_services().cluster_map;
+  size_t stable_slot_count = 0;
+  std::map<ShardId, const Keyspace*> keyspaces;
+  for (const Machine* primary : primaries) {
+    const NodeServices& node = primary->get_services();
+    const ShardRecord* record = map.find_shard(node.log.get_shard_id());
+    if (record == nullptr || record->primary_id != node.log.get_node_id()) {
+      return make_error("the map of {} does not list the primary {}", machine.get_name(),
+                        primary->get_name());
+    }
+    stable_slot_count += node.keyspace.count_slots(SlotState::kStable);
+    keyspaces[record->id] = &node.keyspace;
+  }
+  if (stable_slot_count != kSlotCount) {
+    return make_error("the shards own {} slots in total", stable_slot_count);
+  }
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    const Slot slot = make_slot(index);
+    if (keyspaces.at(map.get_assignment(slot).owner)->get_slot_status(slot).state !=
+        SlotState::kStable) {
+      return make_error("the map of {} has the wrong owner of slot {}", machine.get_name(), index);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+void observe_cluster(Cluster& cluster, History& history) {
+  World& world = cluster.get_world();
+  const auto primaries = std::make_shared<std::map<std::pair<ShardId, Term>, size_t>>();
+  for (Machine& observed : cluster.get_machines()) {
+    observed.set_observer([&world, &history, primaries,
+                           seen = std::pair<uint64_t, uint64_t>()](const Machine& machine) mutable {
+      const NodeServices& node = machine.get_services();
+      if (machine.has_role(ServingRole::kPrimary) &&
+          primaries
+                  ->try_emplace({node.log.get_shard_id(), node.log.get_term()}, machine.get_index())
+                  .first->second != machine.get_index()) {
+        world.report_violation(format_text("{} is a second primary of term {}", machine.get_name(),
+                                           node.log.get_term().value));
+      }
+      if (const std::pair current(node.statistics.run_id, node.cluster_map.get_version());
+          std::exchange(seen, current) != current) {
+        record_ownership(world, node.cluster_map, history);
+      }
+    });
+  }
+}
+
+Status check_convergence(Cluster& cluster) {
+  if (std::ranges::any_of(cluster.get_machines(), &Machine::is_stalled)) {
+    return make_error("a machine is paused or its disk is stalled");
+  }
+  std::vector<Machine*> primaries;
+  for (const Shard& shard : cluster.get_shards()) {
+    primaries.push_back(Cluster::find_primary(shard));
+    if (primaries.back() == nullptr) {
+      std::string reasons;
+      for (const Machine* machine : shard.machines) {
+        reasons += format_text(" {}: {};", machine->get_name(),
+                               machine->is_running()
+                                   ? machine->get_services().log.describe_unavailability()
+                                   : "stopped");
+      }
+      return make_error("shard {} has no primary:{}", shard.id.value, reasons);
+    }
+    for (const Machine* member : cluster.list_members(*primaries.back())) {
+      SLOTKV_RETURN_IF_ERROR(check_member(*member, *primaries.back()));
+    }
+  }
+  for (const Machine* primary : primaries) {
+    const uint64_t digest = primary->get_services().keyspace.compute_digest();
+    for (const Machine* member : cluster.list_members(*primary)) {
+      SLOTKV_RETURN_IF_ERROR(check_routing(*member, primaries));
+      SLOTKV_RETURN_IF_ERROR(member->get_services().keyspace.verify_invariants());
+      if (member->get_services().keyspace.compute_digest() != digest) {
+        return make_error("the state of {} differs from that of its primary", member->get_name());
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace slotkv::simulation

@@ -1,0 +1,17 @@
+#pragma once
+
+// Checks that inspect the nodes' state directly.
+
+#include "simulation/history.h"
+
+namespace slotkv::simulation {
+
+// Records in `history` who owned the workload's slots when, and reports two owners of one epoch and
+// two primaries of one term.
+void observe_cluster(Cluster& cluster, History& history);
+
+// Succeeds if every member serves the same state as its primary, each slot has exactly one owner on
+// which all cluster maps agree, and no transfer holds any resource.
+Status check_convergence(Cluster& cluster);
+
+}  // namespace slotkv::simulation

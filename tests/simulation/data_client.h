@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "simulation/actor.h"
+#include "simulation/history.h"
+
+namespace slotkv::simulation {
+
+// An application that pipelines reads, writes and transactions, follows redirects, and records
+// everything in the history. It also sends requests to the wrong nodes.
+class DataClient final : public Actor {
+ public:
+  DataClient(Cluster& cluster, Duration end_time, History& history, size_t client_index);
+
+ private:
+  struct Connection {
+    std::shared_ptr<Socket> socket;
+    uint64_t number = 0;
+  };
+
+  // Receives the reply to the command or to EXEC, or null if the connection closed first.
+  using ResultHandler = std::function<void(const Reply*)>;
+
+  void run_step() override;
+  void start_operation(const KeyGroup& group);
+  void finish_operation(Operation& operation, const Reply* reply);
+  void start_listing();
+  void start_import_probe();
+
+  // Sends one command, or several as a transaction, and returns the invocation's start.
+  Invocation send_request(Machine& machine, bool is_readonly, std::vector<Command> commands,
+                          ResultHandler handler);
+
+  History& history_;
+  uint64_t next_connection_number_;
+  size_t pending_count_ = 0;
+  std::vector<Machine*> routes_;  // The presumed primary of each group.
+  std::map<std::pair<size_t, bool>, Connection> connections_;  // By machine index and READONLY.
+};
+
+}  // namespace slotkv::simulation

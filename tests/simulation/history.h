@@ -1,0 +1,95 @@
+#pragma once
+
+// What the simulated clients sent and received.
+//
+// Keys form groups, each spanning several slots. Every write to a group also appends its operation
+// ID to the group's journal key, and every read also reads the journal's length. So the final
+// journal names the applied writes in order, and each reply names the version of the group that it
+// saw.
+
+#include <array>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "simulation/cluster.h"
+
+namespace slotkv::simulation {
+
+inline constexpr size_t kJournalRecordBytes = 5;
+
+struct KeyGroup {
+  static constexpr size_t kHoldCount = 3;
+  static constexpr size_t kRegisterCount = 30;
+
+  size_t index = 0;
+  std::array<Slot, 3> slots;
+
+  std::string make_key(std::string_view kind, size_t number = 0) const {
+    return format_text("{}:g{}:{}{}", get_hash_tag(slots[number % slots.size()]), index, kind,
+                       number);
+  }
+  std::string make_journal_key() const { return make_key("journal"); }
+};
+
+enum class Outcome : uint8_t { kUnknown, kSucceeded, kRefused };
+
+struct Invocation {
+  Duration start_time{};
+  Duration end_time = Duration::max();  // Stays so if the outcome is unknown.
+  uint64_t connection_number = 0;
+  bool is_linearizable = true;  // False where a replica may answer.
+};
+
+// One command or transaction on one group.
+struct Operation : Invocation {
+  size_t id = 0;  // Its index in History::operations.
+  size_t group_index = 0;
+  bool is_write = false;
+  Outcome outcome = Outcome::kUnknown;
+  std::vector<Command> commands;
+  // Only if it has succeeded:
+  std::vector<Reply> replies;
+  size_t version = 0;  // The number of writes in the journal, a write itself included.
+};
+
+// The result of KEYS * and DBSIZE in one transaction.
+struct Listing : Invocation {
+  ShardId shard_id;
+  std::vector<std::string> keys;
+  int64_t key_count = 0;
+};
+
+// The result of one EXISTS with all keys of an import.
+struct ImportProbe : Invocation {
+  int64_t existing_count = 0;
+};
+
+struct Import {
+  std::string id;
+  std::vector<Command> commands;
+  std::map<std::string, std::string> expected_values;
+  std::optional<Duration> commit_start_time;
+  Duration commit_end_time = Duration::max();
+  Outcome outcome = Outcome::kRefused;  // Until COMMIT is sent.
+  std::vector<ImportProbe> probes;
+  std::map<std::string, std::string> final_values;
+};
+
+// The shard that owned a slot from `start_time` until that of the next epoch.
+struct OwnershipPeriod {
+  ShardId owner;
+  Duration start_time{};
+};
+
+struct History {
+  std::vector<KeyGroup> groups;
+  std::deque<Operation> operations;
+  std::vector<Listing> listings;
+  std::deque<Import> imports;
+  std::vector<std::string> final_journals;  // Parallel to `groups`.
+  std::map<Slot, std::map<SlotEpoch, OwnershipPeriod>> ownership;
+};
+
+}  // namespace slotkv::simulation

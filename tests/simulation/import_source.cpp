@@ -1,0 +1,114 @@
+#include "simulation/import_source.h"
+
+namespace slotkv::simulation {
+
+void ImportSource::run_step() {
+  if (job_ != nullptr && random_.draw_boolean(0.02)) {
+    job_ = nullptr;
+  }
+  if (socket_ != nullptr && (job_ == nullptr || random_.draw_boolean(0.1))) {
+    socket_->close_socket();
+  }
+  if (job_ == nullptr) {
+    create_job();
+    return schedule_step(500ms);
+  }
+  if (has_begun_ && random_.draw_boolean(0.03)) {
+    send_request({{"IMPORT", "ABORT", job_->id}}, [](const std::vector<Reply>&) {});
+  } else if (applied_count_ < job_->commands.size()) {
+    send_applies();
+  } else {
+    send_commit();
+  }
+}
+
+void ImportSource::create_job() {
+  const KeyGroup& group = world_.draw_element(history_.groups);
+  target_ = &world_.draw_element(cluster_.get_shards());
+  has_begun_ = false;
+  applied_count_ = 0;
+  job_ = &history_.imports.emplace_back();
+  job_->id = format_text("job{}", history_.imports.size());
+  begin_command_ = {"IMPORT", "BEGIN", job_->id, "SLOTSRANGE"};
+  for (const Slot slot : group.slots) {
+    begin_command_.insert(begin_command_.end(), 2, std::to_string(slot.value));
+  }
+  // APPEND shows any command that is skipped, repeated or reordered.
+  for (uint64_t count = 1 + random_.draw_below(20); count > 0; --count) {
+    const uint64_t number = random_.draw_below(6);
+    const std::string key = format_text(
+        "{}:{}:{}", get_hash_tag(group.slots[number % group.slots.size()]), job_->id, number);
+    job_->commands.push_back({"APPEND", key, format_text("{},", count)});
+    job_->expected_values[key] += job_->commands.back().back();
+  }
+}
+
+void ImportSource::send_applies() {
+  if (!has_begun_) {
+    return send_request({begin_command_}, [this](const std::vector<Reply>& replies) {
+      has_begun_ = !replies.empty() && !replies.front().is_error();
+    });
+  }
+  const size_t first_index =
+      applied_count_ - std::min<size_t>(applied_count_, random_.draw_below(2));
+  const size_t end_index =
+      std::min(job_->commands.size(), applied_count_ + 1 + random_.draw_below(6));
+  std::vector<Command> commands;
+  for (size_t index = first_index; index < end_index; ++index) {
+    commands.push_back({"IMPORT", "APPLY", job_->id, "source", std::to_string(index + 1)});
+    commands.back().insert(commands.back().end(), job_->commands[index].begin(),
+                           job_->commands[index].end());
+  }
+  send_request(commands, [this, first_index](const std::vector<Reply>& replies) {
+    for (size_t index = 0; index < replies.size() && !replies[index].is_error(); ++index) {
+      applied_count_ = std::max(applied_count_, first_index + index + 1);
+    }
+  });
+}
+
+void ImportSource::send_commit() {
+  job_->commit_start_time = job_->commit_start_time.value_or(world_.get_elapsed());
+  const Outcome earlier_outcome = std::exchange(job_->outcome, Outcome::kUnknown);
+  send_request({{"IMPORT", "COMMIT", job_->id, std::to_string(job_->commands.size())}},
+               [this, earlier_outcome](const std::vector<Reply>& replies) {
+                 if (replies.empty() || replies.front().has_error_code("UNKNOWN")) {
+                   return;
+                 }
+                 if (replies.front().is_error()) {
+                   job_->outcome = earlier_outcome;
+                   return;
+                 }
+                 job_->outcome = Outcome::kSucceeded;
+                 job_->commit_end_time = world_.get_elapsed();
+                 job_ = nullptr;
+               });
+}
+
+void ImportSource::send_request(const std::vector<Command>& commands,
+                                Socket::ReplyHandler handler) {
+  if (socket_ == nullptr || !socket_->is_open()) {
+    Machine* primary = Cluster::find_primary(*target_);
+    const bool finds_primary = primary != nullptr && random_.draw_boolean(0.8);
+    socket_ = Socket::connect_to(
+        world_, finds_primary ? *primary : *world_.draw_element(target_->machines));
+  }
+  socket_->send_with_timeout(
+      commands, kClientTimeout,
+      [this, handler = std::move(handler)](const std::vector<Reply>& replies) {
+        handler(replies);
+        if (const auto error = std::ranges::find_if(replies, &Reply::is_error);
+            error != replies.end()) {
+          handle_error(*error);
+        }
+        schedule_step(60ms);
+      });
+}
+
+void ImportSource::handle_error(const Reply& error) {
+  if (error.has_error_code("ERR")) {
+    job_ = nullptr;
+  }
+  world_.schedule_event({}, [socket = std::exchange(socket_, nullptr)] { socket->close_socket(); });
+}
+
+}  // namespace slotkv::simulation

@@ -1,0 +1,239 @@
+#include "simulation/machine.h"
+
+#include "simulation/socket.h"
+#include "util/log.h"
+
+namespace slotkv::simulation {
+namespace {
+
+constexpr Duration kMinIterationTime = 10us;
+constexpr Duration kMaxWakeupLatency = 200us;
+constexpr size_t kMaxIdleIterations = 2000;
+
+}  // namespace
+
+Machine::Machine(World& world, Network& network, size_t index, NodeSettings settings)
+    : world_(world),
+      network_(network),
+      index_(index),
+      settings_(std::move(settings)),
+      disk_(world.get_random()()) {
+  settings_.address = {format_text("machine{}", index), 7000, 17000};
+  network_.add_machine(*this);
+}
+
+Machine::~Machine() = default;
+
+void Machine::start_process() {
+  if (is_running()) {
+    return;
+  }
+  world_.set_actor_name(get_name());
+  if (!std::exchange(has_power_, true)) {
+    monotonic_offset_ = world_.draw_duration(1s, 1h) - world_.get_elapsed();
+  }
+  resume_time_ = {};
+  process_ = std::make_unique<Process>();
+  if (const Status status = load_node(); !status) {
+    log_info("cannot start: {}", status.get_error().message);
+    if (!disk_.get_faults().is_full && disk_.get_faults().error_probability == 0) {
+      world_.report_violation(format_text("{} cannot start on a working disk: {}", get_name(),
+                                          status.get_error().message));
+    }
+    destroy_process();
+    return;
+  }
+  schedule_iteration({});
+}
+
+void Machine::kill_process() {
+  if (is_running()) {
+    destroy_process();
+    network_.reset_links(*this);
+  }
+}
+
+void Machine::stop_process() {
+  post_input([](Node& node) { node.begin_shutdown(); });
+}
+
+void Machine::lose_power() {
+  if (is_running()) {
+    destroy_process();
+  }
+  has_power_ = false;
+  disk_.lose_power();
+  marker_store_.lose_power();
+}
+
+void Machine::post_input(std::function<void(Node&)> input) {
+  if (is_running()) {
+    process_->inputs.push_back(std::move(input));
+    schedule_iteration(world_.draw_duration(kMinIterationTime, kMaxWakeupLatency));
+  }
+}
+
+ClientId Machine::accept_socket(std::shared_ptr<Socket> socket) {
+  if (!is_running()) {
+    return {};
+  }
+  const ClientId id{++last_client_id_};
+  process_->sockets[id] = std::move(socket);
+  post_input([id](Node& node) { node.handle_client_connected(id, "client:0"); });
+  return id;
+}
+
+void Machine::post_client_input(ClientId id, std::function<void(Node&)> input) {
+  post_input([this, id, input = std::move(input)](Node& node) {
+    if (process_->sockets.contains(id)) {
+      input(node);
+    }
+  });
+}
+
+size_t Machine::send_to_client(ClientId id, std::string_view bytes) {
+  const size_t accepted_bytes = process_->sockets.at(id)->accept_from_server(bytes);
+  world_.add_to_trace(bytes.substr(0, accepted_bytes));
+  return accepted_bytes;
+}
+
+void Machine::set_client_reading(ClientId id, bool is_enabled) {
+  process_->sockets.at(id)->set_server_reading(is_enabled);
+}
+
+void Machine::close_client(ClientId id) {
+  process_->sockets.at(id)->close_from_server();
+  process_->sockets.erase(id);
+}
+
+void Machine::send_parts(const Endpoint& recipient, PeerChannel channel,
+                         std::span<const std::string_view> parts) {
+  std::string message;
+  for (const std::string_view part : parts) {
+    message += part;
+  }
+  network_.send_message(*this, recipient, channel, std::move(message));
+}
+
+void Machine::submit_request(DiskRequest request) {
+  const DiskLane lane = get_lane(request);
+  std::deque<DiskRequest>& requests = process_->disk_lanes[static_cast<size_t>(lane)];
+  requests.push_back(std::move(request));
+  if (requests.size() == 1) {
+    schedule_disk_request(lane);
+  }
+}
+
+ClockReading Machine::read_machine_clocks() const {
+  const Duration elapsed = world_.get_elapsed();
+  return {MonotonicTime(elapsed + monotonic_offset_),
+          World::to_wall_time(elapsed + wall_clock_error_)};
+}
+
+Status Machine::load_node() {
+  Random& random = world_.get_random();
+  const LogOptions options{.durability = settings_.durability,
+                           .min_segment_bytes = kKiB,
+                           .max_segment_bytes = 8 * kKiB,
+                           .max_recycled_segment_count = 2};
+  process_->directory.emplace(disk_, marker_store_, options, random());
+  for (LoadOutcome outcome = LoadOutcome::kQuarantined; outcome != LoadOutcome::kLoaded;) {
+    process_->node.emplace(settings_, NodeIo{*this, *this, *this, *this}, read_machine_clocks(),
+                           random());
+    const Result<LoadOutcome> result =
+        process_->directory->load_contents(process_->node->get_loader());
+    SLOTKV_RETURN_IF_ERROR(result);
+    outcome = *result;
+  }
+  return {};
+}
+
+void Machine::destroy_process() {
+  // The requests in progress stop after a random number of system calls.
+  for (const std::deque<DiskRequest>& requests : process_->disk_lanes) {
+    if (!requests.empty()) {
+      disk_.get_faults().remaining_operation_count = world_.get_random().draw_below(6);
+      process_->directory->execute_request(requests.front());
+    }
+  }
+  for (const auto& [id, socket] : process_->sockets) {
+    socket->close_from_server();
+  }
+  process_.reset();
+  disk_.get_faults().remaining_operation_count = UINT64_MAX;
+  ++ended_process_count_;
+}
+
+void Machine::schedule_process_event(Duration delay, std::function<void()> event) {
+  world_.schedule_event(delay,
+                        [this, process_number = ended_process_count_, event = std::move(event)] {
+                          if (process_number == ended_process_count_) {
+                            world_.set_actor_name(get_name());
+                            event();
+                          }
+                        });
+}
+
+void Machine::schedule_iteration(Duration delay) {
+  const Duration time = std::max(world_.get_elapsed() + delay, resume_time_);
+  if (time >= process_->next_iteration_time) {
+    return;
+  }
+  process_->next_iteration_time = time;
+  schedule_process_event(time - world_.get_elapsed(), [this] {
+    if (process_->next_iteration_time == world_.get_elapsed()) {
+      run_iteration();
+    }
+  });
+}
+
+void Machine::run_iteration() {
+  process_->next_iteration_time = Duration::max();
+  if (world_.get_elapsed() < resume_time_) {
+    return schedule_iteration({});
+  }
+  Node& node = *process_->node;
+  const ClockReading now = read_machine_clocks();
+  const std::vector<std::function<void(Node&)>> inputs = std::exchange(process_->inputs, {});
+  node.begin_iteration(now);
+  for (const auto& input : inputs) {
+    input(node);
+  }
+  node.run_batch();
+  node.send_replies();
+  if (observer_) {
+    observer_(*this);
+  }
+  if (node.is_shutdown_complete()) {
+    return kill_process();
+  }
+
+  const Duration sleep_time =
+      std::clamp(node.get_next_wakeup(), now.monotonic, now.monotonic + 1h) - now.monotonic;
+  if (!inputs.empty() || sleep_time > Duration{}) {
+    process_->idle_iteration_count = 0;
+  } else if (++process_->idle_iteration_count == kMaxIdleIterations) {
+    world_.report_violation(format_text("the event loop of {} spins without input", get_name()));
+  }
+  schedule_iteration(std::max(sleep_time, kMinIterationTime));
+}
+
+void Machine::schedule_disk_request(DiskLane lane) {
+  const Duration max_latency = world_.get_random().draw_boolean(0.02) ? 30ms : 1ms;
+  const Duration latency = world_.draw_duration(50us, max_latency);
+  schedule_process_event(std::max(latency, disk_resume_time_ - world_.get_elapsed()),
+                         [this, lane] { run_disk_request(lane); });
+}
+
+void Machine::run_disk_request(DiskLane lane) {
+  std::deque<DiskRequest>& requests = process_->disk_lanes[static_cast<size_t>(lane)];
+  post_input([completion = process_->directory->execute_request(requests.front())](Node& node) {
+    node.handle_disk_completion(completion);
+  });
+  requests.pop_front();
+  if (!requests.empty()) {
+    schedule_disk_request(lane);
+  }
+}
+
+}  // namespace slotkv::simulation

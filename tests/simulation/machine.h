@@ -1,0 +1,118 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "commands/server_context.h"
+#include "node/node.h"
+#include "replication/replicated_log.h"
+#include "simulation/network.h"
+#include "support/memory_file_system.h"
+#include "wal/data_directory.h"
+
+namespace slotkv::simulation {
+
+class Socket;
+
+// A machine with a disk, clocks and at most one process. The process runs the production Node and
+// DataDirectory; this class takes the place of the server's event loop and disk threads.
+class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor {
+ public:
+  Machine(World& world, Network& network, size_t index, NodeSettings settings);
+  ~Machine() override;
+
+  size_t get_index() const { return index_; }
+  const NodeAddress& get_address() const { return settings_.address; }
+  const std::string& get_name() const { return settings_.address.host; }
+  bool is_running() const { return process_ != nullptr; }
+  bool has_power() const { return has_power_; }
+  bool is_stalled() const {
+    return world_.get_elapsed() < std::max(resume_time_, disk_resume_time_) + 100ms;
+  }
+  // Requires a running process.
+  const NodeServices& get_services() const { return process_->node->get_services(); }
+  bool has_role(ServingRole role) const {
+    return is_running() && get_services().log.get_serving_role() == role;
+  }
+  bool is_serving() const {
+    return has_role(ServingRole::kPrimary) || has_role(ServingRole::kReplica);
+  }
+
+  // Each does nothing if the machine is already in that state.
+  void start_process();
+  // Like SIGKILL: connections are reset, and the page cache survives.
+  void kill_process();
+  // Like SIGTERM.
+  void stop_process();
+  // Peers notice nothing. Unsynced writes are lost or torn, and the marker is gone.
+  void lose_power();
+
+  void pause_process(Duration duration) { resume_time_ = world_.get_elapsed() + duration; }
+  void stall_disk(Duration duration) { disk_resume_time_ = world_.get_elapsed() + duration; }
+  // Replace it only while no process runs.
+  MemoryFileSystem& get_disk() { return disk_; }
+  void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
+
+  // Passes `input` to the next iteration of the present process, if there is one.
+  void post_input(std::function<void(Node&)> input);
+  // Returns zero if no process listens.
+  ClientId accept_socket(std::shared_ptr<Socket> socket);
+  // Like post_input, but dropped if the node has closed the connection by then.
+  void post_client_input(ClientId id, std::function<void(Node&)> input);
+  // Runs after every iteration.
+  void set_observer(std::function<void(const Machine&)> observer) {
+    observer_ = std::move(observer);
+  }
+
+ private:
+  struct Process {
+    std::optional<DataDirectory> directory;
+    std::optional<Node> node;
+    std::vector<std::function<void(Node&)>> inputs;
+    std::array<std::deque<DiskRequest>, 2> disk_lanes;
+    std::map<ClientId, std::shared_ptr<Socket>> sockets;
+    Duration next_iteration_time = Duration::max();
+    size_t idle_iteration_count = 0;  // Consecutive ones that neither had input nor slept.
+  };
+
+  size_t send_to_client(ClientId id, std::string_view bytes) override;
+  void set_client_reading(ClientId id, bool is_enabled) override;
+  void close_client(ClientId id) override;
+  void send_parts(const Endpoint& recipient, PeerChannel channel,
+                  std::span<const std::string_view> parts) override;
+  void submit_request(DiskRequest request) override;
+  ProcessUsage read_process_usage() override { return {}; }
+
+  ClockReading read_machine_clocks() const;
+  Status load_node();
+  void destroy_process();
+  // The event is dropped if the process has ended by then.
+  void schedule_process_event(Duration delay, std::function<void()> event);
+  void schedule_iteration(Duration delay);
+  void run_iteration();
+  void schedule_disk_request(DiskLane lane);
+  void run_disk_request(DiskLane lane);
+
+  World& world_;
+  Network& network_;
+  size_t index_;
+  NodeSettings settings_;
+  MemoryFileSystem disk_;
+  MemoryMarkerStore marker_store_;
+  std::function<void(const Machine&)> observer_;
+
+  bool has_power_ = false;
+  Duration monotonic_offset_{};
+  Duration wall_clock_error_{};
+  Duration resume_time_{};
+  Duration disk_resume_time_{};
+  uint64_t last_client_id_ = 0;
+  uint64_t ended_process_count_ = 0;
+  std::unique_ptr<Process> process_;
+};
+
+}  // namespace slotkv::simulation

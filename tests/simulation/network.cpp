@@ -1,0 +1,90 @@
+#include "simulation/network.h"
+
+#include "simulation/machine.h"
+
+namespace slotkv::simulation {
+
+void Network::add_machine(Machine& machine) {
+  machines_[machine.get_address().get_peer_endpoint()] = &machine;
+}
+
+void Network::cut_link(const Machine& sender, const Machine& recipient) {
+  cut_links_.emplace(sender.get_index(), recipient.get_index());
+}
+
+void Network::restore_link(const Machine& sender, const Machine& recipient) {
+  cut_links_.extract({sender.get_index(), recipient.get_index()});
+}
+
+void Network::isolate_machine(const Machine& machine) {
+  for (const auto& [endpoint, other] : machines_) {
+    cut_link(machine, *other);
+    cut_link(*other, machine);
+  }
+}
+
+void Network::send_message(Machine& sender, const Endpoint& recipient, PeerChannel channel,
+                           std::string message) {
+  world_.add_to_trace(message);
+  Random& random = world_.get_random();
+  Machine& machine = *machines_.at(recipient);
+  if (is_cut(sender, machine) || random.draw_boolean(conditions_.loss_probability)) {
+    return;
+  }
+  if (random.draw_boolean(conditions_.duplicate_probability)) {
+    schedule_delivery(sender, machine, channel, message);
+  }
+  schedule_delivery(sender, machine, channel, std::move(message));
+}
+
+void Network::reset_links(Machine& machine) {
+  for (const auto& [endpoint, other] : machines_) {
+    if (other != &machine) {
+      send_reset(machine, *other, PeerChannel::kReplication);
+    }
+  }
+}
+
+bool Network::is_cut(const Machine& sender, const Machine& recipient) const {
+  return cut_links_.contains({sender.get_index(), recipient.get_index()});
+}
+
+Duration Network::draw_delay(const Machine& sender, const Machine& recipient, PeerChannel channel) {
+  const Duration delay = world_.draw_duration(conditions_.min_delay, conditions_.max_delay);
+  if (world_.get_random().draw_boolean(conditions_.late_probability)) {
+    const int64_t divisor = int64_t{1} << world_.get_random().draw_below(10);
+    return delay + world_.draw_duration({}, conditions_.max_late_delay / divisor);
+  }
+  Duration& arrival_time =
+      last_arrival_times_[{{sender.get_index(), recipient.get_index()}, channel}];
+  arrival_time = std::max(arrival_time, world_.get_elapsed() + delay);
+  return arrival_time - world_.get_elapsed();
+}
+
+void Network::schedule_delivery(Machine& sender, Machine& recipient, PeerChannel channel,
+                                std::string message) {
+  world_.schedule_event(
+      draw_delay(sender, recipient, channel),
+      [this, &sender, &recipient, channel, message = std::move(message)]() mutable {
+        if (recipient.is_running()) {
+          recipient.post_input([&sender, channel, message = std::move(message)](Node& node) {
+            node.handle_peer_message(sender.get_address().get_peer_endpoint(), channel, message);
+          });
+        } else if (recipient.has_power()) {
+          send_reset(recipient, sender, channel);
+        }
+      });
+}
+
+void Network::send_reset(Machine& sender, Machine& recipient, PeerChannel channel) {
+  if (is_cut(sender, recipient)) {
+    return;
+  }
+  world_.schedule_event(draw_delay(sender, recipient, channel), [&sender, &recipient, channel] {
+    recipient.post_input([&sender, channel](Node& node) {
+      node.handle_peer_disconnect(sender.get_address().get_peer_endpoint(), channel);
+    });
+  });
+}
+
+}  // namespace slotkv::simulation

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <tuple>
+
+#include "simulation/world.h"
+#include "util/peer_sender.h"
+
+namespace slotkv::simulation {
+
+class Machine;
+
+// Each probability is per message.
+struct NetworkConditions {
+  Duration min_delay = 50us;
+  Duration max_delay = 500us;
+  double loss_probability = 0;
+  double duplicate_probability = 0;
+  // A late message is overtaken by those behind it, by up to `max_late_delay`.
+  double late_probability = 0;
+  Duration max_late_delay = 2s;
+};
+
+// Carries messages between machines. Clients are not subject to its faults, so they still reach a
+// node that its peers cannot.
+class Network {
+ public:
+  explicit Network(World& world) : world_(world) {}
+
+  void add_machine(Machine& machine);
+  NetworkConditions& get_conditions() { return conditions_; }
+
+  // Drops what `sender` sends to `recipient`, until as many restore_link calls have followed.
+  void cut_link(const Machine& sender, const Machine& recipient);
+  void restore_link(const Machine& sender, const Machine& recipient);
+  void isolate_machine(const Machine& machine);
+  void restore_all_links() { cut_links_.clear(); }
+
+  void send_message(Machine& sender, const Endpoint& recipient, PeerChannel channel,
+                    std::string message);
+  // Resets the links of a machine whose process has died.
+  void reset_links(Machine& machine);
+
+ private:
+  using Link = std::pair<size_t, size_t>;
+
+  bool is_cut(const Machine& sender, const Machine& recipient) const;
+  Duration draw_delay(const Machine& sender, const Machine& recipient, PeerChannel channel);
+  void schedule_delivery(Machine& sender, Machine& recipient, PeerChannel channel,
+                         std::string message);
+  void send_reset(Machine& sender, Machine& recipient, PeerChannel channel);
+
+  World& world_;
+  NetworkConditions conditions_;
+  std::map<Endpoint, Machine*> machines_;
+  std::multiset<Link> cut_links_;
+  std::map<std::pair<Link, PeerChannel>, Duration> last_arrival_times_;
+};
+
+}  // namespace slotkv::simulation

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <set>
+
+#include "simulation/actor.h"
+#include "simulation/history.h"
+
+namespace slotkv::simulation {
+
+// Sends administrative commands: migrations, manual slot moves, failovers, checkpoints and node
+// replacements. It inspects the nodes to choose commands that are likely to apply.
+class Operator final : public Actor {
+ public:
+  Operator(Cluster& cluster, Duration end_time, const std::vector<KeyGroup>& groups);
+
+  // Rolls back the manual slot moves that are still waiting for their next step.
+  void cancel_manual_moves();
+
+ private:
+  struct Action {
+    void (Operator::*run)();
+    uint64_t weight;
+  };
+
+  void run_step() override;
+  void migrate_group();
+  void cancel_migrations();
+  void step_manual_move();
+  void start_failover();
+  void start_checkpoint();
+  void step_node_replacement();
+
+  // Does nothing if `machine` is null.
+  void send_command(Machine* machine, const Command& command);
+
+  const std::vector<KeyGroup>& groups_;
+  std::vector<Action> actions_;
+  std::set<Slot> manual_slots_;
+  std::map<ShardId, NodeId> removed_ids_;
+};
+
+}  // namespace slotkv::simulation

@@ -1,0 +1,126 @@
+#include "unit/node/shard_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+constexpr size_t kLimitBytes = kMiB;
+
+NodeSettings make_small_limits() {
+  NodeSettings settings;
+  settings.clients = {.max_client_count = 40,
+                      .max_input_bytes = kLimitBytes,
+                      .max_queued_transaction_bytes = kLimitBytes,
+                      .max_output_bytes = kLimitBytes};
+  settings.memory = {.max_memory_bytes = 8 * kMiB, .import_budget_bytes = 4 * kMiB};
+  return settings;
+}
+
+class ClientLimitsTest : public ShardTest {
+ protected:
+  ClientLimitsTest() : ShardTest(make_small_limits()) {}
+
+  size_t get_buffer_bytes() const {
+    return primary.get_services().control.get_client_totals().buffer_bytes;
+  }
+
+  const std::string large_value = std::string(300 * kKiB, 'v');
+};
+
+TEST_F(ClientLimitsTest, ProtocolErrorFollowsEarlierRepliesAndClosesOnlyItsConnection) {
+  BlockingClient other = cluster.connect_to(primary);
+  client.send_bytes("INCR " + key + "\r\n*1\r\n$x\r\nINCR " + key + "\r\n", 3);
+  EXPECT_EQ(client.receive_text(), "1");
+  EXPECT_THAT(client.receive_text(), StartsWith("-ERR Protocol error"));
+  EXPECT_EQ(client.receive_text(), "-CLOSED");
+  EXPECT_EQ(other.run_command({"GET", key}), "1");
+}
+
+TEST_F(ClientLimitsTest, HalfClosedConnectionGetsItsReplies) {
+  client.send_command({"INCR", key});
+  client.send_command({"INCR", key});
+  client.get_socket().end_output();
+  EXPECT_EQ(client.receive_text(), "1");
+  EXPECT_EQ(client.receive_text(), "2");
+  EXPECT_TRUE(world.run_until([&] { return !client.get_socket().is_open(); }, 1s));
+}
+
+TEST_F(ClientLimitsTest, ClientsThatNeverReadAreBoundedAndThenClosed) {
+  ASSERT_EQ(client.run_command({"SET", key, large_value}), "OK");
+  std::vector<BlockingClient> stalled_clients;
+  for (int count = 0; count < 4; ++count) {
+    stalled_clients.push_back(cluster.connect_to(primary));
+    stalled_clients.back().get_socket().set_client_reading(false);
+    for (int request_count = 0; request_count < 50; ++request_count) {
+      stalled_clients.back().send_command({"GET", key});
+    }
+  }
+  world.run_for(100ms);
+  EXPECT_LE(get_buffer_bytes(), kLimitBytes);
+  EXPECT_EQ(client.run_command({"INCR", other_key}), "1");
+  EXPECT_EQ(primary.get_services().statistics.evicted_connection_count, 0);
+  EXPECT_EQ(client.run_command({"GET", key}), large_value);
+  EXPECT_GT(primary.get_services().statistics.evicted_connection_count, 0);
+}
+
+TEST_F(ClientLimitsTest, SlowReaderReceivesEveryReply) {
+  ASSERT_EQ(client.run_command({"SET", key, large_value}), "OK");
+  client.get_socket().set_client_reading(false);
+  for (int count = 0; count < 20; ++count) {
+    client.send_command({"GET", key});
+  }
+  world.run_for(500ms);
+  client.get_socket().set_client_reading(true);
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_EQ(client.receive_text().size(), large_value.size());
+  }
+}
+
+TEST_F(ClientLimitsTest, ConcurrentLargeRequestsTakeTurns) {
+  std::vector<BlockingClient> writers;
+  for (int count = 0; count < 5; ++count) {
+    writers.push_back(cluster.connect_to(primary));
+    writers.back().send_command({"SET", key, large_value});
+  }
+  for (BlockingClient& writer : writers) {
+    EXPECT_EQ(writer.receive_text(), "OK");
+  }
+  EXPECT_EQ(get_buffer_bytes(), 0);
+}
+
+TEST_F(ClientLimitsTest, OversizedReplyRollsItsTransactionBack) {
+  ASSERT_EQ(client.run_command({"SET", key, large_value}), "OK");
+  EXPECT_EQ(client.run_transaction({{"INCR", other_key}, {"MGET", key, key}}),
+            "-ERR the reply exceeds the limit of 524288 bytes");
+  EXPECT_EQ(client.run_command({"GET", other_key}), "nil");
+}
+
+TEST_F(ClientLimitsTest, OversizedTransactionIsRefusedAndFreed) {
+  EXPECT_THAT(client.run_transaction(std::vector(4, Command{"SET", key, large_value})),
+              StartsWith("-OOM "));
+  EXPECT_EQ(get_buffer_bytes(), 0);
+  EXPECT_THAT(client.run_command({"EXEC"}), StartsWith("-EXECABORT "));
+  EXPECT_EQ(client.run_command({"EXISTS", key}), "0");
+}
+
+TEST_F(ClientLimitsTest, MaxMemoryRefusesOnlyGrowth) {
+  size_t key_count = 0;
+  while (key_count < 100 && client.run_command({"SET", make_key(key_count), large_value}) == "OK") {
+    ++key_count;
+  }
+  EXPECT_THAT(client.run_command({"SET", key, "a"}), StartsWith("-OOM "));
+  EXPECT_EQ(client.run_command({"DBSIZE"}), std::to_string(key_count));
+  EXPECT_EQ(client.run_command({"DEL", key, other_key}), "2");
+  EXPECT_EQ(client.run_command({"SET", key, "a"}), "OK");
+}
+
+TEST_F(ClientLimitsTest, ConnectionBeyondTheLimitIsToldWhy) {
+  for (int count = 1; count < 40; ++count) {
+    ASSERT_EQ(cluster.connect_to(primary).run_command({"PING"}), "PONG");
+  }
+  EXPECT_EQ(cluster.connect_to(primary).run_command({"PING"}),
+            "-ERR max number of clients reached");
+  EXPECT_EQ(client.run_command({"PING"}), "PONG");
+}
+
+}  // namespace
+}  // namespace slotkv::simulation

@@ -1,0 +1,90 @@
+#include "unit/node/shard_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+using ReplyReleaseTest = ShardTest;
+
+TEST_F(ReplyReleaseTest, WriteAndItsReadersWaitForASecondDisk) {
+  replica.stall_disk(200ms);
+  other_replica.stall_disk(300ms);
+  client.send_command({"SET", key, "a"});
+  world.run_for(10ms);
+  BlockingClient reader = cluster.connect_to(primary);
+  EXPECT_EQ(reader.run_command({"PING"}), "PONG");
+  reader.send_command({"GET", key});
+  reader.send_command({"PING"});
+  world.run_for(150ms);
+  EXPECT_FALSE(client.has_reply());
+  EXPECT_FALSE(reader.has_reply());
+  EXPECT_EQ(client.receive_text(), "OK");
+  EXPECT_EQ(reader.receive_text(), "a");
+  EXPECT_EQ(reader.receive_text(), "PONG");
+}
+
+TEST_F(ReplyReleaseTest, IsolatedPrimaryAnswersNeitherReadsNorWrites) {
+  network.isolate_machine(primary);
+  client.send_command({"GET", key});
+  client.send_command({"SET", key, "a"});
+  client.send_command({"PING"});
+  EXPECT_THAT(client.receive_text(), StartsWith("-CLUSTERDOWN "));
+  EXPECT_THAT(client.receive_text(), StartsWith("-UNKNOWN "));
+  EXPECT_EQ(client.receive_text(), "PONG");
+}
+
+TEST_F(ReplyReleaseTest, DeposedPrimaryRedirectsAWriteThatCanNeverCommit) {
+  network.isolate_machine(primary);
+  client.send_command({"SET", key, "a"});
+  Machine& new_primary = wait_for_new_primary();
+  network.restore_all_links();
+  EXPECT_EQ(client.receive_text(), format_moved(1, new_primary));
+  EXPECT_EQ(cluster.connect_to(new_primary).run_command({"GET", key}), "nil");
+  ASSERT_EQ(client.run_command({"READONLY"}), "OK");
+  EXPECT_EQ(client.run_command({"GET", key}), "nil");
+}
+
+TEST_F(ReplyReleaseTest, DeposedPrimaryAcknowledgesAWriteThatItsSuccessorCommits) {
+  network.cut_link(replica, primary);
+  network.cut_link(other_replica, primary);
+  client.send_command({"INCR", key});
+  world.run_for(50ms);
+  network.isolate_machine(primary);
+  Machine& new_primary = wait_for_new_primary();
+  network.restore_all_links();
+  EXPECT_EQ(client.receive_text(), "1");
+  EXPECT_EQ(cluster.connect_to(new_primary).run_command({"GET", key}), "1");
+}
+
+class ReplicaBarrierTest : public ShardTest {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(client.run_command({"SET", key, "hold", "PX", "200"}), "OK");
+    ASSERT_EQ(client.run_command({"SET", other_key, "persistent"}), "OK");
+    ASSERT_EQ(replica_client.run_command({"READONLY"}), "OK");
+    ASSERT_EQ(replica_client.run_command({"DBSIZE"}), "2");
+    network.isolate_machine(replica);
+  }
+};
+
+TEST_F(ReplicaBarrierTest, RenewedKeyIsNeverHidden) {
+  ASSERT_EQ(client.run_command({"PEXPIRE", key, "60000"}), "1");
+  world.run_for(210ms);
+  replica_client.send_command({"GET", key});
+  world.run_for(20ms);
+  EXPECT_FALSE(replica_client.has_reply());
+  network.restore_all_links();
+  EXPECT_EQ(replica_client.receive_text(), "hold");
+}
+
+TEST_F(ReplicaBarrierTest, CutOffReplicaReturnsNoKeyThatMayHaveExpired) {
+  world.run_for(210ms);
+  const auto is_refusal = testing::AnyOf(StartsWith("-MOVED "), StartsWith("-CLUSTERDOWN "));
+  EXPECT_EQ(replica_client.run_command({"GET", other_key}), "persistent");
+  EXPECT_THAT(replica_client.run_command({"GET", key}), is_refusal);
+  EXPECT_THAT(replica_client.run_command({"KEYS", "*"}), is_refusal);
+  world.run_for(5s);
+  EXPECT_THAT(replica_client.run_command({"GET", other_key}), is_refusal);
+}
+
+}  // namespace
+}  // namespace slotkv::simulation

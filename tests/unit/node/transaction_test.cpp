@@ -1,0 +1,120 @@
+#include "unit/node/shard_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+using TransactionTest = ShardTest;
+
+TEST_F(TransactionTest, SpansSlotsAndSeesItsOwnWrites) {
+  EXPECT_EQ(client.run_transaction(
+                {{"SET", key, "a"}, {"INCR", other_key}, {"DBSIZE"}, {"MGET", key, other_key}}),
+            "[OK, 1, 2, [a, 1]]");
+}
+
+TEST_F(TransactionTest, RollsBackWhenACommandFails) {
+  ASSERT_EQ(client.run_command({"SET", key, "text"}), "OK");
+  EXPECT_EQ(client.run_transaction({{"SET", other_key, "1"}, {"APPEND", key, "!"}, {"INCR", key}}),
+            "-EXECABORT Transaction rolled back: command 3 (INCR): ERR value is not an integer or "
+            "out of range");
+  EXPECT_EQ(client.run_command({"MGET", key, other_key}), "[text, nil]");
+}
+
+TEST_F(TransactionTest, RedirectsOnceForTheFirstForeignKey) {
+  EXPECT_EQ(client.run_transaction({{"SET", key, "a"},
+                                    {"GET", make_key(kForeignSlot)},
+                                    {"GET", make_key(kForeignSlot + 1)}}),
+            format_moved(kForeignSlot, foreign_primary));
+  EXPECT_EQ(client.run_command({"GET", key}), "nil");
+}
+
+TEST_F(TransactionTest, IsDiscardedAfterAnInvalidCommand) {
+  for (const Command& invalid :
+       {Command{"NOSUCHCOMMAND"}, Command{"GET"}, Command{"CONFIG", "SET", "maxmemory", "8gb"}}) {
+    EXPECT_THAT(client.run_transaction({{"SET", key, "a"}, invalid}), StartsWith("-ERR "));
+    EXPECT_EQ(client.run_command({"EXEC"}),
+              "-EXECABORT Transaction discarded because of previous errors.");
+    EXPECT_EQ(client.run_command({"GET", key}), "nil");
+  }
+}
+
+TEST_F(TransactionTest, MalformedExecEndsTheTransaction) {
+  ASSERT_EQ(client.run_command({"MULTI"}), "OK");
+  EXPECT_EQ(
+      client.run_command({"EXEC", "now"}),
+      "-EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command");
+  EXPECT_EQ(client.run_command({"PING"}), "PONG");
+}
+
+TEST_F(TransactionTest, WatchFailsOnlyAfterAChange) {
+  ASSERT_EQ(client.run_command({"WATCH", key}), "OK");
+  EXPECT_EQ(client.run_transaction({{"INCR", other_key}}), "[1]");
+
+  ASSERT_EQ(client.run_command({"WATCH", key}), "OK");
+  ASSERT_EQ(cluster.connect_to(primary).run_command({"SET", key, "a", "PX", "50"}), "OK");
+  EXPECT_EQ(client.run_transaction({{"INCR", other_key}}), "nil");
+
+  ASSERT_EQ(client.run_command({"WATCH", key}), "OK");
+  world.run_for(51ms);
+  EXPECT_EQ(client.run_transaction({{"INCR", other_key}}), "nil");
+  EXPECT_EQ(client.run_transaction({{"INCR", other_key}}), "[2]");
+}
+
+TEST_F(TransactionTest, ReplicaRunsReadsRefusesWritesAndKeepsTheConnection) {
+  ASSERT_EQ(client.run_command({"SET", key, "a"}), "OK");
+  EXPECT_EQ(replica_client.run_command({"GET", key}), format_moved(1, primary));
+  ASSERT_EQ(replica_client.run_command({"READONLY"}), "OK");
+  EXPECT_EQ(replica_client.run_transaction({{"GET", key}, {"DEL", key}}), format_moved(1, primary));
+  EXPECT_THAT(replica_client.run_transaction({{"FLUSHALL"}}), StartsWith("-READONLY "));
+  EXPECT_EQ(replica_client.run_transaction({{"DBSIZE"}, {"GET", key}, {"GET", other_key}}),
+            "[1, a, nil]");
+}
+
+class MigratingSlotTest : public ShardTest {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(client.run_command({"SET", key, "a"}), "OK");
+    ASSERT_EQ(target_client.run_command(
+                  {"CLUSTER", "SETSLOT", "1", "IMPORTING", format_node_id(primary)}),
+              "OK");
+    ASSERT_EQ(client.run_command(
+                  {"CLUSTER", "SETSLOT", "1", "MIGRATING", format_node_id(foreign_primary)}),
+              "OK");
+  }
+
+  BlockingClient target_client = cluster.connect_to(foreign_primary);
+  const std::string ask_error = "-ASK 1 " + foreign_primary.get_name() + ":7000";
+};
+
+TEST_F(MigratingSlotTest, ServesOnlySingleReads) {
+  EXPECT_EQ(client.run_command({"GET", key}), "a");
+  EXPECT_EQ(client.run_command({"SET", other_key, "b"}), "OK");
+  EXPECT_EQ(client.run_transaction({{"GET", other_key}, {"GET", key}}), ask_error);
+  EXPECT_EQ(client.run_command({"FLUSHALL"}), ask_error);
+  EXPECT_EQ(target_client.run_command({"GET", key}), format_moved(1, primary));
+}
+
+TEST_F(MigratingSlotTest, PipelinedWritesShareOneTimeout) {
+  const Duration start_time = world.get_elapsed();
+  for (int count = 0; count < 10; ++count) {
+    client.send_command({"SET", key, "b"});
+    client.send_command({"INCR", other_key});
+  }
+  for (int count = 1; count <= 10; ++count) {
+    EXPECT_EQ(client.receive_text(), ask_error);
+    EXPECT_EQ(client.receive_text(), std::to_string(count));
+  }
+  EXPECT_GE(world.get_elapsed() - start_time, 100ms);
+  EXPECT_LT(world.get_elapsed() - start_time, 200ms);
+}
+
+TEST_F(MigratingSlotTest, WaitingWriteFollowsTheHandoff) {
+  client.send_command({"SET", key, "b"});
+  EXPECT_EQ(target_client.run_command(
+                {"CLUSTER", "SETSLOT", "1", "NODE", format_node_id(foreign_primary)}),
+            "OK");
+  EXPECT_EQ(client.receive_text(), format_moved(1, foreign_primary));
+  EXPECT_EQ(target_client.run_command({"GET", key}), "a");
+}
+
+}  // namespace
+}  // namespace slotkv::simulation

@@ -1,0 +1,25 @@
+#include "simulation/scenario.h"
+
+#include <gtest/gtest.h>
+
+namespace slotkv::simulation {
+namespace {
+
+TEST(ScenarioTest, SeedReplaysExactlyAndExercisesEveryActivity) {
+  Coverage total;
+  uint64_t previous_digest = 0;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    const ScenarioResult result = run_scenario(seed);
+    EXPECT_EQ(run_scenario(seed).trace_digest, result.trace_digest) << "seed=" << seed;
+    EXPECT_NE(result.trace_digest, previous_digest) << "seed=" << seed;
+    previous_digest = result.trace_digest;
+    total += result.coverage;
+  }
+  EXPECT_GT(total.succeeded_operation_count, 0);
+  EXPECT_GT(total.slot_handoff_count, 0);
+  EXPECT_GT(total.published_import_count, 0);
+  EXPECT_GT(total.fault_count, 0);
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
