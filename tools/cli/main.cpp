@@ -59,9 +59,6 @@ class CommandLine {
   CommandLine() {
     app_.set_version_flag("--version", "slotkv " SLOTKV_VERSION);
     app_.require_subcommand(1);
-    app_.footer(
-        "Example: slotkv local start --dir /tmp/slotkv && slotkv cluster status --seed "
-        "127.0.0.1:7000");
 
     CLI::App& local = add_command_group(app_, "local", "Run a whole cluster on this machine");
     define_local_start(local);
@@ -76,6 +73,9 @@ class CommandLine {
     define_rebalance(cluster);
     define_failover(cluster);
     define_recover(add_command_group(app_, "shard", "Repair a shard that has lost its quorum"));
+    app_.footer(
+        "Example: slotkv local start --dir /tmp/slotkv && slotkv cluster status --seed "
+        "127.0.0.1:7000");
   }
 
   int run_program(int argument_count, char** arguments) {
@@ -218,12 +218,16 @@ class CommandLine {
   void define_replace_node(CLI::App& parent) {
     CLI::App& command = add_seeded_command(
         parent, "replace-node", "Replace a dead or running node with a new one", 1800s,
-        [this](auto& cluster) { return run_replace_node(cluster, selector_, new_endpoint_); });
-    command.add_option("--old", selector_, "The node to remove")
-        ->type_name("ID|HOST:PORT")
-        ->required();
-    add_endpoint_option(command, "--new", new_endpoint_,
+        [this](auto& cluster) { return run_replace_node(cluster, replacement_); });
+    add_endpoint_option(command, "--new", replacement_.new_endpoint,
                         "A running server with an empty data directory");
+    CLI::App& choice = *command.add_option_group("Target", "What to replace")->require_option(1);
+    choice.add_option("--old", replacement_.old_selector, "The node to remove")
+        ->type_name("ID|HOST:PORT");
+    choice
+        .add_option("--shard", replacement_.shard_selector,
+                    "A shard that 'shard recover' left with too few nodes")
+        ->type_name("ID|HOST:PORT");
   }
 
   void define_rebalance(CLI::App& parent) {
@@ -255,7 +259,8 @@ class CommandLine {
     CLI::App& command = add_seeded_command(
         parent, "failover", "Transfer a shard's leadership without losing a write", 30s,
         [this](auto& cluster) { return run_failover(cluster, selector_, failover_direction_); });
-    CLI::App& choice = *command.add_option_group("Node")->require_option(1);
+    CLI::App& choice = *command.add_option_group("Node", "The node that gains or loses leadership")
+                            ->require_option(1);
     choice.add_option("--to,--node", selector_, "Make this node the primary of its shard")
         ->type_name("ID|HOST:PORT");
     choice.add_option("--from", selector_, "Make another node of its shard the primary")
@@ -265,9 +270,9 @@ class CommandLine {
 
   void define_recover(CLI::App& parent) {
     CLI::App& command = add_node_command(
-        parent, "recover", "Restart a shard from one node's log. Writes that it lacks are lost",
-        120s, [this](auto& cluster) { return run_recover(cluster, endpoint_); });
-    add_endpoint_option(command, "--node", endpoint_, "The member with the newest log");
+        parent, "recover", "Restart a shard from its reachable members. This can lose writes", 120s,
+        [this](auto& cluster) { return run_recover(cluster, endpoint_); });
+    add_endpoint_option(command, "--node", endpoint_, "A member that still has its data");
   }
 
   CLI::App app_{"Operates slotkv clusters. An interrupted command finishes when it is run again.",
@@ -278,11 +283,11 @@ class CommandLine {
   std::string password_path_;
   std::optional<int64_t> timeout_seconds_;
   Endpoint endpoint_;
-  Endpoint new_endpoint_;
   std::vector<Endpoint> new_endpoints_;
   std::string selector_;
   std::string directory_;
   LocalStartOptions local_;
+  ReplaceNodeOptions replacement_;
   SlotSet reserved_slots_;
   bool is_json_ = false;
   RebalanceOptions rebalance_;

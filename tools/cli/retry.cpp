@@ -3,13 +3,17 @@
 #include <algorithm>
 #include <thread>
 
+#include "cli/console.h"
+
 namespace slotkv::cli {
 
 Status retry_until_success(Duration timeout, const std::function<Status()>& attempt,
                            const std::function<Status()>& check_precondition) {
   constexpr Duration kInitialDelay = 5ms;
   constexpr Duration kMaxDelay = 200ms;
+  constexpr Duration kProgressInterval = 5s;
   const MonotonicTime deadline = read_monotonic_clock() + timeout;
+  MonotonicTime next_progress_time = read_monotonic_clock() + kProgressInterval;
   for (Duration delay = kInitialDelay;; delay = std::min(delay * 3 / 2, kMaxDelay)) {
     const Status status = attempt();
     if (status) {
@@ -18,8 +22,13 @@ Status retry_until_success(Duration timeout, const std::function<Status()>& atte
     if (check_precondition) {
       SLOTKV_RETURN_IF_ERROR(check_precondition());
     }
-    if (read_monotonic_clock() >= deadline) {
+    const MonotonicTime now = read_monotonic_clock();
+    if (now >= deadline) {
       return make_error("timed out after {} s: {}", timeout / 1s, status.get_error().message);
+    }
+    if (now >= next_progress_time) {
+      next_progress_time = now + kProgressInterval;
+      print_line("Waiting: {}", status.get_error().message);
     }
     std::this_thread::sleep_for(delay);
   }

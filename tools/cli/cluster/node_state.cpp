@@ -59,6 +59,7 @@ NodeState parse_node_state(const Reply& reply) {
       .process_id = reply.get_field("process_id").integer,
       .role = parse_role(reply.get_field("role").text),
       .reason = reply.get_field("reason").text,
+      .has_primary = read_count(reply, "has_primary") != 0,
       .term = read_count(reply, "term"),
       .commit_index = read_count(reply, "commit_index"),
       .map_digest = reply.get_field("map_digest").text,

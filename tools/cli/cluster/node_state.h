@@ -34,6 +34,7 @@ struct NodeState {
   int64_t process_id = 0;
   NodeRole role = NodeRole::kUnconfigured;
   std::string reason;  // Why the node is not serving.
+  bool has_primary = false;
   uint64_t term = 0;
   uint64_t commit_index = 0;
   std::string map_digest;

@@ -75,7 +75,8 @@ Status write_node_config(const LocalNode& node, ServerConfig config) {
   }
   std::string text;
   for (const auto& [name, value] : config) {
-    const std::string line = format_text("{} = {}", name, value);
+    const std::string_view quote = value.find_first_of(" \t") == std::string::npos ? "" : "\"";
+    const std::string line = format_text("{} = {}{}{}", name, quote, value, quote);
     if (line.find_first_of("\r\n") != std::string::npos) {
       return make_error("the setting '{}' contains a line break", sanitize_text(line));
     }

@@ -7,8 +7,8 @@ namespace slotkv::cli {
 Status run_recover(ClusterClient& cluster, const Endpoint& endpoint) {
   const Result<NodeState> initial_state = cluster.fetch_node_state(endpoint);
   SLOTKV_RETURN_IF_ERROR(initial_state);
-  if (initial_state->role == NodeRole::kPrimary) {
-    print_line("{} is the primary of shard {}, which needs no recovery.", format_endpoint(endpoint),
+  if (initial_state->is_serving() && initial_state->has_primary) {
+    print_line("Shard {} has a primary and needs no recovery.",
                abbreviate_id(initial_state->shard_id));
     return {};
   }
@@ -21,8 +21,10 @@ Status run_recover(ClusterClient& cluster, const Endpoint& endpoint) {
     }
     return {};
   }));
-  print_line("Shard {} is serving from the log of {}. Writes that this log lacked are lost.",
-             abbreviate_id(initial_state->shard_id), format_endpoint(endpoint));
+  print_line("Shard {} is serving from the newest log of its reachable members.",
+             abbreviate_id(initial_state->shard_id));
+  print_line("If it now has fewer than {} nodes, run 'slotkv cluster replace-node --shard'.",
+             kNodesPerShard);
   return {};
 }
 

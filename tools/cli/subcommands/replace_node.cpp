@@ -3,7 +3,6 @@
 
 #include <algorithm>
 
-#include "cli/cluster/health.h"
 #include "cli/cluster/leadership.h"
 #include "cli/cluster/selector.h"
 #include "cli/console.h"
@@ -15,7 +14,7 @@ namespace {
 
 struct Replacement {
   ShardId shard_id;
-  Endpoint old_endpoint;  // Empty if an earlier run has removed the node.
+  std::optional<Endpoint> old_endpoint;  // Empty if the shard is already missing a voter.
   NodeState new_node;
 
   const MemberState* find_new_member(const NodeState& primary) const {
@@ -23,38 +22,54 @@ struct Replacement {
   }
 };
 
-Result<Replacement> plan_replacement(ClusterClient& cluster, std::string_view old_selector,
-                                     const Endpoint& new_endpoint) {
-  const Result<NodeState> new_node = cluster.fetch_node_state(new_endpoint);
-  SLOTKV_RETURN_IF_ERROR(new_node);
-  const std::string new_address = format_address(new_node->address);
-  const Result<SelectedNode> new_member = select_node(cluster, new_address);
-  const Result<SelectedNode> old_member = select_node(cluster, old_selector);
-  if (!old_member && new_member) {
-    return Replacement{new_member->shard_id, {}, *new_node};
-  }
-  SLOTKV_RETURN_IF_ERROR(old_member);
-  if (old_member->record.address == new_node->address) {
+size_t count_voters(const ClusterMap& map, ShardId shard_id) {
+  const ShardRecord* shard = map.find_shard(shard_id);
+  return shard == nullptr ? 0 : std::ranges::count_if(shard->nodes, &NodeRecord::is_voter);
+}
+
+Status check_new_node(const Replacement& plan, const Result<SelectedNode>& new_member) {
+  const std::string address = format_address(plan.new_node.address);
+  if (plan.old_endpoint == plan.new_node.address.get_client_endpoint()) {
     return make_error(
         "--old and --new are both {}; a node that restarts at its address rejoins by itself, even "
         "with an empty data directory",
-        new_address);
+        address);
   }
-  const std::vector<NodeRecord>& members =
-      cluster.get_map().find_shard(old_member->shard_id)->nodes;
-  const size_t voter_count = std::ranges::count_if(members, &NodeRecord::is_voter);
-  if (!old_member->record.is_voter && voter_count >= kNodesPerShard) {
-    return make_error("{} is a learner; pass the voter that it was to replace as --old",
-                      format_address(old_member->record.address));
-  }
-  const ShardId present_shard_id = new_member ? new_member->shard_id : new_node->shard_id;
-  if ((present_shard_id && present_shard_id != old_member->shard_id) ||
-      (new_member && new_member->record.is_voter)) {
+  const ShardId present_shard_id = new_member ? new_member->shard_id : plan.new_node.shard_id;
+  if ((present_shard_id && present_shard_id != plan.shard_id) ||
+      (plan.old_endpoint && new_member && new_member->record.is_voter)) {
     return make_error("{} already belongs to shard {}; a new node needs an empty data directory",
-                      new_address, abbreviate_id(present_shard_id));
+                      address, abbreviate_id(present_shard_id));
   }
-  return Replacement{old_member->shard_id, old_member->record.address.get_client_endpoint(),
-                     *new_node};
+  return {};
+}
+
+Result<Replacement> plan_replacement(ClusterClient& cluster, const ReplaceNodeOptions& options) {
+  Replacement plan;
+  SLOTKV_ASSIGN_OR_RETURN(plan.new_node, cluster.fetch_node_state(options.new_endpoint));
+  SLOTKV_RETURN_IF_ERROR(
+      retry_until_success(cluster.get_timeout(), [&] { return cluster.refresh_map(); }));
+  const Result<SelectedNode> new_member =
+      select_node(cluster, format_address(plan.new_node.address));
+  if (!options.shard_selector.empty()) {
+    SLOTKV_ASSIGN_OR_RETURN(plan.shard_id, select_shard(cluster, options.shard_selector));
+  } else if (const Result<SelectedNode> old_member = select_node(cluster, options.old_selector)) {
+    plan.shard_id = old_member->shard_id;
+    if (old_member->record.is_voter) {
+      plan.old_endpoint = old_member->record.address.get_client_endpoint();
+    }
+  } else if (new_member) {
+    plan.shard_id = new_member->shard_id;  // An earlier run has removed the old node.
+  } else {
+    return old_member.get_error();
+  }
+  SLOTKV_RETURN_IF_ERROR(check_new_node(plan, new_member));
+  const bool adds_voter = !plan.old_endpoint && !(new_member && new_member->record.is_voter);
+  if (adds_voter && count_voters(cluster.get_map(), plan.shard_id) >= kNodesPerShard) {
+    return make_error("shard {} already has {} voters; pass one of them as --old",
+                      abbreviate_id(plan.shard_id), kNodesPerShard);
+  }
+  return plan;
 }
 
 // Each of the following steps succeeds if `primary` shows its result. Otherwise it requests the
@@ -93,21 +108,22 @@ Status add_learner(ClusterClient& cluster, const Replacement& plan, const NodeSt
 }
 
 Status remove_old_voter(ClusterClient& cluster, const Replacement& plan, const NodeState& primary) {
-  const MemberState* old_member = primary.find_member(plan.old_endpoint);
+  const MemberState* old_member =
+      plan.old_endpoint ? primary.find_member(*plan.old_endpoint) : nullptr;
   if (old_member == nullptr) {
     return {};
   }
   for (const MemberState& member : primary.members) {
     if (&member != old_member && member.is_voter && !member.is_serving) {
       return make_error("{} is not serving, so the shard would have no quorum without {}",
-                        format_endpoint(member.endpoint), format_endpoint(plan.old_endpoint));
+                        format_endpoint(member.endpoint), format_endpoint(old_member->endpoint));
     }
   }
   if (old_member->id == primary.id) {
     const Result<Endpoint> successor = choose_successor(primary);
     SLOTKV_RETURN_IF_ERROR(successor);
     SLOTKV_RETURN_IF_ERROR(request_failover(cluster, *successor));
-    return make_error("{} is still the primary", format_endpoint(plan.old_endpoint));
+    return make_error("{} is still the primary", format_endpoint(old_member->endpoint));
   }
   return request_change(cluster, plan.shard_id,
                         {"CLUSTER", "REMOVEMEMBER", format_identifier(old_member->id)});
@@ -137,17 +153,17 @@ Status advance_replacement(ClusterClient& cluster, const Replacement& plan) {
 
 }  // namespace
 
-Status run_replace_node(ClusterClient& cluster, std::string_view old_selector,
-                        const Endpoint& new_endpoint) {
-  const Result<Replacement> plan = plan_replacement(cluster, old_selector, new_endpoint);
-  SLOTKV_RETURN_IF_ERROR(plan);
-  const std::string new_address = format_address(plan->new_node.address);
-  print_line("Copying shard {} to {}.", abbreviate_id(plan->shard_id), new_address);
+Status run_replace_node(ClusterClient& cluster, const ReplaceNodeOptions& options) {
+  SLOTKV_ASSIGN_OR_RETURN(const Replacement plan, plan_replacement(cluster, options));
+  const std::string new_address = format_address(plan.new_node.address);
+  print_line("Copying shard {} to {}.", abbreviate_id(plan.shard_id), new_address);
   SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(),
-                                             [&] { return advance_replacement(cluster, *plan); }));
-  SLOTKV_RETURN_IF_ERROR(wait_until_shard_healthy(cluster, plan->shard_id));
-  print_line("{} is a voter of shard {}. {} is not a member and can be stopped.", new_address,
-             abbreviate_id(plan->shard_id), sanitize_text(old_selector));
+                                             [&] { return advance_replacement(cluster, plan); }));
+  print_line("{} is one of the {} voters of shard {}.", new_address,
+             count_voters(cluster.get_map(), plan.shard_id), abbreviate_id(plan.shard_id));
+  if (plan.old_endpoint) {
+    print_line("{} is no longer a member and can be stopped.", format_endpoint(*plan.old_endpoint));
+  }
   return {};
 }
 

@@ -34,8 +34,14 @@ Status run_create(ClusterClient& cluster, const std::vector<Endpoint>& endpoints
 Status run_status(ClusterClient& cluster, bool is_json);
 Status run_check(ClusterClient& cluster);
 Status run_add_shard(ClusterClient& cluster, const std::vector<Endpoint>& endpoints);
-Status run_replace_node(ClusterClient& cluster, std::string_view old_selector,
-                        const Endpoint& new_endpoint);
+
+struct ReplaceNodeOptions {
+  std::string old_selector;
+  std::string shard_selector;  // Instead of old_selector, for a shard that is missing a voter.
+  Endpoint new_endpoint;
+};
+
+Status run_replace_node(ClusterClient& cluster, const ReplaceNodeOptions& options);
 
 enum class FailoverDirection : uint8_t { kToNode, kFromNode };
 
