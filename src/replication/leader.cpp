@@ -295,7 +295,7 @@ void RaftLeader::append_required_entries() {
   const LocalLog& log = context_.log;
   if (requested_members_) {
     context_.append_membership(*std::exchange(requested_members_, std::nullopt),
-                               /*is_committed=*/false);
+                               /*is_self_committing=*/false);
     log_info("changing the membership: member_count={} voter_count={}",
              log.get_latest_membership().members.size(),
              log.get_latest_membership().count_voters());

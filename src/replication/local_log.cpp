@@ -41,16 +41,31 @@ Status LocalLog::load_entry(LogEntry entry) {
 }
 
 Status LocalLog::try_append_entry(LogEntry entry) {
+  const LogIndex commit_index = entry.get_header().commit_index;
+  SLOTKV_RETURN_IF_ERROR(try_commit_through(std::min(commit_index, get_last().index)));
+  store_entry(std::move(entry));
+  return try_commit_through(commit_index);
+}
+
+void LocalLog::store_entry(LogEntry entry) {
   SLOTKV_CHECK(has_state_);
-  const LogEntryHeader header = entry.get_header();
-  if (header.type == LogEntryType::kMembership) {
-    // A leader appends a membership only after the previous one is committed.
-    SLOTKV_RETURN_IF_ERROR(try_commit_through(std::min(header.commit_index, get_last().index)));
+  if (entry.get_header().type == LogEntryType::kMembership) {
     pending_membership_ = decode_membership(entry.get_payload());
     SLOTKV_CHECK(pending_membership_);
   }
   entries_.append_entry(std::move(entry));
-  return try_commit_through(header.commit_index);
+}
+
+void LocalLog::append_self_committing_entry(LogEntry entry) {
+  self_committing_position_ = entry.get_position();
+  store_entry(std::move(entry));
+}
+
+void LocalLog::handle_write_completion(const Status& status, MonotonicTime now) {
+  writer_.handle_completion(status, now);
+  if (self_committing_position_.index <= writer_.get_durable_index()) {
+    adopt_commit(self_committing_position_);
+  }
 }
 
 void LocalLog::append_proposal(LogEntry entry) {

@@ -38,6 +38,8 @@ class LocalLog {
 
   // Also commits through the entry's commit_index.
   void append_entry(LogEntry entry);
+  // Appends a new entry whose commit_index is its own index. It commits once it is durable here.
+  void append_self_committing_entry(LogEntry entry);
   // Appends an entry that is already on disk.
   Status load_entry(LogEntry entry);
   // Appends an entry whose effects the state already includes.
@@ -49,6 +51,7 @@ class LocalLog {
   // and later ones while the log occupies more than `max_bytes`.
   void trim_entries(LogIndex trim_index, size_t max_bytes);
 
+  void handle_write_completion(const Status& status, MonotonicTime now);
   void commit_through(LogIndex index);
   // Commits through a peer's commit position if this log contains it.
   void adopt_commit(LogPosition position);
@@ -74,6 +77,7 @@ class LocalLog {
 
  private:
   Status try_append_entry(LogEntry entry);
+  void store_entry(LogEntry entry);
   Status try_commit_through(LogIndex index);
   Status commit_entry(const LogEntry& entry);
   void truncate_after(LogIndex index);
@@ -83,6 +87,7 @@ class LocalLog {
   DurableLogWriter writer_;
   LogPosition commit_;
   UnixTime commit_time_;
+  LogPosition self_committing_position_;
   Membership committed_membership_;
   std::optional<Membership> pending_membership_;
   std::deque<LogIndex> proposals_;  // Unconfirmed, in increasing order.

@@ -92,7 +92,7 @@ void RaftNode::bootstrap_shard(BootstrapRequest request) {
   join_shard(request.shard_id);
   context_.set_term(kBootstrapTerm, initial_node_id_);
   context_.log.append_entry(context_.make_effects_entry(request.effects));
-  context_.append_membership(std::move(request.members), /*is_committed=*/true);
+  context_.append_membership(std::move(request.members), /*is_self_committing=*/true);
 }
 
 Status RaftNode::request_handover(NodeId successor_id) {
@@ -155,7 +155,7 @@ void RaftNode::handle_peer_disconnect(const Endpoint& peer) {
 
 void RaftNode::handle_disk_completion(const DiskCompletion& completion) {
   if (completion.lane == DiskLane::kLog) {
-    context_.log.get_writer().handle_completion(completion.status, context_.now);
+    context_.log.handle_write_completion(completion.status, context_.now);
     if (leader_) {
       leader_->advance_commit();
     }

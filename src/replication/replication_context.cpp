@@ -51,12 +51,17 @@ LogEntry ReplicationContext::make_effects_entry(std::string_view effects) const 
   return {{position, log.get_commit().index, clock.get_time(), LogEntryType::kEffects}, effects};
 }
 
-void ReplicationContext::append_membership(std::vector<Member> members, bool is_committed) {
+void ReplicationContext::append_membership(std::vector<Member> members, bool is_self_committing) {
   const LogPosition position{get_term(), log.get_last().index + 1};
-  const LogIndex commit_index = is_committed ? position.index : log.get_commit().index;
+  const LogIndex commit_index = is_self_committing ? position.index : log.get_commit().index;
   clock.advance_to(log.get_last_time());
-  log.append_entry({{position, commit_index, clock.get_time(), LogEntryType::kMembership},
-                    encode_membership({position, std::move(members)})});
+  LogEntry entry({position, commit_index, clock.get_time(), LogEntryType::kMembership},
+                 encode_membership({position, std::move(members)}));
+  if (is_self_committing) {
+    log.append_self_committing_entry(std::move(entry));
+  } else {
+    log.append_entry(std::move(entry));
+  }
 }
 
 void ReplicationContext::send_message(const ShardPeer& recipient, const ReplicationBody& body,

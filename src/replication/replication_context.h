@@ -37,8 +37,8 @@ struct ReplicationContext {
 
   // Creates the entry that follows the log, in the present term and at the present shard time.
   LogEntry make_effects_entry(std::string_view effects) const;
-  // Appends a membership. With `is_committed`, it and all before it take effect without a quorum.
-  void append_membership(std::vector<Member> members, bool is_committed);
+  // Appends a membership. If `is_self_committing`, it and all before it commit without a quorum.
+  void append_membership(std::vector<Member> members, bool is_self_committing);
 
   void send_message(const ShardPeer& recipient, const ReplicationBody& body,
                     std::string_view chunk_data = {});

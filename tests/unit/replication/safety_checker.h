@@ -20,7 +20,10 @@ class SafetyChecker {
 
   void record_commit(const LogEntry& entry);
   // Accepts that a forced recovery may lose the entries after `index`.
-  void abandon_history_after(LogIndex index) { history_.resize(index.value + 1); }
+  void abandon_history_after(LogIndex index) {
+    history_.resize(index.value + 1);
+    processes_.clear();
+  }
   // Forgets what the process of the node at `node_index` has served and requested.
   void forget_process(size_t node_index) { processes_.erase(node_index); }
   void record_read(size_t node_index, const ReplicatedLog& log, QuorumRound round);

@@ -1,0 +1,145 @@
+#include "unit/replication/shard_fixture.h"
+
+namespace slotkv {
+namespace {
+
+using CommitTest = ShardFixture;
+
+TEST_F(CommitTest, WaitsForOneReplicaDisk) {
+  replica.stall_disk(300ms);
+  other_replica.stall_disk(600ms);
+  const LogIndex index = primary.propose_write().index;
+  shard.run_for(299ms);
+  EXPECT_EQ(primary.get_log().get_commit_index(), index - 1);
+  shard.run_for(5ms);
+  EXPECT_EQ(primary.get_log().get_commit_index(), index);
+}
+
+TEST_F(CommitTest, WaitsForThePrimaryDisk) {
+  primary.stall_disk(300ms);
+  const LogIndex index = primary.propose_write().index;
+  shard.run_for(299ms);
+  EXPECT_EQ(shard.get_checker().get_commit_index(), index - 1);
+  shard.run_for(5ms);
+  EXPECT_EQ(primary.get_log().get_commit_index(), index);
+}
+
+TEST_F(CommitTest, GroupsTheEntriesThatArriveDuringAWrite) {
+  const uint64_t write_count = primary.get_log_write_count();
+  for (int count = 0; count < 50; ++count) {
+    primary.propose_write();
+  }
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(primary.get_log_write_count() - write_count, 2);
+}
+
+TEST_F(CommitTest, ReplicaAppliesALoneWriteWithoutWaitingForAHeartbeat) {
+  shard.commit_writes(1);
+  shard.run_for(3ms);
+  EXPECT_TRUE(shard.has_converged());
+}
+
+TEST_F(CommitTest, ConsecutiveWritesCostAtMostTwoMessagesPerReplica) {
+  const uint64_t message_count = shard.get_message_count();
+  shard.commit_writes(20);
+  EXPECT_LE(shard.get_message_count() - message_count, 20 * 4);
+}
+
+TEST_F(CommitTest, IdleShardExchangesOnlyHeartbeats) {
+  shard.run_for(50ms);
+  const uint64_t message_count = shard.get_message_count();
+  const uint64_t iteration_count = replica.get_iteration_count();
+  const uint64_t write_count = primary.get_log_write_count();
+  shard.run_for(10s);
+  EXPECT_EQ(shard.get_message_count() - message_count, 100 * 4);
+  EXPECT_EQ(replica.get_iteration_count() - iteration_count, 100);
+  EXPECT_EQ(primary.get_log_write_count(), write_count);
+}
+
+TEST_F(CommitTest, HeartbeatRecoversALostEntry) {
+  shard.isolate_node(primary);
+  primary.propose_write();
+  shard.heal_links();
+  EXPECT_TRUE(shard.wait_until_converged(110ms));
+}
+
+TEST_F(CommitTest, QuorumRoundNeedsAReplyToALaterMessage) {
+  const QuorumRound first_round = primary.request_read();
+  shard.cut_link(primary, replica);
+  shard.cut_link(primary, other_replica);
+  const QuorumRound second_round = primary.request_read();
+  shard.run_for(200ms);
+  EXPECT_EQ(primary.get_log().get_confirmed_round(), first_round);
+  shard.heal_links();
+  shard.run_for(101ms);
+  EXPECT_EQ(primary.get_log().get_confirmed_round(), second_round);
+}
+
+TEST_F(CommitTest, BarrierAppendsOneEntryAndSurvivesLossAndFailover) {
+  const LogIndex index = primary.get_log().get_commit_index();
+  const BarrierId first_barrier = replica.request_barrier();
+  shard.run_for(3ms);
+  EXPECT_EQ(replica.get_log().get_completed_barrier(), first_barrier);
+  EXPECT_EQ(replica.get_log().get_commit_index(), index + 1);
+
+  shard.isolate_node(primary);
+  const BarrierId barrier = replica.request_barrier();
+  replica.stall_disk(1500ms);
+  replica.pause_process(700ms);  // So the other replica is elected.
+  shard.run_for(1s);
+  EXPECT_EQ(replica.get_log().get_completed_barrier(), first_barrier);
+  EXPECT_TRUE(
+      shard.run_until([&] { return replica.get_log().get_completed_barrier() == barrier; }));
+}
+
+TEST_F(CommitTest, ReplicaStopsServingAfterTheReadTimeout) {
+  shard.isolate_node(replica);
+  shard.run_for(4800ms);
+  EXPECT_TRUE(replica.has_role(ServingRole::kReplica));
+  shard.run_for(400ms);
+  EXPECT_TRUE(replica.has_role(ServingRole::kUnavailable));
+}
+
+TEST_F(CommitTest, PausedReplicaDoesNotServeItsOldStateOnResuming) {
+  replica.pause_process(6s);
+  EXPECT_TRUE(shard.run_until([&] { return replica.has_role(ServingRole::kUnavailable); }, 6s));
+  EXPECT_TRUE(wait_until_converged());
+}
+
+TEST_F(CommitTest, PrimaryReportsTheSmallestMemoryLimits) {
+  replica.run_iteration([](ReplicatedLog& log) { log.set_memory_limits({900, 400}); });
+  other_replica.run_iteration([](ReplicatedLog& log) { log.set_memory_limits({800, 100}); });
+  shard.run_for(101ms);
+  EXPECT_EQ(primary.get_log().get_shard_memory_limits(), (MemoryLimits{600, 100}));
+}
+
+class FlowControlTest : public ShardFixture {
+ protected:
+  FlowControlTest() : ShardFixture({.max_inflight_bytes = 2500, .max_uncommitted_bytes = 9500}) {}
+};
+
+TEST_F(FlowControlTest, RefusesProposalsAtTheUncommittedLimit) {
+  primary.stall_disk(100ms);
+  int proposal_count = 0;
+  while (primary.propose_write(1000) != LogPosition{}) {
+    ++proposal_count;
+  }
+  EXPECT_EQ(proposal_count, 10);
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_TRUE(primary.get_log().has_proposal_capacity());
+}
+
+TEST_F(FlowControlTest, SendsOneWindowToAReplicaWithAStalledDisk) {
+  const LogIndex index = replica.get_log().get_last_position().index;
+  replica.stall_disk(500ms);
+  for (int count = 0; count < 9; ++count) {
+    primary.propose_write(1000);
+  }
+  shard.run_for(400ms);
+  EXPECT_EQ(primary.get_log().get_commit_index(), index + 9);
+  EXPECT_EQ(replica.get_log().get_last_position().index, index + 3);
+  EXPECT_TRUE(wait_until_converged());
+}
+
+}  // namespace
+}  // namespace slotkv

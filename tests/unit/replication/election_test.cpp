@@ -1,0 +1,160 @@
+#include "unit/replication/shard_fixture.h"
+
+namespace slotkv {
+namespace {
+
+using ElectionTest = ShardFixture;
+
+// All durations in these tests are simulated.
+void check_failover(void (TestNode::*stop_primary)(), Duration max_duration) {
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    TestShard shard({.random_seed = seed});
+    shard.bootstrap_shard();
+    TestNode& primary = shard.get_node(0);
+    const Term term = primary.get_log().get_term();
+    shard.run_for(shard.draw_duration(100ms));
+    shard.cut_link(primary, shard.get_node(seed % 3));  // Makes the replicas' logs differ, or not.
+    primary.propose_write();
+    shard.heal_links();
+    const MonotonicTime start_time = shard.get_time();
+    (primary.*stop_primary)();
+    EXPECT_EQ(shard.wait_for_primary().get_log().get_term(), term + 1) << "seed=" << seed;
+    EXPECT_LT(shard.get_time() - start_time, max_duration) << "seed=" << seed;
+  }
+}
+
+TEST(FailoverTest, ResetLinkElectsInOneTermWithoutATimeout) {
+  check_failover(&TestNode::kill_process, 10ms);
+}
+
+TEST(FailoverTest, SilenceElectsInOneTermAfterOneTimeout) {
+  check_failover(&TestNode::lose_power, 610ms);
+}
+
+TEST_F(ElectionTest, ReplicaWithTheNewestLogRetriesIfItSeesTheResetFirst) {
+  shard.cut_link(primary, other_replica);
+  shard.commit_writes(1);
+  primary.kill_process();
+  other_replica.enqueue_message(shard.get_time() + 3ms, primary, {});
+  EXPECT_TRUE(shard.run_until([&] { return replica.has_role(ServingRole::kPrimary); }, 15ms));
+}
+
+TEST_F(ElectionTest, ResetOfOneLinkToALivePrimaryChangesNoTerm) {
+  shard.transmit_message(primary, replica, {});
+  shard.run_for(1ms);
+  ASSERT_NE(replica.get_log().find_primary(), nullptr);
+  shard.run_for(2s);
+  EXPECT_EQ(replica.get_log().get_term(), initial_term);
+}
+
+TEST_F(ElectionTest, IsolatedReplicaChangesNoTerm) {
+  shard.cut_link(primary, replica);
+  shard.run_for(5s);
+  shard.heal_links();
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(replica.get_log().get_term(), initial_term);
+}
+
+TEST_F(ElectionTest, PauseOfEveryNodeIsNotTakenForSilence) {
+  primary.pause_process(3100ms);
+  replica.pause_process(3s);
+  other_replica.pause_process(3s);
+  shard.run_for(5s);
+  EXPECT_TRUE(shard.has_converged());
+  EXPECT_EQ(primary.get_log().get_term(), initial_term);
+}
+
+TEST_F(ElectionTest, IsolatedPrimaryStepsDownAndRollsBack) {
+  const Registers committed = primary.get_state().get_registers();
+  shard.isolate_node(primary);
+  primary.propose_write();
+  shard.run_for(1100ms);
+  EXPECT_TRUE(primary.has_role(ServingRole::kUnavailable));
+  EXPECT_EQ(primary.get_state().get_registers(), committed);
+  shard.heal_links();
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(primary.get_state().get_registers(), committed);
+}
+
+TEST_F(ElectionTest, PrimaryThatCanOnlySendIsReplaced) {
+  shard.cut_link(replica, primary);
+  shard.cut_link(other_replica, primary);
+  EXPECT_NE(&shard.wait_for_primary(initial_term), &primary);
+}
+
+TEST_F(ElectionTest, VoteIsSentOnlyOnceItIsDurable) {
+  shard.cut_link(primary, other_replica);
+  shard.commit_writes(1);
+  shard.heal_links();
+  other_replica.stall_disk(200ms);
+  primary.kill_process();
+  shard.run_for(199ms);
+  EXPECT_EQ(other_replica.get_log().get_term(), initial_term + 1);
+  EXPECT_EQ(replica.get_log().find_primary(), nullptr);
+  shard.run_for(10ms);
+  EXPECT_TRUE(replica.has_role(ServingRole::kPrimary));
+}
+
+TEST_F(ElectionTest, SlowDisksAndLinksStillElect) {
+  shard.get_options().disk_latency = 500ms;
+  shard.get_options().network_delay = 200ms;
+  primary.kill_process();
+  TestNode& successor = shard.wait_for_primary();
+  const Term term = successor.get_log().get_term();
+  shard.commit_writes(10);
+  EXPECT_EQ(successor.get_log().get_term(), term);
+}
+
+TEST_F(ElectionTest, HandoverCommitsEveryProposalFirst) {
+  const LogIndex index = primary.propose_write().index;
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::transfer_leadership, replica.get_id()), "OK");
+  EXPECT_EQ(primary.get_log().describe_unavailability(), "transferring leadership");
+  EXPECT_EQ(send_request(primary, &ReplicatedLog::transfer_leadership, replica.get_id()), "OK");
+  ASSERT_TRUE(shard.run_until([&] { return primary.get_log().get_term() > initial_term; }, 10ms));
+  EXPECT_EQ(primary.get_log().get_commit_index(), index);
+  EXPECT_EQ(&shard.wait_for_primary(), &replica);
+}
+
+TEST_F(ElectionTest, ReplicaCanAskForLeadership) {
+  ASSERT_EQ(send_request(replica, &ReplicatedLog::transfer_leadership, replica.get_id()), "OK");
+  EXPECT_TRUE(shard.run_until([&] { return replica.has_role(ServingRole::kPrimary); }, 10ms));
+}
+
+TEST_F(ElectionTest, PrimaryResumesIfTheSuccessorIsSilent) {
+  shard.isolate_node(replica);
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::transfer_leadership, replica.get_id()), "OK");
+  EXPECT_EQ(&shard.wait_for_primary(), &primary);
+  EXPECT_EQ(primary.get_log().get_term(), initial_term);
+  EXPECT_THAT(send_request(primary, &ReplicatedLog::transfer_leadership, replica.get_id()),
+              testing::EndsWith("is not a healthy voter of this shard"));
+}
+
+TEST_F(ElectionTest, PrimaryWithAStalledDiskHandsOver) {
+  primary.stall_disk(5s);
+  const LogIndex index = primary.propose_write().index;
+  shard.run_for(1200ms);
+  ASSERT_THAT(shard.find_primary(), testing::AnyOf(&replica, &other_replica));
+  EXPECT_GT(shard.find_primary()->get_log().get_commit_index(), index);
+}
+
+TEST_F(ElectionTest, PrimaryWithAFailingDiskHandsOverAndLaterRejoins) {
+  primary.get_disk().get_faults().error_probability = 1;
+  primary.propose_write();
+  TestNode& successor = shard.wait_for_primary(initial_term);
+  shard.commit_writes(3);
+  primary.get_disk().get_faults() = {};
+  (&successor == &replica ? other_replica : replica).kill_process();
+  shard.commit_writes(1);
+}
+
+TEST_F(ElectionTest, StallOfEveryDiskChangesNoTerm) {
+  for (TestNode& node : shard.get_nodes()) {
+    node.stall_disk(3s);
+  }
+  shard.commit_writes(1);
+  shard.run_for(1s);
+  EXPECT_EQ(primary.get_log().get_term(), initial_term);
+}
+
+}  // namespace
+}  // namespace slotkv

@@ -1,0 +1,191 @@
+#include "unit/replication/shard_fixture.h"
+
+namespace slotkv {
+namespace {
+
+using testing::HasSubstr;
+
+class RecoveryTest : public ShardFixture {
+ protected:
+  RecoveryTest() : ShardFixture(make_small_config()) {}
+
+  // Returns the resulting state.
+  Registers commit_without_other_replica(int write_count) {
+    shard.isolate_node(other_replica);
+    shard.commit_writes(write_count);
+    shard.heal_links();
+    return primary.get_state().get_registers();
+  }
+
+  bool elects_primary() {
+    return shard.run_until([&] {
+      return shard.find_primary() && shard.find_primary()->get_log().get_term() > initial_term;
+    });
+  }
+};
+
+TEST_F(RecoveryTest, ProcessRestartBesideADeadPeerKeepsTheShardAvailable) {
+  const Registers committed = commit_without_other_replica(3);
+  primary.kill_process();
+  replica.kill_process();
+  replica.start_process();
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(other_replica.get_state().get_registers(), committed);
+}
+
+TEST_F(RecoveryTest, NodeWithAnOldDiskWaitsForEveryOtherVoter) {
+  const MemoryFileSystem old_disk = replica.get_disk();
+  const Registers committed = commit_without_other_replica(3);
+  primary.kill_process();
+  replica.lose_power();
+  replica.restore_disk(old_disk);
+  replica.start_process();
+  EXPECT_FALSE(elects_primary());
+  EXPECT_THAT(replica.get_log().describe_unavailability(), HasSubstr("an answer from node:0"));
+
+  replica.kill_process();  // A further restart must not make the disk look verified.
+  replica.start_process();
+  EXPECT_FALSE(elects_primary());
+
+  primary.start_process();
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(replica.get_state().get_registers(), committed);
+}
+
+TEST_F(RecoveryTest, NodeWithAnEmptyDiskAdoptsItsIdentityWithoutAnElection) {
+  const NodeId id = replica.get_id();
+  shard.commit_writes(5);
+  restart_with_empty_disk(replica);
+  EXPECT_NE(replica.get_id(), id);
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(replica.get_id(), id);
+  EXPECT_EQ(replica.get_log().get_term(), initial_term);
+}
+
+TEST_F(RecoveryTest, AcknowledgementOfAFormerIncarnationDoesNotCommit) {
+  shard.isolate_node(other_replica);
+  std::string delayed_reply;
+  shard.set_message_filter([&](const auto&, const auto&, const auto& message, auto bytes) {
+    delayed_reply = has_message_body<AppendReply>(message) ? bytes : delayed_reply;
+    return !has_message_body<AppendReply>(message);
+  });
+  const LogIndex index = primary.propose_write().index;
+  shard.run_for(5ms);
+  const std::string acknowledgement = delayed_reply;
+  restart_with_empty_disk(replica);
+  shard.run_for(200ms);  // The primary has answered its probe.
+  primary.enqueue_message(shard.get_time(), replica, acknowledgement);
+  primary.enqueue_message(shard.get_time(), replica, acknowledgement);
+  shard.run_for(10ms);
+  EXPECT_EQ(primary.get_log().get_commit_index(), index - 1);
+}
+
+TEST_F(RecoveryTest, RebootOfTheWholeShardCopiesTheLogWithoutALeader) {
+  const Registers committed = commit_without_other_replica(8);
+  for (TestNode& node : shard.get_nodes()) {
+    reboot_node(node);
+  }
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(other_replica.get_state().get_registers(), committed);
+  EXPECT_EQ(other_replica.get_state().get_clear_count(), 0);
+}
+
+TEST_F(RecoveryTest, RebootOfTheWholeShardSendsSnapshotsWithoutALeader) {
+  const Registers committed = commit_without_other_replica(100);
+  reboot_node(primary);
+  reboot_node(other_replica);
+  restart_with_empty_disk(replica);
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(other_replica.get_state().get_registers(), committed);
+  EXPECT_GE(other_replica.get_state().get_clear_count(), 1);
+}
+
+TEST_F(RecoveryTest, TwoDamagedVotersWaitForAnOperator) {
+  const Registers committed = commit_without_other_replica(3);
+  restart_with_empty_disk(replica);
+  restart_with_empty_disk(other_replica);
+  EXPECT_FALSE(elects_primary());
+  EXPECT_THAT(replica.get_log().describe_unavailability(), HasSubstr("node:1, node:2 lost data"));
+
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::force_recovery), "OK");
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(replica.get_state().get_registers(), committed);
+  EXPECT_EQ(replica.get_log().get_committed_membership().count_voters(), 3);
+  EXPECT_EQ(send_request(primary, &ReplicatedLog::force_recovery), "OK");
+}
+
+TEST_F(RecoveryTest, ForcedRecoveryTakesTheNewestLogThatAnswers) {
+  const Registers committed = commit_without_other_replica(3);
+  primary.lose_power();
+  reboot_node(other_replica);
+  EXPECT_FALSE(elects_primary());
+  ASSERT_EQ(send_request(other_replica, &ReplicatedLog::force_recovery), "OK");
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(other_replica.get_state().get_registers(), committed);
+  EXPECT_EQ(replica.get_log().get_committed_membership().count_voters(), 3);
+}
+
+TEST_F(RecoveryTest, ForcedRecoveryWithoutAQuorumRemovesTheSilentMembers) {
+  const Registers committed = commit_without_other_replica(3);
+  primary.lose_power();
+  other_replica.lose_power();
+  shard.run_for(1s);
+  ASSERT_EQ(send_request(replica, &ReplicatedLog::force_recovery), "OK");
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(replica.get_state().get_registers(), committed);
+  EXPECT_EQ(replica.get_log().get_committed_membership().members.size(), 1);
+
+  reboot_node(replica);
+  ASSERT_TRUE(wait_until_converged());
+  ASSERT_EQ(send_request(replica, &ReplicatedLog::add_learner, spare.get_id(), spare.get_address()),
+            "OK");
+  shard.run_for(1s);
+  EXPECT_EQ(spare.get_state().get_registers(), committed);
+}
+
+TEST_F(RecoveryTest, NodeWithAnAbandonedHistoryIsOverwritten) {
+  for (const int lost_write_count : {2, 60}) {
+    ASSERT_EQ(send_request(primary, &ReplicatedLog::transfer_leadership, primary.get_id()), "OK");
+    shard.run_for(1s);
+    const LogIndex surviving_index = other_replica.get_log().get_commit_index();
+    commit_without_other_replica(lost_write_count);
+    shard.isolate_node(primary);
+    restart_with_empty_disk(replica);
+    shard.run_for(6s);
+    shard.get_checker().abandon_history_after(surviving_index);
+    ASSERT_EQ(send_request(other_replica, &ReplicatedLog::force_recovery), "OK");
+    shard.commit_writes(5);
+
+    shard.heal_links();
+    ASSERT_TRUE(wait_until_converged());
+    reboot_node(primary);
+    ASSERT_TRUE(wait_until_converged());
+    EXPECT_EQ(primary.get_state().get_registers(), replica.get_state().get_registers());
+  }
+}
+
+TEST_F(RecoveryTest, ForcedRecoveryIsRefusedWhereItIsNotNeeded) {
+  EXPECT_EQ(send_request(replica, &ReplicatedLog::force_recovery),
+            "ERR the shard has a primary and needs no forced recovery");
+  EXPECT_EQ(send_request(spare, &ReplicatedLog::force_recovery),
+            "ERR this node does not belong to a shard");
+}
+
+// Two undetectably old disks are beyond the protocol, so this shows that the checker can fail.
+TEST_F(RecoveryTest, CheckerReportsTheLossCausedByTwoOldDisks) {
+  const MemoryFileSystem primary_disk = primary.get_disk();
+  const MemoryFileSystem replica_disk = replica.get_disk();
+  commit_without_other_replica(1);
+  primary.lose_power();
+  replica.lose_power();
+  primary.restore_disk(primary_disk);
+  replica.restore_disk(replica_disk);
+  primary.start_process();
+  replica.start_process();
+  shard.wait_for_primary();
+  EXPECT_EQ(std::exchange(shard.get_checker(), {}).get_violation(),
+            "two entries were committed at one index");
+}
+
+}  // namespace
+}  // namespace slotkv

@@ -1,0 +1,68 @@
+#include "unit/replication/shard_fixture.h"
+
+namespace slotkv {
+namespace {
+
+class ShardClockTest : public ShardFixture {
+ protected:
+  int64_t measure_error_ms(TestNode& node) {
+    node.run_iteration();
+    return (node.get_log().get_shard_time() - shard.get_wall_time()).count();
+  }
+};
+
+TEST_F(ShardClockTest, OneWrongWallClockHasNoEffect) {
+  for (TestNode* node : {&primary, &replica}) {
+    for (const Milliseconds offset : {1h, -1h, 0h}) {
+      node->set_wall_clock_offset(offset);
+      shard.run_for(5s);
+      EXPECT_NEAR(measure_error_ms(primary), 0, 3);
+      EXPECT_NEAR(measure_error_ms(replica), 0, 3);
+    }
+  }
+}
+
+TEST_F(ShardClockTest, TwoDisagreeingWallClocksDoNotSteer) {
+  other_replica.kill_process();
+  for (const Milliseconds offset : {1h, -1h}) {
+    shard.run_for(1s);
+    primary.set_wall_clock_offset(offset);
+    shard.run_for(10s);
+    EXPECT_NEAR(measure_error_ms(primary), 0, 3);
+  }
+}
+
+TEST_F(ShardClockTest, StepsOverAnOutageBeforeServing) {
+  for (const Milliseconds offset : {0h, 1h, -1h}) {
+    for (size_t index = 0; index < 3; ++index) {
+      std::ranges::for_each(shard.get_nodes(), &TestNode::lose_power);
+      shard.run_for(20min);
+      shard.get_node(index).set_wall_clock_offset(offset);
+      std::ranges::for_each(shard.get_nodes(), &TestNode::start_process);
+      EXPECT_NEAR(measure_error_ms(shard.wait_for_primary()), 0, 3);
+      shard.get_node(index).set_wall_clock_offset({});
+    }
+  }
+}
+
+TEST_F(ShardClockTest, SlowsDownInsteadOfGoingBackward) {
+  for (TestNode& node : shard.get_nodes()) {
+    node.set_wall_clock_offset(-1s);
+  }
+  shard.run_for(10s);
+  EXPECT_NEAR(measure_error_ms(primary), -500, 15);
+  shard.run_for(20s);
+  EXPECT_NEAR(measure_error_ms(primary), -1000, 3);
+  EXPECT_NEAR(measure_error_ms(replica), -1000, 3);
+}
+
+TEST(ShardClockBootstrapTest, IgnoresTheFoundersWrongWallClock) {
+  TestShard shard;
+  shard.get_node(0).set_wall_clock_offset(1h);
+  shard.bootstrap_shard();
+  EXPECT_NEAR((shard.get_node(1).get_log().get_state_time() - shard.get_wall_time()).count(), 0,
+              10);
+}
+
+}  // namespace
+}  // namespace slotkv

@@ -1,0 +1,117 @@
+#include "unit/replication/shard_fixture.h"
+
+namespace slotkv {
+namespace {
+
+class SnapshotTest : public ShardFixture {
+ protected:
+  SnapshotTest() : ShardFixture(make_small_config()) {}
+
+  void commit_without_replica(int write_count) {
+    shard.isolate_node(replica);
+    shard.commit_writes(write_count);
+    shard.heal_links();
+  }
+
+  void run_until_replica_discards_state() {
+    commit_without_replica(100);
+    ASSERT_TRUE(shard.run_until([&] { return replica.get_state().get_clear_count() == 1; }));
+  }
+};
+
+TEST_F(SnapshotTest, NewPrimaryServesCatchUpFromItsLog) {
+  commit_without_replica(8);
+  primary.kill_process();
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(replica.get_state().get_clear_count(), 0);
+}
+
+TEST_F(SnapshotTest, ReplicaBeyondTheBacklogGetsOneSnapshotUnderLoad) {
+  run_until_replica_discards_state();
+  EXPECT_EQ(replica.get_log().describe_unavailability(), "receiving a snapshot");
+  for (int count = 0; count < 100; ++count) {
+    primary.propose_write();
+    shard.run_for(3ms);
+  }
+  EXPECT_TRUE(replica.has_role(ServingRole::kReplica));
+  EXPECT_EQ(replica.get_state().get_clear_count(), 1);
+}
+
+TEST_F(SnapshotTest, RecipientGetsAnotherSnapshotIfTheSenderDies) {
+  run_until_replica_discards_state();
+  primary.kill_process();
+  EXPECT_EQ(&shard.wait_for_primary(), &other_replica);
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(replica.get_state().get_clear_count(), 2);
+}
+
+TEST_F(SnapshotTest, CompletesWhenItsRecipientIsNeededToCommitItsPosition) {
+  run_until_replica_discards_state();
+  other_replica.kill_process();
+  primary.propose_write();
+  ASSERT_TRUE(wait_until_converged());
+  shard.commit_writes(1);
+}
+
+TEST_F(SnapshotTest, DelayedChunksDoNotDiscardTheStateAgain) {
+  std::vector<std::string> chunks;
+  shard.set_message_filter([&](const auto&, const auto&, const auto& message, auto bytes) {
+    if (has_message_body<SnapshotChunk>(message)) {
+      chunks.emplace_back(bytes);
+    }
+    return true;
+  });
+  for (int count = 0; count < 2; ++count) {
+    commit_without_replica(100);
+    ASSERT_TRUE(wait_until_converged());
+  }
+  for (const std::string& chunk : chunks) {
+    replica.enqueue_message(shard.get_time(), primary, chunk);
+  }
+  shard.run_for(1s);
+  EXPECT_EQ(replica.get_state().get_clear_count(), 2);
+}
+
+TEST_F(SnapshotTest, RecipientWithAFailingDiskRetries) {
+  run_until_replica_discards_state();
+  replica.get_disk().get_faults().is_full = true;
+  shard.run_for(2s);
+  EXPECT_TRUE(replica.has_role(ServingRole::kUnavailable));
+  replica.get_disk().get_faults() = {};
+  EXPECT_TRUE(wait_until_converged());
+}
+
+TEST_F(SnapshotTest, CheckpointsBoundTheDiskUse) {
+  shard.commit_writes(1000);
+  const uint64_t used_bytes = primary.get_disk().count_used_bytes();
+  shard.commit_writes(5000);
+  EXPECT_LE(primary.get_disk().count_used_bytes(), used_bytes + 16 * kKiB);
+  EXPECT_GT(primary.get_log().get_checkpoint_index(), LogIndex{5800});
+}
+
+TEST_F(SnapshotTest, CheckpointOfARolledBackWriteIsNeverActivated) {
+  shard.isolate_node(primary);
+  primary.propose_write();
+  primary.run_iteration(&ReplicatedLog::request_checkpoint);
+  shard.run_for(800ms);
+  EXPECT_EQ(primary.get_log().get_checkpoint_index(), LogIndex{});
+  shard.heal_links();
+  shard.run_for(3s);
+  EXPECT_EQ(primary.get_log().get_checkpoint_index(), primary.get_log().get_commit_index());
+  reboot_node(primary);
+  EXPECT_EQ(primary.get_state().get_registers(), replica.get_state().get_registers());
+}
+
+TEST_F(SnapshotTest, LoadingAppliesOnlyTheEntriesKnownToBeCommitted) {
+  shard.commit_writes(1);
+  const Registers committed = primary.get_state().get_registers();
+  shard.isolate_node(primary);
+  const LogPosition position = primary.propose_write();
+  shard.run_for(10ms);
+  reboot_node(primary);
+  EXPECT_EQ(primary.get_state().get_registers(), committed);
+  EXPECT_EQ(primary.get_log().get_last_position(), position);
+}
+
+}  // namespace
+}  // namespace slotkv
