@@ -67,6 +67,7 @@ void TransferManager::begin_batch(const TransferEnvironment& environment) {
     target.reset_sessions();
     imports.reset_sessions();
     context.messenger.release_buffers();
+    context.request_wakeup(environment.now);
   }
   context.environment = environment;
   context.budget.recompute_reservations();
@@ -98,6 +99,10 @@ void TransferManager::run_jobs() {
   imports.run_timers();
   context.budget.recompute_reservations();
   imports.resolve_budget_deadlock();
+  if (context.keyspace.get_memory_usage().dropped_staged_bytes > 0) {
+    // A job may be waiting for the memory that is being freed.
+    context.request_wakeup(context.environment.now + kCapacityPollInterval);
+  }
   if (!has_work(context)) {
     context.messenger.release_buffers();
   }

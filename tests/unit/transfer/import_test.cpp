@@ -1,0 +1,322 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/transfer/test_cluster.h"
+
+namespace slotkv::transfer_test {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+constexpr ClientId kClient{1};
+
+class ImportTest : public testing::Test {
+ protected:
+  std::string begin_import(std::string_view id, size_t first, size_t last,
+                           MergePolicy policy = MergePolicy::kKeepLiveKeys) {
+    return describe_result(
+        shard.get_imports().begin_import(kClient, id, make_slots(first, last), policy));
+  }
+
+  std::string apply_append(std::string_view id, uint64_t sequence, std::string_view key,
+                           std::string_view value) {
+    return describe_result(shard.apply_append(kClient, id, sequence, key, value));
+  }
+
+  // Stages 1000-byte values in `slot_index` until one is refused, and returns the last sequence.
+  uint64_t stage_values(std::string_view id, size_t slot_index, uint64_t max_sequence = 10'000) {
+    uint64_t sequence = get_summary(id).command_count;
+    while (sequence < max_sequence &&
+           apply_append(id, sequence + 1, make_key(slot_index, format_text("{}{}", id, sequence)),
+                        std::string(1000, 'v')) == "OK") {
+      ++sequence;
+    }
+    return sequence;
+  }
+
+  std::string commit_import(std::string_view id, uint64_t command_count) {
+    return cluster.run_waiting_command(
+        [&](auto) { return shard.get_imports().commit_import(id, command_count); });
+  }
+
+  ImportSummary get_summary(std::string_view id) {
+    return *shard.get_imports().describe_import(id);
+  }
+
+  // Returns the time until import `id` is no longer open.
+  Duration run_until_closed(std::string_view id) {
+    const MonotonicTime start_time = cluster.get_time();
+    EXPECT_TRUE(cluster.run_until([&] { return get_summary(id).state != "open"; }));
+    return cluster.get_time() - start_time;
+  }
+
+  static Status start_migration(TestShard& source, size_t first, size_t last, TestShard& target) {
+    const MigrationRequest request{make_slots(first, last), target.get_id()};
+    return source.get_migrations().start_migrations({&request, 1});
+  }
+
+  TestCluster cluster{3};
+  TestShard& shard = cluster.get_shard(0);
+  TestShard& other = cluster.get_shard(1);
+  const std::string owned_key = make_key(0, "key");
+  const std::string foreign_key = make_key(4, "key");
+};
+
+TEST_F(ImportTest, PublishesKeysOnlyAtCommitWithExactCount) {
+  ASSERT_EQ(begin_import("job", 0, 1), "OK");
+  ASSERT_EQ(apply_append("job", 1, owned_key, "value"), "OK");
+  EXPECT_EQ(commit_import("job", 2),
+            "ERR import 'job' has applied 1 commands, but command_count is 2");
+  cluster.run_for(2ms);
+  EXPECT_EQ(shard.find_string(owned_key), std::nullopt);
+  EXPECT_EQ(shard.get_replica_transfers().get_import_gauges().importing_slots, 2);
+  EXPECT_FALSE(shard.get_transfers().find_move(Slot{0}));
+
+  EXPECT_EQ(commit_import("job", 1), "OK");
+  EXPECT_EQ(shard.find_string(owned_key), "value");
+  EXPECT_EQ(commit_import("job", 1), "OK");
+  EXPECT_EQ(begin_import("job", 0, 1), "ERR import 'job' is already committed");
+  EXPECT_EQ(describe_result(shard.get_imports().abort_import("job")),
+            "ERR import 'job' is already committed");
+  EXPECT_TRUE(cluster.run_until_idle());
+}
+
+TEST_F(ImportTest, LiveKeyWinsUnlessReplaceIsGiven) {
+  shard.set_string(owned_key, "live");
+  ASSERT_EQ(begin_import("keep", 0, 0), "OK");
+  ASSERT_EQ(apply_append("keep", 1, owned_key, "imported"), "OK");
+  ASSERT_EQ(commit_import("keep", 1), "OK");
+  EXPECT_EQ(shard.find_string(owned_key), "live");
+
+  ASSERT_EQ(begin_import("replace", 0, 0, MergePolicy::kReplaceLiveKeys), "OK");
+  ASSERT_EQ(apply_append("replace", 1, owned_key, "imported"), "OK");
+  ASSERT_EQ(commit_import("replace", 1), "OK");
+  EXPECT_EQ(shard.find_string(owned_key), "imported");
+}
+
+TEST_F(ImportTest, AppliesEachSequenceNumberOnceAcrossFailover) {
+  ASSERT_EQ(begin_import("job", 0, 0), "OK");
+  ASSERT_EQ(apply_append("job", 1, owned_key, "a"), "OK");
+  ASSERT_EQ(apply_append("job", 1, owned_key, "a"), "OK");
+  cluster.run_step();
+  ASSERT_EQ(apply_append("job", 2, owned_key, "b"), "OK");
+  shard.fail_over();
+
+  EXPECT_EQ(apply_append("job", 3, owned_key, "c"),
+            "ERR sequence gap for source 'source': expected 2, received 3");
+  EXPECT_EQ(apply_append("job", 1, owned_key, "a"), "OK");
+  EXPECT_EQ(apply_append("job", 2, owned_key, "b"), "OK");
+  EXPECT_TRUE(shard.apply_append(kClient, "job", 1, owned_key, "c", "second source"));
+  ASSERT_EQ(commit_import("job", 3), "OK");
+  EXPECT_EQ(shard.find_string(owned_key), "abc");
+}
+
+TEST_F(ImportTest, RejectsInvalidRequests) {
+  EXPECT_EQ(begin_import("job", 3, 4), "ERR the slots of an import must have one current owner");
+  EXPECT_EQ(begin_import("", 0, 0), "ERR the import ID must have 1 to 128 bytes, but has 0");
+  EXPECT_EQ(apply_append("job", 1, owned_key, "v"), "ERR unknown import 'job'");
+  ASSERT_EQ(begin_import("job", 0, 0), "OK");
+  EXPECT_EQ(begin_import("job", 0, 1),
+            "ERR import 'job' is already open with other slots or options");
+  EXPECT_THAT(apply_append("job", 1, foreign_key, "v"),
+              HasSubstr("is in slot 4, which is not part"));
+  EXPECT_EQ(get_summary("job").command_count, 0);
+}
+
+TEST_F(ImportTest, ImportAndOutgoingMigrationExcludeEachOther) {
+  ASSERT_EQ(begin_import("job", 0, 0), "OK");
+  EXPECT_EQ(describe_result(start_migration(shard, 0, 1, other)),
+            "The slots cannot leave their shard while import 'job' is open");
+  ASSERT_TRUE(start_migration(shard, 1, 2, other));
+  EXPECT_EQ(begin_import("late", 2, 3), "ERR slots 1-2 are migrating to another shard");
+}
+
+TEST_F(ImportTest, RollsBackAfterGracePeriodAndLeavesOnlyHistory) {
+  ASSERT_EQ(begin_import("job", 0, 0), "OK");
+  ASSERT_TRUE(shard.apply_append(ClientId{2}, "job", 1, owned_key, "v"));
+  EXPECT_EQ(shard.get_transfers().get_import_gauges().import_sources, 2);
+  shard.get_transfers().handle_client_closed(kClient);
+  cluster.run_for(8s);
+  shard.get_transfers().handle_client_closed(ClientId{2});
+
+  EXPECT_EQ(run_until_closed("job"), 5001ms);
+  EXPECT_EQ(get_summary("job").reason, "no source was connected for 5000 ms");
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_THAT(shard.get_keyspace().get_records(),
+              testing::ElementsAre(testing::Key("transfer/ended_import/2"),
+                                   testing::Key("transfer/last_number")));
+}
+
+TEST_F(ImportTest, PingIsProgressButReconnectingAndRepeatingAreNot) {
+  ASSERT_EQ(begin_import("job", 0, 0), "OK");
+  cluster.run_for(20s);
+  ASSERT_TRUE(shard.get_imports().apply_command(kClient, {"job", "source", 1}));
+  for (size_t index = 0; index < 20; ++index) {
+    shard.get_transfers().handle_client_closed(kClient);
+    cluster.run_for(1s);
+    ASSERT_EQ(begin_import("job", 0, 0), "OK");
+    ASSERT_EQ(apply_append("job", 1, owned_key, "v"), "OK");
+  }
+  EXPECT_EQ(run_until_closed("job"), 10'001ms);
+  EXPECT_EQ(get_summary("job").reason, "no command was applied for 30000 ms");
+  EXPECT_FALSE(shard.get_transfers().is_import_source(kClient));
+}
+
+TEST_F(ImportTest, NewPrimaryRollsBackImportWithoutSources) {
+  ASSERT_EQ(begin_import("job", 0, 0), "OK");
+  cluster.run_step();
+  shard.fail_over();
+  EXPECT_EQ(run_until_closed("job"), 5001ms);
+}
+
+TEST_F(ImportTest, RefusesCommandsAndJobsAtBudgetButStillCommits) {
+  shard.memory_limits.import_budget_bytes = kMiB;
+  cluster.run_step();
+  ASSERT_EQ(begin_import("job", 0, 0), "OK");
+  const uint64_t command_count = stage_values("job", 0);
+  EXPECT_THAT(apply_append("job", command_count + 1, owned_key, std::string(100'000, 'v')),
+              testing::AllOf(StartsWith("IMPORTFULL"), HasSubstr("import_budget_bytes=1048576")));
+  EXPECT_THAT(apply_append("job", command_count + 2, owned_key, "v"), StartsWith("IMPORTFULL"));
+  EXPECT_THAT(begin_import("second", 1, 1), StartsWith("IMPORTFULL"));
+  cluster.run_for(1s);
+
+  ASSERT_EQ(commit_import("job", command_count), "OK");
+  EXPECT_EQ(shard.get_keyspace().get_served_counters().key_count, command_count);
+  EXPECT_EQ(begin_import("second", 1, 1), "OK");
+}
+
+TEST_F(ImportTest, ChargesSourceNamesToBudget) {
+  shard.memory_limits.import_budget_bytes = 800 * kImportRecordBytes;
+  cluster.run_step();
+  ASSERT_EQ(begin_import("job", 0, 0), "OK");
+  size_t name_count = 0;
+  while (shard.get_imports().apply_command(kClient, {"job", std::to_string(name_count), 1})) {
+    ++name_count;
+  }
+  EXPECT_EQ(name_count, 699);
+}
+
+TEST_F(ImportTest, LeavesHeadroomForServingTraffic) {
+  shard.memory_limits = {.max_memory_bytes = 9 * kMiB, .import_budget_bytes = 8 * kMiB};
+  cluster.run_step();
+  ASSERT_EQ(begin_import("job", 0, 0), "OK");
+  const uint64_t command_count = stage_values("job", 0);
+  EXPECT_LE(get_summary("job").keys.memory_bytes, kMiB - kMiB / 10);
+
+  shard.set_string(owned_key, std::string(200'000, 'v'));
+  EXPECT_THAT(commit_import("job", command_count), HasSubstr("of serving memory"));
+  shard.delete_key(owned_key);
+  EXPECT_EQ(commit_import("job", command_count), "OK");
+}
+
+TEST_F(ImportTest, YoungestOfSeveralBlockedImportsRollsBack) {
+  shard.memory_limits.import_budget_bytes = kMiB;
+  cluster.run_step();
+  ASSERT_EQ(begin_import("old", 0, 0), "OK");
+  ASSERT_EQ(begin_import("young", 1, 1), "OK");
+  ASSERT_EQ(stage_values("old", 0, 100), 100);
+  stage_values("young", 1);
+  cluster.run_for(100ms);
+  ASSERT_EQ(get_summary("young").state, "open");
+
+  ASSERT_LT(stage_values("old", 0, 500), 500);
+  cluster.run_for(100ms);
+  EXPECT_EQ(get_summary("young").state, "aborted");
+  EXPECT_EQ(stage_values("old", 0, 500), 500);
+}
+
+TEST_F(ImportTest, CommitActivatesReservedSlots) {
+  for (TestShard* owner : {&shard, &other}) {
+    const size_t slot_index = owner == &shard ? 0 : 4;
+    const std::string id = std::to_string(slot_index);
+    owner->get_keyspace().set_slot_status(make_slot(slot_index),
+                                          {SlotState::kReserved, {1}, owner->get_id()});
+    ASSERT_EQ(begin_import(id, slot_index, slot_index), "OK");
+    ASSERT_EQ(apply_append(id, 1, make_key(slot_index, "key"), "v"), "OK");
+    ASSERT_EQ(commit_import(id, 1), "OK");
+    EXPECT_EQ(shard.get_slot_state(slot_index), SlotState::kStable);
+    EXPECT_EQ(shard.find_string(make_key(slot_index, "key")), "v");
+  }
+}
+
+TEST_F(ImportTest, CommitPublishesForeignSlotsAndImportTogether) {
+  other.set_string(make_key(5, "live"), "live");
+  ASSERT_EQ(begin_import("job", 4, 5), "OK");
+  ASSERT_EQ(apply_append("job", 1, foreign_key, "imported"), "OK");
+  ASSERT_TRUE(shard.get_imports().commit_import("job", 1));
+  EXPECT_EQ(apply_append("job", 2, foreign_key, "late"), "ERR import 'job' is committing");
+
+  ASSERT_TRUE(cluster.run_until([&] { return shard.get_slot_state(4) == SlotState::kStable; }));
+  EXPECT_EQ(get_summary("job").state, "committed");
+  EXPECT_EQ(shard.find_string(foreign_key), "imported");
+  EXPECT_EQ(shard.find_string(make_key(5, "live")), "live");
+}
+
+TEST_F(ImportTest, CommitWaitsForArrivingSlotsAndPullsTheRest) {
+  cluster.packet_filter = make_drop_filter<MigrationData>();
+  ASSERT_TRUE(start_migration(other, 4, 5, shard));
+  cluster.run_for(10ms);
+  ASSERT_EQ(begin_import("job", 4, 7), "OK");
+  ASSERT_EQ(apply_append("job", 1, foreign_key, "v"), "OK");
+  ASSERT_TRUE(shard.get_imports().commit_import("job", 1));
+  cluster.run_for(1s);
+  EXPECT_EQ(get_summary("job").state, "committing");
+
+  cluster.packet_filter = {};
+  EXPECT_EQ(commit_import("job", 1), "OK");
+  EXPECT_EQ(shard.get_keyspace().count_slots(SlotState::kStable), 8);
+}
+
+TEST_F(ImportTest, CommitSucceedsWhenSourceStartsItsOwnMigrationAtTheSameTime) {
+  for (const size_t target_index : {0, 2}) {
+    const size_t slot_index = 4 + target_index;
+    const std::string id = std::to_string(slot_index);
+    ASSERT_EQ(begin_import(id, slot_index, slot_index), "OK");
+    ASSERT_TRUE(start_migration(other, slot_index, slot_index, cluster.get_shard(target_index)));
+    EXPECT_EQ(commit_import(id, 0), "OK");
+    EXPECT_EQ(shard.get_slot_state(slot_index), SlotState::kStable);
+  }
+}
+
+TEST_F(ImportTest, CommitRollsBackIfOwnerIsUnreachable) {
+  cluster.faults.loss_probability = 1;
+  ASSERT_EQ(begin_import("job", 4, 4), "OK");
+  ASSERT_EQ(apply_append("job", 1, foreign_key, "v"), "OK");
+  EXPECT_EQ(commit_import("job", 1),
+            "ERR import 'job' was aborted: the source shard did not respond for 10000 ms");
+  EXPECT_TRUE(cluster.run_until_idle());
+}
+
+TEST_F(ImportTest, CommitRollsBackIfForeignSlotsDoNotFitBesideImport) {
+  shard.memory_limits.import_budget_bytes = kMiB;
+  cluster.run_step();
+  other.set_string(foreign_key, std::string(500'000, 'v'));
+  ASSERT_EQ(begin_import("job", 4, 4), "OK");
+  EXPECT_THAT(commit_import("job", stage_values("job", 4)),
+              HasSubstr("import_budget_bytes=1048576"));
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(other.get_slot_state(4), SlotState::kStable);
+}
+
+TEST_F(ImportTest, AbortEndsCommitOnlyUntilSlotsArePrepared) {
+  cluster.packet_filter = make_drop_filter<MigrationData>();
+  ASSERT_EQ(begin_import("early", 4, 4), "OK");
+  ASSERT_TRUE(shard.get_imports().commit_import("early", 0));
+  cluster.run_for(20ms);
+  EXPECT_EQ(describe_result(shard.get_imports().abort_import("early")), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(other.get_slot_state(4), SlotState::kStable);
+
+  cluster.packet_filter = make_drop_filter<DecisionNotice>();
+  ASSERT_EQ(begin_import("late", 4, 4), "OK");
+  ASSERT_TRUE(shard.get_imports().commit_import("late", 0));
+  cluster.run_for(20ms);
+  EXPECT_EQ(describe_result(shard.get_imports().abort_import("late")),
+            "ERR import 'late' is committing and can no longer be aborted");
+  cluster.packet_filter = {};
+  EXPECT_EQ(commit_import("late", 0), "OK");
+}
+
+}  // namespace
+}  // namespace slotkv::transfer_test

@@ -1,0 +1,412 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/transfer/test_cluster.h"
+
+namespace slotkv::transfer_test {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+constexpr Slot kSlot{0};
+
+class MigrationTest : public testing::Test {
+ protected:
+  void fill_slot(size_t slot_index, size_t key_count, size_t value_bytes = 100) {
+    for (size_t index = 0; index < key_count; ++index) {
+      source.set_string(make_key(slot_index, std::to_string(index)), std::string(value_bytes, 'v'));
+    }
+    cluster.run_step();
+  }
+
+  std::string start_migration(size_t first, size_t last) {
+    const MigrationRequest request{make_slots(first, last), target.get_id()};
+    return describe_result(source.get_migrations().start_migrations({&request, 1}));
+  }
+
+  bool run_until_prepared() {
+    return cluster.run_until([&] {
+      const std::optional<SlotMove> move = target.get_replica_transfers().find_move(kSlot);
+      return move && move->phase == MovePhase::kPrepared;
+    });
+  }
+
+  static MigrationSummary get_latest_migration(TestShard& shard) {
+    return shard.get_migrations().list_migrations().at(0);
+  }
+
+  static uint64_t count_keys(TestShard& shard) {
+    return shard.get_replica_keyspace().get_served_counters().key_count;
+  }
+
+  TestCluster cluster{3};
+  TestShard& source = cluster.get_shard(0);
+  TestShard& target = cluster.get_shard(1);
+};
+
+TEST_F(MigrationTest, MovesKeysAndRaisesEpoch) {
+  fill_slot(0, 5000);
+  fill_slot(2, 7);
+  ASSERT_EQ(start_migration(0, 1), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+
+  EXPECT_EQ(count_keys(source), 7);
+  EXPECT_EQ(count_keys(target), 5000);
+  EXPECT_EQ(source.get_keyspace().get_slot_status(kSlot),
+            (SlotStatus{SlotState::kAbsent, {2}, target.get_id()}));
+  EXPECT_EQ(target.get_keyspace().get_slot_status(kSlot),
+            (SlotStatus{SlotState::kStable, {2}, target.get_id()}));
+  EXPECT_EQ(get_latest_migration(source).state, "success");
+  EXPECT_EQ(get_latest_migration(target).state, "success");
+  EXPECT_EQ(get_latest_migration(source).id, get_latest_migration(target).id);
+}
+
+TEST_F(MigrationTest, StartsNoJobIfOneRequestIsInvalid) {
+  const auto start_with = [&](SlotSet slots, ShardId shard_id) {
+    const std::vector<MigrationRequest> requests = {{make_slots(0, 1), target.get_id()},
+                                                    {std::move(slots), shard_id}};
+    return describe_result(source.get_migrations().start_migrations(requests));
+  };
+  EXPECT_EQ(start_with(make_slots(1, 2), target.get_id()), "Slot ranges in migrations overlap");
+  EXPECT_EQ(start_with(make_slots(3, 4), target.get_id()), "Slots are not served by this node.");
+  EXPECT_EQ(start_with(make_slots(2, 2), source.get_id()), "Target node can not be this node.");
+  EXPECT_FALSE(source.get_transfers().has_unfinished_jobs());
+
+  ASSERT_EQ(start_migration(1, 2), "OK");
+  EXPECT_EQ(start_migration(0, 1), "I am already migrating slot 1.");
+}
+
+TEST_F(MigrationTest, StopsWritesForOneRoundTripUnderContinuousWrites) {
+  fill_slot(0, 50'000);
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  size_t write_count = 0;
+  size_t frozen_step_count = 0;
+  ASSERT_TRUE(cluster.run_until([&] {
+    frozen_step_count += source.get_slot_state(0) == SlotState::kMigrating;
+    if (source.get_slot_state(0) == SlotState::kStable) {
+      source.set_string(make_key(0, "counter"), std::to_string(++write_count));
+    }
+    return target.get_slot_state(0) == SlotState::kStable;
+  }));
+
+  EXPECT_EQ(target.find_string(make_key(0, "counter")), std::to_string(write_count));
+  EXPECT_GT(write_count, 20);
+  EXPECT_EQ(frozen_step_count, 2);
+}
+
+TEST(MigrationFailoverTest, FinishesAfterFailoverOfEitherSideAtEveryStep) {
+  for (size_t scenario = 0; scenario < 60; ++scenario) {
+    SCOPED_TRACE(format_text("scenario={}", scenario));
+    TestCluster cluster(2);
+    cluster.config.max_bytes_per_iteration = 4096;
+    TestShard& source = cluster.get_shard(0);
+    TestShard& target = cluster.get_shard(1);
+    for (size_t index = 0; index < 100; ++index) {
+      source.set_string(make_key(0, std::to_string(index)), std::string(100, 'v'));
+    }
+    const MigrationRequest request{make_slots(0, 0), target.get_id()};
+    ASSERT_TRUE(source.get_migrations().start_migrations({&request, 1}));
+    cluster.run_for(Milliseconds(1 + scenario / 4));
+    cluster.faults.commit_probability = 0;
+    cluster.run_step();
+    TestShard& failed = cluster.get_shard(scenario % 2);
+    failed.fail_over(scenario % 4 < 2 ? 0 : failed.count_pending_batches());
+    cluster.faults = {};
+
+    ASSERT_TRUE(cluster.run_until_idle());
+    EXPECT_EQ(source.get_slot_state(0), SlotState::kAbsent);
+    EXPECT_EQ(target.get_keyspace().get_served_counters().key_count, 100);
+  }
+}
+
+TEST_F(MigrationTest, ResumesWritesWhileTargetIsSilentAndFinishesLater) {
+  fill_slot(0, 10);
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  ASSERT_TRUE(cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kMigrating; }));
+  std::vector<Packet> delayed_packets;
+  cluster.packet_filter = [&](const Packet& packet) {
+    if (std::holds_alternative<MigrationProgress>(packet.decode_message().body)) {
+      delayed_packets.push_back(packet);
+    }
+    return false;
+  };
+  cluster.run_for(cluster.config.freeze_timeout);
+  ASSERT_EQ(source.get_slot_state(0), SlotState::kStable);
+  source.set_string(make_key(0, "late"), "write");
+
+  cluster.deliver_packet(delayed_packets.at(0));
+  cluster.run_for(10ms);
+  EXPECT_EQ(source.get_slot_state(0), SlotState::kStable);
+
+  cluster.packet_filter = {};
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(target.find_string(make_key(0, "late")), "write");
+}
+
+TEST_F(MigrationTest, BothSidesRollBackAfterTimeoutDuringCopy) {
+  fill_slot(0, 20'000);
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  ASSERT_TRUE(
+      cluster.run_until([&] { return target.get_keyspace().get_memory_usage().staged_bytes > 0; }));
+  cluster.faults.loss_probability = 1;
+
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(get_latest_migration(source).message, "the target shard did not respond for 10000 ms");
+  EXPECT_EQ(get_latest_migration(target).message, "the source shard did not respond for 10000 ms");
+  EXPECT_EQ(count_keys(source), 20'000);
+}
+
+TEST_F(MigrationTest, PreparedTargetWaitsForDecisionBeyondTimeout) {
+  fill_slot(0, 10);
+  cluster.packet_filter = make_drop_filter<DecisionNotice>();
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  ASSERT_TRUE(run_until_prepared());
+  cluster.run_for(3 * cluster.config.migration_timeout);
+  EXPECT_EQ(get_latest_migration(source).state, "failover-granted");
+  EXPECT_EQ(describe_result(source.get_migrations().cancel_migrations()), "No migrations ongoing");
+
+  cluster.packet_filter = {};
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(count_keys(target), 10);
+}
+
+TEST_F(MigrationTest, PreparedTargetLearnsAbortThatSourceHasForgotten) {
+  fill_slot(0, 10);
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  ASSERT_TRUE(cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kMigrating; }));
+  cluster.faults.loss_probability = 1;
+  ASSERT_TRUE(run_until_prepared());
+  ASSERT_TRUE(cluster.run_until([&] { return !source.get_transfers().has_unfinished_jobs(); }));
+
+  cluster.faults = {};
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(get_latest_migration(target).state, "failed");
+  EXPECT_EQ(count_keys(source), 10);
+}
+
+TEST_F(MigrationTest, CancelRollsBackBothSides) {
+  fill_slot(0, 20'000);
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  cluster.run_for(6ms);
+  ASSERT_TRUE(source.get_migrations().cancel_migrations());
+
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(get_latest_migration(source).state, "cancelled");
+  EXPECT_EQ(get_latest_migration(target).state, "cancelled");
+  EXPECT_EQ(count_keys(target), 0);
+}
+
+TEST_F(MigrationTest, ReplayedMessagesDoNotRepeatMigrationThatHistoryHasEvicted) {
+  fill_slot(0, 10);
+  std::vector<Packet> recorded_packets;
+  cluster.packet_filter = [&](const Packet& packet) {
+    recorded_packets.push_back(packet);
+    return true;
+  };
+  for (size_t index = 0; index < kMaxEndedJobCount + 2; ++index) {
+    const MigrationRequest request{make_slots(0, 0), cluster.get_shard(1 - index % 2).get_id()};
+    ASSERT_TRUE(cluster.get_shard(index % 2).get_migrations().start_migrations({&request, 1}));
+    ASSERT_TRUE(cluster.run_until_idle());
+    cluster.packet_filter = {};
+  }
+  ASSERT_EQ(target.get_migrations().list_migrations().size(), kMaxEndedJobCount);
+
+  for (const Packet& packet : recorded_packets) {
+    cluster.deliver_packet(packet);
+    cluster.run_step();
+    EXPECT_FALSE(target.get_transfers().has_unfinished_jobs());
+  }
+  EXPECT_EQ(count_keys(source), 10);
+  EXPECT_EQ(count_keys(target), 0);
+}
+
+TEST_F(MigrationTest, RefusesCorruptedCopy) {
+  source.set_string(make_key(0, "key"), "original");
+  cluster.packet_filter = [&](Packet packet) {
+    if (const size_t offset = packet.bytes.find("original"); offset != std::string::npos) {
+      packet.bytes[offset] = 'O';
+    }
+    cluster.deliver_packet(packet);
+    return false;
+  };
+  ASSERT_EQ(start_migration(0, 0), "OK");
+
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_THAT(get_latest_migration(source).message, HasSubstr("digest="));
+  EXPECT_EQ(source.find_string(make_key(0, "key")), "original");
+}
+
+TEST_F(MigrationTest, IgnoresTruncatedMessages) {
+  fill_slot(0, 2);
+  cluster.packet_filter = [&](Packet packet) {
+    while (!packet.bytes.empty()) {
+      packet.bytes.pop_back();
+      cluster.deliver_packet(packet);
+    }
+    return true;
+  };
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(count_keys(target), 2);
+}
+
+TEST_F(MigrationTest, TargetWithSlowerClockRevivesNoKey) {
+  source.clock_offset = 500ms;
+  cluster.run_step();
+  source.set_string(make_key(0, "hold"), "cart", source.get_shard_time() + 5ms);
+  ASSERT_EQ(start_migration(0, 0), "OK");
+
+  ASSERT_TRUE(run_until_prepared());
+  ASSERT_GT(target.get_keyspace().get_memory_usage().staged_bytes, 0);
+  ASSERT_TRUE(cluster.run_until([&] { return target.get_slot_state(0) == SlotState::kStable; }));
+  EXPECT_EQ(target.find_string(make_key(0, "hold")), std::nullopt);
+}
+
+TEST_F(MigrationTest, FailsIfClocksDifferByMoreThanOneSecond) {
+  for (TestShard* faster : {&source, &target}) {
+    faster->clock_offset = source.clock_offset + 1500ms;
+    ASSERT_EQ(start_migration(0, 0), "OK");
+    ASSERT_TRUE(cluster.run_until_idle());
+    EXPECT_THAT(get_latest_migration(source).message,
+                HasSubstr("the clock of shard " + format_identifier(faster->get_id())));
+    EXPECT_EQ(source.get_slot_state(0), SlotState::kStable);
+  }
+}
+
+TEST_F(MigrationTest, RefusesSlotsLargerThanBudgetWithBothFigures) {
+  target.memory_limits.import_budget_bytes = 100'000;
+  fill_slot(0, 1000);
+  const uint64_t slot_bytes = source.get_keyspace().get_slot_counters(kSlot).memory_bytes;
+  ASSERT_EQ(start_migration(0, 0), "OK");
+
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_THAT(get_latest_migration(source).message,
+              AllOf(HasSubstr(format_text("requested_bytes={}", slot_bytes)),
+                    HasSubstr("import_budget_bytes=100000")));
+}
+
+TEST_F(MigrationTest, QueuesJobsInOrderUntilBudgetIsFree) {
+  target.memory_limits.import_budget_bytes = 2 * kMiB;
+  for (const size_t slot_index : {2, 0, 1}) {
+    fill_slot(slot_index, slot_index == 1 ? 1 : 1000, 1000);
+  }
+  for (const size_t slot_index : {2, 0, 1}) {
+    ASSERT_EQ(start_migration(slot_index, slot_index), "OK");
+  }
+  cluster.run_for(3ms);
+  std::vector<std::string_view> states;
+  for (const MigrationSummary& summary : target.get_migrations().list_migrations()) {
+    states.push_back(summary.state);
+  }
+  EXPECT_THAT(states, testing::ElementsAre("waiting-for-budget", "waiting-for-budget",
+                                           "receiving-snapshot"));
+
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(count_keys(target), 2001);
+}
+
+TEST_F(MigrationTest, FailsIfSlotsOutgrowBudgetDuringCopy) {
+  target.memory_limits.import_budget_bytes = 200'000;
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  cluster.run_step();
+  fill_slot(0, 3000);
+
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_THAT(get_latest_migration(source).message, HasSubstr("the slots grew"));
+  EXPECT_EQ(count_keys(source), 3000);
+}
+
+TEST_F(MigrationTest, RetiredShardAcceptsNoSlots) {
+  target.get_keyspace().set_record(kRetiredRecordName, "");
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(get_latest_migration(source).message,
+            "the target shard is being removed from the cluster");
+}
+
+class ManualMigrationTest : public MigrationTest, public testing::WithParamInterface<size_t> {
+ protected:
+  std::string set_importing() {
+    return cluster.run_waiting_command([&](auto waited) {
+      return target.get_migrations().set_slot_importing(kSlot, source.get_id(), waited);
+    });
+  }
+  std::string set_migrating() {
+    return cluster.run_waiting_command([&](auto waited) {
+      return source.get_migrations().set_slot_migrating(kSlot, target.get_id(), waited);
+    });
+  }
+  std::string set_owner(TestShard& shard) {
+    return cluster.run_waiting_command([&](auto waited) {
+      return shard.get_migrations().set_slot_owner(kSlot, target.get_id(), waited);
+    });
+  }
+  std::string set_stable(TestShard& shard) {
+    return cluster.run_waiting_command(
+        [&](auto waited) { return shard.get_migrations().set_slot_stable(kSlot, waited); });
+  }
+
+  // The side that receives the NODE and STABLE steps.
+  TestShard& commanded = cluster.get_shard(GetParam());
+};
+
+INSTANTIATE_TEST_SUITE_P(SourceAndTarget, ManualMigrationTest, testing::Values(0, 1));
+
+TEST_P(ManualMigrationTest, StaysInEachStateAcrossTimeoutsAndFailovers) {
+  const auto wait_and_fail_over = [&] {
+    cluster.run_for(15s);
+    source.fail_over();
+    target.fail_over();
+    cluster.run_for(15s);
+  };
+  fill_slot(0, 10);
+  ASSERT_EQ(set_importing(), "OK");
+  wait_and_fail_over();
+  EXPECT_EQ(source.get_slot_state(0), SlotState::kStable);
+  EXPECT_EQ(target.get_transfers().find_move(kSlot).value().phase, MovePhase::kImporting);
+
+  ASSERT_EQ(set_migrating(), "OK");
+  wait_and_fail_over();
+  EXPECT_EQ(source.get_replica_transfers().list_moving_slots().at(0).move.phase,
+            MovePhase::kMigrating);
+  EXPECT_EQ(target.get_transfers().find_move(kSlot).value().phase, MovePhase::kPrepared);
+
+  ASSERT_EQ(set_owner(commanded), "OK");
+  EXPECT_EQ(count_keys(target), 10);
+  for (size_t index = 0; index < cluster.count_shards(); ++index) {
+    EXPECT_EQ(set_owner(cluster.get_shard(index)), "OK");
+  }
+  EXPECT_TRUE(cluster.run_until_idle());
+}
+
+TEST_P(ManualMigrationTest, StableRollsBackBothSidesBeforeItAnswers) {
+  fill_slot(0, 10);
+  for (const bool is_copied : {false, true}) {
+    ASSERT_EQ(set_importing(), "OK");
+    if (is_copied) {
+      ASSERT_EQ(set_migrating(), "OK");
+    }
+    ASSERT_EQ(set_stable(commanded), "OK");
+    EXPECT_EQ(source.get_slot_state(0), SlotState::kStable);
+    EXPECT_FALSE(target.get_transfers().find_move(kSlot));
+  }
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(count_keys(source), 10);
+}
+
+TEST_P(ManualMigrationTest, NodeStepFailsBeforeMigratingStep) {
+  EXPECT_THAT(set_owner(commanded), HasSubstr("Slot 0 is not migrating"));
+  ASSERT_EQ(set_importing(), "OK");
+  EXPECT_THAT(set_owner(commanded), HasSubstr("Slot 0 is not migrating"));
+}
+
+TEST_P(ManualMigrationTest, StableFailsAfterHandoff) {
+  ASSERT_EQ(set_importing(), "OK");
+  ASSERT_EQ(set_migrating(), "OK");
+  ASSERT_TRUE(source.get_migrations().set_slot_owner(kSlot, target.get_id(), std::nullopt));
+  EXPECT_EQ(set_stable(commanded), "Slot 0 was already handed off");
+}
+
+}  // namespace
+}  // namespace slotkv::transfer_test
