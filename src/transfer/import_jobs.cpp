@@ -185,6 +185,7 @@ Status ImportJobs::stage_command(const ImportJob& job, Session& session,
     keyspace.roll_back_to(savepoint);
     if (requested_bytes <= budget.get_staging_limit()) {
       session.refused_bytes = requested_bytes;
+      context_.request_wakeup(context_.environment.now);
     }
     return add_full_code(budget.describe_shortage(requested_bytes));
   }

@@ -43,7 +43,9 @@ const OutgoingMigration& MigrationSource::create_job(SlotSet slots, ShardId targ
                                                      MigrationId request_id) {
   SlotEpoch highest_epoch;
   for (const Slot slot : slots.list_slots()) {
-    highest_epoch = std::max(highest_epoch, context_.keyspace.get_slot_status(slot).epoch);
+    const SlotStatus& status = context_.keyspace.get_slot_status(slot);
+    SLOTKV_CHECK(status.state != SlotState::kAbsent);
+    highest_epoch = std::max(highest_epoch, status.epoch);
   }
   return context_.jobs.outgoing.store_record({.number = context_.jobs.allocate_number(),
                                               .id = {context_.random() | 1},

@@ -32,7 +32,13 @@ ShardId TransferContext::find_owner(Slot slot) const {
     return environment.shard_id;
   }
   const SlotAssignment assignment = cluster_map.get_assignment(slot);
-  return assignment.epoch > status.epoch ? assignment.owner : status.owner;
+  const ShardId owner = assignment.epoch > status.epoch ? assignment.owner : status.owner;
+  if (owner != environment.shard_id) {
+    return owner;
+  }
+  // Gossip can report a handoff to this shard before this shard has activated the slot.
+  const IncomingMigration* job = jobs.find_incoming({{{slot, slot}}});
+  return job ? job->peer_shard_id : ShardId{};
 }
 
 ShardId TransferContext::find_common_owner(const SlotSet& slots) const {

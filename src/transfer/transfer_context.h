@@ -24,7 +24,8 @@ struct TransferContext {
   // Requests a wakeup for `deadline` if it is still ahead.
   bool poll_deadline(MonotonicTime deadline);
 
-  // Exact for this shard's own slots, and a hint for the others. Zero if the slot is unassigned.
+  // Returns this shard only if its own log says so. Another shard is only a hint. Zero if the owner
+  // is unknown.
   ShardId find_owner(Slot slot) const;
   // Zero unless all `slots` have the same owner.
   ShardId find_common_owner(const SlotSet& slots) const;

@@ -1,6 +1,8 @@
+#include "commands/argument_parsing.h"
 #include "commands/command_context.h"
 #include "commands/command_errors.h"
 #include "commands/command_families.h"
+#include "commands/reply_fields.h"
 #include "commands/transfer/transfer_command_support.h"
 #include "transfer/import_jobs.h"
 #include "transfer/transfer_manager.h"
@@ -24,44 +26,33 @@ Status execute_staged_write(const Request& request, KeyWriter& writer, UnixTime 
 
 void write_summary(const ImportSummary& summary, ReplyWriter& reply) {
   reply.write_map_header(7);
-  reply.write_bulk_string("id");
-  reply.write_bulk_string(summary.id);
-  reply.write_bulk_string("state");
-  reply.write_bulk_string(summary.state);
-  reply.write_bulk_string("command_count");
-  reply.write_count(summary.command_count);
-  reply.write_bulk_string("key_count");
-  reply.write_count(summary.keys.key_count);
-  reply.write_bulk_string("bytes");
-  reply.write_count(summary.keys.memory_bytes);
-  reply.write_bulk_string("source_count");
-  reply.write_count(summary.source_count);
-  reply.write_bulk_string("reason");
-  reply.write_bulk_string(summary.reason);
+  write_field(reply, "id", summary.id);
+  write_field(reply, "state", summary.state);
+  write_field(reply, "command_count", summary.command_count);
+  write_field(reply, "key_count", summary.keys.key_count);
+  write_field(reply, "bytes", summary.keys.memory_bytes);
+  write_field(reply, "source_count", summary.source_count);
+  write_field(reply, "reason", summary.reason);
 }
 
 // IMPORT BEGIN id SLOTSRANGE first last [first last ...] [REPLACE]
 void execute_import_begin(ServerContext& context, ReplyWriter& reply) {
   Arguments remaining = context.arguments.subspan(3);
-  Result<SlotSet> slots = consume_slot_ranges(remaining, "replace");
-  if (!slots) {
-    return reply.write_error(slots.get_error());
-  }
+  SLOTKV_ASSIGN_OR_REPLY(SlotSet slots, consume_slot_ranges(remaining, "replace"), reply);
   if (remaining.size() > 1) {
     return reply.write_error(kSyntaxError);
   }
   const MergePolicy policy =
       remaining.empty() ? MergePolicy::kKeepLiveKeys : MergePolicy::kReplaceLiveKeys;
   reply.write_status(context.node.transfers.get_imports().begin_import(
-      context.session.id, context.arguments[2], *std::move(slots), policy));
+      context.session.id, context.arguments[2], std::move(slots), policy));
 }
 
 // IMPORT APPLY id source sequence command [argument ...]
 void execute_import_apply(ServerContext& context, ReplyWriter& reply) {
-  const int64_t sequence = parse_int64(context.arguments[4]).value_or(0);
-  if (sequence <= 0) {
-    return reply.write_error("ERR sequence must be a positive integer");
-  }
+  SLOTKV_ASSIGN_OR_REPLY(
+      const uint64_t sequence,
+      parse_count(context.arguments[4], 1, "ERR sequence must be a positive integer"), reply);
   const Arguments arguments = context.arguments.subspan(5);
   std::vector<SlotKey> keys;
   const CommandSpec* spec = resolve_command(arguments, context.node.keyspace.get_hasher(), keys);
@@ -69,8 +60,7 @@ void execute_import_apply(ServerContext& context, ReplyWriter& reply) {
     return reply.write_error(describe_invalid_request(arguments));
   }
   const Request request{spec, arguments, keys};
-  ImportCommand command{context.arguments[2], context.arguments[3], static_cast<uint64_t>(sequence),
-                        keys};
+  ImportCommand command{context.arguments[2], context.arguments[3], sequence, keys};
   if (std::holds_alternative<WriteHandler>(spec->handler) && !spec->flags.is_keyspace_wide) {
     command.execute = [&request](KeyWriter& writer, UnixTime now, Random& random) {
       return execute_staged_write(request, writer, now, random);
@@ -85,16 +75,15 @@ void execute_import_apply(ServerContext& context, ReplyWriter& reply) {
 
 // IMPORT COMMIT id command_count
 void execute_import_commit(ServerContext& context, ReplyWriter& reply) {
-  const int64_t command_count = parse_int64(context.arguments[3]).value_or(-1);
-  if (command_count < 0) {
-    return reply.write_error("ERR command_count must be a non-negative integer");
-  }
-  const Result<StepProgress> progress =
-      context.node.transfers.get_imports().commit_import(context.arguments[2], command_count);
-  if (!progress) {
-    return reply.write_error(progress.get_error());
-  }
-  reply_or_retry(*progress, context, reply);
+  SLOTKV_ASSIGN_OR_REPLY(
+      const uint64_t command_count,
+      parse_count(context.arguments[3], 0, "ERR command_count must be a non-negative integer"),
+      reply);
+  SLOTKV_ASSIGN_OR_REPLY(
+      const StepProgress progress,
+      context.node.transfers.get_imports().commit_import(context.arguments[2], command_count),
+      reply);
+  reply_or_retry(progress, context, reply);
 }
 
 // IMPORT ABORT id
@@ -104,12 +93,10 @@ void execute_import_abort(ServerContext& context, ReplyWriter& reply) {
 
 // IMPORT STATUS id
 void execute_import_status(ServerContext& context, ReplyWriter& reply) {
-  const Result<ImportSummary> summary =
-      context.node.transfers.get_imports().describe_import(context.arguments[2]);
-  if (!summary) {
-    return reply.write_error(summary.get_error());
-  }
-  write_summary(*summary, reply);
+  SLOTKV_ASSIGN_OR_REPLY(const ImportSummary summary,
+                         context.node.transfers.get_imports().describe_import(context.arguments[2]),
+                         reply);
+  write_summary(summary, reply);
 }
 
 // IMPORT LIST

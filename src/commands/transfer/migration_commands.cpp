@@ -1,5 +1,6 @@
 #include "commands/command_errors.h"
 #include "commands/command_families.h"
+#include "commands/reply_fields.h"
 #include "commands/transfer/transfer_command_support.h"
 #include "transfer/migration_control.h"
 #include "transfer/transfer_manager.h"
@@ -30,31 +31,23 @@ std::string format_slot_ranges(const SlotSet& slots) {
 
 void write_summary(const MigrationSummary& summary, const ClusterMap& cluster_map,
                    ReplyWriter& reply) {
-  const auto write_text = [&](std::string_view name, std::string_view value) {
-    reply.write_bulk_string(name);
-    reply.write_bulk_string(value);
-  };
-  const auto write_number = [&](std::string_view name, uint64_t value) {
-    reply.write_bulk_string(name);
-    reply.write_count(value);
-  };
   const auto write_primary = [&](std::string_view name, ShardId shard_id) {
     const ShardRecord* shard = cluster_map.find_shard(shard_id);
-    write_text(name, shard ? format_identifier(shard->primary_id) : "");
+    write_field(reply, name, shard ? format_identifier(shard->primary_id) : "");
   };
   reply.write_map_header(12);
-  write_text("name", format_identifier(summary.id));
-  write_text("operation", summary.is_outgoing ? "EXPORT" : "IMPORT");
-  write_text("slot_ranges", format_slot_ranges(summary.slots));
+  write_field(reply, "name", format_identifier(summary.id));
+  write_field(reply, "operation", summary.is_outgoing ? "EXPORT" : "IMPORT");
+  write_field(reply, "slot_ranges", format_slot_ranges(summary.slots));
   write_primary("target_node", summary.target);
   write_primary("source_node", summary.source);
-  write_number("create_time", summary.create_time.time_since_epoch() / 1s);
-  write_number("last_update_time", summary.update_time.time_since_epoch() / 1s);
-  write_number("last_ack_time", summary.update_time.time_since_epoch() / 1s);
-  write_text("state", summary.state);
-  write_text("message", summary.message);
-  write_number("cow_size", 0);  // There is no fork.
-  write_number("remaining_repl_size", summary.pending_bytes);
+  write_field(reply, "create_time", summary.create_time.time_since_epoch() / 1s);
+  write_field(reply, "last_update_time", summary.update_time.time_since_epoch() / 1s);
+  write_field(reply, "last_ack_time", summary.update_time.time_since_epoch() / 1s);
+  write_field(reply, "state", summary.state);
+  write_field(reply, "message", summary.message);
+  write_field(reply, "cow_size", 0);  // There is no fork.
+  write_field(reply, "remaining_repl_size", summary.pending_bytes);
 }
 
 // CLUSTER MIGRATESLOTS SLOTSRANGE first last [first last ...] NODE id [SLOTSRANGE ...]
@@ -62,10 +55,7 @@ void execute_cluster_migrateslots(ServerContext& context, ReplyWriter& reply) {
   std::vector<MigrationRequest> requests;
   for (Arguments remaining = context.arguments.subspan(2); !remaining.empty();
        remaining = remaining.subspan(2)) {
-    Result<SlotSet> slots = consume_slot_ranges(remaining, "node");
-    if (!slots) {
-      return reply.write_error(slots.get_error());
-    }
+    SLOTKV_ASSIGN_OR_REPLY(SlotSet slots, consume_slot_ranges(remaining, "node"), reply);
     if (remaining.size() < 2) {
       return reply.write_error(kSyntaxError);
     }
@@ -74,7 +64,7 @@ void execute_cluster_migrateslots(ServerContext& context, ReplyWriter& reply) {
       return reply.write_error(
           make_error("ERR Unknown node name: {}", sanitize_text(remaining[1])));
     }
-    requests.push_back({*std::move(slots), target});
+    requests.push_back({std::move(slots), target});
   }
   write_migration_status(context.node.transfers.get_migrations().start_migrations(requests), reply);
 }
@@ -121,11 +111,8 @@ Result<StepProgress> run_setslot_step(ServerContext& context, Slot slot) {
 
 // CLUSTER SETSLOT slot IMPORTING id | MIGRATING id | NODE id | STABLE
 void execute_cluster_setslot(ServerContext& context, ReplyWriter& reply) {
-  const Result<Slot> slot = parse_slot_argument(context.arguments[2]);
-  if (!slot) {
-    return reply.write_error(slot.get_error());
-  }
-  const Result<StepProgress> progress = run_setslot_step(context, *slot);
+  SLOTKV_ASSIGN_OR_REPLY(const Slot slot, parse_slot_argument(context.arguments[2]), reply);
+  const Result<StepProgress> progress = run_setslot_step(context, slot);
   if (!progress) {
     return write_migration_status(progress.get_error(), reply);
   }

@@ -13,21 +13,19 @@ Result<SlotSet> consume_slot_ranges(Arguments& arguments, std::string_view termi
   };
   SlotSet slots;
   for (arguments = arguments.subspan(1); !is_end(0); arguments = arguments.subspan(2)) {
-    const Result<Slot> first = parse_slot_argument(arguments[0]);
-    SLOTKV_RETURN_IF_ERROR(first);
+    SLOTKV_ASSIGN_OR_RETURN(const Slot first, parse_slot_argument(arguments[0]));
     if (is_end(1)) {
       return Error{"ERR No end slot for final slot range"};
     }
-    const Result<Slot> last = parse_slot_argument(arguments[1]);
-    SLOTKV_RETURN_IF_ERROR(last);
-    if (*first > *last) {
-      return make_error("ERR Start slot number {} is greater than end slot number {}.",
-                        first->value, last->value);
+    SLOTKV_ASSIGN_OR_RETURN(const Slot last, parse_slot_argument(arguments[1]));
+    if (first > last) {
+      return make_error("ERR Start slot number {} is greater than end slot number {}.", first.value,
+                        last.value);
     }
-    const SlotRange range{*first, *last};
+    const SlotRange range{first, last};
     if (slots.overlaps({{range}})) {
-      return make_error("ERR Slot range {}-{} overlaps with a previous range.", first->value,
-                        last->value);
+      return make_error("ERR Slot range {}-{} overlaps with a previous range.", first.value,
+                        last.value);
     }
     slots.insert_range(range);
   }

@@ -279,6 +279,22 @@ TEST_F(ImportTest, CommitSucceedsWhenSourceStartsItsOwnMigrationAtTheSameTime) {
   }
 }
 
+TEST_F(ImportTest, ShardDoesNotOfferSlotThatOnlyClusterMapAssignsToIt) {
+  TestShard& third = cluster.get_shard(2);
+  other.set_string(foreign_key, "live");
+  cluster.packet_filter = make_drop_filter<DecisionNotice>();
+  ASSERT_TRUE(start_migration(other, 4, 4, third));
+  cluster.run_for(20ms);
+  ASSERT_EQ(begin_import("job", 4, 4), "OK");
+  ASSERT_TRUE(shard.get_imports().commit_import("job", 0));
+  cluster.run_for(20ms);
+  EXPECT_EQ(third.get_transfers().get_import_gauges().migrating_slots, 0);
+
+  cluster.packet_filter = {};
+  EXPECT_EQ(commit_import("job", 0), "OK");
+  EXPECT_EQ(shard.find_string(foreign_key), "live");
+}
+
 TEST_F(ImportTest, CommitRollsBackIfOwnerIsUnreachable) {
   cluster.faults.loss_probability = 1;
   ASSERT_EQ(begin_import("job", 4, 4), "OK");
