@@ -201,35 +201,42 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
       // A chunk after a seal shows that the source has committed to resuming writes.
       update_job(*job, [](IncomingMigration& record) { record.state = TargetState::kReceiving; });
     }
-    Status status = context_.check_clock_skew(sender);
-    if (status) {
-      status = stage_chunk(*job, data.chunks[index]);
-    }
-    if (!status) {
+    if (const Status status = context_.check_clock_skew(sender); !status) {
       return abort_job(*job, status.get_error().message);
+    }
+    const Result<StepProgress> progress = stage_chunk(*job, data.chunks[index]);
+    if (!progress) {
+      return abort_job(*job, progress.get_error().message);
+    }
+    if (*progress == StepProgress::kPending) {
+      break;  // The source sends the chunk again.
     }
   }
   renew_lease(*job);
   context_.messenger.send_to_primary(sender.shard_id, make_progress(*job));
 }
 
-Status MigrationTarget::stage_chunk(const IncomingMigration& job, const MigrationChunk& chunk) {
+Result<StepProgress> MigrationTarget::stage_chunk(const IncomingMigration& job,
+                                                  const MigrationChunk& chunk) {
   Keyspace& keyspace = context_.keyspace;
   const StagingId staging_id = get_staging_id(job.number);
   const Savepoint savepoint = keyspace.get_savepoint();
+  const bool is_freeing_memory = keyspace.get_memory_usage().dropped_staged_bytes > 0;
   SLOTKV_RETURN_IF_ERROR(keyspace.stage_effects(staging_id, job.slots, chunk.effects));
 
   const KeyCounters staged = keyspace.get_staging_counters(staging_id);
-  if (staged.memory_bytes > job.reserved_bytes) {
-    context_.budget.recompute_reservations();
-    if (context_.budget.is_exceeded()) {
-      keyspace.roll_back_to(savepoint);
-      return make_error(
-          "the slots grew to {} bytes during the copy, beyond reserved_bytes={}, and "
-          "import_budget_bytes={} is used up",
-          staged.memory_bytes, job.reserved_bytes,
-          context_.environment.memory_limits.import_budget_bytes);
+  TransferBudget& budget = context_.budget;
+  budget.recompute_reservations();
+  if (staged.memory_bytes > job.reserved_bytes ? budget.is_overcommitted() : budget.is_exceeded()) {
+    keyspace.roll_back_to(savepoint);
+    if (is_freeing_memory) {
+      return StepProgress::kPending;
     }
+    return make_error(
+        "the slots grew to {} bytes during the copy, beyond reserved_bytes={}, and "
+        "import_budget_bytes={} is used up",
+        staged.memory_bytes, job.reserved_bytes,
+        context_.environment.memory_limits.import_budget_bytes);
   }
   const uint64_t digest = extend_chunk_digest(job.digest, chunk.effects);
   if (chunk.seal && (chunk.seal->key_count != staged.key_count || chunk.seal->digest != digest)) {
@@ -241,7 +248,7 @@ Status MigrationTarget::stage_chunk(const IncomingMigration& job, const Migratio
     record.digest = digest;
     record.state = chunk.seal ? TargetState::kPrepared : TargetState::kReceiving;
   });
-  return {};
+  return StepProgress::kDone;
 }
 
 void MigrationTarget::handle_message(const TransferSender& sender, const DecisionNotice& notice) {

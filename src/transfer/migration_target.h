@@ -48,7 +48,9 @@ class MigrationTarget {
   const IncomingMigration* accept_offer(ShardId source, const MigrationOffer& offer);
   Status check_offer(const MigrationOffer& offer) const;
   Status check_capacity(const IncomingMigration& job) const;
-  Status stage_chunk(const IncomingMigration& job, const MigrationChunk& chunk);
+  // Returns kPending, having staged nothing, if the chunk has to wait for memory that is being
+  // freed.
+  Result<StepProgress> stage_chunk(const IncomingMigration& job, const MigrationChunk& chunk);
   void run_job_timers(const IncomingMigration& job);
   void activate_slots(const IncomingMigration& job);
   // Erases a request without ending its import, which then requests its slots again.

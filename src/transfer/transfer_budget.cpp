@@ -26,9 +26,9 @@ void TransferBudget::recompute_reservations() {
   }
 }
 
-uint64_t TransferBudget::get_used_bytes() const {
+uint64_t TransferBudget::get_allocated_bytes() const {
   const MemoryUsage usage = keyspace_.get_memory_usage();
-  return usage.staged_bytes + usage.dropped_staged_bytes + unused_reserved_bytes_ + record_bytes_;
+  return usage.staged_bytes + usage.dropped_staged_bytes + record_bytes_;
 }
 
 uint64_t TransferBudget::get_available_bytes() const {

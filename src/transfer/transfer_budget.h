@@ -30,9 +30,12 @@ class TransferBudget {
   uint64_t get_staging_limit() const {
     return environment_.memory_limits.import_budget_bytes - get_buffer_limit();
   }
-  uint64_t get_used_bytes() const;
+  // The memory that transfers occupy now.
+  uint64_t get_allocated_bytes() const;
+  uint64_t get_used_bytes() const { return get_allocated_bytes() + unused_reserved_bytes_; }
   uint64_t get_available_bytes() const;
-  bool is_exceeded() const { return get_used_bytes() > get_staging_limit(); }
+  bool is_exceeded() const { return get_allocated_bytes() > get_staging_limit(); }
+  bool is_overcommitted() const { return get_used_bytes() > get_staging_limit(); }
   uint64_t get_reserved_serving_bytes() const { return reserved_serving_bytes_; }
 
   // The errors of these checks state the figures and have no error code.

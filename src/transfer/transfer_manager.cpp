@@ -180,7 +180,7 @@ ImportGauges TransferManager::get_import_gauges() const {
           .import_sources = components_->imports.get_connections().count_clients(),
           .importing_slots = importing_slots.count_slots(),
           .migrating_slots = migrating_slot_count,
-          .import_memory_bytes = context.budget.get_used_bytes() + buffer_bytes,
+          .import_memory_bytes = context.budget.get_allocated_bytes() + buffer_bytes,
           .import_budget_bytes = context.environment.memory_limits.import_budget_bytes};
 }
 

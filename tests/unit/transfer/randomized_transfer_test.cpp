@@ -271,9 +271,10 @@ TEST(RandomizedTransferTest, KeepsOneOwnerAndEveryKeyUnderFaults) {
   constexpr uint64_t kSeedCount = 150;
   const uint64_t first_seed = kSeedCount * GTEST_FLAG_GET(random_seed);
   Coverage coverage;
-  for (uint64_t seed = first_seed; seed < first_seed + kSeedCount && !HasFailure(); ++seed) {
+  for (uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
     SCOPED_TRACE(format_text("seed={}", seed));
     RandomizedRun(seed, coverage).run_scenario();
+    ASSERT_FALSE(HasFailure());
   }
   EXPECT_GT(coverage.handoff_count, (kUsedSlotCount + 5) * kSeedCount);
   EXPECT_GT(coverage.committed_import_count, 3 * kSeedCount);
