@@ -1,0 +1,52 @@
+"""Runs the `slotkv cluster` subcommands."""
+
+import json
+import subprocess
+from collections.abc import Callable
+from typing import Any
+
+from checker.resp import convert_to_dict
+from harness.cluster import Cluster
+from harness.node import Node
+from harness.programs import get_program, run_program
+
+
+def run_operation(
+    cluster: Cluster, name: str, *arguments: object, check: bool = True
+) -> subprocess.CompletedProcess[str]:
+    seed = cluster.get_seed().address
+    return run_program("slotkv", "cluster", name, "--seed", seed, *arguments, check=check)
+
+
+def interrupt_operation(
+    cluster: Cluster, name: str, *arguments: object, condition: Callable[[], object]
+) -> None:
+    """Starts an operation, and sends it SIGKILL as soon as `condition` holds."""
+    seed = cluster.get_seed().address
+    command = [get_program("slotkv"), "cluster", name, "--seed", seed, *arguments]
+    with subprocess.Popen(list(map(str, command))) as process:
+        try:
+            while process.poll() is None and not condition():
+                pass
+        finally:
+            process.kill()
+    assert process.returncode <= 0, f"{name} exited with status {process.returncode}"
+
+
+def assert_healthy(cluster: Cluster) -> None:
+    run_operation(cluster, "check", "--timeout", 30)
+
+
+def get_status(cluster: Cluster) -> dict[str, Any]:
+    status: dict[str, Any] = json.loads(run_operation(cluster, "status", "--json").stdout)
+    return status
+
+
+def get_shard_values(cluster: Cluster, field: str) -> list[Any]:
+    """Returns `field` of each shard of the healthy cluster, in the order of their first slots."""
+    assert_healthy(cluster)
+    return [shard[field] for shard in get_status(cluster)["shards"]]
+
+
+def get_node_state(node: Node) -> dict[str, Any]:
+    return convert_to_dict(node.execute("CLUSTER", "NODESTATE"))

@@ -1,0 +1,70 @@
+"""`slotkv cluster create`, `status` and `check`."""
+
+import pytest
+
+from harness import ReplyError, make_key, run_program
+from harness.operations import get_node_state, get_shard_values, get_status, run_operation
+
+
+def create_cluster(nodes, *arguments, check=True):
+    addresses = [node.address for node in nodes]
+    return run_program("slotkv", "cluster", "create", *addresses, *arguments, check=check)
+
+
+@pytest.mark.sanitize
+def test_create_is_idempotent_and_reserves_slots(start_cluster):
+    cluster = start_cluster(0)
+    nodes = cluster.start_spare_nodes(6)
+    create_cluster(nodes, "--reserve", "8190-8193")
+    cluster_id = get_status(cluster)["cluster_id"]
+    create_cluster(nodes[::-1], "--reserve", "8190-8193")
+
+    assert get_status(cluster)["cluster_id"] == cluster_id
+    assert get_shard_values(cluster, "slots") == ["0-8191", "8192-16383"]
+    assert get_shard_values(cluster, "reserved_slots") == ["8190-8191", "8192-8193"]
+    assert cluster.execute("SET", make_key(8194), "value") == "OK"
+    with pytest.raises(ReplyError, match="CLUSTERDOWN Hash slot not served"):
+        nodes[0].execute("GET", make_key(8190))
+    reserved_cursor = nodes[1].execute("CLUSTERSCAN", 0, "SLOT", 8192)[0]
+    assert nodes[1].execute("CLUSTERSCAN", reserved_cursor) == ["0", [make_key(8194)]]
+    result = run_operation(cluster, "remove-shard", nodes[0].address, check=False)
+    assert "slot 8190 of shard" in result.stderr
+
+
+def test_create_refuses_unsuitable_nodes_and_changes_nothing(start_cluster):
+    cluster = start_cluster(1)
+    member = cluster.nodes[0]
+    first, second, stopped = cluster.start_spare_nodes(3)
+    stopped.terminate()
+
+    for nodes, expected_text in [
+        ([first, second], "not a multiple of 3"),
+        ([first, second, second], "announce the same address"),
+        ([first, second, member], f"{member.address} already belongs to a cluster"),
+        ([first, second, stopped], f"{stopped.address}: connect"),
+    ]:
+        result = create_cluster(nodes, check=False)
+        assert result.returncode == 1
+        assert expected_text in result.stderr
+    assert [get_node_state(node)["role"] for node in (first, second)] == ["unconfigured"] * 2
+
+
+def test_check_and_status_report_a_dead_node(cluster):
+    assert "OK: all 16384 slots" in run_operation(cluster, "check").stdout
+    replica = cluster.shards[1].get_replicas()[0]
+    replica.kill()
+
+    result = run_operation(cluster, "check", "--timeout", 0, check=False)
+    assert result.returncode == 1
+    assert f"{replica.address}: connect" in result.stdout
+    status = get_status(cluster)
+    assert not status["is_healthy"]
+    roles = sorted(node["role"] for node in status["shards"][1]["nodes"])
+    assert roles == ["primary", "replica", "unreachable"]
+
+
+def test_status_needs_the_password(start_cluster):
+    cluster = start_cluster(1, password="secret")
+    assert "NOAUTH" in run_operation(cluster, "status", check=False).stderr
+    output = run_operation(cluster, "status", "--password-file", cluster.password_path).stdout
+    assert "16384 slots (0-16383), 0 keys" in output
