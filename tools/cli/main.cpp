@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/subcommands/subcommands.h"
-#include "client/password_file.h"
+#include "util/text_file.h"
 
 namespace slotkv::cli {
 namespace {
@@ -108,7 +108,7 @@ class CommandLine {
   CLI::App& add_node_command(CLI::App& parent, const std::string& name, const std::string& help,
                              Duration default_timeout, const Operation& operation) {
     const auto action = [=, this](Duration timeout) -> Status {
-      const Result<std::string> password = client::read_password_file(password_path_);
+      const Result<std::string> password = read_secret_file(password_path_);
       SLOTKV_RETURN_IF_ERROR(password);
       ClusterClient cluster(*password, timeout);
       return operation(cluster);

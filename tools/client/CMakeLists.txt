@@ -1,1 +1,1 @@
-slotkv_add_library(client slotkv_util)
+slotkv_add_library(client slotkv_socket)

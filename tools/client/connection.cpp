@@ -2,7 +2,7 @@
 
 #include <poll.h>
 
-#include "client/socket.h"
+#include "socket/tcp_socket.h"
 #include "util/byte_size.h"
 
 namespace slotkv::client {
@@ -28,6 +28,17 @@ Result<int> wait_for_events(const FileDescriptor& socket, int events, Duration t
 
 }  // namespace
 
+Status send_available(SocketStream& stream, ByteBuffer& output) {
+  SLOTKV_ASSIGN_OR_RETURN(const size_t sent_bytes, stream.send_bytes(output.get_view()));
+  output.consume_front(sent_bytes);
+  return {};
+}
+
+Status receive_available(SocketStream& stream, ByteBuffer& input, size_t max_bytes) {
+  SLOTKV_ASSIGN_OR_RETURN(const StreamState state, stream.receive_bytes(input, max_bytes));
+  return state == StreamState::kOpen ? Status() : Error{"the server closed the connection"};
+}
+
 Result<Connection> Connection::open(const Endpoint& endpoint, const ConnectionOptions& options) {
   Connection connection(endpoint, options.reply_timeout);
   if (const Status status = connection.connect_socket(options.connect_timeout); !status) {
@@ -40,18 +51,16 @@ Result<Connection> Connection::open(const Endpoint& endpoint, const ConnectionOp
 }
 
 Status Connection::connect_socket(Duration timeout) {
-  const Result<SocketAddress> address = client::resolve_endpoint(endpoint_);
-  SLOTKV_RETURN_IF_ERROR(address);
-  Result<FileDescriptor> socket = start_connect(*address);
-  SLOTKV_RETURN_IF_ERROR(socket);
-  socket_ = *std::move(socket);
-  SLOTKV_RETURN_IF_ERROR(wait_for_events(socket_, POLLOUT, timeout));
+  SLOTKV_ASSIGN_OR_RETURN(const SocketAddress address, resolve_endpoint(endpoint_));
+  SLOTKV_ASSIGN_OR_RETURN(FileDescriptor socket, start_connect(address));
+  SLOTKV_RETURN_IF_ERROR(wait_for_events(socket, POLLOUT, timeout));
   int error_number = 0;
   socklen_t size = sizeof(error_number);
-  ::getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+  ::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
   if (error_number != 0) {
     return make_system_error("connect", error_number);
   }
+  stream_ = SocketStream(std::move(socket), nullptr);
   return {};
 }
 
@@ -103,18 +112,18 @@ Result<Reply> Connection::read_reply() {
 }
 
 Status Connection::transfer_bytes() {
-  const Result<int> events =
-      wait_for_events(socket_, output_.empty() ? POLLIN : POLLIN | POLLOUT, reply_timeout_);
+  const Result<int> events = wait_for_events(
+      stream_.get_socket(), output_.empty() ? POLLIN : POLLIN | POLLOUT, reply_timeout_);
   SLOTKV_RETURN_IF_ERROR(events);
   // Receiving first delivers the error reply of a server that has closed the connection.
   if (*events != POLLOUT) {
-    return receive_available(socket_, input_, 64 * kKiB);
+    return receive_available(stream_, input_, 64 * kKiB);
   }
-  return send_available(socket_, output_);
+  return send_available(stream_, output_);
 }
 
 Error Connection::close_with_error(const Error& cause) {
-  socket_ = FileDescriptor();
+  stream_ = SocketStream();
   return make_error("{}: {}", format_endpoint(endpoint_), cause.message);
 }
 

@@ -6,10 +6,10 @@
 
 #include "client/reply.h"
 #include "client/request.h"
+#include "socket/socket_stream.h"
 #include "util/byte_buffer.h"
 #include "util/clock.h"
 #include "util/endpoint.h"
-#include "util/file_descriptor.h"
 #include "util/result.h"
 
 namespace slotkv::client {
@@ -20,6 +20,12 @@ struct ConnectionOptions {
   Duration reply_timeout = 10s;  // The longest wait without any byte sent or received.
 };
 
+// Sends and consumes as much of `output` as the stream accepts without blocking.
+Status send_available(SocketStream& stream, ByteBuffer& output);
+
+// Appends at most `max_bytes` to `input` without blocking. The end of the input is an error.
+Status receive_available(SocketStream& stream, ByteBuffer& input, size_t max_bytes);
+
 // A blocking RESP2 connection to one node. Not thread-safe.
 //
 // An error reply is a value. A failed Result names the endpoint and means an I/O error, a timeout
@@ -29,7 +35,7 @@ class Connection {
   static Result<Connection> open(const Endpoint& endpoint, const ConnectionOptions& options = {});
 
   const Endpoint& get_endpoint() const { return endpoint_; }
-  bool is_open() const { return static_cast<bool>(socket_); }
+  bool is_open() const { return static_cast<bool>(stream_); }
   void set_reply_timeout(Duration timeout) { reply_timeout_ = timeout; }
 
   // These three require that the replies to all queued commands have been read.
@@ -53,7 +59,7 @@ class Connection {
 
   Endpoint endpoint_;
   Duration reply_timeout_;
-  FileDescriptor socket_;
+  SocketStream stream_;
   ByteBuffer input_;
   ByteBuffer output_;
   ReplyParser parser_;

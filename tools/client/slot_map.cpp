@@ -40,6 +40,12 @@ std::optional<MappedShard> parse_range(const Reply& reply, std::string_view defa
 
 }  // namespace
 
+std::vector<MappedNode> MappedShard::list_members() const {
+  std::vector<MappedNode> members = {primary};
+  members.insert(members.end(), replicas.begin(), replicas.end());
+  return members;
+}
+
 Result<SlotMap> SlotMap::parse_reply(const Reply& reply, std::string_view default_host) {
   if (reply.type != ReplyType::kArray) {
     return Error{"the CLUSTER SLOTS reply is not an array"};

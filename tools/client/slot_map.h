@@ -27,6 +27,9 @@ struct MappedShard {
   std::vector<MappedNode> replicas;
   SlotSet slots;
 
+  // The primary comes first.
+  std::vector<MappedNode> list_members() const;
+
   friend bool operator==(const MappedShard&, const MappedShard&) = default;
 };
 

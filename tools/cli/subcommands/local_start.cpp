@@ -9,7 +9,7 @@
 #include "cli/local/server_process.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
-#include "client/password_file.h"
+#include "util/text_file.h"
 
 namespace slotkv::cli {
 namespace {
@@ -68,7 +68,7 @@ class ClusterLauncher {
     for (const LocalNode& node : nodes_) {
       SLOTKV_RETURN_IF_ERROR(configure_node(node, overrides));
     }
-    const Result<std::string> password = client::read_password_file(password_path_);
+    const Result<std::string> password = read_secret_file(password_path_);
     SLOTKV_RETURN_IF_ERROR(password);
     for (const LocalNode& node : nodes_) {
       SLOTKV_RETURN_IF_ERROR(start_node(node));

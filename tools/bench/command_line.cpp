@@ -1,0 +1,282 @@
+#include "bench/command_line.h"
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <cmath>
+
+#include "bench/key_name.h"
+#include "bench/option_group.h"
+#include "bench/workload/checkout_script.h"
+#include "util/byte_size.h"
+#include "util/text_file.h"
+
+namespace slotkv::bench {
+namespace {
+
+constexpr size_t kMaxValueBytes = 16 * kMiB;
+
+Result<std::vector<Endpoint>> parse_seeds(const std::string& text) {
+  std::vector<Endpoint> seeds;
+  for (const std::string& item : CLI::detail::split(text, ',')) {
+    const Result<Endpoint> seed = parse_endpoint(item);
+    SLOTKV_RETURN_IF_ERROR(seed);
+    seeds.push_back(*seed);
+  }
+  return seeds;
+}
+
+Result<UnixTime> parse_start_time(const std::string& text) {
+  const Result<double> seconds = parse_number(text, 0.0, 1e10);
+  SLOTKV_RETURN_IF_ERROR(seconds);
+  return make_unix_time(std::llround(*seconds * 1000));
+}
+
+// Parses "name=weight,...". Kinds that are not named keep their default weights.
+Result<OperationMix> parse_mix(const std::string& text) {
+  OperationMix mix = WorkloadConfig().mix;
+  for (const std::string& item : CLI::detail::split(text, ',')) {
+    const size_t separator = item.find('=');
+    const auto* name = std::ranges::find(kMixNames, item.substr(0, separator));
+    if (name == kMixNames.end() || separator == std::string::npos) {
+      return make_error("'{}' is not NAME=WEIGHT with a name listed by --help",
+                        sanitize_text(item));
+    }
+    const Result<double> weight = parse_number(item.substr(separator + 1), 0.0, 1e9);
+    SLOTKV_RETURN_IF_ERROR(weight);
+    mix[name - kMixNames.begin()] = *weight;
+  }
+  if (std::ranges::max(mix) == 0) {
+    return Error{"all weights are 0"};
+  }
+  return mix;
+}
+
+std::string format_mix(const OperationMix& mix) {
+  std::string text;
+  for (size_t index = 0; index < mix.size(); ++index) {
+    text += format_text("{}{}={}", index % 4 == 0 ? "\n" : ", ", kMixNames[index], mix[index]);
+  }
+  return text;
+}
+
+void add_cluster_options(CLI::App& command, OnsaleConfig& config) {
+  OptionGroup group(command, "Cluster");
+  group
+      .add_parsed("--seed", "HOST:PORT,...", config.seeds, parse_seeds, "Any nodes of the cluster")
+      ->required();
+  group.add_parsed("--password-file", "FILE", config.client.password, read_secret_file,
+                   "File with the password for AUTH");
+  group.add_choice(
+      "--peer", config.workload.server_kind,
+      {{"valkey", ServerKind::kValkey}, {"redis", ServerKind::kRedis}},
+      "Run against Valkey 9 or Redis 8.4 and later;\na checkout is a same-slot script");
+  group.add_choice(
+      "--wait", config.client.wait_mode,
+      {{"none", WaitMode::kNone},
+       {"replica", WaitMode::kReplica},
+       {"aof", WaitMode::kAppendOnlyFile}},
+      "End each batch of writes with WAIT or WAITAOF\n(default: replica with --peer, else none)");
+}
+
+void add_load_options(CLI::App& command, OnsaleConfig& config) {
+  OptionGroup group(command, "Load");
+  LoadConfig& load = config.load;
+  group.add_number(
+      "--rate", load.operations_per_second, 0, 1e9,
+      "Open loop: mean operations/s of all processes.\n0 runs a closed loop at full speed");
+  group.add_duration("--duration", load.duration, 1s, 0s, "Length of the measurement");
+  group.add_duration("--warmup", load.warmup, 1s, 0s, "Checked but unmeasured load before it");
+  group.add_number("--burst-factor", load.burst_factor, 1, 1000,
+                   "Rate during 100 ms of each second, relative to the rest");
+  group.add_number("--threads", config.workload.thread_count, 1, 1024, "Generator threads");
+  group.add_number("--concurrency", load.concurrency, 1, size_t{1} << 24,
+                   "Most operations in progress per thread (default in a\n"
+                   "closed loop: 64 per multiplexed, 1 per pooled connection)");
+  group.add_duration("--interval-ms", load.report_interval, 1ms, 10ms,
+                     "Resolution of the progress lines and the timeline");
+  group.add_flag("--quiet", config.is_quiet, "Print no progress");
+}
+
+void add_client_options(CLI::App& command, OnsaleConfig& config) {
+  OptionGroup group(command, "Client");
+  ClientConfig& client = config.client;
+  group.add_choice(
+      "--profile", config.profile,
+      {{"multiplexed", ClientProfile::kMultiplexed}, {"pooled", ClientProfile::kPooled}},
+      "Few pipelined connections (default), or hundreds\nwith one request each");
+  group.add_number("--connections", client.connections_per_node, 1, 30'000,
+                   "Per node and thread (default: 1 if multiplexed;\n"
+                   "256 per node over all threads if pooled)");
+  group.add_duration("--batch-interval-us", client.tick_interval, 1us, 10us,
+                     "Open loop: how often due operations are sent\n"
+                     "(default: 500 if multiplexed, 100 if pooled)");
+  group.add_duration("--suspect-timeout-ms", client.suspect_timeout, 1ms, 1ms,
+                     "Silence before the client probes for a new primary");
+  group.add_duration("--reply-timeout-ms", client.reply_timeout, 1ms, 1ms,
+                     "Silence before the client closes a connection");
+  group.add_duration("--operation-timeout-ms", client.operation_timeout, 1ms, 1ms,
+                     "How long an operation is retried");
+}
+
+void add_workload_options(CLI::App& command, OnsaleConfig& config) {
+  OptionGroup group(command, "Workload");
+  WorkloadConfig& workload = config.workload;
+  group.add_number("--random-seed", workload.random_seed, 0, UINT64_MAX, "Seed of the traffic");
+  group.add_parsed("--mix", "NAME=WEIGHT,...", workload.mix, parse_mix,
+                   "Changes some of these weights:" + format_mix(workload.mix));
+  group.add_parsed("--slots", "RANGES", workload.slots, parse_slot_set,
+                   "Slots that get traffic, such as 0-299,512 (default: all)");
+  group.add_flag("--same-slot", workload.is_same_slot,
+                 "Keep each transaction in one slot, as --peer does");
+  group.add_number("--keys", workload.catalog_key_count, 1, UINT32_MAX,
+                   "Preloaded keys (default: 500000 per shard)");
+  group.add_flag("--skip-preload", config.skips_preload,
+                 "Use the keys of an earlier run with the same --keys,\n"
+                 "--slots, --process-count and value sizes");
+  group.add_number("--carts", workload.cart_count, 1, 100'000'000, "Carts per thread");
+  group.add_number("--min-value-bytes", workload.min_value_bytes, kNumberDigits, kMaxValueBytes,
+                   "Lower end of the log-uniform value sizes");
+  group.add_number("--max-value-bytes", workload.max_value_bytes, kNumberDigits, kMaxValueBytes,
+                   "Upper end of the value sizes");
+  group.add_number("--zipf", workload.zipf_exponent, 0, 5, "Skew over slots; 0 is uniform");
+  group.add_duration("--hot-spot-period-ms", workload.hot_spot_period, 1ms, 1ms,
+                     "How often other slots become the busiest");
+  group.add_share("--replica-read-share", workload.replica_read_share, "Reads sent to replicas");
+  group.add_share("--replica-write-share", workload.replica_write_share,
+                  "Writes sent to a replica first, which must redirect");
+  group.add_share("--scan-share", workload.scan_share, "Checkouts with RANDOMKEY or SCAN");
+}
+
+void add_hold_options(CLI::App& command, WorkloadConfig& workload) {
+  OptionGroup group(command, "Holds");
+  group.add_share("--contention-share", workload.contention_share,
+                  "Buyers who compete for a seat with all other threads");
+  group.add_duration("--hold-ms", workload.hold_lifetime, 1ms, 1ms, "Lifetime of a hold");
+  group.add_share("--short-hold-share", workload.short_hold_share, "Buyers with short holds");
+  group.add_duration("--short-hold-ms", workload.short_hold_lifetime, 1ms, 1ms,
+                     "Lifetime of a short hold");
+  group.add_duration("--renewal-margin-ms", workload.renewal_margin, 1ms, 0ms,
+                     "Renew a short hold at most this long before its deadline");
+  group.add_duration(
+      "--expiry-tolerance-ms", workload.expiry_tolerance, 1ms, 2ms,
+      "Allowed drift between shard time and this machine's\nclock over the lifetime of a hold");
+}
+
+void add_transfer_options(CLI::App& command, TransferConfig& transfers) {
+  OptionGroup group(command, "Migration and import (totals of all processes)");
+  group.add_number("--migrate-slots", transfers.moving_slot_count, 0, kSlotCount,
+                   "Slots that migrate back and forth between shards");
+  group.add_duration("--migration-pause-ms", transfers.migration_pause, 1ms, 0ms,
+                     "Pause between two moves without an import");
+  group.add_parsed("--import-bytes", "SIZE", transfers.import_bytes, parse_byte_size,
+                   "Data to import into the moving slots, such as 40gb");
+  group.add_parsed(
+      "--import-job-bytes", "SIZE", transfers.import_job_bytes, parse_byte_size,
+      "Size of a job (default: one second of data, at most\na quarter of the import budget)");
+  group.add_number("--import-value-bytes", transfers.import_value_bytes, kNumberDigits,
+                   kMaxValueBytes, "Size of an imported value");
+  group.add_number("--import-connections", transfers.import_connection_count, 1, 100'000,
+                   "Source connections (default: 17 per shard)");
+  group.add_share("--import-flap-share", transfers.import_flap_share,
+                  "Batches during which the source drops its connection");
+  group.add_share("--import-abort-share", transfers.import_abort_share,
+                  "Jobs that end with IMPORT ABORT");
+  group.add_share("--import-abandon-share", transfers.import_abandon_share,
+                  "Jobs whose sources leave, so that the lease expires");
+}
+
+void add_process_options(CLI::App& command, OnsaleConfig& config) {
+  OptionGroup group(command, "Several generator processes");
+  group.add_number("--process-count", config.workload.process_count, 1, KeyScope::kShared,
+                   "Processes in the run, all with the same options");
+  group.add_number("--process-index", config.workload.process_index, 0, KeyScope::kShared,
+                   "This process; process 0 measures server CPU time");
+  group.add_parsed("--start-at", "UNIX_SECONDS", config.start_time, parse_start_time,
+                   "Common start of the warm-up, after every preload");
+}
+
+Status validate_config(const OnsaleConfig& config) {
+  const WorkloadConfig& workload = config.workload;
+  if (workload.slots.is_empty()) {
+    return Error{"--slots names no slot"};
+  }
+  if (workload.min_value_bytes > workload.max_value_bytes) {
+    return make_error("--min-value-bytes {} exceeds --max-value-bytes {}", workload.min_value_bytes,
+                      workload.max_value_bytes);
+  }
+  if (workload.process_index >= workload.process_count) {
+    return make_error("--process-index {} is not below --process-count {}", workload.process_index,
+                      workload.process_count);
+  }
+  if (workload.process_count * workload.thread_count > KeyScope::kShared) {
+    return make_error("--process-count times --threads exceeds {}", KeyScope::kShared);
+  }
+  if (workload.process_count > 1 && !config.start_time) {
+    return Error{"--process-count needs --start-at"};
+  }
+  if (workload.server_kind != ServerKind::kSlotkv && config.transfers.import_bytes > 0) {
+    return Error{"--import-bytes cannot be used with --peer: only slotkv has IMPORT"};
+  }
+  if (workload.server_kind == ServerKind::kRedis && config.transfers.moving_slot_count > 0) {
+    return Error{"--migrate-slots cannot be used with --peer redis, which lacks MIGRATESLOTS"};
+  }
+  return {};
+}
+
+void apply_peer_settings(const CLI::App& command, OnsaleConfig& config) {
+  if (config.workload.server_kind != ServerKind::kSlotkv) {
+    config.workload.is_same_slot = true;
+    config.client.script = kCheckoutScript;
+    if (command.count("--wait") == 0) {
+      config.client.wait_mode = WaitMode::kReplica;
+    }
+  }
+}
+
+}  // namespace
+
+Result<CommandLine> parse_command_line(std::vector<std::string> arguments) {
+  CommandLine command_line;
+  OnsaleConfig config;
+  CLI::App program("Load generator for slotkv that checks every answer", "slotkv-bench");
+  program.require_subcommand(1);
+  program.get_formatter()->column_width(38);
+  program.option_defaults()->take_last();
+  program.footer("Exit status: 0 passed, 1 a violation or an incomplete audit, 2 could not run.");
+
+  CLI::App& onsale = *program.add_subcommand(
+      "onsale", "Run a ticket on-sale: seat holds, carts, counters and checkout transactions");
+  add_cluster_options(onsale, config);
+  add_load_options(onsale, config);
+  add_client_options(onsale, config);
+  add_workload_options(onsale, config);
+  add_hold_options(onsale, config.workload);
+  add_transfer_options(onsale, config.transfers);
+  add_process_options(onsale, config);
+
+  CLI::App& merge =
+      *program.add_subcommand("merge", "Combine the JSON reports of the processes of one run");
+  merge.add_option("reports", command_line.merge_paths, "Files written by onsale --json")
+      ->required()
+      ->take_all();
+  for (CLI::App* command : {&onsale, &merge}) {
+    command->add_flag("--json", command_line.prints_json, "Print the report as JSON");
+  }
+
+  try {
+    std::ranges::reverse(arguments);  // CLI11 consumes the vector from its end.
+    program.parse(arguments);
+  } catch (const CLI::CallForHelp&) {
+    return CommandLine{.help_text = program.help()};
+  } catch (const CLI::ParseError& error) {
+    return make_error("{} (see --help)", error.what());
+  }
+  if (onsale.parsed()) {
+    SLOTKV_RETURN_IF_ERROR(validate_config(config));
+    apply_peer_settings(onsale, config);
+    command_line.onsale = std::move(config);
+  }
+  return command_line;
+}
+
+}  // namespace slotkv::bench

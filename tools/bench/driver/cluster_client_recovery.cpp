@@ -1,0 +1,207 @@
+#include <algorithm>
+
+#include "bench/driver/cluster_client.h"
+
+namespace slotkv::bench {
+namespace {
+
+constexpr uint32_t kMaxImmediateRetries = 3;
+constexpr Duration kRetryInterval = 2ms;
+constexpr Duration kHealthCheckInterval = 10ms;
+constexpr Duration kSuspicionDuration = 100ms;
+constexpr Duration kMinProbeInterval = 2ms;
+constexpr Duration kMaxProbeInterval = 100ms;
+// Probing adds at most 1/kProbeBackoffDivisor to a long outage.
+constexpr int kProbeBackoffDivisor = 32;
+
+bool is_unavailable_error(std::string_view code) {
+  return code == "CLUSTERDOWN" || code == "LOADING" || code == "MASTERDOWN" || code == "READONLY";
+}
+
+}  // namespace
+
+// Returns whether `error` concerns routing or availability, and not the operation itself.
+bool ClusterClient::handle_routing_error(Operation& operation, std::string_view error,
+                                         NodeIndex node) {
+  const std::string_view code = client::get_error_code(error);
+  if (code == "UNKNOWN") {
+    operation.may_have_applied |= operation.is_write();
+    return true;
+  }
+  const std::optional<client::Redirect> redirect = client::parse_redirect(error);
+  if (redirect) {
+    ++statistics_[Metric::kRedirects];
+    // ASK means that the handoff has not ended. The source reports its end with MOVED.
+    if (redirect->kind == client::Redirect::Kind::kAsk) {
+      return true;
+    }
+    follow_redirect(*redirect);
+    if (routing_.get_slot_shard(redirect->slot) != routing_.get_node_shard(node)) {
+      // The replicas of either shard may not have applied the handoff yet.
+      operation.route = Route::kPrimary;
+      return true;
+    }
+  } else if (is_unavailable_error(code)) {
+    suspect_node(node);
+  } else {
+    return code == "TRYAGAIN";
+  }
+  if (std::exchange(operation.route, Route::kPrimary) == Route::kReplica) {
+    ++statistics_[operation.is_write() ? Metric::kReplicaWritesRefused
+                                       : Metric::kReplicaReadsRefused];
+  }
+  return true;
+}
+
+void ClusterClient::follow_redirect(const client::Redirect& redirect) {
+  const NodeIndex target = routing_.apply_redirect(redirect);
+  if (routing_.is_primary(target)) {
+    return;
+  }
+  if (is_suspected(target)) {
+    start_search(routing_.get_node_shard(target));
+  } else {
+    adopt_primary(target);
+  }
+}
+
+void ClusterClient::retry_operation(Operation& operation) {
+  if (operation.may_have_applied && !operation.is_idempotent()) {
+    return abandon_operation(operation);
+  }
+  ++statistics_[Metric::kRetries];
+  if (++operation.retry_count > kMaxImmediateRetries) {
+    return delayed_retries_.push_back(operation);
+  }
+  dispatch_operation(operation);
+}
+
+void ClusterClient::abandon_operation(Operation& operation) {
+  finish_operation(operation, operation.may_have_applied ? Outcome::kUnknown : Outcome::kFailed);
+}
+
+void ClusterClient::redispatch_operations(OperationQueue& queue) {
+  OperationQueue operations;
+  operations.swap(queue);
+  operations.clear_and_dispose([this](Operation* operation) { dispatch_operation(*operation); });
+}
+
+void ClusterClient::close_connection(PipelinedConnection& connection) {
+  const NodeIndex node = connection.get_node();
+  ConnectionPool& pool = get_pool(node, connection.get_route());
+  if (!connection.has_capacity()) {
+    pool.available.push_back(connection);
+  }
+  const bool was_established = connection.has_received();
+  OperationQueue unanswered = connection.close_socket();
+  if (connection.get_route() == Route::kProbe) {
+    get_node_state(node).is_probe_active = false;
+    return;
+  }
+  statistics_[Metric::kReconnects] += was_established ? 1 : 0;
+  suspect_node(node);
+  unanswered.clear_and_dispose([this](Operation* operation) { retry_operation(*operation); });
+  redispatch_operations(pool.waiting);
+}
+
+void ClusterClient::suspect_node(NodeIndex node) {
+  get_node_state(node).suspected_until = now_ + kSuspicionDuration;
+  if (routing_.is_primary(node)) {
+    start_search(routing_.get_node_shard(node));
+  }
+}
+
+void ClusterClient::adopt_primary(NodeIndex node) {
+  statistics_[Metric::kPrimaryChanges] += routing_.is_primary(node) ? 0 : 1;
+  routing_.set_primary(node);
+  end_search(routing_.get_node_shard(node));
+}
+
+void ClusterClient::start_search(ShardIndex shard) {
+  searches_.try_emplace(shard, PrimarySearch{.started_at = now_, .next_probe_at = now_});
+}
+
+void ClusterClient::end_search(ShardIndex shard) {
+  if (auto search = searches_.extract(shard)) {
+    redispatch_operations(search.mapped().waiting);
+  }
+}
+
+void ClusterClient::send_due_probes() {
+  for (auto& [shard, search] : searches_) {
+    if (now_ < search.next_probe_at) {
+      continue;
+    }
+    // A random slot is unlikely to be one whose requests wait for a handoff.
+    const std::optional<Slot> slot =
+        routing_.find_shard_slot(shard, make_slot(random_.draw_below(kSlotCount)));
+    if (!slot) {
+      return end_search(shard);
+    }
+    search.next_probe_at = now_ + std::clamp((now_ - search.started_at) / kProbeBackoffDivisor,
+                                             kMinProbeInterval, kMaxProbeInterval);
+    for (const NodeIndex member : routing_.get_members(shard)) {
+      NodeState& node = get_node_state(member);
+      if (!std::exchange(node.is_probe_active, true)) {
+        node.probe.route = Route::kProbe;
+        node.probe.slot = *slot;
+        enqueue_operation(node.probe, member);
+      }
+    }
+  }
+}
+
+void ClusterClient::handle_probe_reply(client::ReplyView reply, NodeIndex node) {
+  get_node_state(node).is_probe_active = false;
+  if (reply.get_type() == client::ReplyType::kInteger) {
+    return adopt_primary(node);
+  }
+  const std::optional<client::Redirect> redirect = client::parse_redirect(reply.get_text());
+  if (redirect && redirect->kind == client::Redirect::Kind::kMoved) {
+    follow_redirect(*redirect);
+  }
+}
+
+void ClusterClient::run_timers(MonotonicTime polled_at) {
+  if (now_ >= next_retry_at_) {
+    next_retry_at_ = now_ + kRetryInterval;
+    redispatch_operations(delayed_retries_);
+  }
+  if (now_ >= next_health_check_at_) {
+    next_health_check_at_ = now_ + kHealthCheckInterval;
+    if (auto map = topology_.get_map(); map != applied_map_) {
+      routing_.apply_map(*map);
+      applied_map_ = std::move(map);
+    }
+    check_silent_connections(polled_at);
+    for (auto& [shard, search] : searches_) {
+      if (!search.waiting.empty() && now_ > search.waiting.front().deadline) {
+        redispatch_operations(search.waiting);
+      }
+    }
+  }
+  send_due_probes();
+}
+
+void ClusterClient::check_silent_connections(MonotonicTime polled_at) {
+  // Closing a connection reroutes its operations, which may append to `connections_`.
+  for (size_t index = 0, count = connections_.size(); index < count; ++index) {
+    PipelinedConnection& connection = connections_[index];
+    const Duration silence = connection.measure_silence(polled_at);
+    if (silence > config_.reply_timeout) {
+      close_connection(connection);
+    } else if (silence > config_.suspect_timeout && connection.get_route() != Route::kProbe) {
+      const NodeIndex node = connection.get_node();
+      const bool has_same_role = connection.get_route() == Route::kPrimary
+                                     ? routing_.is_primary(node)
+                                     : routing_.is_member(node);
+      if (has_same_role) {
+        suspect_node(node);
+      } else {
+        close_connection(connection);
+      }
+    }
+  }
+}
+
+}  // namespace slotkv::bench

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "client/connection.h"
+#include "client/slot_map.h"
+#include "util/random.h"
+
+namespace slotkv::bench {
+
+// Keeps one slot map current for a whole process, on a background thread. It sends CLUSTER SLOTS
+// once a second, and at most ten times a second however many threads ask. Thread-safe.
+class TopologyWatcher {
+ public:
+  TopologyWatcher(client::SlotMap initial_map, client::ConnectionOptions options,
+                  uint64_t random_seed);
+
+  // Returns the same pointer for as long as the map is unchanged.
+  std::shared_ptr<const client::SlotMap> get_map() const;
+  void request_refresh();
+
+ private:
+  void run_refresh_loop(const std::stop_token& stop_token);
+  void refresh_map();
+  void add_endpoints(const client::SlotMap& map);
+
+  // Used by the background thread only.
+  client::ConnectionOptions options_;
+  Random random_;
+  std::vector<Endpoint> endpoints_;  // Every node that any map has listed, sorted.
+  std::optional<client::Connection> connection_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any condition_;
+  std::shared_ptr<const client::SlotMap> map_;
+  bool is_refresh_requested_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace slotkv::bench

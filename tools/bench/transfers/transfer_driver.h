@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "bench/transfers/import_job.h"
+#include "bench/transfers/transfer_plan.h"
+
+namespace slotkv::bench {
+
+// Moves one slot range back and forth until the run ends. While import data remains, each move has
+// an import job on its target, which begins before the migration starts and commits afterwards.
+class TransferDriver {
+ public:
+  TransferDriver(const OnsaleConfig& config, const RunSchedule& schedule, TopologyWatcher& topology,
+                 const TransferRange& range);
+
+  // Blocks until the run has ended and the last transfer has finished.
+  void run_transfers();
+
+  const Statistics& get_statistics() const { return context_.statistics; }
+  // The jobs whose outcome is known.
+  const std::vector<ImportedKeys>& get_import_jobs() const { return import_jobs_; }
+
+ private:
+  bool is_migrating() const { return range_.home_anchor != range_.away_anchor; }
+  PrimaryConnection& get_source() { return shards_[source_index_]; }
+  PrimaryConnection& get_target() { return shards_[1 - source_index_]; }
+
+  uint64_t count_remaining_bytes() const;
+  void record_error(const Error& error);
+
+  Status run_cycle();
+  Status check_ownership(PrimaryConnection& shard) const;
+  Status find_source();
+  void request_migration();
+  Status finish_migration();
+
+  Status run_import();
+  Status stream_keys(ImportJob& job, uint64_t key_count);
+  Result<uint64_t> compute_job_key_count();
+  void finish_import(ImportJob& job, bool is_abandoned);
+  void check_visibility(const ImportedKeys& keys);
+
+  TransferContext context_;
+  TransferRange range_;
+  std::array<PrimaryConnection, 2> shards_;
+  size_t source_index_ = 0;
+  MonotonicTime migration_restart_at_;
+  std::string last_migration_reply_;
+  double import_bytes_per_second_;
+  uint32_t offered_key_count_ = 0;
+  std::vector<ImportedKeys> import_jobs_;
+};
+
+}  // namespace slotkv::bench

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <boost/random/discrete_distribution.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "bench/config.h"
+#include "util/random.h"
+
+namespace slotkv::bench {
+
+// A section is a block of seats with one hash tag. There is one for each slot of the workload.
+using SectionIndex = uint16_t;
+
+// Draws sections from a Zipf distribution whose ranking changes periodically. Equal configurations
+// give equal rankings, so all workers agree on the hot spots.
+class SectionSampler {
+ public:
+  explicit SectionSampler(const WorkloadConfig& config);
+
+  size_t count_sections() const { return slots_.size(); }
+  // Slots ascend with the section index.
+  Slot get_slot(SectionIndex section) const { return slots_[section]; }
+
+  void set_elapsed_time(Duration elapsed);
+  SectionIndex draw_section(Random& random) const { return get_ranked_section(ranks_(random)); }
+  // Rank 0 is the busiest section. Requires rank < count_sections().
+  SectionIndex get_ranked_section(size_t rank) const {
+    const size_t index = rank + rank_offset_;
+    return ranking_[index < ranking_.size() ? index : index - ranking_.size()];
+  }
+
+ private:
+  std::vector<Slot> slots_;
+  std::vector<SectionIndex> ranking_;
+  boost::random::discrete_distribution<uint32_t, float> ranks_;
+  Duration hot_spot_period_;
+  size_t rank_offset_ = 0;
+};
+
+// Permutes [0, count), so that a sequential pass over keys loads all shards at once.
+inline size_t scatter_index(size_t index, size_t count) {
+  constexpr __uint128_t kPrime = 1'000'000'000'039;  // Larger than any `count`.
+  return static_cast<size_t>(index * kPrime % count);
+}
+
+// Poisson arrivals. For a tenth of each second the rate is `burst_factor` times that of the rest.
+class ArrivalSchedule {
+ public:
+  ArrivalSchedule(double mean_rate, double burst_factor, uint64_t random_seed);
+
+  // Returns the time of the next arrival, relative to the start of the schedule.
+  Duration get_next_arrival() const { return Duration(static_cast<int64_t>(next_arrival_us_)); }
+  void advance_arrival();
+
+ private:
+  Random random_;
+  double base_gap_us_;
+  double burst_gap_us_;
+  double next_arrival_us_ = 0;
+};
+
+}  // namespace slotkv::bench
