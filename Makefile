@@ -17,7 +17,7 @@ build-tests: packages-build packages-test build/release/build.ninja
 	cmake --build build/release -j $(JOBS)
 
 run: build ## Serve a short checked on-sale on a local cluster
-	scripts/run_onsale.sh
+	python3 -m scripts.run_demo $(RUN_FLAGS)
 
 test: build-tests ## Run the unit, simulation, integration, client and short fault tests
 	scripts/create_environments.sh valkey redis
@@ -38,7 +38,7 @@ faults: build-tests ## Run every fault scenario at full size under checked load
 
 bench: build ## Compare with Valkey and Redis (needs micromamba)
 	scripts/create_environments.sh valkey redis
-	scripts/run_benchmark.sh
+	python3 -m benchmarks.compare $(BENCH_FLAGS)
 
 lint: packages-build packages-lint build/release/build.ninja ## Check format, lint rules and types
 	scripts/create_environments.sh lint

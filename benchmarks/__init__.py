@@ -1,0 +1,1 @@
+"""Runs `slotkv-bench` against local clusters of slotkv, Valkey and Redis."""

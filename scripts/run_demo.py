@@ -1,0 +1,117 @@
+"""Serves a short checked on-sale on a local cluster of three shards.
+
+Meanwhile 300 slots migrate back and forth, an import streams into them, and one primary is killed
+and restarted. Unknown options go to `slotkv-bench onsale`.
+"""
+
+import argparse
+import os
+import signal
+import socket
+import subprocess
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+
+from benchmarks.clusters import (
+    BUILD_DIRECTORY,
+    HOST,
+    SLOTKV_PROGRAM_DIRECTORY,
+    BenchmarkError,
+    LocalCluster,
+    find_free_ports,
+    run_script,
+    run_slotkv_cluster,
+    wait_until,
+)
+
+SHARD_COUNT = 3
+KILL_SECOND = 4
+RESTART_SECOND = 7
+# 12,500 operations/s for each shard is the average of 1.5 million over 120 shards.
+ONSALE_FLAGS = [
+    "--rate=37500",
+    "--duration=12",
+    "--threads=1",
+    "--keys=300000",
+    "--migrate-slots=300",
+    "--import-bytes=48mb",
+]
+
+
+def print_step(text: str) -> None:
+    print(f"==> {text}", flush=True)
+
+
+def is_primary(port: int) -> bool:
+    with socket.create_connection((HOST, port), timeout=10) as connection:
+        connection.sendall(b"INFO replication\r\nQUIT\r\n")
+        return b"role:master" in connection.makefile("rb").read()
+
+
+def kill_primary(cluster: LocalCluster) -> int:
+    """Returns the port of the killed node."""
+    for port, process_id in zip(cluster.ports, cluster.process_ids, strict=True):
+        if is_primary(port):
+            os.kill(process_id, signal.SIGKILL)
+            print_step(f"Killed the primary on port {port} with SIGKILL")
+            return port
+    raise BenchmarkError("the cluster has no primary")
+
+
+def restart_node(programs: Path, node_directory: Path) -> subprocess.Popen[bytes]:
+    print_step(f"Restarting the node on port {node_directory.name}")
+    command = [programs / "slotkv-server", f"--config={node_directory / 'slotkv.conf'}"]
+    with (node_directory / "slotkv.log").open("ab") as log:
+        return subprocess.Popen(list(map(str, command)), stdout=log, stderr=log)
+
+
+def check_cluster(programs: Path, cluster: LocalCluster) -> None:
+    command = [str(programs / "slotkv"), "cluster", "check", "--seed", cluster.seed]
+    wait_until(
+        lambda: subprocess.run(command, capture_output=True).returncode == 0,
+        "'slotkv cluster check' passes",
+    )
+    print_step("The restarted node has rejoined, and 'slotkv cluster check' passes")
+
+
+def run_onsale(programs: Path, directory: Path, cluster: LocalCluster, flags: list[str]) -> None:
+    command = [str(programs / "slotkv-bench"), "onsale", "--seed", cluster.seed, *flags]
+    with ExitStack() as processes:
+        generator = subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        )
+        processes.callback(processes.enter_context(generator).kill)
+        assert generator.stdout
+        killed_port = None
+        for line in generator.stdout:
+            print(line, end="", flush=True)
+            if line.lstrip().startswith(f"{KILL_SECOND}.0 s"):
+                killed_port = kill_primary(cluster)
+            elif line.lstrip().startswith(f"{RESTART_SECOND}.0 s"):
+                server = restart_node(programs, directory / str(killed_port))
+                processes.callback(processes.enter_context(server).terminate)
+        if generator.wait() != 0:
+            raise BenchmarkError(f"slotkv-bench exited with {generator.returncode}")
+        check_cluster(programs, cluster)
+
+
+def run_demo() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("--base-port", type=int, default=7000, help="lowest port to use")
+    parser.add_argument("--program-directory", type=Path, default=SLOTKV_PROGRAM_DIRECTORY)
+    options, extra_flags = parser.parse_known_args()
+    programs = options.program_directory
+
+    ports = find_free_ports(options.base_port, SHARD_COUNT)
+    print_step(f"Starting {SHARD_COUNT} shards of 3 nodes on ports {ports[0]}-{ports[-1]}")
+    with (
+        tempfile.TemporaryDirectory(prefix="demo-", dir=BUILD_DIRECTORY) as directory,
+        run_slotkv_cluster(programs, Path(directory), ports) as cluster,
+    ):
+        run_onsale(programs, Path(directory), cluster, ONSALE_FLAGS + extra_flags)
+    print_step("Stopped the cluster and deleted its data")
+
+
+if __name__ == "__main__":
+    run_script(run_demo)
