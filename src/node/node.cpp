@@ -133,8 +133,12 @@ void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
 }
 
 void Node::handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) {
-  if (channel == PeerChannel::kReplication) {
-    parts_->log.handle_peer_disconnect(peer);
+  if (channel != PeerChannel::kReplication) {
+    return;
+  }
+  parts_->log.handle_peer_disconnect(peer);
+  if (shutdown_deadline_) {
+    stopped_peers_.insert(peer);
   }
 }
 
@@ -266,9 +270,14 @@ void Node::begin_shutdown() {
 }
 
 bool Node::is_shutdown_complete() const {
+  if (!shutdown_deadline_) {
+    return false;
+  }
   const bool has_successor = parts_->executor.get_admission_state().remote_primary != nullptr;
-  return shutdown_deadline_ && (parts_->services.now.monotonic >= *shutdown_deadline_ ||
-                                (has_successor && parts_->pipeline.is_empty()));
+  const bool is_last_member =
+      stopped_peers_.size() + 1 >= parts_->log.get_committed_membership().members.size();
+  return parts_->services.now.monotonic >= *shutdown_deadline_ || is_last_member ||
+         (has_successor && parts_->pipeline.is_empty());
 }
 
 }  // namespace slotkv

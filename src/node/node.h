@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -70,6 +71,7 @@ class Node {
   MonotonicTime next_reclaim_time_;
   bool has_background_work_ = false;
   std::optional<MonotonicTime> shutdown_deadline_;
+  std::set<Endpoint> stopped_peers_;  // Since begin_shutdown.
 };
 
 }  // namespace slotkv

@@ -55,6 +55,25 @@ TEST_F(ReplyReleaseTest, DeposedPrimaryAcknowledgesAWriteThatItsSuccessorCommits
   EXPECT_EQ(cluster.connect_to(new_primary).run_command({"GET", key}), "1");
 }
 
+TEST_F(ReplyReleaseTest, StoppingPrimaryAnswersItsWritesAndHandsOver) {
+  replica.stall_disk(20ms);
+  other_replica.stall_disk(20ms);
+  client.send_command({"INCR", key});
+  world.run_for(5ms);
+  primary.stop_process();
+  EXPECT_EQ(client.receive_text(), "1");
+  EXPECT_TRUE(world.run_until(
+      [&] { return !primary.is_running() && Cluster::find_primary(shard) != nullptr; }, 100ms));
+}
+
+TEST_F(ReplyReleaseTest, PrimaryDoesNotWaitForReplicasThatStopToo) {
+  primary.stop_process();
+  world.run_for(100us);
+  replica.stop_process();
+  other_replica.stop_process();
+  EXPECT_TRUE(world.run_until([&] { return !primary.is_running(); }, 300ms));
+}
+
 class ReplicaBarrierTest : public ShardTest {
  protected:
   void SetUp() override {
