@@ -5,7 +5,7 @@
 #include <set>
 #include <tuple>
 
-#include "unit/wal/test_disk.h"
+#include "support/test_disk.h"
 
 namespace slotkv {
 namespace {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "unit/wal/test_disk.h"
+#include "support/test_disk.h"
 #include "util/log.h"
 
 namespace slotkv {

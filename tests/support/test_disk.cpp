@@ -1,4 +1,4 @@
-#include "unit/wal/test_disk.h"
+#include "support/test_disk.h"
 
 namespace slotkv {
 

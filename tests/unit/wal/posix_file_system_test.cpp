@@ -1,0 +1,93 @@
+#include "wal/posix_file_system.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "support/temporary_directory.h"
+#include "util/byte_size.h"
+#include "util/random.h"
+#include "wal/marker_store.h"
+
+namespace slotkv {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(PosixFileSystemTest, CreatesDirectoryAndLocksItUntilClosed) {
+  const TemporaryDirectory parent;
+  const std::string path = parent.get_path() + "/nested/data/";
+  {
+    const auto file_system = open_posix_file_system(path);
+    ASSERT_TRUE(file_system);
+    EXPECT_EQ(open_posix_file_system(path).get_error().message,
+              "data directory " + path + " is locked by another process");
+  }
+  EXPECT_TRUE(open_posix_file_system(path));
+}
+
+TEST(PosixFileSystemTest, MovesFileToNewSubdirectory) {
+  const TemporaryDirectory directory;
+  directory.write_file("file", "contents");
+  const std::unique_ptr<FileSystem> file_system = *open_posix_file_system(directory.get_path());
+  ASSERT_TRUE(file_system->move_to_subdirectory("file", "saved"));
+  EXPECT_THAT(*file_system->list_names(), ElementsAre("saved"));
+  EXPECT_EQ(std::filesystem::file_size(directory.get_path() + "/saved/file"), 8);
+}
+
+class PosixWriteTest : public testing::TestWithParam<bool> {};
+
+TEST_P(PosixWriteTest, KeepsBytesBeforeUnalignedAppendsAndRewrites) {
+  constexpr uint64_t kSeed = 1;
+  constexpr auto kSizes = std::to_array<size_t>({0, 1, 4095, 4096, 4097, 512 * kKiB});
+  Random random(kSeed);
+  const TemporaryDirectory directory;
+  const std::unique_ptr<FileSystem> file_system = *open_posix_file_system(directory.get_path());
+  const std::unique_ptr<File> file =
+      *file_system->open_file("file", {.should_create = true, .is_direct = GetParam()});
+
+  std::string expected;
+  for (char step = 1; step < 40; ++step) {
+    if (random.draw_boolean(0.3)) {
+      expected.resize(random.draw_below(expected.size()));
+    }
+    const size_t offset = expected.size();
+    const std::string large_part(kSizes[random.draw_below(kSizes.size())], step);
+    std::vector<std::string_view> parts(step % 5 == 0 ? 2000 : 0, "abc");  // More than IOV_MAX.
+    parts.emplace_back(large_part);
+    for (const std::string_view part : parts) {
+      expected += part;
+    }
+    ASSERT_TRUE(file->write_parts_at(offset, parts));
+    ByteBuffer contents;
+    ASSERT_TRUE(read_durable_file(*file_system, "file", contents));
+    ASSERT_TRUE(contents.get_view().starts_with(expected)) << "seed=" << kSeed << " step=" << +step;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(BufferedAndDirect, PosixWriteTest, testing::Bool());
+
+TEST(MarkerFileTest, SurvivesReopeningUnderAnotherPathOfSameDirectory) {
+  const TemporaryDirectory markers;
+  const TemporaryDirectory data;
+  const auto open_store = [&](const std::string& data_path) {
+    return *open_marker_file(markers.get_path(), data_path);
+  };
+  EXPECT_EQ(*open_store(data.get_path())->read_marker(), std::nullopt);
+  ASSERT_TRUE(open_store(data.get_path())->write_marker({1, 2, 3}));
+  EXPECT_EQ(*open_store(data.get_path() + "/./")->read_marker(), (Marker{1, 2, 3}));
+  EXPECT_EQ(*open_store(markers.get_path())->read_marker(), std::nullopt);
+  ASSERT_TRUE(open_store(data.get_path())->remove_marker());
+  EXPECT_TRUE(std::filesystem::is_empty(markers.get_path()));
+}
+
+TEST(MarkerFileTest, IgnoresMarkerOfAnotherBoot) {
+  const TemporaryDirectory markers;
+  const std::string& path = markers.get_path();
+  ASSERT_TRUE((*open_marker_file(path, path))->write_marker({1, 2, 3}));
+  markers.write_file(std::filesystem::directory_iterator(path)->path().filename(),
+                     std::string(32, 'x'));
+  EXPECT_EQ(*(*open_marker_file(path, path))->read_marker(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace slotkv
