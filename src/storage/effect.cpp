@@ -37,6 +37,7 @@ constexpr auto kFieldsByKind = std::to_array<uint16_t>({
     kKey | kName | kType,            // kDeleteElement
     kKey | kName | kType | kIndex,   // kInsertListItem
     kKey | kType | kIndex | kCount,  // kEraseListItems
+    kKey | kName | kType,            // kRenameKey
     kSlot | kStatus,                 // kSetSlotStatus
     kSlot | kPolicy,                 // kPublishStagedSlot
     kSlot,                           // kDropStagedSlot
@@ -118,6 +119,8 @@ bool is_well_formed(const Effect& effect) {
     case EffectKind::kInsertListItem:
     case EffectKind::kEraseListItems:
       return effect.type == ValueType::kList;
+    case EffectKind::kRenameKey:
+      return effect.name.size() <= kMaxKeyBytes && effect.name != effect.key;
     case EffectKind::kPublishStagedSlot:
     case EffectKind::kDropStagedSlot:
     case EffectKind::kDropStaging:

@@ -25,15 +25,16 @@ enum class EffectKind : uint8_t {
   kDeleteElement = 7,
   kInsertListItem = 8,
   kEraseListItems = 9,
+  kRenameKey = 10,  // Also writes the key `name`.
   // Structural effects.
-  kSetSlotStatus = 10,
-  kPublishStagedSlot = 11,
-  kDropStagedSlot = 12,
-  kDropStaging = 13,
-  kDropSlotTables = 14,
-  kDeleteAllKeys = 15,
-  kSetRecord = 16,
-  kDeleteRecord = 17,
+  kSetSlotStatus = 11,
+  kPublishStagedSlot = 12,
+  kDropStagedSlot = 13,
+  kDropStaging = 14,
+  kDropSlotTables = 15,
+  kDeleteAllKeys = 16,
+  kSetRecord = 17,
+  kDeleteRecord = 18,
 };
 
 // A decoded effect. Each kind uses a few of the fields. Does not own its bytes.
@@ -44,18 +45,30 @@ struct Effect {
   Slot slot;
   StagingId staging_id;
   std::string_view key;
-  std::string_view name;  // Of an element or control record, or a list item.
+  std::string_view name;  // An element or record name, a list item, or a destination key.
   std::string_view value;
   uint64_t index = 0;  // Into a string or list.
   uint64_t count = 0;
   UnixTime time = kNoDeadline;  // A key's deadline, or the instant of a publication.
   SlotStatus status;
 
-  bool has_key() const { return kind <= EffectKind::kEraseListItems; }
+  bool has_key() const { return kind <= EffectKind::kRenameKey; }
   std::optional<SlotKey> make_key(const KeyHasher& hasher) const {
     return has_key() ? std::optional(hasher.make_key(key)) : std::nullopt;
   }
 };
+
+// Returns the effect that recreates the inline `entry` as `key` of `staging_id`.
+inline Effect make_inline_entry_effect(const Entry& entry, std::string_view key,
+                                       StagingId staging_id) {
+  const bool is_string = entry.get_type() == ValueType::kString;
+  return {.kind = is_string ? EffectKind::kSetString : EffectKind::kSetCollection,
+          .type = entry.get_type(),
+          .staging_id = staging_id,
+          .key = key,
+          .value = entry.get_payload(),
+          .time = entry.get_deadline()};
+}
 
 void encode_effect(const Effect& effect, ByteBuffer& output);
 

@@ -59,6 +59,11 @@ Entry* Entry::create_large(StorageContext& context, ValueType type, std::string_
                       {payload.data(), payload.size()}, deadline);
 }
 
+Entry* Entry::create_alias(StorageContext& context, std::string_view key, const Entry& source) {
+  return create_entry(context, source.get_flags() % (1U << kKeySizeShift), key,
+                      source.get_payload(), source.get_deadline());
+}
+
 void Entry::destroy_entry(StorageContext& context, Entry* entry) {
   if (entry->is_large()) [[unlikely]] {
     if (entry->get_type() == ValueType::kString) {

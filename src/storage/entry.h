@@ -64,6 +64,8 @@ class Entry {
   // The value starts empty.
   static Entry* create_large(StorageContext& context, ValueType type, std::string_view key,
                              UnixTime deadline);
+  // Shares the value of the large `source`, until one of the two gives up its ownership.
+  static Entry* create_alias(StorageContext& context, std::string_view key, const Entry& source);
   // A large collection must have been drained.
   static void destroy_entry(StorageContext& context, Entry* entry);
 
@@ -80,6 +82,10 @@ class Entry {
     return *get_large_value<LargeCollection>();
   }
   void overwrite_deadline(UnixTime deadline);
+  // An entry without ownership may only be destroyed, which keeps the value, or regain it.
+  void set_value_ownership(bool is_owner) {
+    store_fixed(header_.data(), is_owner ? get_flags() | kLargeFlag : get_flags() & ~kLargeFlag);
+  }
 
  private:
   static constexpr uint32_t kTypeMask = 7;

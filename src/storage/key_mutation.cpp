@@ -11,6 +11,21 @@ using enum MutationOutcome;
 // A range write copies a string of up to this size, and converts a longer one to a LargeString.
 constexpr size_t kMaxCopiedStringBytes = 512;
 
+struct EntryLocation {
+  TableId id;
+  uint64_t hash;
+  Entry* entry;
+};
+
+// Unlinks `source` and links `target`, which shares its large value.
+void transfer_value_ownership(TableStore& tables, const EntryLocation& source,
+                              const EntryLocation& target) {
+  tables.exchange_entry(source.id, source.entry->get_key(), source.hash, nullptr);
+  source.entry->set_value_ownership(false);
+  target.entry->set_value_ownership(true);
+  tables.exchange_entry(target.id, target.entry->get_key(), target.hash, target.entry);
+}
+
 // Applies one effect to one key. An inline entry is replaced by a modified copy. A large entry is
 // modified in place, and never becomes inline again.
 class KeyMutation {
@@ -63,8 +78,10 @@ class KeyMutation {
         return delete_element();
       case EffectKind::kInsertListItem:
         return insert_list_item();
-      default:
+      case EffectKind::kEraseListItems:
         return erase_list_items();
+      default:
+        return rename_key();
     }
   }
 
@@ -279,6 +296,36 @@ class KeyMutation {
         }
       };
     });
+  }
+
+  MutationOutcome rename_key() {
+    const SlotKey destination = state_.context.hasher.make_key(effect_.name);
+    Effect write = make_inline_entry_effect(*entry_, effect_.name, effect_.staging_id);
+    if (is_large()) {
+      write.kind = EffectKind::kDeleteKey;
+    }
+    if (apply_key_effect(state_, write, destination) == kInapplicable) {
+      return kInapplicable;
+    }
+    return is_large() ? move_large_value(destination) : replace_entry(nullptr);
+  }
+
+  // Takes constant time. `destination` must be absent.
+  MutationOutcome move_large_value(const SlotKey& destination) {
+    const EntryLocation from{get_table_id(), key_.get_hash(), entry_};
+    const EntryLocation to{{destination.get_slot(), effect_.staging_id},
+                           destination.get_hash(),
+                           Entry::create_alias(state_.context, effect_.name, *entry_)};
+    transfer_value_ownership(state_.tables, from, to);
+    state_.undo_log.record_action([&state = state_, from, to] {
+      transfer_value_ownership(state.tables, to, from);
+      state.undo_log.discard_object(to.id.staging_id, to.entry);
+    });
+    state_.undo_log.retire_object(effect_.staging_id, entry_);
+    if (!effect_.staging_id) {
+      state_.watches.signal_key(destination);
+    }
+    return kApplied;
   }
 
   KeyspaceState& state_;

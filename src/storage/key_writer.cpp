@@ -59,6 +59,16 @@ void KeyWriter::copy_key(const SlotKey& source, const SlotKey& destination) {
   }
 }
 
+void KeyWriter::rename_key(const SlotKey& source, const SlotKey& destination) {
+  const Entry* entry = find_key(source);
+  SLOTKV_CHECK(entry != nullptr);
+  SLOTKV_CHECK(get_staging_id() ||
+               keyspace_.get_slot_status(destination.get_slot()).state == SlotState::kStable);
+  execute_effect(
+      source,
+      {.kind = EffectKind::kRenameKey, .type = entry->get_type(), .name = destination.get_name()});
+}
+
 bool KeyWriter::set_element(const SlotKey& key, ValueType type, CollectionElement element) {
   delete_expired_key(key);
   return execute_effect(key, {.kind = EffectKind::kSetElement,

@@ -30,6 +30,8 @@ class KeyWriter : public KeyReader {
   void set_deadline(const SlotKey& key, UnixTime deadline);
   // Replaces `destination` with the value and deadline of the live, distinct key `source`.
   void copy_key(const SlotKey& source, const SlotKey& destination);
+  // Equals copy_key followed by deleting `source`, but takes constant time for a large value.
+  void rename_key(const SlotKey& source, const SlotKey& destination);
 
   // The key must be a live hash, or not live, which creates a hash. Returns whether the field is
   // new.

@@ -95,9 +95,11 @@ Status Keyspace::stage_effect(const SlotSet& slots, const Effect& effect,
   if (!key) {
     return make_error("effect of kind {} cannot be staged", static_cast<int>(effect.kind));
   }
-  if (!slots.contains(key->get_slot())) {
-    return make_error("key '{}' is in slot {}, outside the staged slots", sanitize_text(effect.key),
-                      key->get_slot().value);
+  const Slot written_slot =
+      effect.kind == EffectKind::kRenameKey ? compute_slot(effect.name) : key->get_slot();
+  if (!slots.contains(written_slot) ||
+      (written_slot != key->get_slot() && !slots.contains(key->get_slot()))) {
+    return make_error("effect on key '{}' is outside the staged slots", sanitize_text(effect.key));
   }
   if (apply_key_effect(state_, effect, *key) == MutationOutcome::kInapplicable) {
     return make_inapplicable_error(effect);

@@ -32,7 +32,7 @@ void LargeString::truncate_to(size_t new_size) {
   size_ = new_size;
   if (capacity_ > size_ + size_ / 4) {
     LargeString previous(allocator_);
-    reallocate_buffer(size_, previous);
+    reallocate_buffer(std::max<size_t>(size_, 1), previous);
   }
 }
 

@@ -21,7 +21,7 @@ class LargeString {
 
   // Fills any gap before `offset` with zero bytes. `bytes` may point into this string.
   void write_range(size_t offset, std::string_view bytes);
-  // Releases capacity that write_range would not have reserved for `new_size`, which is positive.
+  // Releases capacity that write_range would not have reserved for `new_size`.
   void truncate_to(size_t new_size);
 
  private:

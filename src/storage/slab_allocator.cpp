@@ -88,6 +88,7 @@ SlabAllocator::~SlabAllocator() {
 }
 
 void* SlabAllocator::allocate_block(size_t byte_count) {
+  SLOTKV_CHECK(byte_count > 0);
   const size_t block_bytes = get_block_bytes(byte_count);
   allocated_bytes_ += block_bytes;
   if (!is_slab_block(block_bytes)) {

@@ -20,14 +20,14 @@ void SlotStream::read_chunk(size_t target_bytes, ByteBuffer& chunk) {
   SLOTKV_CHECK(keyspace_.get_open_effects().empty());
   const size_t old_size = chunk.size();
   read_backlog(target_bytes, chunk);
-  while (!is_broken_ && phase_ != Phase::kFinished && chunk.size() - old_size < target_bytes) {
+  while (!is_broken_ && !has_copied_all_keys() && chunk.size() - old_size < target_bytes) {
     const size_t remaining_bytes = target_bytes - (chunk.size() - old_size);
-    if (phase_ == Phase::kSlotStatus) {
+    if (!partial_values_.empty()) {
+      copy_partial_value(remaining_bytes, chunk);
+    } else if (phase_ == Phase::kSlotStatus) {
       copy_slot_status(chunk);
     } else if (phase_ == Phase::kRecords) {
       copy_next_record(chunk);
-    } else if (!partial_values_.empty()) {
-      copy_partial_value(remaining_bytes, chunk);
     } else {
       copy_next_keys(remaining_bytes, chunk);
     }
@@ -64,7 +64,6 @@ void SlotStream::seek_slot(size_t first_index) {
   phase_ = slots_ ? Phase::kKeys : Phase::kSlotStatus;
   table_id_ = {make_slot(first_index)};
   position_ = 0;
-  partial_values_.clear();
 }
 
 void SlotStream::copy_slot_status(ByteBuffer& chunk) {
@@ -93,20 +92,22 @@ void SlotStream::copy_next_keys(size_t target_bytes, ByteBuffer& chunk) {
                                   MarkedEntries::kInclude, entries_);
   for (const Entry* entry : entries_) {
     if (entry->is_large()) {
-      partial_values_.emplace(entry->get_key(),
+      partial_values_.emplace(std::tuple(table_id_, std::string(entry->get_key())),
                               LargeValueEncoder(keyspace_.get_hasher(), entry->get_type()));
     } else {
-      encode_inline_entry(*entry, entry->get_key(), table_id_.staging_id, chunk);
+      encode_effect(make_inline_entry_effect(*entry, entry->get_key(), table_id_.staging_id),
+                    chunk);
     }
   }
 }
 
 void SlotStream::copy_partial_value(size_t target_bytes, ByteBuffer& chunk) {
-  auto& [key, encoder] = *partial_values_.begin();
-  const Entry* entry = keyspace_.state_.tables.find_entry(table_id_.staging_id,
-                                                          keyspace_.get_hasher().make_key(key));
+  const auto& [id, key] = partial_values_.begin()->first;
+  LargeValueEncoder& encoder = partial_values_.begin()->second;
+  const Entry* entry =
+      keyspace_.state_.tables.find_entry(id.staging_id, keyspace_.get_hasher().make_key(key));
   if (entry != nullptr) {
-    encoder.encode_piece(*entry, key, table_id_.staging_id, target_bytes, chunk);
+    encoder.encode_piece(*entry, key, id.staging_id, target_bytes, chunk);
   }
   if (entry == nullptr || encoder.is_finished()) {
     partial_values_.erase(partial_values_.begin());
@@ -128,7 +129,9 @@ void SlotStream::forward_effect(const Effect& effect, const std::optional<SlotKe
   if (is_broken_) {
     return;
   }
-  if (key) {
+  if (effect.kind == EffectKind::kRenameKey) {
+    forward_rename(effect, *key);
+  } else if (key) {
     forward_key_effect(effect, *key);
   } else if (slots_) {
     forward_to_slot_receiver(effect);
@@ -140,30 +143,61 @@ void SlotStream::forward_effect(const Effect& effect, const std::optional<SlotKe
   }
 }
 
+bool SlotStream::has_passed_key(StagingId staging_id, const SlotKey& key) const {
+  const Slot slot = key.get_slot();
+  if (!has_reached_slot(slot) || (slots_ && (staging_id || !slots_->contains(slot)))) {
+    return false;
+  }
+  return !is_copying_slot(slot) || std::pair(staging_id, get_table_position(key.get_hash())) <
+                                       std::pair(table_id_.staging_id, position_);
+}
+
+SlotStream::PartialValueMap::iterator SlotStream::find_partial_value(StagingId staging_id,
+                                                                     const SlotKey& key) {
+  return partial_values_.find(std::tuple(TableId{key.get_slot(), staging_id}, key.get_name()));
+}
+
 void SlotStream::forward_key_effect(const Effect& effect, const SlotKey& key) {
-  const TableId id{key.get_slot(), effect.staging_id};
-  if (!has_reached_slot(id.slot) || (slots_ && (id.staging_id || !slots_->contains(id.slot)))) {
+  if (!has_passed_key(effect.staging_id, key)) {
     return;
   }
-  if (is_copying_slot(id.slot) && id >= table_id_) {
-    if (id > table_id_ || get_table_position(key.get_hash()) >= position_) {
-      return;
-    }
-    if (const auto partial = partial_values_.find(effect.key); partial != partial_values_.end()) {
-      partial->second.forward_effect(effect, backlog_);
-      if (partial->second.is_finished()) {
-        partial_values_.erase(partial);
-      }
-      return;
-    }
+  const auto partial_value = find_partial_value(effect.staging_id, key);
+  if (partial_value == partial_values_.end()) {
+    encode_effect(effect, backlog_);
+    return;
   }
-  encode_effect(effect, backlog_);
+  partial_value->second.forward_effect(effect, backlog_);
+  if (partial_value->second.is_finished()) {
+    partial_values_.erase(partial_value);
+  }
+}
+
+// Unless the receiver can repeat the rename, it deletes both keys and gets the destination again.
+void SlotStream::forward_rename(const Effect& effect, const SlotKey& source) {
+  const StagingId staging_id = effect.staging_id;
+  const SlotKey destination = keyspace_.get_hasher().make_key(effect.name);
+  const auto forward_deletion = [&](const SlotKey& key) {
+    forward_key_effect(
+        {.kind = EffectKind::kDeleteKey, .staging_id = staging_id, .key = key.get_name()}, key);
+  };
+  forward_deletion(destination);
+  if (!has_passed_key(staging_id, destination)) {
+    forward_deletion(source);
+  } else if (has_passed_key(staging_id, source) &&
+             find_partial_value(staging_id, source) == partial_values_.end()) {
+    encode_effect(effect, backlog_);
+  } else {
+    forward_deletion(source);
+    partial_values_.emplace(
+        std::tuple(TableId{destination.get_slot(), staging_id}, std::string(effect.name)),
+        LargeValueEncoder(keyspace_.get_hasher(), effect.type));
+  }
 }
 
 void SlotStream::forward_to_slot_receiver(const Effect& effect) {
   switch (effect.kind) {
     case EffectKind::kDeleteAllKeys:
-      forward_structural_effect(effect, /*drops_current_table=*/true);
+      forward_to_state_receiver(effect);
       break;
     case EffectKind::kSetSlotStatus:
       if (!can_hold_keys(effect.status.state) && slots_->contains(effect.slot)) {
@@ -183,7 +217,6 @@ void SlotStream::forward_to_slot_receiver(const Effect& effect) {
 
 // The receiver holds a subset of each table, so it can repeat any effect that only drops tables.
 void SlotStream::forward_to_state_receiver(const Effect& effect) {
-  const bool is_same_staging = effect.staging_id == table_id_.staging_id;
   switch (effect.kind) {
     case EffectKind::kSetRecord:
     case EffectKind::kDeleteRecord:
@@ -192,33 +225,45 @@ void SlotStream::forward_to_state_receiver(const Effect& effect) {
       }
       break;
     case EffectKind::kDeleteAllKeys:
-    case EffectKind::kDropStaging:
-      forward_structural_effect(effect, is_same_staging);
+      forward_drop(effect, [](TableId id) { return !id.staging_id; });
       break;
-    case EffectKind::kSetSlotStatus:
-      if (has_reached_slot(effect.slot)) {
-        forward_structural_effect(effect, is_copying_slot(effect.slot) && is_same_staging &&
-                                              !can_hold_keys(effect.status.state));
-      }
+    case EffectKind::kDropStaging:
+      forward_drop(effect, [&](TableId id) { return id.staging_id == effect.staging_id; });
       break;
     default:
-      // A publication needs both of its tables whole, so the current slot starts again.
-      if (is_copying_slot(effect.slot)) {
-        forward_structural_effect({.kind = EffectKind::kDropSlotTables, .slot = effect.slot},
-                                  /*drops_current_table=*/true);
-        table_id_ = {effect.slot};
-        position_ = 0;
-      } else if (has_reached_slot(effect.slot)) {
-        encode_effect(effect, backlog_);
+      if (has_reached_slot(effect.slot)) {
+        forward_slot_effect(effect);
       }
   }
 }
 
-void SlotStream::forward_structural_effect(const Effect& effect, bool drops_current_table) {
-  encode_effect(effect, backlog_);
-  if (drops_current_table) {
-    partial_values_.clear();
+void SlotStream::forward_slot_effect(const Effect& effect) {
+  const auto is_in_slot = [&](TableId id) { return id.slot == effect.slot; };
+  if (effect.kind == EffectKind::kSetSlotStatus) {
+    forward_drop(effect, [&](TableId id) {
+      return id == TableId{effect.slot} && !can_hold_keys(effect.status.state);
+    });
+  } else if (effect.kind == EffectKind::kDropStagedSlot) {
+    forward_drop(effect, [&](TableId id) { return id == TableId{effect.slot, effect.staging_id}; });
+  } else if (effect.kind == EffectKind::kDropSlotTables) {
+    forward_drop(effect, is_in_slot);
+  } else if (is_copying_slot(effect.slot)) {
+    // A publication needs both of its tables whole, so the current slot starts again.
+    forward_drop({.kind = EffectKind::kDropSlotTables, .slot = effect.slot}, is_in_slot);
+    table_id_ = {effect.slot};
+    position_ = 0;
+  } else if (std::ranges::any_of(partial_values_, is_in_slot, get_partial_table_id)) {
+    mark_broken();  // A rename has left one of the two tables incomplete.
+  } else {
+    encode_effect(effect, backlog_);
   }
+}
+
+void SlotStream::forward_drop(const Effect& effect,
+                              const std::function<bool(TableId)>& is_dropped) {
+  encode_effect(effect, backlog_);
+  std::erase_if(partial_values_,
+                [&](const auto& value) { return is_dropped(get_partial_table_id(value)); });
 }
 
 void SlotStream::mark_broken() {

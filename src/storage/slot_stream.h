@@ -32,7 +32,10 @@ class SlotStream {
   // Appends about `target_bytes` of whole effects: the backlog first, then keys at the cursor.
   void read_chunk(size_t target_bytes, ByteBuffer& chunk);
 
-  bool has_copied_all_keys() const { return phase_ == Phase::kFinished && !is_broken_; }
+  // Can become false again when a key is renamed into the copied part.
+  bool has_copied_all_keys() const {
+    return phase_ == Phase::kFinished && partial_values_.empty() && !is_broken_;
+  }
   // Forwarded effects that were not read yet.
   size_t get_backlog_bytes() const { return backlog_.size(); }
   bool is_caught_up() const { return has_copied_all_keys() && get_backlog_bytes() == 0; }
@@ -47,10 +50,19 @@ class SlotStream {
   // The first two repeat for each slot. A stream of `slots` has only kKeys and kFinished.
   enum class Phase : uint8_t { kSlotStatus, kKeys, kRecords, kFinished };
 
+  using PartialValueMap =
+      std::map<std::tuple<TableId, std::string>, LargeValueEncoder, std::less<>>;
+
+  static TableId get_partial_table_id(const PartialValueMap::value_type& value) {
+    return std::get<TableId>(value.first);
+  }
+
   bool is_copying_slot(Slot slot) const { return phase_ == Phase::kKeys && slot == table_id_.slot; }
   bool has_reached_slot(Slot slot) const {
     return phase_ > Phase::kKeys || slot < table_id_.slot || is_copying_slot(slot);
   }
+  bool has_passed_key(StagingId staging_id, const SlotKey& key) const;
+  PartialValueMap::iterator find_partial_value(StagingId staging_id, const SlotKey& key);
 
   void read_backlog(size_t target_bytes, ByteBuffer& chunk);
   void seek_slot(size_t first_index);
@@ -62,9 +74,12 @@ class SlotStream {
   // These read only the cursor, since the keyspace may already reflect later effects.
   void forward_effect(const Effect& effect, const std::optional<SlotKey>& key);
   void forward_key_effect(const Effect& effect, const SlotKey& key);
+  void forward_rename(const Effect& effect, const SlotKey& source);
   void forward_to_slot_receiver(const Effect& effect);
   void forward_to_state_receiver(const Effect& effect);
-  void forward_structural_effect(const Effect& effect, bool drops_current_table);
+  void forward_slot_effect(const Effect& effect);
+  // Forwards an `effect` that drops the tables whose IDs satisfy `is_dropped`.
+  void forward_drop(const Effect& effect, const std::function<bool(TableId)>& is_dropped);
   void mark_broken();
 
   Keyspace& keyspace_;
@@ -77,8 +92,7 @@ class SlotStream {
   Phase phase_ = Phase::kSlotStatus;
   TableId table_id_;
   uint64_t position_ = 0;
-  // The large values before position_ that the receiver does not have whole yet.
-  std::map<std::string, LargeValueEncoder, std::less<>> partial_values_;
+  PartialValueMap partial_values_;  // Passed keys that the receiver does not have whole yet.
   std::string next_record_name_;
 
   std::vector<const Entry*> entries_;  // Kept for its capacity.

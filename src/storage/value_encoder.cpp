@@ -4,22 +4,10 @@
 
 namespace slotkv {
 
-void encode_inline_entry(const Entry& entry, std::string_view key, StagingId staging_id,
-                         ByteBuffer& output) {
-  const bool is_string = entry.get_type() == ValueType::kString;
-  encode_effect({.kind = is_string ? EffectKind::kSetString : EffectKind::kSetCollection,
-                 .type = entry.get_type(),
-                 .staging_id = staging_id,
-                 .key = key,
-                 .value = entry.get_payload(),
-                 .time = entry.get_deadline()},
-                output);
-}
-
 void LargeValueEncoder::encode_piece(const Entry& entry, std::string_view key, StagingId staging_id,
                                      size_t target_bytes, ByteBuffer& output) {
   if (!entry.is_large()) {
-    encode_inline_entry(entry, key, staging_id, output);
+    encode_effect(make_inline_entry_effect(entry, key, staging_id), output);
     is_finished_ = true;
     return;
   }

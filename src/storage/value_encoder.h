@@ -4,10 +4,6 @@
 
 namespace slotkv {
 
-// Appends the one effect that recreates the inline `entry` as `key` of `staging_id`.
-void encode_inline_entry(const Entry& entry, std::string_view key, StagingId staging_id,
-                         ByteBuffer& output);
-
 // Recreates a large value piece by piece, on a receiver that lacks its key, while the value
 // changes.
 //

@@ -1,0 +1,87 @@
+#include "storage/slot_stream.h"
+
+#include "unit/storage/storage_test_support.h"
+
+namespace slotkv {
+namespace {
+
+class SlotStreamTest : public KeyspaceFixture {
+ protected:
+  SlotStreamTest() { slots.insert_slot(compute_slot("a")); }
+
+  static std::string read_chunk(SlotStream& stream, size_t target_bytes = SIZE_MAX) {
+    ByteBuffer chunk;
+    stream.read_chunk(target_bytes, chunk);
+    return std::string(chunk.get_view());
+  }
+
+  SlotSet slots;
+};
+
+TEST_F(SlotStreamTest, SplitsLargeValuesIntoBoundedChunks) {
+  writer.set_string(make_key("string"), std::string(kMiB, 'v'), kStartTime + 1min);
+  for (int index = 0; index < 20000; ++index) {
+    writer.set_hash_field(make_key("hash"), std::to_string(index), "value");
+    writer.insert_list_item(make_key("list"), index, std::to_string(index));
+  }
+  write_keys("{a}", 20000);
+  commit_batch(keyspace);
+
+  // With an equal hash seed the keys arrive in table order, the worst case for clustering.
+  Keyspace receiver(/*hash_seed=*/1);
+  for (SlotStream stream(keyspace, kMiB); !stream.is_caught_up();) {
+    const std::string chunk = read_chunk(stream, 4096);
+    ASSERT_LT(chunk.size(), 8192);
+    ASSERT_TRUE(is_ok(receiver.apply_effects(chunk)));
+  }
+  EXPECT_EQ(receiver.compute_digest(), keyspace.compute_digest());
+  EXPECT_TRUE(is_ok(receiver.verify_invariants()));
+}
+
+TEST_F(SlotStreamTest, ForwardsOnlyServedKeysOfItsSlotsBehindCursor) {
+  SlotStream stream(keyspace, slots, kMiB);
+  writer.set_string(make_key("a"), "1", kNoDeadline);
+  const std::string first_write = commit_batch(keyspace);
+  EXPECT_EQ(stream.get_backlog_bytes(), 0);
+  EXPECT_EQ(read_chunk(stream), first_write);
+
+  writer.set_string(make_key("b"), "2", kNoDeadline);
+  staging_writer.set_string(make_key("a"), "2", kNoDeadline);
+  keyspace.set_record("job", "state");
+  commit_batch(keyspace);
+  EXPECT_TRUE(stream.is_caught_up());
+
+  writer.set_string(make_key("a"), "3", kNoDeadline);
+  const std::string second_write = commit_batch(keyspace);
+  EXPECT_FALSE(stream.is_caught_up());
+  EXPECT_EQ(read_chunk(stream), second_write);
+}
+
+TEST_F(SlotStreamTest, BreaksWhenBacklogExceedsLimit) {
+  SlotStream stream(keyspace, slots, 100);
+  read_chunk(stream);
+  write_keys("{a}", 20);
+  commit_batch(keyspace);
+  EXPECT_TRUE(stream.is_broken());
+  EXPECT_FALSE(stream.is_caught_up());
+}
+
+TEST_F(SlotStreamTest, BreaksWhenSlotLeavesButNotWhenItFreezes) {
+  const SlotStream stream(keyspace, slots, kMiB);
+  keyspace.set_slot_status(compute_slot("a"), kMigratingStatus);
+  keyspace.set_slot_status(compute_slot("b"), kDepartedStatus);
+  commit_batch(keyspace);
+  EXPECT_FALSE(stream.is_broken());
+  keyspace.set_slot_status(compute_slot("a"), kDepartedStatus);
+  commit_batch(keyspace);
+  EXPECT_TRUE(stream.is_broken());
+}
+
+TEST_F(SlotStreamTest, BreaksWhenBatchesRollBack) {
+  const SlotStream stream(keyspace, kMiB);
+  keyspace.roll_back_batches();
+  EXPECT_TRUE(stream.is_broken());
+}
+
+}  // namespace
+}  // namespace slotkv
