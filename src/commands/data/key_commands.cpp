@@ -34,18 +34,13 @@ bool has_equal_keys(const CommandContext& context) {
   return context.keys[0].get_name() == context.keys[1].get_name();
 }
 
-void rename_key(WriteContext& context) {
-  context.writer.copy_key(context.keys[0], context.keys[1]);
-  context.writer.delete_key(context.keys[0]);
-}
-
 // RENAME key newkey
 void execute_rename(WriteContext& context, ReplyWriter& reply) {
   if (context.writer.find_key(context.keys[0]) == nullptr) {
     return reply.write_error(kNoSuchKeyError);
   }
   if (!has_equal_keys(context)) {
-    rename_key(context);
+    context.writer.rename_key(context.keys[0], context.keys[1]);
   }
   reply.write_ok();
 }
@@ -58,7 +53,7 @@ void execute_renamenx(WriteContext& context, ReplyWriter& reply) {
   if (context.writer.find_key(context.keys[1]) != nullptr) {
     return reply.write_integer(0);
   }
-  rename_key(context);
+  context.writer.rename_key(context.keys[0], context.keys[1]);
   reply.write_integer(1);
 }
 

@@ -1,0 +1,7 @@
+slotkv_add_program(slotkv-storage-bench slotkv_storage)
+target_sources(slotkv-storage-bench PRIVATE dataset.cpp scenarios.cpp)
+target_include_directories(slotkv-storage-bench PRIVATE ${PROJECT_SOURCE_DIR})
+if(NOT SLOTKV_SANITIZE)
+  target_link_libraries(slotkv-storage-bench PRIVATE jemalloc_archive)
+endif()
+add_test(NAME storage_bench COMMAND slotkv-storage-bench --keys 5000 --operations 5000)
