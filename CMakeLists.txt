@@ -3,6 +3,7 @@ project(slotkv VERSION 0.1.0 LANGUAGES CXX)
 
 option(SLOTKV_BUILD_TESTS "Build the tests and microbenchmarks" ON)
 option(SLOTKV_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+option(SLOTKV_FUZZ "Instrument for libFuzzer and build slotkv-fuzz (needs Clang)" OFF)
 
 include(cmake/compiler_options.cmake)
 include(cmake/dependencies.cmake)

@@ -4,11 +4,12 @@ JOBS ?= $(shell nproc)
 # One test runs up to nine servers and their clients.
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 2) / 3 )))
 PYTEST = /usr/bin/python3 -m pytest -n $(TEST_JOBS) $(PYTEST_FLAGS)
+FUZZ_SECONDS ?= 60
 PROGRAMS = slotkv-server slotkv slotkv-bench
 
 .DEFAULT_GOAL := build
 .NOTPARALLEL:
-.PHONY: build build-tests run test sanitize models faults bench lint format clean help
+.PHONY: build build-tests run test sanitize models faults fuzz bench lint format clean help
 
 build: packages-build build/release/build.ninja ## Build the programs into build/release/bin
 	cmake --build build/release -j $(JOBS) --target $(PROGRAMS)
@@ -35,6 +36,11 @@ models: packages-build packages-test ## Check the protocol models with Spin
 faults: TEST_JOBS = 1
 faults: build-tests ## Run every fault scenario at full size under checked load
 	$(PYTEST) tests/faults --full-size -v -rP
+
+fuzz: packages-build packages-fuzz build/fuzz/build.ninja ## Fuzz each parser for FUZZ_SECONDS
+	cmake --build build/fuzz -j $(JOBS) --target slotkv-fuzz
+	cd build/fuzz && bin/slotkv-fuzz | xargs -P $(JOBS) -I TARGET \
+	    bin/slotkv-fuzz -max_total_time=$(FUZZ_SECONDS) -timeout=30 corpus/TARGET
 
 bench: build ## Compare with Valkey and Redis (needs micromamba)
 	scripts/create_environments.sh valkey redis

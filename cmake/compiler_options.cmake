@@ -23,3 +23,7 @@ if(SLOTKV_SANITIZE)
 else()
   add_link_options(-static-libstdc++ -static-libgcc)
 endif()
+
+if(SLOTKV_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+endif()

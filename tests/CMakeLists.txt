@@ -1,6 +1,7 @@
 add_subdirectory(harness)
 add_subdirectory(support)
 add_subdirectory(simulation)
+add_subdirectory(fuzz)
 
 # tests/unit/<name> tests the library slotkv_<name>.
 file(GLOB unit_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)

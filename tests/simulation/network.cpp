@@ -25,6 +25,9 @@ void Network::isolate_machine(const Machine& machine) {
 
 void Network::send_message(Machine& sender, const Endpoint& recipient, PeerChannel channel,
                            std::string message) {
+  if (message_filter_ && !message_filter_(recipient, channel, message)) {
+    return;
+  }
   world_.add_to_trace(message);
   Random& random = world_.get_random();
   Machine& machine = *machines_.at(recipient);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -38,6 +39,11 @@ class Network {
   void isolate_machine(const Machine& machine);
   void restore_all_links() { cut_links_.clear(); }
 
+  // The filter sees every message that is sent. It may change it, and returns false to drop it.
+  using MessageFilter = std::function<bool(const Endpoint& recipient, PeerChannel, std::string&)>;
+  void set_message_filter(MessageFilter filter) { message_filter_ = std::move(filter); }
+  bool has_machine_at(const Endpoint& endpoint) const { return machines_.contains(endpoint); }
+
   void send_message(Machine& sender, const Endpoint& recipient, PeerChannel channel,
                     std::string message);
   // Resets the links of a machine whose process has died.
@@ -54,6 +60,7 @@ class Network {
 
   World& world_;
   NetworkConditions conditions_;
+  MessageFilter message_filter_;
   std::map<Endpoint, Machine*> machines_;
   std::multiset<Link> cut_links_;
   std::map<std::pair<Link, PeerChannel>, Duration> last_arrival_times_;

@@ -1,0 +1,9 @@
+slotkv_add_library(fuzz slotkv_net slotkv_simulation slotkv_support)
+
+if(SLOTKV_FUZZ)
+  slotkv_add_program(slotkv-fuzz slotkv_fuzz)
+  target_link_options(slotkv-fuzz PRIVATE -fsanitize=fuzzer)
+else()
+  # Keeps the entry point compiled and linted in builds without libFuzzer.
+  target_sources(slotkv_fuzz PRIVATE main.cpp)
+endif()

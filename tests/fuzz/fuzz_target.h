@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace slotkv::fuzz {
+
+// A parser under test. `make fuzz` drives it with libFuzzer, and fuzz_test with seeded mutations.
+struct FuzzTarget {
+  std::string_view name;
+  // Aborts if the input violates an invariant.
+  void (*run_input)(std::string_view input);
+  // Returns valid inputs to mutate.
+  std::vector<std::string> (*make_corpus)();
+  size_t test_input_count = 3000;  // For fuzz_test.
+};
+
+std::vector<FuzzTarget> list_fuzz_targets();
+
+FuzzTarget get_request_target();
+FuzzTarget get_peer_stream_target();
+FuzzTarget get_peer_message_target();
+FuzzTarget get_cluster_message_target();
+FuzzTarget get_effects_target();
+FuzzTarget get_data_file_target();
+
+}  // namespace slotkv::fuzz
