@@ -98,7 +98,7 @@ StoredStateLoader& Node::get_loader() { return parts_->log; }
 
 const NodeServices& Node::get_services() const { return parts_->services; }
 
-void Node::begin_iteration(ClockReading now) {
+void Node::set_time(ClockReading now) {
   parts_->services.now = now;
   parts_->log.set_time(now);
   parts_->log.set_memory_limits(parts_->settings.memory);

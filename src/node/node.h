@@ -16,7 +16,7 @@ struct NodeServices;
 // One copy of one shard: everything between the sockets and the disk. Performs no I/O and reads no
 // clock, so equal inputs and `random_seed` give equal outputs. Not thread-safe.
 //
-// After loading, each loop iteration calls begin_iteration, the input functions, and run_batch.
+// After loading, each loop iteration calls set_time, the input functions, and run_batch.
 class Node {
  public:
   Node(NodeSettings settings, const NodeIo& io, ClockReading now, uint64_t random_seed);
@@ -25,7 +25,10 @@ class Node {
   // Receives the data directory's contents before the first iteration.
   StoredStateLoader& get_loader();
 
-  void begin_iteration(ClockReading now);
+  // May be repeated until run_batch. The process can be paused at any point, so read the clocks
+  // after receiving a peer message, and again after receiving the batch's requests. A request could
+  // otherwise run at a time before it was sent, and see a key that has expired.
+  void set_time(ClockReading now);
 
   // `id` must be nonzero and never used before.
   void handle_client_connected(ClientId id, std::string remote_address);

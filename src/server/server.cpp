@@ -71,7 +71,7 @@ Status Server::start_serving() {
 void Server::run_iteration() {
   const std::span<const PollEvent> events = poller_.wait_for_events(compute_poll_timeout());
   const ClockReading now = read_clocks();
-  node_->begin_iteration(now);
+  node_->set_time(now);
 
   for (const DiskCompletion& completion : disk_.take_completions()) {
     node_->handle_disk_completion(completion);
@@ -84,6 +84,7 @@ void Server::run_iteration() {
     }
   }
 
+  node_->set_time(read_clocks());
   node_->run_batch();
   peers_.flush_messages();  // The replicas work on this batch while earlier replies are sent.
   node_->send_replies();
@@ -106,6 +107,7 @@ void Server::handle_signal() {
 
 void Server::handle_peer_message(const Endpoint& sender, PeerChannel channel,
                                  std::string_view message) {
+  node_->set_time(read_clocks());
   node_->handle_peer_message(sender, channel, message);
 }
 

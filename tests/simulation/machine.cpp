@@ -195,7 +195,7 @@ void Machine::run_iteration() {
   Node& node = *process_->node;
   const ClockReading now = read_machine_clocks();
   const std::vector<std::function<void(Node&)>> inputs = std::exchange(process_->inputs, {});
-  node.begin_iteration(now);
+  node.set_time(now);
   for (const auto& input : inputs) {
     input(node);
   }
