@@ -77,7 +77,7 @@ std::vector<Endpoint> select_neighbors(const ClusterMap& map, NodeId local_node_
       }
     }
   }
-  std::ranges::stable_sort(successors, {}, [](const auto& entry) { return entry.first; });
+  std::ranges::sort(successors, {}, [](const auto& entry) { return entry.first; });
   std::vector<Endpoint> neighbors;
   for (size_t distance = 1; distance <= successors.size(); distance *= 2) {
     neighbors.push_back(successors[distance - 1].second->get_peer_endpoint());

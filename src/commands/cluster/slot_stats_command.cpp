@@ -104,9 +104,9 @@ void execute_slot_stats(ServerContext& context, ReplyWriter& reply) {
   }
   std::vector<SlotMetrics> rows = collect_metrics(context.node, query->slots);
   if (query->sort_metric_index) {
-    std::ranges::stable_sort(rows, {}, [&](const SlotMetrics& row) {
+    std::ranges::sort(rows, {}, [&](const SlotMetrics& row) {
       const uint64_t value = row.values[*query->sort_metric_index];
-      return query->is_ascending.value_or(false) ? value : UINT64_MAX - value;
+      return std::pair(query->is_ascending.value_or(false) ? value : UINT64_MAX - value, row.slot);
     });
   }
   rows.resize(std::min(rows.size(), query->limit.value_or(kSlotCount)));

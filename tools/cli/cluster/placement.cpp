@@ -42,7 +42,7 @@ std::vector<ShardRecord> plan_shards(std::vector<NodeRecord> nodes, Random& rand
   SLOTKV_CHECK(!nodes.empty() && nodes.size() % kNodesPerShard == 0);
   std::vector<ShardRecord> shards(nodes.size() / kNodesPerShard);
   // Round-robin assignment puts adjacent nodes, and so those of one host, in different shards.
-  std::ranges::stable_sort(nodes, {}, [](const NodeRecord& node) { return node.address.host; });
+  std::ranges::sort(nodes, {}, &NodeRecord::address);
   for (size_t index = 0; index < nodes.size(); ++index) {
     shards[index % shards.size()].nodes.push_back(std::move(nodes[index]));
   }

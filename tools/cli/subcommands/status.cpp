@@ -24,8 +24,9 @@ std::vector<ShardRow> list_shard_rows(const ClusterSnapshot& snapshot) {
   for (const auto& [id, shard] : snapshot.map.get_shards()) {
     rows.push_back({&shard, slots_by_owner[id], snapshot.find_state(shard.primary_id)});
   }
-  std::ranges::stable_sort(rows, {}, [](const ShardRow& row) {
-    return row.slots.is_empty() ? kSlotCount : row.slots.ranges.front().first.value;
+  std::ranges::sort(rows, {}, [](const ShardRow& row) {
+    return std::pair(row.slots.is_empty() ? kSlotCount : row.slots.ranges.front().first.value,
+                     row.record->id);
   });
   return rows;
 }
