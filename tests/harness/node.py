@@ -40,6 +40,7 @@ class Node:
         self.config_path = directory / "slotkv.conf"
         self.log_path = directory / "slotkv.log"
         self.pid_path = directory / "slotkv.pid"
+        self.program = get_program("slotkv-server")
         self.environment = dict(environment)
         self.password = password
         self.pid = 0
@@ -93,7 +94,7 @@ class Node:
         launcher = ["prlimit", f"--nofile={descriptor_limit}"] if descriptor_limit else []
         with self.log_path.open("ab") as log_file:
             self._child = subprocess.Popen(
-                [*launcher, get_program("slotkv-server"), "--config", self.config_path],
+                [*launcher, self.program, "--config", self.config_path],
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,

@@ -142,3 +142,28 @@ def test_clusterscan_misses_no_key_across_a_migration_and_a_failover(cluster):
 
     assert (cursor, faults_by_page) == ("0", {})
     assert keys == expected_keys
+
+
+@pytest.mark.parametrize("role", ["primary", "replica"])
+def test_node_paused_while_receiving_does_not_run_later_requests_at_an_old_time(shard, role):
+    primary = shard.wait_for_primary()
+    node = primary if role == "primary" else shard.get_replicas()[0]
+    clients = [node.connect(readonly=True) for _ in range(200)]
+
+    for attempt in range(12):
+        primary.execute("SET", "hold", "cart", "PX", 100)
+        shard.wait_until_replicated()
+        node.pause()
+        for client in clients:
+            client.send_commands([["PING"]])
+        # The second pause is meant to interrupt the iteration that receives the PING requests.
+        node.resume()
+        time.sleep(attempt * 20e-6)
+        node.pause()
+        time.sleep(0.2)
+        for client in clients:
+            client.send_commands([["GET", "hold"], ["KEYS", "*"]])
+        node.resume()
+
+        for client in clients:
+            assert [client.read_reply() for _ in range(3)] == ["PONG", None, []]

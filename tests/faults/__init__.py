@@ -1,0 +1,1 @@
+"""Fault scenarios on real processes under checked load. `make faults` runs them at full size."""

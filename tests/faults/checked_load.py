@@ -1,0 +1,150 @@
+"""Runs the on-sale and the history recorder together, and checks everything afterward."""
+
+import os
+import signal
+import subprocess
+import sys
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from checker.history import read_history
+from checker.report import CheckOptions, Report, check_history
+from harness import (
+    REPOSITORY_ROOT,
+    SLOT_COUNT,
+    Cluster,
+    Node,
+    OnsaleRun,
+    Shard,
+    compute_slot,
+    convert_to_dict,
+    get_error_code,
+    scan_keys,
+    wait_until,
+)
+from harness.keys import execute_in_batches
+from harness.transfers import wait_until_transfers_released
+
+MAX_DURATION_SECONDS = 1200
+RECORDER_EXIT_TIMEOUT_SECONDS = 200
+DOCUMENTED_ERRORS = {"ASK", "CLUSTERDOWN", "EXECABORT", "MOVED", "UNKNOWN"}
+CONNECTION_ERRORS = {
+    "BrokenPipeError",
+    "ConnectionError",
+    "ConnectionRefusedError",
+    "ConnectionResetError",
+}
+
+
+@dataclass
+class LoadResult:
+    onsale_totals: dict[str, int]
+    history: Report
+
+
+class CheckedLoad:
+    def __init__(
+        self, cluster: Cluster, onsale: OnsaleRun, output_directory: Path, *recorder_flags: object
+    ) -> None:
+        self._cluster = cluster
+        self._onsale = onsale
+        self._history_path = output_directory / "history.jsonl"
+        flags = [
+            "--seed",
+            cluster.get_seed().address,
+            "--output",
+            self._history_path,
+            "--duration",
+            MAX_DURATION_SECONDS,
+            *recorder_flags,
+        ]
+        self._recorder = subprocess.Popen(
+            [sys.executable, "-m", "checker", "record", *map(str, flags)],
+            env=os.environ | {"PYTHONPATH": str(REPOSITORY_ROOT / "tools")},
+        )
+
+    def wait_until_started(self) -> None:
+        wait_until(lambda: self._history_path.stat().st_size > 100_000, "the recorder is running")
+
+    def finish(self, additional_errors: frozenset[str] = frozenset()) -> LoadResult:
+        """Stops the load and checks its replies and the final state. All faults must have ended."""
+        self._cluster.wait_until_replicated()
+        self._recorder.send_signal(signal.SIGINT)
+        self._onsale.process.send_signal(signal.SIGINT)
+        exit_status = self._recorder.wait(RECORDER_EXIT_TIMEOUT_SECONDS)
+        history = check_history(read_history([self._history_path]), CheckOptions())
+        print(history)
+        assert not history.violations, f"violations in {self._history_path}"
+        assert exit_status == 0, f"the recorder exited with status {exit_status}"
+        expected_errors = {
+            "TimeoutError",
+            *DOCUMENTED_ERRORS,
+            *CONNECTION_ERRORS,
+            *additional_errors,
+        }
+        assert history.error_counts.keys() <= expected_errors, history.error_counts
+        onsale_report = self._onsale.wait_for_report()
+        print(_summarize_onsale(onsale_report))
+        wait_until_transfers_released(self._cluster)
+        _audit_cluster(self._cluster)
+        self._history_path.unlink()
+        return LoadResult(onsale_report["totals"], history)
+
+    def close(self) -> None:
+        self._recorder.kill()
+        self._recorder.wait()
+
+
+def _summarize_onsale(report: dict[str, Any]) -> str:
+    names = ("operations", "operations_per_second", "longest_stall_ms", "violation_count")
+    figures = {name: report[name] for name in names}
+    figures |= {name: value for name, value in report["totals"].items() if value != 0}
+    return "on-sale: " + ", ".join(f"{name}={value:.0f}" for name, value in figures.items())
+
+
+def _audit_cluster(cluster: Cluster) -> None:
+    owned_slots = sorted(slot for shard in cluster.shards for slot in shard.get_slots())
+    assert owned_slots == list(range(SLOT_COUNT)), "a slot does not have exactly one owner"
+    for shard in cluster.shards:
+        _audit_shard(shard)
+
+
+def _audit_shard(shard: Shard) -> None:
+    shard.wait_until_replicated()
+    slots = set(shard.get_slots())
+    for node in shard.nodes:
+        _audit_slot_counts(node, slots)
+
+    def are_copies_equal() -> bool:
+        first_copy, *other_copies = map(_read_contents, shard.nodes)
+        return all(copy == first_copy for copy in other_copies)
+
+    # The last short holds may expire between the reads of two nodes.
+    wait_until(are_copies_equal, f"{shard.nodes} have equal keys, values and deadlines")
+
+
+def _audit_slot_counts(node: Node, owned_slots: set[int]) -> None:
+    """Compares the counters of every slot with a recount at the same instant."""
+    commands = [["CLUSTER", "COUNTKEYSINSLOT", str(slot)] for slot in range(SLOT_COUNT)]
+    with node.connect(readonly=True) as client:
+        reply = client.execute_transaction(["KEYS", "*"], ["DBSIZE"], *commands)
+    assert get_error_code(reply) is None, f"{node} refused the recount: {reply}"
+    keys, key_count, *slot_counts = reply
+    recount = Counter(map(compute_slot, keys))
+    assert key_count == len(set(keys)) == len(keys), f"{node}: DBSIZE differs from KEYS"
+    assert recount.keys() <= owned_slots, f"{node} lists keys of slots that it does not own"
+    assert recount == Counter(dict(enumerate(slot_counts))), f"{node} has a wrong slot counter"
+
+
+def _read_contents(node: Node) -> list[object]:
+    with node.connect(readonly=True) as client:
+        string_keys, hash_keys = (
+            sorted(scan_keys(client, "TYPE", name)) for name in ("string", "hash")
+        )
+        keys = string_keys + hash_keys
+        strings = execute_in_batches(client, [["GET", key] for key in string_keys])
+        hashes = execute_in_batches(client, [["HGETALL", key] for key in hash_keys])
+        deadlines = execute_in_batches(client, [["PEXPIRETIME", key] for key in keys])
+    return [keys, strings, list(map(convert_to_dict, hashes)), deadlines]
