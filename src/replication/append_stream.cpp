@@ -8,6 +8,7 @@ namespace {
 constexpr int kRoundTripsPerTimeout = 4;
 constexpr int kRoundTripSmoothing = 8;
 constexpr int kMaxTimeoutMultiplier = 8;
+constexpr Duration kMaxConfirmedClockLag = 100ms;
 
 }  // namespace
 
@@ -36,6 +37,7 @@ void AppendStream::handle_incarnation(IncarnationId incarnation) {
   stream_id_ = first_valid_stream_id_ = context_.allocate_exchange_id();
   match_index_ = {};
   barrier_ = {};
+  is_clock_confirmed_ = false;
   last_reply_.reset();
   snapshot_.reset();
 }
@@ -59,6 +61,8 @@ bool AppendStream::handle_reply(IncarnationId incarnation, const AppendReply& re
   last_reply_ = reply;
   last_reply_time_ = context_.now;
   is_disconnected_ = false;
+  is_clock_confirmed_ = context_.clock.is_synchronized() &&
+                        context_.clock.get_time() - reply.shard_time <= kMaxConfirmedClockLag;
   if (reply.send_time) {
     const Duration sample = std::clamp(context_.now - *reply.send_time, {}, get_timeout());
     smoothed_round_trip_ += (sample - smoothed_round_trip_) / kRoundTripSmoothing;
@@ -170,6 +174,7 @@ void AppendStream::flush_output(bool is_established, bool should_campaign) {
                               .send_time = needs_reply ? std::optional(context_.now) : std::nullopt,
                               .barrier = barrier_,
                               .barrier_index = barrier_index_,
+                              .is_clock_confirmed = is_clock_confirmed_,
                               .is_established = is_established,
                               .should_campaign = should_campaign};
   if (has_entries) {

@@ -68,6 +68,7 @@ class AppendStream {
   MonotonicTime last_reply_time_;
   Duration smoothed_round_trip_{};
   bool has_common_position_ = true;  // Presumed until a rejection shows otherwise.
+  bool is_clock_confirmed_ = false;
   bool is_disconnected_ = false;
   bool needs_heartbeat_ = true;
   std::optional<SnapshotSender> snapshot_;

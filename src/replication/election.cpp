@@ -134,22 +134,23 @@ void RaftElection::run_timers() {
   }
 }
 
-// Requests leave while this node's own vote is being synced. If it crashes first, the replies name
-// a former incarnation and are dropped.
-void RaftElection::send_requests() {
-  const VoteRequest request{campaign_->id, campaign_->is_pre_vote, context_.log.get_last()};
+void RaftElection::send_to_voters(const ReplicationBody& body) {
   const Membership& committed = context_.log.get_committed_membership();
   const Membership& latest = context_.log.get_latest_membership();
   // They differ by one member, so the larger set of voters includes the other.
   const Membership& larger = latest.count_voters() > committed.count_voters() ? latest : committed;
   for (const Member& member : larger.members) {
-    if (member.is_voter && !has_granted(member.id)) {
-      context_.send_message({member.id, member.address.get_peer_endpoint()}, request);
+    if (member.is_voter && member.id != context_.get_node_id()) {
+      context_.send_message({member.id, member.address.get_peer_endpoint()}, body);
     }
   }
-  campaign_->send_time = context_.now + campaign_->retry_interval;
-  campaign_->retry_interval =
-      std::min(2 * campaign_->retry_interval, context_.config.heartbeat_interval);
+}
+
+// A voter with an empty disk recovers only once it is addressed. If no other member can campaign,
+// nothing else would address it.
+bool RaftElection::should_announce() const {
+  return !campaign_ && is_timer_expired() && context_.now >= next_announcement_time_ &&
+         context_.log.find_member(context_.get_node_id()) != nullptr;
 }
 
 void RaftElection::flush_output() {
@@ -159,8 +160,16 @@ void RaftElection::flush_output() {
     }
     pending_vote_.reset();
   }
+  // Requests leave while this node's own vote is being synced. If it crashes first, the replies
+  // name a former incarnation and are dropped.
   if (campaign_ && context_.now >= campaign_->send_time) {
-    send_requests();
+    send_to_voters(VoteRequest{campaign_->id, campaign_->is_pre_vote, context_.log.get_last()});
+    campaign_->send_time = context_.now + campaign_->retry_interval;
+    campaign_->retry_interval =
+        std::min(2 * campaign_->retry_interval, context_.config.heartbeat_interval);
+  } else if (should_announce()) {
+    send_to_voters(ProbeRequest{});
+    next_announcement_time_ = context_.now + timeout_;
   }
 }
 

@@ -57,7 +57,8 @@ class RaftElection {
   bool has_granted(NodeId id) const;
   bool has_quorum_of_grants() const;
   void yield_to_candidate(NodeId candidate_id, LogPosition candidate_last);
-  void send_requests();
+  void send_to_voters(const ReplicationBody& body);
+  bool should_announce() const;
 
   ReplicationContext& context_;
   Duration timeout_;
@@ -65,6 +66,7 @@ class RaftElection {
   int election_count_ = 0;  // Since the last contact with a leader.
   std::optional<Campaign> campaign_;
   std::optional<PendingVote> pending_vote_;
+  MonotonicTime next_announcement_time_ = MonotonicTime::min();
   MonotonicTime next_yield_time_ = MonotonicTime::min();
 };
 

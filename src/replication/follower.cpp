@@ -56,6 +56,9 @@ void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& re
   context_.clock.advance_to(context_.log.get_state_time());
   if (message.header.recipient_incarnation == context_.incarnation) {
     barriers_.record_grant(request.barrier, {session_.term, request.barrier_index});
+    if (request.is_clock_confirmed) {
+      context_.clock.mark_synchronized();
+    }
   }
   barriers_.complete_through(context_.log.get_commit());
 }
@@ -105,6 +108,8 @@ void RaftFollower::flush_output(bool is_serving) {
                   .send_time = std::exchange(session_.send_time, std::nullopt),
                   .barrier = barriers_.report_barrier(),
                   .wall_time = context_.reading.wall,
+                  .shard_time = context_.clock.get_time(),
+                  .is_clock_synchronized = context_.clock.is_synchronized(),
                   .memory_limits = context_.memory_limits,
                   .has_state = log.has_state(),
                   .is_disk_healthy = context_.is_disk_healthy(),

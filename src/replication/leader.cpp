@@ -14,7 +14,6 @@ NodeId get_member_id(const AppendStream& stream) { return stream.get_peer().id; 
 
 RaftLeader::RaftLeader(ReplicationContext& context)
     : context_(context),
-      election_time_(context.now),
       heartbeat_time_(context.now + context.config.heartbeat_interval),
       first_index_(context.log.get_last().index + 1) {
   context_.clock.advance_to(context_.log.get_last_time());
@@ -52,6 +51,14 @@ void RaftLeader::update_streams() {
       }
     }
   }
+}
+
+std::string_view RaftLeader::describe_unavailability() const {
+  if (is_established_) {
+    return "transferring leadership";
+  }
+  return is_waiting_for_clocks_ ? "elected, and waiting until the wall clocks of two members agree"
+                                : "elected, and waiting for the first commit of its term";
 }
 
 bool RaftLeader::is_sole_voter() const {
@@ -142,7 +149,9 @@ void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply
   if (reply.commit.index < first_index_) {
     context_.log.adopt_commit(reply.commit);
   }
-  context_.clock.record_wall_time(header.sender_id, reply.wall_time);
+  context_.clock.record_sample(
+      header.sender_id, reply.wall_time,
+      reply.is_clock_synchronized ? std::optional(reply.shard_time) : std::nullopt);
   advance_commit();
   update_confirmed_round();
   if (reply.requests_leadership && is_serving() && can_succeed(*stream)) {
@@ -254,14 +263,13 @@ void RaftLeader::try_establish() {
   if (context_.log.get_commit().index < first_index_) {
     return;
   }
-  // If the first two wall clocks disagree after an outage, the third is worth a short wait.
-  ShardClock& clock = context_.clock;
-  if (!clock.is_synchronized() && !is_sole_voter() && !clock.has_agreement() &&
-      context_.now - election_time_ < context_.config.election_timeout) {
+  const bool was_synchronized = context_.clock.is_synchronized();
+  if (!context_.clock.try_synchronize(is_sole_voter())) {
+    if (!std::exchange(is_waiting_for_clocks_, true)) {
+      log_warning("{}", describe_unavailability());
+    }
     return;
   }
-  const bool was_synchronized = clock.is_synchronized();
-  clock.step_to_median(is_sole_voter());
   if (!was_synchronized) {
     append_empty_entry();  // Replicas read at the time of their last entry.
   }

@@ -19,6 +19,7 @@ class RaftLeader {
   // Whether an entry of this term is committed and the shard clock is set.
   bool is_established() const { return is_established_; }
   bool is_serving() const { return is_established_ && !handover_; }
+  std::string_view describe_unavailability() const;
   // False if the members that answer cannot commit. The node must then step down.
   bool has_active_quorum() const;
   // Whether a quorum of other members has written entries that this node has not.
@@ -70,11 +71,11 @@ class RaftLeader {
 
   ReplicationContext& context_;
   std::list<AppendStream> streams_;  // One for each other member, and for those just removed.
-  MonotonicTime election_time_;
   MonotonicTime heartbeat_time_;
   LogIndex first_index_;
   LogIndex recorded_commit_index_;  // The commit index in the last empty entry.
   bool is_established_ = false;
+  bool is_waiting_for_clocks_ = false;
   bool is_round_requested_ = false;
   QuorumRound confirmed_round_;
   std::optional<std::vector<Member>> requested_members_;

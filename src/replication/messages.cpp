@@ -47,7 +47,9 @@ bool AppendRequest::is_valid() const {
   return are_times_valid(shard_time, send_time) && is_in_time_range(election_timeout);
 }
 
-bool AppendReply::is_valid() const { return are_times_valid(wall_time, send_time); }
+bool AppendReply::is_valid() const {
+  return are_times_valid(wall_time, send_time) && are_times_valid(shard_time);
+}
 
 bool SnapshotChunk::is_valid() const {
   return !metadata ||

@@ -35,8 +35,9 @@ struct AppendRequest {
   // The recipient's `barrier` completes when it applies this term's entry at `barrier_index`.
   BarrierId barrier;
   LogIndex barrier_index;
-  bool is_established = false;   // The leader has committed an entry of its term.
-  bool should_campaign = false;  // The leader hands leadership to the recipient.
+  bool is_clock_confirmed = false;  // The recipient reported a shard time close to the leader's.
+  bool is_established = false;      // The leader has committed an entry of its term.
+  bool should_campaign = false;     // The leader hands leadership to the recipient.
 
   bool is_valid() const;
 };
@@ -53,6 +54,8 @@ struct AppendReply {
   std::optional<MonotonicTime> send_time;
   BarrierId barrier;  // The latest incomplete barrier, or zero.
   UnixTime wall_time;
+  UnixTime shard_time;
+  bool is_clock_synchronized = false;
   MemoryLimits memory_limits;
   bool has_state = true;
   bool is_disk_healthy = true;
@@ -107,7 +110,8 @@ struct SnapshotChunk {
   ExchangeId transfer_id;
   // A committed position. A recipient that has it and has a state refuses the transfer.
   LogPosition missing_position;
-  uint64_t sequence = 0;  // Counts from zero.
+  std::optional<uint64_t>
+      sequence;  // Counts from zero. Absent if the message only asks for a reply.
   uint64_t acknowledged_count = 0;
   // Marks the last chunk, which has no data and is sent once the snapshot's position is committed.
   std::optional<CheckpointMetadata> metadata;
@@ -119,8 +123,9 @@ enum class SnapshotOutcome : uint8_t { kInProgress, kInstalled, kFailed };
 
 struct SnapshotReply {
   ExchangeId transfer_id;
-  uint64_t written_count = 0;  // Chunks that were applied and written to disk.
   SnapshotOutcome outcome = SnapshotOutcome::kInProgress;
+  uint64_t received_count = 0;  // Consecutive chunks that need no retransmission.
+  uint64_t written_count = 0;   // Chunks on disk. This acknowledges them and advances the window.
 
   bool is_valid() const { return outcome <= SnapshotOutcome::kFailed; }
 };

@@ -264,8 +264,7 @@ std::string RaftNode::describe_unavailability() const {
     return "this node does not belong to a shard";
   }
   if (leader_) {
-    return leader_->is_established() ? "transferring leadership"
-                                     : "elected, and waiting for the first commit of its term";
+    return std::string(leader_->describe_unavailability());
   }
   if (!log.has_state()) {
     return snapshot_receiver_.is_receiving() ? "receiving a snapshot" : "waiting for a snapshot";

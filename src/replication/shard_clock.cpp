@@ -10,6 +10,8 @@ constexpr Duration kSampleLifetime = 500ms;
 constexpr Duration kStepThreshold = 500ms;
 // A gradual correction changes the clock's rate by one part in this many.
 constexpr int kSlewDivisor = 20;
+// Limits the effect of one measurement, which a pause or a delayed message can falsify.
+constexpr Duration kMaxCorrection = 10ms;
 
 }  // namespace
 
@@ -29,23 +31,24 @@ void ShardClock::advance_to(UnixTime time) {
 
 void ShardClock::follow_leader(UnixTime reported_time) {
   // A report that is further behind than a slowed leader could be was delayed on its way.
-  const Duration max_lag = (reading_.monotonic - last_report_time_) * 2 / kSlewDivisor;
+  const Duration max_lag =
+      std::min((reading_.monotonic - last_report_time_) * 2 / kSlewDivisor, kMaxCorrection);
   time_ = std::max<Duration>(reported_time.time_since_epoch(), time_ - max_lag);
   last_report_time_ = reading_.monotonic;
   correction_ = {};
-  is_synchronized_ = true;
 }
 
-void ShardClock::record_wall_time(NodeId member_id, UnixTime wall_time) {
-  const auto sample = std::ranges::find(samples_, member_id, &WallSample::member_id);
+void ShardClock::record_sample(NodeId member_id, UnixTime wall_time,
+                               std::optional<UnixTime> shard_time) {
+  const auto sample = std::ranges::find(samples_, member_id, &Sample::member_id);
   (sample == samples_.end() ? samples_.emplace_back() : *sample) = {member_id, wall_time,
-                                                                    reading_.monotonic};
+                                                                    shard_time, reading_.monotonic};
 }
 
 // Of two middle clocks this takes the earlier, so one fast clock never expires a key.
 ShardClock::Median ShardClock::compute_median() const {
   std::vector<Duration> times{reading_.wall.time_since_epoch()};
-  for (const WallSample& sample : samples_) {
+  for (const Sample& sample : samples_) {
     const Duration age = reading_.monotonic - sample.receive_time;
     if (age < kSampleLifetime) {
       times.push_back(sample.wall_time.time_since_epoch() + age);
@@ -58,28 +61,36 @@ ShardClock::Median ShardClock::compute_median() const {
   return {median, times.size(), agreeing_count >= 2};
 }
 
-bool ShardClock::has_agreement() const { return compute_median().has_agreement; }
+bool ShardClock::try_synchronize(bool is_sole_voter) {
+  const Median median = compute_median();
+  if (median.has_agreement || is_sole_voter) {
+    time_ = std::max(time_, median.time);
+    is_synchronized_ = true;
+    return true;
+  }
+  for (const Sample& sample : samples_) {
+    if (sample.shard_time) {
+      const Duration age = reading_.monotonic - sample.receive_time;
+      time_ = std::max(time_, sample.shard_time->time_since_epoch() + age);
+      is_synchronized_ = true;
+    }
+  }
+  return is_synchronized_;
+}
 
 void ShardClock::steer_to_median(bool is_sole_voter) {
-  std::erase_if(samples_, [&](const WallSample& sample) {
+  std::erase_if(samples_, [&](const Sample& sample) {
     return reading_.monotonic - sample.receive_time >= kSampleLifetime;
   });
   const Median median = compute_median();
   const Duration error = median.time - time_;
-  correction_ = median.has_agreement || is_sole_voter ? error : Duration{};
-  if (error > kStepThreshold) {
-    step_to_median(is_sole_voter);
-  }
-  last_report_time_ = reading_.monotonic;
-}
-
-void ShardClock::step_to_median(bool is_sole_voter) {
-  const Median median = compute_median();
-  if (median.clock_count >= 2 || is_sole_voter) {
-    time_ = std::max(time_, median.time);
-  }
   correction_ = {};
-  is_synchronized_ = true;
+  // Even two clocks that disagree show that it is at least as late as the earlier one says.
+  if (error > kStepThreshold && (median.clock_count >= 2 || is_sole_voter)) {
+    time_ = median.time;
+  } else if (median.has_agreement || is_sole_voter) {
+    correction_ = std::clamp(error, -kMaxCorrection, kMaxCorrection);
+  }
 }
 
 }  // namespace slotkv

@@ -14,28 +14,30 @@ class ShardClock {
   explicit ShardClock(ClockReading now) : reading_(now), last_report_time_(now.monotonic) {}
 
   UnixTime get_time() const { return UnixTime(std::chrono::floor<Milliseconds>(time_)); }
-  // False until the clock has followed or been an established leader's. Until then it lags by the
-  // time that the shard was down.
+  // False until this node has led, or a leader has confirmed its time. Until then the clock may lag
+  // by the time that the node was down, or that a report was delayed.
   bool is_synchronized() const { return is_synchronized_; }
+  void mark_synchronized() { is_synchronized_ = true; }
 
   void set_reading(ClockReading now);
   void advance_to(UnixTime time);
   // Takes the time that an established leader reported.
   void follow_leader(UnixTime reported_time);
 
-  void record_wall_time(NodeId member_id, UnixTime wall_time);
-  // Whether a second wall clock agrees with the median.
-  bool has_agreement() const;
+  // Takes a member's clocks. `shard_time` is absent unless the member is synchronized.
+  void record_sample(NodeId member_id, UnixTime wall_time, std::optional<UnixTime> shard_time);
+  // For a leader that is about to serve. Steps forward to the time of two agreeing wall clocks, or
+  // else to that of a synchronized member. Fails if there is neither.
+  bool try_synchronize(bool is_sole_voter);
   // Corrects small errors gradually, and steps forward over large ones. Never goes backward. Needs
   // two wall clocks unless `is_sole_voter`.
   void steer_to_median(bool is_sole_voter);
-  // Steps forward over an error of any size. For a leader that is about to serve.
-  void step_to_median(bool is_sole_voter);
 
  private:
-  struct WallSample {
+  struct Sample {
     NodeId member_id;
     UnixTime wall_time;
+    std::optional<UnixTime> shard_time;
     MonotonicTime receive_time;
   };
   struct Median {
@@ -51,7 +53,7 @@ class ShardClock {
   Duration correction_{};  // What remains to be added gradually.
   MonotonicTime last_report_time_;
   bool is_synchronized_ = false;
-  std::vector<WallSample> samples_;
+  std::vector<Sample> samples_;
 };
 
 }  // namespace slotkv

@@ -25,8 +25,8 @@ bool SnapshotReceiver::needs_snapshot(LogPosition missing_position) const {
 }
 
 bool SnapshotReceiver::try_begin_transfer(const ShardPeer& sender, const SnapshotChunk& chunk) {
-  if (chunk.acknowledged_count > 0 || !needs_snapshot(chunk.missing_position)) {
-    context_.send_message(sender, SnapshotReply{chunk.transfer_id, 0, SnapshotOutcome::kFailed});
+  if (!chunk.sequence || chunk.acknowledged_count > 0 || !needs_snapshot(chunk.missing_position)) {
+    context_.send_message(sender, SnapshotReply{chunk.transfer_id, SnapshotOutcome::kFailed});
     return false;
   }
   // The sender retransmits, so a transfer that cannot begin yet is only delayed.
@@ -53,12 +53,12 @@ void SnapshotReceiver::handle_chunk(const ShardPeer& sender, const SnapshotChunk
   }
   transfer_.last_chunk_time = context_.now;
   if (!is_receiving() || output_.get_phase() != CheckpointOutput::Phase::kWriting ||
-      chunk.sequence < output_.get_appended_count()) {
+      !chunk.sequence || *chunk.sequence < output_.get_appended_count()) {
     transfer_.needs_reply = true;
-  } else if (chunk.sequence <= output_.get_written_count() + kSnapshotWindowChunks) {
+  } else if (*chunk.sequence <= output_.get_written_count() + kSnapshotWindowChunks) {
     BufferedChunk buffered{.metadata = chunk.metadata};
     buffered.data.append(data);
-    transfer_.buffered_chunks.emplace(chunk.sequence, std::move(buffered));
+    transfer_.buffered_chunks.emplace(*chunk.sequence, std::move(buffered));
     consume_buffered_chunks();
   }
 }
@@ -124,7 +124,8 @@ void SnapshotReceiver::flush_output() {
   }
   if (std::exchange(transfer_.needs_reply, false)) {
     context_.send_message(transfer_.sender,
-                          SnapshotReply{transfer_.id, transfer_.reported_count, transfer_.outcome});
+                          SnapshotReply{transfer_.id, transfer_.outcome,
+                                        output_.get_appended_count(), transfer_.reported_count});
   }
 }
 

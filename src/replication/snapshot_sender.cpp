@@ -40,6 +40,7 @@ void SnapshotSender::handle_reply(const SnapshotReply& reply) {
     return;
   }
   outcome_ = reply.outcome;
+  received_count_ = reply.received_count;
   last_reply_time_ = context_.now;
   while (acknowledged_count_ < reply.written_count && !unacknowledged_.empty()) {
     unacknowledged_.pop_front();
@@ -68,8 +69,12 @@ void SnapshotSender::send_chunk(size_t offset) {
 
 void SnapshotSender::retransmit_chunks() {
   const size_t chunk_count = unacknowledged_.size() + (has_sent_metadata_ ? 1 : 0);
-  for (size_t offset = 0; offset < chunk_count; ++offset) {
+  const size_t first_missing = std::max(received_count_, acknowledged_count_) - acknowledged_count_;
+  for (size_t offset = first_missing; offset < chunk_count; ++offset) {
     send_chunk(offset);
+  }
+  if (first_missing >= chunk_count) {
+    context_.send_message(recipient_, SnapshotChunk{.transfer_id = transfer_id_});
   }
   retransmit_time_ = context_.now + context_.config.election_timeout;
 }

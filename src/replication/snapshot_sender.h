@@ -8,7 +8,7 @@
 namespace slotkv {
 
 // Sends one snapshot to one incarnation of a peer: a chunk per iteration within a window, with
-// retransmission of the unacknowledged chunks after a timeout.
+// retransmission of the missing chunks after a timeout.
 class SnapshotSender {
  public:
   SnapshotSender(ReplicationContext& context, ShardPeer recipient, LogPosition recipient_commit);
@@ -35,6 +35,7 @@ class SnapshotSender {
   SnapshotReader reader_;
   std::deque<ByteBuffer> unacknowledged_;
   uint64_t acknowledged_count_ = 0;
+  uint64_t received_count_ = 0;
   bool has_sent_metadata_ = false;
   SnapshotOutcome outcome_ = SnapshotOutcome::kInProgress;
   MonotonicTime last_reply_time_;

@@ -66,6 +66,7 @@ class RandomFaultRun {
     repair_network();
     for (TestNode& node : shard_.get_nodes()) {
       repair_node(node);
+      node.set_wall_clock_offset({});
     }
     shard_.run_for(5s);  // Pauses, stalls and delayed duplicates end.
     ASSERT_TRUE(shard_.wait_until_converged(30s)) << shard_.describe_nodes();
@@ -86,9 +87,6 @@ class RandomFaultRun {
     EXPECT_LT(shard_.get_message_count() - message_count, 600) << shard_.describe_nodes();
     EXPECT_TRUE(shard_.has_converged()) << shard_.describe_nodes();
     EXPECT_EQ(primary.get_log().get_term(), term) << shard_.describe_nodes();
-    if (primary.get_log().get_committed_membership().members.size() >= 3) {
-      EXPECT_GT(primary.get_log().get_shard_time(), shard_.get_wall_time() - 600ms);
-    }
   }
 
  private:

@@ -62,6 +62,16 @@ TEST_F(RecoveryTest, NodeWithAnEmptyDiskAdoptsItsIdentityWithoutAnElection) {
   EXPECT_EQ(replica.get_log().get_term(), initial_term);
 }
 
+TEST_F(RecoveryTest, MemberThatCannotCampaignStillAddressesAnEmptyNode) {
+  other_replica.kill_process();
+  replica.get_disk().get_faults().error_probability = 1;
+  primary.propose_write();
+  shard.run_for(10ms);
+  restart_with_empty_disk(primary);
+  shard.run_for(1s);
+  EXPECT_THAT(primary.get_log().describe_unavailability(), HasSubstr("an answer from node:2"));
+}
+
 TEST_F(RecoveryTest, AcknowledgementOfAFormerIncarnationDoesNotCommit) {
   shard.isolate_node(other_replica);
   std::string delayed_reply;

@@ -45,15 +45,40 @@ TEST_F(ShardClockTest, StepsOverAnOutageBeforeServing) {
   }
 }
 
+TEST_F(ShardClockTest, RestartedLeaderTakesTheTimeOfASynchronizedFollower) {
+  shard.cut_link(primary, replica);  // So only the former primary can be elected.
+  shard.commit_writes(1);
+  other_replica.kill_process();
+  primary.kill_process();
+  shard.heal_links();
+  shard.run_for(10s);
+  primary.set_wall_clock_offset(-1h);
+  primary.start_process();
+  EXPECT_EQ(&shard.wait_for_primary(), &primary);
+  EXPECT_NEAR(measure_error_ms(primary), 0, 3);
+}
+
+TEST_F(ShardClockTest, LeaderWaitsIfNoMemberKnowsTheTime) {
+  std::ranges::for_each(shard.get_nodes(), &TestNode::kill_process);
+  shard.run_for(10s);
+  primary.set_wall_clock_offset(-3s);
+  primary.start_process();
+  replica.start_process();
+  EXPECT_FALSE(shard.run_until([&] { return shard.find_primary() != nullptr; }));
+  EXPECT_THAT(shard.describe_nodes(), testing::HasSubstr("the wall clocks of two members agree"));
+  other_replica.start_process();
+  EXPECT_NEAR(measure_error_ms(shard.wait_for_primary()), 0, 3);
+}
+
 TEST_F(ShardClockTest, SlowsDownInsteadOfGoingBackward) {
   for (TestNode& node : shard.get_nodes()) {
-    node.set_wall_clock_offset(-1s);
+    node.set_wall_clock_offset(-800ms);
   }
   shard.run_for(10s);
   EXPECT_NEAR(measure_error_ms(primary), -500, 15);
   shard.run_for(20s);
-  EXPECT_NEAR(measure_error_ms(primary), -1000, 3);
-  EXPECT_NEAR(measure_error_ms(replica), -1000, 3);
+  EXPECT_NEAR(measure_error_ms(primary), -800, 3);
+  EXPECT_NEAR(measure_error_ms(replica), -800, 3);
 }
 
 TEST(ShardClockBootstrapTest, IgnoresTheFoundersWrongWallClock) {

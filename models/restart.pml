@@ -1,0 +1,421 @@
+// The restart rule with membership change (src/replication/recovery_floor.h and quorum.h).
+//
+// Raft runs through a fixed sequence of voter sets. Once, one node restarts with a copy of its disk
+// from any earlier moment, probes its peers one at a time, and copies the log from a leader or from
+// any peer. A request reads its sender's present state. Votes, acknowledgements and probe replies
+// are collected by their recipient and used later, so they can outlive the state that caused them.
+// Every write is durable at once. Only safety is checked: one leader per term, and one committed
+// entry per index.
+//
+// check passes: -DREMOVE_VOTER
+// check passes: -DREPLACE_VOTER
+// check passes: -DADD_FOURTH_VOTER
+// check fails: -DREMOVE_VOTER -DBUG_VOTES_BELOW_FLOOR
+// check fails: -DREMOVE_VOTER -DBUG_VOTES_AGAIN_IN_FLOOR_TERM
+// check fails: -DREMOVE_VOTER -DBUG_PROBES_ONLY_A_MAJORITY
+// check fails: -DREMOVE_VOTER -DBUG_PROBES_ONLY_LATEST_VOTERS
+// check fails: -DREPLACE_VOTER -DBUG_IGNORES_REPORTED_MEMBERSHIP
+// check fails: -DREPLACE_VOTER -DBUG_QUORUM_OF_LATEST_VOTERS_ONLY
+// check fails: -DADD_FOURTH_VOTER -DBUG_UNCOMMITTED_VOTER_CAMPAIGNS
+
+// VOTERS is the bit mask of the voters after `change_count` membership entries.
+#if defined(REMOVE_VOTER)
+#define NODE_COUNT 3
+#define MAX_CHANGES 1
+#define VOTERS(change_count) (((change_count) == 0 -> 7 : 3))
+#elif defined(REPLACE_VOTER)
+#define NODE_COUNT 3
+#define MAX_CHANGES 2
+#define VOTERS(change_count) (((change_count) == 0 -> 3 : ((change_count) == 1 -> 7 : 5)))
+#elif defined(ADD_FOURTH_VOTER)
+#define NODE_COUNT 4
+#define MAX_CHANGES 1
+#define MAX_INDEX 1
+#define VOTERS(change_count) (((change_count) == 0 -> 7 : 15))
+#endif
+
+#ifndef MAX_TERM
+#define MAX_TERM 2
+#endif
+#ifndef MAX_INDEX
+#define MAX_INDEX 2
+#endif
+
+#define NOBODY NODE_COUNT
+#define BIT(id) (1 << (id))
+#define HAS(node_mask, id) (((node_mask) >> (id)) & 1)
+#define COUNT(node_mask) (HAS(node_mask, 0) + HAS(node_mask, 1) + HAS(node_mask, 2) + HAS(node_mask, 3))
+#define MAX(left, right) (((left) > (right) -> (left) : (right)))
+#define IS_MAJORITY(node_mask, voters) (2 * COUNT((node_mask) & (voters)) > COUNT(voters))
+
+// Positions compare by term and then by index.
+#define POSITION(id, log_index) (nodes[id].terms[log_index] * 8 + (log_index))
+#define LAST(id) POSITION(id, nodes[id].last_index)
+#define COMMITTED_CHANGES(id) nodes[id].change_counts[nodes[id].commit_index]
+#define LATEST_CHANGES(id) nodes[id].change_counts[nodes[id].last_index]
+#define IS_PROBING(id) (recovering_id == (id) && !recovery.has_floor)
+#define IS_COPYING(id) (recovering_id == (id) && recovery.has_floor)
+
+mtype = { FOLLOWER, CANDIDATE, LEADER };
+
+typedef Node {
+  byte term = 1;
+  bool has_voted = true;
+  byte last_index;
+  byte commit_index;
+  byte terms[MAX_INDEX + 1];
+  byte change_counts[MAX_INDEX + 1];  // Membership entries through each index.
+
+  // Lost in a restart.
+  mtype role = FOLLOWER;
+  byte vote_mask;
+  byte match_indexes[NODE_COUNT];
+};
+
+// What the recovering node has collected.
+typedef Recovery {
+  byte reported_mask;
+  byte term;
+  byte last_positions[NODE_COUNT];
+  byte commit_position;
+  byte committed_changes;
+  byte change_positions[MAX_CHANGES + 1];  // Of the reporters' latest memberships.
+  bool has_floor;
+  byte floor_position;
+};
+
+Node nodes[NODE_COUNT + 1];  // The last one is the copy of a disk.
+#define DISK_COPY NODE_COUNT
+byte copied_id = NOBODY;
+byte recovering_id = NOBODY;
+bool has_restarted;
+Recovery recovery;
+
+byte elected_terms = BIT(1);
+byte committed_terms[MAX_INDEX + 1];
+
+// The nodes of the present step, and temporary values within a d_step.
+byte self, peer;
+hidden byte log_index, other, node_mask, voters, matched_index, is_satisfied;
+
+inline become_follower(id) {
+  nodes[id].role = FOLLOWER;
+  nodes[id].vote_mask = 0;
+  for (other : 0 .. NODE_COUNT - 1) {
+    nodes[id].match_indexes[other] = 0
+  }
+}
+
+inline observe_term(id, new_term) {
+  if
+  :: new_term > nodes[id].term ->
+    nodes[id].term = new_term;
+    nodes[id].has_voted = false;
+    become_follower(id)
+  :: else
+  fi
+}
+
+inline copy_disk(target, source) {
+  nodes[target].term = nodes[source].term;
+  nodes[target].last_index = nodes[source].last_index;
+  nodes[target].commit_index = nodes[source].commit_index;
+  for (log_index : 1 .. MAX_INDEX) {
+    nodes[target].terms[log_index] = nodes[source].terms[log_index];
+    nodes[target].change_counts[log_index] = nodes[source].change_counts[log_index]
+  }
+}
+
+inline truncate_log(id, new_last_index) {
+  nodes[id].last_index = new_last_index;
+  for (log_index : new_last_index + 1 .. MAX_INDEX) {
+    nodes[id].terms[log_index] = 0;
+    nodes[id].change_counts[log_index] = 0
+  }
+}
+
+// Sets is_satisfied to whether `node_mask` is a quorum for `self`.
+inline check_quorum() {
+  voters = VOTERS(LATEST_CHANGES(self));
+  is_satisfied = IS_MAJORITY(node_mask, voters);
+#ifndef BUG_QUORUM_OF_LATEST_VOTERS_ONLY
+  voters = VOTERS(COMMITTED_CHANGES(self));
+  is_satisfied = is_satisfied && IS_MAJORITY(node_mask, voters)
+#endif
+}
+
+inline append_entry(is_change) {
+  log_index = nodes[self].last_index + 1;
+  nodes[self].terms[log_index] = nodes[self].term;
+  nodes[self].change_counts[log_index] = nodes[self].change_counts[log_index - 1] + is_change;
+  nodes[self].last_index = log_index
+}
+
+inline find_matched_index() {
+  matched_index = 0;
+  for (log_index : 1 .. nodes[peer].last_index) {
+    matched_index = (nodes[self].terms[log_index] == nodes[peer].terms[log_index] -> log_index : matched_index)
+  }
+}
+
+// Copies the first entry of `peer` that `self` lacks. A membership entry shows that the one before
+// it is committed.
+inline copy_entry() {
+  observe_term(self, nodes[peer].term);
+  find_matched_index();
+  if
+  :: matched_index < nodes[peer].last_index ->
+    assert(matched_index >= nodes[self].commit_index);
+    matched_index++;
+    truncate_log(self, matched_index);
+    nodes[self].terms[matched_index] = nodes[peer].terms[matched_index];
+    nodes[self].change_counts[matched_index] = nodes[peer].change_counts[matched_index];
+    do
+    :: COMMITTED_CHANGES(self) + 1 < LATEST_CHANGES(self) -> nodes[self].commit_index++
+    :: else -> break
+    od
+  :: else
+  fi
+}
+
+inline start_election() {
+  become_follower(self);
+  nodes[self].term++;
+  nodes[self].has_voted = true;
+  nodes[self].role = CANDIDATE;
+  nodes[self].vote_mask = BIT(self)
+}
+
+inline handle_vote_request() {
+  observe_term(self, nodes[peer].term);
+  if
+  :: !nodes[self].has_voted && LAST(peer) >= LAST(self) ->
+    nodes[self].has_voted = true;
+    nodes[peer].vote_mask = nodes[peer].vote_mask | BIT(self)
+  :: else
+  fi
+}
+
+inline count_votes() {
+  node_mask = nodes[self].vote_mask;
+  check_quorum();
+  if
+  :: is_satisfied ->
+    assert(!HAS(elected_terms, nodes[self].term));
+    elected_terms = elected_terms | BIT(nodes[self].term);
+    nodes[self].role = LEADER;
+    nodes[self].vote_mask = 0
+  :: else
+  fi
+}
+
+inline handle_append() {
+  become_follower(self);
+  copy_entry();
+  nodes[peer].match_indexes[self] = matched_index
+}
+
+inline learn_commit() {
+  observe_term(self, nodes[peer].term);
+  find_matched_index();
+  log_index = (nodes[peer].commit_index < matched_index -> nodes[peer].commit_index : matched_index);
+  nodes[self].commit_index = MAX(nodes[self].commit_index, log_index)
+}
+
+// Commits the first uncommitted entry of the leader's term, if a quorum has acknowledged it.
+inline advance_commit() {
+  matched_index = nodes[self].commit_index + 1;
+  do
+  :: nodes[self].terms[matched_index] != nodes[self].term -> matched_index++
+  :: else -> break
+  od;
+  node_mask = BIT(self);
+  for (other : 0 .. NODE_COUNT - 1) {
+    node_mask = node_mask | ((nodes[self].match_indexes[other] >= matched_index) << other)
+  }
+  check_quorum();
+  if
+  :: is_satisfied ->
+    nodes[self].commit_index = matched_index;
+    for (log_index : 1 .. matched_index) {
+      assert(committed_terms[log_index] == 0 || committed_terms[log_index] == nodes[self].terms[log_index]);
+      committed_terms[log_index] = nodes[self].terms[log_index]
+    }
+  :: else
+  fi
+}
+
+inline record_membership(id) {
+  if
+  :: POSITION(id, nodes[id].commit_index) > recovery.commit_position ->
+    recovery.commit_position = POSITION(id, nodes[id].commit_index);
+    recovery.committed_changes = COMMITTED_CHANGES(id)
+  :: else
+  fi;
+  other = LATEST_CHANGES(id);
+  log_index = 0;
+  do
+  :: nodes[id].change_counts[log_index] < other -> log_index++
+  :: else -> break
+  od;
+  recovery.change_positions[other] = MAX(recovery.change_positions[other], POSITION(id, log_index))
+}
+
+inline record_log(id) {
+  recovery.reported_mask = recovery.reported_mask | BIT(id);
+  recovery.term = MAX(recovery.term, nodes[id].term);
+  recovery.last_positions[id] = LAST(id)
+}
+
+inline restart_node() {
+  become_follower(self);
+  copy_disk(self, DISK_COPY);
+  truncate_log(DISK_COPY, 0);
+  nodes[DISK_COPY].term = 1;
+  nodes[DISK_COPY].commit_index = 0;
+  nodes[self].has_voted = true;
+  copied_id = NOBODY;
+  has_restarted = true;
+  recovering_id = self;
+  record_log(self);
+  record_membership(self)
+}
+
+inline probe_peer() {
+  nodes[peer].match_indexes[self] = 0;
+  record_log(peer);
+#ifndef BUG_IGNORES_REPORTED_MEMBERSHIP
+  record_membership(peer)
+#endif
+}
+
+inline find_possible_voters() {
+  voters = VOTERS(recovery.committed_changes);
+  for (other : 1 .. MAX_CHANGES) {
+    if
+    :: recovery.change_positions[other] > recovery.commit_position ->
+#ifdef BUG_PROBES_ONLY_LATEST_VOTERS
+      voters = VOTERS(other)
+#else
+      voters = voters | VOTERS(other)
+#endif
+    :: else
+    fi
+  }
+}
+
+// Clears the reports as it uses them, which merges equivalent states.
+inline adopt_floor() {
+  recovery.has_floor = true;
+  recovery.floor_position = recovery.commit_position;
+  for (other : 0 .. NODE_COUNT - 1) {
+    recovery.floor_position =
+        MAX(recovery.floor_position, HAS(voters, other) * recovery.last_positions[other]);
+    recovery.last_positions[other] = 0
+  }
+  nodes[self].term = recovery.term;
+#ifdef BUG_VOTES_AGAIN_IN_FLOOR_TERM
+  nodes[self].has_voted = false;
+#endif
+  for (other : 1 .. MAX_CHANGES) {
+    recovery.change_positions[other] = 0
+  }
+  recovery.reported_mask = 0;
+  recovery.term = 0;
+  recovery.commit_position = 0;
+  recovery.committed_changes = 0
+}
+
+inline compute_floor() {
+  find_possible_voters();
+#ifdef BUG_PROBES_ONLY_A_MAJORITY
+  is_satisfied = IS_MAJORITY(recovery.reported_mask, voters);
+#else
+  is_satisfied = (recovery.reported_mask & voters) == voters;
+#endif
+  if
+  :: is_satisfied -> adopt_floor()
+  :: else
+  fi
+}
+
+inline complete_recovery() {
+  recovering_id = NOBODY;
+  recovery.has_floor = false;
+  recovery.floor_position = 0
+}
+
+#ifdef BUG_UNCOMMITTED_VOTER_CAMPAIGNS
+#define IS_ELIGIBLE(id) HAS(VOTERS(LATEST_CHANGES(id)), id)
+#else
+#define IS_ELIGIBLE(id) HAS(VOTERS(LATEST_CHANGES(id)) & VOTERS(COMMITTED_CHANGES(id)), id)
+#endif
+
+#ifdef BUG_VOTES_BELOW_FLOOR
+#define HAS_REACHED_FLOOR(id) true
+#else
+#define HAS_REACHED_FLOOR(id) (LAST(id) >= recovery.floor_position)
+#endif
+
+// The first leader has committed an entry of its term before the model starts.
+#define IS_ESTABLISHED(id) \
+  (nodes[id].term == 1 || nodes[id].terms[nodes[id].commit_index] == nodes[id].term)
+#define CAN_APPEND(id) (nodes[id].role == LEADER && nodes[id].last_index < MAX_INDEX)
+#define CAN_CHANGE_MEMBERSHIP(id) \
+  (CAN_APPEND(id) && IS_ESTABLISHED(id) && LATEST_CHANGES(id) == COMMITTED_CHANGES(id) && \
+   LATEST_CHANGES(id) < MAX_CHANGES && HAS(VOTERS(LATEST_CHANGES(id) + 1), id))
+#define HAS_UNCOMMITTED_ENTRY(id) \
+  (nodes[id].role == LEADER && nodes[id].commit_index < nodes[id].last_index && \
+   nodes[id].terms[nodes[id].last_index] == nodes[id].term)
+#define IS_PEER_IN_ROLE(expected_role) \
+  (nodes[peer].role == expected_role && nodes[peer].term >= nodes[self].term)
+
+#define STEP(condition, action) d_step { condition -> action; skip }
+
+inline take_local_step() {
+  if
+  :: STEP(recovering_id != self && nodes[self].term < MAX_TERM && IS_ELIGIBLE(self),
+          start_election())
+  :: STEP(nodes[self].role == CANDIDATE, count_votes())
+  :: STEP(CAN_APPEND(self), append_entry(0))
+  :: STEP(CAN_CHANGE_MEMBERSHIP(self), append_entry(1))
+  :: STEP(HAS_UNCOMMITTED_ENTRY(self), advance_commit())
+  :: STEP(!has_restarted && copied_id == NOBODY, copied_id = self; copy_disk(DISK_COPY, self))
+  :: STEP(copied_id == self, restart_node())
+  :: STEP(IS_PROBING(self), compute_floor())
+  :: STEP(IS_COPYING(self) && HAS_REACHED_FLOOR(self), complete_recovery())
+  :: skip
+  fi
+}
+
+inline take_step_with_peer() {
+  if
+  :: STEP(IS_PEER_IN_ROLE(CANDIDATE) && recovering_id != self, handle_vote_request())
+  :: STEP(IS_PEER_IN_ROLE(LEADER) && !IS_PROBING(self), handle_append())
+  :: STEP(nodes[peer].commit_index > nodes[self].commit_index && !IS_PROBING(self), learn_commit())
+  :: STEP(IS_PROBING(self) && !HAS(recovery.reported_mask, peer), probe_peer())
+  :: STEP(IS_COPYING(self) && LAST(peer) >= recovery.floor_position && LAST(peer) > LAST(self),
+          copy_entry())
+  :: skip
+  fi
+}
+
+init {
+  atomic {
+    select (self : 0 .. NODE_COUNT - 1);
+    nodes[self].role = (HAS(VOTERS(0), self) -> LEADER : FOLLOWER);
+    self = 0
+  }
+  do
+  :: atomic {
+      select (self : 0 .. NODE_COUNT - 1);
+      select (peer : 0 .. NODE_COUNT - 1);
+      if
+      :: self == peer -> take_local_step()
+      :: else -> take_step_with_peer()
+      fi;
+      self = 0;
+      peer = 0
+    }
+  od
+}
