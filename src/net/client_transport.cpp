@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxIterationInputBytes = 512 * kKiB;
 constexpr size_t kMaxConnectionInputBytes = 128 * kKiB;
 constexpr std::chrono::seconds kKeepaliveTime = 60s;
+constexpr Duration kLingerTime = 5s;
 
 }  // namespace
 
@@ -27,7 +28,11 @@ Status ClientTransport::start_listening() {
 
 void ClientTransport::handle_events(std::span<const PollEvent> events, MonotonicTime now,
                                     Node& node) {
+  now_ = now;
   listener_.run_timers(now);
+  while (!linger_deadlines_.empty() && linger_deadlines_.front().time <= now) {
+    close_oldest_lingering_connection();
+  }
   const size_t max_input_bytes = std::min(
       kMaxConnectionInputBytes, kMaxIterationInputBytes / std::max<size_t>(events.size(), 1));
   for (const PollEvent& event : events) {
@@ -35,9 +40,15 @@ void ClientTransport::handle_events(std::span<const PollEvent> events, Monotonic
       handle_connection_event(event, max_input_bytes, node);
     } else if (event.token.source == EventSource::kClientListener) {
       listener_.accept_connections(
-          now, [&](AcceptedSocket accepted) { add_connection(std::move(accepted), now, node); });
+          now, [&](AcceptedSocket accepted) { add_connection(std::move(accepted), node); });
     }
   }
+}
+
+MonotonicTime ClientTransport::get_next_wakeup() const {
+  return std::min(listener_.get_next_wakeup(), linger_deadlines_.empty()
+                                                   ? MonotonicTime::max()
+                                                   : linger_deadlines_.front().time);
 }
 
 size_t ClientTransport::send_to_client(ClientId id, std::string_view bytes) {
@@ -63,21 +74,42 @@ void ClientTransport::set_client_reading(ClientId id, bool is_enabled) {
   set_interest_flag(id, connection, EPOLLIN, is_enabled && !connection.has_input_ended);
 }
 
-void ClientTransport::close_client(ClientId id) { SLOTKV_CHECK(connections_.erase(id) == 1); }
+void ClientTransport::close_client(ClientId id) {
+  Connection& connection = connections_.at(id);
+  if (!connection.has_failed) {
+    connection.stream.shut_down_output();
+  }
+  if (connection.has_failed || connection.has_input_ended) {
+    connections_.erase(id);
+    return;
+  }
+  connection.is_lingering = true;
+  set_interest_flag(id, connection, EPOLLOUT, false);
+  set_interest_flag(id, connection, EPOLLIN, true);
+  linger_deadlines_.push_back({now_ + kLingerTime, id});
+}
 
-void ClientTransport::add_connection(AcceptedSocket accepted, MonotonicTime now, Node& node) {
+void ClientTransport::close_oldest_lingering_connection() {
+  connections_.erase(linger_deadlines_.front().id);
+  linger_deadlines_.pop_front();
+}
+
+void ClientTransport::add_connection(AcceptedSocket accepted, Node& node) {
+  while (connections_.size() >= max_connection_count_ && !linger_deadlines_.empty()) {
+    close_oldest_lingering_connection();
+  }
   SocketStream stream(std::move(accepted.socket), tls_.create_server_session());
   if (connections_.size() >= max_connection_count_) {
     std::ignore = stream.send_bytes("-ERR max number of clients reached\r\n");
     return warnings_.write_warning(
-        now, format_text("refusing clients: the descriptor limit (ulimit -n) allows only {}",
-                         max_connection_count_));
+        now_, format_text("refusing clients: the descriptor limit (ulimit -n) allows only {}",
+                          max_connection_count_));
   }
   const ClientId id = {++last_id_.value};
   const Status status =
       poller_.add_descriptor(stream.get_socket(), {EventSource::kClient, id.value}, EPOLLIN);
   if (!status) {
-    return warnings_.write_warning(now, "refusing clients: " + status.get_error().message);
+    return warnings_.write_warning(now_, "refusing clients: " + status.get_error().message);
   }
   connections_.emplace(id, Connection{.stream = std::move(stream)});
   node.handle_client_connected(id, format_endpoint(to_endpoint(accepted.remote_address)));
@@ -88,7 +120,7 @@ void ClientTransport::handle_connection_event(const PollEvent& event, size_t max
                                               Node& node) {
   const ClientId id = {event.token.id};
   auto entry = connections_.find(id);
-  if (entry != connections_.end() && event.is_writable() && !event.is_broken()) {
+  if (event.is_writable() && !event.is_broken() && is_open(id)) {
     set_interest_flag(id, entry->second, EPOLLOUT, false);
     node.handle_client_writable(id);
     entry = connections_.find(id);
@@ -96,7 +128,10 @@ void ClientTransport::handle_connection_event(const PollEvent& event, size_t max
   if (entry == connections_.end()) {
     return;
   }
-  if (event.is_broken()) {
+  if (entry->second.is_lingering) {
+    discard_input(id, entry->second);
+  } else if (event.is_broken()) {
+    entry->second.has_failed = true;
     node.handle_client_error(id);
   } else if (event.is_readable() && (entry->second.interest & EPOLLIN) != 0) {
     receive_input(id, entry->second, max_input_bytes, node);
@@ -119,9 +154,23 @@ void ClientTransport::receive_input(ClientId id, Connection& connection, size_t 
   if (!input_.empty()) {
     node.handle_client_input(id, input_.get_view());
   }
-  if (has_input_ended && connections_.contains(id)) {
+  if (has_input_ended && is_open(id)) {
     node.handle_client_end_of_input(id);
   }
+}
+
+void ClientTransport::discard_input(ClientId id, const Connection& connection) {
+  const ssize_t byte_count =
+      ::recv(connection.stream.get_socket().get(), input_.prepare_append(kMaxConnectionInputBytes),
+             kMaxConnectionInputBytes, MSG_TRUNC);
+  if (byte_count == 0 || (byte_count < 0 && errno != EAGAIN)) {
+    connections_.erase(id);
+  }
+}
+
+bool ClientTransport::is_open(ClientId id) const {
+  const auto entry = connections_.find(id);
+  return entry != connections_.end() && !entry->second.is_lingering;
 }
 
 void ClientTransport::set_interest_flag(ClientId id, Connection& connection, uint32_t flag,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 
 #include "net/listener.h"
 #include "node/node.h"
@@ -20,7 +21,7 @@ class ClientTransport final : public ClientIo {
 
   // Passes the input of the client events among `events` to `node`.
   void handle_events(std::span<const PollEvent> events, MonotonicTime now, Node& node);
-  MonotonicTime get_next_wakeup() const { return listener_.get_next_wakeup(); }
+  MonotonicTime get_next_wakeup() const;
 
   size_t send_to_client(ClientId id, std::string_view bytes) override;
   void set_client_reading(ClientId id, bool is_enabled) override;
@@ -32,11 +33,22 @@ class ClientTransport final : public ClientIo {
     uint32_t interest = EPOLLIN;
     bool has_input_ended = false;
     bool has_failed = false;
+    // Closed by the node. Its input is discarded for a while, because closing a socket with unread
+    // input resets it, and a client that is still sending would never read the final error reply.
+    bool is_lingering = false;
+  };
+  struct LingerDeadline {
+    MonotonicTime time;
+    ClientId id;
   };
 
-  void add_connection(AcceptedSocket accepted, MonotonicTime now, Node& node);
+  // False once the node has closed the connection.
+  bool is_open(ClientId id) const;
+  void add_connection(AcceptedSocket accepted, Node& node);
+  void close_oldest_lingering_connection();
   void handle_connection_event(const PollEvent& event, size_t max_input_bytes, Node& node);
   void receive_input(ClientId id, Connection& connection, size_t max_bytes, Node& node);
+  void discard_input(ClientId id, const Connection& connection);
   void set_interest_flag(ClientId id, Connection& connection, uint32_t flag, bool is_set);
 
   Poller& poller_;
@@ -44,6 +56,8 @@ class ClientTransport final : public ClientIo {
   TlsContext tls_;
   size_t max_connection_count_;
   boost::unordered_flat_map<ClientId, Connection> connections_;
+  std::deque<LingerDeadline> linger_deadlines_;
+  MonotonicTime now_;
   ClientId last_id_;
   ByteBuffer input_;
   WarningThrottle warnings_;

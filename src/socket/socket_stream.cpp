@@ -44,6 +44,13 @@ Result<size_t> SocketStream::send_bytes(std::string_view bytes) {
   return static_cast<size_t>(byte_count);
 }
 
+void SocketStream::shut_down_output() {
+  if (tls_session_) {
+    SSL_shutdown(tls_session_.get());
+  }
+  ::shutdown(socket_.get(), SHUT_WR);
+}
+
 Result<StreamState> SocketStream::decrypt_records(std::string_view ciphertext, ByteBuffer& input) {
   // A memory BIO never shrinks, so small pieces keep the memory of each connection low.
   constexpr size_t kMaxPieceBytes = 4096;

@@ -32,6 +32,9 @@ class SocketStream {
   // True if sending can continue only after receive_bytes, rather than when the socket is writable.
   bool is_send_waiting_for_input() const { return is_send_waiting_for_input_; }
 
+  // Signals the end of the output, after the bytes that were accepted.
+  void shut_down_output();
+
  private:
   Result<StreamState> decrypt_records(std::string_view ciphertext, ByteBuffer& input);
   Result<size_t> send_records(std::string_view bytes);
