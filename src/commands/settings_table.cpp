@@ -287,8 +287,7 @@ Status validate_settings(const NodeSettings& settings) {
   if (address.host == "0.0.0.0" || address.host == "::") {
     return make_error("clients cannot be redirected to {}: set announce-host", address.host);
   }
-  if (settings.tls.certificate_file.empty() &&
-      !(settings.tls.key_file.empty() && settings.tls.ca_file.empty())) {
+  if (settings.tls.certificate_file.empty() && settings.tls != TlsFiles{}) {
     return make_error("tls-key-file and tls-ca-cert-file require tls-cert-file");
   }
   if (settings.requires_client_certificate && settings.tls.ca_file.empty()) {

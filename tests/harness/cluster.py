@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import ssl
 import tempfile
 import uuid
 from collections.abc import Mapping
@@ -234,11 +235,21 @@ class Cluster:
             Node(parent / str(port), self.marker_directory, self._environment, self.password)
             for port in self._resources.enter_context(reserve_port_range(count))
         ]
+        for node in nodes:
+            node.tls_context = _create_tls_context(self._settings)
         self._resources.callback(_kill_running_nodes, nodes)
         self.nodes += nodes
         if self._network is not None:
             self._network.add_links(self.nodes)
         return nodes
+
+
+def _create_tls_context(settings: Mapping[str, object]) -> ssl.SSLContext | None:
+    if "tls-cert-file" not in settings:
+        return None
+    context = ssl.create_default_context(cafile=str(settings["tls-ca-cert-file"]))
+    context.load_cert_chain(str(settings["tls-cert-file"]), str(settings["tls-key-file"]))
+    return context
 
 
 def _kill_running_nodes(nodes: list[Node]) -> None:

@@ -5,6 +5,7 @@ import os
 import select
 import shutil
 import signal
+import ssl
 import subprocess
 from collections.abc import Mapping
 from pathlib import Path
@@ -43,6 +44,7 @@ class Node:
         self.program = get_program("slotkv-server")
         self.environment = dict(environment)
         self.password = password
+        self.tls_context: ssl.SSLContext | None = None
         self.pid = 0
         self.exit_count = 0
         self.is_paused = False
@@ -56,7 +58,9 @@ class Node:
         return f"Node({self.port})"
 
     def connect(self, *, readonly: bool = False, timeout: float = 30) -> Client:
-        client = Client(self.address, password=self.password, timeout=timeout)
+        client = Client(
+            self.address, password=self.password, timeout=timeout, tls_context=self.tls_context
+        )
         if readonly:
             client.execute("READONLY")
         return client

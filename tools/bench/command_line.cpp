@@ -7,8 +7,8 @@
 #include "bench/key_name.h"
 #include "bench/option_group.h"
 #include "bench/workload/checkout_script.h"
+#include "client/credential_flags.h"
 #include "util/byte_size.h"
-#include "util/text_file.h"
 
 namespace slotkv::bench {
 namespace {
@@ -64,8 +64,6 @@ void add_cluster_options(CLI::App& command, OnsaleConfig& config) {
   group
       .add_parsed("--seed", "HOST:PORT,...", config.seeds, parse_seeds, "Any nodes of the cluster")
       ->required();
-  group.add_parsed("--password-file", "FILE", config.client.password, read_secret_file,
-                   "File with the password for AUTH");
   group.add_choice(
       "--peer", config.workload.server_kind,
       {{"valkey", ServerKind::kValkey}, {"redis", ServerKind::kRedis}},
@@ -247,6 +245,8 @@ Result<CommandLine> parse_command_line(std::vector<std::string> arguments) {
   CLI::App& onsale = *program.add_subcommand(
       "onsale", "Run a ticket on-sale: seat holds, carts, counters and checkout transactions");
   add_cluster_options(onsale, config);
+  client::CredentialOptions credential_options;
+  client::add_credential_flags(onsale, credential_options);
   add_load_options(onsale, config);
   add_client_options(onsale, config);
   add_workload_options(onsale, config);
@@ -273,6 +273,8 @@ Result<CommandLine> parse_command_line(std::vector<std::string> arguments) {
   }
   if (onsale.parsed()) {
     SLOTKV_RETURN_IF_ERROR(validate_config(config));
+    SLOTKV_ASSIGN_OR_RETURN(config.client.credentials,
+                            client::load_credentials(credential_options));
     apply_peer_settings(onsale, config);
     command_line.onsale = std::move(config);
   }

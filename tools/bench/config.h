@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "bench/operation.h"
+#include "client/credentials.h"
 #include "util/clock.h"
 #include "util/endpoint.h"
 #include "util/slot_set.h"
@@ -52,7 +53,7 @@ struct WorkloadConfig {
 };
 
 struct ClientConfig {
-  std::string password;
+  client::Credentials credentials;
   std::string script;  // Loaded on each connection to a primary unless it is empty.
   WaitMode wait_mode = WaitMode::kNone;
   size_t connections_per_node = 0;

@@ -32,7 +32,7 @@ Result<client::SlotMap> fetch_initial_map(const OnsaleConfig& config) {
   Result<client::SlotMap> map = Error{"no seed was given"};
   for (const Endpoint& seed : config.seeds) {
     Result<client::Connection> connection =
-        client::Connection::open(seed, {config.client.password});
+        client::Connection::open(seed, {config.client.credentials});
     map = connection ? client::fetch_slot_map(*connection) : connection.get_error();
     if (map) {
       break;
@@ -107,7 +107,7 @@ class OnsaleRun {
  public:
   OnsaleRun(const OnsaleConfig& config, const client::SlotMap& map)
       : config_(config),
-        monitor_options_{config.client.password, kMonitorTimeout, kMonitorTimeout},
+        monitor_options_{config.client.credentials, kMonitorTimeout, kMonitorTimeout},
         topology_(map, monitor_options_, config.workload.process_index) {
     const WorkloadConfig& workload = config.workload;
     for (uint32_t index = 0; index < workload.thread_count; ++index) {

@@ -1,6 +1,7 @@
 """A blocking RESP2 and RESP3 client that never retries, reconnects or follows a redirect."""
 
 import socket
+import ssl
 from collections.abc import Iterable, Sequence
 from typing import Any, Self
 
@@ -50,11 +51,20 @@ def convert_to_dict(reply: Reply) -> dict[str, Reply]:
 class Client:
     """One connection to "HOST:PORT". I/O failures and timeouts raise OSError."""
 
-    def __init__(self, address: str, *, password: str | None = None, timeout: float = 30) -> None:
+    def __init__(
+        self,
+        address: str,
+        *,
+        password: str | None = None,
+        timeout: float = 30,
+        tls_context: ssl.SSLContext | None = None,
+    ) -> None:
         host, _, port = address.rpartition(":")
         self.address = address
         self.socket = socket.create_connection((host, int(port)), timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if tls_context is not None:
+            self.socket = tls_context.wrap_socket(self.socket, server_hostname=host)
         self._reader = self.socket.makefile("rb")
         if password is not None:
             self.execute("AUTH", password)

@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/subcommands/subcommands.h"
-#include "util/text_file.h"
+#include "client/credential_flags.h"
 
 namespace slotkv::cli {
 namespace {
@@ -94,8 +94,7 @@ class CommandLine {
                                    const std::string& help, Duration default_timeout,
                                    const std::function<Status(Duration)>& action) {
     CLI::App& command = add_command(parent, name, help);
-    command.add_option("--password-file", password_path_, "File with the nodes' password")
-        ->type_name("FILE");
+    client::add_credential_flags(command, credential_options_);
     command.add_option("--timeout", timeout_seconds_, "Longest wait for one step")
         ->check(CLI::Range(int64_t{0}, kMaxSeconds).description(""))
         ->type_name("SECONDS")
@@ -108,9 +107,9 @@ class CommandLine {
   CLI::App& add_node_command(CLI::App& parent, const std::string& name, const std::string& help,
                              Duration default_timeout, const Operation& operation) {
     const auto action = [=, this](Duration timeout) -> Status {
-      const Result<std::string> password = read_secret_file(password_path_);
-      SLOTKV_RETURN_IF_ERROR(password);
-      ClusterClient cluster(*password, timeout);
+      SLOTKV_ASSIGN_OR_RETURN(const client::Credentials credentials,
+                              client::load_credentials(credential_options_));
+      ClusterClient cluster(credentials, timeout);
       return operation(cluster);
     };
     return add_connecting_command(parent, name, help, default_timeout, action);
@@ -149,10 +148,7 @@ class CommandLine {
 
   void define_local_start(CLI::App& parent) {
     const auto action = [this](Duration timeout) {
-      if (!password_path_.empty()) {
-        local_.server_flags.insert(local_.server_flags.begin(),
-                                   "--password-file=" + password_path_);
-      }
+      local_.credential_options = credential_options_;
       local_.directory = directory_;
       local_.timeout = timeout;
       return run_local_start(local_);
@@ -280,7 +276,7 @@ class CommandLine {
   Status status_;
 
   // The values of the options. Only one subcommand runs, so subcommands share them.
-  std::string password_path_;
+  client::CredentialOptions credential_options_;
   std::optional<int64_t> timeout_seconds_;
   Endpoint endpoint_;
   std::vector<Endpoint> new_endpoints_;

@@ -41,16 +41,18 @@ Status receive_available(SocketStream& stream, ByteBuffer& input, size_t max_byt
 
 Result<Connection> Connection::open(const Endpoint& endpoint, const ConnectionOptions& options) {
   Connection connection(endpoint, options.reply_timeout);
-  if (const Status status = connection.connect_socket(options.connect_timeout); !status) {
+  if (const Status status =
+          connection.connect_socket(options.connect_timeout, options.credentials.tls);
+      !status) {
     return connection.close_with_error(status.get_error());
   }
-  if (!options.password.empty()) {
-    SLOTKV_RETURN_IF_ERROR(connection.run_checked_command({"AUTH", options.password}));
+  if (!options.credentials.password.empty()) {
+    SLOTKV_RETURN_IF_ERROR(connection.run_checked_command({"AUTH", options.credentials.password}));
   }
   return connection;
 }
 
-Status Connection::connect_socket(Duration timeout) {
+Status Connection::connect_socket(Duration timeout, const TlsContext& tls) {
   SLOTKV_ASSIGN_OR_RETURN(const SocketAddress address, resolve_endpoint(endpoint_));
   SLOTKV_ASSIGN_OR_RETURN(FileDescriptor socket, start_connect(address));
   SLOTKV_RETURN_IF_ERROR(wait_for_events(socket, POLLOUT, timeout));
@@ -60,7 +62,7 @@ Status Connection::connect_socket(Duration timeout) {
   if (error_number != 0) {
     return make_system_error("connect", error_number);
   }
-  stream_ = SocketStream(std::move(socket), nullptr);
+  stream_ = SocketStream(std::move(socket), tls.create_client_session(endpoint_.host));
   return {};
 }
 
@@ -112,8 +114,9 @@ Result<Reply> Connection::read_reply() {
 }
 
 Status Connection::transfer_bytes() {
-  const Result<int> events = wait_for_events(
-      stream_.get_socket(), output_.empty() ? POLLIN : POLLIN | POLLOUT, reply_timeout_);
+  const bool can_send = !output_.empty() && !stream_.is_send_waiting_for_input();
+  const Result<int> events =
+      wait_for_events(stream_.get_socket(), can_send ? POLLIN | POLLOUT : POLLIN, reply_timeout_);
   SLOTKV_RETURN_IF_ERROR(events);
   // Receiving first delivers the error reply of a server that has closed the connection.
   if (*events != POLLOUT) {

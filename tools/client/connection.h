@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "client/credentials.h"
 #include "client/reply.h"
 #include "client/request.h"
 #include "socket/socket_stream.h"
@@ -15,7 +16,7 @@
 namespace slotkv::client {
 
 struct ConnectionOptions {
-  std::string password;  // Sent with AUTH unless it is empty.
+  Credentials credentials;
   Duration connect_timeout = 2s;
   Duration reply_timeout = 10s;  // The longest wait without any byte sent or received.
 };
@@ -53,7 +54,7 @@ class Connection {
   Connection(Endpoint endpoint, Duration reply_timeout)
       : endpoint_(std::move(endpoint)), reply_timeout_(reply_timeout) {}
 
-  Status connect_socket(Duration timeout);
+  Status connect_socket(Duration timeout, const TlsContext& tls);
   Status transfer_bytes();
   Error close_with_error(const Error& cause);
 

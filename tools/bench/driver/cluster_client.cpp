@@ -153,7 +153,10 @@ Status ClusterClient::open_socket(PipelinedConnection& connection) {
   }
   SLOTKV_ASSIGN_OR_RETURN(FileDescriptor socket, start_connect(*node.address));
   SLOTKV_RETURN_IF_ERROR(poller_.add_socket(socket, &connection));
-  connection.attach_socket(SocketStream(std::move(socket), nullptr), allocate_connection_id());
+  TlsSession session = config_.credentials.tls.create_client_session(
+      routing_.get_endpoint(connection.get_node()).host);
+  connection.attach_socket(SocketStream(std::move(socket), std::move(session)),
+                           allocate_connection_id());
   return {};
 }
 

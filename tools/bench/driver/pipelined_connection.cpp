@@ -12,8 +12,8 @@ namespace slotkv::bench {
 void PipelinedConnection::attach_socket(SocketStream socket, uint32_t connection_id) {
   state_.socket = std::move(socket);
   state_.history = {connection_id};
-  if (!config_.password.empty()) {
-    append_handshake_command({"AUTH", config_.password});
+  if (!config_.credentials.password.empty()) {
+    append_handshake_command({"AUTH", config_.credentials.password});
   }
   if (route_ == Route::kReplica) {
     append_handshake_command({"READONLY"});

@@ -31,7 +31,7 @@ TransferDriver::TransferDriver(const OnsaleConfig& config, const RunSchedule& sc
     : context_{.config = config,
                .schedule = schedule,
                .topology = topology,
-               .connection_options = {.password = config.client.password,
+               .connection_options = {.credentials = config.client.credentials,
                                       .reply_timeout = config.client.reply_timeout},
                .random = Random(Random(config.workload.random_seed)() + range.slots.first.value),
                .values = {config.transfers.import_value_bytes,

@@ -14,8 +14,8 @@ namespace slotkv::cli {
 class ClusterClient {
  public:
   // `timeout` limits each wait for the cluster to make progress.
-  ClusterClient(std::string password, Duration timeout)
-      : connections_(std::move(password)), timeout_(timeout) {}
+  ClusterClient(client::Credentials credentials, Duration timeout)
+      : connections_(std::move(credentials)), timeout_(timeout) {}
 
   ConnectionPool& get_connections() { return connections_; }
   Duration get_timeout() const { return timeout_; }

@@ -13,8 +13,8 @@ constexpr size_t kMaxThreadCount = 64;
 
 }  // namespace
 
-ConnectionPool::ConnectionPool(std::string password)
-    : options_{.password = std::move(password), .reply_timeout = 3s} {}
+ConnectionPool::ConnectionPool(client::Credentials credentials)
+    : options_{.credentials = std::move(credentials), .reply_timeout = 3s} {}
 
 Result<client::Reply> ConnectionPool::run_command(const Endpoint& endpoint,
                                                   const client::Command& command) {

@@ -12,7 +12,7 @@ namespace slotkv::cli {
 // Runs commands on any node, and keeps a bounded number of connections open. Thread-safe.
 class ConnectionPool {
  public:
-  explicit ConnectionPool(std::string password);
+  explicit ConnectionPool(client::Credentials credentials);
 
   // An error reply is a failure. Every error names the endpoint.
   Result<client::Reply> run_command(const Endpoint& endpoint, const client::Command& command);

@@ -58,6 +58,14 @@ std::string choose_client_host(ServerConfig config) {
   return host.empty() || host == "0.0.0.0" ? "127.0.0.1" : host;
 }
 
+// The tool connects with the same files as the servers that it starts.
+std::map<std::string, std::string*> map_credential_settings(client::CredentialOptions& options) {
+  return {{"password-file", &options.password_file},
+          {"tls-cert-file", &options.tls_files.certificate_file},
+          {"tls-key-file", &options.tls_files.key_file},
+          {"tls-ca-cert-file", &options.tls_files.ca_file}};
+}
+
 // One attempt to start a local cluster, which can be undone.
 class ClusterLauncher {
  public:
@@ -68,12 +76,12 @@ class ClusterLauncher {
     for (const LocalNode& node : nodes_) {
       SLOTKV_RETURN_IF_ERROR(configure_node(node, overrides));
     }
-    const Result<std::string> password = read_secret_file(password_path_);
-    SLOTKV_RETURN_IF_ERROR(password);
+    SLOTKV_ASSIGN_OR_RETURN(const client::Credentials credentials,
+                            client::load_credentials(credential_options_));
     for (const LocalNode& node : nodes_) {
       SLOTKV_RETURN_IF_ERROR(start_node(node));
     }
-    ClusterClient cluster(*password, timeout);
+    ClusterClient cluster(credentials, timeout);
     const auto check_processes = [&] { return check_all_running(); };
     SLOTKV_RETURN_IF_ERROR(
         retry_until_success(timeout, [&] { return fetch_states(cluster); }, check_processes));
@@ -116,7 +124,9 @@ class ClusterLauncher {
     }
     SLOTKV_RETURN_IF_ERROR(write_node_config(node, config));
     endpoints_.push_back({choose_client_host(config), node.port});
-    password_path_ = config["password-file"];
+    for (const auto& [name, path] : map_credential_settings(credential_options_)) {
+      *path = config[name];
+    }
     return {};
   }
 
@@ -157,7 +167,7 @@ class ClusterLauncher {
 
   std::vector<LocalNode> nodes_;
   bool is_new_cluster_;
-  std::string password_path_;
+  client::CredentialOptions credential_options_;
   // These four are parallel to nodes_.
   std::vector<ServerConfig> previous_configs_;
   std::vector<Endpoint> endpoints_;
@@ -188,6 +198,16 @@ Status start_in_locked_directory(const LocalStartOptions& options, const ServerC
 }  // namespace
 
 Status run_local_start(LocalStartOptions options) {
+  client::CredentialOptions& credentials = options.credential_options;
+  if (credentials.uses_tls && credentials.tls_files.certificate_file.empty()) {
+    return make_error("--tls requires --tls-cert-file and --tls-key-file for the servers");
+  }
+  for (const auto& [name, path] : map_credential_settings(credentials)) {
+    if (!path->empty()) {
+      options.server_flags.insert(options.server_flags.begin(),
+                                  format_text("--{}={}", name, *path));
+    }
+  }
   const Result<ServerConfig> overrides = parse_server_flags(options.server_flags);
   SLOTKV_RETURN_IF_ERROR(overrides);
   const std::string path = options.directory;

@@ -22,6 +22,7 @@ struct LocalStartOptions {
   // If given for an existing directory, these two must match it.
   std::optional<size_t> shard_count;
   std::optional<uint16_t> base_port;
+  client::CredentialOptions credential_options;
   std::vector<std::string> server_flags;
   Duration timeout{};
 };
