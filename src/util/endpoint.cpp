@@ -4,7 +4,7 @@ namespace slotkv {
 
 Result<Endpoint> parse_endpoint(std::string_view text) {
   const size_t separator = text.rfind(':');
-  if (separator == std::string_view::npos || separator == 0) {
+  if (separator == std::string_view::npos || separator == 0 || text.starts_with("[]")) {
     return make_error("'{}' is not an address: expected HOST:PORT", sanitize_text(text));
   }
   const std::optional<int64_t> port = parse_int64(text.substr(separator + 1));

@@ -103,7 +103,8 @@ void execute_zadd(WriteContext& context, ReplyWriter& reply) {
       return reply.write_error("ERR resulting score is not a number (NaN)");
     }
     if (new_score && new_score != old_score) {
-      context.writer.set_sorted_set_score(context.keys[0], pairs[index + 1], *new_score);
+      // Adding zero converts -0 to 0.
+      context.writer.set_sorted_set_score(context.keys[0], pairs[index + 1], *new_score + 0.0);
       changed_count += !old_score || options.counts_updates;
     }
   }
