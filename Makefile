@@ -9,7 +9,11 @@ PROGRAMS = slotkv-server slotkv slotkv-bench
 
 .DEFAULT_GOAL := build
 .NOTPARALLEL:
-.PHONY: build build-tests run test sanitize models faults fuzz bench lint format clean help
+<<<<<<< HEAD
+.PHONY: build build-tests run test sanitize models faults fuzz bench lint format docs clean help
+=======
+.PHONY: build build-tests run test sanitize models faults bench lint format docs clean help
+>>>>>>> ed6526b (wip)
 
 build: packages-build build/release/build.ninja ## Build the programs into build/release/bin
 	cmake --build build/release -j $(JOBS) --target $(PROGRAMS)
@@ -53,6 +57,12 @@ lint: packages-build packages-lint build/release/build.ninja ## Check format, li
 format: packages-lint ## Format all C++ and Python files
 	scripts/create_environments.sh lint
 	scripts/lint.sh --format
+
+docs: build-tests ## Regenerate the tables of docs/commands.md
+	SLOTKV_UPDATE_DOCS=1 $(PYTEST) tests/clients/test_command_reference.py
+
+docs: build-tests ## Regenerate the tables of docs/commands.md
+	SLOTKV_UPDATE_DOCS=1 $(PYTEST) tests/clients/test_command_reference.py
 
 clean: ## Delete the build directory
 	rm -rf build

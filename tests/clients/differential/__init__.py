@@ -1,0 +1,1 @@
+"""Compares slotkv's replies with those of Valkey or Redis."""

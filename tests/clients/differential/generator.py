@@ -1,0 +1,185 @@
+"""Generates seeded random commands, valid and invalid, from a grammar."""
+
+import re
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+from functools import partial
+from itertools import pairwise
+from random import Random
+
+from clients.differential.grammar import COMMAND_WEIGHTS
+
+INT64_MAX = 2**63 - 1
+# Generated times are multiples of this, so that no reply depends on when a command runs.
+TIME_GRANULARITY = 10**7
+# Enough elements to leave the compact encodings of both servers.
+LARGE_REPETITION_COUNT = 700
+MUTATION_PROBABILITY = 0.25
+
+TYPE_NAMES = ["string", "hash", "list", "set", "zset"]
+EXTREME_INTEGERS = [str(value) for value in (INT64_MAX, -INT64_MAX, -INT64_MAX - 1, 2**40)]
+UNUSUAL_FLOATS = ["inf", "-inf", "+inf", "1e30", "-2.5e-9", "1.2e20", "1e308", ".5", "5.", "1E3"]
+MALFORMED_NUMBERS = [
+    "",
+    " 1",
+    "1 ",
+    "01",
+    "+1",
+    "-0",
+    "-",
+    "1x",
+    "nan",
+    "1e999",
+    "0x10",
+    str(2**63),
+]
+KEYWORDS = [
+    "NX",
+    "XX",
+    "GT",
+    "GET",
+    "EX",
+    "KEEPTTL",
+    "COUNT",
+    "LIMIT",
+    "REV",
+    "WITHSCORES",
+    "NOVALUES",
+    "NOSCORES",
+]
+PATTERNS = ["*", "?", "*1", "[a-c]*", "[^s]*", "s*t*", "\\a", "*[0-4]?", "[", ""]
+DIGESTS = ["e6c632b61e964e1f", "575A0B1C44D8843F", "0000000000000000"]  # The first two: "a", "b".
+
+
+def draw_key(random: Random, type_name: str | None = None) -> str:
+    if type_name is None or random.random() < 0.03:
+        type_name = random.choice(TYPE_NAMES)
+    return f"{type_name}:{random.randrange(3)}"
+
+
+def draw_name(random: Random) -> str:
+    if random.random() < 0.02:
+        return random.choice(["", "a\r\nb", "\udcff\udc80", "long" * 80])
+    return random.choice("abcdefg") if random.random() < 0.7 else str(random.randrange(1000))
+
+
+def draw_integer(random: Random) -> str:
+    return random.choice(EXTREME_INTEGERS) if random.random() < 0.1 else str(random.randint(-9, 9))
+
+
+def draw_score(random: Random) -> str:
+    if random.random() < 0.1:
+        return random.choice(UNUSUAL_FLOATS)
+    return str(random.choice([random.randint(-3, 3), round(random.uniform(-4, 4), 2)]))
+
+
+def draw_text(random: Random) -> str:
+    return "".join(random.choices("abc", k=random.randrange(12)))
+
+
+def draw_time(random: Random) -> str:
+    if random.random() < 0.1:
+        return random.choice(["0", "-1", "1"])
+    return str(random.randrange(10**6, 10**8) * TIME_GRANULARITY)
+
+
+PLACEHOLDERS: dict[str, Callable[[Random], str]] = {
+    **{name: partial(draw_key, type_name=name) for name in TYPE_NAMES},
+    "key": draw_key,
+    "name": draw_name,
+    "value": lambda random: random.choice([draw_name, draw_integer, draw_score, draw_text])(random),
+    "integer": draw_integer,
+    "index": draw_integer,
+    "count": lambda random: str(random.choice([0, 1, 1, 2, 3, 5, 20, 300])),
+    "score": draw_score,
+    "bound": lambda random: random.choice(["", "("]) + draw_score(random),
+    "lex": lambda random: random.choice(
+        ["-", "+", "[" + draw_name(random), "(" + draw_name(random)]
+    ),
+    "pattern": lambda random: random.choice(PATTERNS),
+    "digest": lambda random: random.choice(DIGESTS),
+    "time": draw_time,
+}
+
+
+@dataclass
+class Group:
+    """A bracketed part of a syntax."""
+
+    bracket: str
+    alternatives: list[list["Group | str"]]
+
+
+def parse_group(bracket: str, tokens: Iterator[str]) -> Group:
+    group = Group(bracket, [[]])
+    for token in tokens:
+        if token in ")]}>":
+            break
+        if token == "|":
+            group.alternatives.append([])
+        else:
+            group.alternatives[-1].append(parse_group(token, tokens) if token in "([{<" else token)
+    return group
+
+
+def expand_syntax(syntax: Group | str, random: Random) -> list[str]:
+    if isinstance(syntax, str):
+        if syntax.islower():
+            return [PLACEHOLDERS[syntax](random)]
+        return [syntax.lower() if random.random() < 0.2 else syntax]
+    count = 1
+    if syntax.bracket == "[":
+        count = random.randrange(2)
+    elif syntax.bracket in "{<":
+        is_large = "name" in syntax.alternatives[0] and random.random() < 0.03
+        count = LARGE_REPETITION_COUNT if is_large else random.choice([1, 1, 2, 2, 3, 5])
+    arguments = [str(count)] if syntax.bracket == "<" else []
+    for _ in range(count):
+        for part in random.choice(syntax.alternatives):
+            arguments += expand_syntax(part, random)
+    return arguments
+
+
+def mutate_arguments(arguments: list[str], syntax: Group, random: Random) -> None:
+    index = random.randint(0, len(arguments))
+    token = random.choice(
+        random.choice([MALFORMED_NUMBERS, EXTREME_INTEGERS, KEYWORDS, ["0", "-1"]])
+    )
+    match random.randrange(4):
+        case 0:
+            del arguments[index : index + 1]
+        case 1:
+            arguments.insert(index, token)
+        case 2:
+            arguments[index : index + 1] = [token]
+        case _:  # Repeats or contradicts an option.
+            arguments += expand_syntax(syntax, random)[-random.randint(1, 3) :]
+
+
+def depends_on_timing(command: list[str]) -> bool:
+    """Returns whether `command` may set a deadline that is near the present or another deadline."""
+    words = [argument.upper() for argument in command]
+    if words[0] in ("EXPIRE", "PEXPIRE", "SETEX", "PSETEX", "EXPIREAT", "PEXPIREAT"):
+        times = [(words[0], text) for text in words[2:3]]
+    else:
+        times = [pair for pair in pairwise(words) if pair[0] in ("EX", "PX", "EXAT", "PXAT")]
+    return any(
+        re.fullmatch(r"[1-9][0-9]*", text)
+        and int(text) % TIME_GRANULARITY != 0
+        and not (keyword.endswith("AT") and text == "1")
+        for keyword, text in times
+    )
+
+
+def generate_commands(grammar: Mapping[str, str], seed: int) -> Iterator[list[str]]:
+    random = Random(seed)
+    syntaxes = [(name, parse_group("(", iter(text.split()))) for name, text in grammar.items()]
+    weights = [COMMAND_WEIGHTS.get(name, 1) for name in grammar]
+    while True:
+        [(name, syntax)] = random.choices(syntaxes, weights)
+        arguments = expand_syntax(syntax, random)
+        while random.random() < MUTATION_PROBABILITY:
+            mutate_arguments(arguments, syntax, random)
+        command = name.split() + arguments
+        if not depends_on_timing(command):
+            yield command

@@ -1,0 +1,179 @@
+"""Every data command answers as Valkey does. SLOTKV_DIFFERENTIAL_SEEDS sets the number of seeds."""
+
+import os
+import subprocess
+from itertools import islice
+
+import pytest
+
+from clients.differential.comparison import ServerPair
+from clients.differential.generator import generate_commands
+from clients.differential.grammar import REDIS_GRAMMAR, VALKEY_GRAMMAR
+from clients.differential.typed_client import TypedClient
+from harness import Client, compute_slot, find_optional_program, wait_until
+
+SEEDS = range(int(os.environ.get("SLOTKV_DIFFERENTIAL_SEEDS", "1")))
+COMMAND_COUNT = 20_000
+CONTENTS_CHECK_INTERVAL = 200
+# Data commands that neither Valkey 9.1 nor Redis can check.
+UNCOMPARED_COMMANDS = {"ASSERT", "CLUSTERSCAN"}
+
+# These need a reference in cluster mode, which refuses the generator's multi-slot commands.
+CLUSTER_MODE_SCRIPT = f"""
+    SET a 1; CLUSTER COUNTKEYSINSLOT {compute_slot("a")}; CLUSTER COUNTKEYSINSLOT 0
+    CLUSTER COUNTKEYSINSLOT 16384; CLUSTER COUNTKEYSINSLOT x; CLUSTER COUNTKEYSINSLOT
+    CLUSTER GETKEYSINSLOT {compute_slot("a")} 5; CLUSTER GETKEYSINSLOT {compute_slot("a")} 0
+    CLUSTER GETKEYSINSLOT 0 -1; CLUSTER GETKEYSINSLOT -1 1; CLUSTER GETKEYSINSLOT 0 x
+    CLUSTER; cluster nothing; NOTHING; NOTHING a b; NOTHING {"x" * 100} {"y" * 100} z
+    PING; PING a; PING a b; ECHO a; ECHO; ASKING; READONLY; READWRITE
+    SELECT 0; SELECT 1; SELECT -1; SELECT x; SELECT 4294967296
+    AUTH a; AUTH default a; AUTH other a; AUTH a b c
+    HELLO 1; HELLO 4; HELLO x; HELLO 3 x; HELLO 3 AUTH a; HELLO 3 AUTH other a; HELLO 3 SETNAME é
+    CLIENT GETNAME; CLIENT SETNAME a; CLIENT GETNAME; CLIENT SETNAME é; CLIENT CAPA redirect
+    CLIENT SETINFO lib-name a; CLIENT SETINFO LIB-VER é; CLIENT SETINFO x y
+    CLIENT NO-TOUCH on; CLIENT NO-TOUCH x; CLIENT LIST TYPE pubsub; CLIENT LIST TYPE x
+    CLIENT KILL x; CLIENT KILL ID 999999; CLIENT KILL ID 0; CLIENT KILL USER x; CLIENT KILL x y
+    CONFIG GET nothing; CONFIG GET maxmemory-policy; CONFIG SET nothing 1; CONFIG SET databases 2
+    CONFIG SET maxmemory 1gb maxmemory 2gb; CONFIG SET maxmemory 1gb x; CONFIG RESETSTAT
+    COMMAND GETKEYS MSET a 1 b 2; COMMAND GETKEYS MSETEX 2 a 1 b 2 NX; COMMAND GETKEYS PING
+    COMMAND GETKEYS ZUNIONSTORE a 2 b c; COMMAND GETKEYS LMPOP 5 a LEFT; COMMAND GETKEYS GET
+    COMMAND GETKEYS nothing; COMMAND INFO nothing; COMMAND DOCS nothing
+    COMMAND LIST FILTERBY PATTERN GETD*; COMMAND LIST FILTERBY MODULE x; COMMAND LIST x
+    WAIT x 0; WAIT 0 -1; WAIT 0 x; WAITAOF 2 0 0; WAITAOF 0 -1 0; BGSAVE x
+    MULTI; SET a 2; RESET; EXEC; GET a; CLIENT GETNAME
+"""
+CLUSTER_MODE_COMMANDS = [
+    text.split() for text in CLUSTER_MODE_SCRIPT.strip().replace("\n", ";").split(";")
+]
+
+
+@pytest.fixture
+def start_reference(cleanup, reserve_ports, tmp_path):
+    """Starts "valkey" or "redis" with further flags and returns its address."""
+
+    def start(name, *flags):
+        program = find_optional_program(name, f"{name}-server")
+        [port] = reserve_ports(1)
+        arguments = ["--bind", "127.0.0.1", "--port", str(port), "--databases", "1", "--save", ""]
+        process = subprocess.Popen(
+            [program, *arguments, *flags], cwd=tmp_path, stdout=subprocess.DEVNULL
+        )
+        cleanup.enter_context(process)
+        cleanup.callback(process.kill)
+        address = f"127.0.0.1:{port}"
+        wait_until(lambda: Client(address), f"{name} accepts connections").close()
+        return address
+
+    return start
+
+
+@pytest.fixture
+def shard(start_cluster):
+    return start_cluster(1, {"durability": "replicated"}).shards[0]
+
+
+@pytest.fixture
+def connect_pair(cleanup):
+    def connect(node, reference_address, protocol=2):
+        clients = [
+            cleanup.enter_context(TypedClient(address))
+            for address in (node.address, reference_address)
+        ]
+        for client in clients:
+            client.execute("HELLO", protocol)
+        return ServerPair(*clients)
+
+    return connect
+
+
+def fetch_command_rows(client):
+    """Returns the rows of COMMAND by name, such as "GET" and "MEMORY USAGE"."""
+    rows = [row for command in client.execute("COMMAND") for row in (command, *command[9])]
+    return {row[0].upper().replace("|", " "): row for row in rows}
+
+
+def compare_random_commands(pair, grammar, seed, command_count):
+    print(f"seed={seed}")
+    successful_names = set()
+    for index, command in enumerate(islice(generate_commands(grammar, seed), command_count), 1):
+        reply = pair.compare_command(command)
+        if reply is not None and not reply.is_error():
+            successful_names.add(command[0])
+        if index % CONTENTS_CHECK_INTERVAL == 0:
+            pair.compare_contents()
+    assert successful_names == {name.split()[0] for name in grammar}
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("protocol", [2, 3])
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_commands_match_valkey(shard, start_reference, connect_pair, seed, protocol):
+    valkey_address = start_reference("valkey")
+    pair = connect_pair(shard.wait_for_primary(), valkey_address, protocol)
+
+    compare_random_commands(pair, VALKEY_GRAMMAR, 2 * seed + protocol, COMMAND_COUNT)
+
+    shard.wait_until_replicated()
+    for replica in shard.get_replicas():
+        replica_pair = connect_pair(replica, valkey_address, protocol)
+        replica_pair.slotkv.execute("READONLY")
+        replica_pair.compare_contents()
+
+
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_value_conditions_match_redis(shard, start_reference, connect_pair, protocol):
+    pair = connect_pair(shard.wait_for_primary(), start_reference("redis"), protocol)
+
+    compare_random_commands(pair, REDIS_GRAMMAR, protocol, 3000)
+
+
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_server_commands_match_valkey_in_cluster_mode(
+    shard, start_reference, connect_pair, protocol
+):
+    valkey_address = start_reference("valkey", "--cluster-enabled", "yes")
+    with Client(valkey_address) as valkey:
+        valkey.execute("CLUSTER", "ADDSLOTSRANGE", 0, 16383)
+        wait_until(lambda: "cluster_state:ok" in valkey.execute("CLUSTER", "INFO"), "Valkey serves")
+    pair = connect_pair(shard.wait_for_primary(), valkey_address, protocol)
+
+    for command in CLUSTER_MODE_COMMANDS:
+        pair.compare_command(command)
+
+
+def test_arity_and_key_positions_match_valkey(shard, start_reference):
+    def summarize_row(row):
+        return row[1], row[3:6], set(row[2]) & {"write", "readonly", "denyoom", "movablekeys"}
+
+    with shard.nodes[0].connect() as slotkv, Client(start_reference("valkey")) as valkey:
+        actual, expected = fetch_command_rows(slotkv), fetch_command_rows(valkey)
+
+    for name in VALKEY_GRAMMAR.keys() - {"RANDOMKEY"}:
+        assert summarize_row(actual[name]) == summarize_row(expected[name]), name
+
+
+def test_every_data_command_is_compared(shard):
+    with shard.nodes[0].connect() as client:
+        rows = fetch_command_rows(client)
+    data_names = {
+        name
+        for name, row in rows.items()
+        if {"write", "readonly"} & set(row[2]) and "admin" not in row[2]
+    }
+    scripted_names = {" ".join(command[:2]) for command in CLUSTER_MODE_COMMANDS}
+
+    assert data_names - {*VALKEY_GRAMMAR, *REDIS_GRAMMAR, *scripted_names} == UNCOMPARED_COMMANDS
+
+
+def test_comparison_detects_differences(shard, start_reference, connect_pair):
+    pair = connect_pair(shard.wait_for_primary(), start_reference("valkey"))
+    for client, value in ((pair.slotkv, 1000), (pair.reference, 2000)):
+        client.execute("SET", "string", value, "EX", value)
+        client.execute("HSET", "hash", "field", value)
+        client.execute("SADD", "set", value)
+
+    for text in ("GET string", "TTL string", "HGETALL hash", "HSCAN hash 0", "SRANDMEMBER set"):
+        with pytest.raises(AssertionError):
+            pair.compare_command(text.split())
+    with pytest.raises(AssertionError):
+        pair.compare_contents()
