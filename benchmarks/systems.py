@@ -37,5 +37,5 @@ def list_peer_systems(peer: str, program_directory: Path) -> list[System]:
     fsync_flags = ["--appendonly", "yes", "--appendfsync", "always"]
     return [
         System(f"{peer}-{mode}", program_directory, flags, ["--peer", peer, "--wait", wait], peer)
-        for mode, flags, wait in (("fsync", fsync_flags, "aof"), ("replicated", [], "replica"))
+        for mode, flags, wait in (("fsync", fsync_flags, "both"), ("replicated", [], "replica"))
     ]

@@ -68,12 +68,13 @@ void add_cluster_options(CLI::App& command, OnsaleConfig& config) {
       "--peer", config.workload.server_kind,
       {{"valkey", ServerKind::kValkey}, {"redis", ServerKind::kRedis}},
       "Run against Valkey 9 or Redis 8.4 and later;\na checkout is a same-slot script");
-  group.add_choice(
-      "--wait", config.client.wait_mode,
-      {{"none", WaitMode::kNone},
-       {"replica", WaitMode::kReplica},
-       {"aof", WaitMode::kAppendOnlyFile}},
-      "End each batch of writes with WAIT or WAITAOF\n(default: replica with --peer, else none)");
+  group.add_choice("--wait", config.client.wait_mode,
+                   {{"none", WaitMode::kNone},
+                    {"replica", WaitMode::kReplica},
+                    {"aof", WaitMode::kAppendOnlyFile},
+                    {"both", WaitMode::kBoth}},
+                   "End each batch of writes with WAIT, WAITAOF or both\n(default: replica with "
+                   "--peer, else none)");
 }
 
 void add_load_options(CLI::App& command, OnsaleConfig& config) {

@@ -18,7 +18,11 @@ namespace slotkv::bench {
 
 enum class ServerKind : uint8_t { kSlotkv, kValkey, kRedis };
 enum class ClientProfile : uint8_t { kMultiplexed, kPooled };
-enum class WaitMode : uint8_t { kNone, kReplica, kAppendOnlyFile };
+
+// What follows a batch of writes: nothing, WAIT, WAITAOF, or both. A replica of Valkey or Redis
+// reports its offsets once a second and when a client starts to wait, which is before it has synced
+// that client's batch. So WAITAOF alone can take a second unless other connections are writing.
+enum class WaitMode : uint8_t { kNone, kReplica, kAppendOnlyFile, kBoth };
 
 // Relative frequencies, indexed by OperationKind.
 using OperationMix = std::array<double, kMixNames.size()>;

@@ -51,7 +51,7 @@ template <typename Element>
 using IntrusiveQueue = boost::intrusive::slist<Element, boost::intrusive::cache_last<true>>;
 
 // One command or transaction, from its scheduled time through all redirects and retries.
-struct Operation : QueueHook {
+struct alignas(64) Operation : QueueHook {
   MonotonicTime scheduled_at;
   OperationKind kind = OperationKind::kReadCatalog;
   Route route = Route::kPrimary;
@@ -83,6 +83,8 @@ struct Operation : QueueHook {
   // Whether a successful reply must reflect every write acknowledged before the attempt.
   bool is_linearizable() const { return route == Route::kPrimary || is_write(); }
 };
+
+static_assert(sizeof(Operation) == 64, "an operation fills one cache line");
 
 using OperationQueue = IntrusiveQueue<Operation>;
 

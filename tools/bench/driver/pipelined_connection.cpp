@@ -61,7 +61,7 @@ void PipelinedConnection::add_operation(Operation& operation, OperationHandler& 
 }
 
 size_t PipelinedConnection::seal_batch() {
-  if (state_.unscanned_reply_count > 0) {
+  if (is_waiting()) {
     return 0;
   }
   if (state_.output.empty()) {
@@ -72,19 +72,22 @@ size_t PipelinedConnection::seal_batch() {
   }
   state_.outstanding_reply_count += std::exchange(state_.next_batch_reply_count, 0);
   if (std::exchange(state_.next_batch_has_write, false) && config_.wait_mode != WaitMode::kNone) {
-    append_wait_command();
+    append_wait_commands();
   }
   return std::exchange(state_.next_batch_operation_count, 0);
 }
 
-void PipelinedConnection::append_wait_command() {
-  if (config_.wait_mode == WaitMode::kReplica) {
+void PipelinedConnection::append_wait_commands() {
+  if (config_.wait_mode != WaitMode::kAppendOnlyFile) {
     client::append_command(state_.output, {"WAIT", "1", "0"});
-  } else {
-    client::append_command(state_.output, {"WAITAOF", "1", "1", "0"});
+    ++state_.unscanned_wait_count;
   }
+  if (config_.wait_mode != WaitMode::kReplica) {
+    client::append_command(state_.output, {"WAITAOF", "1", "1", "0"});
+    ++state_.unscanned_wait_count;
+  }
+  state_.unscanned_reply_count = state_.outstanding_reply_count;
   state_.scan_offset = 0;
-  state_.unscanned_reply_count = state_.outstanding_reply_count + 1;
 }
 
 Status PipelinedConnection::send_output() {
@@ -103,30 +106,31 @@ Status PipelinedConnection::receive_input() {
   SLOTKV_RETURN_IF_ERROR(client::receive_available(state_.socket, state_.input, max_bytes));
   last_progress_at_ = received_at_ = read_monotonic_clock();
   state_.has_received = true;
-  scan_for_wait_reply();
+  scan_for_wait_replies();
   return {};
 }
 
-void PipelinedConnection::scan_for_wait_reply() {
-  while (state_.unscanned_reply_count > 0) {
+void PipelinedConnection::scan_for_wait_replies() {
+  while (is_waiting()) {
     const std::optional<client::ReplyView> reply =
         parse_reply(state_.scan_parser, state_.scan_offset);
     if (!reply) {
       return;
     }
-    if (state_.unscanned_reply_count > 1) {
-      state_.scan_offset += state_.scan_parser.get_reply_size();
+    state_.scan_offset += state_.scan_parser.get_reply_size();
+    if (state_.unscanned_reply_count > 0) {
+      --state_.unscanned_reply_count;
+      state_.wait_replies_offset = state_.scan_offset;
     } else if (reply->is_error()) {
       return reject_reply(*reply);
-    } else {
-      state_.input.truncate_to(state_.scan_offset);
+    } else if (--state_.unscanned_wait_count == 0) {
+      state_.input.truncate_to(state_.wait_replies_offset);
     }
-    --state_.unscanned_reply_count;
   }
 }
 
 std::optional<PipelinedConnection::FinishedAttempt> PipelinedConnection::take_finished_attempt() {
-  while (state_.unscanned_reply_count == 0 && !state_.input.empty()) {
+  while (!is_waiting() && !state_.input.empty()) {
     const std::optional<client::ReplyView> reply = parse_reply(state_.parser, 0);
     if (!reply) {
       break;
@@ -148,6 +152,7 @@ std::optional<PipelinedConnection::FinishedAttempt> PipelinedConnection::take_fi
     }
     if (Operation& operation = in_flight_.front(); --operation.reply_count == 0) {
       in_flight_.pop_front();
+      __builtin_prefetch(in_flight_.begin().pointed_node());
       const bool has_error = std::exchange(state_.has_attempt_error, false);
       return FinishedAttempt{operation,
                              {*reply, received_at_, state_.history},

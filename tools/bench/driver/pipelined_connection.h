@@ -15,9 +15,9 @@ namespace slotkv::bench {
 // A non-blocking connection that sends operations in batches and matches replies to them. The
 // object outlives its sockets: operations can be added while it is closed.
 //
-// With a WaitMode, a batch that has a write ends with WAIT or WAITAOF. Its replies are withheld
-// until that command succeeds. The server reads nothing more from a waiting client, so the next
-// batch accumulates meanwhile and needs only one such command.
+// With a WaitMode, a batch that has a write ends with a wait for a replica. Its replies are
+// withheld until the wait succeeds. The server reads nothing more from a waiting client, so the
+// next batch accumulates meanwhile and needs only one wait.
 class PipelinedConnection : public QueueHook {
  public:
   struct FinishedAttempt {
@@ -78,15 +78,18 @@ class PipelinedConnection : public QueueHook {
     std::string attempt_error;
     std::string protocol_error;
 
-    // The search for the reply to WAIT, which is the last of `unscanned_reply_count` replies.
+    // The search for the replies to WAIT and WAITAOF, which end the input.
     client::ReplyParser scan_parser;
     size_t scan_offset = 0;
+    size_t wait_replies_offset = 0;
     size_t unscanned_reply_count = 0;
+    size_t unscanned_wait_count = 0;
   };
 
   void append_handshake_command(std::initializer_list<std::string_view> command);
-  void append_wait_command();
-  void scan_for_wait_reply();
+  void append_wait_commands();
+  bool is_waiting() const { return state_.unscanned_wait_count > 0; }
+  void scan_for_wait_replies();
   std::optional<client::ReplyView> parse_reply(client::ReplyParser& parser, size_t offset);
   void reject_reply(client::ReplyView reply);
 

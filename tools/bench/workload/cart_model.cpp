@@ -52,6 +52,7 @@ bool CartModel::prepare_audit(Operation& operation, size_t index) const {
 void CartModel::select_cart(Operation& operation, size_t index) const {
   operation.index = index;
   operation.slot = context_.sections.get_slot(operation.index / carts_per_section_);
+  __builtin_prefetch(&carts_[index]);  // For the check of the reply.
 }
 
 InlineText CartModel::make_cart_key(const Operation& operation) const {
@@ -63,7 +64,6 @@ size_t CartModel::encode_request(Operation& operation, ByteBuffer& output) {
   const InlineText key = make_cart_key(operation);
   if (!operation.is_write()) {
     operation.minimum = operation.is_linearizable() ? cart.get_committed() : 0;
-    __builtin_prefetch(&cart);  // For the check of the reply.
     return encode_command(output, {is_hash_cart(operation) ? "HGETALL" : "GET", key});
   }
   const std::string_view items =
