@@ -253,6 +253,9 @@ void MigrationSource::run_timers() {
 void MigrationSource::run_undecided_timers(const OutgoingMigration& job) {
   Session& session = get_session(job);
   const Duration timeout = context_.config.migration_timeout;
+  if (context_.cluster_map.is_shard_removed(job.peer_shard_id)) {
+    return decide_job(job, MigrationOutcome::kFailed, "the target shard was removed");
+  }
   const bool awaits_operator =
       job.state == SourceState::kAnnounced || job.state == SourceState::kPrepared;
   if (!awaits_operator && context_.poll_deadline(session.last_contact_time + timeout)) {
@@ -278,6 +281,10 @@ void MigrationSource::run_undecided_timers(const OutgoingMigration& job) {
 
 void MigrationSource::run_decided_timers(const OutgoingMigration& job) {
   Session& session = get_session(job);
+  // A shard is removed only while it has no job, so its removal is a confirmation.
+  if (context_.cluster_map.is_shard_removed(job.peer_shard_id)) {
+    return end_job(job);
+  }
   // An abort can be forgotten unconfirmed, because an unknown migration counts as aborted.
   if (!job.decision.is_handoff() &&
       context_.poll_deadline(session.last_contact_time + context_.config.migration_timeout)) {

@@ -294,6 +294,11 @@ void MigrationTarget::run_job_timers(const IncomingMigration& job) {
   if (is_import_request(job) && context_.find_common_owner(job.slots) != job.peer_shard_id) {
     return withdraw_request(job);
   }
+  // A shard is not removed while it holds an unconfirmed handoff, so this one has decided none.
+  if (context_.cluster_map.is_shard_removed(job.peer_shard_id)) {
+    return end_job(job, {MigrationOutcome::kFailed, "the source shard was removed",
+                         context_.environment.shard_time});
+  }
   const Duration timeout = context_.config.migration_timeout;
   if (is_leased(job) && context_.poll_deadline(session.last_contact_time + timeout)) {
     return abort_job(job, format_text("the source shard did not respond for {} ms", timeout / 1ms));

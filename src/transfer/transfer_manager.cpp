@@ -174,8 +174,10 @@ ImportGauges TransferManager::get_import_gauges() const {
   }
   // Input beyond the budget's share counts toward the limits of the client and peer buffers.
   const uint64_t queued_bytes = jobs.incoming.is_empty() ? 0 : context.messenger.get_queued_bytes();
-  const uint64_t buffer_bytes = std::min(context.environment.source_buffer_bytes + queued_bytes,
-                                         context.budget.get_buffer_limit());
+  const uint64_t source_bytes =
+      jobs.imports.is_empty() ? 0 : context.environment.source_buffer_bytes;
+  const uint64_t buffer_bytes =
+      std::min(source_bytes + queued_bytes, context.budget.get_buffer_limit());
   return {.import_jobs = jobs.imports.count_records(),
           .import_sources = components_->imports.get_connections().count_clients(),
           .importing_slots = importing_slots.count_slots(),

@@ -325,6 +325,25 @@ TEST_F(MigrationTest, RetiredShardAcceptsNoSlots) {
             "the target shard is being removed from the cluster");
 }
 
+TEST_F(MigrationTest, RemovalOfTargetConfirmsHandoff) {
+  cluster.packet_filter = make_drop_filter<DecisionConfirmation>();
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  cluster.run_for(1s);
+  cluster.get_cluster_map().merge_shard_removal(target.get_id());
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(get_latest_migration(source).state, "success");
+}
+
+TEST_F(MigrationTest, RemovalOfSourceAbortsPreparedTarget) {
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  ASSERT_TRUE(cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kMigrating; }));
+  cluster.faults.loss_probability = 1;
+  ASSERT_TRUE(cluster.run_until([&] { return !source.get_transfers().has_unfinished_jobs(); }));
+  cluster.get_cluster_map().merge_shard_removal(source.get_id());
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(get_latest_migration(target).message, "the source shard was removed");
+}
+
 class ManualMigrationTest : public MigrationTest, public testing::WithParamInterface<size_t> {
  protected:
   std::string set_importing() {

@@ -120,6 +120,7 @@ class TestCluster {
 
   TestShard& get_shard(size_t index) { return *shards_[index]; }
   size_t count_shards() const { return shards_.size(); }
+  ClusterMap& get_cluster_map() { return cluster_map_; }
   MonotonicTime get_time() const { return now_; }
 
   void run_step();
