@@ -56,6 +56,16 @@ struct DurationCodec {
   }
 };
 
+struct MicrosecondCodec {
+  static constexpr std::string_view kValueName = "US";
+  static std::string format_value(Duration value) { return std::to_string(value / 1us); }
+  static Result<Duration> parse_value(std::string_view text) {
+    using RangeCodec = IntegerCodec<int64_t, 0, 100ms / 1us>;
+    SLOTKV_ASSIGN_OR_RETURN(const int64_t count, RangeCodec::parse_value(text));
+    return Duration(count);
+  }
+};
+
 template <uint64_t kMinimum = kKiB, uint64_t kMaximum = INT64_MAX / 4>
 struct SizeCodec {
   static constexpr std::string_view kValueName = "SIZE";
@@ -227,6 +237,9 @@ std::vector<SettingSpec> build_settings_table() {
       define_setting<DurationCodec>("election-timeout-ms", kStartup,
           FIELD(replication.election_timeout),
           "Minimum silence that starts an election; slow round trips raise it"),
+      define_setting<MicrosecondCodec>("replica-coalescing-us", kStartup,
+          FIELD(replication.coalescing_interval),
+          "Minimum time between messages to a replica outside the fastest quorum; 0 disables it"),
       define_setting<DurationCodec>("replica-read-timeout-ms", kStartup,
           FIELD(replication.replica_read_timeout),
           "A replica stops serving reads after this long without contact with a primary"),

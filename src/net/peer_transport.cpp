@@ -207,8 +207,9 @@ void PeerTransport::handle_link_event(const PollEvent& event) {
 }
 
 Status PeerTransport::receive_messages(LinkEntry& entry) {
-  Status stream_status = entry.link.receive_input();
   PeerSession& session = entry.link.get_session();
+  const size_t old_input_size = session.get_input().size();
+  Status stream_status = entry.link.receive_input();
   const PeerHandshake& handshake = session.get_handshake();
   if (!handshake.is_complete()) {
     SLOTKV_RETURN_IF_ERROR(session.advance_handshake());
@@ -220,6 +221,9 @@ Status PeerTransport::receive_messages(LinkEntry& entry) {
   while (true) {
     SLOTKV_ASSIGN_OR_RETURN(const std::optional<std::string_view> message, session.take_message());
     if (!message) {
+      if (session.get_input().size() > old_input_size) {
+        receiver_.handle_peer_progress(handshake.get_remote_endpoint(), handshake.get_channel());
+      }
       return stream_status;
     }
     receiver_.handle_peer_message(handshake.get_remote_endpoint(), handshake.get_channel(),

@@ -16,9 +16,11 @@ class PeerReceiver {
  public:
   virtual ~PeerReceiver() = default;
 
-  // Both may send messages.
+  // These may send messages.
   virtual void handle_peer_message(const Endpoint& sender, PeerChannel channel,
                                    std::string_view message) = 0;
+  // Part of a message has arrived, so `sender` is alive however long the rest takes.
+  virtual void handle_peer_progress(const Endpoint& /*sender*/, PeerChannel /*channel*/) {}
   // The connection broke or could not be established. Its queued messages are lost.
   virtual void handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) = 0;
 };

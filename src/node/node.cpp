@@ -96,6 +96,8 @@ Node::~Node() = default;
 
 StoredStateLoader& Node::get_loader() { return parts_->log; }
 
+Status Node::verify_stored_identity() const { return parts_->log.verify_stored_identity(); }
+
 const NodeServices& Node::get_services() const { return parts_->services; }
 
 void Node::set_time(ClockReading now) {
@@ -129,6 +131,12 @@ void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
       return parts_->gossip.handle_message(sender, message);
     case PeerChannel::kTransfer:
       return parts_->transfers.handle_message(sender, message);
+  }
+}
+
+void Node::handle_peer_progress(const Endpoint& sender, PeerChannel channel) {
+  if (channel == PeerChannel::kReplication) {
+    parts_->log.handle_peer_progress(sender);
   }
 }
 

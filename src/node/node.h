@@ -24,6 +24,8 @@ class Node {
 
   // Receives the data directory's contents before the first iteration.
   StoredStateLoader& get_loader();
+  // Fails if the loaded data directory belongs to a node at another address.
+  Status verify_stored_identity() const;
 
   // May be repeated until run_batch. The process can be paused at any point, so read the clocks
   // after receiving a peer message, and again after receiving the batch's requests. A request could
@@ -42,6 +44,8 @@ class Node {
 
   // `sender` is the peer endpoint that the sending node announces.
   void handle_peer_message(const Endpoint& sender, PeerChannel channel, std::string_view message);
+  // Part of a message has arrived.
+  void handle_peer_progress(const Endpoint& sender, PeerChannel channel);
   void handle_peer_disconnect(const Endpoint& peer, PeerChannel channel);
   void handle_disk_completion(const DiskCompletion& completion);
 

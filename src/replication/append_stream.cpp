@@ -9,6 +9,8 @@ constexpr int kRoundTripsPerTimeout = 4;
 constexpr int kRoundTripSmoothing = 8;
 constexpr int kMaxTimeoutMultiplier = 8;
 constexpr Duration kMaxConfirmedClockLag = 100ms;
+// Beyond this size, the cost of a message is negligible beside that of its bytes.
+constexpr size_t kMaxCoalescedBytes = 128 * kKiB;
 
 }  // namespace
 
@@ -129,7 +131,7 @@ void AppendStream::advance_snapshot() {
 
 bool AppendStream::can_send_entries() const {
   const MemoryLog& entries = context_.log.get_entries();
-  return sent_index_ < entries.get_last().index && has_common_position_ && is_responsive() &&
+  return sent_index_ < entries.get_last().index && is_replicating() &&
          window_index_ >= entries.get_base().index &&
          entries.count_bytes(window_index_, sent_index_) < context_.config.max_inflight_bytes;
 }
@@ -140,28 +142,45 @@ bool AppendStream::needs_round() const {
           context_.log.get_committed_membership().has_voter(peer_.id));
 }
 
-bool AppendStream::is_commit_notification_due() {
+MonotonicTime AppendStream::schedule_commit_notification() {
   const LogIndex commit_index = std::min(context_.log.get_commit().index, sent_index_);
-  if (commit_index <= sent_commit_index_ || !has_common_position_ || !is_responsive()) {
-    commit_notification_time_ = MonotonicTime::max();
-    return false;
+  if (commit_index <= sent_commit_index_ || !is_replicating()) {
+    return MonotonicTime::max();
   }
-  commit_notification_time_ =
-      std::min(commit_notification_time_, context_.now + context_.config.commit_notification_delay);
-  const bool is_barrier_waiting = barrier_index_ > sent_commit_index_;
-  return is_barrier_waiting || context_.now >= commit_notification_time_;
+  const Duration delay =
+      is_barrier_waiting() ? Duration{} : context_.config.commit_notification_delay;
+  commit_notification_time_ = std::min(commit_notification_time_, context_.now + delay);
+  return commit_notification_time_;
+}
+
+MonotonicTime AppendStream::compute_send_time() {
+  const bool has_entries = can_send_entries();
+  if (!has_entries && !needs_round()) {
+    return schedule_commit_notification();
+  }
+  const MemoryLog& entries = context_.log.get_entries();
+  const bool is_urgent =
+      is_eager_ || is_barrier_waiting() ||
+      (has_entries && entries.count_bytes(sent_index_, entries.get_last().index) >=
+                          std::min(kMaxCoalescedBytes, context_.config.max_append_bytes));
+  return is_urgent ? context_.now : last_send_time_ + context_.config.coalescing_interval;
 }
 
 void AppendStream::flush_output(bool is_established, bool should_campaign) {
   if (snapshot_) {
     advance_snapshot();
   }
+  next_send_time_ = compute_send_time();
+  if (needs_heartbeat_ || context_.now >= next_send_time_) {
+    send_request(is_established, should_campaign);
+    next_send_time_ = compute_send_time();
+  }
+}
+
+void AppendStream::send_request(bool is_established, bool should_campaign) {
   const bool has_entries = can_send_entries();
   // A round that travels with entries is answered by their acknowledgement.
   const bool needs_reply = needs_heartbeat_ || (!has_entries && needs_round());
-  if (!has_entries && !needs_reply && !is_commit_notification_due()) {
-    return;
-  }
   const MemoryLog& entries = context_.log.get_entries();
   const LogIndex previous = std::max(sent_index_, entries.get_base().index);
   const AppendRequest request{.stream_id = stream_id_,
@@ -178,21 +197,19 @@ void AppendStream::flush_output(bool is_established, bool should_campaign) {
                               .is_established = is_established,
                               .should_campaign = should_campaign};
   if (has_entries) {
-    sent_index_ = entries.find_batch_end(previous, context_.config.max_append_bytes);
+    const size_t window_bytes = context_.config.max_inflight_bytes - entries.count_bytes(window_index_, previous);
+sent_index_ = entries.find_batch_end(previous, std::min(window_bytes, context_.config.max_append_bytes));
   }
   context_.send_entries(peer_, request, previous, sent_index_);
   sent_round_ = request.round;
   sent_commit_index_ = std::min(request.commit_index, sent_index_);
   commit_notification_time_ = MonotonicTime::max();
+  last_send_time_ = context_.now;
   needs_heartbeat_ = false;
 }
 
 MonotonicTime AppendStream::get_next_wakeup() const {
-  if (can_send_entries()) {
-    return context_.now;
-  }
-  return std::min(commit_notification_time_,
-                  snapshot_ ? snapshot_->get_next_wakeup() : MonotonicTime::max());
+  return std::min(next_send_time_, snapshot_ ? snapshot_->get_next_wakeup() : MonotonicTime::max());
 }
 
 }  // namespace slotkv

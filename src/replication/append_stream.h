@@ -24,6 +24,7 @@ class AppendStream {
   Duration get_timeout() const;
   bool is_responsive() const { return !is_disconnected_ && get_silence() < get_timeout(); }
   bool is_serving() const { return is_responsive() && last_reply_ && last_reply_->is_serving; }
+  bool is_replicating() const { return has_common_position_ && is_responsive(); }
   bool is_sending_snapshot() const { return snapshot_.has_value(); }
   // The member needs the entries after this index.
   LogIndex get_resume_index() const { return resume_index_; }
@@ -37,6 +38,8 @@ class AppendStream {
   // every reply to a message that was sent before this call.
   void handle_incarnation(IncarnationId incarnation);
   void handle_disconnect();
+  // A stream that is not eager coalesces entries and rounds for coalescing_interval.
+  void set_eager(bool is_eager) { is_eager_ = is_eager; }
   void request_heartbeat() { needs_heartbeat_ = true; }
 
   // Sends at most one AppendRequest.
@@ -47,8 +50,11 @@ class AppendStream {
   void rewind_stream(const AppendReply& reply);
   void advance_snapshot();
   bool can_send_entries() const;
-  bool is_commit_notification_due();
+  MonotonicTime schedule_commit_notification();
+  MonotonicTime compute_send_time();
+  void send_request(bool is_established, bool should_campaign);
   bool needs_round() const;
+  bool is_barrier_waiting() const { return barrier_index_ > sent_commit_index_; }
 
   ReplicationContext& context_;
   ShardPeer peer_;
@@ -68,6 +74,9 @@ class AppendStream {
   MonotonicTime last_reply_time_;
   Duration smoothed_round_trip_{};
   bool has_common_position_ = true;  // Presumed until a rejection shows otherwise.
+  MonotonicTime last_send_time_;
+  MonotonicTime next_send_time_;
+  bool is_eager_ = true;
   bool is_clock_confirmed_ = false;
   bool is_disconnected_ = false;
   bool needs_heartbeat_ = true;

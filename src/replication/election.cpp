@@ -21,7 +21,7 @@ MonotonicTime RaftElection::draw_deadline(Duration timeout) {
 
 void RaftElection::handle_leader_contact(Duration timeout) {
   timeout_ = std::max(timeout, context_.config.election_timeout);
-  timer_deadline_ = draw_deadline(timeout_);
+  restart_timer();
   election_count_ = 0;
   next_yield_time_ = MonotonicTime::min();
   campaign_.reset();
@@ -106,7 +106,7 @@ void RaftElection::handle_vote(const ShardPeer& sender, Term term, const VoteReq
     context_.set_term(term, sender.id);
   }
   campaign_.reset();
-  timer_deadline_ = draw_deadline(timeout_);
+  restart_timer();
   pending_vote_ = PendingVote{sender, term, request.campaign_id};
 }
 

@@ -16,6 +16,7 @@ class RaftElection {
 
   bool is_timer_expired() const { return context_.now >= timer_deadline_; }
   void expire_timer() { timer_deadline_ = MonotonicTime::min(); }
+  void restart_timer() { timer_deadline_ = draw_deadline(timeout_); }
   // A leader exists, and asks for `timeout`. Ends the campaign and restarts the timer.
   void handle_leader_contact(Duration timeout);
   void cancel_campaign() { campaign_.reset(); }

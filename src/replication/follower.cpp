@@ -63,6 +63,13 @@ void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& re
   barriers_.complete_through(context_.log.get_commit());
 }
 
+void RaftFollower::handle_partial_message() {
+  session_.last_contact_time = context_.now;
+  if (context_.now - session_.last_reply_time >= context_.config.heartbeat_interval) {
+    session_.needs_reply = true;
+  }
+}
+
 void RaftFollower::accept_entries(const AppendRequest& request, std::span<LogEntry> entries) {
   if (context_.log.merge_entries(request.previous, entries)) {
     session_.match_index = std::max(session_.match_index, request.previous.index + entries.size());
@@ -95,6 +102,7 @@ void RaftFollower::flush_output(bool is_serving) {
     return;
   }
   session_.needs_reply = false;
+  session_.last_reply_time = context_.now;
   session_.reported_index = match_index;
   context_.send_message(
       session_.leader,

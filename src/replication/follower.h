@@ -29,6 +29,8 @@ class RaftFollower {
   // The message's term must be the present one.
   void handle_append(const Endpoint& sender, const AppendRequest& request,
                      ReplicationMessage& message);
+  // The leader's heartbeats are queued behind a large message that is still arriving.
+  void handle_partial_message();
   void flush_output(bool is_serving);
 
  private:
@@ -43,6 +45,7 @@ class RaftFollower {
     ShardPeer leader;
     bool is_leader_alive = false;
     MonotonicTime last_contact_time;
+    MonotonicTime last_reply_time;
     ExchangeId stream_id;
     LogIndex match_index;  // In memory.
     LogIndex reported_index;

@@ -8,6 +8,9 @@
 namespace slotkv {
 namespace {
 
+// Longer than one disk_stall_timeout, so that a handover is tried first.
+constexpr int kMaxCommitStallTimeouts = 3;
+
 NodeId get_member_id(const AppendStream& stream) { return stream.get_peer().id; }
 
 }  // namespace
@@ -76,6 +79,13 @@ bool RaftLeader::has_active_quorum() const {
     return stream.get_silence() < 2 * stream.get_timeout() &&
            !(stream.is_sending_snapshot() && context_.log.has_proposals());
   });
+}
+
+bool RaftLeader::is_commit_stalled() const {
+  return is_established_ && context_.log.get_commit().index == observed_commit_index_ &&
+         context_.now - commit_progress_time_ >=
+             kMaxCommitStallTimeouts *
+                 std::max(context_.config.disk_stall_timeout, context_.config.election_timeout);
 }
 
 bool RaftLeader::is_behind_quorum() const {
@@ -154,6 +164,12 @@ void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply
       reply.is_clock_synchronized ? std::optional(reply.shard_time) : std::nullopt);
   advance_commit();
   update_confirmed_round();
+  const AppendStream& fastest = streams_.front();
+  if (stream->get_match_index() > fastest.get_match_index() ||
+      stream->get_acknowledged_round() > fastest.get_acknowledged_round()) {
+    streams_.splice(streams_.begin(), streams_,
+                    std::ranges::find(streams_, header.sender_id, get_member_id));
+  }
   if (reply.requests_leadership && is_serving() && can_succeed(*stream)) {
     requested_successor_id_ = header.sender_id;
   }
@@ -280,6 +296,11 @@ void RaftLeader::try_establish() {
 }
 
 void RaftLeader::run_timers() {
+  const LogIndex commit_index = context_.log.get_commit().index;
+  if (std::exchange(observed_commit_index_, commit_index) != commit_index ||
+      commit_index == context_.log.get_last().index) {
+    commit_progress_time_ = context_.now;
+  }
   if (!is_established_) {
     try_establish();
   }
@@ -328,6 +349,19 @@ void RaftLeader::update_trim_index() {
   }
 }
 
+// The fastest voters that form a quorum with this node get every message at once.
+void RaftLeader::select_eager_streams() {
+  const Membership& membership = context_.log.get_committed_membership();
+  const bool needs_every_member = !is_serving() || context_.log.has_pending_membership();
+  size_t missing_count = membership.count_voters() / 2;
+  for (AppendStream& stream : streams_) {
+    const bool is_in_quorum =
+        missing_count > 0 && stream.is_replicating() && membership.has_voter(get_member_id(stream));
+    missing_count -= is_in_quorum ? 1 : 0;
+    stream.set_eager(is_in_quorum || needs_every_member);
+  }
+}
+
 void RaftLeader::flush_output() {
   if (std::exchange(is_round_requested_, false)) {
     ++context_.last_round;
@@ -337,6 +371,7 @@ void RaftLeader::flush_output() {
     append_required_entries();
   }
   advance_handover();
+  select_eager_streams();
   for (AppendStream& stream : streams_) {
     stream.flush_output(is_established_, handover_ && handover_->is_successor_ready &&
                                              handover_->successor_id == get_member_id(stream));

@@ -22,6 +22,9 @@ class RaftLeader {
   std::string_view describe_unavailability() const;
   // False if the members that answer cannot commit. The node must then step down.
   bool has_active_quorum() const;
+  // Whether entries have waited for a commit so long that the node must step down, which lets it
+  // answer its clients.
+  bool is_commit_stalled() const;
   // Whether a quorum of other members has written entries that this node has not.
   bool is_behind_quorum() const;
 
@@ -67,13 +70,17 @@ class RaftLeader {
   bool can_succeed(const AppendStream& stream) const;
   const AppendStream* find_best_successor() const;
   void check_disk_health();
+  void select_eager_streams();
   void advance_handover();
 
   ReplicationContext& context_;
-  std::list<AppendStream> streams_;  // One for each other member, and for those just removed.
+  // One for each other member, and for those just removed. The fastest come first.
+  std::list<AppendStream> streams_;
   MonotonicTime heartbeat_time_;
   LogIndex first_index_;
-  LogIndex recorded_commit_index_;  // The commit index in the last empty entry.
+  LogIndex observed_commit_index_;
+  MonotonicTime commit_progress_time_;  // When the commit index last advanced or was at the end.
+  LogIndex recorded_commit_index_;      // The commit index in the last empty entry.
   bool is_established_ = false;
   bool is_waiting_for_clocks_ = false;
   bool is_round_requested_ = false;

@@ -52,6 +52,18 @@ void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
   }
 }
 
+Status RaftNode::verify_stored_identity() const {
+  const Member* member = context_.log.find_member(get_node_id());
+  if (member != nullptr && member->address != address_) {
+    return make_error(
+        "the data directory belongs to the node at {} with peer-port={}, but this node is at {} "
+        "with peer-port={}; use that address, or an empty data directory",
+        format_endpoint(member->address.get_client_endpoint()), member->address.peer_port,
+        format_endpoint(address_.get_client_endpoint()), address_.peer_port);
+  }
+  return {};
+}
+
 void RaftNode::join_shard(ShardId shard_id) {
   log_info("joining shard {} as node {}", format_identifier(shard_id),
            format_identifier(initial_node_id_));
@@ -153,6 +165,14 @@ void RaftNode::handle_peer_disconnect(const Endpoint& peer) {
   }
 }
 
+void RaftNode::handle_peer_progress(const Endpoint& peer) {
+  const ShardPeer* leader = follower_.find_leader();
+  if (leader != nullptr && leader->endpoint == peer) {
+    follower_.handle_partial_message();
+    election_.restart_timer();
+  }
+}
+
 void RaftNode::handle_disk_completion(const DiskCompletion& completion) {
   if (completion.lane == DiskLane::kLog) {
     context_.log.handle_write_completion(completion.status, context_.now);
@@ -176,6 +196,8 @@ void RaftNode::run_leader() {
   if (!leader_->has_active_quorum()) {
     step_down("no quorum acknowledges it");
     election_.expire_timer();  // Its pre-vote tells any follower that still hears it.
+  } else if (leader_->is_commit_stalled()) {
+    step_down("no quorum of disks completes its writes");
   } else if (!leader_->is_established() && !context_.is_disk_healthy() &&
              leader_->is_behind_quorum()) {
     step_down("its first log write has failed or stalled");

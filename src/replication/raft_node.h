@@ -23,9 +23,11 @@ class RaftNode {
   RaftNode(ReplicationContext& context, NodeAddress address, DiskQueue& disk);
 
   void finish_loading(const HardState& hard_state, DiskTrust trust);
+  Status verify_stored_identity() const;
 
   void handle_message(const Endpoint& sender, ReplicationMessage& message);
   void handle_peer_disconnect(const Endpoint& peer);
+  void handle_peer_progress(const Endpoint& peer);
   void handle_disk_completion(const DiskCompletion& completion);
   void run_timers();
   void flush_output();

@@ -50,6 +50,8 @@ void ReplicatedLog::finish_loading(const HardState& hard_state, DiskTrust trust)
   node_->finish_loading(hard_state, trust);
 }
 
+Status ReplicatedLog::verify_stored_identity() const { return node_->verify_stored_identity(); }
+
 void ReplicatedLog::set_time(ClockReading now) { context_->set_time(now); }
 
 void ReplicatedLog::handle_message(const Endpoint& sender, std::string_view message) {
@@ -60,6 +62,10 @@ void ReplicatedLog::handle_message(const Endpoint& sender, std::string_view mess
 
 void ReplicatedLog::handle_peer_disconnect(const Endpoint& peer) {
   node_->handle_peer_disconnect(peer);
+}
+
+void ReplicatedLog::handle_peer_progress(const Endpoint& peer) {
+  node_->handle_peer_progress(peer);
 }
 
 void ReplicatedLog::handle_disk_completion(const DiskCompletion& completion) {

@@ -36,6 +36,9 @@ class ReplicatedLog : public StoredStateLoader {
   Status load_checkpoint_metadata(const CheckpointMetadata& metadata) override;
   Status load_entry(LogEntry entry) override;
   void finish_loading(const HardState& hard_state, DiskTrust trust) override;
+  // Fails if the loaded identity belongs to another address. The node must then not run, because
+  // two processes could vote under one identity.
+  Status verify_stored_identity() const;
 
   // Inputs and outputs.
 
@@ -44,6 +47,8 @@ class ReplicatedLog : public StoredStateLoader {
   void handle_message(const Endpoint& sender, std::string_view message);
   // The replication link to `peer` was reset or refused.
   void handle_peer_disconnect(const Endpoint& peer);
+  // Part of a message has arrived on the replication link from `peer`.
+  void handle_peer_progress(const Endpoint& peer);
   void handle_disk_completion(const DiskCompletion& completion);
   void run_timers();
   // Appends the entries that the log itself needs, advances snapshots by a bounded amount, and

@@ -17,6 +17,9 @@ struct ReplicationConfig {
   Duration disk_stall_timeout = 1s;
   // How long a new commit index waits for a message to carry it before it is sent alone.
   Duration commit_notification_delay = 2ms;
+  // The least time between small messages to a member outside the fastest quorum. It is also the
+  // most that a commit waits if that quorum becomes slow. See journal/second-replica.md.
+  Duration coalescing_interval = 1ms;
 
   // Entries sent to one member and not yet durable there. One entry may exceed it.
   size_t max_inflight_bytes = 8 * kMiB;

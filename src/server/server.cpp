@@ -51,7 +51,7 @@ Status Server::load_node() {
     if (*outcome == LoadOutcome::kLoaded) {
       log_info("loaded data directory {} in {} ms", settings_.data_directory,
                (read_monotonic_clock() - start_time) / 1ms);
-      return {};
+      return node_->verify_stored_identity();
     }
   }
   return make_error("data directory {} corrupts newly written files", settings_.data_directory);
@@ -109,6 +109,10 @@ void Server::handle_peer_message(const Endpoint& sender, PeerChannel channel,
                                  std::string_view message) {
   node_->set_time(read_clocks());
   node_->handle_peer_message(sender, channel, message);
+}
+
+void Server::handle_peer_progress(const Endpoint& sender, PeerChannel channel) {
+  node_->handle_peer_progress(sender, channel);
 }
 
 void Server::handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) {

@@ -29,6 +29,7 @@ class Server final : private PeerReceiver {
 
   void handle_peer_message(const Endpoint& sender, PeerChannel channel,
                            std::string_view message) override;
+  void handle_peer_progress(const Endpoint& sender, PeerChannel channel) override;
   void handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) override;
 
   NodeSettings settings_;  // As of the start. The node has the current ones.

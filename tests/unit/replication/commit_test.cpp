@@ -45,6 +45,30 @@ TEST_F(CommitTest, ConsecutiveWritesCostAtMostTwoMessagesPerReplica) {
   EXPECT_LE(shard.get_message_count() - message_count, 20 * 4);
 }
 
+TEST_F(CommitTest, FrequentRoundsAreCoalescedForTheReplicaOutsideTheQuorum) {
+  const uint64_t message_count = shard.get_message_count();
+  for (int count = 0; count < 100; ++count) {
+    const QuorumRound round = primary.request_read();
+    shard.run_for(200us);
+    ASSERT_EQ(primary.get_log().get_confirmed_round(), round);
+  }
+  EXPECT_LE(shard.get_message_count() - message_count, 2 * (100 + 21));
+}
+
+TEST_F(CommitTest, PauseOfEitherReplicaDelaysARoundByAtMostTheCoalescingInterval) {
+  for (TestNode* node : {&replica, &other_replica, &replica}) {
+    primary.request_read();
+    node->pause_process(5ms);
+    const QuorumRound delayed_round = primary.request_read();
+    shard.run_for(1200us);
+    EXPECT_EQ(primary.get_log().get_confirmed_round(), delayed_round);
+    const QuorumRound next_round = primary.request_read();
+    shard.run_for(200us);
+    EXPECT_EQ(primary.get_log().get_confirmed_round(), next_round);
+    shard.run_for(10ms);
+  }
+}
+
 TEST_F(CommitTest, IdleShardExchangesOnlyHeartbeats) {
   shard.run_for(50ms);
   const uint64_t message_count = shard.get_message_count();

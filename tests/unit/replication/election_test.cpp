@@ -147,9 +147,30 @@ TEST_F(ElectionTest, PrimaryWithAFailingDiskHandsOverAndLaterRejoins) {
   shard.commit_writes(1);
 }
 
-TEST_F(ElectionTest, StallOfEveryDiskChangesNoTerm) {
+TEST_F(ElectionTest, PrimaryStepsDownIfNoQuorumCanWrite) {
+  replica.stall_disk(6s);
+  other_replica.stall_disk(6s);
+  primary.propose_write();
+  shard.run_for(3200ms);
+  EXPECT_EQ(shard.find_primary(), nullptr);
+  EXPECT_TRUE(wait_until_converged());
+}
+
+TEST_F(ElectionTest, PartsOfALargeMessageCountAsContact) {
+  shard.cut_link(primary, replica);
+  shard.cut_link(primary, other_replica);
+  for (int count = 0; count < 40; ++count) {
+    replica.deliver_partial_message(primary);
+    other_replica.deliver_partial_message(primary);
+    shard.run_for(50ms);
+  }
+  EXPECT_TRUE(shard.has_converged());
+  EXPECT_EQ(primary.get_log().get_term(), initial_term);
+}
+
+TEST_F(ElectionTest, ShortStallOfEveryDiskChangesNoTerm) {
   for (TestNode& node : shard.get_nodes()) {
-    node.stall_disk(3s);
+    node.stall_disk(2s);
   }
   shard.commit_writes(1);
   shard.run_for(1s);

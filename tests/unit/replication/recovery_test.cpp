@@ -72,6 +72,15 @@ TEST_F(RecoveryTest, MemberThatCannotCampaignStillAddressesAnEmptyNode) {
   EXPECT_THAT(primary.get_log().describe_unavailability(), HasSubstr("an answer from node:2"));
 }
 
+TEST_F(RecoveryTest, DiskOfAnotherNodeIsRefused) {
+  spare.lose_power();
+  spare.restore_disk(replica.get_disk());
+  spare.start_process();
+  EXPECT_THAT(spare.get_log().verify_stored_identity().get_error().message,
+              HasSubstr("belongs to the node at node:1"));
+  EXPECT_TRUE(replica.get_log().verify_stored_identity());
+}
+
 TEST_F(RecoveryTest, AcknowledgementOfAFormerIncarnationDoesNotCommit) {
   shard.isolate_node(other_replica);
   std::string delayed_reply;

@@ -103,6 +103,12 @@ void TestNode::submit_request(DiskRequest request) {
       {shard_.get_time() + latency / 2 + shard_.draw_duration(latency), std::move(request)});
 }
 
+void TestNode::deliver_partial_message(const TestNode& sender) {
+  process_->log.set_time(read_clocks());
+  process_->log.handle_peer_progress(sender.get_address().get_peer_endpoint());
+  run_iteration();
+}
+
 void TestNode::enqueue_message(MonotonicTime arrival_time, const TestNode& sender,
                                std::string message) {
   inbox_.emplace(arrival_time,

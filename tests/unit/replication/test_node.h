@@ -59,6 +59,7 @@ class TestNode final : private PeerSender, private DiskQueue {
   QuorumRound request_read();
   BarrierId request_barrier();
 
+  void deliver_partial_message(const TestNode& sender);
   // An empty `message` stands for a link reset.
   void enqueue_message(MonotonicTime arrival_time, const TestNode& sender, std::string message);
   MonotonicTime get_next_event_time() const;
