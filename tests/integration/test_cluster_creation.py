@@ -31,6 +31,40 @@ def test_create_is_idempotent_and_reserves_slots(start_cluster):
     assert "slot 8190 of shard" in result.stderr
 
 
+def encode_varints(*values):
+    encoded = bytearray()
+    for value in values:
+        while value >= 0x80:
+            encoded.append(value & 0x7F | 0x80)
+            value >>= 7
+        encoded.append(value)
+    return bytes(encoded)
+
+
+def encode_initial_map(nodes, cluster_id):
+    """Encodes shards 1 and 2 in format version 1, each with half of `nodes` and of the slots."""
+    encoded = encode_varints(1, cluster_id, 2)
+    for shard_id, members in ((1, nodes[:3]), (2, nodes[3:])):
+        node_ids = [int(node.get_id()[:16], 16) for node in members]
+        encoded += encode_varints(shard_id, 0, 0, node_ids[0], len(members))
+        for node, node_id in zip(members, node_ids, strict=True):
+            encoded += encode_varints(node_id, 9, *b"127.0.0.1", node.port, node.peer_port, 1, 0)
+    return encoded + encode_varints(0, 2, *(0, 8191, 1, 1), *(8192, 16383, 1, 2))
+
+
+def test_create_finishes_an_interrupted_creation_after_nodes_restart(start_cluster):
+    cluster = start_cluster(0)
+    nodes = cluster.start_spare_nodes(6)
+    nodes[0].execute("CLUSTER", "BOOTSTRAP", encode_initial_map(nodes, cluster_id=7))
+    cluster.execute("SET", make_key(0), "value")
+    for node in nodes[3:]:
+        node.restart()  # An unconfigured node draws a new ID.
+
+    create_cluster(nodes)
+    assert int(get_status(cluster)["cluster_id"][:16], 16) == 7
+    assert get_shard_values(cluster, "key_count") == [1, 0]
+
+
 def test_create_refuses_unsuitable_nodes_and_changes_nothing(start_cluster):
     cluster = start_cluster(1)
     member = cluster.nodes[0]

@@ -1,5 +1,6 @@
 """`slotkv local start` and `slotkv local stop`."""
 
+import shutil
 import socket
 import subprocess
 
@@ -49,6 +50,20 @@ def test_start_restarts_only_the_nodes_that_are_down(start_cluster):
     cluster.run_local_start()
     assert all(get_node_state(node)["process_id"] == node.pid for node in cluster.nodes)
     assert cluster.nodes[0].execute("GET", "seat") == "sold"
+
+
+def test_start_finishes_after_an_interruption_between_configuration_files(start_cluster):
+    cluster = start_cluster(1)
+    config_text = cluster.nodes[0].config_path.read_text()
+    for node in cluster.nodes:
+        node.kill()
+        shutil.rmtree(node.directory)
+    cluster.nodes[0].directory.mkdir()
+    cluster.nodes[0].config_path.write_text(config_text)
+
+    arguments = ["--shards", 1, "--base-port", cluster.nodes[0].port]
+    cluster.run_local_start(*arguments, "--", "--marker-dir", cluster.marker_directory)
+    assert cluster.execute("SET", "seat", "sold") == "OK"
 
 
 def test_stop_ignores_a_recycled_process_id(start_cluster):

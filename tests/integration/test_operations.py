@@ -9,6 +9,7 @@ import pytest
 from harness import (
     Shard,
     assert_shard_contents,
+    make_key,
     make_strings,
     run_program,
     wait_until,
@@ -21,7 +22,6 @@ from harness.operations import (
     interrupt_operation,
     run_operation,
 )
-
 
 ONSALE_FLAGS = ["--rate", 3000, "--keys", 20000, "--threads", 1, "--warmup", 0, "--duration", 240]
 
@@ -247,3 +247,27 @@ def test_recover_is_refused_while_the_shard_has_a_primary(shard):
         output = run_program("slotkv", "shard", "recover", "--node", node.address).stdout
         assert "needs no recovery" in output
     assert get_node_state(primary)["term"] == term
+
+
+def test_recreate_gives_the_slots_of_a_lost_shard_to_an_empty_one(cluster):
+    kept_key, lost_key = make_key(0), make_key(16383)
+    for key in (kept_key, lost_key):
+        cluster.execute("SET", key, "value")
+    nodes = cluster.shards[1].nodes
+    arguments = ["shard", "recreate", "--seed", cluster.nodes[0].address, "--accept-data-loss"]
+    arguments += ["--shard", nodes[0].execute("CLUSTER", "MYSHARDID")]
+    arguments += [node.address for node in nodes]
+    assert "is still a member" in run_program("slotkv", *arguments, check=False).stderr
+
+    for node in nodes:
+        node.kill()
+    for node in nodes:
+        node.wipe_disk()
+        node.start()
+    for _ in range(2):
+        run_program("slotkv", *arguments)
+    assert get_shard_values(cluster, "slots") == ["0-8191", "8192-16383"]
+    assert [cluster.execute("SET", key, "new", "GET") for key in (kept_key, lost_key)] == [
+        "value",
+        None,
+    ]

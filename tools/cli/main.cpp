@@ -72,7 +72,9 @@ class CommandLine {
     define_replace_node(cluster);
     define_rebalance(cluster);
     define_failover(cluster);
-    define_recover(add_command_group(app_, "shard", "Repair a shard that has lost its quorum"));
+    CLI::App& shard = add_command_group(app_, "shard", "Repair a shard that has lost its quorum");
+    define_recover(shard);
+    define_recreate(shard);
     app_.footer(
         "Example: slotkv local start --dir /tmp/slotkv && slotkv cluster status --seed "
         "127.0.0.1:7000");
@@ -139,6 +141,12 @@ class CommandLine {
         ->required();
   }
 
+  void add_reserve_option(CLI::App& command) {
+    add_parsed_option(command, "--reserve", reserved_slots_, parse_slot_set,
+                      "Slots that serve nothing until an import commits, such as 0-299")
+        ->type_name("SLOTS");
+  }
+
   void add_planning_options(CLI::App& command) {
     add_parsed_list(command, "--keep-together", rebalance_.groups, parse_slot_set,
                     "Slots that must share a shard, such as 0-99,512. May be repeated")
@@ -177,9 +185,7 @@ class CommandLine {
         parent, "create", "Form a cluster, with each shard's nodes on different hosts", 120s,
         [this](auto& cluster) { return run_create(cluster, new_endpoints_, reserved_slots_); });
     add_new_nodes_option(command);
-    add_parsed_option(command, "--reserve", reserved_slots_, parse_slot_set,
-                      "Slots that serve nothing until an import commits, such as 0-299")
-        ->type_name("SLOTS");
+    add_reserve_option(command);
   }
 
   void define_status(CLI::App& parent) {
@@ -269,6 +275,21 @@ class CommandLine {
         parent, "recover", "Restart a shard from its reachable members. This can lose writes", 120s,
         [this](auto& cluster) { return run_recover(cluster, endpoint_); });
     add_endpoint_option(command, "--node", endpoint_, "A member that still has its data");
+  }
+
+  void define_recreate(CLI::App& parent) {
+    CLI::App& command = add_seeded_command(
+        parent, "recreate", "Replace a shard that has lost all its disks with an empty one", 60s,
+        [this](auto& cluster) {
+          return run_recreate(cluster, selector_, new_endpoints_, reserved_slots_);
+        });
+    command.add_option("--shard", selector_, "The lost shard")->type_name("ID")->required();
+    command.add_flag("--accept-data-loss")
+        ->description("Confirm that none of its nodes can return")
+        ->disable_flag_override()
+        ->required();
+    add_new_nodes_option(command);
+    add_reserve_option(command);
   }
 
   CLI::App app_{"Operates slotkv clusters. An interrupted command finishes when it is run again.",

@@ -55,8 +55,7 @@ Status start_failover(ServerContext& context) {
 }
 
 Status add_learner(ServerContext& context) {
-  const Result<NodeId> id = parse_node_id(context.arguments[2]);
-  SLOTKV_RETURN_IF_ERROR(id);
+  SLOTKV_ASSIGN_OR_RETURN(const NodeId id, parse_node_id(context.arguments[2]));
   const Result<Endpoint> endpoint = parse_endpoint(context.arguments[3]);
   if (!endpoint) {
     return make_error("ERR {}", endpoint.get_error().message);
@@ -72,20 +71,17 @@ Status add_learner(ServerContext& context) {
     return make_error("ERR invalid peer port '{}': expected 1 to 65535",
                       sanitize_text(context.arguments[4]));
   }
-  return context.node.log.add_learner(*id,
-                                      {host, endpoint->port, static_cast<uint16_t>(peer_port)});
+  return context.node.log.add_learner(id, {host, endpoint->port, static_cast<uint16_t>(peer_port)});
 }
 
 Status promote_learner(ServerContext& context) {
-  const Result<NodeId> id = parse_node_id(context.arguments[2]);
-  SLOTKV_RETURN_IF_ERROR(id);
-  return context.node.log.promote_learner(*id);
+  SLOTKV_ASSIGN_OR_RETURN(const NodeId id, parse_node_id(context.arguments[2]));
+  return context.node.log.promote_learner(id);
 }
 
 Status remove_member(ServerContext& context) {
-  const Result<NodeId> id = parse_node_id(context.arguments[2]);
-  SLOTKV_RETURN_IF_ERROR(id);
-  return context.node.log.remove_member(*id);
+  SLOTKV_ASSIGN_OR_RETURN(const NodeId id, parse_node_id(context.arguments[2]));
+  return context.node.log.remove_member(id);
 }
 
 Status force_recovery(ServerContext& context) { return context.node.log.force_recovery(); }

@@ -15,9 +15,9 @@ Result<NodeState> to_node_state(const Result<client::Reply>& reply) {
 }  // namespace
 
 Status ClusterClient::fetch_map(const Endpoint& source) {
-  const Result<client::Reply> reply = connections_.run_command(source, {"CLUSTER", "GETMAP"});
-  SLOTKV_RETURN_IF_ERROR(reply);
-  if (const Status status = map_.merge_encoded(reply->text); !status) {
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
+                          connections_.run_command(source, {"CLUSTER", "GETMAP"}));
+  if (const Status status = map_.merge_encoded(reply.text); !status) {
     return make_error("{}: {}", format_endpoint(source), status.get_error().message);
   }
   if (!map_.get_cluster_id()) {
@@ -42,10 +42,9 @@ Status ClusterClient::refresh_map() {
 
 // A node that is cut off or removed still answers, but its map may never change again.
 Status ClusterClient::fetch_current_map(const Endpoint& source) {
-  const Result<NodeState> state = fetch_node_state(source);
-  SLOTKV_RETURN_IF_ERROR(state);
-  if (!state->is_serving()) {
-    return make_error("{} is not serving: {}", format_endpoint(source), state->reason);
+  SLOTKV_ASSIGN_OR_RETURN(const NodeState state, fetch_node_state(source));
+  if (!state.is_serving()) {
+    return make_error("{} is not serving: {}", format_endpoint(source), state.reason);
   }
   return fetch_map(source);
 }

@@ -56,7 +56,6 @@ NodeState parse_node_state(const Reply& reply) {
       .cluster_id = {read_identifier(reply, "cluster_id")},
       .address = {reply.get_field("host").text, static_cast<uint16_t>(read_count(reply, "port")),
                   static_cast<uint16_t>(read_count(reply, "peer_port"))},
-      .process_id = reply.get_field("process_id").integer,
       .role = parse_role(reply.get_field("role").text),
       .reason = reply.get_field("reason").text,
       .has_primary = read_count(reply, "has_primary") != 0,

@@ -31,7 +31,6 @@ struct NodeState {
   ShardId shard_id;
   ClusterId cluster_id;
   NodeAddress address;
-  int64_t process_id = 0;
   NodeRole role = NodeRole::kUnconfigured;
   std::string reason;  // Why the node is not serving.
   bool has_primary = false;

@@ -37,9 +37,8 @@ std::vector<ShardId> find_shards(const ClusterMap& map, std::string_view selecto
 }
 
 Result<NodeState> fetch_selected_state(ClusterClient& cluster, std::string_view selector) {
-  const Result<Endpoint> endpoint = parse_endpoint(selector);
-  SLOTKV_RETURN_IF_ERROR(endpoint);
-  return cluster.fetch_node_state(*endpoint);
+  SLOTKV_ASSIGN_OR_RETURN(const Endpoint endpoint, parse_endpoint(selector));
+  return cluster.fetch_node_state(endpoint);
 }
 
 template <typename Match>

@@ -57,10 +57,10 @@ Result<ServerConfig> parse_server_flags(const std::vector<std::string>& flags) {
 }
 
 Result<ServerConfig> read_node_config(const LocalNode& node) {
-  const Result<std::vector<ConfigLine>> lines = read_config_file(node.get_config_path());
-  SLOTKV_RETURN_IF_ERROR(lines);
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<ConfigLine> lines,
+                          read_config_file(node.get_config_path()));
   ServerConfig config;
-  for (const ConfigLine& line : *lines) {
+  for (const ConfigLine& line : lines) {
     config[line.name] = line.value;
   }
   return config;
@@ -68,7 +68,7 @@ Result<ServerConfig> read_node_config(const LocalNode& node) {
 
 Status write_node_config(const LocalNode& node, ServerConfig config) {
   config["port"] = std::to_string(node.port);
-  config.try_emplace("data-dir", node.get_directory() / "data");
+  config.try_emplace("data-dir", node.get_data_path());
   config["pid-file"] = node.get_pid_path();
   if (const Result<ServerConfig> present = read_node_config(node); present && *present == config) {
     return {};  // Keeps an operator's comments.

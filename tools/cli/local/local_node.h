@@ -19,6 +19,7 @@ struct LocalNode {
 
   std::filesystem::path get_directory() const { return cluster_directory / std::to_string(port); }
   std::filesystem::path get_config_path() const { return get_directory() / "slotkv.conf"; }
+  std::filesystem::path get_data_path() const { return get_directory() / "data"; }
   std::filesystem::path get_pid_path() const { return get_directory() / "slotkv.pid"; }
   std::filesystem::path get_log_path() const { return get_directory() / "slotkv.log"; }
 };

@@ -35,9 +35,8 @@ Result<std::vector<ExportJob>> fetch_exports(ClusterClient& cluster, ShardId sha
     if (job.get_field("operation").text == "EXPORT") {
       std::string ranges = job.get_field("slot_ranges").text;
       std::ranges::replace(ranges, ' ', ',');
-      const Result<SlotSet> slots = parse_slot_set(ranges);
-      SLOTKV_RETURN_IF_ERROR(slots);
-      exports.push_back({job.get_field("name").text, *slots, job.get_field("state").text,
+      SLOTKV_ASSIGN_OR_RETURN(const SlotSet slots, parse_slot_set(ranges));
+      exports.push_back({job.get_field("name").text, slots, job.get_field("state").text,
                          job.get_field("message").text});
     }
   }
@@ -135,19 +134,20 @@ class MigrationRunner {
   // An error is transient: the task is polled again.
   Result<Outcome> poll_task(Task& task) {
     const MigrationJob& job = task.job;
-    const Result<NodeState> target = cluster_.fetch_primary_state(job.target_id);
-    SLOTKV_RETURN_IF_ERROR(target);
-    // The map has the committed handoff, and the target's state shows that it has activated.
-    if (std::ranges::all_of(job.slots.list_slots(), [&](Slot slot) {
-          return cluster_.get_map().get_assignment(slot).owner == job.target_id &&
-                 target->owned_slots.contains(slot);
-        })) {
-      return Outcome::kFinished;
+    SLOTKV_ASSIGN_OR_RETURN(const NodeState target, cluster_.fetch_primary_state(job.target_id));
+    const std::vector<Slot> slots = job.slots.list_slots();
+    const auto is_handed_off = [&](Slot slot) {
+      return cluster_.get_map().get_assignment(slot).owner == job.target_id;
+    };
+    const auto is_activated = [&](Slot slot) { return target.owned_slots.contains(slot); };
+    if (std::ranges::all_of(slots, is_handed_off)) {
+      task.last_error = "the target has not activated the slots";
+      return std::ranges::all_of(slots, is_activated) ? Outcome::kFinished : Outcome::kRunning;
     }
 
-    const Result<std::vector<ExportJob>> exports = fetch_exports(cluster_, job.source_id);
-    SLOTKV_RETURN_IF_ERROR(exports);
-    for (const ExportJob& entry : *exports) {
+    SLOTKV_ASSIGN_OR_RETURN(const std::vector<ExportJob> exports,
+                            fetch_exports(cluster_, job.source_id));
+    for (const ExportJob& entry : exports) {
       if (!entry.slots.overlaps(job.slots)) {
         continue;
       }
@@ -162,7 +162,7 @@ class MigrationRunner {
         }
       }
     }
-    return start_task(task, target->id);
+    return start_task(task, target.id);
   }
 
   Result<Outcome> start_task(Task& task, NodeId target_node_id) {
@@ -201,10 +201,9 @@ class MigrationRunner {
 Status check_no_running_migrations(ClusterClient& cluster) {
   SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
   for (const auto& [id, shard] : cluster.get_map().get_shards()) {
-    const Result<std::vector<ExportJob>> exports = fetch_exports(cluster, id);
-    SLOTKV_RETURN_IF_ERROR(exports);
-    if (const auto job = std::ranges::find_if(*exports, &ExportJob::is_running);
-        job != exports->end()) {
+    SLOTKV_ASSIGN_OR_RETURN(const std::vector<ExportJob> exports, fetch_exports(cluster, id));
+    if (const auto job = std::ranges::find_if(exports, &ExportJob::is_running);
+        job != exports.end()) {
       return make_error("shard {} is still migrating slots {}", abbreviate_id(id),
                         format_slot_set(job->slots));
     }

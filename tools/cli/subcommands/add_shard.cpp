@@ -33,10 +33,9 @@ Result<ClusterMap> extend_map(ClusterMap map, std::vector<NodeState> nodes) {
     std::erase_if(nodes, [&](const NodeState& node) { return has_member(entry.second, node); });
   }
   if (!nodes.empty()) {
-    const Result<std::vector<NodeRecord>> records = make_node_records(nodes);
-    SLOTKV_RETURN_IF_ERROR(records);
+    SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeRecord> records, make_node_records(nodes));
     Random random = make_id_generator();
-    map.merge_delta({.shards = plan_shards(*records, random)});
+    map.merge_delta({.shards = plan_shards(records, random)});
   }
   return map;
 }
@@ -63,14 +62,13 @@ Result<std::vector<ShardId>> find_added_shards(const ClusterMap& map,
 }  // namespace
 
 Status run_add_shard(ClusterClient& cluster, const std::vector<Endpoint>& endpoints) {
-  const Result<std::vector<NodeState>> nodes = fetch_distinct_nodes(cluster, endpoints);
-  SLOTKV_RETURN_IF_ERROR(nodes);
-  SLOTKV_RETURN_IF_ERROR(fetch_maps_of_members(cluster, *nodes));
-  SLOTKV_RETURN_IF_ERROR(find_added_shards(cluster.get_map(), *nodes));
-  const Result<ClusterMap> map = extend_map(cluster.get_map(), *nodes);
-  SLOTKV_RETURN_IF_ERROR(map);
-  SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, *map, *nodes, /*reserved_slots=*/{}));
-  const std::vector<ShardId> shard_ids = *find_added_shards(*map, *nodes);
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
+                          fetch_distinct_nodes(cluster, endpoints));
+  SLOTKV_RETURN_IF_ERROR(fetch_maps_of_members(cluster, nodes));
+  SLOTKV_RETURN_IF_ERROR(find_added_shards(cluster.get_map(), nodes));
+  SLOTKV_ASSIGN_OR_RETURN(const ClusterMap map, extend_map(cluster.get_map(), nodes));
+  SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, map, nodes, /*reserved_slots=*/{}));
+  const std::vector<ShardId> shard_ids = *find_added_shards(map, nodes);
   for (const ShardId id : shard_ids) {
     SLOTKV_RETURN_IF_ERROR(wait_until_shard_healthy(cluster, id));
     print_line("Shard {} is part of the cluster.", abbreviate_id(id));

@@ -2,7 +2,6 @@
 
 #include "cli/cluster/bootstrap.h"
 #include "cli/cluster/health.h"
-#include "cli/console.h"
 #include "cli/subcommands/subcommands.h"
 
 namespace slotkv::cli {
@@ -30,12 +29,11 @@ Status check_same_nodes(const ClusterMap& map, const std::vector<NodeState>& nod
 
 Status run_create(ClusterClient& cluster, const std::vector<Endpoint>& endpoints,
                   const SlotSet& reserved_slots) {
-  const Result<std::vector<NodeState>> nodes = fetch_distinct_nodes(cluster, endpoints);
-  SLOTKV_RETURN_IF_ERROR(nodes);
-  const Result<ClusterMap> map = fetch_or_plan_map(cluster, endpoints, *nodes);
-  SLOTKV_RETURN_IF_ERROR(map);
-  SLOTKV_RETURN_IF_ERROR(check_same_nodes(*map, *nodes));
-  SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, *map, *nodes, reserved_slots));
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
+                          fetch_distinct_nodes(cluster, endpoints));
+  SLOTKV_ASSIGN_OR_RETURN(const ClusterMap map, fetch_or_plan_map(cluster, endpoints, nodes));
+  SLOTKV_RETURN_IF_ERROR(check_same_nodes(map, nodes));
+  SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, map, nodes, reserved_slots));
   SLOTKV_RETURN_IF_ERROR(wait_for_map(cluster, endpoints));
   SLOTKV_RETURN_IF_ERROR(wait_until_healthy(cluster));
   return run_status(cluster, /*is_json=*/false);

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "cli/cluster/bootstrap.h"
@@ -18,6 +19,10 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxClientPort = UINT16_MAX - kDefaultPeerPortOffset;
 
+bool is_absent(const fs::path& path) {
+  return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT;
+}
+
 Result<std::vector<LocalNode>> plan_new_nodes(const LocalStartOptions& options) {
   const size_t first_port = options.base_port.value_or(kDefaultLocalBasePort);
   const size_t node_count = options.shard_count.value_or(kDefaultLocalShardCount) * kNodesPerShard;
@@ -30,6 +35,18 @@ Result<std::vector<LocalNode>> plan_new_nodes(const LocalStartOptions& options) 
     nodes[index] = {options.directory, static_cast<uint16_t>(first_port + index)};
   }
   return nodes;
+}
+
+// All configuration files are written before the first server starts and creates its log.
+bool is_interrupted_creation(const std::vector<LocalNode>& nodes,
+                             const std::vector<LocalNode>& planned_nodes) {
+  return nodes.front().port == planned_nodes.front().port &&
+         nodes.back().port < planned_nodes.back().port &&
+         std::ranges::all_of(
+             nodes,
+             [](const LocalNode& node) {
+               return is_absent(node.get_log_path()) && is_absent(node.get_data_path());
+             });
 }
 
 Status check_existing_nodes(const LocalStartOptions& options, const std::vector<LocalNode>& nodes) {
@@ -85,10 +102,9 @@ class ClusterLauncher {
     const auto check_processes = [&] { return check_all_running(); };
     SLOTKV_RETURN_IF_ERROR(
         retry_until_success(timeout, [&] { return fetch_states(cluster); }, check_processes));
-    const Result<ClusterMap> map = fetch_or_plan_map(cluster, endpoints_, states_);
-    SLOTKV_RETURN_IF_ERROR(map);
+    SLOTKV_ASSIGN_OR_RETURN(const ClusterMap map, fetch_or_plan_map(cluster, endpoints_, states_));
     created_directories_.clear();  // From here on they may hold acknowledged writes.
-    SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, *map, states_, /*reserved_slots=*/{}));
+    SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, map, states_, /*reserved_slots=*/{}));
     SLOTKV_RETURN_IF_ERROR(wait_for_map(cluster, endpoints_));
     SLOTKV_RETURN_IF_ERROR(
         retry_until_success(timeout, [&] { return check_health(cluster); }, check_processes));
@@ -115,11 +131,10 @@ class ClusterLauncher {
  private:
   Status configure_node(const LocalNode& node, ServerConfig config) {
     if (!is_new_cluster_) {
-      const Result<ServerConfig> previous = read_node_config(node);
-      SLOTKV_RETURN_IF_ERROR(previous);
-      previous_configs_.push_back(*previous);
-      config.insert(previous->begin(), previous->end());
-    } else if (::access(node.get_directory().c_str(), F_OK) != 0 && errno == ENOENT) {
+      SLOTKV_ASSIGN_OR_RETURN(const ServerConfig previous, read_node_config(node));
+      previous_configs_.push_back(previous);
+      config.insert(previous.begin(), previous.end());
+    } else if (is_absent(node.get_directory())) {
       created_directories_.push_back(node.get_directory());
     }
     SLOTKV_RETURN_IF_ERROR(write_node_config(node, config));
@@ -135,10 +150,9 @@ class ClusterLauncher {
       processes_.push_back(*running);
       return {};
     }
-    const Result<ServerProcess> spawned = ServerProcess::spawn_server(node);
-    SLOTKV_RETURN_IF_ERROR(spawned);
-    processes_.push_back(*spawned);
-    spawned_processes_.push_back(*spawned);
+    SLOTKV_ASSIGN_OR_RETURN(const ServerProcess spawned, ServerProcess::spawn_server(node));
+    processes_.push_back(spawned);
+    spawned_processes_.push_back(spawned);
     return {};
   }
 
@@ -152,16 +166,14 @@ class ClusterLauncher {
     return {};
   }
 
+  // A server writes its PID file once it holds its ports. Until then another program may answer.
   Status fetch_states(ClusterClient& cluster) {
-    Result<std::vector<NodeState>> states = fetch_distinct_nodes(cluster, endpoints_);
-    SLOTKV_RETURN_IF_ERROR(states);
-    states_ = *std::move(states);
-    for (size_t index = 0; index < nodes_.size(); ++index) {
-      if (states_[index].process_id != processes_[index].get_id()) {
-        return make_error("port {} is in use by process {}", nodes_[index].port,
-                          states_[index].process_id);
+    for (const LocalNode& node : nodes_) {
+      if (!ServerProcess::find_server(node)) {
+        return make_error("the node on port {} is still starting", node.port);
       }
     }
+    SLOTKV_ASSIGN_OR_RETURN(states_, fetch_distinct_nodes(cluster, endpoints_));
     return {};
   }
 
@@ -179,15 +191,15 @@ class ClusterLauncher {
 };
 
 Status start_in_locked_directory(const LocalStartOptions& options, const ServerConfig& overrides) {
-  Result<std::vector<LocalNode>> nodes = list_local_nodes(options.directory);
-  SLOTKV_RETURN_IF_ERROR(nodes);
-  const bool is_new_cluster = nodes->empty();
+  SLOTKV_ASSIGN_OR_RETURN(std::vector<LocalNode> nodes, list_local_nodes(options.directory));
+  const Result<std::vector<LocalNode>> planned_nodes = plan_new_nodes(options);
+  const bool is_new_cluster =
+      nodes.empty() || (planned_nodes && is_interrupted_creation(nodes, *planned_nodes));
   if (is_new_cluster) {
-    nodes = plan_new_nodes(options);
-    SLOTKV_RETURN_IF_ERROR(nodes);
+    SLOTKV_ASSIGN_OR_RETURN(nodes, planned_nodes);
   }
-  SLOTKV_RETURN_IF_ERROR(check_existing_nodes(options, *nodes));
-  ClusterLauncher launcher(*std::move(nodes), is_new_cluster);
+  SLOTKV_RETURN_IF_ERROR(check_existing_nodes(options, nodes));
+  ClusterLauncher launcher(std::move(nodes), is_new_cluster);
   Status status = launcher.start_cluster(overrides, options.timeout);
   if (const Status cleanup = status ? Status() : launcher.roll_back(); !cleanup) {
     return make_error("{}; then {}", status.get_error().message, cleanup.get_error().message);
@@ -208,8 +220,7 @@ Status run_local_start(LocalStartOptions options) {
                                   format_text("--{}={}", name, *path));
     }
   }
-  const Result<ServerConfig> overrides = parse_server_flags(options.server_flags);
-  SLOTKV_RETURN_IF_ERROR(overrides);
+  SLOTKV_ASSIGN_OR_RETURN(const ServerConfig overrides, parse_server_flags(options.server_flags));
   const std::string path = options.directory;
   std::error_code error;
   if (fs::create_directories(path, error); !error) {
@@ -222,7 +233,7 @@ Status run_local_start(LocalStartOptions options) {
   if (!lock || ::flock(lock.get(), LOCK_EX) != 0) {
     return make_system_error(format_text("cannot lock {}", path));
   }
-  return start_in_locked_directory(options, *overrides);
+  return start_in_locked_directory(options, overrides);
 }
 
 }  // namespace slotkv::cli

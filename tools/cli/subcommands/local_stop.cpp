@@ -5,10 +5,9 @@
 namespace slotkv::cli {
 
 Status run_local_stop(const std::filesystem::path& directory) {
-  const Result<std::vector<LocalNode>> nodes = list_local_nodes(directory);
-  SLOTKV_RETURN_IF_ERROR(nodes);
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, list_local_nodes(directory));
   std::vector<ServerProcess> processes;
-  for (const LocalNode& node : *nodes) {
+  for (const LocalNode& node : nodes) {
     if (const std::optional<ServerProcess> process = ServerProcess::find_server(node)) {
       processes.push_back(*process);
     }

@@ -95,10 +95,10 @@ void print_plan(const ClusterMap& map, const RebalanceOptions& options, const Re
 
 Status run_rebalance(ClusterClient& cluster, const RebalanceOptions& options,
                      ShardId drained_shard_id) {
-  const Result<RebalanceInput> input = prepare_input(cluster, options, drained_shard_id);
-  SLOTKV_RETURN_IF_ERROR(input);
-  const std::vector<MigrationJob> jobs = plan_rebalance(*input);
-  print_plan(cluster.get_map(), options, *input, jobs);
+  SLOTKV_ASSIGN_OR_RETURN(const RebalanceInput input,
+                          prepare_input(cluster, options, drained_shard_id));
+  const std::vector<MigrationJob> jobs = plan_rebalance(input);
+  print_plan(cluster.get_map(), options, input, jobs);
   return options.is_dry_run ? Status() : run_migrations(cluster, jobs);
 }
 

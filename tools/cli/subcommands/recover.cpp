@@ -5,24 +5,22 @@
 namespace slotkv::cli {
 
 Status run_recover(ClusterClient& cluster, const Endpoint& endpoint) {
-  const Result<NodeState> initial_state = cluster.fetch_node_state(endpoint);
-  SLOTKV_RETURN_IF_ERROR(initial_state);
-  if (initial_state->is_serving() && initial_state->has_primary) {
+  SLOTKV_ASSIGN_OR_RETURN(const NodeState initial_state, cluster.fetch_node_state(endpoint));
+  if (initial_state.is_serving() && initial_state.has_primary) {
     print_line("Shard {} has a primary and needs no recovery.",
-               abbreviate_id(initial_state->shard_id));
+               abbreviate_id(initial_state.shard_id));
     return {};
   }
   SLOTKV_RETURN_IF_ERROR(cluster.get_connections().run_command(endpoint, {"CLUSTER", "RECOVER"}));
   SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
-    const Result<NodeState> state = cluster.fetch_node_state(endpoint);
-    SLOTKV_RETURN_IF_ERROR(state);
-    if (!state->is_serving() || state->term <= initial_state->term) {
-      return make_error("{} has not recovered: {}", format_endpoint(endpoint), state->reason);
+    SLOTKV_ASSIGN_OR_RETURN(const NodeState state, cluster.fetch_node_state(endpoint));
+    if (!state.is_serving() || state.term <= initial_state.term) {
+      return make_error("{} has not recovered: {}", format_endpoint(endpoint), state.reason);
     }
     return {};
   }));
   print_line("Shard {} is serving from the newest log of its reachable members.",
-             abbreviate_id(initial_state->shard_id));
+             abbreviate_id(initial_state.shard_id));
   print_line("If it now has fewer than {} nodes, run 'slotkv cluster replace-node --shard'.",
              kNodesPerShard);
   return {};

@@ -120,9 +120,8 @@ Status remove_old_voter(ClusterClient& cluster, const Replacement& plan, const N
     }
   }
   if (old_member->id == primary.id) {
-    const Result<Endpoint> successor = choose_successor(primary);
-    SLOTKV_RETURN_IF_ERROR(successor);
-    SLOTKV_RETURN_IF_ERROR(request_failover(cluster, *successor));
+    SLOTKV_ASSIGN_OR_RETURN(const Endpoint successor, choose_successor(primary));
+    SLOTKV_RETURN_IF_ERROR(request_failover(cluster, successor));
     return make_error("{} is still the primary", format_endpoint(old_member->endpoint));
   }
   return request_change(cluster, plan.shard_id,
@@ -143,12 +142,11 @@ Status promote_learner(ClusterClient& cluster, const Replacement& plan, const No
 // A failover may discard an uncommitted change, so every attempt starts with the first step.
 Status advance_replacement(ClusterClient& cluster, const Replacement& plan) {
   SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
-  const Result<NodeState> primary = cluster.fetch_primary_state(plan.shard_id);
-  SLOTKV_RETURN_IF_ERROR(primary);
-  SLOTKV_RETURN_IF_ERROR(remove_other_learners(cluster, plan, *primary));
-  SLOTKV_RETURN_IF_ERROR(add_learner(cluster, plan, *primary));
-  SLOTKV_RETURN_IF_ERROR(remove_old_voter(cluster, plan, *primary));
-  return promote_learner(cluster, plan, *primary);
+  SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(plan.shard_id));
+  SLOTKV_RETURN_IF_ERROR(remove_other_learners(cluster, plan, primary));
+  SLOTKV_RETURN_IF_ERROR(add_learner(cluster, plan, primary));
+  SLOTKV_RETURN_IF_ERROR(remove_old_voter(cluster, plan, primary));
+  return promote_learner(cluster, plan, primary);
 }
 
 }  // namespace

@@ -48,6 +48,8 @@ enum class FailoverDirection : uint8_t { kToNode, kFromNode };
 
 Status run_failover(ClusterClient& cluster, std::string_view selector, FailoverDirection direction);
 Status run_recover(ClusterClient& cluster, const Endpoint& endpoint);
+Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
+                    const std::vector<Endpoint>& endpoints, const SlotSet& reserved_slots);
 
 struct RebalanceOptions {
   BalanceMetric metric = BalanceMetric::kSlots;

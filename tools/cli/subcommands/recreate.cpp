@@ -1,0 +1,83 @@
+// Gives the slots of a shard that has lost all its copies to a new, empty shard. One BOOTSTRAP
+// carries the tombstone, the new shard and the assignments, so they commit and spread together.
+
+#include <algorithm>
+
+#include "cli/cluster/bootstrap.h"
+#include "cli/cluster/health.h"
+#include "cli/cluster/placement.h"
+#include "cli/cluster/selector.h"
+#include "cli/console.h"
+#include "cli/subcommands/subcommands.h"
+
+namespace slotkv::cli {
+namespace {
+
+Status check_no_surviving_member(const ClusterSnapshot& snapshot, const ShardRecord& lost_shard) {
+  for (const NodeRecord& node : lost_shard.nodes) {
+    if (const NodeState* state = snapshot.find_state(node.id);
+        state != nullptr && state->shard_id == lost_shard.id) {
+      return make_error("{} is still a member of shard {}; use 'slotkv shard recover'",
+                        format_address(node.address), abbreviate_id(lost_shard.id));
+    }
+  }
+  return {};
+}
+
+// A handoff from the lost shard is known at least to its target, so every primary must answer.
+Status fetch_maps_of_other_shards(ClusterClient& cluster, const ClusterMap& map, ShardId lost_id) {
+  for (const auto& [id, shard] : map.get_shards()) {
+    if (id != lost_id) {
+      SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(id));
+      SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(primary.address.get_client_endpoint()));
+    }
+  }
+  return {};
+}
+
+ClusterMap substitute_shard(ClusterMap map, ShardId lost_id, const ShardRecord& new_shard) {
+  map.merge_shard_removal(lost_id);
+  map.merge_shard(new_shard);
+  for (const Slot slot : map.group_slots_by_owner()[lost_id].list_slots()) {
+    map.merge_assignment({slot, slot}, {map.get_assignment(slot).epoch + 1, new_shard.id});
+  }
+  return map;
+}
+
+Result<ShardId> create_substitute(ClusterClient& cluster, ShardId lost_id,
+                                  const std::vector<NodeState>& nodes,
+                                  const SlotSet& reserved_slots) {
+  const ClusterSnapshot snapshot = fetch_snapshot(cluster);
+  SLOTKV_RETURN_IF_ERROR(check_no_surviving_member(snapshot, *snapshot.map.find_shard(lost_id)));
+  SLOTKV_RETURN_IF_ERROR(fetch_maps_of_other_shards(cluster, snapshot.map, lost_id));
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeRecord> records, make_node_records(nodes));
+  Random random = make_id_generator();
+  const ShardRecord new_shard = plan_shards(records, random).front();
+  SLOTKV_RETURN_IF_ERROR(bootstrap_shards(
+      cluster, substitute_shard(cluster.get_map(), lost_id, new_shard), nodes, reserved_slots));
+  return new_shard.id;
+}
+
+}  // namespace
+
+Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
+                    const std::vector<Endpoint>& endpoints, const SlotSet& reserved_slots) {
+  if (endpoints.size() != kNodesPerShard) {
+    return make_error("new_node_count={}, expected {}", endpoints.size(), kNodesPerShard);
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const ShardId lost_id, select_shard(cluster, shard_selector));
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
+                          fetch_distinct_nodes(cluster, endpoints));
+  ShardId new_id = nodes.front().shard_id;
+  if (!cluster.get_map().is_shard_removed(lost_id)) {
+    SLOTKV_ASSIGN_OR_RETURN(new_id, create_substitute(cluster, lost_id, nodes, reserved_slots));
+  } else if (!new_id) {
+    return make_error("shard {} is already removed", abbreviate_id(lost_id));
+  }
+  SLOTKV_RETURN_IF_ERROR(wait_until_shard_healthy(cluster, new_id));
+  print_line("Shard {} has replaced shard {}, whose data directories must never be started again.",
+             abbreviate_id(new_id), abbreviate_id(lost_id));
+  return {};
+}
+
+}  // namespace slotkv::cli
