@@ -73,6 +73,10 @@ class Entry {
     const std::string_view key = get_key();
     return {key.data() + key.size(), load_fixed<uint16_t>(&header_[sizeof(uint32_t)])};
   }
+  // The size of the allocation.
+  size_t get_size() const {
+    return sizeof(Entry) + (get_flags() & kDeadlineFlag) + get_key().size() + get_payload().size();
+  }
   CollectionElement get_element() const { return {get_key(), get_string()}; }
 
   // Each requires a large entry.
@@ -101,9 +105,6 @@ class Entry {
   uint32_t get_flags() const { return load_fixed<uint32_t>(header_.data()); }
   const char* get_body() const { return reinterpret_cast<const char*>(this) + sizeof(Entry); }
   const char* get_key_data() const { return get_body() + (get_flags() & kDeadlineFlag); }
-  size_t get_size() const {
-    return sizeof(Entry) + (get_flags() & kDeadlineFlag) + get_key().size() + get_payload().size();
-  }
   template <typename Value>
   Value* get_large_value() const {
     return std::bit_cast<Value*>(load_fixed<uintptr_t>(get_payload().data()));
@@ -120,10 +121,10 @@ inline void prefetch_line(const void* address) {
   asm volatile("");
 }
 
-// Starts loading the header, deadline and key of `entry`, and a short value.
-inline void prefetch_entry_bytes(const Entry* entry) {
+// Starts loading the header, deadline and key of `entry`.
+inline void prefetch_entry_key(const Entry* entry) {
   prefetch_line(entry);
-  prefetch_line(reinterpret_cast<const char*>(entry) + 55);
+  prefetch_line(reinterpret_cast<const char*>(entry) + 39);
 }
 
 }  // namespace slotkv

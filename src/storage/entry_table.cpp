@@ -111,7 +111,7 @@ void EntryTable::extract_items(TableSegment& segment, std::vector<RehashItem>& i
       RehashItem& item = items.emplace_back();
       item.entry = bucket.get_entry(cell);
       item.is_marked = bucket.is_marked(cell);
-      prefetch_entry_bytes(item.entry);
+      prefetch_entry_key(item.entry);
     }
   }
   counters_.memory_bytes -= segment.get_memory_bytes();
@@ -218,11 +218,23 @@ bool EntryTable::drain_segment(std::vector<Entry*>& entries) {
   TableSegment& segment = directory_[drained_segment_count_++];
   for (const TableBucket& bucket : segment.get_buckets()) {
     for (const unsigned cell : bucket.get_used_cells()) {
-      prefetch_entry_bytes(entries.emplace_back(bucket.get_entry(cell)));
+      prefetch_entry_key(entries.emplace_back(bucket.get_entry(cell)));
     }
   }
   segment.free_buckets(context_.allocator);
   return true;
+}
+
+void EntryTable::prefetch_due_segments(UnixTime now, ExpiryLevel level) const {
+  size_t remaining_count = 8;
+  for (const TableSegment& segment : get_directory()) {
+    if (is_bound_due(segment.get_deadline_bound(), now)) {
+      segment.prefetch_due_group(now, level);
+      if (--remaining_count == 0) {
+        return;
+      }
+    }
+  }
 }
 
 void EntryTable::mark_expired_entries(ExpiryMarkPass& pass) {

@@ -41,6 +41,7 @@ class EntryTable {
 
   // memory_bytes includes this object, the directory and the buckets.
   const KeyCounters& get_counters() const { return counters_; }
+  void prefetch_counters() const { prefetch_line(&deadline_bound_); }
   size_t count_entries() const { return counters_.key_count; }
   size_t get_memory_bytes() const { return counters_.memory_bytes; }
   size_t get_mean_entry_bytes() const { return get_memory_bytes() / count_entries(); }
@@ -82,6 +83,8 @@ class EntryTable {
   DeadlineBound get_deadline_bound() const { return deadline_bound_; }
   size_t count_marked_entries() const { return marked_count_; }
   size_t count_unmarked_entries() const { return count_entries() - marked_count_; }
+  // Starts loading `level` for the first few due segments.
+  void prefetch_due_segments(UnixTime now, ExpiryLevel level) const;
   void mark_expired_entries(ExpiryMarkPass& pass);
   void clear_marks();
   // Appends marked entries until `entries` has `max_size` elements.

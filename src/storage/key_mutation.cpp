@@ -337,7 +337,7 @@ class KeyMutation {
 }  // namespace
 
 MutationOutcome apply_key_effect(KeyspaceState& state, const Effect& effect, const SlotKey& key) {
-  if (!effect.staging_id && !can_hold_keys(state.tables.get_slot_status(key.get_slot()).state)) {
+  if (!effect.staging_id && !can_hold_keys(state.tables.get_slot_state(key.get_slot()))) {
     return kInapplicable;
   }
   const MutationOutcome outcome = KeyMutation(state, effect, key).apply_effect();

@@ -26,12 +26,14 @@ void KeyReader::depend_on_marks() {
 }
 
 uint64_t KeyReader::count_keys() {
+  get_tables().validate_marks(now_);
   get_tables().mark_expired_keys(now_, SIZE_MAX);
   depend_on_marks();
   return get_tables().get_summary_tree().get_total().unmarked_key_count;
 }
 
 uint64_t KeyReader::count_keys_in_slot(Slot slot) {
+  get_tables().validate_marks(now_);
   get_tables().mark_expired_keys_in_slot(now_, slot);
   depend_on_marks();
   return get_tables().get_summary_tree().get_summary(slot).unmarked_key_count;

@@ -63,7 +63,7 @@ void KeyWriter::rename_key(const SlotKey& source, const SlotKey& destination) {
   const Entry* entry = find_key(source);
   SLOTKV_CHECK(entry != nullptr);
   SLOTKV_CHECK(get_staging_id() ||
-               keyspace_.get_slot_status(destination.get_slot()).state == SlotState::kStable);
+               keyspace_.get_slot_state(destination.get_slot()) == SlotState::kStable);
   execute_effect(
       source,
       {.kind = EffectKind::kRenameKey, .type = entry->get_type(), .name = destination.get_name()});

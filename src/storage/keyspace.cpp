@@ -18,7 +18,7 @@ KeyCounters Keyspace::get_slot_counters(Slot slot) const {
 }
 
 bool Keyspace::execute_key_effect(const Effect& effect, const SlotKey& key) {
-  SLOTKV_CHECK(effect.staging_id || get_slot_status(key.get_slot()).state == SlotState::kStable);
+  SLOTKV_CHECK(effect.staging_id || get_slot_state(key.get_slot()) == SlotState::kStable);
   encode_effect(effect, open_effects_);
   const MutationOutcome outcome = apply_key_effect(state_, effect, key);
   SLOTKV_CHECK(outcome != MutationOutcome::kInapplicable);
@@ -66,7 +66,8 @@ bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count) {
   const auto is_reclaimable = [](const SlotSummary& summary) {
     return summary.reclaimable_key_count > 0;
   };
-  const bool has_unmarked_keys = mark_expired_keys(now, max_key_count);
+  state_.tables.validate_marks(now);
+  const bool has_unmarked_keys = !state_.tables.mark_expired_keys(now, max_key_count);
   reclaimed_entries_.clear();
   for (std::optional<Slot> slot = summaries.find_next_slot(0, is_reclaimable);
        slot && reclaimed_entries_.size() < max_key_count;

@@ -50,6 +50,8 @@ class Keyspace {
 
   const KeyHasher& get_hasher() const { return state_.context.hasher; }
   const SlotStatus& get_slot_status(Slot slot) const { return state_.tables.get_slot_status(slot); }
+  // Equals get_slot_status(slot).state, with fewer cache misses.
+  SlotState get_slot_state(Slot slot) const { return state_.tables.get_slot_state(slot); }
   size_t count_slots(SlotState state) const { return state_.tables.count_slots(state); }
   // Control records: small named values in which the upper layers keep their replicated state.
   const RecordMap& get_records() const { return state_.records; }
@@ -69,16 +71,8 @@ class Keyspace {
 
   // The two prefetch stages of a lookup. Run each over many keys before the next. Any slot is
   // valid.
-  void prefetch_bucket(const SlotKey& key) const {
-    if (const EntryTable* table = state_.tables.find_served_table(key.get_slot())) {
-      prefetch_line(&table->get_home_bucket(key.get_hash()));
-    }
-  }
-  void prefetch_entry(const SlotKey& key) const {
-    if (const EntryTable* table = state_.tables.find_served_table(key.get_slot())) {
-      table->get_home_bucket(key.get_hash()).prefetch_match(key.get_hash());
-    }
-  }
+  void prefetch_bucket(const SlotKey& key) const { state_.tables.prefetch_bucket(key); }
+  void prefetch_entry(const SlotKey& key) const { state_.tables.prefetch_entry(key); }
 
   // Primitives.
 
@@ -122,11 +116,12 @@ class Keyspace {
   // Performs about `max_steps` steps of deferred freeing, each comparable to one key operation.
   // Returns whether work remains.
   bool run_maintenance(size_t max_steps) { return state_.undo_log.free_garbage(max_steps); }
-  // Advances the expiry index to `now` by about `max_steps` steps, without changing replicated
+  // Advances the expiry index toward `now` by about `max_steps` steps, without changing replicated
   // state, so that KeyReader::count_keys need not catch up. For replicas: reclaim_expired_keys
   // includes it. Returns whether work remains.
   bool mark_expired_keys(UnixTime now, size_t max_steps) const {
-    return !state_.tables.mark_expired_keys(now, max_steps);
+    // Coarse time steps give each pass enough keys to overlap their cache misses.
+    return !state_.tables.mark_expired_keys(now - now.time_since_epoch() % 32ms, max_steps);
   }
 
   // Each returns what changed, by any means including rollback and clear, since its last call.

@@ -34,7 +34,7 @@ Status verify_served_tables(const TableStore& tables) {
       return make_error("summary of slot={} disagrees with its table", index);
     }
     if (const EntryTable* table = tables.find_served_table(slot)) {
-      if (!can_hold_keys(tables.get_slot_status(slot).state)) {
+      if (!can_hold_keys(tables.get_slot_state(slot))) {
         return make_error("slot={} has served keys but is absent or reserved", index);
       }
       SLOTKV_RETURN_IF_ERROR(verify_table({slot}, *table));

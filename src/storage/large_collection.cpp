@@ -53,7 +53,7 @@ size_t LargeCollection::drain_elements(std::vector<Entry*>& elements) {
   for (size_t step = 0; step < erase_count; ++step) {
     Entry* element = sequence_.erase_entry(0);
     if (type_ == ValueType::kList) {
-      prefetch_entry_bytes(elements.emplace_back(element));
+      prefetch_entry_key(elements.emplace_back(element));
     }
   }
   return erase_count;

@@ -44,6 +44,7 @@ class SlotSummaryTree {
       } else {
         --level;
         index *= kFanout;
+        prefetch_siblings(kLevelOffsets[level] + index);
       }
     }
     return std::nullopt;
@@ -61,6 +62,12 @@ class SlotSummaryTree {
 
   static size_t count_nodes(size_t level) {
     return kLevelOffsets[level + 1] - kLevelOffsets[level];
+  }
+  void prefetch_siblings(size_t first_offset) const {
+#pragma GCC unroll 8
+    for (size_t byte_offset = 0; byte_offset <= kFanout * sizeof(SlotSummary); byte_offset += 64) {
+      prefetch_line(reinterpret_cast<const char*>(&nodes_[first_offset]) + byte_offset);
+    }
   }
   SlotSummary summarize_children(size_t level, size_t index) const;
 

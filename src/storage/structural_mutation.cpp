@@ -151,7 +151,7 @@ MutationOutcome apply_structural_effect(KeyspaceState& state, const Effect& effe
       set_slot_status(state, effect.slot, effect.status);
       break;
     case EffectKind::kPublishStagedSlot:
-      if (state.tables.get_slot_status(effect.slot).state != SlotState::kStable) {
+      if (state.tables.get_slot_state(effect.slot) != SlotState::kStable) {
         return MutationOutcome::kInapplicable;
       }
       publish_staged_slot(state, effect);

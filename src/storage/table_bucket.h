@@ -50,21 +50,40 @@ class TableBucket {
   BucketCellMask get_unmarked_cells() const { return {get_used_cells().bits ^ marked_cells_}; }
 
   Entry* get_entry(size_t cell) const {
-    return std::bit_cast<Entry*>(load_field(kAddressesOffset + cell * kFieldBytes));
+    return std::bit_cast<Entry*>(load_field(kAddressesOffset + cell * kFieldBytes) &
+                                 ~kExtraLineMask);
   }
   void set_entry(size_t cell, Entry* entry, uint64_t hash) {
     bytes_[cell] = static_cast<char>(make_tag(hash));
-    store_field(kAddressesOffset + cell * kFieldBytes, std::bit_cast<uintptr_t>(entry));
+    const auto address = std::bit_cast<uintptr_t>(entry);
+    const uint64_t extra_line_count = (address % kLineBytes + entry->get_size() - 1) / kLineBytes;
+    store_field(kAddressesOffset + cell * kFieldBytes,
+                address | std::min(extra_line_count, kExtraLineMask));
   }
   void clear_entry(size_t cell) { bytes_[cell] = 0; }
 
+  // Starts loading up to eight cache lines of the entry, the first four without a branch.
+  void prefetch_entry(size_t cell) const {
+    const auto* bytes = reinterpret_cast<const char*>(get_entry(cell));
+    const size_t last_line = load_field(kAddressesOffset + cell * kFieldBytes) & kExtraLineMask;
+#pragma GCC unroll 4
+    for (size_t line = 0; line < 4; ++line) {
+      prefetch_line(bytes + std::min(line, last_line) * kLineBytes);
+    }
+    for (size_t line = 4; line <= last_line; ++line) {
+      prefetch_line(bytes + line * kLineBytes);
+    }
+  }
   // Starts loading the entry that `hash` probably selects, or else the next bucket to be probed.
-  void prefetch_match(uint64_t hash) const {
-    if (const BucketCellMask cells = match_hash(hash); cells.bits != 0) {
-      prefetch_entry_bytes(get_entry(*cells));
+  // Returns whether a tag matches.
+  bool prefetch_match(uint64_t hash) const {
+    const BucketCellMask cells = match_hash(hash);
+    if (cells.bits != 0) {
+      prefetch_entry(*cells);
     } else if (has_overflow()) {
       prefetch_line(this + 1);
     }
+    return cells.bits != 0;
   }
 
   bool is_marked(size_t cell) const { return (marked_cells_ >> cell & 1) != 0; }
@@ -83,6 +102,9 @@ class TableBucket {
   }
 
  private:
+  static constexpr size_t kLineBytes = 64;
+  // The alignment bits of an address hold the number of further cache lines that its entry spans.
+  static constexpr uint64_t kExtraLineMask = 7;
   static constexpr size_t kFieldBytes = 6;
   static constexpr size_t kAddressesOffset = kCellCount;
   static constexpr size_t kBoundOffset = kAddressesOffset + kCellCount * kFieldBytes;

@@ -94,7 +94,8 @@ void TableSegment::collect_candidates(uint64_t first, uint64_t last, MarkedEntri
     const TableBucket& bucket = buckets_[index];
     for (const unsigned cell : marked_entries == MarkedEntries::kSkip ? bucket.get_unmarked_cells()
                                                                       : bucket.get_used_cells()) {
-      prefetch_entry_bytes(entries.emplace_back(bucket.get_entry(cell)));
+      bucket.prefetch_entry(cell);
+      entries.push_back(bucket.get_entry(cell));
     }
     if (visited_count >= home_bucket_count && !bucket.has_overflow()) {
       return;
@@ -172,14 +173,38 @@ void TableSegment::mark_bucket(TableBucket& bucket, ExpiryMarkPass& pass) {
   ++pass.step_count;
 }
 
-void TableSegment::mark_group(size_t group, ExpiryMarkPass& pass) {
+void TableSegment::prefetch_group_buckets(size_t group) const {
   for (const TableBucket& bucket : get_group(group)) {
-    if (is_bound_due(bucket.get_deadline_bound(), pass.now)) {
+    prefetch_line(&bucket);
+  }
+}
+
+void TableSegment::prefetch_due_entries(size_t group, UnixTime now) const {
+  for (const TableBucket& bucket : get_group(group)) {
+    if (is_bound_due(bucket.get_deadline_bound(), now)) {
       for (const unsigned cell : bucket.get_unmarked_cells()) {
-        prefetch_line(bucket.get_entry(cell));
+        prefetch_entry_key(bucket.get_entry(cell));
       }
     }
   }
+}
+
+void TableSegment::prefetch_due_group(UnixTime now, ExpiryLevel level) const {
+  if (level == ExpiryLevel::kGroupBounds) {
+    for (size_t line = 0; line < count_bound_lines(bucket_count_); ++line) {
+      prefetch_line(buckets_ + bucket_count_ + line);
+    }
+    return;
+  }
+  for (size_t group = 0; group < count_groups(); ++group) {
+    if (is_bound_due(get_group_bound(group), now)) {
+      return level == ExpiryLevel::kBuckets ? prefetch_group_buckets(group)
+                                            : prefetch_due_entries(group, now);
+    }
+  }
+}
+
+void TableSegment::mark_group(size_t group, ExpiryMarkPass& pass) {
   DeadlineBound group_bound = kMaxDeadlineBound;
   for (TableBucket& bucket : get_group(group)) {
     if (is_bound_due(bucket.get_deadline_bound(), pass.now)) {
@@ -191,6 +216,11 @@ void TableSegment::mark_group(size_t group, ExpiryMarkPass& pass) {
 }
 
 void TableSegment::mark_expired_entries(ExpiryMarkPass& pass) {
+  for (size_t group = 0; group < count_groups(); ++group) {
+    if (is_bound_due(get_group_bound(group), pass.now)) {
+      prefetch_due_entries(group, pass.now);
+    }
+  }
   DeadlineBound segment_bound = kMaxDeadlineBound;
   for (size_t group = 0; group < count_groups(); ++group) {
     if (is_bound_due(get_group_bound(group), pass.now)) {
@@ -221,7 +251,7 @@ void TableSegment::collect_marked_entries(size_t max_size,
         if (entries.size() >= max_size) {
           return;
         }
-        prefetch_entry_bytes(entries.emplace_back(bucket.get_entry(cell)));
+        prefetch_entry_key(entries.emplace_back(bucket.get_entry(cell)));
       }
     }
   }

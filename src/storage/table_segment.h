@@ -25,6 +25,9 @@ struct ExpiryMarkPass {
   bool has_budget() const { return step_count < max_step_count; }
 };
 
+// The levels of a segment's expiry index, each found through the one before.
+enum class ExpiryLevel : uint8_t { kGroupBounds, kBuckets, kEntries };
+
 // A small open-addressing table for the positions that share their first `depth` bits. Home buckets
 // ascend with the position, and probing is linear. EntryTable manages its memory.
 //
@@ -88,6 +91,8 @@ class TableSegment {
                           std::vector<const Entry*>& entries) const;
   const Entry* sample_unmarked_entry(Random& random) const;
 
+  // Starts loading `level` for the first due group.
+  void prefetch_due_group(UnixTime now, ExpiryLevel level) const;
   void mark_expired_entries(ExpiryMarkPass& pass);
   void clear_marks();
   // Appends marked entries until `entries` has `max_size` elements.
@@ -120,6 +125,8 @@ class TableSegment {
   void mark_cell(Cell cell);
   void unmark_cell(Cell cell);
   void mark_bucket(TableBucket& bucket, ExpiryMarkPass& pass);
+  void prefetch_group_buckets(size_t group) const;
+  void prefetch_due_entries(size_t group, UnixTime now) const;
   void mark_group(size_t group, ExpiryMarkPass& pass);
 
   TableBucket* buckets_ = nullptr;  // Followed by the group bounds if there are several groups.

@@ -1,5 +1,7 @@
 #include "storage/table_store.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "util/check.h"
 
 namespace slotkv {
@@ -8,6 +10,7 @@ void TableStore::set_slot_status(Slot slot, const SlotStatus& status) {
   --slot_counts_[static_cast<size_t>(statuses_[slot.value].state)];
   ++slot_counts_[static_cast<size_t>(status.state)];
   statuses_[slot.value] = status;
+  states_[slot.value] = status.state;
   update_summary(slot);
   if (!is_slot_changed_[slot.value]) {
     is_slot_changed_[slot.value] = true;
@@ -54,7 +57,7 @@ void TableStore::update_staging_counters(StagingId staging_id, KeyCounters remov
 SlotSummary TableStore::summarize_slot(Slot slot) const {
   const EntryTable* table = find_served_table(slot);
   SlotSummary summary = table == nullptr ? SlotSummary{} : summarize_table(*table);
-  if (summary.reclaimable_key_count > 0 && get_slot_status(slot).state != SlotState::kStable) {
+  if (summary.reclaimable_key_count > 0 && get_slot_state(slot) != SlotState::kStable) {
     summary.reclaimable_key_count = 0;
   }
   return summary;
@@ -103,21 +106,42 @@ void TableStore::mark_slot(Slot slot, ExpiryMarkPass& pass) const {
   update_summary(slot);
 }
 
+// Reaching one due key takes a chain of dependent cache misses. Walking many slots level by level
+// overlaps their chains.
+void TableStore::prefetch_due_keys(std::span<const Slot> slots, UnixTime now) const {
+  for (const Slot slot : slots) {
+    prefetch_line(find_served_table(slot));
+    find_served_table(slot)->prefetch_counters();
+  }
+  for (const ExpiryLevel level :
+       {ExpiryLevel::kGroupBounds, ExpiryLevel::kBuckets, ExpiryLevel::kEntries}) {
+    for (const Slot slot : slots) {
+      find_served_table(slot)->prefetch_due_segments(now, level);
+    }
+  }
+}
+
 bool TableStore::mark_expired_keys(UnixTime now, size_t max_step_count) const {
-  validate_marks(now);
   const auto is_due = [now](const SlotSummary& summary) {
     return is_bound_due(summary.deadline_bound, now);
   };
   ExpiryMarkPass pass{.now = now, .max_step_count = max_step_count};
-  for (std::optional<Slot> slot = summary_tree_.find_next_slot(0, is_due);
-       slot && pass.has_budget(); slot = summary_tree_.find_next_slot(slot->value + 1, is_due)) {
-    mark_slot(*slot, pass);
+  while (is_due(summary_tree_.get_total()) && pass.has_budget()) {
+    boost::container::static_vector<Slot, 16> slots;
+    for (auto slot = summary_tree_.find_next_slot(0, is_due);
+         slot && slots.size() < slots.capacity();
+         slot = summary_tree_.find_next_slot(slot->value + 1, is_due)) {
+      slots.push_back(*slot);
+    }
+    prefetch_due_keys({slots.data(), slots.size()}, now);
+    for (const Slot slot : slots) {
+      mark_slot(slot, pass);
+    }
   }
   return !is_due(summary_tree_.get_total());
 }
 
 void TableStore::mark_expired_keys_in_slot(UnixTime now, Slot slot) const {
-  validate_marks(now);
   if (is_bound_due(summary_tree_.get_summary(slot).deadline_bound, now)) {
     ExpiryMarkPass pass{.now = now};
     mark_slot(slot, pass);

@@ -30,6 +30,7 @@ class TableStore {
   explicit TableStore(StorageContext& context) : context_(context) {}
 
   const SlotStatus& get_slot_status(Slot slot) const { return statuses_[slot.value]; }
+  SlotState get_slot_state(Slot slot) const { return states_[slot.value]; }
   size_t count_slots(SlotState state) const { return slot_counts_[static_cast<size_t>(state)]; }
   void set_slot_status(Slot slot, const SlotStatus& status);
   std::vector<Slot> take_changed_slots();
@@ -41,6 +42,20 @@ class TableStore {
   Entry* find_entry(StagingId staging_id, const SlotKey& key) const {
     const EntryTable* table = find_table({key.get_slot(), staging_id});
     return table == nullptr ? nullptr : table->find_entry(key.get_name(), key.get_hash());
+  }
+  // The two prefetch stages of a served key. They also load the counters that a write updates.
+  void prefetch_bucket(const SlotKey& key) const {
+    if (const EntryTable* table = find_served_table(key.get_slot())) {
+      table->prefetch_counters();
+      prefetch_line(&table->get_home_bucket(key.get_hash()));
+    }
+  }
+  void prefetch_entry(const SlotKey& key) const {
+    const EntryTable* table = find_served_table(key.get_slot());
+    if (table != nullptr &&
+        !table->get_home_bucket(key.get_hash()).prefetch_match(key.get_hash())) {
+      prefetch_line(&summary_tree_.get_summary(key.get_slot()));
+    }
   }
   const StagedTableMap& get_staged_tables() const { return staged_tables_; }
   // Returns the staged table of id.slot with the next higher staging ID.
@@ -83,7 +98,8 @@ class TableStore {
       clear_marks();
     }
   }
-  // Marks served keys that are expired at `now`. Returns whether it has marked all of them.
+  // Both mark served keys that are expired at `now`. The first returns whether it has marked all of
+  // them.
   bool mark_expired_keys(UnixTime now, size_t max_step_count) const;
   void mark_expired_keys_in_slot(UnixTime now, Slot slot) const;
   // At or after the deadline of every marked key.
@@ -106,12 +122,14 @@ class TableStore {
   }
   void update_staging_counters(StagingId staging_id, KeyCounters removed, KeyCounters added);
   void update_summary(Slot slot) const { summary_tree_.set_summary(slot, summarize_slot(slot)); }
+  void prefetch_due_keys(std::span<const Slot> slots, UnixTime now) const;
   void mark_slot(Slot slot, ExpiryMarkPass& pass) const;
   void clear_marks() const;
 
   StorageContext& context_;
 
   std::vector<SlotStatus> statuses_{kSlotCount};
+  std::vector<SlotState> states_{kSlotCount};         // A copy that is small enough to stay cached.
   std::array<size_t, 4> slot_counts_ = {kSlotCount};  // Indexed by SlotState.
   std::vector<Slot> changed_slots_;
   std::vector<bool> is_slot_changed_ = std::vector<bool>(kSlotCount);
