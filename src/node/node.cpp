@@ -29,7 +29,7 @@ struct Node::Components final : NodeControl {
         process(io.process),
         random(random_seed),
         statistics{.start_time = now.monotonic, .run_id = random()},
-        keyspace(random()),
+        keyspace(random(), io.prefault_handler),
         clients(settings, statistics, io.clients),
         pipeline(settings, statistics, clients, io.peers, cluster_map),
         log(settings.replication, settings.address, state_machine, io.peers, io.disk, now,

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "commands/node_statistics.h"
+#include "storage/slab_allocator.h"
 #include "util/identifiers.h"
 #include "util/peer_sender.h"
 #include "wal/disk_request.h"
@@ -35,6 +36,7 @@ struct NodeIo {
   PeerSender& peers;
   DiskQueue& disk;
   ProcessMonitor& process;
+  PrefaultHandler prefault_handler;  // Optional.
 };
 
 }  // namespace slotkv

@@ -39,10 +39,11 @@ Status Server::run_until_stopped() {
 
 Status Server::load_node() {
   const MonotonicTime start_time = read_monotonic_clock();
+  const auto prefault_handler = std::bind_front(&MemoryPrefaulter::request_prefault, &prefaulter_);
   // The second attempt follows a quarantine, and finds an empty directory.
   for (int attempt = 0; attempt < 2; ++attempt) {
-    node_.emplace(settings_, NodeIo{clients_, peers_, disk_, process_monitor_}, read_clocks(),
-                  generate_random_seed());
+    node_.emplace(settings_, NodeIo{clients_, peers_, disk_, process_monitor_, prefault_handler},
+                  read_clocks(), generate_random_seed());
     const Result<LoadOutcome> outcome = directory_.load_contents(node_->get_loader());
     if (!outcome) {
       return make_error("cannot load data directory {}: {}", settings_.data_directory,
@@ -61,6 +62,7 @@ Status Server::start_serving() {
   SLOTKV_ASSIGN_OR_RETURN(signals_, open_termination_signals());
   SLOTKV_RETURN_IF_ERROR(poller_.add_descriptor(signals_, {EventSource::kSignal}, EPOLLIN));
   SLOTKV_RETURN_IF_ERROR(disk_.start_threads(poller_));
+  prefaulter_.start_thread();
   SLOTKV_RETURN_IF_ERROR(peers_.start_listening());
   SLOTKV_RETURN_IF_ERROR(clients_.start_listening());
   log_info("listening on {} with port={} peer-port={}", settings_.bind_host,

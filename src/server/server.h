@@ -6,6 +6,7 @@
 #include "net/peer_transport.h"
 #include "node/node.h"
 #include "server/disk_threads.h"
+#include "server/memory_prefaulter.h"
 #include "server/process.h"
 #include "server/server_resources.h"
 
@@ -41,6 +42,7 @@ class Server final : private PeerReceiver {
   ClientTransport clients_;
   PeerTransport peers_;
   SystemProcessMonitor process_monitor_;
+  MemoryPrefaulter prefaulter_;
   std::optional<Node> node_;
 
   FileDescriptor signals_;

@@ -5,7 +5,9 @@
 
 namespace slotkv {
 
-Keyspace::Keyspace(uint64_t hash_seed) : state_(hash_seed) {}
+Keyspace::Keyspace(uint64_t hash_seed, PrefaultHandler prefault_handler) : state_(hash_seed) {
+  state_.context.allocator.set_prefault_handler(std::move(prefault_handler));
+}
 
 Keyspace::~Keyspace() {
   SLOTKV_CHECK(streams_.empty());

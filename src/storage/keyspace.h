@@ -43,7 +43,7 @@ class SlotStream;
 // adds a redo effect and an undo record to the open batch. A replica only calls apply_effects.
 class Keyspace {
  public:
-  explicit Keyspace(uint64_t hash_seed);
+  explicit Keyspace(uint64_t hash_seed, PrefaultHandler prefault_handler = {});
   Keyspace(const Keyspace&) = delete;
   Keyspace& operator=(const Keyspace&) = delete;
   ~Keyspace();

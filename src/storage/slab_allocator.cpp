@@ -42,6 +42,21 @@ size_t get_chunk_offset(const void* address) {
   return reinterpret_cast<uintptr_t>(address) % kChunkBytes;
 }
 
+char* map_chunk(int page_size_advice) {
+  void* mapping =
+      mmap(nullptr, 2 * kChunkBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  SLOTKV_CHECK(mapping != MAP_FAILED);
+  // Keeping the highest aligned range makes successive chunks adjacent, so the kernel merges them.
+  const size_t tail_bytes = get_chunk_offset(mapping);
+  char* address = static_cast<char*>(mapping) + kChunkBytes - tail_bytes;
+  munmap(mapping, kChunkBytes - tail_bytes);
+  if (tail_bytes != 0) {
+    munmap(address + kChunkBytes, tail_bytes);
+  }
+  madvise(address, kChunkBytes, page_size_advice);
+  return address;
+}
+
 }  // namespace
 
 struct SlabAllocator::Slab {
@@ -84,6 +99,9 @@ SlabAllocator::~SlabAllocator() {
   SLOTKV_CHECK(allocated_bytes_ == 0);
   while (empty_slabs_.head != nullptr) {
     unmap_chunk(Chunk::find_owner(empty_slabs_.head));
+  }
+  if (prefaulted_chunk_ != nullptr) {
+    munmap(prefaulted_chunk_, kChunkBytes);
   }
 }
 
@@ -133,7 +151,7 @@ void SlabAllocator::free_block(void* block, size_t byte_count) {
 
 SlabAllocator::Slab& SlabAllocator::acquire_slab(size_t block_bytes) {
   if (empty_slabs_.head == nullptr) {
-    map_chunk();
+    add_chunk();
   }
   Slab& slab = *empty_slabs_.head;
   empty_slabs_.remove_slab(slab);
@@ -157,24 +175,19 @@ void SlabAllocator::release_slab(Slab& slab) {
   }
 }
 
-void SlabAllocator::map_chunk() {
-  void* mapping =
-      mmap(nullptr, 2 * kChunkBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  SLOTKV_CHECK(mapping != MAP_FAILED);
-  // Keeping the highest aligned range makes successive chunks adjacent, so the kernel merges them.
-  const size_t tail_bytes = get_chunk_offset(mapping);
-  char* address = static_cast<char*>(mapping) + kChunkBytes - tail_bytes;
-  munmap(mapping, kChunkBytes - tail_bytes);
-  if (tail_bytes != 0) {
-    munmap(address + kChunkBytes, tail_bytes);
-  }
-  madvise(address, kChunkBytes,
-          chunk_count_ < kSmallPageChunkCount ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
+void SlabAllocator::add_chunk() {
+  char* address =
+      prefaulted_chunk_ != nullptr
+          ? std::exchange(prefaulted_chunk_, nullptr)
+          : map_chunk(chunk_count_ < kSmallPageChunkCount ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
   for (Slab& slab : (new (address) Chunk)->slabs) {
     empty_slabs_.push_slab(slab);
   }
   empty_slab_count_ += kSlabsPerChunk;
-  ++chunk_count_;
+  if (++chunk_count_ >= kSmallPageChunkCount && prefault_handler_) {
+    prefaulted_chunk_ = map_chunk(MADV_HUGEPAGE);
+    prefault_handler_({prefaulted_chunk_, kChunkBytes});
+  }
 }
 
 void SlabAllocator::unmap_chunk(Chunk& chunk) {

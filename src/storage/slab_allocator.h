@@ -4,10 +4,16 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <new>
+#include <span>
 #include <utility>
 
 namespace slotkv {
+
+// Receives untouched memory that will be used soon, so that another thread can take its page
+// faults.
+using PrefaultHandler = std::function<void(std::span<char>)>;
 
 // Allocates blocks of up to kMaxSlabBlockBytes from 64 KiB slabs, and larger ones with malloc.
 // Size classes are 8 bytes apart up to 256 bytes, then eight to each doubling. A slab block whose
@@ -24,6 +30,8 @@ class SlabAllocator {
   SlabAllocator& operator=(const SlabAllocator&) = delete;
   // Every block must have been freed.
   ~SlabAllocator();
+
+  void set_prefault_handler(PrefaultHandler handler) { prefault_handler_ = std::move(handler); }
 
   // Returns the bytes that a request for `byte_count` bytes occupies.
   static constexpr size_t get_block_bytes(size_t byte_count) {
@@ -67,7 +75,7 @@ class SlabAllocator {
 
   Slab& acquire_slab(size_t block_bytes);
   void release_slab(Slab& slab);
-  void map_chunk();
+  void add_chunk();
   void unmap_chunk(Chunk& chunk);
 
   uint64_t allocated_bytes_ = 0;
@@ -75,6 +83,8 @@ class SlabAllocator {
   SlabList empty_slabs_;
   size_t empty_slab_count_ = 0;
   size_t chunk_count_ = 0;
+  PrefaultHandler prefault_handler_;
+  char* prefaulted_chunk_ = nullptr;  // Mapped for the next add_chunk.
 };
 
 }  // namespace slotkv
