@@ -128,7 +128,7 @@ Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
 
   std::optional<Slot> migrating_slot;
   for (const SlotKey& key : needs.keys) {
-    switch (state.keyspace.get_slot_status(key.get_slot()).state) {
+    switch (state.keyspace.get_slot_state(key.get_slot())) {
       case SlotState::kStable:
         break;
       case SlotState::kMigrating:

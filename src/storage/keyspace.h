@@ -71,8 +71,8 @@ class Keyspace {
 
   // The two prefetch stages of a lookup. Run each over many keys before the next. Any slot is
   // valid.
-  void prefetch_bucket(const SlotKey& key) const { state_.tables.prefetch_bucket(key); }
-  void prefetch_entry(const SlotKey& key) const { state_.tables.prefetch_entry(key); }
+  void prefetch_bucket(const SlotKey& key) const { state_.tables.prefetch_bucket({}, key); }
+  void prefetch_entry(const SlotKey& key) const { state_.tables.prefetch_entry({}, key); }
 
   // Primitives.
 

@@ -49,7 +49,8 @@ Status verify_served_tables(const TableStore& tables) {
 
 Status verify_staged_tables(const TableStore& tables) {
   std::map<StagingId, KeyCounters> recounts;
-  for (const auto& [id, table] : tables.get_staged_tables()) {
+  for (const TableId id : tables.list_staged_tables()) {
+    const EntryTable* table = tables.find_table(id);
     SLOTKV_RETURN_IF_ERROR(verify_table(id, *table));
     recounts[id.staging_id] += table->get_counters();
   }
@@ -124,8 +125,8 @@ uint64_t Keyspace::compute_digest() const {
       digest += digest_table({}, *table);
     }
   }
-  for (const auto& [id, table] : state_.tables.get_staged_tables()) {
-    digest += digest_table(id.staging_id, *table);
+  for (const TableId id : state_.tables.list_staged_tables()) {
+    digest += digest_table(id.staging_id, *state_.tables.find_table(id));
   }
   return digest;
 }

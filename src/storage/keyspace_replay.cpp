@@ -1,6 +1,6 @@
 // The functions of Keyspace that apply encoded effects.
 
-#include <array>
+#include <boost/container/static_vector.hpp>
 
 #include "storage/keyspace.h"
 #include "storage/mutation.h"
@@ -20,17 +20,17 @@ struct DecodedEffect {
 template <typename Function>
 Status decode_in_windows(std::string_view effects, const KeyHasher& hasher,
                          const Function& apply_window) {
-  std::array<DecodedEffect, kWindowSize> window;
-  for (ByteReader reader(effects); !reader.is_at_end();) {
-    size_t count = 0;
-    for (; count < kWindowSize && !reader.is_at_end(); ++count) {
+  boost::container::static_vector<DecodedEffect, kWindowSize> window;
+  for (ByteReader reader(effects); !reader.is_at_end(); window.clear()) {
+    while (window.size() < kWindowSize && !reader.is_at_end()) {
       const size_t offset = effects.size() - reader.get_remaining().size();
-      if (!decode_effect(reader, window[count].effect)) {
+      auto& [effect, key] = window.emplace_back();
+      if (!decode_effect(reader, effect)) {
         return make_error("malformed effect at offset {} of {} bytes", offset, effects.size());
       }
-      window[count].key = window[count].effect.make_key(hasher);
+      key = effect.make_key(hasher);
     }
-    SLOTKV_RETURN_IF_ERROR(apply_window(std::span(window).first(count)));
+    SLOTKV_RETURN_IF_ERROR(apply_window(std::span(window.data(), window.size())));
   }
   return {};
 }
@@ -42,15 +42,15 @@ Error make_inapplicable_error(const Effect& effect) {
                                      : format_text("slot {}", effect.slot.value));
 }
 
-void prefetch_served_keys(const Keyspace& keyspace, std::span<const DecodedEffect> window) {
+void prefetch_keys(const TableStore& tables, std::span<const DecodedEffect> window) {
   for (const auto& [effect, key] : window) {
-    if (key && !effect.staging_id) {
-      keyspace.prefetch_bucket(*key);
+    if (key) {
+      tables.prefetch_bucket(effect.staging_id, *key);
     }
   }
   for (const auto& [effect, key] : window) {
-    if (key && !effect.staging_id) {
-      keyspace.prefetch_entry(*key);
+    if (key) {
+      tables.prefetch_entry(effect.staging_id, *key);
     }
   }
 }
@@ -60,7 +60,7 @@ void prefetch_served_keys(const Keyspace& keyspace, std::span<const DecodedEffec
 Status Keyspace::apply_effects(std::string_view effects) {
   SLOTKV_CHECK(state_.undo_log.count_sealed_batches() == 0 && open_effects_.empty());
   const auto apply_window = [this](std::span<DecodedEffect> window) -> Status {
-    prefetch_served_keys(*this, window);
+    prefetch_keys(state_.tables, window);
     for (const auto& [effect, key] : window) {
       const MutationOutcome outcome =
           key ? apply_key_effect(state_, effect, *key) : apply_structural_effect(state_, effect);
@@ -116,6 +116,9 @@ Status Keyspace::stage_effects(StagingId staging_id, const SlotSet& slots,
       if (std::exchange(effect.staging_id, staging_id)) {
         return make_error("an effect to be staged already has a staging_id");
       }
+    }
+    prefetch_keys(state_.tables, window);
+    for (const auto& [effect, key] : window) {
       SLOTKV_RETURN_IF_ERROR(stage_effect(slots, effect, key));
     }
     return {};

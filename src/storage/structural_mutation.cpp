@@ -24,9 +24,7 @@ void set_slot_status(KeyspaceState& state, Slot slot, const SlotStatus& status) 
 }
 
 void drop_staging(KeyspaceState& state, StagingId staging_id) {
-  const TableStore::StagedTableMap& tables = state.tables.get_staged_tables();
-  for (auto iterator = tables.begin(); iterator != tables.end();) {
-    const TableId id = iterator++->first;
+  for (const TableId id : state.tables.list_staged_tables()) {
     if (id.staging_id == staging_id) {
       drop_table(state, id);
     }

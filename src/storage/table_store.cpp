@@ -26,16 +26,31 @@ std::vector<Slot> TableStore::take_changed_slots() {
 }
 
 EntryTable* TableStore::find_staged_table(TableId id) const {
-  const auto iterator = staged_tables_.find(id);
-  return iterator == staged_tables_.end() ? nullptr : iterator->second;
+  if (staged_tables_.empty()) {
+    return nullptr;
+  }
+  const auto& tables = staged_tables_[id.slot.value];
+  const auto iterator = tables.find(id.staging_id);
+  return iterator == tables.end() ? nullptr : iterator->second;
 }
 
 std::optional<TableId> TableStore::find_next_staged_table(TableId id) const {
-  const auto iterator = staged_tables_.upper_bound(id);
-  if (iterator == staged_tables_.end() || iterator->first.slot != id.slot) {
+  if (staged_tables_.empty()) {
     return std::nullopt;
   }
-  return iterator->first;
+  const auto& tables = staged_tables_[id.slot.value];
+  const auto iterator = tables.upper_bound(id.staging_id);
+  return iterator == tables.end() ? std::nullopt : std::optional(TableId{id.slot, iterator->first});
+}
+
+std::vector<TableId> TableStore::list_staged_tables() const {
+  std::vector<TableId> ids;
+  for (size_t index = 0; index < staged_tables_.size(); ++index) {
+    for (const auto& [staging_id, table] : staged_tables_[index]) {
+      ids.push_back({make_slot(index), staging_id});
+    }
+  }
+  return ids;
 }
 
 KeyCounters TableStore::get_staging_counters(StagingId staging_id) const {
@@ -78,7 +93,8 @@ void TableStore::attach_table(TableId id, EntryTable* table) {
   }
   update_counters(id.staging_id, {}, table->get_counters());
   if (id.staging_id) {
-    staged_tables_.emplace(id, table);
+    staged_tables_.resize(kSlotCount);
+    staged_tables_[id.slot.value].emplace(id.staging_id, table);
   } else {
     served_tables_[id.slot.value] = table;
     update_summary(id.slot);
@@ -92,7 +108,7 @@ EntryTable* TableStore::detach_table(TableId id) {
   }
   update_counters(id.staging_id, table->get_counters(), {});
   if (id.staging_id) {
-    staged_tables_.erase(id);
+    staged_tables_[id.slot.value].erase(id.staging_id);
   } else {
     served_tables_[id.slot.value] = nullptr;
     update_summary(id.slot);

@@ -25,8 +25,6 @@ struct TableId {
 // so the functions that change them are const.
 class TableStore {
  public:
-  using StagedTableMap = std::map<TableId, EntryTable*>;
-
   explicit TableStore(StorageContext& context) : context_(context) {}
 
   const SlotStatus& get_slot_status(Slot slot) const { return statuses_[slot.value]; }
@@ -43,21 +41,21 @@ class TableStore {
     const EntryTable* table = find_table({key.get_slot(), staging_id});
     return table == nullptr ? nullptr : table->find_entry(key.get_name(), key.get_hash());
   }
-  // The two prefetch stages of a served key. They also load the counters that a write updates.
-  void prefetch_bucket(const SlotKey& key) const {
-    if (const EntryTable* table = find_served_table(key.get_slot())) {
+  // The two prefetch stages of a key. They also load the counters that a write updates.
+  void prefetch_bucket(StagingId staging_id, const SlotKey& key) const {
+    if (const EntryTable* table = find_table({key.get_slot(), staging_id})) {
       table->prefetch_counters();
       prefetch_line(&table->get_home_bucket(key.get_hash()));
     }
   }
-  void prefetch_entry(const SlotKey& key) const {
-    const EntryTable* table = find_served_table(key.get_slot());
+  void prefetch_entry(StagingId staging_id, const SlotKey& key) const {
+    const EntryTable* table = find_table({key.get_slot(), staging_id});
     if (table != nullptr &&
         !table->get_home_bucket(key.get_hash()).prefetch_match(key.get_hash())) {
       prefetch_line(&summary_tree_.get_summary(key.get_slot()));
     }
   }
-  const StagedTableMap& get_staged_tables() const { return staged_tables_; }
+  std::vector<TableId> list_staged_tables() const;
   // Returns the staged table of id.slot with the next higher staging ID.
   std::optional<TableId> find_next_staged_table(TableId id) const;
 
@@ -139,7 +137,7 @@ class TableStore {
   mutable SlotSummaryTree summary_tree_;
   mutable UnixTime latest_marked_deadline_ = UnixTime::min();
 
-  StagedTableMap staged_tables_;
+  std::vector<std::map<StagingId, EntryTable*>> staged_tables_;  // By slot. Empty until first used.
   std::map<StagingId, KeyCounters> staging_counters_;
   uint64_t staged_bytes_ = 0;
 };
