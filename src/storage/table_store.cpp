@@ -91,6 +91,9 @@ void TableStore::attach_table(TableId id, EntryTable* table) {
   if (table == nullptr) {
     return;
   }
+  if (table->count_marked_entries() > 0) {
+    table->clear_marks();  // validate_marks has not covered the table while it was detached.
+  }
   update_counters(id.staging_id, {}, table->get_counters());
   if (id.staging_id) {
     staged_tables_.resize(kSlotCount);

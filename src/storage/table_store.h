@@ -86,7 +86,7 @@ class TableStore {
   // Makes `entry`, which may be null, the entry of `key`. Returns the old one, or null.
   Entry* exchange_entry(TableId id, std::string_view key, uint64_t hash, Entry* entry);
 
-  // Both transfer ownership, in constant time. Null stands for an absent table.
+  // Both transfer ownership. Null stands for an absent table.
   void attach_table(TableId id, EntryTable* table);
   EntryTable* detach_table(TableId id);
 

@@ -54,6 +54,23 @@ TEST(SlabAllocatorTest, EmptySlabsServeAnotherSizeClass) {
   }
 }
 
+#ifndef SLOTKV_SANITIZE
+TEST(SlabAllocatorTest, AnnouncesEachHugePageBeforeUsingIt) {
+  SlabAllocator allocator;
+  std::vector<std::span<char>> ranges;
+  allocator.set_prefault_handler([&](std::span<char> range) { ranges.push_back(range); });
+  std::vector<char*> blocks;
+  while (allocator.count_chunks() < 3) {
+    blocks.push_back(static_cast<char*>(allocator.allocate_block(1024)));
+  }
+  EXPECT_EQ(ranges.size(), 2);
+  EXPECT_LT(static_cast<size_t>(blocks.back() - ranges.at(0).data()), ranges.at(0).size());
+  for (char* block : blocks) {
+    allocator.free_block(block, 1024);
+  }
+}
+#endif
+
 TEST(EntrySequenceTest, MatchesDequeWhileGrowingToThreeLevelsAndBack) {
   StorageContext context(/*hash_seed=*/1);
   EntrySequence sequence(context.allocator);

@@ -64,6 +64,19 @@ TEST_F(KeyReaderTest, CountsAreExactWhenTimeMovesInEitherDirection) {
   }
 }
 
+TEST_F(KeyReaderTest, CountsKeysOfTableThatWasDetachedWhileTimeMovedBack) {
+  staging_writer.set_string(make_key("hold"), "cart", kStartTime + 10ms);
+  commit_batch(keyspace);
+  const Slot slot = compute_slot("hold");
+  keyspace.publish_staged_slot(kTestStagingId, slot, MergePolicy::kKeepLiveKeys, kStartTime);
+  ASSERT_EQ(make_reader(10ms).count_keys(), 0);
+  keyspace.roll_back_batches();
+  ASSERT_EQ(make_reader(5ms).count_keys(), 0);
+
+  keyspace.publish_staged_slot(kTestStagingId, slot, MergePolicy::kKeepLiveKeys, kStartTime);
+  EXPECT_EQ(make_reader(5ms).count_keys(), 1);
+}
+
 TEST_F(KeyReaderTest, ScanAppliesPatternAndTypeFilters) {
   write_keys("hold:", 2);
   writer.set_hash_field(make_key("hold:hash"), "field", "value");

@@ -58,6 +58,9 @@ void RandomWorkload::run_operation() {
     run_structural_operation();
   } else if (random_.draw_boolean(0.01)) {
     keyspace_.reclaim_expired_keys(model_.now, 1 + random_.draw_below(10));
+  } else if (random_.draw_boolean(0.02)) {
+    EXPECT_EQ(KeyReader(keyspace_, model_.now).count_keys(),
+              std::distance(model_.values.begin(), model_.values.lower_bound({StagingId{1}, ""})));
   } else if (const auto key =
                  draw_writable_key(random_.draw_boolean(0.3) ? draw_staging_id() : StagingId{})) {
     run_key_operation(*key);
