@@ -59,8 +59,8 @@ struct AdmissionState {
   bool has_proposal_capacity = false;
   uint64_t max_served_bytes = 0;
 
-  bool is_out_of_memory() const {
-    return keyspace.get_memory_usage().served_bytes >= max_served_bytes;
+  bool is_out_of_memory(uint64_t tolerance_bytes = 0) const {
+    return keyspace.get_memory_usage().served_bytes >= max_served_bytes + tolerance_bytes;
   }
 };
 

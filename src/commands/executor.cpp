@@ -11,6 +11,9 @@ constexpr size_t kGuaranteedQueueBytes = 16 * kKiB;
 // Bounds what one command or transaction adds to a log entry, which must fit in one peer message.
 constexpr size_t kMaxUnitEffectBytes = 256 * kMiB;
 
+// A write that starts below the memory limit is rolled back if it ends this far above it.
+constexpr size_t kMaxMemoryOvershootBytes = 2 * kMiB;
+
 ReplyWriter make_reply_writer(Attempt& attempt) {
   return {attempt.output, attempt.session.resp_version,
           attempt.output.size() + attempt.max_reply_bytes};
@@ -242,6 +245,9 @@ ExecutionResult Executor::execute_unit(const Unit& unit, Attempt& attempt) {
              savepoint.effect_bytes + kMaxUnitEffectBytes) {
     outcome.refusal =
         make_error("ERR the changes exceed the limit of {} bytes", kMaxUnitEffectBytes);
+  } else if (unit.needs.grows_memory &&
+             admission_state_.is_out_of_memory(kMaxMemoryOvershootBytes)) {
+    outcome.refusal = Error{std::string(kOutOfMemoryError)};
   } else if (!writer_ && reader_->get_expiry_dependency().earliest_live <= present_estimate_) {
     // The key may have expired, or a renewal may be in flight. Only the primary knows which.
     if (Admission admission = admit_after_barrier(admission_state_, unit.needs, attempt.progress);

@@ -7,6 +7,7 @@
 namespace slotkv {
 namespace {
 
+constexpr Duration kSourceCheckInterval = 100ms;
 constexpr Duration kPressureCheckInterval = 20ms;
 // Under memory pressure, a connection that transfers nothing for this long is closed.
 constexpr Duration kStallTimeout = 2s;
@@ -39,8 +40,12 @@ void ClientTable::open_connection(ClientId id, std::string remote_address) {
     return;
   }
   ++statistics_.rejected_connection_count;
-  ReplyWriter(connection.output, RespVersion::kResp2)
-      .write_error("ERR max number of clients reached");
+  close_with_error(connection, "ERR max number of clients reached");
+}
+
+void ClientTable::close_with_error(ClientConnection& connection, std::string_view error) {
+  SLOTKV_CHECK(connection.held_replies.empty());
+  ReplyWriter(connection.output, connection.session.resp_version).write_error(error);
   connection.session.is_closing = true;
   schedule_update(connection);
 }
@@ -113,6 +118,19 @@ void ClientTable::grant_source_input(size_t byte_count) {
        remaining -= static_cast<int64_t>(kSmallBufferBytes)) {
     schedule_update(throttled_.front());
     throttled_.pop_front();
+  }
+}
+
+void ClientTable::release_former_sources(const TransferManager& transfers) {
+  if (source_bytes_ == 0 || now_ < next_source_check_) {
+    return;
+  }
+  next_source_check_ = now_ + kSourceCheckInterval;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->is_import_source && !transfers.is_import_source(id)) {
+      connection->is_import_source = false;
+      update_buffers(*connection);
+    }
   }
 }
 
@@ -298,9 +316,15 @@ void ClientTable::evict_connection(ClientConnection& connection, std::string_vie
       connection.session.id.value, connection.session.remote_address, buffer_kind,
       connection.input.size(), connection.output_charge.get_bytes());
   ++statistics_.evicted_connection_count;
-  abort_connection(connection.session.id);
+  // An error can only answer the next request, and only if that has not started to run.
+  if (connection.output_charge.get_bytes() == 0 && !connection.wait.retry_term) {
+    close_with_error(connection, format_text("ERR buffered requests exceed max-input-memory={}",
+                                             settings_.clients.max_input_bytes));
+  } else {
+    abort_connection(connection.session.id);
+    connection.output = {};
+  }
   connection.input = {};
-  connection.output = {};
   update_buffers(connection);
 }
 

@@ -31,6 +31,9 @@ class ClientTable {
   // flush.
   void abort_connection(ClientId id);
 
+  // Sends `error` as the last reply. No reply may be held.
+  void close_with_error(ClientConnection& connection, std::string_view error);
+
   // Connections that may have a request to run, in order of service.
   ScheduleList& get_ready_connections() { return ready_; }
   // Moves a waiting connection to the ready ones.
@@ -68,6 +71,8 @@ class ClientTable {
 
   // Lets import sources deliver about `byte_count` more bytes, in the order in which they paused.
   void grant_source_input(size_t byte_count);
+  // Stops charging the import budget for the buffered input of connections whose jobs have ended.
+  void release_former_sources(const TransferManager& transfers);
   bool has_throttled_sources() const { return !throttled_.empty(); }
   size_t get_source_buffer_bytes() const { return source_bytes_; }
 
@@ -111,6 +116,7 @@ class ClientTable {
   size_t output_bytes_ = 0;
   size_t source_bytes_ = 0;
   int64_t source_quota_bytes_ = 0;
+  MonotonicTime next_source_check_;
 
   // Under input pressure, the one connection that may continue to receive a large request.
   ClientId preferred_reader_id_;

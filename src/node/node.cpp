@@ -208,6 +208,7 @@ void Node::begin_batch() {
   Components& parts = *parts_;
   const ReplicatedLog& log = parts.log;
   const bool is_primary = log.get_serving_role() == ServingRole::kPrimary;
+  parts.clients.release_former_sources(parts.transfers);
   parts.transfers.begin_batch({.now = parts.services.now.monotonic,
                                .shard_time = log.get_shard_time(),
                                .shard_id = log.get_shard_id(),

@@ -151,9 +151,7 @@ void RequestScheduler::report_protocol_error(ClientConnection& connection) {
     wait_list_.park_connection(connection, WaitReason::kLog, connection.input_offset);
     return;
   }
-  ReplyWriter(connection.output, connection.session.resp_version)
-      .write_error(connection.parser.get_error());
-  connection.session.is_closing = true;
+  clients_.close_with_error(connection, connection.parser.get_error());
 }
 
 }  // namespace slotkv
