@@ -15,6 +15,7 @@ foreach(layer util socket protocol storage wal replication topology transfer com
 endforeach()
 
 add_subdirectory(tools)
+include(cmake/packaging.cmake)
 
 if(SLOTKV_BUILD_TESTS)
   enable_testing()

@@ -9,11 +9,8 @@ PROGRAMS = slotkv-server slotkv slotkv-bench
 
 .DEFAULT_GOAL := build
 .NOTPARALLEL:
-<<<<<<< HEAD
-.PHONY: build build-tests run test sanitize models faults fuzz bench lint format docs clean help
-=======
-.PHONY: build build-tests run test sanitize models faults bench lint format docs clean help
->>>>>>> ed6526b (wip)
+.PHONY: build build-tests package run test sanitize models faults fuzz bench
+.PHONY: lint format docs clean help
 
 build: packages-build build/release/build.ninja ## Build the programs into build/release/bin
 	cmake --build build/release -j $(JOBS) --target $(PROGRAMS)
@@ -21,10 +18,13 @@ build: packages-build build/release/build.ninja ## Build the programs into build
 build-tests: packages-build packages-test build/release/build.ninja
 	cmake --build build/release -j $(JOBS)
 
+package: build packages-package ## Build a Debian package into build/release
+	cpack --config build/release/CPackConfig.cmake -B build/release
+
 run: build ## Serve a short checked on-sale on a local cluster
 	python3 -m scripts.run_demo $(RUN_FLAGS)
 
-test: build-tests ## Run the unit, simulation, integration, client and short fault tests
+test: build-tests packages-package ## Run the unit, simulation, integration, client and short fault tests
 	scripts/create_environments.sh valkey redis
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure
 	$(PYTEST)

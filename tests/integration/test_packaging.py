@@ -1,0 +1,51 @@
+"""The installed programs and the Debian package, unpacked into temporary directories."""
+
+import json
+import re
+import subprocess
+from pathlib import Path
+
+from checker.resp import Client
+from harness import run_program, wait_until
+from harness.programs import BUILD_DIRECTORY
+
+DPKG_DEB = Path("/usr/bin/dpkg-deb")
+
+
+def test_installed_programs_serve_an_onsale(tmp_path, reserve_ports, cleanup):
+    run_program(Path("/usr/bin/cmake"), "--install", BUILD_DIRECTORY, "--prefix", tmp_path)
+    port = reserve_ports(3)[0]
+    tool = tmp_path / "bin/slotkv"
+    directory_flag = f"--dir={tmp_path}/cluster"
+    start_flags = ["--shards=1", f"--base-port={port}", "--", f"--marker-dir={tmp_path}"]
+    run_program(tool, "local", "start", directory_flag, *start_flags)
+    cleanup.callback(run_program, tool, "local", "stop", directory_flag)
+
+    load_flags = ["--keys=2000", "--rate=1000", "--threads=1", "--duration=1", "--json"]
+    seed_flag = f"--seed=127.0.0.1:{port}"
+    result = run_program(tmp_path / "bin/slotkv-bench", "onsale", seed_flag, *load_flags)
+    assert json.loads(result.stdout)["passed"]
+
+
+def test_packaged_unit_command_serves_with_packaged_config(tmp_path, reserve_ports, cleanup):
+    cpack_config = BUILD_DIRECTORY / "CPackConfig.cmake"
+    run_program(Path("/usr/bin/cpack"), "--config", cpack_config, "-B", tmp_path)
+    [package] = tmp_path.glob("slotkv_*.deb")
+    dependencies = run_program(DPKG_DEB, "--field", package, "Depends").stdout.split(",")
+    assert [dependency.split()[0] for dependency in dependencies] == ["adduser", "libc6"]
+    root = tmp_path / "root"
+    run_program(DPKG_DEB, "--extract", package, root)
+
+    [port] = reserve_ports(1)
+    unit = (root / "lib/systemd/system/slotkv@.service").read_text()
+    unit = unit.replace("\\\n", "").replace("%i", str(port))
+    directives = dict(re.findall(r"^(\w+)=(.*)$", unit, re.MULTILINE))
+    (root / "run" / directives["RuntimeDirectory"]).mkdir(parents=True)
+    command = [re.sub("^/", f"{root}/", argument) for argument in directives["ExecStart"].split()]
+    server = cleanup.enter_context(subprocess.Popen(command))
+    cleanup.callback(server.kill)
+    with wait_until(lambda: Client(f"127.0.0.1:{port}"), "the server listens") as client:
+        assert client.execute("PING") == "PONG"
+    assert (root / "var/lib" / directives["StateDirectory"]).is_dir()
+    server.terminate()
+    assert server.wait(timeout=30) == 0
