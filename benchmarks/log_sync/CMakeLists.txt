@@ -1,0 +1,1 @@
+slotkv_add_program(slotkv-log-sync-bench slotkv_wal)
