@@ -1,10 +1,12 @@
 """A server that cannot start names the cause and disturbs nothing."""
 
+import re
 import socket
 
 import pytest
 
 from harness import assert_shard_contents, get_error_code, run_program
+from harness.programs import REPOSITORY_ROOT
 
 pytestmark = pytest.mark.sanitize
 
@@ -95,3 +97,11 @@ def test_config_file_may_have_crlf_comments_and_blank_lines(start_cluster):
 
     assert node.execute("CONFIG", "GET", "maxmemory") == ["maxmemory", str(64 * 2**20)]
     assert get_error_code(node.connect().try_execute("GET", "seat")) == "CLUSTERDOWN"
+
+
+def test_manual_lists_every_setting():
+    flags = re.findall(
+        r"^  --([\w-]+)", run_program("slotkv-server", "--help").stdout, re.MULTILINE
+    )
+    manual = (REPOSITORY_ROOT / "docs/configuration.md").read_text()
+    assert [flag for flag in flags if f"| `{flag}` |" not in manual] == ["version", "config"]
