@@ -44,7 +44,7 @@ faults: build-tests ## Run every fault scenario at full size under checked load
 fuzz: packages-build packages-fuzz build/fuzz/build.ninja ## Fuzz each parser for FUZZ_SECONDS
 	cmake --build build/fuzz -j $(JOBS) --target slotkv-fuzz
 	cd build/fuzz && bin/slotkv-fuzz | xargs -P $(JOBS) -I TARGET \
-	    bin/slotkv-fuzz -max_total_time=$(FUZZ_SECONDS) -timeout=30 corpus/TARGET
+	    bin/slotkv-fuzz -max_total_time=$(FUZZ_SECONDS) -timeout=30 -keep_seed=1 corpus/TARGET
 
 bench: build ## Compare with Valkey and Redis (needs micromamba)
 	scripts/create_environments.sh valkey redis

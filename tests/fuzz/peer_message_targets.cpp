@@ -6,6 +6,7 @@
 //                  covers the handlers, in the states in which they expect such a message.
 
 #include <map>
+#include <set>
 
 #include "fuzz/fuzz_target.h"
 #include "simulation/cluster.h"
@@ -52,16 +53,16 @@ void run_scenario(const std::function<void(SentMessage&)>& edit_message) {
   cluster.get_world().run_for(500ms);
 }
 
-// Returns a few messages for each channel and first byte, which is the message type.
+// Returns one message for each channel and size, which approximates one of each shape.
 std::vector<SentMessage> sample_messages() {
   std::vector<SentMessage> messages;
-  std::map<PeerChannel, std::map<char, size_t>> counts;
+  std::map<PeerChannel, std::set<size_t>> sizes;
   run_scenario([&](const SentMessage& message) {
-    if (std::has_single_bit(++counts[message.channel][message.bytes.front()])) {
+    if (sizes[message.channel].insert(message.bytes.size()).second) {
       messages.push_back(message);
     }
   });
-  SLOTKV_CHECK(counts.size() == kPeerChannelCount);
+  SLOTKV_CHECK(sizes.size() == kPeerChannelCount);
   return messages;
 }
 

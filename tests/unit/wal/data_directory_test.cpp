@@ -79,6 +79,36 @@ TEST_F(DataDirectoryTest, RefusesWriteThatSkipsFailedReplacement) {
             "cannot write log entry 4: the written log ends at index 1");
 }
 
+TEST_F(DataDirectoryTest, TornBatchStaysDiscardedIfLaterTornWriteCompletesIt) {
+  write_batches(1, 1);
+  const std::string complete_segment = file_system.get_contents(kFirstSegment);
+  flip_bit(kFirstSegment, kSegmentHeaderBytes + kBatchHeaderBytes);
+  lose_power();
+  ASSERT_EQ(restart_and_get_trust(), DiskTrust::kUnverified);
+
+  file_system.set_contents(kFirstSegment, complete_segment);
+  ASSERT_EQ(restart_and_get_trust(), DiskTrust::kUnverified);
+  EXPECT_THAT(loaded.contents.payloads, IsEmpty());
+}
+
+TEST(ReplicatedDurabilityTest, PowerLossDoesNotRestoreFailedBatchAfterCheckpoint) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    TestDisk disk(seed);
+    disk.options.durability = Durability::kReplicated;
+    ASSERT_TRUE(disk.restart_process());
+    disk.file_system.get_faults().error_probability = 1;
+    ASSERT_FALSE(disk.run_request(make_write(1, {"failed", "failed"})));
+    disk.file_system.get_faults() = {};
+    ASSERT_TRUE((*disk.file_system.open_file(kFirstSegment, {}))->sync_data());  // Writeback.
+
+    ASSERT_TRUE(disk.run_request(make_write(1, {"second", "second"})));
+    ASSERT_TRUE(disk.write_checkpoint(1, {}) && disk.run_request(ActivateCheckpoint{}));
+    disk.lose_power();
+    ASSERT_TRUE(disk.restart_process());
+    EXPECT_THAT(disk.loaded.contents.payloads, Not(Contains("failed"))) << "seed=" << seed;
+  }
+}
+
 TEST_F(DataDirectoryTest, IgnoresAndRemovesCheckpointThatWasNotActivated) {
   write_batches(1, 2);
   ASSERT_TRUE(write_checkpoint(2, {"chunk"}));
