@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import assert_shard_contents, has_reply, make_strings, write_strings
+from harness import assert_shard_contents, get_error_code, has_reply, make_strings, write_strings
 
 
 def test_write_is_not_acknowledged_until_a_replica_holds_it(shard):
@@ -95,3 +95,28 @@ def test_acknowledged_writes_survive_a_reboot_of_every_node(cluster):
 
     for shard, values in zip(cluster.shards, contents, strict=True):
         assert_shard_contents(shard, values)
+
+
+@pytest.mark.parametrize("fault", ["disk_full", "disk_stalled"])
+@pytest.mark.parametrize("impaired_count", [2, 3])
+def test_requests_are_answered_while_no_quorum_can_write(start_cluster, fault, impaired_count):
+    cluster = start_cluster(1, {"disk-stall-timeout-ms": 2000}, fault_injection=True)
+    [shard] = cluster.shards
+    primary = shard.wait_for_primary()
+    client = primary.connect()
+    impaired_nodes = [*shard.get_replicas(), primary][:impaired_count]
+    for node in impaired_nodes:
+        node.set_disk_fault(fault)
+
+    try:
+        assert get_error_code(client.try_execute("SET", "seat", "held")) in (
+            "UNKNOWN",
+            "CLUSTERDOWN",
+        )
+        assert get_error_code(client.try_execute("INCR", "sold")) in ("CLUSTERDOWN", "MOVED")
+    finally:
+        for node in impaired_nodes:
+            node.clear_disk_fault(fault)
+
+    assert cluster.execute("SET", "seat", "sold") == "OK"
+    assert_shard_contents(shard, {"seat": "sold"})

@@ -231,3 +231,13 @@ def test_reserved_slots_are_served_only_after_an_import(start_cluster):
     assert source.try_commit() == "OK"
 
     assert client.execute("GET", KEY) == "imported"
+
+
+def test_silent_source_with_a_partial_request_holds_no_import_memory_after_the_job(start_cluster):
+    cluster = start_cluster(1, {"import-idle-timeout-ms": 500})
+    source = ImportSource(cluster.shards[0].wait_for_primary().connect(), SLOTS)
+
+    source.client.socket.sendall(b"*8\r\n$6\r\nIMPORT\r\n$5\r\nAPP")
+
+    wait_for_import_state(cluster.shards[0], "aborted")
+    wait_until_transfers_released(cluster, timeout=20)

@@ -49,7 +49,7 @@ def test_malformed_request_gets_an_error_after_earlier_replies_and_closes_its_co
 def test_client_that_sends_a_whole_oversized_value_can_read_the_error(start_cluster):
     [shard] = start_cluster(1, {"proto-max-bulk-len": "1mb"}).shards
 
-    reply = shard.wait_for_primary().connect().try_execute("SET", "blob", "x" * (2**20 + 1))
+    reply = shard.wait_for_primary().connect().try_execute("SET", "blob", "x" * (32 * 2**20))
 
     assert reply == ReplyError("ERR Protocol error: invalid bulk length")
     assert_shard_contents(shard, {})

@@ -1,0 +1,104 @@
+"""F1 to F3 under load."""
+
+import time
+
+import pytest
+
+from faults.checked_load import CONNECTION_ERRORS, MAX_DURATION_SECONDS
+from faults.flapping_sources import FlappingSources
+from faults.memory_monitor import monitor_memory
+from harness.transfers import wait_until_transfers_released
+
+pytestmark = pytest.mark.timeout(MAX_DURATION_SECONDS)
+
+MIB = 2**20
+# One operation in eight is a checkout.
+CHECKOUT_FLAGS = [
+    "--mix=checkout=10,hold=38,renew=8,release=1,read-hold=15,read-order=4,sample=4,"
+    "read-catalog=0,read-cart=0,read-counter=0,write-cart=0,increment=0",
+    "--scan-share=1",
+    "--short-hold-share=0.5",
+    "--threads=4",
+]
+REPLICA_READ_FLAGS = [
+    "--mix=read-catalog=1500,read-order=100,sample=2",
+    "--replica-read-share=1",
+    "--replica-write-share=0.2",
+    "--threads=4",
+]
+
+
+def test_multi_slot_transactions_revive_no_hold_while_300_slots_move(
+    start_fault_cluster, start_load, choose_size
+):
+    cluster = start_fault_cluster({})
+    load = start_load(cluster, *CHECKOUT_FLAGS, rate=choose_size(short=5000, full=400_000))
+
+    time.sleep(choose_size(short=5, full=30))
+
+    result = load.finish()
+    assert result.history.coverage["slot_moves"] >= 2
+    assert result.history.coverage["listed_holds"] > 0
+    assert result.onsale_totals["holds_renewed"] > 0
+    assert result.onsale_totals["expired_hold_checks"] > 0
+
+
+def test_flapping_import_sources_stay_within_the_budget(
+    start_fault_cluster, start_load, choose_size, cleanup
+):
+    budget_bytes = choose_size(short=4, full=64) * MIB
+    max_memory_bytes = choose_size(short=32, full=256) * MIB
+    backlog_bytes = 16 * MIB
+    cluster = start_fault_cluster(
+        {
+            "maxmemory": max_memory_bytes,
+            "import-budget": budget_bytes,
+            "repl-backlog-size": backlog_bytes,
+            "import-idle-timeout-ms": choose_size(short=5000, full=30_000),
+        }
+    )
+    shard = cluster.shards[1]
+    load = start_load(
+        cluster, rate=choose_size(short=3000, full=25_000), recorder_rate=500, transfers=False
+    )
+
+    with monitor_memory(shard.nodes) as peaks:
+        sources = FlappingSources(
+            shard.wait_for_primary(), range(300), choose_size(short=200, full=2000), random_seed=1
+        )
+        cleanup.callback(sources.close)
+        sources.flap_connections(
+            choose_size(short=5, full=600), rate=choose_size(short=200, full=500)
+        )
+        sources.close_flapping_connections()
+        wait_until_transfers_released(cluster)
+    print(f"offered_bytes={sources.offered_bytes} refusal_count={sources.refusal_count}")
+
+    result = load.finish()
+    assert sources.offered_bytes >= 10 * budget_bytes
+    assert sources.refusal_count > 0
+    assert budget_bytes / 2 < peaks["import_memory_bytes"] <= budget_bytes
+    assert peaks["rss_bytes"] <= max_memory_bytes + backlog_bytes + 64 * MIB
+    assert result.onsale_totals["failed_operations"] == 0
+    assert not result.history.error_counts.keys() & CONNECTION_ERRORS
+    assert shard.wait_for_primary().execute("KEYS", "staged:*") == []
+
+
+def test_replicas_refuse_writes_without_refusing_reads_or_disconnecting(
+    start_cluster, start_load, choose_size
+):
+    cluster = start_cluster(3)
+    load = start_load(
+        cluster,
+        *REPLICA_READ_FLAGS,
+        rate=choose_size(short=20_000, full=1_100_000),
+        transfers=False,
+    )
+
+    time.sleep(choose_size(short=4, full=30))
+
+    result = load.finish()
+    assert result.onsale_totals["replica_writes_refused"] > 0
+    for name in ("replica_writes_accepted", "replica_reads_refused", "reconnects"):
+        assert result.onsale_totals[name] == 0, name
+    assert not result.history.error_counts.keys() & CONNECTION_ERRORS
