@@ -164,7 +164,7 @@ void add_hold_options(CLI::App& command, WorkloadConfig& workload) {
 void add_transfer_options(CLI::App& command, TransferConfig& transfers) {
   OptionGroup group(command, "Migration and import (totals of all processes)");
   group.add_number("--migrate-slots", transfers.moving_slot_count, 0, kSlotCount,
-                   "Slots that migrate back and forth between shards");
+                   "Slots that migrate back and forth, if there are two shards");
   group.add_duration("--migration-pause-ms", transfers.migration_pause, 1ms, 0ms,
                      "Pause between two moves without an import");
   group.add_parsed("--import-bytes", "SIZE", transfers.import_bytes, parse_byte_size,

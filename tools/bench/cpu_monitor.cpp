@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <mutex>
+#include <thread>
+#include <vector>
 
 namespace slotkv::bench {
 namespace {
 
 constexpr Duration kMinSampleInterval = 1s;
 constexpr Duration kSampleIntervalPerNode = 10ms;
+constexpr size_t kMaxSamplingThreads = 32;
 
 uint64_t parse_microseconds(std::string_view info, std::string_view field) {
   const std::string_view text = client::find_info_field(info, field).value_or("0");
@@ -70,12 +74,24 @@ void ServerCpuMonitor::sample_nodes(Statistics& statistics) {
       nodes_.try_emplace(member.endpoint);
     }
   }
-  for (auto& [endpoint, node] : nodes_) {
-    if (std::optional<ServerCpuSample> sample = sample_node(endpoint, node)) {
-      add_cpu_usage(node.last_sample.value_or(*sample), *sample, statistics);
-      node.last_sample = std::move(sample);
+  // The load ends at one instant, so a node that is sampled late would be undercounted.
+  std::mutex mutex;
+  auto next_node = nodes_.begin();
+  const auto sample_remaining_nodes = [&] {
+    std::unique_lock lock(mutex);
+    while (next_node != nodes_.end()) {
+      auto& [endpoint, node] = *next_node++;
+      lock.unlock();
+      const std::optional<ServerCpuSample> sample = sample_node(endpoint, node);
+      lock.lock();
+      if (sample) {
+        add_cpu_usage(node.last_sample.value_or(*sample), *sample, statistics);
+        node.last_sample = sample;
+      }
     }
-  }
+  };
+  std::vector<std::jthread> threads(std::min(nodes_.size(), kMaxSamplingThreads));
+  std::ranges::generate(threads, [&] { return std::jthread(sample_remaining_nodes); });
 }
 
 std::optional<ServerCpuSample> ServerCpuMonitor::sample_node(const Endpoint& endpoint, Node& node) {

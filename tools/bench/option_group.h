@@ -35,7 +35,7 @@ class OptionGroup {
   // `parse` takes the option's text and returns a Result.
   template <typename Value, typename Parse>
   CLI::Option* add_parsed(const std::string& name, const std::string& type_name, Value& target,
-                          Parse parse, const std::string& help) {
+                          const Parse& parse, const std::string& help) {
     const auto assign = [name, parse, &target](const std::string& text) {
       auto result = parse(text);
       if (!result) {

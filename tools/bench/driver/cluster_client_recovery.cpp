@@ -185,8 +185,9 @@ void ClusterClient::run_timers(MonotonicTime polled_at) {
 
 void ClusterClient::check_silent_connections(MonotonicTime polled_at) {
   // Closing a connection reroutes its operations, which may append to `connections_`.
-  for (size_t index = 0, count = connections_.size(); index < count; ++index) {
-    PipelinedConnection& connection = connections_[index];
+  size_t checked_count = 0;
+  while (checked_count < connections_.size()) {
+    PipelinedConnection& connection = connections_[checked_count++];
     const Duration silence = connection.measure_silence(polled_at);
     if (silence > config_.reply_timeout) {
       close_connection(connection);

@@ -40,7 +40,11 @@ Result<client::Connection*> PrimaryConnection::connect_to_primary() {
 Result<client::Reply> PrimaryConnection::run_command(const client::Command& command) {
   const Result<client::Connection*> connection = connect_to_primary();
   SLOTKV_RETURN_IF_ERROR(connection);
-  return reject_transient_error((*connection)->run_command(command));
+  Result<client::Reply> reply = reject_transient_error((*connection)->run_command(command));
+  if (!reply && !client::parse_redirect(reply.get_error().message)) {
+    topology_.request_refresh();
+  }
+  return reply;
 }
 
 Result<client::Reply> reject_transient_error(Result<client::Reply> reply) {

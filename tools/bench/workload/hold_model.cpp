@@ -12,6 +12,8 @@ constexpr size_t kRecentHoldCount = 4096;
 constexpr size_t kMaxSectionDistance = 256;
 constexpr size_t kContestedSectionCount = 4;
 constexpr Duration kContestedSeatPeriod = 20ms;
+// NTP changes the rate of each of two clocks by at most 500 parts per million.
+constexpr int kClockDriftDivisor = 1000;
 // The share of hold reads that go to short holds near or past their deadline.
 constexpr double kExpiryReadShare = 0.25;
 // The share of renewals that become a checkout just before the deadline.
@@ -221,9 +223,9 @@ void HoldModel::record_deadline(const Operation& operation, const Response& resp
   const WorkloadConfig& config = context_.config;
   Hold& hold = holds_[operation.index];
   const Duration lifetime = hold.is_short ? config.short_hold_lifetime : config.hold_lifetime;
-  hold.lifetime.set_deadline(
-      to_run_time(operation.sent_at + lifetime - config.expiry_tolerance),
-      to_run_time(response.received_at + lifetime + config.expiry_tolerance));
+  const Duration tolerance = config.expiry_tolerance + lifetime / kClockDriftDivisor;
+  hold.lifetime.set_deadline(to_run_time(operation.sent_at + lifetime - tolerance),
+                             to_run_time(response.received_at + lifetime + tolerance));
   if (hold.is_short) {
     const Duration margin(context_.random.draw_below(config.renewal_margin.count()));
     short_holds_.push_back({operation.index, to_run_time(operation.sent_at + lifetime - margin)});
