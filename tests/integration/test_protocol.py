@@ -55,6 +55,15 @@ def test_client_that_sends_a_whole_oversized_value_can_read_the_error(start_clus
     assert_shard_contents(shard, {})
 
 
+def test_request_larger_than_the_input_memory_gets_an_error(start_cluster):
+    [shard] = start_cluster(1, {"max-input-memory": "1mb"}).shards
+
+    reply = shard.wait_for_primary().connect().try_execute("SET", "blob", "x" * (2 * 2**20))
+
+    assert get_error_code(reply) == "ERR"
+    assert_shard_contents(shard, {})
+
+
 def test_random_bytes_on_the_client_and_peer_ports_disturb_nothing(shard):
     generator = random.Random(1)
     primary = shard.wait_for_primary()
@@ -146,6 +155,15 @@ def test_maxmemory_refuses_growth_but_allows_reads_and_deletes(start_cluster):
     assert_shard_contents(shard, stored_values)
     assert client.execute("DEL", *stored_values) == len(stored_values) > 150
     wait_until(lambda: client.execute("SET", "blob", "x" * 10**6), "the memory is available")
+
+
+def test_one_command_cannot_grow_memory_far_beyond_maxmemory(start_cluster):
+    [shard] = start_cluster(1, {"maxmemory": "16mb"}).shards
+
+    reply = shard.wait_for_primary().connect().try_execute("SETRANGE", "blob", 60 * 2**20, "x")
+
+    assert get_error_code(reply) == "OOM"
+    assert_shard_contents(shard, {})
 
 
 def test_connection_above_maxclients_gets_an_error(shard):

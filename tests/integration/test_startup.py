@@ -1,6 +1,7 @@
 """A server that cannot start names the cause and disturbs nothing."""
 
 import re
+import shutil
 import socket
 
 import pytest
@@ -105,3 +106,11 @@ def test_manual_lists_every_setting():
     )
     manual = (REPOSITORY_ROOT / "docs/configuration.md").read_text()
     assert [flag for flag in flags if f"| `{flag}` |" not in manual] == ["version", "config"]
+
+
+def test_data_directory_of_another_node_is_refused(run_failing_server, shard, tmp_path):
+    replica = shard.get_replicas()[0]
+    replica.terminate()
+    shutil.copytree(replica.data_directory, tmp_path / "data")
+
+    assert replica.address in run_failing_server({})
