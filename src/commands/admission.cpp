@@ -122,6 +122,12 @@ Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
   if (state.role == ServingRole::kUnconfigured) [[unlikely]] {
     return refuse_request(kSlotNotServedError);
   }
+  if (state.is_shard_removed && (!needs.keys.empty() || needs.is_keyspace_wide)) [[unlikely]] {
+    const std::optional<Slot> slot = get_first_slot(needs.keys);
+    return slot ? redirect_to_shard(state, "MOVED", *slot,
+                                    state.cluster_map.get_assignment(*slot).owner)
+                : refuse_request(kSlotNotServedError);
+  }
   if (state.role == ServingRole::kUnavailable) [[unlikely]] {
     return admit_while_unavailable(state, needs, progress);
   }

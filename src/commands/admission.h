@@ -55,6 +55,8 @@ struct AdmissionState {
   const TransferManager& transfers;
   ServingRole role = ServingRole::kUnconfigured;
   ShardId shard_id;
+  // The cluster has retired or replaced the shard, whatever the shard's own log says.
+  bool is_shard_removed = false;
   const NodeAddress* remote_primary = nullptr;  // Null if it is unknown or is this node.
   bool has_proposal_capacity = false;
   uint64_t max_served_bytes = 0;

@@ -79,7 +79,7 @@ class GroupChecker {
 
   void check_version_order() {
     std::vector<const Operation*> by_end_time = succeeded_;
-    std::ranges::stable_sort(by_end_time, {}, &Operation::end_time);
+    std::ranges::sort(by_end_time, {}, &Operation::end_time);
     auto next_ended = by_end_time.begin();
     size_t ended_version = 0;
     std::map<uint64_t, size_t> connection_versions;

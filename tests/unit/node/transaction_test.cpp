@@ -1,3 +1,4 @@
+#include "topology/cluster_map.h"
 #include "unit/node/shard_fixture.h"
 
 namespace slotkv::simulation {
@@ -67,6 +68,14 @@ TEST_F(TransactionTest, ReplicaRunsReadsRefusesWritesAndKeepsTheConnection) {
   EXPECT_THAT(replica_client.run_transaction({{"FLUSHALL"}}), StartsWith("-READONLY "));
   EXPECT_EQ(replica_client.run_transaction({{"DBSIZE"}, {"GET", key}, {"GET", other_key}}),
             "[1, a, nil]");
+}
+
+TEST_F(TransactionTest, ReplacedShardNoLongerServesItsSlots) {
+  ClusterMap& map = primary.get_services().cluster_map;
+  map.merge_shard_removal(shard.id);
+  map.merge_assignment(cluster.get_initial_slots(0), {SlotEpoch{2}, cluster.get_shards()[1].id});
+  EXPECT_EQ(client.run_command({"SET", key, "a"}), format_moved(1, foreign_primary));
+  EXPECT_THAT(client.run_command({"KEYS", "*"}), StartsWith("-CLUSTERDOWN "));
 }
 
 class MigratingSlotTest : public ShardTest {
