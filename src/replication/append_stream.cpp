@@ -197,8 +197,10 @@ void AppendStream::send_request(bool is_established, bool should_campaign) {
                               .is_established = is_established,
                               .should_campaign = should_campaign};
   if (has_entries) {
-    const size_t window_bytes = context_.config.max_inflight_bytes - entries.count_bytes(window_index_, previous);
-sent_index_ = entries.find_batch_end(previous, std::min(window_bytes, context_.config.max_append_bytes));
+    const size_t window_bytes =
+        context_.config.max_inflight_bytes - entries.count_bytes(window_index_, previous);
+    sent_index_ =
+        entries.find_batch_end(previous, std::min(window_bytes, context_.config.max_append_bytes));
   }
   context_.send_entries(peer_, request, previous, sent_index_);
   sent_round_ = request.round;

@@ -16,7 +16,7 @@ constexpr int kMaxTimeoutMultiplier = 4;
 }  // namespace
 
 MonotonicTime RaftElection::draw_deadline(Duration timeout) {
-  return context_.now + timeout + Duration(context_.random.draw_below(timeout.count() / 3));
+  return context_.now + timeout + Duration(context_.random.draw_below(timeout.count() / 6));
 }
 
 void RaftElection::handle_leader_contact(Duration timeout) {

@@ -153,6 +153,21 @@ TEST_F(FlowControlTest, RefusesProposalsAtTheUncommittedLimit) {
   EXPECT_TRUE(primary.get_log().has_proposal_capacity());
 }
 
+// The window separates the earlier term's entry from the first entry of the new term.
+TEST_F(FlowControlTest, QuorumAloneDoesNotCommitAnEntryOfAnEarlierTerm) {
+  other_replica.kill_process();
+  shard.isolate_node(primary);
+  const LogPosition position = primary.propose_write(3000);
+  shard.run_for(2s);
+  shard.set_message_filter([&](const auto&, const auto&, const auto& message, auto) {
+    return message.entries.empty() || message.entries.back().get_position() <= position;
+  });
+  shard.heal_links();
+  shard.run_for(500ms);
+  ASSERT_EQ(primary.get_log().list_member_progress().at(1).match_index, position.index);
+  EXPECT_EQ(primary.get_log().get_commit_index(), position.index - 1);
+}
+
 TEST_F(FlowControlTest, SendsOneWindowToAReplicaWithAStalledDisk) {
   const LogIndex index = replica.get_log().get_last_position().index;
   replica.stall_disk(500ms);

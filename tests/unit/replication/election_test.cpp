@@ -28,7 +28,7 @@ TEST(FailoverTest, ResetLinkElectsInOneTermWithoutATimeout) {
 }
 
 TEST(FailoverTest, SilenceElectsInOneTermAfterOneTimeout) {
-  check_failover(&TestNode::lose_power, 610ms);
+  check_failover(&TestNode::lose_power, 535ms);
 }
 
 TEST_F(ElectionTest, ReplicaWithTheNewestLogRetriesIfItSeesTheResetFirst) {

@@ -52,6 +52,19 @@ TEST_F(RecoveryTest, NodeWithAnOldDiskWaitsForEveryOtherVoter) {
   EXPECT_EQ(replica.get_state().get_registers(), committed);
 }
 
+TEST_F(RecoveryTest, NodeBelowItsFloorDoesNotVote) {
+  const MemoryFileSystem old_disk = replica.get_disk();
+  commit_without_other_replica(3);
+  shard.set_message_filter([&](const auto& sender, const auto&, const auto& message, auto) {
+    return &sender != &primary || has_message_body<ProbeReply>(message);
+  });
+  replica.lose_power();
+  replica.restore_disk(old_disk);
+  replica.start_process();
+  EXPECT_FALSE(elects_primary());
+  EXPECT_THAT(replica.get_log().describe_unavailability(), HasSubstr("copying the log through"));
+}
+
 TEST_F(RecoveryTest, NodeWithAnEmptyDiskAdoptsItsIdentityWithoutAnElection) {
   const NodeId id = replica.get_id();
   shard.commit_writes(5);

@@ -1,0 +1,82 @@
+"""Measures the longest checkout stall when the primary of a loaded shard is killed or paused."""
+
+import argparse
+import json
+import os
+import signal
+import socket
+import statistics
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from benchmarks.clusters import (
+    HOST,
+    SLOTKV_PROGRAM_DIRECTORY,
+    BenchmarkError,
+    LocalCluster,
+    find_free_ports,
+    run_script,
+    run_slotkv_cluster,
+)
+
+
+def find_primary_process(cluster: LocalCluster) -> int:
+    for port, process_id in zip(cluster.ports, cluster.process_ids, strict=True):
+        with socket.create_connection((HOST, port)) as connection:
+            connection.sendall(b"INFO replication\r\nQUIT\r\n")
+            if b"role:master" in connection.makefile("rb").read():
+                return process_id
+    raise BenchmarkError("the shard has no primary")
+
+
+def measure_stall_ms(cluster: LocalCluster, fault: signal.Signals, rate: int) -> float:
+    """Sends `fault` to the primary during a checked on-sale of `rate` operations/s."""
+    command = [
+        *(str(SLOTKV_PROGRAM_DIRECTORY / "slotkv-bench"), "onsale", "--json"),
+        *("--seed", ",".join(f"{HOST}:{port}" for port in cluster.ports)),
+        *("--rate", str(rate), "--warmup", "0.5", "--duration", "3"),
+    ]
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+    ) as generator:
+        assert generator.stderr is not None
+        if not any("Starting the on-sale" in line for line in generator.stderr):
+            raise BenchmarkError(f"'{' '.join(command)}' exited before the on-sale")
+        time.sleep(1.5)
+        process_id = find_primary_process(cluster)
+        os.kill(process_id, fault)
+        try:
+            report, progress = generator.communicate()
+        finally:
+            if fault == signal.SIGSTOP:
+                os.kill(process_id, signal.SIGCONT)
+    if generator.returncode != 0:
+        raise BenchmarkError(f"the on-sale exited with {generator.returncode}\n{progress}{report}")
+    return float(json.loads(report)["longest_stall_ms"])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--rate", type=int, default=100_000, help="operations/s")
+    parser.add_argument("--repeats", type=int, default=10, help="runs of each fault")
+    parser.add_argument("--base-port", type=int, default=7000, help="lowest client port")
+    options = parser.parse_args()
+    for fault in (signal.SIGKILL, signal.SIGSTOP):
+        stalls_ms = []
+        for _ in range(options.repeats):
+            ports = find_free_ports(options.base_port, shard_count=1)
+            with (
+                tempfile.TemporaryDirectory() as directory,
+                run_slotkv_cluster(SLOTKV_PROGRAM_DIRECTORY, Path(directory), ports) as cluster,
+            ):
+                stalls_ms.append(measure_stall_ms(cluster, fault, options.rate))
+        runs = " ".join(f"{stall_ms:.0f}" for stall_ms in sorted(stalls_ms))
+        print(f"{fault.name}: median {statistics.median(stalls_ms):.0f} ms, runs: {runs}")
+
+
+if __name__ == "__main__":
+    run_script(main)
