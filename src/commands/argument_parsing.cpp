@@ -33,6 +33,14 @@ Result<size_t> parse_limit(std::string_view text, std::string_view option_name) 
   return convert_zero_to_unlimited(*limit);
 }
 
+Result<std::string_view> parse_pattern(std::string_view text) {
+  constexpr size_t kMaxPatternBytes = 512;
+  if (text.size() > kMaxPatternBytes) {
+    return make_error("ERR pattern exceeds the maximum size of {} bytes", kMaxPatternBytes);
+  }
+  return text;
+}
+
 Status check_database_index(std::string_view text) {
   SLOTKV_ASSIGN_OR_RETURN(const int64_t index, parse_bounded_integer(text, INT32_MIN, INT32_MAX));
   return index == 0 ? Status() : Error{"ERR DB index is out of range"};

@@ -57,6 +57,10 @@ inline size_t convert_zero_to_unlimited(size_t limit) { return limit == 0 ? SIZE
 // Parses the value of an option such as LIMIT, for which zero means no limit.
 Result<size_t> parse_limit(std::string_view text, std::string_view option_name);
 
+// Returns the glob `text` unless it is too long. Matching can take one step for each pair of a
+// pattern byte and a key byte.
+Result<std::string_view> parse_pattern(std::string_view text);
+
 // Accepts only database 0.
 Status check_database_index(std::string_view text);
 

@@ -32,8 +32,10 @@ void execute_scan(ReadContext& context, ReplyWriter& reply) {
 
 // KEYS pattern
 void execute_keys(ReadContext& context, ReplyWriter& reply) {
+  SLOTKV_ASSIGN_OR_REPLY(const std::string_view pattern, parse_pattern(context.arguments[1]),
+                         reply);
   std::vector<const Entry*> entries;
-  context.reader.scan_keys(0, SIZE_MAX, {.pattern = context.arguments[1]}, entries);
+  context.reader.scan_keys(0, SIZE_MAX, {.pattern = pattern}, entries);
   reply.write_array_header(entries.size());
   write_key_names(entries, reply);
 }
@@ -43,7 +45,7 @@ void execute_randomkey(ReadContext& context, ReplyWriter& reply) {
   KeyFilter filter;
   OptionReader reader(context.arguments, 1);
   if (reader.consume_keyword("match", 1)) {
-    filter.pattern = reader.consume_argument();
+    SLOTKV_ASSIGN_OR_REPLY(filter.pattern, parse_pattern(reader.consume_argument()), reply);
   }
   if (reader.has_more()) {
     return reply.write_error(kSyntaxError);

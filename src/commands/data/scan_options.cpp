@@ -17,7 +17,7 @@ Status consume_scan_option(OptionReader& reader, std::optional<ValueType> collec
     return count >= 1 ? Status() : make_error(kSyntaxError);
   }
   if (reader.consume_keyword("match", 1)) {
-    options.filter.pattern = reader.consume_argument();
+    SLOTKV_ASSIGN_OR_RETURN(options.filter.pattern, parse_pattern(reader.consume_argument()));
     return {};
   }
   if (!collection_type && reader.consume_keyword("type", 1)) {

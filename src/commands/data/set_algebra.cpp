@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
 #include <functional>
+#include <map>
 #include <string>
 
 namespace slotkv {
@@ -42,6 +43,16 @@ void visit_members(const SetOperand& operand, const MemberVisitor& visitor) {
   }
   operand.entry->get_sorted_set().visit_members(0, count_members(operand), VisitOrder::kAscending,
                                                 visitor);
+}
+
+// Operands of equal size keep their order.
+void sort_by_size(std::vector<SetOperand>& operands) {
+  std::multimap<size_t, SetOperand> sorted_operands;
+  for (const SetOperand& operand : operands) {
+    sorted_operands.emplace(count_members(operand), operand);
+  }
+  std::ranges::transform(sorted_operands, operands.begin(),
+                         [](const auto& pair) { return pair.second; });
 }
 
 // A score is never NaN: zero times infinity, and the sum of opposite infinities, are zero.
@@ -113,7 +124,7 @@ std::vector<ScoredMember> evaluate_expression(SetExpression expression) {
     return compute_difference(expression.operands);
   }
   // Valkey adds scores in this order too, so sums are rounded alike.
-  std::ranges::stable_sort(expression.operands, {}, count_members);
+  sort_by_size(expression.operands);
   return expression.operation == SetOperation::kUnion ? compute_union(expression)
                                                       : compute_intersection(expression);
 }

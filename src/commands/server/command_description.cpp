@@ -152,9 +152,11 @@ void write_command_info(const CommandSpec& command, ReplyWriter& reply) {
 void write_command_docs(const CommandSpec& command, ReplyWriter& reply) {
   const std::span<const CommandSpec> subcommands = find_subcommands(command.name);
   reply.write_bulk_string(command.name);
-  reply.write_map_header(subcommands.empty() ? 2 : 3);
+  reply.write_map_header(subcommands.empty() ? 3 : 4);
   write_field(reply, "summary", command.summary);
   write_field(reply, "group", command.group);
+  reply.write_bulk_string("arguments");  // Without it, valkey-cli prints "(null)".
+  reply.write_array_header(0);
   if (!subcommands.empty()) {
     reply.write_bulk_string("subcommands");
     reply.write_map_header(subcommands.size());

@@ -4,7 +4,7 @@
 #include <array>
 #include <map>
 
-#include "commands/command_errors.h"
+#include "commands/argument_parsing.h"
 #include "commands/command_families.h"
 #include "commands/server/server_flags.h"
 #include "commands/server_context.h"
@@ -33,6 +33,7 @@ constexpr auto kFixedSettings = std::to_array<FixedSetting>({
 void execute_get(ServerContext& context, ReplyWriter& reply) {
   std::map<std::string_view, std::string> values;
   for (const std::string_view argument : context.arguments.subspan(2)) {
+    SLOTKV_REPLY_IF_ERROR(parse_pattern(argument), reply);
     const std::string pattern = to_lower_case(argument);
     for (const SettingSpec& setting : get_settings_table()) {
       if (matches_glob(pattern, setting.name) && !values.contains(setting.name)) {

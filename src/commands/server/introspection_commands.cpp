@@ -60,7 +60,8 @@ Result<bool> matches_list_filter(const CommandSpec& command, Arguments filter) {
   }
   if (filter.size() == 3 && equals_ignoring_case(filter[0], "filterby")) {
     if (equals_ignoring_case(filter[1], "pattern")) {
-      return matches_glob(to_lower_case(filter[2]), command.name);
+      SLOTKV_ASSIGN_OR_RETURN(const std::string_view pattern, parse_pattern(filter[2]));
+      return matches_glob(to_lower_case(pattern), command.name);
     }
     if (equals_ignoring_case(filter[1], "aclcat")) {
       return std::ranges::count(list_acl_categories(command), to_lower_case(filter[2])) != 0;

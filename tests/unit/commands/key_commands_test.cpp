@@ -62,6 +62,15 @@ TEST_F(KeyCommandsTest, KeyspaceCommandsOmitExpiredKeys) {
   EXPECT_EQ(run_command("DBSIZE"), "0");
 }
 
+TEST_F(KeyCommandsTest, RefusesOversizedPattern) {
+  run_command("HSET cart seat 1");
+  EXPECT_EQ(run_command("KEYS " + std::string(512, '*')), "['cart']");
+  for (const char* prefix : {"KEYS ", "SCAN 0 MATCH ", "RANDOMKEY MATCH ", "HSCAN cart 0 MATCH "}) {
+    EXPECT_EQ(run_command(prefix + std::string(513, '*')),
+              "ERR pattern exceeds the maximum size of 512 bytes");
+  }
+}
+
 TEST_F(KeyCommandsTest, StagedKeyCanBeRenewedAfterItsDeadline) {
   staging_id = StagingId{7};
   EXPECT_EQ(run_command("SET hold me PXAT 5"), "OK");
