@@ -34,15 +34,14 @@ void ClusterClient::submit_operation(const Operation& prepared_operation) {
 }
 
 bool ClusterClient::run_iteration() {
-  // Timeouts use a time before the poll, so a pause of this thread is not blamed on a server.
-  const MonotonicTime polled_at = now_;
+  polled_at_ = now_;
   flush_connections();
   const Poller::Events events = poller_.wait_for_events();
   now_ = read_monotonic_clock();
   for (const epoll_event& event : events.sockets) {
     receive_replies(*static_cast<PipelinedConnection*>(event.data.ptr));
   }
-  run_timers(polled_at);
+  run_timers();
   now_ = read_monotonic_clock();
   return events.has_ticked;
 }
@@ -161,6 +160,9 @@ Status ClusterClient::open_socket(PipelinedConnection& connection) {
 }
 
 void ClusterClient::receive_replies(PipelinedConnection& connection) {
+  if (!connection.is_open()) {
+    return;  // An earlier event of this iteration closed it.
+  }
   if (!connection.receive_input()) {
     return close_connection(connection);
   }

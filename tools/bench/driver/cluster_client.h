@@ -87,11 +87,11 @@ class ClusterClient {
   bool is_suspected(NodeIndex node) { return now_ < get_node_state(node).suspected_until; }
   void adopt_primary(NodeIndex node);
   void start_search(ShardIndex shard);
-  void end_search(ShardIndex shard);
+  OperationQueue end_search(ShardIndex shard);  // Returns the operations that waited for it.
   void send_due_probes();
   void handle_probe_reply(client::ReplyView reply, NodeIndex node);
-  void run_timers(MonotonicTime polled_at);
-  void check_silent_connections(MonotonicTime polled_at);
+  void run_timers();
+  void check_silent_connections();
 
   const ClientConfig config_;
   RoutingTable& routing_;
@@ -101,6 +101,8 @@ class ClusterClient {
   Poller poller_;
   Random random_{0};
   MonotonicTime now_ = read_monotonic_clock();
+  // Timeouts use a time before the last poll, so a pause of this thread is not blamed on a server.
+  MonotonicTime polled_at_;
   MonotonicTime next_retry_at_;
   MonotonicTime next_health_check_at_;
   std::shared_ptr<const client::SlotMap> applied_map_;

@@ -12,7 +12,7 @@ constexpr Duration kSuspicionDuration = 100ms;
 constexpr Duration kMinProbeInterval = 2ms;
 constexpr Duration kMaxProbeInterval = 100ms;
 // Probing adds at most 1/kProbeBackoffDivisor to a long outage.
-constexpr int kProbeBackoffDivisor = 32;
+constexpr int kProbeBackoffDivisor = 128;
 
 bool is_unavailable_error(std::string_view code) {
   return code == "CLUSTERDOWN" || code == "LOADING" || code == "MASTERDOWN" || code == "READONLY";
@@ -112,19 +112,23 @@ void ClusterClient::suspect_node(NodeIndex node) {
 }
 
 void ClusterClient::adopt_primary(NodeIndex node) {
-  statistics_[Metric::kPrimaryChanges] += routing_.is_primary(node) ? 0 : 1;
-  routing_.set_primary(node);
-  end_search(routing_.get_node_shard(node));
+  OperationQueue waiting = end_search(routing_.get_node_shard(node));
+  if (!routing_.is_primary(node)) {
+    ++statistics_[Metric::kPrimaryChanges];
+    routing_.set_primary(node);
+    // The operations sent to a silent former primary are the oldest, so they are retried first.
+    check_silent_connections();
+  }
+  redispatch_operations(waiting);
 }
 
 void ClusterClient::start_search(ShardIndex shard) {
   searches_.try_emplace(shard, PrimarySearch{.started_at = now_, .next_probe_at = now_});
 }
 
-void ClusterClient::end_search(ShardIndex shard) {
-  if (auto search = searches_.extract(shard)) {
-    redispatch_operations(search.mapped().waiting);
-  }
+OperationQueue ClusterClient::end_search(ShardIndex shard) {
+  const auto search = searches_.extract(shard);
+  return search ? std::move(search.mapped().waiting) : OperationQueue();
 }
 
 void ClusterClient::send_due_probes() {
@@ -136,7 +140,8 @@ void ClusterClient::send_due_probes() {
     const std::optional<Slot> slot =
         routing_.find_shard_slot(shard, make_slot(random_.draw_below(kSlotCount)));
     if (!slot) {
-      return end_search(shard);
+      OperationQueue waiting = end_search(shard);
+      return redispatch_operations(waiting);
     }
     search.next_probe_at = now_ + std::clamp((now_ - search.started_at) / kProbeBackoffDivisor,
                                              kMinProbeInterval, kMaxProbeInterval);
@@ -162,7 +167,7 @@ void ClusterClient::handle_probe_reply(client::ReplyView reply, NodeIndex node) 
   }
 }
 
-void ClusterClient::run_timers(MonotonicTime polled_at) {
+void ClusterClient::run_timers() {
   if (now_ >= next_retry_at_) {
     next_retry_at_ = now_ + kRetryInterval;
     redispatch_operations(delayed_retries_);
@@ -173,7 +178,7 @@ void ClusterClient::run_timers(MonotonicTime polled_at) {
       routing_.apply_map(*map);
       applied_map_ = std::move(map);
     }
-    check_silent_connections(polled_at);
+    check_silent_connections();
     for (auto& [shard, search] : searches_) {
       if (!search.waiting.empty() && now_ > search.waiting.front().deadline) {
         redispatch_operations(search.waiting);
@@ -183,12 +188,12 @@ void ClusterClient::run_timers(MonotonicTime polled_at) {
   send_due_probes();
 }
 
-void ClusterClient::check_silent_connections(MonotonicTime polled_at) {
+void ClusterClient::check_silent_connections() {
   // Closing a connection reroutes its operations, which may append to `connections_`.
   size_t checked_count = 0;
   while (checked_count < connections_.size()) {
     PipelinedConnection& connection = connections_[checked_count++];
-    const Duration silence = connection.measure_silence(polled_at);
+    const Duration silence = connection.measure_silence(polled_at_);
     if (silence > config_.reply_timeout) {
       close_connection(connection);
     } else if (silence > config_.suspect_timeout && connection.get_route() != Route::kProbe) {

@@ -195,6 +195,10 @@ ReplyAction CheckoutModel::handle_failed_assertion(Operation& operation, const R
     if (!operation.may_have_applied) {
       report_phantom(orders_.make_order_key(operation.index));
     }
+    ++context_.statistics[Metric::kOrdersRecovered];
+    if (operation.attempt_seats == orders_.get_order(operation.index).attempted_seats) {
+      return settle_order(operation, operation.attempt_seats);  // All attempts had the same seats.
+    }
     operation.is_resolving = true;
     operation.route = Route::kPrimary;
     return ReplyAction::kSendNextRequest;
@@ -211,7 +215,6 @@ ReplyAction CheckoutModel::handle_failed_assertion(Operation& operation, const R
 }
 
 ReplyAction CheckoutModel::handle_stored_order(Operation& operation, const Response& response) {
-  ++context_.statistics[Metric::kOrdersRecovered];
   if (response.reply.is_null()) {
     context_.report_violation(Violation::kLostWrite, operation,
                               orders_.make_order_key(operation.index), response,
