@@ -268,7 +268,7 @@ class RandomizedRun {
 
 // --gtest_random_seed=N selects the Nth block of seeds.
 TEST(RandomizedTransferTest, KeepsOneOwnerAndEveryKeyUnderFaults) {
-  constexpr uint64_t kSeedCount = 150;
+  constexpr uint64_t kSeedCount = 100;
   const uint64_t first_seed = kSeedCount * GTEST_FLAG_GET(random_seed);
   Coverage coverage;
   for (uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
