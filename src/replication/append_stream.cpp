@@ -66,7 +66,8 @@ bool AppendStream::handle_reply(IncarnationId incarnation, const AppendReply& re
   is_clock_confirmed_ = context_.clock.is_synchronized() &&
                         context_.clock.get_time() - reply.shard_time <= kMaxConfirmedClockLag;
   if (reply.send_time) {
-    const Duration sample = std::clamp(context_.now - *reply.send_time, {}, get_timeout());
+    const Duration sample =
+        std::clamp(context_.reading.monotonic - *reply.send_time, {}, get_timeout());
     smoothed_round_trip_ += (sample - smoothed_round_trip_) / kRoundTripSmoothing;
   }
   acknowledged_round_ = std::max(acknowledged_round_, reply.round);
@@ -183,19 +184,20 @@ void AppendStream::send_request(bool is_established, bool should_campaign) {
   const bool needs_reply = needs_heartbeat_ || (!has_entries && needs_round());
   const MemoryLog& entries = context_.log.get_entries();
   const LogIndex previous = std::max(sent_index_, entries.get_base().index);
-  const AppendRequest request{.stream_id = stream_id_,
-                              .previous = entries.get_position(previous),
-                              .commit_index = context_.log.get_commit().index,
-                              .trim_index = context_.trim_index,
-                              .round = context_.last_round,
-                              .shard_time = context_.clock.get_time(),
-                              .election_timeout = get_timeout(),
-                              .send_time = needs_reply ? std::optional(context_.now) : std::nullopt,
-                              .barrier = barrier_,
-                              .barrier_index = barrier_index_,
-                              .is_clock_confirmed = is_clock_confirmed_,
-                              .is_established = is_established,
-                              .should_campaign = should_campaign};
+  const AppendRequest request{
+      .stream_id = stream_id_,
+      .previous = entries.get_position(previous),
+      .commit_index = context_.log.get_commit().index,
+      .trim_index = context_.trim_index,
+      .round = context_.last_round,
+      .shard_time = context_.clock.get_time(),
+      .election_timeout = get_timeout(),
+      .send_time = needs_reply ? std::optional(context_.reading.monotonic) : std::nullopt,
+      .barrier = barrier_,
+      .barrier_index = barrier_index_,
+      .is_clock_confirmed = is_clock_confirmed_,
+      .is_established = is_established,
+      .should_campaign = should_campaign};
   if (has_entries) {
     const size_t window_bytes =
         context_.config.max_inflight_bytes - entries.count_bytes(window_index_, previous);

@@ -159,9 +159,14 @@ void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply
   if (reply.commit.index < first_index_) {
     context_.log.adopt_commit(reply.commit);
   }
-  context_.clock.record_sample(
-      header.sender_id, reply.wall_time,
-      reply.is_clock_synchronized ? std::optional(reply.shard_time) : std::nullopt);
+  if (reply.send_time) {
+    context_.clock.record_sample(
+        {.member_id = header.sender_id,
+         .wall_time = reply.wall_time,
+         .shard_time = reply.is_clock_synchronized ? std::optional(reply.shard_time) : std::nullopt,
+         .request_time = *reply.send_time,
+         .receive_time = context_.reading.monotonic});
+  }
   advance_commit();
   update_confirmed_round();
   const AppendStream& fastest = streams_.front();

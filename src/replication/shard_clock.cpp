@@ -5,6 +5,7 @@
 namespace slotkv {
 namespace {
 
+constexpr Duration kWallClockResolution = UnixTime::duration(1);
 constexpr Duration kAgreementTolerance = 500ms;
 constexpr Duration kSampleLifetime = 500ms;
 constexpr Duration kStepThreshold = 500ms;
@@ -38,27 +39,40 @@ void ShardClock::follow_leader(UnixTime reported_time) {
   correction_ = {};
 }
 
-void ShardClock::record_sample(NodeId member_id, UnixTime wall_time,
-                               std::optional<UnixTime> shard_time) {
-  const auto sample = std::ranges::find(samples_, member_id, &Sample::member_id);
-  (sample == samples_.end() ? samples_.emplace_back() : *sample) = {member_id, wall_time,
-                                                                    shard_time, reading_.monotonic};
+void ShardClock::record_sample(const Sample& sample) {
+  const auto previous = std::ranges::find(samples_, sample.member_id, &Sample::member_id);
+  (previous == samples_.end() ? samples_.emplace_back() : *previous) = sample;
 }
 
-// Of two middle clocks this takes the earlier, so one fast clock never expires a key.
+// A sample was taken at an unknown instant of its round trip, so the samples only bound the median.
+// Within the bounds this takes the local wall clock, or else the value nearest to the shard time,
+// so that delayed messages cause no correction. Of two middle clocks the earlier one counts.
 ShardClock::Median ShardClock::compute_median() const {
-  std::vector<Duration> times{reading_.wall.time_since_epoch()};
+  const Duration local_time = reading_.wall.time_since_epoch();
+  std::vector<Duration> lower_bounds{local_time};
+  std::vector<Duration> upper_bounds{local_time + kWallClockResolution};
   for (const Sample& sample : samples_) {
-    const Duration age = reading_.monotonic - sample.receive_time;
-    if (age < kSampleLifetime) {
-      times.push_back(sample.wall_time.time_since_epoch() + age);
+    if (reading_.monotonic - sample.receive_time < kSampleLifetime) {
+      const Duration wall_time = sample.wall_time.time_since_epoch();
+      lower_bounds.push_back(wall_time + (reading_.monotonic - sample.receive_time));
+      upper_bounds.push_back(wall_time + kWallClockResolution +
+                             (reading_.monotonic - sample.request_time));
     }
   }
-  std::ranges::sort(times);
-  const Duration median = times[(times.size() - 1) / 2];
-  const auto agreeing_count = std::ranges::count_if(
-      times, [&](Duration time) { return std::chrono::abs(time - median) <= kAgreementTolerance; });
-  return {median, times.size(), agreeing_count >= 2};
+  std::ranges::sort(lower_bounds);
+  std::ranges::sort(upper_bounds);
+  const size_t middle = (lower_bounds.size() - 1) / 2;
+  const Duration lower = lower_bounds[middle];
+  const Duration upper = std::max(lower, upper_bounds[middle]);
+  const bool is_local_plausible =
+      local_time >= lower && local_time <= std::min(upper, lower + kAgreementTolerance);
+  const Duration median = is_local_plausible
+                              ? std::clamp(time_, local_time, local_time + kWallClockResolution)
+                              : std::clamp(time_, lower, upper);
+  const auto agreeing_count = std::ranges::count_if(lower_bounds, [&](Duration time) {
+    return std::chrono::abs(time - median) <= kAgreementTolerance;
+  });
+  return {median, lower_bounds.size(), agreeing_count >= 2};
 }
 
 bool ShardClock::try_synchronize(bool is_sole_voter) {

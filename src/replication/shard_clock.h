@@ -11,6 +11,15 @@ namespace slotkv {
 // members' wall clocks, so that one wrong clock has no effect, and a follower tracks its leader.
 class ShardClock {
  public:
+  // A member's clocks, read between `request_time` and `receive_time` of the local monotonic clock.
+  struct Sample {
+    NodeId member_id;
+    UnixTime wall_time;
+    std::optional<UnixTime> shard_time;  // Absent unless the member is synchronized.
+    MonotonicTime request_time;
+    MonotonicTime receive_time;
+  };
+
   explicit ShardClock(ClockReading now) : reading_(now), last_report_time_(now.monotonic) {}
 
   UnixTime get_time() const { return UnixTime(std::chrono::floor<Milliseconds>(time_)); }
@@ -24,8 +33,7 @@ class ShardClock {
   // Takes the time that an established leader reported.
   void follow_leader(UnixTime reported_time);
 
-  // Takes a member's clocks. `shard_time` is absent unless the member is synchronized.
-  void record_sample(NodeId member_id, UnixTime wall_time, std::optional<UnixTime> shard_time);
+  void record_sample(const Sample& sample);
   // For a leader that is about to serve. Steps forward to the time of two agreeing wall clocks, or
   // else to that of a synchronized member. Fails if there is neither.
   bool try_synchronize(bool is_sole_voter);
@@ -34,12 +42,6 @@ class ShardClock {
   void steer_to_median(bool is_sole_voter);
 
  private:
-  struct Sample {
-    NodeId member_id;
-    UnixTime wall_time;
-    std::optional<UnixTime> shard_time;
-    MonotonicTime receive_time;
-  };
   struct Median {
     Duration time{};
     size_t clock_count = 0;

@@ -13,6 +13,11 @@ namespace slotkv {
 namespace {
 
 constexpr int kStepCount = 1500;
+#ifdef SLOTKV_SANITIZE
+constexpr uint64_t kDefaultSeedCount = 100;
+#else
+constexpr uint64_t kDefaultSeedCount = 500;
+#endif
 
 TestShardOptions draw_options(uint64_t seed) {
   Random random(~seed);
@@ -292,7 +297,7 @@ uint64_t read_environment_number(const char* name, uint64_t default_value) {
 
 TEST(RandomFaultsTest, StaysSafeAndRecoversOnceFaultsEnd) {
   const uint64_t first_seed = read_environment_number("SLOTKV_SEED", 1);
-  const uint64_t seed_count = read_environment_number("SLOTKV_SEED_COUNT", 300);
+  const uint64_t seed_count = read_environment_number("SLOTKV_SEED_COUNT", kDefaultSeedCount);
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     SCOPED_TRACE(format_text("SLOTKV_SEED={}", seed));
     std::cout << "\rSLOTKV_SEED=" << seed << ' ' << std::flush;  // Survives a failed SLOTKV_CHECK.

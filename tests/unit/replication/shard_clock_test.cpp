@@ -22,6 +22,15 @@ TEST_F(ShardClockTest, OneWrongWallClockHasNoEffect) {
   }
 }
 
+TEST_F(ShardClockTest, DelayedRepliesCauseNoCorrection) {
+  shard.get_options().network_delay = 100ms;
+  for (const Milliseconds offset : {0h, -1h, 1h}) {
+    primary.set_wall_clock_offset(offset);
+    shard.run_for(10s);
+    EXPECT_NEAR(measure_error_ms(primary), 0, 1);
+  }
+}
+
 TEST_F(ShardClockTest, TwoDisagreeingWallClocksDoNotSteer) {
   other_replica.kill_process();
   for (const Milliseconds offset : {1h, -1h}) {
