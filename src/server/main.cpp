@@ -38,7 +38,7 @@ void exit_on_error(const auto& result) {
   }
 }
 
-[[noreturn]] void run_server(const ServerArguments& arguments) {
+void run_server(const ServerArguments& arguments) {
   const Result<NodeSettings> settings = load_settings(arguments);
   exit_on_error(settings);
   Result<ServerResources> resources = acquire_server_resources(*settings);
@@ -56,9 +56,11 @@ void exit_on_error(const auto& result) {
     ::unlink(settings->pid_file.c_str());
   }
   exit_on_error(status);
+#ifndef SLOTKV_SANITIZE  // LeakSanitizer cannot follow the unaligned pointers of the storage layer.
   // Destroying the server would free the keys one by one, and wait for a disk that may be stalled.
   // No acknowledged write depends on an unfinished disk request.
   std::exit(EXIT_SUCCESS);
+#endif
 }
 
 }  // namespace
