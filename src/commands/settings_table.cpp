@@ -147,7 +147,7 @@ void mark_import_budget_explicit(NodeSettings& settings) {
   settings.has_explicit_import_budget = true;
 }
 
-#define FIELD(path) [](auto& settings) -> auto& { return settings.path; }
+#define FIELD(path) ([](auto& settings) -> auto& { return settings.path; })
 
 std::vector<SettingSpec> build_settings_table() {
   using enum Mutability;

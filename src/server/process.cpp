@@ -16,13 +16,6 @@ Duration to_duration(timeval time) {
 
 }  // namespace
 
-uint64_t raise_descriptor_limit() {
-  rlimit limit = {};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  const rlimit raised_limit = {.rlim_cur = limit.rlim_max, .rlim_max = limit.rlim_max};
-  return ::setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? raised_limit.rlim_cur : limit.rlim_cur;
-}
-
 Result<DescriptorBudget> divide_descriptors(uint64_t descriptor_limit) {
   constexpr uint64_t kMinDescriptorLimit = 64;
   constexpr uint64_t kReservedCount = 32;  // Data files, listeners, the poller and name lookups.

@@ -15,8 +15,6 @@ struct DescriptorBudget {
   size_t max_peer_link_count = 0;
 };
 
-// Raises the soft RLIMIT_NOFILE to the hard limit, and returns the resulting limit.
-uint64_t raise_descriptor_limit();
 Result<DescriptorBudget> divide_descriptors(uint64_t descriptor_limit);
 
 // Blocks SIGTERM and SIGINT, and returns a descriptor that reports them. Call it before starting

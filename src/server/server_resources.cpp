@@ -1,6 +1,7 @@
 #include "server/server_resources.h"
 
 #include "server/process.h"
+#include "socket/tcp_socket.h"
 #include "wal/posix_file_system.h"
 
 namespace slotkv {

@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/resource.h>
 
 #include <array>
 #include <cstring>
@@ -65,6 +66,13 @@ Endpoint to_endpoint(const SocketAddress& address) {
 bool is_loopback_address(const SocketAddress& address) {
   const std::string host = to_endpoint(address).host;
   return host.starts_with("127.") || host == "::1";
+}
+
+uint64_t raise_descriptor_limit() {
+  rlimit limit = {};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit raised_limit = {.rlim_cur = limit.rlim_max, .rlim_max = limit.rlim_max};
+  return ::setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? raised_limit.rlim_cur : limit.rlim_cur;
 }
 
 Result<FileDescriptor> start_connect(const SocketAddress& address) {

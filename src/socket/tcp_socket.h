@@ -29,6 +29,9 @@ Result<SocketAddress> resolve_numeric_endpoint(const Endpoint& endpoint);
 Endpoint to_endpoint(const SocketAddress& address);
 bool is_loopback_address(const SocketAddress& address);
 
+// Raises the soft RLIMIT_NOFILE to the hard limit, and returns the resulting limit.
+uint64_t raise_descriptor_limit();
+
 // The socket becomes writable once the attempt has ended.
 Result<FileDescriptor> start_connect(const SocketAddress& address);
 // Connections are refused until the caller starts listening.

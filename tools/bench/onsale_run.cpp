@@ -1,7 +1,5 @@
 #include "bench/onsale_run.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <cstdio>
 #include <ctime>
@@ -78,13 +76,6 @@ Status complete_config(OnsaleConfig& config, const client::SlotMap& map) {
                                            ? kOpenLoopConcurrency
                                            : node_count * client.connections_per_node * depth);
   return {};
-}
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 uint64_t read_process_cpu_us() {
