@@ -103,6 +103,14 @@ def cut_links(target: FaultTarget, *, inbound: bool, outbound: bool) -> Iterator
 
 
 @contextmanager
+def reset_links(target: FaultTarget) -> Iterator[None]:
+    """The peers see a reset and elect a successor at once, while the node notices only silence."""
+    with cut_links(target, inbound=True, outbound=True):
+        target.cluster.network.reset_links(target.node)
+        yield
+
+
+@contextmanager
 def impair_disk(target: FaultTarget, *, fault: DiskFault) -> Iterator[None]:
     target.node.set_disk_fault(fault)
     try:
@@ -118,6 +126,7 @@ NODE_FAULTS: dict[str, Callable[[FaultTarget], AbstractContextManager[None]]] = 
     "isolate": functools.partial(cut_links, inbound=True, outbound=True),
     "cut_inbound": functools.partial(cut_links, inbound=True, outbound=False),
     "cut_outbound": functools.partial(cut_links, inbound=False, outbound=True),
+    "reset_links": reset_links,
     "old_disk": restore_old_disk,
     "empty_disk": wipe_disk,
     "corrupt_disk": corrupt_disk,

@@ -1,6 +1,8 @@
 """One node fails: nothing is lost, its shard keeps serving, and it rejoins by itself."""
 
+import contextlib
 import itertools
+import random
 import sysconfig
 import time
 from datetime import datetime
@@ -35,6 +37,30 @@ def test_shard_survives_a_fault_of_its_primary_or_a_replica(
             wait_for_write(shard, excluded=node)
         shard.wait_until_replicated()
         time.sleep(0.5)
+
+    load.finish()
+
+
+@pytest.mark.parametrize("durability", ["fsync", "replicated"])
+def test_transfers_survive_overlapping_random_faults_in_both_shards(
+    start_fault_cluster, start_load, choose_size, durability
+):
+    random_seed = choose_size(short=1, full=random.getrandbits(32))
+    print(f"fault schedule: {random_seed=}")
+    generator = random.Random(random_seed)
+    settings = {"durability": durability, "checkpoint-log-size": "1mb", "repl-backlog-size": "64kb"}
+    cluster = start_fault_cluster(settings, fault_injection=True)
+    load = start_load(cluster)
+
+    for _ in range(choose_size(short=2, full=20)):
+        with contextlib.ExitStack() as active_faults:
+            for shard in generator.sample(cluster.shards, 2):
+                node = generator.choice([shard.wait_for_primary(), *shard.nodes])
+                fault = generator.choice(list(NODE_FAULTS.values()))
+                active_faults.enter_context(fault(FaultTarget(cluster, shard, node)))
+                time.sleep(generator.uniform(0, 0.7))
+        cluster.wait_until_replicated()
+        time.sleep(generator.uniform(0, 0.5))
 
     load.finish()
 

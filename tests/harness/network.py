@@ -35,6 +35,7 @@ class PeerNetwork:
         self._links: defaultdict[tuple[Node, Node], LinkState] = defaultdict(LinkState)
         self._listeners: dict[tuple[Node, Node], asyncio.Server] = {}
         self._connections: set[asyncio.Task[None]] = set()
+        self._senders_by_stream: dict[asyncio.StreamWriter, Node] = {}
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
@@ -54,6 +55,10 @@ class PeerNetwork:
         for sender, receiver in self._listeners:
             if (sender in nodes) != (receiver in nodes):
                 self._links[sender, receiver].is_cut = True
+
+    def reset_links(self, sender: Node) -> None:
+        """Closes the far ends of the connections of `sender`. If isolated, it does not notice."""
+        self._run_coroutine(self._abort_streams(sender))
 
     def delay_links(
         self, senders: Iterable[Node], receivers: Sequence[Node], delay_seconds: float
@@ -84,6 +89,11 @@ class PeerNetwork:
                     self._listeners[source, target] = await asyncio.start_server(
                         accept, proxy_host, target.peer_port
                     )
+
+    async def _abort_streams(self, sender: Node) -> None:
+        for writer, stream_sender in self._senders_by_stream.items():
+            if stream_sender is sender:
+                writer.transport.abort()
 
     async def _stop_proxies(self) -> None:
         for listener in self._listeners.values():
@@ -120,6 +130,7 @@ class PeerNetwork:
         reader: asyncio.StreamReader,
         writer: asyncio.StreamWriter,
     ) -> None:
+        self._senders_by_stream[writer] = sender
         try:
             with suppress(OSError):
                 while chunk := await reader.read(CHUNK_BYTES):
@@ -130,6 +141,7 @@ class PeerNetwork:
             with suppress(OSError):
                 await self._wait_for_link(sender, receiver)
         finally:
+            del self._senders_by_stream[writer]
             writer.close()
 
     async def _wait_for_link(self, sender: Node, receiver: Node) -> None:

@@ -72,6 +72,20 @@ def test_paused_primary_serves_no_stale_read_after_it_resumes(start_cluster):
     assert client.execute("PING") == "PONG"
 
 
+def test_primary_that_has_not_noticed_its_successor_serves_no_stale_read(start_cluster):
+    cluster = start_cluster(fault_injection=True)
+    [shard] = cluster.shards
+    old_primary = shard.wait_for_primary()
+    client = old_primary.connect()
+    client.execute("SET", "seat", "free")
+    cluster.network.isolate_nodes(old_primary)
+    cluster.network.reset_links(old_primary)
+
+    shard.wait_for_primary(excluded=old_primary).execute("SET", "seat", "sold")
+
+    assert get_error_code(client.try_execute("GET", "seat")) == "CLUSTERDOWN"
+
+
 def test_write_that_replicated_without_acknowledgement_is_answered_unknown(start_cluster):
     cluster = start_cluster(fault_injection=True)
     [shard] = cluster.shards

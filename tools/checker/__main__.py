@@ -81,7 +81,7 @@ def add_record_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--random-seed", type=int, default=random.getrandbits(32))
     for flag, default, description in (
         ("--duration", 60, "seconds to record, unless SIGINT or SIGTERM comes first"),
-        ("--clients", 12, "concurrent clients"),
+        ("--clients", 32, "concurrent clients"),
         ("--registers", 48, "registers, the same for all recorders of one run"),
         ("--rate", 2000, "limit on requests per second"),
     ):

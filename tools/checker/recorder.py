@@ -47,7 +47,7 @@ def record_history(
         futures = []
         try:
             for index in range(options.client_count):
-                timeout = LONG_TIMEOUT_SECONDS if index % 4 == 3 else SHORT_TIMEOUT_SECONDS
+                timeout = LONG_TIMEOUT_SECONDS if index % 2 == 0 else SHORT_TIMEOUT_SECONDS
                 worker = RequestWorker(f"{name}-{index}", create_router(timeout), writer)
                 generator = random.Random(seeds.random())
                 rate = options.rate / options.client_count
