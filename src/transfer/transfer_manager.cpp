@@ -201,10 +201,6 @@ bool TransferManager::has_unfinished_jobs() const {
   return components_->context.jobs.has_running_jobs();
 }
 
-uint64_t TransferManager::get_max_source_buffer_bytes() const {
-  return components_->context.budget.get_buffer_limit();
-}
-
 ImportJobs& TransferManager::get_imports() { return components_->imports; }
 
 MigrationControl& TransferManager::get_migrations() { return components_->control; }

@@ -84,8 +84,6 @@ class TransferManager {
   std::vector<MovingSlot> list_moving_slots() const;
   // Whether a job runs, or a decision is not yet confirmed by its target.
   bool has_unfinished_jobs() const;
-  // The part of the import budget that is set aside for buffered input.
-  uint64_t get_max_source_buffer_bytes() const;
 
   // The operations behind the client commands.
   ImportJobs& get_imports();
