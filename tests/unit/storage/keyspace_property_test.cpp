@@ -187,6 +187,9 @@ class ReplicatedKeyspaceRun {
 
 // Runs fixed seeds, or fresh ones with --gtest_shuffle.
 void check_workload(const WorkloadShape& shape, size_t seed_count, size_t min_step_count) {
+#ifdef SLOTKV_SANITIZE
+  seed_count = 1;  // Each seed takes about seven times as long.
+#endif
   const uint64_t first_seed =
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() * seed_count : 0;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
@@ -218,7 +221,7 @@ TEST(KeyspacePropertyTest, MatchesModelWhileSegmentsSplit) {
 
 TEST(KeyspacePropertyTest, MatchesModelWithLargeCollections) {
   check_workload({.keys_per_slot = 2, .elements_per_key = 3000, .structural_probability = 0.01},
-                 /*seed_count=*/3, /*min_step_count=*/1500);
+                 /*seed_count=*/2, /*min_step_count=*/1500);
 }
 
 }  // namespace

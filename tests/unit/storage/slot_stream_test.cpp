@@ -38,6 +38,25 @@ TEST_F(SlotStreamTest, SplitsLargeValuesIntoBoundedChunks) {
   EXPECT_TRUE(is_ok(receiver.verify_invariants()));
 }
 
+TEST_F(SlotStreamTest, CopiesKeyThatIsEmptiedAndChangesTypeWhileItIsCopied) {
+  const std::string bytes(1000, 'v');
+  for (size_t index = 0; index < 10; ++index) {
+    writer.insert_list_item(make_key("a"), index, bytes);
+  }
+  commit_batch(keyspace);
+  SlotStream stream(keyspace, slots, kMiB);
+  std::string effects = read_chunk(stream, 3000);
+  writer.erase_list_items(make_key("a"), 0, 10);
+  writer.set_hash_field(make_key("a"), "field", bytes);
+  commit_batch(keyspace);
+  effects += read_chunk(stream);
+
+  Keyspace receiver(/*hash_seed=*/2);
+  own_all_slots(receiver);
+  ASSERT_TRUE(is_ok(receiver.apply_effects(effects)));
+  EXPECT_EQ(receiver.compute_digest(), keyspace.compute_digest());
+}
+
 TEST_F(SlotStreamTest, ForwardsOnlyServedKeysOfItsSlotsBehindCursor) {
   SlotStream stream(keyspace, slots, kMiB);
   writer.set_string(make_key("a"), "1", kNoDeadline);
