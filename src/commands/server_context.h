@@ -39,6 +39,8 @@ class NodeControl {
   // Closes the connection at the end of the batch.
   virtual void kill_client(ClientId id) = 0;
   virtual ProcessUsage read_process_usage() = 0;
+  // The time for which the present batch has been running.
+  virtual Duration read_batch_duration() = 0;
   // Founds the shard in which `map` lists this node, with the slots that `map` assigns to it.
   virtual Status bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots) = 0;
   // On a primary: once the batch commits, the shard's members remove it from the cluster map.

@@ -36,7 +36,7 @@ class ClientTable {
 
   // Connections that may have a request to run, in order of service.
   ScheduleList& get_ready_connections() { return ready_; }
-  // Moves a waiting connection to the ready ones.
+  // Moves a connection to the end of the ready ones.
   void wake_connection(ClientConnection& connection) {
     connection.wait.reason = WaitReason::kNone;
     connection.schedule_hook.unlink();

@@ -47,6 +47,7 @@ struct Node::Components final : NodeControl {
   }
   void kill_client(ClientId id) override { clients.abort_connection(id); }
   ProcessUsage read_process_usage() override { return process.read_process_usage(); }
+  Duration read_batch_duration() override { return process.read_time() - services.now.monotonic; }
   Status bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots) override {
     return topology.bootstrap_shard(map, reserved_slots);
   }

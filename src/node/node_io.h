@@ -29,6 +29,8 @@ class ProcessMonitor {
  public:
   virtual ~ProcessMonitor() = default;
   virtual ProcessUsage read_process_usage() = 0;
+  // For measuring and bounding work within an iteration. No reply depends on it otherwise.
+  virtual MonotonicTime read_time() = 0;
 };
 
 struct NodeIo {

@@ -4,7 +4,8 @@ namespace slotkv {
 namespace {
 
 constexpr size_t kWindowRequests = 48;
-constexpr size_t kMaxWindowsPerBatch = 64;
+// Replication and the replies of earlier batches wait while a batch runs.
+constexpr Duration kMaxBatchDuration = 1ms;
 
 // Enough for HELLO with AUTH and SETNAME, and for an ordinary command to get its NOAUTH error.
 constexpr RequestLimits kUnauthenticatedLimits{.max_argument_count = 10,
@@ -23,11 +24,15 @@ RequestScheduler::RequestScheduler(NodeServices& node, ClientTable& clients, Wai
       pipeline_(pipeline) {}
 
 void RequestScheduler::run_requests() {
-  for (size_t count = 0; count < kMaxWindowsPerBatch && !clients_.get_ready_connections().empty();
-       ++count) {
+  const ScheduleList& ready = clients_.get_ready_connections();
+  do {
     fill_window();
     run_window();
-  }
+  } while (!ready.empty() && has_time_left());
+}
+
+bool RequestScheduler::has_time_left() {
+  return node_.control.read_batch_duration() < kMaxBatchDuration;
 }
 
 void RequestScheduler::fill_window() {
@@ -76,15 +81,22 @@ void RequestScheduler::run_window() {
   for (const SlotKey& key : window_requests_.get_all_keys()) {
     node_.keyspace.prefetch_entry(key);
   }
+  bool is_interrupted = false;
   for (size_t index = 0; index < window_items_.size(); ++index) {
     const auto [connection, request_bytes] = window_items_[index];
     if (connection->wait.reason != WaitReason::kNone || connection->session.is_closing) {
       continue;
     }
-    if (request_bytes == 0) [[unlikely]] {
+    if (is_interrupted) [[unlikely]] {
+      connection->parser.reset();
+      clients_.wake_connection(*connection);
+    } else if (request_bytes == 0) [[unlikely]] {
       report_protocol_error(*connection);
     } else {
-      run_request(*connection, window_requests_.get_request(index), request_bytes);
+      const Request request = window_requests_.get_request(index);
+      run_request(*connection, request, request_bytes);
+      is_interrupted =
+          request.command != nullptr && !request.command->flags.is_fast && !has_time_left();
     }
   }
   window_requests_.clear();

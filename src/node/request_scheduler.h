@@ -18,7 +18,7 @@ class RequestScheduler {
   RequestScheduler(NodeServices& node, ClientTable& clients, WaitList& wait_list,
                    Executor& executor, CommitPipeline& pipeline);
 
-  // Runs a bounded number of requests. Connections with more stay ready.
+  // Runs requests for a bounded time. Connections with more stay ready.
   void run_requests();
 
  private:
@@ -27,6 +27,7 @@ class RequestScheduler {
     size_t request_bytes;  // Zero for a protocol error.
   };
 
+  bool has_time_left();
   void fill_window();
   // Returns whether the connection has no further complete request.
   bool parse_requests(ClientConnection& connection);

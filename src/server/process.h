@@ -26,6 +26,7 @@ std::string_view read_signal(const FileDescriptor& signals);
 class SystemProcessMonitor final : public ProcessMonitor {
  public:
   ProcessUsage read_process_usage() override;
+  MonotonicTime read_time() override { return read_monotonic_clock(); }
 };
 
 // Replaces the file atomically, so that a reader never finds it empty.

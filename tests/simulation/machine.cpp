@@ -124,6 +124,12 @@ void Machine::submit_request(DiskRequest request) {
   }
 }
 
+// An iteration takes no simulated time, but some are reported as slow, which ends their batch
+// early.
+MonotonicTime Machine::read_time() {
+  return read_machine_clocks().monotonic + (world_.get_random().draw_boolean(0.05) ? 5ms : 0ms);
+}
+
 ClockReading Machine::read_machine_clocks() const {
   const Duration elapsed = world_.get_elapsed();
   return {MonotonicTime(elapsed + monotonic_offset_),

@@ -86,6 +86,7 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor {
                   std::span<const std::string_view> parts) override;
   void submit_request(DiskRequest request) override;
   ProcessUsage read_process_usage() override { return {}; }
+  MonotonicTime read_time() override;
 
   ClockReading read_machine_clocks() const;
   Status load_node();
