@@ -61,9 +61,6 @@ format: packages-lint ## Format all C++ and Python files
 docs: build-tests ## Regenerate the tables of docs/commands.md
 	SLOTKV_UPDATE_DOCS=1 $(PYTEST) tests/clients/test_command_reference.py
 
-docs: build-tests ## Regenerate the tables of docs/commands.md
-	SLOTKV_UPDATE_DOCS=1 $(PYTEST) tests/clients/test_command_reference.py
-
 clean: ## Delete the build directory
 	rm -rf build
 

@@ -29,6 +29,7 @@ from harness.transfers import wait_until_transfers_released
 
 MAX_DURATION_SECONDS = 1200
 RECORDER_EXIT_TIMEOUT_SECONDS = 200
+NO_DEADLINE = -1  # As PEXPIRETIME reports it.
 DOCUMENTED_ERRORS = {"ASK", "CLUSTERDOWN", "EXECABORT", "MOVED", "UNKNOWN"}
 CONNECTION_ERRORS = {
     "BrokenPipeError",
@@ -116,13 +117,16 @@ def _audit_shard(shard: Shard) -> None:
     slots = set(shard.get_slots())
     for node in shard.nodes:
         _audit_slot_counts(node, slots)
-
-    def are_copies_equal() -> bool:
-        first_copy, *other_copies = map(_read_contents, shard.nodes)
-        return all(copy == first_copy for copy in other_copies)
-
-    # The last short holds may expire between the reads of two nodes.
-    wait_until(are_copies_equal, f"{shard.nodes} have equal keys, values and deadlines")
+    first_copy, *other_copies = map(_read_contents, shard.nodes)
+    # A hold whose deadline has passed by now may have expired between the reads of two nodes.
+    end_time_ms = shard.wait_for_primary().get_info("replication")["shard_time_ms"]
+    differences = [
+        key
+        for copy in other_copies
+        for key, _, deadline_ms in copy ^ first_copy
+        if deadline_ms == NO_DEADLINE or deadline_ms > end_time_ms
+    ]
+    assert not differences, f"{shard.nodes} differ in keys such as {differences[:5]}"
 
 
 def _audit_slot_counts(node: Node, owned_slots: set[int]) -> None:
@@ -138,7 +142,8 @@ def _audit_slot_counts(node: Node, owned_slots: set[int]) -> None:
     assert recount == Counter(dict(enumerate(slot_counts))), f"{node} has a wrong slot counter"
 
 
-def _read_contents(node: Node) -> list[object]:
+def _read_contents(node: Node) -> set[tuple[str, object, int]]:
+    """Returns the name, value and deadline of each key."""
     with node.connect(readonly=True) as client:
         string_keys, hash_keys = (
             sorted(scan_keys(client, "TYPE", name)) for name in ("string", "hash")
@@ -147,4 +152,5 @@ def _read_contents(node: Node) -> list[object]:
         strings = execute_in_batches(client, [["GET", key] for key in string_keys])
         hashes = execute_in_batches(client, [["HGETALL", key] for key in hash_keys])
         deadlines = execute_in_batches(client, [["PEXPIRETIME", key] for key in keys])
-    return [keys, strings, list(map(convert_to_dict, hashes)), deadlines]
+    values = strings + [frozenset(convert_to_dict(fields).items()) for fields in hashes]
+    return set(zip(keys, values, deadlines, strict=True))

@@ -167,3 +167,16 @@ def test_node_paused_while_receiving_does_not_run_later_requests_at_an_old_time(
 
         for client in clients:
             assert [client.read_reply() for _ in range(3)] == ["PONG", None, []]
+
+
+def test_message_delay_does_not_postpone_expiry(start_cluster):
+    cluster = start_cluster(fault_injection=True)
+    [shard] = cluster.shards
+    primary = shard.wait_for_primary()
+    client = primary.connect()
+    client.execute("SET", "hold", "cart", "PX", 4000)
+
+    cluster.network.delay_links(shard.get_replicas(), [primary], 0.15)
+    time.sleep(4.025)
+
+    assert client.execute("KEYS", "*") == []
