@@ -29,6 +29,7 @@ Status ClientTransport::start_listening() {
 void ClientTransport::handle_events(std::span<const PollEvent> events, MonotonicTime now,
                                     Node& node) {
   now_ = now;
+  has_advanced_tls_handshake_ = false;
   listener_.run_timers(now);
   while (!linger_deadlines_.empty() && linger_deadlines_.front().time <= now) {
     close_oldest_lingering_connection();
@@ -140,6 +141,10 @@ void ClientTransport::handle_connection_event(const PollEvent& event, size_t max
 
 void ClientTransport::receive_input(ClientId id, Connection& connection, size_t max_bytes,
                                     Node& node) {
+  if (connection.stream.is_tls_handshake_pending() &&
+      std::exchange(has_advanced_tls_handshake_, true)) {
+    return;  // The next poll reports it again.
+  }
   input_.clear();
   const Result<StreamState> state = connection.stream.receive_bytes(input_, max_bytes);
   if (!state) {

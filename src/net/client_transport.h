@@ -58,6 +58,7 @@ class ClientTransport final : public ClientIo {
   boost::unordered_flat_map<ClientId, Connection> connections_;
   std::deque<LingerDeadline> linger_deadlines_;
   MonotonicTime now_;
+  bool has_advanced_tls_handshake_ = false;  // In this iteration.
   ClientId last_id_;
   ByteBuffer input_;
   WarningThrottle warnings_;

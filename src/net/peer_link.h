@@ -15,6 +15,7 @@ class PeerLink {
   uint64_t get_id() const { return id_; }
   PeerSession& get_session() { return session_; }
   const PeerHandshake& get_handshake() const { return session_.get_handshake(); }
+  bool is_tls_handshake_pending() const { return stream_.is_tls_handshake_pending(); }
 
   // Sets the socket options and starts polling.
   Status start_polling();

@@ -23,6 +23,7 @@ PeerTransport::PeerTransport(Poller& poller, FileDescriptor socket, PeerTranspor
 
 void PeerTransport::handle_events(std::span<const PollEvent> events, MonotonicTime now) {
   now_ = now;
+  has_advanced_tls_handshake_ = false;
   listener_.run_timers(now);
   for (const PollEvent& event : events) {
     if (event.token.source == EventSource::kPeerLink) {
@@ -195,6 +196,9 @@ void PeerTransport::handle_link_event(const PollEvent& event) {
     return;
   }
   LinkEntry& entry = found->second;
+  if (entry.link.is_tls_handshake_pending() && std::exchange(has_advanced_tls_handshake_, true)) {
+    return;  // The next poll reports it again.
+  }
   if (event.is_readable() || event.is_broken()) {
     if (const Status status = receive_messages(entry); !status) {
       return fail_link(entry, status.get_error());

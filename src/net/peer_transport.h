@@ -110,6 +110,7 @@ class PeerTransport final : public PeerSender {
   WarningThrottle warnings_;
   MonotonicTime now_;
   MonotonicTime timer_time_;
+  bool has_advanced_tls_handshake_ = false;  // In this iteration.
 
   std::array<std::map<Endpoint, Route>, kPeerChannelCount> routes_;
   std::map<uint64_t, LinkEntry> links_;

@@ -51,6 +51,10 @@ void SocketStream::shut_down_output() {
   ::shutdown(socket_.get(), SHUT_WR);
 }
 
+bool SocketStream::has_finished_tls_handshake() const {
+  return SSL_is_init_finished(tls_session_.get()) == 1;
+}
+
 Result<StreamState> SocketStream::decrypt_records(std::string_view ciphertext, ByteBuffer& input) {
   // A memory BIO never shrinks, so small pieces keep the memory of each connection low.
   constexpr size_t kMaxPieceBytes = 4096;

@@ -21,6 +21,9 @@ class SocketStream {
 
   explicit operator bool() const { return static_cast<bool>(socket_); }
   const FileDescriptor& get_socket() const { return socket_; }
+  // While this is true, a call may spend milliseconds on public-key operations. An event loop
+  // should advance only one such stream in each iteration (journal/networking.md).
+  bool is_tls_handshake_pending() const { return tls_session_ && !has_finished_tls_handshake(); }
 
   // Reads at most `max_bytes` from the socket with one system call, and appends the data to
   // `input`. TLS holds back only an incomplete record, so the socket's readiness stays meaningful.
@@ -36,6 +39,7 @@ class SocketStream {
   void shut_down_output();
 
  private:
+  bool has_finished_tls_handshake() const;
   Result<StreamState> decrypt_records(std::string_view ciphertext, ByteBuffer& input);
   Result<size_t> send_records(std::string_view bytes);
   Error describe_tls_failure(int error_code) const;

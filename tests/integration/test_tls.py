@@ -76,6 +76,25 @@ def test_neither_port_answers_in_plain_text(start_cluster, tls_settings):
     assert node.execute("PING") == "PONG"
 
 
+def test_each_iteration_advances_only_one_handshake(start_cluster, tls_settings, cleanup):
+    [node] = start_cluster(0, tls_settings).start_spare_nodes(1)
+    output = ssl.MemoryBIO()
+    session = node.tls_context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="127.0.0.1")
+    with pytest.raises(ssl.SSLWantReadError):
+        session.do_handshake()
+    client_hello = output.read()
+    address = ("127.0.0.1", node.port)
+    connections = [cleanup.enter_context(socket.create_connection(address, 30)) for _ in range(200)]
+    start_count = node.get_info()["eventloop_cycles"]
+
+    node.pause()
+    for connection in connections:
+        connection.sendall(client_hello)
+    node.resume()
+    assert all(connection.recv(1) for connection in connections)
+    assert node.get_info()["eventloop_cycles"] - start_count >= len(connections)
+
+
 def test_client_certificate_is_required_on_request(start_cluster, tls_settings):
     cluster = start_cluster(1, {**tls_settings, "tls-auth-clients": "yes"})
     command = ["slotkv", "cluster", "status", "--seed", cluster.nodes[0].address]
