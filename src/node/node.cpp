@@ -159,6 +159,7 @@ void Node::run_batch() {
   Components& parts = *parts_;
   const MonotonicTime now = parts.services.now.monotonic;
 
+  ++parts.statistics.batch_count;
   parts.log.run_timers();
   adopt_state_changes();
   begin_batch();
