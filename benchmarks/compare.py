@@ -151,7 +151,7 @@ def measure_system(options: argparse.Namespace, system: System, series: Series) 
         system.run_cluster(Path(directory).absolute(), ports) as cluster,
     ):
         cluster.pin_nodes(options.server_cores)
-        flags = ["--seed", cluster.seed, "--profile", series.profile, *system.generator_flags]
+        flags = ["--seed", cluster.seed, *system.list_generator_flags(series.profile)]
         flags += ["--random-seed", str(1 + len(series.searches))]
         closed_loop = run_generator(options, 0, *flags)
 

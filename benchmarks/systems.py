@@ -17,6 +17,11 @@ class System:
     server_flags: Sequence[str] = ()
     generator_flags: Sequence[str] = ()
     peer: str | None = None
+    pooled_generator_flags: Sequence[str] = ()
+
+    def list_generator_flags(self, profile: str) -> list[str]:
+        overrides = self.pooled_generator_flags if profile == "pooled" else ()
+        return ["--profile", profile, *self.generator_flags, *overrides]
 
     def run_cluster(self, directory: Path, ports: range) -> AbstractContextManager[LocalCluster]:
         arguments = (self.program_directory, directory, ports, self.server_flags)
@@ -34,8 +39,15 @@ def list_slotkv_systems(label: str, program_directory: Path, flags: Sequence[str
 
 def list_peer_systems(peer: str, program_directory: Path) -> list[System]:
     """Returns the peer's nearest equivalents of slotkv's two durability modes."""
-    fsync_flags = ["--appendonly", "yes", "--appendfsync", "always"]
     return [
-        System(f"{peer}-{mode}", program_directory, flags, ["--peer", peer, "--wait", wait], peer)
-        for mode, flags, wait in (("fsync", fsync_flags, "both"), ("replicated", [], "replica"))
+        System(
+            f"{peer}-fsync",
+            program_directory,
+            server_flags=["--appendonly", "yes", "--appendfsync", "always"],
+            generator_flags=["--peer", peer, "--wait", "both"],
+            peer=peer,
+            # With many connections, other writers keep WAITAOF from stalling.
+            pooled_generator_flags=["--wait", "aof"],
+        ),
+        System(f"{peer}-replicated", program_directory, [], ["--peer", peer], peer),
     ]

@@ -28,3 +28,7 @@ A wrong assumption showed with SIGSTOP. The servers elected a primary after 500 
 stall was 640 to 705 ms. The client found the new primary promptly and sent it the whole backlog.
 Only at its next health check did it give up on the connection to the old one, so the oldest
 operations queued behind half a second of newer ones. They are now retried first.
+
+That gave 609 to 788 ms: a checkout whose first attempt had applied read its order back in a second
+request, which queued behind the backlog too. The read is needed only if a migration has changed the
+seats between attempts. Without it, three pauses stalled checkouts for 507, 542 and 574 ms.
