@@ -75,3 +75,7 @@ the event loop for a counterexample.
   passed before the comparison ended.
 - libfaketime 0.9.10 deadlocks at startup with jemalloc: its `dlsym` calls `malloc`, whose
   initialization calls `clock_gettime`. The clock scenarios use a server linked without jemalloc.
+- The truncation test wrote at full speed. One slow checkpoint let the log pass the test's size limit,
+  and its segments were then kept for reuse, as designed. The writer now waits for checkpoints.
+- redis-py 4.3 raised `IndexError` in its own replica balancer after a `MOVED` to another shard. The
+  client test now reads from replicas after the migrations.

@@ -1,7 +1,7 @@
-"""Usage: redis_py_application.py PORT debian|resp2|resp3
+"""Usage: redis_py_application.py PORT debian|resp2|resp3 sell|read
 
-Holds and sells seats through RedisCluster. It runs under the interpreter that has the redis-py
-version to test. Debian's version has neither RESP3 nor cluster transactions.
+Sells seats through RedisCluster, or reads the orders from replicas. It runs under the interpreter
+that has the redis-py to test. Debian's version has neither RESP3 nor cluster transactions.
 """
 
 import sys
@@ -25,21 +25,24 @@ def sell_seat(client: Any, seat: int, use_transaction: bool) -> None:
     assert pipeline.execute() == [1, "fan", 2]
 
 
+def read_orders(client: Any) -> None:
+    deadline = time.monotonic() + 60
+    for seat in range(SEAT_COUNT):
+        while client.get(f"order:{{{seat}}}") != "1":
+            assert time.monotonic() < deadline, f"no node shows the order for seat {seat}"
+
+
 def main() -> None:
-    port, variant = int(sys.argv[1]), sys.argv[2]
+    port, variant, action = int(sys.argv[1]), sys.argv[2], sys.argv[3]
     options: dict[str, Any] = {"host": "127.0.0.1", "port": port, "decode_responses": True}
     if variant == "resp3":
         options["protocol"] = 3
-    client: Any = RedisCluster(**options)
-    for seat in range(SEAT_COUNT):
-        sell_seat(client, seat, use_transaction=variant != "debian")
-
-    replica_client: Any = RedisCluster(read_from_replicas=True, **options)
-    deadline = time.monotonic() + 60
-    for seat in range(SEAT_COUNT):
-        while replica_client.get(f"order:{{{seat}}}") != "1":
-            assert time.monotonic() < deadline, f"no node shows the order for seat {seat}"
-    print(f"sold {SEAT_COUNT} seats")
+    client = RedisCluster(read_from_replicas=action == "read", **options)
+    if action == "read":
+        read_orders(client)
+    else:
+        for seat in range(SEAT_COUNT):
+            sell_seat(client, seat, use_transaction=variant != "debian")
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import find_optional_program, run_program
+from harness import find_optional_program, run_program, wait_until
 from harness.transfers import migrate_slots
 
 APPLICATION_PATH = Path(__file__).with_name("redis_py_application.py")
@@ -20,14 +20,22 @@ def test_redis_cluster_sells_every_seat_once_during_migrations(cluster, variant)
         else find_optional_program("valkey", "python")
     )
     source, target = cluster.shards
+    command = [python, APPLICATION_PATH, cluster.get_seed().port, variant]
 
     with ThreadPoolExecutor() as executor:
-        application = executor.submit(
-            run_program, python, APPLICATION_PATH, cluster.get_seed().port, variant
-        )
+        application = executor.submit(run_program, *command, "sell")
         while not application.done():
             migrate_slots(source, target, range(3000))
             source, target = target, source
             time.sleep(0.2)
+    application.result()
 
-    assert application.result().stdout == "sold 200 seats\n"
+    assert sum(shard.wait_for_primary().execute("DBSIZE") for shard in cluster.shards) == 200
+    # redis-py's replica balancer can raise IndexError after a MOVED to another shard, so the reads
+    # start from a current map.
+    seed, owner = cluster.get_seed(), source.wait_for_primary()
+    wait_until(
+        lambda: min(seed.execute("CLUSTER", "SLOTS"))[2][1] == owner.port,
+        "the seed knows the owner",
+    )
+    run_program(*command, "read")

@@ -21,6 +21,15 @@ def get_directory_size(directory):
     return sum(path.stat().st_size for path in directory.rglob("*"))
 
 
+def wait_for_recent_checkpoints(shard, max_entry_count):
+    """Bounds the log that grows during a slow checkpoint, whose segments are kept for reuse."""
+    min_index = shard.wait_for_primary().get_info()["commit_index"] - max_entry_count
+    wait_until(
+        lambda: all(node.get_info()["checkpoint_index"] >= min_index for node in shard.nodes),
+        f"every node has a checkpoint at index {min_index} or later",
+    )
+
+
 def assert_serves_no_data(node):
     reply = node.connect(readonly=True).try_execute("GET", "seat")
     assert get_error_code(reply) in ("CLUSTERDOWN", "MOVED"), reply
@@ -54,6 +63,8 @@ def test_checkpoints_truncate_the_log_and_preserve_types_and_deadlines(start_clu
     deadline = client.execute("PEXPIRETIME", "hold")
     for index in range(400):
         client.execute_transaction(["SET", "blob", str(index).ljust(MIB // 2)], ["INCR", "count"])
+        if index % 10 == 9:
+            wait_for_recent_checkpoints(shard, max_entry_count=10)
 
     wait_until(
         lambda: all(get_directory_size(node.data_directory) < 100 * MIB for node in shard.nodes),
