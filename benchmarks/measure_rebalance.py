@@ -21,7 +21,7 @@ from benchmarks.clusters import (
 from benchmarks.compare import parse_cores
 
 DURATION_SECONDS = 5
-CONCURRENCY = 4096  # Enough to saturate a shard despite the sync latency.
+CONCURRENCY = 16384  # Enough to saturate the shards despite the sync latency.
 # The event's keys are in slots that the first shard owns, and its hot spot does not move.
 EVENT_FLAGS = ("--slots", "0-299", "--keys", 500_000, "--hot-spot-period-ms", 3_600_000)
 

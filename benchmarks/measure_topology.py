@@ -1,6 +1,6 @@
 """Measures a large local cluster: start time, idle cost, map convergence and CLUSTER SLOTS.
 
-Run it with PYTHONPATH=tools. docs/operations.md has the results.
+Run it with PYTHONPATH=tools. docs/topology.md has the results.
 """
 
 import argparse

@@ -35,9 +35,7 @@ class GossipNetwork {
   void publish_promotion(size_t node_index);
   void publish_handoff(size_t node_index, Slot slot);
 
-  void set_running(size_t node_index, bool is_running) {
-    nodes_[node_index].is_running = is_running;
-  }
+  void stop_node(size_t node_index) { nodes_[node_index].is_running = false; }
   void set_partition(size_t node_index, int partition) { nodes_[node_index].partition = partition; }
   void set_loss_probability(double probability) { loss_probability_ = probability; }
 

@@ -60,7 +60,7 @@ TEST_P(GossipSimulationTest, IdleNodeSendsTwoDigestsPerSecondOverLogarithmicLink
 }
 
 TEST_P(GossipSimulationTest, SpreadsOneFailover) {
-  network.set_running(0, false);
+  network.stop_node(0);
   network.publish_promotion(1);
   expect_convergence_within(50ms);
 }
@@ -85,7 +85,7 @@ TEST_P(GossipSimulationTest, BoundsMessageRateDuringContinuousHandoffs) {
 
 TEST_P(GossipSimulationTest, SpreadsFailoversOfOneThirdOfThePrimaries) {
   for (size_t index = 0; index < node_count; index += 9) {
-    network.set_running(index, false);
+    network.stop_node(index);
     network.publish_promotion(index + 1);
   }
   expect_convergence_within(250ms);
@@ -93,7 +93,7 @@ TEST_P(GossipSimulationTest, SpreadsFailoversOfOneThirdOfThePrimaries) {
 
 TEST_P(GossipSimulationTest, SpreadsFailoverWhileOneThirdOfTheNodesAreDown) {
   for (size_t index = 0; index < node_count; index += 3) {
-    network.set_running(index, false);
+    network.stop_node(index);
   }
   network.publish_promotion(1);
   expect_convergence_within(50ms);
@@ -116,12 +116,12 @@ TEST_P(GossipSimulationTest, MergesBothSidesAfterPartitionHeals) {
 }
 
 TEST_P(GossipSimulationTest, RepairsNodeThatMissedPushes) {
-  network.set_running(0, false);
+  network.set_partition(0, 1);
   network.publish_handoff(3, draw_slot());
   network.publish_delta(3, {.removed_shard_ids = {network.get_shard_id(2)}});
   network.run_for(2s);
   network.take_traffic();
-  network.set_running(0, true);
+  network.set_partition(0, 0);
   expect_convergence_within(1s);
 }
 
