@@ -10,6 +10,7 @@ from harness import (
     Shard,
     assert_shard_contents,
     make_key,
+    make_redirect,
     make_strings,
     run_program,
     wait_until,
@@ -51,6 +52,14 @@ def run_onsale(start_onsale):
         assert_healthy(cluster)
 
     return run
+
+
+def wait_for_redirects(nodes, key, owner):
+    def is_redirected(node):
+        with node.connect() as client:
+            return client.try_execute("GET", key) == make_redirect(key, owner.wait_for_primary())
+
+    wait_until(lambda: all(map(is_redirected, nodes)), f"{nodes} redirect to {owner}")
 
 
 def has_slots(node):
@@ -123,7 +132,7 @@ def test_drain_continues_after_a_primary_is_killed(cluster, run_onsale, killed_s
             cluster, "remove-shard", source_node.address, condition=kill_primary_after_first_job
         )
         killed_node.start()
-        cluster.wait_until_replicated()
+        wait_for_redirects(cluster.shards[0].nodes, make_key(0), cluster.shards[1])
         assert get_shard_values(cluster, "slots") == ["0-16383"]
 
 
@@ -271,3 +280,19 @@ def test_recreate_gives_the_slots_of_a_lost_shard_to_an_empty_one(cluster):
         "value",
         None,
     ]
+
+
+def test_recreated_shard_that_returns_redirects_to_its_substitute(cluster):
+    lost_nodes = cluster.shards[1].nodes
+    substitute = Shard(cluster.start_spare_nodes(3))
+    for node in lost_nodes:
+        node.kill()
+    run_program(
+        *("slotkv", "shard", "recreate", "--seed", cluster.nodes[0].address, "--accept-data-loss"),
+        *("--shard", lost_nodes[0].address, *(node.address for node in substitute.nodes)),
+    )
+
+    for node in lost_nodes:
+        node.start()
+    wait_for_redirects(lost_nodes, make_key(16383), substitute)
+    assert_healthy(cluster)
