@@ -29,9 +29,9 @@ Dataset::Operation make_hold_writer(Dataset& dataset) {
 }
 
 void write_cart(KeyWriter& writer, const SlotKey& key) {
-  for (const std::string_view field : {"seat0", "seat1", "seat2", "seat3"}) {
-    writer.set_hash_field(key, field, kCartValue);
-  }
+  writer.set_hash_fields(
+      key, std::to_array<std::string_view>({"seat0", kCartValue, "seat1", kCartValue, "seat2",
+                                            kCartValue, "seat3", kCartValue}));
   writer.set_deadline(key, kStartTime + kHoldDuration);
 }
 

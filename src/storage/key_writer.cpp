@@ -91,6 +91,30 @@ bool KeyWriter::set_hash_field(const SlotKey& key, std::string_view name, std::s
   return set_element(key, ValueType::kHash, {name, value});
 }
 
+size_t KeyWriter::set_hash_fields(const SlotKey& key,
+                                  std::span<const std::string_view> names_and_values) {
+  SLOTKV_CHECK(names_and_values.size() % 2 == 0);
+  if (find_key(key) == nullptr) {
+    PackedCollectionBuilder builder;
+    for (size_t index = 0; index < names_and_values.size(); index += 2) {
+      builder.append_element({names_and_values[index], names_and_values[index + 1]});
+    }
+    // The encoding is invalid if a name repeats.
+    if (!builder.has_overflowed() &&
+        PackedCollection(builder.get_bytes()).is_valid(ValueType::kHash)) {
+      execute_effect(key, {.kind = EffectKind::kSetCollection,
+                           .type = ValueType::kHash,
+                           .value = builder.get_bytes()});
+      return names_and_values.size() / 2;
+    }
+  }
+  size_t added_count = 0;
+  for (size_t index = 0; index < names_and_values.size(); index += 2) {
+    added_count += set_hash_field(key, names_and_values[index], names_and_values[index + 1]);
+  }
+  return added_count;
+}
+
 bool KeyWriter::delete_hash_field(const SlotKey& key, std::string_view name) {
   return delete_element(key, ValueType::kHash, name);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string_view>
 
 #include "storage/key_reader.h"
@@ -36,6 +37,9 @@ class KeyWriter : public KeyReader {
   // The key must be a live hash, or not live, which creates a hash. Returns whether the field is
   // new.
   bool set_hash_field(const SlotKey& key, std::string_view name, std::string_view value);
+  // Equals set_hash_field for each pair, but creates a small hash with a single effect. Returns the
+  // number of new fields.
+  size_t set_hash_fields(const SlotKey& key, std::span<const std::string_view> names_and_values);
   // The key must be a live hash, or not live. Deleting the last field deletes the key. Returns
   // whether the field existed.
   bool delete_hash_field(const SlotKey& key, std::string_view name);

@@ -104,7 +104,7 @@ void TableSegment::collect_candidates(uint64_t first, uint64_t last, MarkedEntri
   }
 }
 
-// Rejection sampling over cells. It takes under four draws on average without marks, and about a
+// Rejection sampling over cells. It takes about two draws on average without marks, and about a
 // thousand, all within 8 KiB, if a full segment has one unmarked entry.
 const Entry* TableSegment::sample_unmarked_entry(Random& random) const {
   while (true) {

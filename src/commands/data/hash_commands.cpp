@@ -32,12 +32,7 @@ Result<size_t> set_fields(WriteContext& context) {
     return make_arity_error(context.arguments[0]);
   }
   SLOTKV_RETURN_IF_ERROR(find_hash(context));
-  size_t added_count = 0;
-  for (size_t index = 2; index < context.arguments.size(); index += 2) {
-    added_count += context.writer.set_hash_field(context.keys[0], context.arguments[index],
-                                                 context.arguments[index + 1]);
-  }
-  return added_count;
+  return context.writer.set_hash_fields(context.keys[0], context.arguments.subspan(2));
 }
 
 // HSET key field value [field value ...]

@@ -95,6 +95,26 @@ TEST_F(KeyspaceTest, HoldAndCartFitTheirSizeClasses) {
   EXPECT_EQ(writer.find_key(make_key(cart_name))->get_memory_bytes(), 120);
 }
 
+TEST_F(KeyspaceTest, SettingManyFieldsEqualsSettingEachField) {
+  using Fields = std::vector<std::string_view>;
+  const std::string long_value(256, 'v');
+  const SlotKey key = make_key("expired");
+  writer.set_string(key, "value", kStartTime);
+  commit_batch(keyspace);
+  for (const Fields& fields : {Fields{"a", "1", "b", "2"}, Fields{"a", "1", "a", "2"},
+                               Fields{"a", "1", "b", long_value}}) {
+    writer.set_hash_field(key, fields[0], fields[1]);
+    const size_t expected_count = writer.set_hash_field(key, fields[2], fields[3]) ? 2 : 1;
+    const uint64_t expected_digest = keyspace.compute_digest();
+    keyspace.roll_back_batches();
+
+    EXPECT_EQ(writer.set_hash_fields(key, fields), expected_count);
+    EXPECT_EQ(keyspace.compute_digest(), expected_digest);
+    EXPECT_EQ(writer.set_hash_fields(key, fields), 0);
+    keyspace.roll_back_batches();
+  }
+}
+
 TEST_F(KeyspaceTest, StoresKeysAndElementsOfMaximumSize) {
   const std::string name(kMaxKeyBytes, 'k');
   const std::string bytes(kMaxValueBytes, 'v');
