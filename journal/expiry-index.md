@@ -1,0 +1,58 @@
+# Expiry index
+
+## Problem
+
+`DBSIZE`, `RANDOMKEY` and `SCAN` run inside checkout transactions and must not count or return an
+expired key, even when a million holds have just expired. Slots move in constant time, so their part
+of the index must move with them. The memory target leaves about 4 bytes per key.
+
+## Options
+
+The per-bucket bound is 6 spare bytes of each bucket, with a hierarchy of bounds above it. The heap
+(`experiments/expiry-heap.patch`) and the timing wheel (`experiments/expiry-wheel.patch`) were built in
+their cheapest form: one for the whole node, a 16-byte item for each write, and lazy deletion. Neither
+gives exact counts or follows a slot that moves.
+
+A million holds in 136 slots. Nanoseconds, as the median and range of three alternating runs, on a
+machine with a load average of 90 to 130 on 32 cores.
+
+| | Per-bucket bound | Heap | Timing wheel |
+|---|---|---|---|
+| Resident bytes per hold | 71.3 | 95.3 | 95.3 |
+| Resident bytes per cart | 136.3 | 152.4 | 152.4 |
+| Overwrite with a later deadline | 286 (193-387) | 391 (336-1,072) | 412 (326-1,078) |
+| Insert one hold and reclaim one | 2,007 (1,265-3,506) | 878 (667-1,083) | 455 (392-511) |
+| The same in 16,384 slots | 1,346 (765-1,578) | 730 (661-916) | 600 (518-644) |
+| Reclaim, when all expire at once | 216 (214-418) | 378 (230-382) | 349 (210-383) |
+
+The wheel wins steady expiry clearly. To find one due key, the bucket index reads eight buckets and
+about six entries, and it does so on each node. But the wheel and the heap miss both memory targets,
+and grow by 16 bytes with every renewal until the old deadline passes: 960 MB at 100,000 renewals per
+second of 10-minute holds. Removing old items instead needs a back pointer in each entry and another
+cache miss for each write. A renewal in the bucket index touches nothing beyond the bucket that the
+lookup has already loaded. We chose the bucket index.
+
+## Exact counts
+
+Counting expired keys again for each `DBSIZE` would repeat the whole walk until they are reclaimed.
+Each bucket has a byte of marks instead, so a key is examined once. Marks also let sampling draw from
+live keys only. The plan was a Fenwick tree over slots, but that cannot raise a minimum, so one 16-ary
+tree holds both the counts and the bounds.
+
+Marks are a cache that is valid only from the latest marked deadline on, and a rollback can move the
+time back. The first version cleared the marks of the attached tables in that case. It missed tables
+that were staged or held by an undo record at that moment, which later hid live keys. The property
+tests did not find this; rereading the code did. Attaching a table now clears its marks.
+
+## Prefetching
+
+The first version walked depth first and prefetched one group of buckets at a time. It now walks 16
+slots level by level, and prefetches all due entries of a segment. Three alternating runs, 136 slots:
+
+| | Before | After |
+|---|---|---|
+| First count after a million keys expire, ms | 22.5-25.4 | 12.9-14.4 |
+| Insert one hold and reclaim one, ns | 1,371 (1,255-1,445) | 997 (919-1,189) |
+
+Replicas advance their index too. Deletions do not raise a bound, so a replica that only applied
+effects would walk every key at its first `DBSIZE` or after its promotion.

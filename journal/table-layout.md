@@ -1,0 +1,70 @@
+# Table layout
+
+## Problem
+
+A hold has 50 bytes of content (key, value, deadline) and may occupy 75 bytes of resident memory. A
+cart has 106 and may occupy 140. No resize may stall a node, cursors must survive resizes, and the
+slot stream must be able to ask whether its cursor has passed a given key.
+
+## Options
+
+These were compared on paper, and only the last was built.
+
+| Option | Objection |
+|---|---|
+| Chained buckets with two tables during a rehash | Lookups, prefetches, samples and the expiry index all need a second code path |
+| One open-addressing array for each slot | A slot with a million keys is rebuilt at once |
+| Linear hashing | Merging and reclaiming visit keys in hash order. Keys that arrive in that order all land in one range, which splits only in its turn |
+| Extendible hashing over small open-addressing segments | One more dependent load, from a directory that is usually cached |
+
+A segment rebuild touches at most 819 keys, so there is no rehash state at all. Home buckets ascend
+with the hash, which makes a cursor a plain number and "has passed" one comparison. With 48-bit
+addresses a cache line holds eight cells and the expiry bound. Two segment sizes per doubling keep the
+table between 10 and 16 bytes per key.
+
+A hold's entry has 56 bytes and a cart's 120. jemalloc rounds those to 64 and 128, which would miss
+both targets, so entries come from slabs with 8-byte size classes. Measured at a million keys in 136
+slots: 71.3 and 136.2 resident bytes. Spread over all 16,384 slots, a hold takes 75.5 and misses its
+target; 69.9 of those bytes are in allocated blocks.
+
+Large hashes, sets and sorted sets reuse the table and the entry. Sorted sets and lists share one
+counted B+ tree.
+
+## Cache misses
+
+Nanoseconds at a million keys in 16,384 slots, as the median and range of five alternating runs. The
+machine had a load average near 70 on 32 cores. Each row adds one change.
+
+| Change | Get | Overwrite | Set a cart field |
+|---|---|---|---|
+| First version | 182 (147-196) | 633 (581-662) | 687 (564-720) |
+| CRC16 by slicing-by-8 instead of bytewise | 141 (104-177) | 427 (402-594) | 674 (526-677) |
+| One byte of state for each slot; prefetch table counters | 138 (116-226) | 269 (239-365) | 581 (450-630) |
+| The entry's line count in the low bits of its address | 140 (79-192) | 288 (200-396) | 452 (306-475) |
+
+The surprise was the check that a slot is stable. It read a 24-byte status from a 384 KiB array, and
+its cache miss took 12% of the string benchmark's profile.
+
+With 136 slots and hash tags, none of the changes shows a gain for strings. Three series of eight runs
+gave overwrite medians of 284, 181 and 221 ns before, and 247, 236 and 225 ns after. A small loss is
+possible there. The noise was too high to tell.
+
+## Page faults
+
+Zeroing huge pages took 47% of the transfer benchmark's profile, with single batches of 10 to 19 ms.
+The likely cause is that the host backs a virtual machine's memory on first access. The allocator now
+maps one chunk ahead, and a server thread populates it. Three alternating runs on a real shard, each
+creating 100,000 strings of 4 KB with 16 requests in flight (closed loop):
+
+| | p99, ms | System time of the event loop, ms |
+|---|---|---|
+| Faults on the event loop | 13.6, 9.1, 7.3 | 1,940, 860, 1,060 |
+| Faults on a thread | 1.2, 4.5, 0.8 | 550, 710, 530 |
+
+A first trial that wrote only 60 MB showed no clear difference. The cost is 2 MiB per node.
+
+## Open
+
+- Slab metadata sits at the start of each 2 MiB chunk, and freeing a block misses the cache on it.
+  That is 2 to 4% of the profiles.
+- Nothing compacts partly used slabs.
