@@ -2,16 +2,17 @@
 
 One wrong wall clock must neither expire holds early nor keep them alive. The primary's own wall clock fails
 that at once, and a purely monotonic clock ignores outages. So the shard time is monotonic and steered toward
-the median of the members' wall clocks. The first version was wrong in three ways.
+the median of the members' wall clocks. The first version was wrong in four ways.
 
 | Wrong guess | Evidence | Now |
 |---|---|---|
 | If two clocks disagree after a restart, the earlier one is safe | It never expires a hold early, but holds outlived their deadline in 4 of 1,000 whole-cluster seeds | Take the time of a member that kept it, or wait until two wall clocks agree |
 | A replica that has heard from a primary knows the time | In 1 of 6,000 seeds a primary's clock lagged by over a second. A report can be delayed by any amount | A replica counts only after the primary has confirmed its estimate to within 100 ms |
 | A sample is the member's clock at its receipt | At 400,000 operations/s with three correct clocks, a hold was read 26 ms after its deadline: both replies had queued, so both replicas looked slow | A sample is an interval as long as its round trip, and nothing is corrected within it |
+| A sample is fresh when it has just been read | In 2 of 51,000 seeds a new leader was paused, and then set its clock from two old replies that agreed | A sample expires 500 ms after its request |
 
 Waiting costs availability only if two nodes restart, the third is down, and a clock is wrong, or if all three
-wall clocks differ by more than 500 ms when the shard starts.
+wall clocks differ by more than 500 ms when the shard starts. A cold start also needs round trips below 500 ms.
 
 A shard's first entries do not use the founder's wall clock. The time never goes backward, so a founder that
 was an hour ahead would need 20 hours to slew back.

@@ -44,7 +44,8 @@
 #define NOBODY NODE_COUNT
 #define BIT(id) (1 << (id))
 #define HAS(node_mask, id) (((node_mask) >> (id)) & 1)
-#define COUNT(node_mask) (HAS(node_mask, 0) + HAS(node_mask, 1) + HAS(node_mask, 2) + HAS(node_mask, 3))
+#define COUNT(node_mask) \
+  (HAS(node_mask, 0) + HAS(node_mask, 1) + HAS(node_mask, 2) + HAS(node_mask, 3))
 #define MAX(left, right) (((left) > (right) -> (left) : (right)))
 #define IS_MAJORITY(node_mask, voters) (2 * COUNT((node_mask) & (voters)) > COUNT(voters))
 
@@ -154,7 +155,8 @@ inline append_entry(is_change) {
 inline find_matched_index() {
   matched_index = 0;
   for (log_index : 1 .. nodes[peer].last_index) {
-    matched_index = (nodes[self].terms[log_index] == nodes[peer].terms[log_index] -> log_index : matched_index)
+    matched_index =
+        (nodes[self].terms[log_index] == nodes[peer].terms[log_index] -> log_index : matched_index)
   }
 }
 
@@ -218,7 +220,8 @@ inline handle_append() {
 inline learn_commit() {
   observe_term(self, nodes[peer].term);
   find_matched_index();
-  log_index = (nodes[peer].commit_index < matched_index -> nodes[peer].commit_index : matched_index);
+  log_index =
+      (nodes[peer].commit_index < matched_index -> nodes[peer].commit_index : matched_index);
   nodes[self].commit_index = MAX(nodes[self].commit_index, log_index)
 }
 
@@ -238,7 +241,8 @@ inline advance_commit() {
   :: is_satisfied ->
     nodes[self].commit_index = matched_index;
     for (log_index : 1 .. matched_index) {
-      assert(committed_terms[log_index] == 0 || committed_terms[log_index] == nodes[self].terms[log_index]);
+      assert(committed_terms[log_index] == 0 ||
+             committed_terms[log_index] == nodes[self].terms[log_index]);
       committed_terms[log_index] = nodes[self].terms[log_index]
     }
   :: else

@@ -152,7 +152,10 @@ void LogRecovery::set_status(std::string status) {
 // Any complete set of reports gives a valid floor, so a later one replaces an unreachable one.
 void LogRecovery::update_floor() {
   const std::vector<RecoveryReport> reports = collect_reports();
-  for (const Member& member : list_possible_members(reports)) {
+  const Membership possible{.members = list_possible_members(reports)};
+  is_removed_ =
+      !possible.members.empty() && possible.find_member(context_.get_node_id()) == nullptr;
+  for (const Member& member : possible.members) {
     if (member.id != context_.get_node_id() && (member.is_voter || force_time_)) {
       add_contact({member.id, member.address.get_peer_endpoint()});
     }
@@ -176,7 +179,9 @@ void LogRecovery::update_floor() {
 void LogRecovery::run_timers(bool has_leader) {
   const bool is_probe_due = context_.now >= probe_time_;
   if (is_probe_due) {
-    probe_time_ = context_.now + context_.config.heartbeat_interval;
+    // A removed node keeps probing until an operator stops it, so it does so less often.
+    probe_time_ = context_.now + (is_removed_ ? 2 * context_.config.election_timeout
+                                              : context_.config.heartbeat_interval);
   }
   if (is_completion_recorded_) {
     return;

@@ -64,6 +64,7 @@ class LogRecovery {
   bool is_damaged_;
   std::vector<Contact> contacts_;
   bool has_new_report_ = true;
+  bool is_removed_ = false;  // The reports name a membership, and it excludes this node.
   std::optional<LogPosition> floor_;
   std::string status_;
   MonotonicTime probe_time_;

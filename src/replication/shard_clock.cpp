@@ -44,6 +44,11 @@ void ShardClock::record_sample(const Sample& sample) {
   (previous == samples_.end() ? samples_.emplace_back() : *previous) = sample;
 }
 
+// The age counts from the request, because a reply may have waited while this process was paused.
+bool ShardClock::is_fresh(const Sample& sample) const {
+  return reading_.monotonic - sample.request_time < kSampleLifetime;
+}
+
 // A sample was taken at an unknown instant of its round trip, so the samples only bound the median.
 // Within the bounds this takes the local wall clock, or else the value nearest to the shard time,
 // so that delayed messages cause no correction. Of two middle clocks the earlier one counts.
@@ -52,7 +57,7 @@ ShardClock::Median ShardClock::compute_median() const {
   std::vector<Duration> lower_bounds{local_time};
   std::vector<Duration> upper_bounds{local_time + kWallClockResolution};
   for (const Sample& sample : samples_) {
-    if (reading_.monotonic - sample.receive_time < kSampleLifetime) {
+    if (is_fresh(sample)) {
       const Duration wall_time = sample.wall_time.time_since_epoch();
       lower_bounds.push_back(wall_time + (reading_.monotonic - sample.receive_time));
       upper_bounds.push_back(wall_time + kWallClockResolution +
@@ -83,7 +88,7 @@ bool ShardClock::try_synchronize(bool is_sole_voter) {
     return true;
   }
   for (const Sample& sample : samples_) {
-    if (sample.shard_time) {
+    if (sample.shard_time && is_fresh(sample)) {
       const Duration age = reading_.monotonic - sample.receive_time;
       time_ = std::max(time_, sample.shard_time->time_since_epoch() + age);
       is_synchronized_ = true;
@@ -93,9 +98,7 @@ bool ShardClock::try_synchronize(bool is_sole_voter) {
 }
 
 void ShardClock::steer_to_median(bool is_sole_voter) {
-  std::erase_if(samples_, [&](const Sample& sample) {
-    return reading_.monotonic - sample.receive_time >= kSampleLifetime;
-  });
+  std::erase_if(samples_, [&](const Sample& sample) { return !is_fresh(sample); });
   const Median median = compute_median();
   const Duration error = median.time - time_;
   correction_ = {};

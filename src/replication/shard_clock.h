@@ -48,6 +48,7 @@ class ShardClock {
     bool has_agreement = false;
   };
 
+  bool is_fresh(const Sample& sample) const;
   Median compute_median() const;
 
   ClockReading reading_;

@@ -141,6 +141,19 @@ TEST_F(MembershipTest, RemovedNodeThatMissedItsRemovalChangesNoTerm) {
   EXPECT_TRUE(replica.has_role(ServingRole::kUnavailable));
 }
 
+TEST_F(MembershipTest, RebootedRemovedNodeProbesRarely) {
+  remove_member(replica.get_id());
+  reboot_node(replica);
+  shard.run_for(500ms);
+  int probe_count = 0;
+  shard.set_message_filter([&](const auto&, const auto& recipient, const auto& message, auto) {
+    probe_count += &recipient == &primary && has_message_body<ProbeRequest>(message) ? 1 : 0;
+    return true;
+  });
+  shard.run_for(9s);
+  EXPECT_EQ(probe_count, 10);
+}
+
 TEST_F(MembershipTest, NodeOfAnotherShardChangesNothing) {
   const LogPosition position = replica.get_log().get_last_position();
   ByteBuffer message;

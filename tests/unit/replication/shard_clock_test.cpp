@@ -79,6 +79,27 @@ TEST_F(ShardClockTest, LeaderWaitsIfNoMemberKnowsTheTime) {
   EXPECT_NEAR(measure_error_ms(shard.wait_for_primary()), 0, 3);
 }
 
+TEST_F(ShardClockTest, RepliesThatWaitedDuringAPauseDoNotSetTheTime) {
+  std::ranges::for_each(shard.get_nodes(), &TestNode::kill_process);
+  shard.run_for(10s);
+  std::ranges::for_each(shard.get_nodes(), &TestNode::start_process);
+  const auto find_leader = [&] {
+    return std::ranges::find_if(shard.get_nodes(), [](const TestNode& node) {
+      return node.get_log().find_primary() != nullptr;
+    });
+  };
+  ASSERT_TRUE(shard.run_until([&] { return find_leader() != shard.get_nodes().end(); }));
+  TestNode& leader = *find_leader();
+  leader.pause_process(2s);
+  shard.run_for(10ms);
+  shard.isolate_node(primary);  // So no other node is elected.
+  shard.isolate_node(replica);
+  shard.run_for(1980ms);
+  EXPECT_FALSE(shard.run_until([&] { return leader.is_serving(); }, 50ms));
+  shard.heal_links();
+  EXPECT_NEAR(measure_error_ms(shard.wait_for_primary()), 0, 3);
+}
+
 TEST_F(ShardClockTest, SlowsDownInsteadOfGoingBackward) {
   for (TestNode& node : shard.get_nodes()) {
     node.set_wall_clock_offset(-800ms);
