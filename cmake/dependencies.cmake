@@ -14,6 +14,10 @@ endfunction()
 
 slotkv_import_archives(jemalloc_archive jemalloc_pic)
 slotkv_import_archives(openssl_archives ssl crypto)
+# The C++ build of Lua raises errors as exceptions. The C build's longjmp would skip destructors.
+slotkv_import_archives(lua_archives lua5.1-cjson lua5.1-bitop lua5.1-c++)
+find_path(LUA_INCLUDE_DIRECTORY lua-cjson.h PATH_SUFFIXES lua5.1 REQUIRED)
+target_include_directories(lua_archives SYSTEM INTERFACE ${LUA_INCLUDE_DIRECTORY})
 
 add_library(header_libraries INTERFACE)
 target_compile_definitions(header_libraries INTERFACE FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL

@@ -1,1 +1,2 @@
 slotkv_add_library(commands slotkv_protocol slotkv_replication slotkv_transfer)
+target_link_libraries(slotkv_commands PRIVATE lua_archives)

@@ -25,12 +25,13 @@ struct RequestNeeds {
   bool is_keyspace_wide = false;
   bool writes_all_slots = false;
   bool grows_memory = false;
-  bool is_transaction = false;
+  bool is_transaction = false;  // Or a script.
   bool has_watches = false;
   bool allows_replica_reads = false;
 
   void add_command(const CommandSpec& command) {
     is_write |= command.is_write();
+    is_transaction |= command.is_script();
     is_keyspace_wide |= command.flags.is_keyspace_wide;
     writes_all_slots |= command.is_write() && command.flags.is_keyspace_wide;
     grows_memory |= command.flags.grows_memory;

@@ -45,6 +45,9 @@ std::vector<CommandSpec> collect_family_commands() {
       {"cluster", get_import_commands()},
       {"cluster", get_migration_commands()},
 
+      // scripting/
+      {"scripting", get_script_commands()},
+
       // Transactions.
       {"transactions", get_transaction_commands()},
   };

@@ -50,6 +50,9 @@ std::span<const CommandSpec> get_slot_stats_commands();
 std::span<const CommandSpec> get_import_commands();
 std::span<const CommandSpec> get_migration_commands();
 
+// scripting/
+std::span<const CommandSpec> get_script_commands();
+
 // Transactions.
 std::span<const CommandSpec> get_transaction_commands();
 

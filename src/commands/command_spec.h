@@ -5,12 +5,15 @@
 #include <string_view>
 #include <variant>
 
+#include "util/result.h"
+
 namespace slotkv {
 
 class ReplyWriter;
 struct ReadContext;
 struct WriteContext;
 struct ServerContext;
+struct ScriptContext;
 
 // A handler's type decides what it can reach: only a WriteHandler receives a KeyWriter, and only a
 // primary runs one. Arity, key sizes, slot ownership and role are checked before a handler runs.
@@ -18,10 +21,13 @@ struct ServerContext;
 using ReadHandler = void (*)(ReadContext& context, ReplyWriter& reply);
 using WriteHandler = void (*)(WriteContext& context, ReplyWriter& reply);
 using ServerHandler = void (*)(ServerContext& context, ReplyWriter& reply);
+// Reaches keys only through other commands. A returned error replaces what it has written.
+using ScriptHandler = Status (*)(ScriptContext& context, ReplyWriter& reply);
 // Commands that the executor implements itself.
 enum class TransactionControl : uint8_t { kMulti, kExec, kDiscard, kWatch };
 
-using CommandHandler = std::variant<ServerHandler, ReadHandler, WriteHandler, TransactionControl>;
+using CommandHandler =
+    std::variant<ServerHandler, ReadHandler, WriteHandler, ScriptHandler, TransactionControl>;
 
 struct CommandFlags {
   bool is_fast : 1 = false;
@@ -37,6 +43,8 @@ struct CommandFlags {
   bool requires_primary : 1 = false;
   // A ServerHandler that reports replicated state. On a primary its reply is held as a read's is.
   bool reads_replicated_state : 1 = false;
+  bool forbids_script : 1 = false;  // Other flags can imply it: see is_allowed_in_script.
+  bool is_read_only_script : 1 = false;
 };
 
 // Which arguments are keys. The command name has index 0.
@@ -69,6 +77,12 @@ struct CommandSpec {
   }
   bool is_write() const {
     return std::holds_alternative<WriteHandler>(handler) || flags.requires_primary;
+  }
+  bool is_script() const { return std::holds_alternative<ScriptHandler>(handler); }
+  bool is_allowed_in_script() const {
+    return !is_script() && !std::holds_alternative<TransactionControl>(handler) &&
+           !flags.forbids_script && !flags.forbids_transaction && !flags.bypasses_transaction &&
+           !flags.is_admin && !flags.requires_primary;
   }
 };
 

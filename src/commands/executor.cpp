@@ -26,12 +26,6 @@ std::string_view get_error_message(std::string_view encoded_reply) {
 
 }  // namespace
 
-struct Executor::Unit {
-  const Request& request;
-  RequestNeeds needs;
-  bool reads_replicated_state = false;  // Besides what `needs` says.
-};
-
 Executor::Executor(NodeServices& node, Keyspace& keyspace, size_t& queued_bytes,
                    uint64_t random_seed)
     : node_(node),
@@ -186,9 +180,8 @@ ExecutionResult Executor::execute_watch(const Request& request, Attempt& attempt
   if (const std::optional<Error> error = check_queue_limit(session, request.arguments)) {
     return refuse_before_admission(request, attempt, *error);
   }
-  const ExecutionResult result = execute_unit(
-      {request, {.keys = request.keys, .allows_replica_reads = session.allows_replica_reads}},
-      attempt);
+  Unit unit{request, {.keys = request.keys, .allows_replica_reads = session.allows_replica_reads}};
+  const ExecutionResult result = execute_unit(unit, attempt);
   if (result.wait_reason == WaitReason::kNone && !result.is_refused) {
     for (const SlotKey& key : request.keys) {
       session.transaction.watch_key(get_reader(), key, queued_bytes_);
@@ -205,6 +198,7 @@ ExecutionResult Executor::execute_transaction(const Request& request, Attempt& a
              .is_transaction = true,
              .has_watches = transaction.count_watches() > 0,
              .allows_replica_reads = attempt.session.allows_replica_reads}};
+  unit.is_exec = true;
   for (size_t index = 0; index < transaction_requests_.size(); ++index) {
     const CommandSpec& command = *transaction_requests_.get_request(index).command;
     unit.needs.add_command(command);
@@ -218,22 +212,22 @@ ExecutionResult Executor::execute_transaction(const Request& request, Attempt& a
   return result;
 }
 
-ExecutionResult Executor::execute_unit(const Unit& unit, Attempt& attempt) {
+ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   if (const Admission admission = admit_request(admission_state_, unit.needs, attempt.progress);
       !admission.is_granted()) [[unlikely]] {
     return defer_or_refuse(admission, unit, attempt);
   }
 
   const size_t reply_offset = attempt.output.size();
-  const Savepoint savepoint = keyspace_.get_savepoint();
+  unit.savepoint = keyspace_.get_savepoint();
   if (!writer_) {
     reader_.emplace(keyspace_, state_time_);
   }
   ReplyWriter reply = make_reply_writer(attempt);
-  Admission outcome;
-  if (unit.needs.is_transaction) {
-    outcome.refusal = run_transaction(attempt, reply);
-  } else if (run_handler(unit.request, attempt, reply)) {
+  Admission& outcome = unit.outcome;
+  if (unit.is_exec) {
+    run_transaction(unit, attempt, reply);
+  } else if (run_handler(unit.request, unit, attempt, reply)) {
     return {WaitReason::kHandler};
   }
 
@@ -242,8 +236,7 @@ ExecutionResult Executor::execute_unit(const Unit& unit, Attempt& attempt) {
                   ? Admission{WaitReason::kOutput}
                   : Admission{.refusal = make_error("ERR the reply exceeds the limit of {} bytes",
                                                     attempt.max_reply_bytes)};
-  } else if (keyspace_.get_savepoint().effect_bytes >
-             savepoint.effect_bytes + kMaxUnitEffectBytes) {
+  } else if (exceeds_effect_limit(unit)) {
     outcome.refusal =
         make_error("ERR the changes exceed the limit of {} bytes", kMaxUnitEffectBytes);
   } else if (unit.needs.grows_memory &&
@@ -257,7 +250,7 @@ ExecutionResult Executor::execute_unit(const Unit& unit, Attempt& attempt) {
     }
   }
   if (writer_ && (reply.has_error() || !outcome.is_granted())) [[unlikely]] {
-    keyspace_.roll_back_to(savepoint);
+    keyspace_.roll_back_to(unit.savepoint);
   }
   if (!outcome.is_granted()) [[unlikely]] {
     attempt.output.truncate_to(reply_offset);
@@ -268,7 +261,7 @@ ExecutionResult Executor::execute_unit(const Unit& unit, Attempt& attempt) {
   if (writer_ && (unit.needs.uses_replicated_state() || unit.reads_replicated_state)) {
     const size_t effect_bytes = keyspace_.get_savepoint().effect_bytes;
     const bool has_written =
-        effect_bytes != savepoint.effect_bytes || unit.request.command->flags.requires_primary;
+        effect_bytes != unit.savepoint.effect_bytes || unit.request.command->flags.requires_primary;
     result.reply_kind = !has_written                  ? ReplyKind::kRead
                         : attempt.progress.retry_term ? ReplyKind::kMultiBatchWrite
                                                       : ReplyKind::kWrite;
@@ -294,35 +287,40 @@ ExecutionResult Executor::defer_or_refuse(const Admission& admission, const Unit
           .slot = get_first_slot(unit.needs.keys)};
 }
 
-std::optional<Error> Executor::run_transaction(Attempt& attempt, ReplyWriter& reply) {
+void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
   ++get_statistics(*attempt.session.last_command).call_count;
   if (attempt.session.transaction.has_changed_watch(get_reader())) {
-    reply.write_null_array();
-    return std::nullopt;
+    return reply.write_null_array();
   }
-  const size_t max_effect_bytes = keyspace_.get_savepoint().effect_bytes + kMaxUnitEffectBytes;
   reply.write_array_header(transaction_requests_.size());
   for (size_t index = 0; index < transaction_requests_.size() && !reply.has_overflowed(); ++index) {
     const Request request = transaction_requests_.get_request(index);
     if (request.command->flags.grows_memory && admission_state_.is_out_of_memory()) {
-      return Error{std::string(kOutOfMemoryError)};
+      unit.outcome.refusal = Error{std::string(kOutOfMemoryError)};
+      return;
     }
     const size_t reply_offset = attempt.output.size();
-    run_handler(request, attempt, reply);
+    run_handler(request, unit, attempt, reply);
+    if (!unit.outcome.is_granted() || exceeds_effect_limit(unit)) {
+      return;
+    }
     if (reply.has_error()) {
       ++node_.statistics.rolled_back_transaction_count;
-      return make_error("EXECABORT Transaction rolled back: command {} ({}): {}", index + 1,
-                        to_upper_case(request.command->name),
-                        get_error_message(attempt.output.get_view().substr(reply_offset)));
-    }
-    if (keyspace_.get_savepoint().effect_bytes > max_effect_bytes) {
-      break;
+      unit.outcome.refusal =
+          make_error("EXECABORT Transaction rolled back: command {} ({}): {}", index + 1,
+                     to_upper_case(request.command->name),
+                     get_error_message(attempt.output.get_view().substr(reply_offset)));
+      return;
     }
   }
-  return std::nullopt;
 }
 
-bool Executor::run_handler(const Request& request, Attempt& attempt, ReplyWriter& reply) {
+bool Executor::exceeds_effect_limit(const Unit& unit) const {
+  return keyspace_.get_savepoint().effect_bytes > unit.savepoint.effect_bytes + kMaxUnitEffectBytes;
+}
+
+bool Executor::run_handler(const Request& request, Unit& unit, Attempt& attempt,
+                           ReplyWriter& reply) {
   const CommandHandler& handler = request.command->handler;
   const CommandContext common{request.arguments, request.keys, shard_time_, random_};
   if (const auto* read_handler = std::get_if<ReadHandler>(&handler)) {
@@ -343,7 +341,7 @@ bool Executor::run_handler(const Request& request, Attempt& attempt, ReplyWriter
         .arguments = request.arguments,
         .session = attempt.session,
         .node = node_,
-        .can_wait = !attempt.session.transaction.is_open(),
+        .can_wait = !unit.needs.is_transaction,
         .is_retry = attempt.progress.retry_term.has_value(),
         .waited = attempt.progress.retry_term ? attempt.progress.waited : Duration{}};
     (*server_handler)(context, reply);
@@ -351,6 +349,8 @@ bool Executor::run_handler(const Request& request, Attempt& attempt, ReplyWriter
       SLOTKV_CHECK(context.can_wait);
       return true;
     }
+  } else if (request.command->is_script()) {
+    run_script(request, unit, attempt, reply);
   } else {
     // WATCH looks its keys up here. execute_watch registers them once nothing has to be repeated.
     for (const SlotKey& key : request.keys) {

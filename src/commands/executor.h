@@ -57,7 +57,20 @@ class Executor {
 
  private:
   // The commands that run atomically: one request, or the queue of an EXEC.
-  struct Unit;
+  struct Unit {
+    const Request& request;
+    RequestNeeds needs;                   // The commands of a script are added as they run.
+    bool reads_replicated_state = false;  // Besides what `needs` says.
+    bool is_exec = false;
+    Savepoint savepoint;
+    Admission outcome;  // Unless it is granted at the end, the unit is rolled back.
+    std::optional<Duration> script_start_time;
+  };
+  class ScriptCommandRunner;
+  struct UndeclaredKey {
+    std::string name;
+    std::optional<SlotKey> key;  // Refers to `name`.
+  };
 
   ExecutionResult refuse_before_admission(const Request& request, Attempt& attempt,
                                           const Error& error);
@@ -65,14 +78,15 @@ class Executor {
   ExecutionResult execute_control(const Request& request, Attempt& attempt);
   ExecutionResult execute_watch(const Request& request, Attempt& attempt);
   ExecutionResult execute_transaction(const Request& request, Attempt& attempt);
-  ExecutionResult execute_unit(const Unit& unit, Attempt& attempt);
+  ExecutionResult execute_unit(Unit& unit, Attempt& attempt);
   ExecutionResult defer_or_refuse(const Admission& admission, const Unit& unit, Attempt& attempt);
 
-  // Each returns the error that replaces the reply, if there is one.
-  std::optional<Error> run_transaction(Attempt& attempt, ReplyWriter& reply);
+  void run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply);
   std::optional<Error> check_queue_limit(const Session& session, Arguments arguments) const;
   // Returns whether the handler has asked for a retry.
-  bool run_handler(const Request& request, Attempt& attempt, ReplyWriter& reply);
+  bool run_handler(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
+  void run_script(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
+  bool exceeds_effect_limit(const Unit& unit) const;
 
   KeyReader& get_reader() { return writer_ ? *writer_ : *reader_; }
   CommandStatistics& get_statistics(const CommandSpec& command);
@@ -92,6 +106,7 @@ class Executor {
   std::optional<KeyReader> reader_;  // Otherwise each request has its own.
 
   RequestList transaction_requests_;
+  UndeclaredKey undeclared_key_;
 };
 
 }  // namespace slotkv

@@ -21,6 +21,12 @@ struct ClientLimits {
   size_t max_output_bytes = 256 * kMiB;              // Held and unsent replies.
 };
 
+struct ScriptLimits {
+  Duration timeout = 100ms;             // For all scripts of one request together.
+  size_t max_memory_bytes = 32 * kMiB;  // That one script adds to the Lua heap.
+  size_t max_cache_bytes = 8 * kMiB;
+};
+
 struct NodeSettings {
   NodeAddress address;  // As announced to clients and peers.
   std::string bind_host = "127.0.0.1";
@@ -48,6 +54,7 @@ struct NodeSettings {
   bool has_explicit_import_budget = false;
   RequestLimits requests;
   ClientLimits clients;
+  ScriptLimits scripts;
   ReplicationConfig replication;
   TransferConfig transfer;
 };

@@ -7,6 +7,7 @@
 #include "commands/command_table.h"
 #include "commands/node_settings.h"
 #include "commands/node_statistics.h"
+#include "commands/scripting/script_engine.h"
 #include "commands/session.h"
 #include "util/slot_set.h"
 
@@ -65,6 +66,7 @@ struct NodeServices {
   NodeControl& control;
   ClockReading now;
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
+  ScriptEngine scripts;
 };
 
 struct ServerContext {
@@ -75,7 +77,7 @@ struct ServerContext {
   // Waiting. A handler that cannot answer yet sets `should_retry` and writes no reply. It then runs
   // again, with the same arguments, after a commit or at most 10 ms. Its changes are kept, so it
   // must be idempotent. If it has `requires_primary` and the node is deposed, the reply is UNKNOWN.
-  bool can_wait = false;  // False inside a transaction.
+  bool can_wait = false;  // False inside a transaction or a script.
   bool is_retry = false;
   Duration waited{};
   bool should_retry = false;

@@ -232,6 +232,13 @@ std::vector<SettingSpec> build_settings_table() {
       define_setting<IntegerCodec<size_t, 16, INT32_MAX>>("max-argument-count", kRuntime,
           FIELD(requests.max_argument_count), "Limit on the arguments of one request"),
 
+      define_setting<DurationCodec>("script-timeout-ms", kRuntime, FIELD(scripts.timeout),
+          "A script rolls back after this time, or a third of election-timeout-ms if that is less"),
+      define_setting<SizeCodec<kMiB, 256 * kMiB>>("max-script-memory", kRuntime,
+          FIELD(scripts.max_memory_bytes), "A script rolls back if it allocates more than this"),
+      define_setting<SizeCodec<>>("script-cache-size", kRuntime, FIELD(scripts.max_cache_bytes),
+          "Limit on the sources of cached scripts"),
+
       define_setting<DurationCodec>("heartbeat-interval-ms", kStartup,
           FIELD(replication.heartbeat_interval), "Time between the messages of an idle primary"),
       define_setting<DurationCodec>("election-timeout-ms", kStartup,

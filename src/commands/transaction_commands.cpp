@@ -39,7 +39,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {.name = "unwatch",
      .arity = 1,
      .handler = execute_unwatch,
-     .flags = {.is_fast = true},
+     .flags = {.is_fast = true, .forbids_script = true},
      .summary = "Forgets the watched keys."},
 });
 

@@ -32,16 +32,16 @@ void ReplyWriter::write_bulk_unsigned(uint64_t value) {
   write_bulk_string({digits.data(), std::to_chars(digits.begin(), digits.end(), value).ptr});
 }
 
-void ReplyWriter::write_verbatim_text(std::string_view text) {
+void ReplyWriter::write_verbatim_text(std::string_view text, std::string_view format) {
   if (!is_resp3()) {
     return write_bulk_string(text);
   }
   if (!admit_bytes(text.size())) {
     return;
   }
-  constexpr std::string_view kFormatPrefix = "txt:";
-  write_header('=', static_cast<int64_t>(kFormatPrefix.size() + text.size()));
-  output_.append(kFormatPrefix);
+  write_header('=', static_cast<int64_t>(format.size() + 1 + text.size()));
+  output_.append(format);
+  output_.push_back(':');
   output_.append(text);
   output_.append("\r\n");
 }

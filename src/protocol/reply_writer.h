@@ -56,7 +56,8 @@ class ReplyWriter {
   void write_optional_string(std::optional<std::string_view> bytes) {
     bytes ? write_bulk_string(*bytes) : write_null();
   }
-  void write_verbatim_text(std::string_view text);
+  // `format` has three characters.
+  void write_verbatim_text(std::string_view text, std::string_view format = "txt");
   void write_null() { is_resp3() ? output_.append("_\r\n") : output_.append("$-1\r\n"); }
   void write_null_array() { is_resp3() ? output_.append("_\r\n") : output_.append("*-1\r\n"); }
   void write_array_header(size_t element_count) {

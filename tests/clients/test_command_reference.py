@@ -14,11 +14,12 @@ GROUP_TITLES = {
     "sorted-set": "Sorted sets",
     "generic": "Keys and expiry",
     "transactions": "Transactions",
+    "scripting": "Scripts",
     "connection": "Connections",
     "server": "Server",
     "cluster": "Cluster, migration and import",
 }
-DOCUMENTED_FLAGS = {"write", "readonly", "denyoom", "admin", "no_auth", "no_multi"}
+DOCUMENTED_FLAGS = {"write", "readonly", "denyoom", "admin", "no_auth", "no_multi", "noscript"}
 
 
 def generate_tables(client):

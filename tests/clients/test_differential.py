@@ -1,7 +1,6 @@
 """Every data command answers as Valkey does. SLOTKV_DIFFERENTIAL_SEEDS sets the number of seeds."""
 
 import os
-import subprocess
 from itertools import islice
 
 import pytest
@@ -10,13 +9,13 @@ from clients.differential.comparison import ServerPair
 from clients.differential.generator import generate_commands
 from clients.differential.grammar import REDIS_GRAMMAR, VALKEY_GRAMMAR
 from clients.differential.typed_client import TypedClient
-from harness import Client, compute_slot, find_optional_program, wait_until
+from harness import Client, compute_slot, wait_until
 
 SEEDS = range(int(os.environ.get("SLOTKV_DIFFERENTIAL_SEEDS", "1")))
 COMMAND_COUNT = 20_000
 CONTENTS_CHECK_INTERVAL = 200
-# Data commands that neither Valkey 9.1 nor Redis can check.
-UNCOMPARED_COMMANDS = {"ASSERT", "CLUSTERSCAN"}
+# Data commands that neither Valkey 9.1 nor Redis can check, or that have their own comparison.
+UNCOMPARED_COMMANDS = {"ASSERT", "CLUSTERSCAN", "EVAL_RO", "EVALSHA_RO"}
 
 # These need a reference in cluster mode, which refuses the generator's multi-slot commands.
 CLUSTER_MODE_SCRIPT = f"""
@@ -45,26 +44,6 @@ CLUSTER_MODE_SCRIPT = f"""
 CLUSTER_MODE_COMMANDS = [
     text.split() for text in CLUSTER_MODE_SCRIPT.strip().replace("\n", ";").split(";")
 ]
-
-
-@pytest.fixture
-def start_reference(cleanup, reserve_ports, tmp_path):
-    """Starts "valkey" or "redis" with further flags and returns its address."""
-
-    def start(name, *flags):
-        program = find_optional_program(name, f"{name}-server")
-        [port] = reserve_ports(1)
-        arguments = ["--bind", "127.0.0.1", "--port", str(port), "--databases", "1", "--save", ""]
-        process = subprocess.Popen(
-            [program, *arguments, *flags], cwd=tmp_path, stdout=subprocess.DEVNULL
-        )
-        cleanup.enter_context(process)
-        cleanup.callback(process.kill)
-        address = f"127.0.0.1:{port}"
-        wait_until(lambda: Client(address), f"{name} accepts connections").close()
-        return address
-
-    return start
 
 
 @pytest.fixture

@@ -25,6 +25,7 @@ EXTENDED_TIMEOUTS = {
     "election-timeout-ms": 2000,
     "disk-stall-timeout-ms": 10000,
     "unavailable-timeout-ms": 3000,
+    "script-timeout-ms": 600,
 }
 
 

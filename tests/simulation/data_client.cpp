@@ -12,7 +12,8 @@ constexpr size_t kMaxPendingRequests = 12;
 
 bool is_expected_error(const Reply& reply) {
   constexpr std::array<std::string_view, 4> kCodes{"MOVED", "ASK", "CLUSTERDOWN", "UNKNOWN"};
-  return std::ranges::count(kCodes, client::get_error_code(reply.text)) > 0 ||
+  return reply.has_error_code("ASSERTFAILED") ||
+         std::ranges::count(kCodes, client::get_error_code(reply.text)) > 0 ||
          (reply.text.starts_with("EXECABORT Transaction rolled back") &&
           reply.text.find("ASSERTFAILED") != std::string::npos);
 }
@@ -123,6 +124,9 @@ void DataClient::start_import_probe() {
 
 Invocation DataClient::send_request(Machine& machine, bool is_readonly,
                                     std::vector<Command> commands, ResultHandler handler) {
+  if (random_.draw_boolean(0.2)) {
+    commands = convert_to_scripts(random_, std::move(commands));
+  }
   if (commands.size() > 1) {
     commands.insert(commands.begin(), Command{"MULTI"});
     commands.push_back({"EXEC"});

@@ -78,7 +78,45 @@ Command make_key_read(const KeyGroup& group, size_t key_index) {
   }
 }
 
+// ARGV holds each command after its argument count.
+constexpr std::string_view kCommandListScript = R"(
+local replies, index = {}, 1
+while index <= #ARGV do
+  local last = index + ARGV[index]
+  replies[#replies + 1] = redis.call(unpack(ARGV, index + 1, last))
+  index = last + 1
+end
+if #replies == 1 then return replies[1] end
+return replies)";
+
+// The script declares its first key, or none.
+Command make_script(Random& random, std::span<const Command> commands) {
+  Command script{"EVAL", std::string(kCommandListScript), "0"};
+  const Command& first = commands.front();
+  if (first.size() > 1 && first[0] != "KEYS" && random.draw_boolean(0.5)) {
+    script.back() = "1";
+    script.push_back(first[1]);
+  }
+  for (const Command& command : commands) {
+    script.push_back(std::to_string(command.size()));
+    script.insert(script.end(), command.begin(), command.end());
+  }
+  return script;
+}
+
 }  // namespace
+
+std::vector<Command> convert_to_scripts(Random& random, std::vector<Command> commands) {
+  if (random.draw_boolean(0.7)) {
+    return {make_script(random, commands)};
+  }
+  for (Command& command : commands) {
+    if (random.draw_boolean(0.5)) {
+      command = make_script(random, {&command, 1});
+    }
+  }
+  return commands;
+}
 
 std::vector<Command> generate_write(World& world, const KeyGroup& group, size_t operation_id) {
   Random& random = world.get_random();

@@ -9,7 +9,7 @@ namespace slotkv {
 namespace {
 
 bool is_read(const CommandSpec& command) {
-  return std::holds_alternative<ReadHandler>(command.handler);
+  return std::holds_alternative<ReadHandler>(command.handler) || command.flags.is_read_only_script;
 }
 
 std::vector<std::string_view> select_names(
@@ -28,6 +28,7 @@ std::vector<std::string_view> list_flags(const CommandSpec& command) {
                        {"readonly", is_read(command)},
                        {"denyoom", command.flags.grows_memory},
                        {"admin", command.flags.is_admin},
+                       {"noscript", !command.is_allowed_in_script()},
                        {"fast", command.flags.is_fast},
                        {"no_auth", command.flags.allows_unauthenticated},
                        {"no_multi", command.flags.forbids_transaction},
@@ -61,7 +62,8 @@ void write_key_search_step(std::string_view step_name, std::string_view type,
 void begin_key_specification(const CommandSpec& command, int first_index, ReplyWriter& reply) {
   reply.write_map_header(3);
   reply.write_bulk_string("flags");
-  write_name_set({command.is_write() ? "RW" : "RO"}, "", reply);
+  const bool may_write = command.is_write() || (command.is_script() && !is_read(command));
+  write_name_set({may_write ? "RW" : "RO"}, "", reply);
   write_key_search_step("begin_search", "index", {{"index", first_index}}, reply);
 }
 

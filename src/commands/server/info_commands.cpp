@@ -4,6 +4,7 @@
 #include <array>
 
 #include "commands/command_families.h"
+#include "commands/compatible_version.h"
 #include "commands/server/node_role.h"
 #include "commands/server_context.h"
 #include "storage/key_reader.h"
@@ -11,9 +12,6 @@
 
 namespace slotkv {
 namespace {
-
-// The version that Valkey 9 reports, from which clients infer the command syntax.
-constexpr std::string_view kCompatibleRedisVersion = "7.2.4";
 
 class InfoText {
  public:
@@ -66,9 +64,15 @@ void add_clients_section(const NodeServices& node, InfoText& info) {
 void add_memory_section(const NodeServices& node, InfoText& info) {
   const MemoryUsage usage = node.keyspace.get_memory_usage();
   const size_t client_bytes = node.control.get_client_totals().buffer_bytes;
-  info.add_size("used_memory", usage.get_total_bytes() + client_bytes);
+  const ScriptCache& script_cache = node.scripts.get_cache();
+  const size_t lua_bytes = node.scripts.get_interpreter_bytes();
+  info.add_size("used_memory", usage.get_total_bytes() + client_bytes + lua_bytes +
+                                   script_cache.get_memory_bytes());
   info.add_size("used_memory_rss", node.control.read_process_usage().resident_bytes);
   info.add_number("used_memory_dataset", usage.served_bytes);
+  info.add_number("used_memory_lua", lua_bytes);
+  info.add_number("used_memory_scripts", script_cache.get_memory_bytes());
+  info.add_number("number_of_cached_scripts", script_cache.count_scripts());
   info.add_size("maxmemory", node.settings.memory.max_memory_bytes);
   info.add_text("maxmemory_policy", "noeviction");
   info.add_number("maxmemory_dataset", node.settings.memory.get_serving_bytes());

@@ -6,7 +6,6 @@
 
 #include "bench/key_name.h"
 #include "bench/value_codec.h"
-#include "bench/workload/checkout_script.h"
 
 namespace slotkv::bench {
 namespace {
@@ -60,10 +59,6 @@ TEST(ValueCodecTest, CoversTheSizeRangeAndRejectsAnotherKeysValue) {
   }
   EXPECT_EQ(*sizes.begin(), 16);
   EXPECT_EQ(*sizes.rbegin(), 256);
-}
-
-TEST(CheckoutScriptTest, DigestIsSha1) {
-  EXPECT_EQ(compute_script_digest("abc"), "a9993e364706816aba3e25717850c26c9cd0d89d");
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "bench/workload/checkout_model.h"
 
 #include "bench/workload/checkout_script.h"
+#include "util/sha1.h"
 
 namespace slotkv::bench {
 namespace {
@@ -28,7 +29,7 @@ CheckoutModel::CheckoutModel(WorkloadContext& context, HoldModel& holds, OrderMo
       orders_(orders),
       counters_(counters),
       sampler_(sampler),
-      script_digest_(compute_script_digest(kCheckoutScript)) {}
+      script_digest_(compute_sha1(kCheckoutScript)) {}
 
 uint32_t CheckoutModel::get_sales_counter(HoldIndex hold) const {
   return CounterModel::get_sales_counter(holds_.get_section(hold));

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <string>
 #include <string_view>
 
 namespace slotkv::bench {
@@ -35,8 +34,5 @@ elseif sample then
 end
 return replies
 )";
-
-// Returns the SHA-1 digest by which EVALSHA names `script`.
-std::string compute_script_digest(std::string_view script);
 
 }  // namespace slotkv::bench

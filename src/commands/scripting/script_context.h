@@ -1,0 +1,30 @@
+#pragma once
+
+#include "commands/server_context.h"
+#include "util/random.h"
+
+namespace slotkv {
+
+// What a script needs from the executor. A function that returns false has recorded a refusal or a
+// wait for the whole request. The script must then end at once, and its reply is discarded.
+class ScriptHost {
+ public:
+  virtual ~ScriptHost() = default;
+
+  // Admits a script that declares in its shebang that it writes.
+  [[nodiscard]] virtual bool admit_writes(bool grows_memory) = 0;
+  // Admits and runs one command. If the command fails, its own changes are rolled back.
+  [[nodiscard]] virtual bool run_command(const Request& request, ReplyWriter& reply) = 0;
+};
+
+struct ScriptContext {
+  Arguments arguments;
+  NodeServices& node;
+  ScriptHost& host;
+  Random& random;
+  // The batch duration at which the request's first script began. All scripts of a transaction
+  // share one timeout.
+  Duration start_time;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <span>
+
+#include "commands/server_context.h"
+
+struct lua_State;
+struct lua_Debug;
+
+namespace slotkv {
+
+enum class AbortReason : uint8_t { kNone, kTimeout, kMemory, kHost };
+
+// Enforces the time and memory limits of the scripts of one Lua state.
+//
+// An abort travels as a Lua memory error, for which Lua calls no xpcall handler. Every function
+// that catches errors calls raise_if_aborted afterwards, so a script cannot suppress an abort.
+//
+// Work is measured in bytes processed, and the clock is read after each kWorkPerClockRead of them.
+// One instruction, with the C function that it may call, counts as one pass over the largest
+// object of the script. A C function that can do more without allocating must call charge_work.
+class ScriptLimiter {
+ public:
+  // The state's allocator and hook refer to this object.
+  lua_State* create_state();
+  static ScriptLimiter& get_instance(lua_State* lua);
+
+  // `deadline` is a batch duration. `code_bytes` bounds the size of the script's constants.
+  void begin_script(NodeControl& control, Duration deadline, size_t max_added_bytes,
+                    size_t code_bytes);
+  AbortReason end_script();
+
+  size_t get_heap_bytes() const { return heap_bytes_; }
+  size_t get_available_bytes() const {
+    return max_heap_bytes_ - std::min(max_heap_bytes_, heap_bytes_);
+  }
+
+  // Each of these raises an error in `lua` if the script is or becomes aborted.
+  void raise_if_aborted(lua_State* lua) {
+    if (abort_reason_ != AbortReason::kNone) [[unlikely]] {
+      abort_script(lua, abort_reason_);
+    }
+  }
+  void check_deadline(lua_State* lua);
+  void charge_work(lua_State* lua, size_t byte_count) {
+    work_bytes_ += byte_count;
+    if (work_bytes_ >= kWorkPerClockRead) [[unlikely]] {
+      check_deadline(lua);
+    }
+  }
+  void charge_instruction(lua_State* lua) { charge_work(lua, largest_object_bytes_); }
+  [[noreturn]] void abort_script(lua_State* lua, AbortReason reason);
+
+  // Call whenever control passes to another coroutine.
+  void set_running_thread(lua_State* thread);
+
+  // For a C parser that would leak if an allocation failed. While `input` is not empty, an abort
+  // overwrites it with zeros instead, so that the parser fails through its own error path.
+  void set_parser_input(std::span<char> input) { parser_input_ = input; }
+
+ private:
+  static constexpr size_t kWorkPerClockRead = 8 * kMiB;
+  static constexpr size_t kMinObjectBytes = 8 * kKiB;
+
+  static void* reallocate_block(void* instance, void* block, size_t old_size, size_t new_size);
+  static void handle_count_hook(lua_State* lua, lua_Debug* event);
+  bool admit_growth(size_t old_size, size_t new_size);
+  void poll_clock();
+
+  NodeControl* control_ = nullptr;  // Null between scripts.
+  lua_State* main_thread_ = nullptr;
+  lua_State* running_thread_ = nullptr;
+  Duration deadline_{};
+  size_t heap_bytes_ = 0;
+  size_t max_heap_bytes_ = 0;
+  size_t work_bytes_ = 0;                          // Since the last clock reading.
+  size_t largest_object_bytes_ = kMinObjectBytes;  // Rounded up to a power of two.
+  std::span<char> parser_input_;
+  AbortReason abort_reason_ = AbortReason::kNone;
+};
+
+}  // namespace slotkv
