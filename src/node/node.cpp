@@ -175,6 +175,7 @@ void Node::run_batch() {
   parts.transfers.run_jobs();
   seal_batch();
 
+  hand_over_if_stopping();
   parts.log.flush_output();
   parts.gossip.flush_output(parts.log.get_node_id(), now);
 }
@@ -269,15 +270,20 @@ MonotonicTime Node::get_next_wakeup() const {
 }
 
 void Node::begin_shutdown() {
-  shutdown_deadline_ = parts_->services.now.monotonic;
-  if (parts_->log.get_serving_role() != ServingRole::kPrimary) {
+  const bool is_primary = parts_->log.get_serving_role() == ServingRole::kPrimary;
+  shutdown_deadline_ =
+      parts_->services.now.monotonic + (is_primary ? kShutdownTimeout : Duration{});
+}
+
+// Runs in every batch, because a handover can fail and a stopping node can win a later election.
+void Node::hand_over_if_stopping() {
+  if (!shutdown_deadline_ || !parts_->is_primary()) {
     return;
   }
   if (const Status status = parts_->log.transfer_leadership({}); !status) {
     log_warning("stopping without a successor: {}", status.get_error().message);
-    return;
+    shutdown_deadline_ = parts_->services.now.monotonic;
   }
-  *shutdown_deadline_ += kShutdownTimeout;
 }
 
 bool Node::is_shutdown_complete() const {

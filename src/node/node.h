@@ -73,6 +73,7 @@ class Node {
   void begin_batch();
   void reclaim_expired_keys();
   void seal_batch();
+  void hand_over_if_stopping();
 
   std::unique_ptr<Components> parts_;
   MonotonicTime next_reclaim_time_;

@@ -74,6 +74,14 @@ TEST_F(ReplyReleaseTest, PrimaryDoesNotWaitForReplicasThatStopToo) {
   EXPECT_TRUE(world.run_until([&] { return !primary.is_running(); }, 300ms));
 }
 
+TEST_F(ReplyReleaseTest, StoppingPrimaryTriesAnotherSuccessor) {
+  world.run_for(200ms);
+  replica.lose_power();
+  primary.stop_process();
+  EXPECT_TRUE(world.run_until(
+      [&] { return other_replica.has_role(ServingRole::kPrimary) || !primary.is_running(); }, 1s));
+}
+
 class ReplicaBarrierTest : public ShardTest {
  protected:
   void SetUp() override {
