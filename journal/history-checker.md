@@ -67,6 +67,7 @@ the event loop for a counterexample.
 | `KEYS` with a 30 KB pattern on one 60 KB key took 1.5 s and caused an election | Probing |
 | One `SETRANGE` stored 60 MB with `maxmemory` at 16 MB | Probing |
 | A 100 MB value, or a request above `max-input-memory`, got a reset instead of an error | Probing |
+| Not fixed: `KEYS *` on a shard with millions of keys blocks the event loop beyond the election timeout. The primary is deposed and answers `MOVED` | The recount after full-size F1 |
 
 ## Faults in the tests
 
