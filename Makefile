@@ -50,7 +50,8 @@ bench: build ## Compare with Valkey and Redis (needs micromamba)
 	scripts/create_environments.sh valkey redis
 	python3 -m benchmarks.compare $(BENCH_FLAGS)
 
-lint: packages-build packages-lint build/release/build.ninja ## Check format, lint rules and types
+lint: packages-build packages-lint ## Check format, lint rules and types
+	cmake --preset release
 	scripts/create_environments.sh lint
 	JOBS=$(JOBS) scripts/lint.sh
 
