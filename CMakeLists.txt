@@ -10,7 +10,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 # Each layer depends only on the layers before it.
-foreach(layer util socket protocol storage wal replication topology transfer commands node net server)
+foreach(layer util socket protocol storage rdb wal replication topology transfer commands node net server)
   add_subdirectory(src/${layer})
 endforeach()
 

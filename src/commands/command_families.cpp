@@ -23,6 +23,7 @@ std::vector<CommandSpec> collect_family_commands() {
       {"generic", get_key_commands()},
       {"generic", get_expiry_commands()},
       {"generic", get_keyspace_commands()},
+      {"generic", get_serialization_commands()},
       {"transactions", get_assertion_commands()},
 
       // server/
@@ -32,6 +33,7 @@ std::vector<CommandSpec> collect_family_commands() {
       {"server", get_config_commands()},
       {"server", get_info_commands()},
       {"server", get_replication_commands()},
+      {"server", get_backup_commands()},
 
       // cluster/
       {"cluster", get_cluster_admin_commands()},

@@ -28,6 +28,7 @@ std::span<const CommandSpec> get_sorted_set_algebra_commands();
 std::span<const CommandSpec> get_key_commands();
 std::span<const CommandSpec> get_expiry_commands();
 std::span<const CommandSpec> get_keyspace_commands();
+std::span<const CommandSpec> get_serialization_commands();
 std::span<const CommandSpec> get_assertion_commands();
 
 // server/
@@ -37,6 +38,7 @@ std::span<const CommandSpec> get_introspection_commands();
 std::span<const CommandSpec> get_config_commands();
 std::span<const CommandSpec> get_info_commands();
 std::span<const CommandSpec> get_replication_commands();
+std::span<const CommandSpec> get_backup_commands();
 
 // cluster/
 std::span<const CommandSpec> get_cluster_admin_commands();

@@ -67,6 +67,7 @@ struct NodeServices {
   ClockReading now;
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
   ScriptEngine scripts;
+  std::weak_ptr<BackupStream> backup;  // Owned by the session that reads it.
 };
 
 struct ServerContext {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "commands/command_spec.h"
@@ -10,6 +11,8 @@
 #include "wal/log_entry.h"
 
 namespace slotkv {
+
+class BackupStream;
 
 // The protocol state of one client connection. It has no current slot and no import mode.
 struct Session {
@@ -23,6 +26,7 @@ struct Session {
   MonotonicTime last_request_time;
   TransactionQueue transaction;
   LogIndex awaited_index;  // The entry that a pending WAIT needs the replicas to hold.
+  std::shared_ptr<BackupStream> backup;
 
   std::string remote_address;
   std::string name;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "commands/backup_stream.h"
 #include "node/keyspace_state_machine.h"
 #include "node/request_scheduler.h"
 #include "node/topology_publisher.h"
@@ -211,6 +212,10 @@ void Node::begin_batch() {
   Components& parts = *parts_;
   const ReplicatedLog& log = parts.log;
   const bool is_primary = log.get_serving_role() == ServingRole::kPrimary;
+  if (const std::shared_ptr<BackupStream> backup = parts.services.backup.lock();
+      backup && is_primary) {
+    backup->prepare_chunk(parts.keyspace, log.get_state_time());
+  }
   parts.clients.release_former_sources(parts.transfers);
   parts.transfers.begin_batch({.now = parts.services.now.monotonic,
                                .shard_time = log.get_shard_time(),

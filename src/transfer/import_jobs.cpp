@@ -57,7 +57,8 @@ ImportSummary summarize_ended_job(const EndedImport& job) {
           .state = job.is_committed ? "committed" : "aborted",
           .command_count = job.command_count,
           .keys = job.published,
-          .reason = job.reason};
+          .reason = job.reason,
+          .slots = job.slots};
 }
 
 }  // namespace
@@ -269,7 +270,8 @@ ImportSummary ImportJobs::summarize_job(const ImportJob& job) const {
           .state = job.is_committing ? "committing" : "open",
           .command_count = job.command_count + unrecorded_count,
           .keys = context_.keyspace.get_staging_counters(get_staging_id(job.number)),
-          .source_count = connections_.count_sources(job.number)};
+          .source_count = connections_.count_sources(job.number),
+          .slots = job.slots};
 }
 
 Error ImportJobs::describe_closed_import(std::string_view id) const {

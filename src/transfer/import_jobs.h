@@ -31,6 +31,7 @@ struct ImportSummary {
   KeyCounters keys;  // Staged, or published by the commit.
   uint64_t source_count = 0;
   std::string reason;
+  SlotSet slots;
 };
 
 // Runs import jobs. Only a primary calls the non-const functions. An operation that fails has

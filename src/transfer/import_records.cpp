@@ -22,6 +22,7 @@ void delete_source_records(Keyspace& keyspace, JobNumber number) {
 
 void end_import(TransferContext& context, const ImportJob& job, EndedImport result) {
   result.id = job.id;
+  result.slots = job.slots;
   result.command_count = job.command_count;
   context.jobs.add_to_history(std::move(result));
   context.keyspace.drop_staging(get_staging_id(job.number));

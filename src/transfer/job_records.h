@@ -126,6 +126,7 @@ struct EndedImport {
   uint64_t command_count = 0;
   KeyCounters published;
   std::string reason;
+  SlotSet slots;
 };
 
 }  // namespace slotkv

@@ -31,6 +31,16 @@ void SlotSet::insert_set(const SlotSet& other) {
   }
 }
 
+void SlotSet::erase_set(const SlotSet& other) {
+  SlotSet difference;
+  for (const Slot slot : list_slots()) {
+    if (!other.contains(slot)) {
+      difference.insert_slot(slot);
+    }
+  }
+  *this = std::move(difference);
+}
+
 bool SlotSet::is_valid() const {
   return std::ranges::adjacent_find(ranges, [](SlotRange lower, SlotRange upper) {
            return !has_gap_between(lower, upper);

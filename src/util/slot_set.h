@@ -19,12 +19,15 @@ struct SlotRange {
   friend auto operator<=>(SlotRange, SlotRange) = default;
 };
 
+inline constexpr SlotRange kAllSlots{Slot{0}, make_slot(kSlotCount - 1)};
+
 struct SlotSet {
   std::vector<SlotRange> ranges;  // Ascending. Neither overlapping nor adjacent.
 
   void insert_range(SlotRange range);
   void insert_slot(Slot slot) { insert_range({slot, slot}); }
   void insert_set(const SlotSet& other);
+  void erase_set(const SlotSet& other);
 
   bool is_valid() const;
   bool is_empty() const { return ranges.empty(); }

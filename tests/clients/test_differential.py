@@ -86,8 +86,8 @@ def compare_random_commands(pair, grammar, seed, command_count):
 @pytest.mark.sanitize
 @pytest.mark.parametrize("protocol", [2, 3])
 @pytest.mark.parametrize("seed", SEEDS)
-def test_random_commands_match_valkey(shard, start_reference, connect_pair, seed, protocol):
-    valkey_address = start_reference("valkey")
+def test_random_commands_match_valkey(shard, start_oracle, connect_pair, seed, protocol):
+    valkey_address = start_oracle("valkey")
     pair = connect_pair(shard.wait_for_primary(), valkey_address, protocol)
 
     compare_random_commands(pair, VALKEY_GRAMMAR, 2 * seed + protocol, COMMAND_COUNT)
@@ -100,17 +100,15 @@ def test_random_commands_match_valkey(shard, start_reference, connect_pair, seed
 
 
 @pytest.mark.parametrize("protocol", [2, 3])
-def test_value_conditions_match_redis(shard, start_reference, connect_pair, protocol):
-    pair = connect_pair(shard.wait_for_primary(), start_reference("redis"), protocol)
+def test_value_conditions_match_redis(shard, start_oracle, connect_pair, protocol):
+    pair = connect_pair(shard.wait_for_primary(), start_oracle("redis"), protocol)
 
     compare_random_commands(pair, REDIS_GRAMMAR, protocol, 3000)
 
 
 @pytest.mark.parametrize("protocol", [2, 3])
-def test_server_commands_match_valkey_in_cluster_mode(
-    shard, start_reference, connect_pair, protocol
-):
-    valkey_address = start_reference("valkey", "--cluster-enabled", "yes")
+def test_server_commands_match_valkey_in_cluster_mode(shard, start_oracle, connect_pair, protocol):
+    valkey_address = start_oracle("valkey", "--cluster-enabled", "yes")
     with Client(valkey_address) as valkey:
         valkey.execute("CLUSTER", "ADDSLOTSRANGE", 0, 16383)
         wait_until(lambda: "cluster_state:ok" in valkey.execute("CLUSTER", "INFO"), "Valkey serves")
@@ -120,11 +118,11 @@ def test_server_commands_match_valkey_in_cluster_mode(
         pair.compare_command(command)
 
 
-def test_arity_and_key_positions_match_valkey(shard, start_reference):
+def test_arity_and_key_positions_match_valkey(shard, start_oracle):
     def summarize_row(row):
         return row[1], row[3:6], set(row[2]) & {"write", "readonly", "denyoom", "movablekeys"}
 
-    with shard.nodes[0].connect() as slotkv, Client(start_reference("valkey")) as valkey:
+    with shard.nodes[0].connect() as slotkv, Client(start_oracle("valkey")) as valkey:
         actual, expected = fetch_command_rows(slotkv), fetch_command_rows(valkey)
 
     for name in VALKEY_GRAMMAR.keys() - {"RANDOMKEY"}:
@@ -144,8 +142,8 @@ def test_every_data_command_is_compared(shard):
     assert data_names - {*VALKEY_GRAMMAR, *REDIS_GRAMMAR, *scripted_names} == UNCOMPARED_COMMANDS
 
 
-def test_comparison_detects_differences(shard, start_reference, connect_pair):
-    pair = connect_pair(shard.wait_for_primary(), start_reference("valkey"))
+def test_comparison_detects_differences(shard, start_oracle, connect_pair):
+    pair = connect_pair(shard.wait_for_primary(), start_oracle("valkey"))
     for client, value in ((pair.slotkv, 1000), (pair.reference, 2000)):
         client.execute("SET", "string", value, "EX", value)
         client.execute("HSET", "hash", "field", value)

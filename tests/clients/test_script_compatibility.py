@@ -117,8 +117,8 @@ PATTERN_TOKENS = [
 
 
 @pytest.fixture(params=[2, 3], ids=["resp2", "resp3"])
-def assert_same_replies(request, shard, start_reference, cleanup):
-    addresses = shard.wait_for_primary().address, start_reference("valkey")
+def assert_same_replies(request, shard, start_oracle, cleanup):
+    addresses = shard.wait_for_primary().address, start_oracle("valkey")
     clients = [cleanup.enter_context(TypedClient(address)) for address in addresses]
     for client in clients:
         client.execute("HELLO", request.param)

@@ -3,8 +3,10 @@
 namespace slotkv::fuzz {
 
 std::vector<FuzzTarget> list_fuzz_targets() {
-  return {get_request_target(),         get_peer_stream_target(), get_peer_message_target(),
-          get_cluster_message_target(), get_effects_target(),     get_data_file_target()};
+  return {get_request_target(),      get_peer_stream_target(),
+          get_peer_message_target(), get_cluster_message_target(),
+          get_effects_target(),      get_data_file_target(),
+          get_rdb_target()};
 }
 
 }  // namespace slotkv::fuzz

@@ -24,5 +24,6 @@ FuzzTarget get_peer_message_target();
 FuzzTarget get_cluster_message_target();
 FuzzTarget get_effects_target();
 FuzzTarget get_data_file_target();
+FuzzTarget get_rdb_target();
 
 }  // namespace slotkv::fuzz

@@ -8,8 +8,11 @@ from typing import Any
 import pytest
 
 from harness.cluster import Cluster, Shard
+from harness.imports import ImportRun
 from harness.onsale import OnsaleRun
 from harness.ports import reserve_port_range
+from harness.reference_servers import ReferenceServer
+from harness.waiting import wait_until
 
 CLUSTERS_KEY = pytest.StashKey[list[Cluster]]()
 
@@ -86,6 +89,36 @@ def start_onsale(
     def start(cluster: Cluster, *flags: object) -> OnsaleRun:
         run = OnsaleRun(cluster.get_seed(), tmp_path_factory.mktemp("onsale"), *flags)
         cleanup.callback(run.close)
+        return run
+
+    return start
+
+
+@pytest.fixture
+def start_reference(
+    cleanup: ExitStack, tmp_path_factory: pytest.TempPathFactory
+) -> Callable[..., ReferenceServer]:
+    """Starts one of REFERENCE_NAMES, with further flags."""
+
+    def start(name: str, *flags: object) -> ReferenceServer:
+        [port] = cleanup.enter_context(reserve_port_range(1))
+        server = ReferenceServer(name, port, tmp_path_factory.mktemp("reference"), flags)
+        cleanup.callback(server.kill)
+        wait_until(lambda: server.execute("DBSIZE") >= 0, f"{name} has loaded its data")
+        return server
+
+    return start
+
+
+@pytest.fixture
+def start_import(
+    cleanup: ExitStack, tmp_path_factory: pytest.TempPathFactory
+) -> Callable[..., ImportRun]:
+    """Starts `slotkv import` into a cluster from a source, with further flags."""
+
+    def start(cluster: Cluster, source: object, *flags: object) -> ImportRun:
+        run = ImportRun(tmp_path_factory.mktemp("import") / "output", cluster, source, *flags)
+        cleanup.callback(run.kill)
         return run
 
     return start

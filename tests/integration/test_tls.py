@@ -2,32 +2,12 @@
 
 import socket
 import ssl
-from pathlib import Path
 
 import pytest
 import redis
 
 from harness import run_program, wait_until
-
-
-def create_certificate(directory, name):
-    """Returns the settings for a self-signed certificate, which is its own authority."""
-    certificate_path, key_path = directory / f"{name}.crt", directory / f"{name}.key"
-    request = f"req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN={name}"
-    output = [
-        "-addext",
-        "subjectAltName=IP:127.0.0.1",
-        "-out",
-        certificate_path,
-        "-keyout",
-        key_path,
-    ]
-    run_program(Path("/usr/bin/openssl"), *request.split(), *output)
-    return {
-        "tls-cert-file": certificate_path,
-        "tls-key-file": key_path,
-        "tls-ca-cert-file": certificate_path,
-    }
+from harness.certificates import create_certificate
 
 
 def format_flags(settings):

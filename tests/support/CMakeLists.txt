@@ -1,1 +1,1 @@
-slotkv_add_library(support slotkv_wal)
+slotkv_add_library(support slotkv_rdb slotkv_wal)

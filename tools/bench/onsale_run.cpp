@@ -9,9 +9,9 @@
 #include <thread>
 
 #include "bench/cpu_monitor.h"
-#include "bench/stop_signal.h"
 #include "bench/transfers/transfer_driver.h"
 #include "bench/worker.h"
+#include "client/stop_signal.h"
 
 namespace slotkv::bench {
 namespace {
@@ -166,7 +166,7 @@ class OnsaleRun {
   }
 
   void run_load() {
-    install_stop_signal_handler();
+    client::install_stop_signal_handler();
     print_progress("Starting the on-sale");
     std::future<Statistics> server_cpu = std::async(std::launch::async, [this] {
       return config_.workload.process_index == 0
@@ -195,7 +195,7 @@ class OnsaleRun {
   void sleep_until_or_stop(MonotonicTime time) {
     while (!schedule_.has_ended() && read_monotonic_clock() < time) {
       const MonotonicTime now = read_monotonic_clock();
-      if (has_received_stop_signal()) {
+      if (client::has_received_stop_signal()) {
         schedule_.end = std::min(schedule_.end.load(), now + kProgressDelay);
         report_.run.duration_seconds =
             std::max(to_seconds(schedule_.end.load() - schedule_.measurement_start), 0.0);

@@ -14,4 +14,10 @@ void print_line(fmt::format_string<Arguments...> pattern, Arguments&&... argumen
   std::fflush(stdout);
 }
 
+template <typename... Arguments>
+void print_warning(fmt::format_string<Arguments...> pattern, Arguments&&... arguments) {
+  const std::string message = format_text(pattern, std::forward<Arguments>(arguments)...);
+  std::fprintf(stderr, "slotkv: warning: %s\n", message.c_str());
+}
+
 }  // namespace slotkv::cli

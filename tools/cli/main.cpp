@@ -75,6 +75,8 @@ class CommandLine {
     CLI::App& shard = add_command_group(app_, "shard", "Repair a shard that has lost its quorum");
     define_recover(shard);
     define_recreate(shard);
+    define_import();
+    define_backup();
     app_.footer(
         "Example: slotkv local start --dir /tmp/slotkv && slotkv cluster status --seed "
         "127.0.0.1:7000");
@@ -118,13 +120,14 @@ class CommandLine {
   }
 
   CLI::App& add_seeded_command(CLI::App& parent, const std::string& name, const std::string& help,
-                               Duration default_timeout, const Operation& operation) {
+                               Duration default_timeout, const Operation& operation,
+                               const std::string& seed_flag = "--seed") {
     CLI::App& command = add_node_command(parent, name, help, default_timeout,
                                          [=, this](ClusterClient& cluster) -> Status {
                                            SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(endpoint_));
                                            return operation(cluster);
                                          });
-    add_endpoint_option(command, "--seed", endpoint_, "Any node of the cluster");
+    add_endpoint_option(command, seed_flag, endpoint_, "Any node of the cluster");
     return command;
   }
 
@@ -292,6 +295,66 @@ class CommandLine {
     add_reserve_option(command);
   }
 
+  void define_import() {
+    CLI::App& command = add_seeded_command(
+        app_, "import", "Copy keys from Redis or Valkey, from RDB files or from a backup", 120s,
+        [this](auto& cluster) { return run_import(cluster, import_); }, "--to");
+    command
+        .add_option("--from", import_.sources,
+                    "redis[s]://[[USER]:PASSWORD@]HOST:PORT of any source node, or RDB files, or a "
+                    "backup directory")
+        ->type_name("SOURCE")
+        ->required();
+    add_parsed_option(command, "--slots", import_.slots, parse_slot_set,
+                      "Import only these slots, such as 0-299")
+        ->type_name("SLOTS");
+    command
+        .add_option("--to-shard", import_.target_shard_selector,
+                    "Also move the slots to this shard")
+        ->type_name("ID|HOST:PORT");
+    command.add_flag("--replace", import_.replaces_keys, "Overwrite keys that the target has");
+    command.add_flag("--skip-unsupported", import_.skips_unsupported,
+                     "List and omit data that slotkv cannot store, instead of stopping");
+    command.add_flag("--restart", import_.repeats_finished_slots,
+                     "Also import the slots that an earlier run has finished");
+    command
+        .add_option("--spool-dir", import_.spool_directory,
+                    "Holds a temporary, uncompressed copy of the source")
+        ->type_name("DIRECTORY")
+        ->capture_default_str();
+    CLI::Option* follow =
+        command.add_flag("--follow", import_.follows_source,
+                         "Also copy live writes, then pause the source and cut over");
+    command
+        .add_option("--cutover-file", import_.cutover_file, "Keep following until this file exists")
+        ->type_name("FILE")
+        ->needs(follow);
+    command
+        .add_option("--pause-seconds", import_.pause_seconds,
+                    "How long the source stays paused after the cut-over")
+        ->check(CLI::Range(int64_t{1}, kMaxSeconds).description(""))
+        ->capture_default_str()
+        ->needs(follow);
+    command.add_flag("--scan", import_.uses_scan, "Use SCAN and DUMP, which is not a snapshot")
+        ->excludes(follow);
+    client::add_credential_flags(command, import_.source_credentials, "--from-",
+                                 "Authentication and TLS of the source");
+  }
+
+  void define_backup() {
+    CLI::App& command =
+        add_seeded_command(app_, "backup", "Write an RDB snapshot of each shard", 120s,
+                           [this](auto& cluster) { return run_backup(cluster, backup_); });
+    command.add_option("--dir", backup_.output_directory, "The output directory")
+        ->type_name("DIRECTORY")
+        ->required();
+    command
+        .add_option("--parallel", backup_.parallel_shard_count,
+                    "Number of shards that are copied, and held in memory, at once")
+        ->check(CLI::Range(1, 256))
+        ->capture_default_str();
+  }
+
   CLI::App app_{"Operates slotkv clusters. An interrupted command finishes when it is run again.",
                 "slotkv"};
   Status status_;
@@ -304,6 +367,8 @@ class CommandLine {
   std::string selector_;
   std::string directory_;
   LocalStartOptions local_;
+  ImportOptions import_;
+  BackupOptions backup_;
   ReplaceNodeOptions replacement_;
   SlotSet reserved_slots_;
   bool is_json_ = false;

@@ -47,9 +47,22 @@ Result<Connection> Connection::open(const Endpoint& endpoint, const ConnectionOp
     return connection.close_with_error(status.get_error());
   }
   if (!options.credentials.password.empty()) {
-    SLOTKV_RETURN_IF_ERROR(connection.run_checked_command({"AUTH", options.credentials.password}));
+    SLOTKV_RETURN_IF_ERROR(connection.authenticate_user(options.credentials));
   }
   return connection;
+}
+
+Status Connection::authenticate_user(const Credentials& credentials) {
+  SLOTKV_ASSIGN_OR_RETURN(const Reply reply, run_command(credentials.username.empty()
+                                                             ? Command{"AUTH", credentials.password}
+                                                             : Command{"AUTH", credentials.username,
+                                                                       credentials.password}));
+  if (!reply.is_error()) {
+    return {};
+  }
+  // A server that does not know AUTH quotes its arguments.
+  return close_with_error(
+      {sanitize_text(reply.text.substr(0, reply.text.find_first_of("'`")), kKiB)});
 }
 
 Status Connection::connect_socket(Duration timeout, const TlsContext& tls) {
@@ -111,6 +124,17 @@ Result<Reply> Connection::read_reply() {
       return close_with_error(status.get_error());
     }
   }
+}
+
+Status Connection::exchange_bytes(Duration timeout) {
+  if (!is_open()) {
+    return close_with_error({"the connection is closed"});
+  }
+  Status status = output_.empty() ? Status{} : send_available(stream_, output_);
+  if (status && wait_for_events(stream_.get_socket(), POLLIN, timeout)) {
+    status = receive_available(stream_, input_, 256 * kKiB);
+  }
+  return status ? status : close_with_error(status.get_error());
 }
 
 Status Connection::transfer_bytes() {

@@ -48,15 +48,23 @@ class Connection {
   // Buffers a command. read_reply sends buffered commands while it waits for the oldest reply, so
   // a pipeline of any size cannot deadlock.
   void queue_command(const Command& command) { append_command(output_, command); }
+  void queue_encoded_commands(std::string_view requests) { output_.append(requests); }
   Result<Reply> read_reply();
+
+  // Sends what the socket accepts, then waits at most `timeout` for bytes to append to get_input.
+  // With these two a caller can read a protocol other than RESP replies.
+  Status exchange_bytes(Duration timeout);
+  ByteBuffer& get_input() { return input_; }
+  // Returns `cause` with the endpoint.
+  Error close_with_error(const Error& cause);
 
  private:
   Connection(Endpoint endpoint, Duration reply_timeout)
       : endpoint_(std::move(endpoint)), reply_timeout_(reply_timeout) {}
 
   Status connect_socket(Duration timeout, const TlsContext& tls);
+  Status authenticate_user(const Credentials& credentials);
   Status transfer_bytes();
-  Error close_with_error(const Error& cause);
 
   Endpoint endpoint_;
   Duration reply_timeout_;

@@ -9,6 +9,7 @@ namespace slotkv::client {
 struct Credentials {
   std::string password;  // Sent with AUTH unless it is empty.
   TlsContext tls;
+  std::string username;  // Empty for the default user.
 };
 
 // What a user gives on the command line.

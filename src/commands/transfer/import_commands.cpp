@@ -25,7 +25,7 @@ Status execute_staged_write(const Request& request, KeyWriter& writer, UnixTime 
 }
 
 void write_summary(const ImportSummary& summary, ReplyWriter& reply) {
-  reply.write_map_header(7);
+  reply.write_map_header(8);
   write_field(reply, "id", summary.id);
   write_field(reply, "state", summary.state);
   write_field(reply, "command_count", summary.command_count);
@@ -33,6 +33,7 @@ void write_summary(const ImportSummary& summary, ReplyWriter& reply) {
   write_field(reply, "bytes", summary.keys.memory_bytes);
   write_field(reply, "source_count", summary.source_count);
   write_field(reply, "reason", summary.reason);
+  write_field(reply, "slots", format_slot_set(summary.slots));
 }
 
 // IMPORT BEGIN id SLOTSRANGE first last [first last ...] [REPLACE]

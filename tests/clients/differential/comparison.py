@@ -138,7 +138,7 @@ class ServerPair:
             return scan_to_end(self.slotkv, command) == scan_to_end(self.reference, command)
         if name == "DBSIZE":  # Valkey also counts the expired keys that it has not reclaimed.
             return int(actual.text) == len(self.reference.execute("KEYS", "*").elements)
-        return name == "MEMORY" or actual == expected
+        return name in ("MEMORY", "DUMP") or actual == expected
 
     def _has_unspecified_result(self, command: list[str]) -> bool:
         """In Valkey, the results of these ranges depend on the encoding of the sorted set."""

@@ -49,6 +49,19 @@ KEYWORDS = [
 ]
 PATTERNS = ["*", "?", "*1", "[a-c]*", "[^s]*", "s*t*", "\\a", "*[0-4]?", "[", ""]
 DIGESTS = ["e6c632b61e964e1f", "575A0B1C44D8843F", "0000000000000000"]  # The first two: "a", "b".
+# From Valkey: a string, a hash, a list, a set and a sorted set.
+DUMP_PAYLOADS = [
+    "00c1d2045000cfadc130dad03b19",
+    "10121200000004008161020101816202816302ff500053551a809893b41a",
+    "12010210100000000300816102816202c12c02ff500040b556dfccb02c4c",
+    "0b0e020000000300000001000200030050006a289573f33c2aef",
+    "1114140000000400816102010181620283322e3504ff50001b66a7356816be23",
+]
+
+
+def draw_payload(random: Random) -> str:
+    payload = bytes.fromhex(random.choice(DUMP_PAYLOADS))
+    return payload[random.random() < 0.1 :].decode(errors="surrogateescape")
 
 
 def draw_key(random: Random, type_name: str | None = None) -> str:
@@ -99,6 +112,7 @@ PLACEHOLDERS: dict[str, Callable[[Random], str]] = {
     "pattern": lambda random: random.choice(PATTERNS),
     "digest": lambda random: random.choice(DIGESTS),
     "time": draw_time,
+    "payload": draw_payload,
 }
 
 

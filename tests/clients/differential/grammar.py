@@ -139,6 +139,8 @@ VALKEY_GRAMMAR = {
     "PEXPIRETIME": "key",
     "PTTL": "key",
     "RANDOMKEY": "",
+    "DUMP": "key",
+    "RESTORE": "key ( 0 | time ) payload [ REPLACE ] [ ABSTTL ] [ IDLETIME index | FREQ index ]",
     "RENAME": "key key",
     "RENAMENX": "key key",
     "SCAN": f"0 {SCAN_OPTIONS} [ TYPE ( STRING | HASH | LIST | SET | ZSET | STREAM ) ]",

@@ -14,6 +14,8 @@ class ConnectionPool {
  public:
   explicit ConnectionPool(client::Credentials credentials);
 
+  const client::ConnectionOptions& get_options() const { return options_; }
+
   // An error reply is a failure. Every error names the endpoint.
   Result<client::Reply> run_command(const Endpoint& endpoint, const client::Command& command);
   // Runs `command` on many nodes concurrently. The results are parallel to `endpoints`.

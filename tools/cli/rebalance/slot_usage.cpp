@@ -14,38 +14,15 @@ namespace {
 constexpr size_t kMaxJobSlotCount = 128;
 constexpr uint64_t kMaxJobBytes = 64 * kMiB;
 
-struct SlotCounters {
-  uint64_t memory_bytes = 0;
-  uint64_t access_count = 0;
-};
-
-using NodeCounters = std::map<Slot, SlotCounters>;
 using ClusterCounters = std::map<Endpoint, Result<NodeCounters>>;
-
-Result<NodeCounters> parse_counters(const Result<client::Reply>& reply) {
-  SLOTKV_RETURN_IF_ERROR(reply);
-  NodeCounters counters;
-  for (const client::Reply& row : reply->elements) {
-    if (row.elements.size() != 2 || static_cast<uint64_t>(row.elements[0].integer) >= kSlotCount) {
-      return make_error("the reply to CLUSTER SLOT-STATS is malformed");
-    }
-    const auto read_metric = [&](std::string_view name) -> uint64_t {
-      return row.elements[1].get_field(name).integer;
-    };
-    counters[make_slot(row.elements[0].integer)] = {
-        read_metric("memory-bytes"),
-        read_metric("read-count") + kNodesPerShard * read_metric("write-count")};
-  }
-  return counters;
-}
 
 ClusterCounters fetch_counters(ClusterClient& cluster) {
   const std::vector<Endpoint> endpoints = list_endpoints(cluster.get_map());
-  const auto replies = cluster.get_connections().broadcast_command(
-      endpoints, {"CLUSTER", "SLOT-STATS", "SLOTSRANGE", "0", std::to_string(kSlotCount - 1)});
+  const auto replies =
+      cluster.get_connections().broadcast_command(endpoints, make_slot_counters_command());
   ClusterCounters counters;
   for (size_t index = 0; index < endpoints.size(); ++index) {
-    counters.emplace(endpoints[index], parse_counters(replies[index]));
+    counters.emplace(endpoints[index], parse_slot_counters(replies[index]));
   }
   return counters;
 }
@@ -98,6 +75,27 @@ std::vector<uint64_t> measure_access_rates(ClusterClient& cluster, Duration samp
 }
 
 }  // namespace
+
+client::Command make_slot_counters_command() {
+  return {"CLUSTER", "SLOT-STATS", "SLOTSRANGE", "0", std::to_string(kSlotCount - 1)};
+}
+
+Result<NodeCounters> parse_slot_counters(const Result<client::Reply>& reply) {
+  SLOTKV_RETURN_IF_ERROR(reply);
+  NodeCounters counters;
+  for (const client::Reply& row : reply->elements) {
+    if (row.elements.size() != 2 || static_cast<uint64_t>(row.elements[0].integer) >= kSlotCount) {
+      return make_error("the reply to CLUSTER SLOT-STATS is malformed");
+    }
+    const auto read_metric = [&](std::string_view name) -> uint64_t {
+      return row.elements[1].get_field(name).integer;
+    };
+    counters[make_slot(row.elements[0].integer)] = {
+        read_metric("memory-bytes"),
+        read_metric("read-count") + kNodesPerShard * read_metric("write-count")};
+  }
+  return counters;
+}
 
 Result<RebalanceInput> measure_slot_usage(ClusterClient& cluster, BalanceMetric metric,
                                           Duration sample_duration) {

@@ -5,6 +5,16 @@
 
 namespace slotkv::cli {
 
+struct SlotCounters {
+  uint64_t memory_bytes = 0;
+  uint64_t access_count = 0;
+};
+
+using NodeCounters = std::map<Slot, SlotCounters>;
+
+client::Command make_slot_counters_command();
+Result<NodeCounters> parse_slot_counters(const Result<client::Reply>& reply);
+
 enum class BalanceMetric : uint8_t {
   kSlots,
   kMemory,

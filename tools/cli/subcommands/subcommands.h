@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cli/cluster/cluster_client.h"
+#include "cli/import/import_options.h"
 #include "cli/rebalance/slot_usage.h"
 
 namespace slotkv::cli {
@@ -64,5 +65,14 @@ Status run_rebalance(ClusterClient& cluster, const RebalanceOptions& options,
                      ShardId drained_shard_id = {});
 Status run_remove_shard(ClusterClient& cluster, std::string_view selector,
                         RebalanceOptions options);
+
+Status run_import(ClusterClient& cluster, const ImportOptions& options);
+
+struct BackupOptions {
+  std::string output_directory;
+  size_t parallel_shard_count = 4;
+};
+
+Status run_backup(ClusterClient& cluster, const BackupOptions& options);
 
 }  // namespace slotkv::cli

@@ -1,9 +1,9 @@
-#include "bench/stop_signal.h"
+#include "client/stop_signal.h"
 
 #include <atomic>
 #include <csignal>
 
-namespace slotkv::bench {
+namespace slotkv::client {
 namespace {
 
 std::atomic<bool> has_stop_signal = false;
@@ -20,4 +20,4 @@ void install_stop_signal_handler() {
 
 bool has_received_stop_signal() { return has_stop_signal; }
 
-}  // namespace slotkv::bench
+}  // namespace slotkv::client

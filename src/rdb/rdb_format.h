@@ -1,0 +1,80 @@
+#pragma once
+
+// Constants of RDB, the snapshot format of Redis and Valkey.
+
+#include <cstdint>
+#include <functional>
+#include <string_view>
+
+namespace slotkv {
+
+// slotkv writes only plain encodings, so Redis 5.0 and every later server load its output.
+inline constexpr uint16_t kWrittenRdbVersion = 9;
+inline constexpr uint16_t kMinRdbVersion = 5;        // The first with a checksum.
+inline constexpr uint16_t kMaxRedisRdbVersion = 14;  // Redis 8.8.
+// Valkey 9.0 and 9.1. The forks share the versions through 11.
+inline constexpr uint16_t kValkeyRdbVersion = 80;
+
+constexpr bool is_known_rdb_version(uint16_t version) {
+  return (version >= kMinRdbVersion && version <= kMaxRedisRdbVersion) ||
+         version == kValkeyRdbVersion;
+}
+
+// The first byte of a record: the encoding of a key's value, or an opcode.
+enum class RdbTag : uint8_t {
+  kString = 0,
+  kList = 1,
+  kSet = 2,
+  kSortedSetWithTextScores = 3,
+  kHash = 4,
+  kSortedSet = 5,
+  kModule = 7,
+  kListZiplist = 10,
+  kSetIntset = 11,
+  kSortedSetZiplist = 12,
+  kHashZiplist = 13,
+  kListOfZiplists = 14,
+  kStream1 = 15,
+  kHashListpack = 16,
+  kSortedSetListpack = 17,
+  kListOfListpacks = 18,
+  kStream2 = 19,
+  kSetListpack = 20,
+  kStream3 = 21,
+  kValkeyExpiringHash = 22,  // Release candidates of Redis 7.4 used 22 for another layout.
+  kRedisExpiringHash = 24,
+  kRedisExpiringHashListpack = 25,
+  kStream4 = 26,
+  kStream5 = 27,
+  kArray = 28,
+
+  kKeyMetadataOrSlotImport = 243,  // The first in Redis, the second in Valkey.
+  kSlotInfo = 244,
+  kFunctionLibrary = 245,
+  kModuleData = 247,
+  kIdleTime = 248,
+  kFrequency = 249,
+  kAuxiliaryField = 250,
+  kTableSizes = 251,
+  kDeadlineMilliseconds = 252,
+  kDeadlineSeconds = 253,
+  kSelectDatabase = 254,
+  kEndOfFile = 255,
+};
+
+// The first byte of a length. Below kRdbLength14Bits it is the length itself.
+inline constexpr uint8_t kRdbLength14Bits = 0x40;
+inline constexpr uint8_t kRdbLength32Bits = 0x80;
+inline constexpr uint8_t kRdbLength64Bits = 0x81;
+
+// A whole string, or one element of a collection. No part exceeds kMaxValueBytes.
+struct RdbElement {
+  std::string_view text;         // The string, field name, member or list item.
+  std::string_view field_value;  // In a hash.
+  double score = 0;              // In a sorted set. Never NaN.
+};
+
+// The element's bytes are valid only during the call.
+using RdbElementVisitor = std::function<void(const RdbElement&)>;
+
+}  // namespace slotkv

@@ -1,0 +1,208 @@
+#include "rdb/rdb_reader.h"
+
+#include <charconv>
+
+#include "rdb/crc64.h"
+#include "rdb/unsupported_values.h"
+#include "rdb/value_decoder.h"
+
+namespace slotkv {
+namespace {
+
+constexpr size_t kHeaderBytes = 9;
+constexpr size_t kDumpFooterBytes = sizeof(uint16_t) + sizeof(uint64_t);
+
+uint16_t get_dump_version(std::string_view payload) {
+  return load_fixed<uint16_t>(&payload[payload.size() - kDumpFooterBytes]);
+}
+
+Result<uint16_t> read_version(RdbInput& input) {
+  std::string header;
+  input.read_bytes(kHeaderBytes, header);
+  SLOTKV_RETURN_IF_ERROR(input.get_status());
+  const bool is_valkey = header.starts_with("VALKEY");
+  const std::string_view digits = std::string_view(header).substr(is_valkey ? 6 : 5);
+  uint16_t version = 0;
+  if ((!is_valkey && !header.starts_with("REDIS")) ||
+      std::from_chars(digits.begin(), digits.end(), version).ptr != digits.end()) {
+    return Error{"the data does not start with an RDB header"};
+  }
+  if (!is_known_rdb_version(version) || is_valkey != (version == kValkeyRdbVersion)) {
+    return make_error("RDB version {} is not supported: expected {} to {}, or Valkey's {}", version,
+                      kMinRdbVersion, kMaxRedisRdbVersion, kValkeyRdbVersion);
+  }
+  return version;
+}
+
+class RecordReader {
+ public:
+  RecordReader(RdbInput& input, uint16_t version, RdbHandler& handler)
+      : input_(input), version_(version), handler_(handler), decoder_(input) {}
+
+  Status read_records() {
+    for (RdbTag tag = read_tag(); tag != RdbTag::kEndOfFile; tag = read_tag()) {
+      SLOTKV_RETURN_IF_ERROR(input_.get_status());
+      SLOTKV_RETURN_IF_ERROR(read_record(tag));
+    }
+    const uint64_t computed_checksum = input_.compute_checksum();
+    // A server with `rdbchecksum no` stores zero.
+    const auto stored_checksum = input_.read_fixed<uint64_t>();
+    if (stored_checksum != 0 && stored_checksum != computed_checksum) {
+      input_.mark_corrupt("checksum mismatch");
+    }
+    return input_.get_status();
+  }
+
+  // Also consumes the module metadata that Redis writes before the tag of a value.
+  RdbTag read_tag() {
+    const RdbTag tag{input_.read_fixed<uint8_t>()};
+    has_module_metadata_ = tag == RdbTag::kKeyMetadataOrSlotImport && version_ != kValkeyRdbVersion;
+    if (!has_module_metadata_) {
+      return tag;
+    }
+    input_.read_sequence([&] {
+      input_.skip_bytes(sizeof(uint32_t));  // Class ID.
+      skip_rdb_module_fields(input_);
+    });
+    return RdbTag{input_.read_fixed<uint8_t>()};
+  }
+
+  Status read_value(RdbTag tag, const RdbKey& key) {
+    const std::optional<ValueType> type = find_rdb_value_type(tag);
+    if (!type) {
+      skip_unsupported_rdb_value(input_, tag);
+      return report_unsupported(&key, describe_unsupported_rdb_tag(tag, version_));
+    }
+    SLOTKV_RETURN_IF_ERROR(input_.get_status());
+    Status status = handler_.begin_value(key, *type);
+    const bool is_within_limits = decoder_.decode_value(tag, [&](const RdbElement& element) {
+      if (status) {
+        status = handler_.add_element(element);
+      }
+      if (!status) {
+        input_.mark_failed(status.get_error());
+      }
+    });
+    SLOTKV_RETURN_IF_ERROR(status);
+    SLOTKV_RETURN_IF_ERROR(input_.get_status());
+    if (!is_within_limits) {
+      return report_unsupported(
+          &key, format_text("a string or element of over {} bytes", kMaxValueBytes));
+    }
+    return has_module_metadata_ ? report_unsupported(&key, "a value with module metadata")
+                                : handler_.end_value();
+  }
+
+  void check_value_tag(RdbTag tag) {
+    if (!find_rdb_value_type(tag) && describe_unsupported_rdb_tag(tag, version_).empty()) {
+      input_.mark_corrupt(format_text("unknown type or opcode {}", static_cast<int>(tag)));
+    }
+  }
+
+ private:
+  Status read_record(RdbTag tag) {
+    switch (tag) {
+      case RdbTag::kSelectDatabase:
+        database_index_ = input_.read_length();
+        return {};
+      case RdbTag::kDeadlineMilliseconds:
+        deadline_ =
+            make_unix_time(std::min(input_.read_fixed<int64_t>(), to_unix_ms(kNoDeadline) - 1));
+        return {};
+      case RdbTag::kDeadlineSeconds:
+        deadline_ = UnixTime(input_.read_fixed<int32_t>() * 1s);
+        return {};
+      case RdbTag::kFunctionLibrary:
+        input_.skip_string();
+        return report_unsupported(nullptr, "a function library");
+      case RdbTag::kModuleData:
+        input_.skip_lengths(1);  // Module ID.
+        skip_rdb_module_fields(input_);
+        return report_unsupported(nullptr, "the global data of a module");
+      default:
+        return skip_annotation(tag) ? Status{} : read_key(tag);
+    }
+  }
+
+  // Returns false unless `tag` starts a record without user data.
+  bool skip_annotation(RdbTag tag) {
+    switch (tag) {
+      case RdbTag::kAuxiliaryField:
+        input_.skip_string();
+        input_.skip_string();
+        return true;
+      case RdbTag::kFrequency:
+        input_.skip_bytes(1);
+        return true;
+      case RdbTag::kIdleTime:
+        input_.skip_lengths(1);
+        return true;
+      case RdbTag::kTableSizes:
+        input_.skip_lengths(2);
+        return true;
+      case RdbTag::kSlotInfo:
+        input_.skip_lengths(3);
+        return true;
+      case RdbTag::kKeyMetadataOrSlotImport:  // A job name and slot ranges.
+        input_.skip_string();
+        input_.read_sequence([&] { input_.skip_lengths(2); });
+        return true;
+      default:
+        return false;
+    }
+  }
+
+  Status read_key(RdbTag tag) {
+    check_value_tag(tag);
+    if (!input_.read_string(kMaxValueBytes, key_name_)) {
+      input_.mark_corrupt(format_text("a key name exceeds {} bytes", kMaxValueBytes));
+    }
+    return read_value(tag, {key_name_, database_index_, std::exchange(deadline_, kNoDeadline)});
+  }
+
+  Status report_unsupported(const RdbKey* key, std::string_view description) {
+    SLOTKV_RETURN_IF_ERROR(input_.get_status());
+    return handler_.handle_unsupported(key, description);
+  }
+
+  RdbInput& input_;
+  uint16_t version_;
+  RdbHandler& handler_;
+  RdbValueDecoder decoder_;
+  uint64_t database_index_ = 0;
+
+  // The attributes of the next key.
+  std::string key_name_;
+  UnixTime deadline_ = kNoDeadline;
+  bool has_module_metadata_ = false;
+};
+
+}  // namespace
+
+Status read_rdb_snapshot(RdbInput& input, RdbHandler& handler) {
+  SLOTKV_ASSIGN_OR_RETURN(const uint16_t version, read_version(input));
+  return RecordReader(input, version, handler).read_records();
+}
+
+bool has_valid_dump_footer(std::string_view payload) {
+  if (payload.size() < kDumpFooterBytes || !is_known_rdb_version(get_dump_version(payload))) {
+    return false;
+  }
+  const size_t checksum_offset = payload.size() - sizeof(uint64_t);
+  return extend_crc64(0, payload.substr(0, checksum_offset)) ==
+         load_fixed<uint64_t>(&payload[checksum_offset]);
+}
+
+Status read_dump_payload(std::string_view payload, const RdbKey& key, RdbHandler& handler) {
+  RdbInput input(payload.substr(0, payload.size() - kDumpFooterBytes));
+  RecordReader reader(input, get_dump_version(payload), handler);
+  const RdbTag tag = reader.read_tag();
+  reader.check_value_tag(tag);
+  SLOTKV_RETURN_IF_ERROR(reader.read_value(tag, key));
+  if (!input.is_at_end()) {
+    input.mark_corrupt("bytes follow the value");
+  }
+  return input.get_status();
+}
+
+}  // namespace slotkv

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "rdb/rdb_format.h"
+#include "rdb/rdb_input.h"
+#include "storage/entry.h"
+
+namespace slotkv {
+
+struct RdbKey {
+  std::string_view name;  // May exceed kMaxKeyBytes.
+  uint64_t database_index = 0;
+  UnixTime deadline = kNoDeadline;
+};
+
+// Receives decoded data. An error from any function stops the decoding.
+class RdbHandler {
+ public:
+  virtual ~RdbHandler() = default;
+
+  // A value is begin_value, add_element for each element, and end_value. `key` stays valid through
+  // end_value. handle_unsupported replaces end_value if an element turns out to be too large.
+  virtual Status begin_value(const RdbKey& key, ValueType type) = 0;
+  virtual Status add_element(const RdbElement& element) = 0;
+  virtual Status end_value() = 0;
+
+  // Reports data that slotkv cannot store. `description` is a noun phrase, such as "a stream".
+  // `key` is null for data outside the keyspace. Success skips the data.
+  virtual Status handle_unsupported(const RdbKey* key, std::string_view description) = 0;
+};
+
+// Reads a snapshot through its checksum, and no further. What `handler` has received is valid only
+// if this succeeds.
+Status read_rdb_snapshot(RdbInput& input, RdbHandler& handler);
+
+// Checks the version and checksum of a DUMP payload.
+bool has_valid_dump_footer(std::string_view payload);
+// Decodes `payload`, which must have a valid footer, as the value of `key`.
+Status read_dump_payload(std::string_view payload, const RdbKey& key, RdbHandler& handler);
+
+}  // namespace slotkv

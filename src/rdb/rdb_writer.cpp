@@ -1,0 +1,111 @@
+#include "rdb/rdb_writer.h"
+
+#include "rdb/crc64.h"
+#include "rdb/rdb_format.h"
+#include "util/text.h"
+
+namespace slotkv {
+namespace {
+
+void append_tag(ByteBuffer& output, RdbTag tag) { output.push_back(static_cast<char>(tag)); }
+
+void append_value_tag(ByteBuffer& output, ValueType type) {
+  constexpr std::array kTagsByType{RdbTag::kString, RdbTag::kHash, RdbTag::kSet, RdbTag::kSortedSet,
+                                   RdbTag::kList};
+  append_tag(output, kTagsByType.at(static_cast<size_t>(type)));
+}
+
+void append_length(ByteBuffer& output, uint64_t length) {
+  if (length < kRdbLength14Bits) {
+    append_fixed<uint8_t>(output, length);
+  } else if (length < 1 << 14) {
+    append_fixed(output, __builtin_bswap16(kRdbLength14Bits << 8 | length));
+  } else if (length <= UINT32_MAX) {
+    append_fixed(output, kRdbLength32Bits);
+    append_fixed(output, __builtin_bswap32(length));
+  } else {
+    append_fixed(output, kRdbLength64Bits);
+    append_fixed(output, __builtin_bswap64(length));
+  }
+}
+
+void append_string(ByteBuffer& output, std::string_view text) {
+  append_length(output, text.size());
+  output.append(text);
+}
+
+void append_sorted_set(ByteBuffer& output, SortedSetView set) {
+  append_length(output, set.count_members());
+  set.visit_members(0, set.count_members(), VisitOrder::kAscending, [&](ScoredMember member) {
+    append_string(output, member.name);
+    append_fixed(output, std::bit_cast<uint64_t>(member.score));
+  });
+}
+
+void append_list(ByteBuffer& output, ListView list) {
+  append_length(output, list.count_items());
+  list.visit_items(0, list.count_items(), VisitOrder::kAscending, [&](std::string_view item) {
+    append_string(output, item);
+    return true;
+  });
+}
+
+void append_value(ByteBuffer& output, const Entry& entry) {
+  switch (entry.get_type()) {
+    case ValueType::kString:
+      return append_string(output, entry.get_string());
+    case ValueType::kHash:
+      append_length(output, entry.get_hash().count_fields());
+      return entry.get_hash().visit_fields([&](HashField field) {
+        append_string(output, field.name);
+        append_string(output, field.value);
+      });
+    case ValueType::kSet:
+      append_length(output, entry.get_set().count_members());
+      return entry.get_set().visit_members(
+          [&](std::string_view member) { append_string(output, member); });
+    case ValueType::kSortedSet:
+      return append_sorted_set(output, entry.get_sorted_set());
+    case ValueType::kList:
+      return append_list(output, entry.get_list());
+  }
+}
+
+}  // namespace
+
+ByteBuffer encode_dump_payload(const Entry& entry) {
+  ByteBuffer payload;
+  append_value_tag(payload, entry.get_type());
+  append_value(payload, entry);
+  append_fixed(payload, kWrittenRdbVersion);
+  append_fixed(payload, extend_crc64(0, payload.get_view()));
+  return payload;
+}
+
+RdbWriter::RdbWriter() {
+  output_.append(format_text("REDIS{:04}", kWrittenRdbVersion));
+  append_tag(output_, RdbTag::kSelectDatabase);
+  append_length(output_, 0);
+}
+
+void RdbWriter::append_entry(const Entry& entry) {
+  if (entry.get_deadline() != kNoDeadline) {
+    append_tag(output_, RdbTag::kDeadlineMilliseconds);
+    append_fixed(output_, to_unix_ms(entry.get_deadline()));
+  }
+  append_value_tag(output_, entry.get_type());
+  append_string(output_, entry.get_key());
+  append_value(output_, entry);
+}
+
+void RdbWriter::finish_snapshot() {
+  append_tag(output_, RdbTag::kEndOfFile);
+  append_fixed(output_, extend_crc64(checksum_, output_.get_view()));
+}
+
+ByteBuffer RdbWriter::take_output() {
+  checksum_ = extend_crc64(checksum_, output_.get_view());
+  return std::exchange(output_, {});
+}
+
+}  // namespace slotkv

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "storage/entry.h"
+#include "util/byte_buffer.h"
+
+namespace slotkv {
+
+// Returns the reply of DUMP for `entry`.
+ByteBuffer encode_dump_payload(const Entry& entry);
+
+// Encodes a snapshot of database 0 incrementally.
+class RdbWriter {
+ public:
+  RdbWriter();
+
+  void append_entry(const Entry& entry);
+  // Appends the end marker and the checksum. No entry may follow.
+  void finish_snapshot();
+
+  size_t count_buffered_bytes() const { return output_.size(); }
+  // Returns the bytes encoded since the last call.
+  ByteBuffer take_output();
+
+ private:
+  ByteBuffer output_;
+  uint64_t checksum_ = 0;  // Of the bytes that were taken.
+};
+
+}  // namespace slotkv

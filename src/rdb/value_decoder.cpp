@@ -1,0 +1,157 @@
+#include "rdb/value_decoder.h"
+
+#include <charconv>
+#include <cmath>
+
+namespace slotkv {
+namespace {
+
+// Leaves space for the framing and the neighbours of an element of the maximum size.
+constexpr size_t kMaxContainerBytes = 2 * kMaxValueBytes;
+
+// Returns NaN for invalid text.
+double parse_score(std::string_view text) {
+  double score = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), score);
+  return error == std::errc{} && end == text.end() ? score : NAN;
+}
+
+}  // namespace
+
+std::optional<ValueType> find_rdb_value_type(RdbTag tag) {
+  using enum RdbTag;
+  switch (tag) {
+    case kString:
+      return ValueType::kString;
+    case kHash:
+    case kHashZiplist:
+    case kHashListpack:
+      return ValueType::kHash;
+    case kSet:
+    case kSetIntset:
+    case kSetListpack:
+      return ValueType::kSet;
+    case kSortedSet:
+    case kSortedSetWithTextScores:
+    case kSortedSetZiplist:
+    case kSortedSetListpack:
+      return ValueType::kSortedSet;
+    case kList:
+    case kListZiplist:
+    case kListOfZiplists:
+    case kListOfListpacks:
+      return ValueType::kList;
+    default:
+      return std::nullopt;
+  }
+}
+
+bool RdbValueDecoder::decode_value(RdbTag tag, const RdbElementVisitor& visitor) {
+  using enum RdbTag;
+  visitor_ = &visitor;
+  type_ = find_rdb_value_type(tag).value();
+  is_within_limits_ = true;
+  switch (tag) {
+    case kString:
+      decode_plain_element(tag);
+      break;
+    case kSetIntset:
+      decode_container(decode_intset);
+      break;
+    case kHashZiplist:
+    case kSortedSetZiplist:
+    case kListZiplist:
+      decode_container(decode_ziplist);
+      break;
+    case kHashListpack:
+    case kSetListpack:
+    case kSortedSetListpack:
+      decode_container(decode_listpack);
+      break;
+    case kListOfZiplists:
+      input_.read_sequence([&] { decode_container(decode_ziplist); });
+      break;
+    case kListOfListpacks:
+      input_.read_sequence([&] { decode_list_node(); });
+      break;
+    default:
+      input_.read_sequence([&] { decode_plain_element(tag); });
+  }
+  return is_within_limits_;
+}
+
+void RdbValueDecoder::decode_plain_element(RdbTag tag) {
+  is_within_limits_ &= input_.read_string(kMaxValueBytes, text_);
+  RdbElement element{text_};
+  if (tag == RdbTag::kHash) {
+    is_within_limits_ &= input_.read_string(kMaxValueBytes, field_value_);
+    element.field_value = field_value_;
+  } else if (tag == RdbTag::kSortedSet) {
+    element.score = std::bit_cast<double>(input_.read_fixed<uint64_t>());
+  } else if (tag == RdbTag::kSortedSetWithTextScores) {
+    element.score = read_text_score();
+  }
+  visit_element(element);
+}
+
+double RdbValueDecoder::read_text_score() {
+  switch (const auto size = input_.read_fixed<uint8_t>()) {
+    case 253:
+      return NAN;
+    case 254:
+      return INFINITY;
+    case 255:
+      return -INFINITY;
+    default:
+      input_.read_bytes(size, field_value_);
+      return parse_score(field_value_);
+  }
+}
+
+void RdbValueDecoder::decode_list_node() {
+  constexpr uint64_t kPlainNode = 1;
+  constexpr uint64_t kPackedNode = 2;
+  const uint64_t node_kind = input_.read_length();
+  if (node_kind == kPlainNode) {
+    decode_plain_element(RdbTag::kList);
+  } else if (node_kind == kPackedNode) {
+    decode_container(decode_listpack);
+  } else {
+    input_.mark_corrupt(format_text("unknown list node kind {}", node_kind));
+  }
+}
+
+void RdbValueDecoder::decode_container(CompactDecoder decode_items) {
+  is_within_limits_ &= input_.read_string(kMaxContainerBytes, container_);
+  if (!is_within_limits_ || input_.has_failed()) {
+    return;
+  }
+  const bool has_pairs = type_ == ValueType::kHash || type_ == ValueType::kSortedSet;
+  size_t item_count = 0;
+  const bool is_valid = decode_items(container_, [&](std::string_view item) {
+    if (!has_pairs) {
+      visit_element({item});
+    } else if (++item_count % 2 == 1) {
+      text_ = item;
+    } else if (type_ == ValueType::kHash) {
+      visit_element({text_, item});
+    } else {
+      visit_element({.text = text_, .score = parse_score(item)});
+    }
+  });
+  if (!is_valid || item_count % 2 == 1) {
+    input_.mark_corrupt("malformed listpack, ziplist or intset");
+  }
+}
+
+void RdbValueDecoder::visit_element(const RdbElement& element) {
+  if (std::isnan(element.score)) {
+    input_.mark_corrupt("a score is not a number");
+  }
+  is_within_limits_ &= std::max(element.text.size(), element.field_value.size()) <= kMaxValueBytes;
+  if (is_within_limits_ && !input_.has_failed()) {
+    (*visitor_)(element);
+  }
+}
+
+}  // namespace slotkv

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "rdb/compact_encodings.h"
+#include "rdb/rdb_format.h"
+#include "rdb/rdb_input.h"
+#include "storage/entry.h"
+
+namespace slotkv {
+
+// Returns the type that `tag` encodes, if slotkv has that type.
+std::optional<ValueType> find_rdb_value_type(RdbTag tag);
+
+// Decodes values one element at a time, so a collection of any size takes bounded memory.
+class RdbValueDecoder {
+ public:
+  explicit RdbValueDecoder(RdbInput& input) : input_(input) {}
+
+  // Consumes a value whose `tag` has a ValueType. Malformed data fails the input. Returns false if
+  // elements were omitted because they exceed kMaxValueBytes.
+  [[nodiscard]] bool decode_value(RdbTag tag, const RdbElementVisitor& visitor);
+
+ private:
+  using CompactDecoder = bool (*)(std::string_view, const CompactItemVisitor&);
+
+  void decode_plain_element(RdbTag tag);
+  void decode_list_node();
+  void decode_container(CompactDecoder decode_items);
+  double read_text_score();
+  void visit_element(const RdbElement& element);
+
+  RdbInput& input_;
+  std::string text_;
+  std::string field_value_;
+  std::string container_;
+
+  // The state of one call of decode_value.
+  const RdbElementVisitor* visitor_ = nullptr;
+  ValueType type_ = ValueType::kString;
+  bool is_within_limits_ = true;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "storage/key_writer.h"
+
+namespace slotkv {
+
+// Creates `key`, which must not be live, from a DUMP `payload` that has a valid footer. An error
+// starts with an error code, and the caller must then roll the changes back.
+Status restore_dump_payload(KeyWriter& writer, const SlotKey& key, std::string_view payload,
+                            UnixTime deadline);
+
+}  // namespace slotkv

@@ -1,0 +1,144 @@
+"""`slotkv backup` writes consistent RDB files that slotkv, Valkey and Redis load."""
+
+import itertools
+import json
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import get_error_code, make_key, make_strings, run_program, wait_until, write_strings
+from harness.datasets import (
+    assert_equal_contents,
+    make_encoding_commands,
+    read_cluster_contents,
+    read_contents,
+)
+from harness.imports import run_failing_import, run_import
+from harness.keys import execute_in_batches
+from harness.reference_servers import REFERENCE_NAMES
+from harness.transfers import ImportSource, migrate_slots
+
+
+def run_backup(cluster, output_directory, *flags, check=True):
+    arguments = ["--seed", cluster.get_seed().address, "--dir", output_directory, *flags]
+    return run_program("slotkv", "backup", *arguments, check=check)
+
+
+@pytest.fixture
+def load_backup(start_reference):
+    """Returns the contents of a backup, as a reference server loads them."""
+
+    def load(directory, name="debian-redis"):
+        contents = {}
+        for file in json.loads((directory / "manifest.json").read_text())["files"]:
+            server = start_reference(name, "--dir", directory, "--dbfilename", file["name"])
+            file_contents = read_contents(server)
+            server.kill()
+            assert len(file_contents) == file["key_count"]
+            assert not contents.keys() & file_contents.keys()
+            contents |= file_contents
+        return contents
+
+    return load
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_reference_server_loads_the_served_keys(start_cluster, load_backup, tmp_path, name):
+    cluster = start_cluster(1)
+    with cluster.shards[0].wait_for_primary().connect() as client:
+        execute_in_batches(client, [*make_encoding_commands(), ["SET", "expired", 1, "PXAT", 1]])
+        ImportSource(client, range(1)).apply_strings(make_strings(10, [0], prefix="staged"))
+        run_backup(cluster, tmp_path)
+
+    assert_equal_contents(load_backup(tmp_path, name), read_cluster_contents(cluster))
+
+
+def test_backup_is_restored_into_a_cluster_of_another_size(
+    start_cluster, start_reference, tmp_path
+):
+    original, restored = start_cluster(2), start_cluster(1)
+    source = start_reference("debian-redis")
+    source.execute_all(make_encoding_commands())
+    run_import(original, source.url)
+
+    run_backup(original, tmp_path)
+    run_import(restored, tmp_path)
+
+    assert_equal_contents(read_cluster_contents(restored), read_contents(source))
+    assert "already holds a complete backup" in run_backup(original, tmp_path, check=False).stderr
+    (tmp_path / "manifest.json").unlink()
+    assert "is not a complete backup" in run_failing_import(restored, tmp_path)
+    run_backup(original, tmp_path)
+    next(tmp_path.glob("*.rdb")).unlink()
+    assert "No such file" in run_failing_import(restored, tmp_path)
+
+
+def test_backup_is_consistent_under_transactions_and_migrations(cluster, load_backup, tmp_path):
+    first, second = cluster.shards
+    moving_slots = range(100)
+    accounts = [make_key(slot, "account") for slot in range(100, 8192, 80)]
+    values = make_strings(8192, range(8192), value_size=1000) | dict.fromkeys(accounts, "0")
+    is_finished = threading.Event()
+
+    def transfer_amounts(client):
+        generator = random.Random(1)
+        while not is_finished.is_set():
+            payer, payee = generator.sample(accounts, 2)
+            assert isinstance(client.execute_transaction(["DECR", payer], ["INCR", payee]), list)
+
+    def move_slots():
+        directions = itertools.cycle([(first, second), (second, first)])
+        while not is_finished.is_set():
+            migrate_slots(*next(directions), moving_slots)
+
+    directories = [tmp_path / str(index) for index in range(5)]
+    with first.wait_for_primary().connect() as client, ThreadPoolExecutor() as executor:
+        write_strings(client, values)
+        futures = [executor.submit(transfer_amounts, client), executor.submit(move_slots)]
+        try:
+            for directory in directories:
+                run_backup(cluster, directory, "--parallel", 1)
+        finally:
+            is_finished.set()
+        for future in futures:
+            future.result()
+
+    balances = set()
+    for contents in map(load_backup, directories):
+        assert contents.keys() == values.keys()
+        balances.add(tuple(int(contents[account][1]) for account in accounts))
+    assert len(balances) > 1
+    assert set(map(sum, balances)) == {0}
+
+
+def test_backup_waits_for_a_failover(cluster, load_backup, tmp_path):
+    cluster.execute("SET", make_key(0), "value")
+    cluster.shards[0].wait_for_primary().pause()
+
+    run_backup(cluster, tmp_path)
+
+    assert load_backup(tmp_path) == {make_key(0): ("string", "value", -1)}
+
+
+@pytest.mark.sanitize
+def test_node_keeps_one_stream_with_a_bounded_backlog(start_cluster):
+    [shard] = start_cluster(1, {"repl-backlog-size": "4mb"}).shards
+    primary = shard.wait_for_primary()
+    with primary.connect() as reader, primary.connect() as other:
+        write_strings(other, make_strings(2000, range(1, 100), value_size=1000))
+        reader.execute("BACKUP", "BEGIN")
+        assert reader.execute("BACKUP", "READ")[1] is None
+        assert "another connection" in str(other.try_execute("BACKUP", "BEGIN"))
+
+        write_strings(other, make_strings(5000, [0], value_size=1000))
+
+        assert "read too slowly" in str(reader.try_execute("BACKUP", "READ"))
+        assert "without BACKUP BEGIN" in str(reader.try_execute("BACKUP", "READ"))
+        assert other.execute("BACKUP", "BEGIN") == "OK"
+    wait_until(lambda: primary.execute("BACKUP", "BEGIN"), "the stream is released", timeout=8)
+    with shard.get_replicas()[0].connect() as client:
+        replies = client.execute_pipeline([["BACKUP", "BEGIN"], ["BACKUP", "READ"]])
+        assert get_error_code(replies[1]) == "ERR"

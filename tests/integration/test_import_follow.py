@@ -1,0 +1,312 @@
+"""`slotkv import --follow` loses no write that the source acknowledged before the cut-over."""
+
+import itertools
+import signal
+import threading
+import time
+from contextlib import suppress
+
+import pytest
+
+from clients.differential.generator import EXTREME_INTEGERS, generate_commands
+from clients.differential.grammar import REDIS_GRAMMAR, VALKEY_GRAMMAR
+from harness import SLOT_COUNT, has_reply, make_key, wait_until
+from harness.datasets import assert_equal_contents, read_cluster_contents, read_contents
+from harness.imports import run_failing_import, run_import
+from harness.reference_servers import REFERENCE_NAMES, form_reference_cluster
+from harness.transfers import wait_until_transfers_released
+
+
+@pytest.fixture
+def cutover_path(tmp_path):
+    return tmp_path / "cutover"
+
+
+@pytest.fixture
+def start_following(start_import, cutover_path):
+    def start(cluster, source, *flags):
+        run = start_import(cluster, source.url, "--follow", "--cutover-file", cutover_path, *flags)
+        run.wait_for_output("Following the source")
+        return run
+
+    return start
+
+
+class CheckoutWriter(threading.Thread):
+    """Runs numbered transactions in one slot until the server closes the connection."""
+
+    def __init__(self, server, slot):
+        super().__init__(daemon=True)
+        self.server = server
+        self.counter_key, self.orders_key = make_key(slot, "sold"), make_key(slot, "orders")
+        self.acknowledged_count = 0
+        self.start()
+
+    def run(self):
+        with suppress(OSError), self.server.connect() as client:
+            for number in itertools.count(1):
+                self.acknowledged_count, _ = client.execute_transaction(
+                    ["INCR", self.counter_key], ["RPUSH", self.orders_key, number]
+                )
+                time.sleep(0.001)
+
+    def wait_for_progress(self):
+        expected_count = self.acknowledged_count + 50
+        wait_until(lambda: self.acknowledged_count > expected_count, "the writer makes progress")
+
+
+def is_excluded(command):
+    """Matches commands that stop an import, and sampling reads, which may never finish."""
+    has_wide_index = command[0] == "LSET" and set(command) & set(EXTREME_INTEGERS)
+    has_excluded_name = command[0].startswith(("FLUSH", "HRAND", "SRAND", "ZRAND"))
+    return has_wide_index or has_excluded_name or {"", "1e999", "0x10", " 1"} & set(command)
+
+
+def is_paused(source):
+    with source.connect() as client:
+        client.send_commands([["DEL", "absent"]])
+        return not has_reply(client, timeout=1)
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("budget", ["64mb", "1mb"])
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_acknowledged_writes_survive_the_cutover(
+    start_cluster, start_reference, start_following, cutover_path, name, budget
+):
+    cluster = start_cluster(2, {"import-budget": budget})
+    servers = [start_reference(name, "--cluster-enabled", "yes") for _ in range(3)]
+    form_reference_cluster(servers)
+    writers = []
+    for index, server in enumerate(servers):
+        slots = range(SLOT_COUNT * index // 3, SLOT_COUNT * (index + 1) // 3)
+        server.execute_all([["SET", make_key(slot), "x" * 1300] for slot in slots])
+        writers += [CheckoutWriter(server, slot) for slot in (slots[0], slots[-1])]
+    run = start_following(cluster, servers[0])
+    for writer in writers:
+        writer.wait_for_progress()
+
+    cutover_path.touch()
+    output = run.wait_for_exit()
+
+    assert ("is sent while the source is paused" in output) == (budget == "1mb")
+    contents = read_cluster_contents(cluster)
+    assert_equal_contents(contents, read_contents(*servers))
+    for writer in writers:
+        writer.server.kill()
+        writer.join()
+        numbers = [str(number + 1) for number in range(writer.acknowledged_count)]
+        assert contents[writer.orders_key][1] == numbers
+        assert contents[writer.counter_key][1] == numbers[-1]
+
+
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_hold_renewed_during_the_copy_survives(start_cluster, start_reference, start_import, name):
+    cluster = start_cluster(1)
+    source = start_reference(name, "--rdb-key-save-delay", 1_000_000)
+    source.execute_all([["SET", key, "cart", "PX", 4000] for key in ("renewed", "expired")])
+    run = start_import(cluster, source.url, "--follow")
+    wait_until(lambda: "rdb_bgsave_in_progress:1" in source.execute("INFO"), "the source forks")
+
+    # The snapshot's deadlines pass before the import reads the snapshot and the renewal.
+    run.process.send_signal(signal.SIGSTOP)
+    assert source.execute("PEXPIRE", "renewed", 600_000) == 1
+    wait_until(lambda: source.execute("EXISTS", "expired") == 0, "the first deadline passes")
+    run.process.send_signal(signal.SIGCONT)
+    run.wait_for_exit()
+
+    deadline_ms = source.execute("PEXPIRETIME", "renewed")
+    assert read_cluster_contents(cluster) == {"renewed": ("string", "cart", deadline_ms)}
+    assert is_paused(source)
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_random_commands_arrive_within_and_across_slots(
+    cluster, start_reference, start_following, cutover_path, name
+):
+    source = start_reference(name, "--databases", 1, "--proto-max-bulk-len", "1mb")
+    run = start_following(cluster, source)
+    grammar = {**VALKEY_GRAMMAR, **(REDIS_GRAMMAR if name == "redis" else {})}
+    commands = generate_commands(grammar, seed=1)
+    key_prefixes = ("string:", "hash:", "list:", "set:", "zset:")
+    with source.connect() as client:
+        for index in range(100):
+            suffix = f"{{{index}}}" if index % 4 else f":{index}"
+            for command in itertools.islice(commands, 200):
+                if not is_excluded(command):
+                    client.try_execute(*(w + suffix * w.startswith(key_prefixes) for w in command))
+        for key in client.execute("KEYS", "*"):
+            if 0 <= client.execute("TTL", key) < 1000:
+                client.execute("PERSIST", key)
+
+    cutover_path.touch()
+    run.wait_for_exit()
+
+    assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
+
+
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_results_of_commands_that_slotkv_lacks_arrive(
+    cluster, start_reference, start_following, cutover_path, name
+):
+    source = start_reference(name)
+    run = start_following(cluster, source)
+    script = """SETBIT {a}bits 100 1; APPEND {a}bits x; COPY {a}bits {a}copy; BITOP NOT not {a}bits;
+        PFADD visitors a b; GEOADD venues 13.4 52.5 arena; RPUSH list 3 1 2; SORT list STORE sorted;
+        BITFIELD deleted SET u8 0 1; DEL deleted; SADD deleted member; PUBLISH channel message"""
+    source.execute_all([command.split() for command in script.split(";")])
+    source.execute("RESTORE", "restored", 600_000, source.execute("DUMP", "list"))
+    source.execute("EVAL", "redis.call('incr', 'x'); redis.call('rename', 'x', 'y')", 0)
+
+    cutover_path.touch()
+    run.wait_for_exit()
+
+    assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
+
+
+def test_writes_that_cannot_be_copied_stop_the_import(cluster, start_reference, start_following):
+    expected_errors = {
+        "XADD events * f v": "key 'events' has a stream",
+        "SELECT 2; SET other 1": "key 'other' has a write to database 2",
+        "MOVE key 3": "key 'key' has a write to database 3",
+        "ZADD scores 0x10 member": "ZADD on key 'scores': ERR value is not a valid float",
+        "FLUSHALL": "the source ran FLUSHALL",
+    }
+    for script, expected_error in expected_errors.items():
+        source = start_reference("debian-redis")
+        source.execute("SET", "key", 1)
+        run = start_following(cluster, source)
+        source.execute_all([command.split() for command in script.split(";")])
+
+        assert expected_error in run.wait_for_exit(1)
+    assert read_cluster_contents(cluster) == {}
+    wait_until_transfers_released(cluster)
+
+
+def test_unsupported_writes_are_listed_when_skipped(
+    cluster, start_reference, start_following, cutover_path
+):
+    source = start_reference("valkey")
+    source.execute_all([["HSET", "hash", "f", "v"], ["SET", "leaving", 1]])
+    run = start_following(cluster, source, "--skip-unsupported")
+    script = "HEXPIRE hash 99 FIELDS 1 f; MOVE leaving 1; SELECT 1; SET arriving 1; MOVE arriving 0"
+    source.execute_all([command.split() for command in script.split(";")])
+
+    cutover_path.touch()
+    output = run.wait_for_exit()
+
+    assert "Skipped: key 'hash' has a hash with per-field TTLs" in output
+    assert "Skipped: key 'leaving' has a write to database 1" in output
+    assert list(read_cluster_contents(cluster)) == ["arriving"]
+
+
+def test_following_survives_a_lost_source_link_and_a_target_failover(
+    start_cluster, start_reference, start_following, cutover_path
+):
+    cluster = start_cluster(1)
+    source = start_reference("debian-redis", "--repl-ping-replica-period", 1)
+    writer = CheckoutWriter(source, slot=0)
+    run = start_following(cluster, source)
+
+    source.execute("CLIENT", "KILL", "TYPE", "replica")
+    run.wait_for_output("Resumed the replication stream")
+    cluster.shards[0].wait_for_primary().kill()
+    writer.wait_for_progress()
+    with source.connect() as client:
+        assert client.execute_pipeline([["SET", "key", 1], ["WAIT", 1, 300]]) == ["OK", 0]
+    cutover_path.touch()
+    run.wait_for_exit()
+
+    assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
+
+
+@pytest.fixture
+def stopped_cutover(start_cluster, start_reference, start_following, cutover_path):
+    """An import that received SIGSTOP after the first of the many commits of its cut-over."""
+    cluster = start_cluster(1, {"import-budget": "256kb"})
+    source = start_reference("debian-redis")
+    source.execute("DEBUG", "POPULATE", 20_000, "key", 1000)
+    run = start_following(cluster, source)
+    cutover_path.touch()
+    primary = cluster.shards[0].wait_for_primary()
+    wait_until(lambda: primary.execute("DBSIZE"), "the first job is published")
+    run.process.send_signal(signal.SIGSTOP)
+    return cluster, source, run
+
+
+def test_write_during_the_cutover_fails_the_import(stopped_cutover):
+    cluster, source, run = stopped_cutover
+
+    source.execute_all([["CLIENT", "UNPAUSE"], ["SET", "late", 1]])
+    run.process.send_signal(signal.SIGCONT)
+
+    assert "the source accepted writes during the cut-over" in run.wait_for_exit(1)
+    assert cluster.shards[0].wait_for_primary().execute("DBSIZE") < 20_000
+    assert is_paused(source)
+
+
+def test_second_run_finishes_a_killed_cutover(stopped_cutover):
+    cluster, source, run = stopped_cutover
+
+    run.kill()
+    assert is_paused(source)
+    result = run_import(cluster, source.url, "--follow")
+
+    assert "slots that an earlier run has finished" in result.stderr
+    assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
+
+
+def test_cutover_that_fails_before_any_commit_resumes_the_source(
+    cluster, start_reference, start_following, cutover_path
+):
+    source = start_reference("debian-redis")
+    run = start_following(cluster, source)
+    source.execute_all(
+        [["SET", "a", 1], ["RENAME", "a", "b"], ["ACL", "SETUSER", "default", "-dump"]]
+    )
+
+    cutover_path.touch()
+
+    assert "the source refused DUMP" in run.wait_for_exit(1)
+    assert source.execute("SET", "a", 2) == "OK"
+    assert read_cluster_contents(cluster) == {}
+
+
+def test_quiet_source_keeps_its_job_open_until_sigint(
+    start_cluster, start_reference, start_following
+):
+    cluster = start_cluster(1, {"import-idle-timeout-ms": 2000, "import-grace-ms": 600_000})
+    run = start_following(cluster, start_reference("debian-redis"))
+    time.sleep(3)
+
+    run.process.send_signal(signal.SIGINT)
+
+    assert "interrupted by a signal" in run.wait_for_exit(1)
+    [job] = cluster.shards[0].wait_for_primary().execute("IMPORT", "LIST")
+    assert "aborted by IMPORT ABORT" in job
+
+
+def test_follow_is_refused_without_psync_or_pause(start_cluster, start_reference):
+    cluster = start_cluster(1)
+    source = start_reference("debian-redis")
+
+    assert "need a server" in run_failing_import(cluster, source.save_snapshot(), "--follow")
+    source.execute("ACL", "SETUSER", "default", "-psync")
+    assert "--follow needs PSYNC" in run_failing_import(cluster, source.url, "--follow")
+    source.execute("ACL", "SETUSER", "default", "-client|pause")
+    assert "client|pause" in run_failing_import(cluster, source.url, "--follow")
+
+
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_documented_fence_refuses_a_waiting_writer(start_cluster, start_reference, name):
+    source = start_reference(name)
+    run_import(start_cluster(1), source.url, "--follow")
+    with source.connect() as client:
+        client.send_commands([["SET", "late", 1]])
+        assert not has_reply(client, timeout=0.2)
+
+        source.execute("CONFIG", "SET", "min-replicas-to-write", 1000, "min-replicas-max-lag", 1)
+        source.execute("CLIENT", "UNPAUSE")
+
+        assert client.read_reply().code == "NOREPLICAS"

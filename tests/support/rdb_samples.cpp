@@ -1,0 +1,58 @@
+#include "support/rdb_samples.h"
+
+#include <boost/algorithm/hex.hpp>
+
+#include "rdb/crc64.h"
+#include "rdb/rdb_format.h"
+#include "util/byte_codec.h"
+
+namespace slotkv {
+
+std::vector<RdbSample> list_rdb_samples() {
+  std::vector<RdbSample> samples{
+      {"00 02 6162", "ab "},
+      {"00 81 0000000000000001 61", "a "},
+      {"00 c2 00000080", "-2147483648 "},
+      {"00 c3 06 0c 016162 e00101", "abababababab "},
+      {"01 02 0161 c0ff", "a -1 "},
+      {"02 02 0161 c1e803", "a 1000 "},
+      {"03 03 0161 03322e35 0162 fe 0163 ff", "a=2.5 b=inf c=-inf "},
+      {"04 01 0161 0162", "a=b "},
+      {"05 01 0161 000000000000f83f", "a=1.5 "},
+      {"07 05 0101 0202 0300000000 040000000000000000 050161 00", "a module value"},
+      {"0a 29 29000000 00000000 0600 00fd 02fe80 03c00080 04f0000080 05d000000080"
+       "06e00000000000000080 ff",
+       "12 -128 -32768 -8388608 -2147483648 -9223372036854775808 "},
+      {"0b 0c 02000000 02000000 ffff 0200", "-1 2 "},
+      {"0c 10 10000000 00000000 0200 000161 03f3 ff", "a=2 "},
+      {"0d 1a 1a000000 00000000 0200 00400161 fe04000000800000000162 ff", "a=b "},
+      {"0e 01 0e 0e000000 00000000 0100 000161 ff", "a "},
+      {"0f 00 000000 01 0167 0000 00 01 0163 0000000000000000 00", "a stream"},
+      {"10 0d 0d000000 0200 816102 dfff02 ff", "a=-1 "},
+      {"11 0f 0f000000 0200 816102 83696e6604 ff", "a=inf "},
+      {"12 02 01 0161 02 09 09000000 ffff 7f01 ff", "a 127 "},
+      {"14 0c 0c000000 0100 f200008004 ff", "-8388608 "},
+      {"18 0000000000000000 01 01 0161 0162", "a hash with per-field TTLs"},
+      {"1c 01 00 05 00 0161", "an array"},
+  };
+  for (RdbSample& sample : samples) {
+    sample.encoded = decode_hexadecimal(sample.encoded);
+  }
+  return samples;
+}
+
+std::string decode_hexadecimal(std::string_view digits) {
+  std::string text(digits);
+  std::erase(text, ' ');
+  return boost::algorithm::unhex(text);
+}
+
+std::string add_dump_footer(std::string_view encoded) {
+  ByteBuffer payload;
+  payload.append(encoded);
+  append_fixed(payload, kMaxRedisRdbVersion);
+  append_fixed(payload, extend_crc64(0, payload.get_view()));
+  return std::string(payload.get_view());
+}
+
+}  // namespace slotkv

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "cli/import/command_spool.h"
+#include "cli/import/import_options.h"
+#include "cli/task_group.h"
+
+namespace slotkv::cli {
+
+// Progress of reading is in bytes for files, and in keys for servers.
+struct ImportCounters {
+  std::atomic<uint64_t> total_file_bytes = 0;
+  std::atomic<uint64_t> read_bytes = 0;
+  std::atomic<uint64_t> total_source_key_count = 0;
+  std::atomic<uint64_t> read_key_count = 0;
+  std::atomic<uint64_t> skipped_count = 0;
+  std::atomic<uint64_t> staged_bytes = 0;  // As CommandSpool::count_argument_bytes counts them.
+  std::atomic<uint64_t> published_job_count = 0;
+  std::atomic<uint64_t> published_slot_count = 0;
+  std::atomic<uint64_t> published_key_count = 0;
+};
+
+// What the threads of one `slotkv import` share.
+struct ImportContext {
+  // Fails with `subject` and `description`, or prints them if the operator has asked to skip.
+  Status report_unsupported(std::string_view subject, std::string_view description);
+
+  const ImportOptions& options;
+  Duration timeout;
+  SlotSet slots;  // Those of the options that no earlier run has finished.
+  CommandSpool spool;
+  ImportCounters counters;
+  TaskGroup tasks;
+};
+
+inline std::string describe_key(std::string_view name) {
+  return format_text("key '{}'", sanitize_text(name));
+}
+
+}  // namespace slotkv::cli

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/credentials.h"
+#include "util/clock.h"
+#include "util/slot_set.h"
+
+namespace slotkv::cli {
+
+struct ImportOptions {
+  std::vector<std::string> sources;  // One URL, or RDB files and backup directories.
+  client::CredentialOptions source_credentials;
+  SlotSet slots{{kAllSlots}};
+  std::string target_shard_selector;  // Empty to leave each slot with its owner.
+  std::string spool_directory = "/var/tmp";
+  bool replaces_keys = false;
+  bool skips_unsupported = false;
+  bool repeats_finished_slots = false;
+  bool uses_scan = false;
+
+  bool follows_source = false;
+  std::string cutover_file;  // If not empty, the cut-over waits until it exists.
+  int64_t pause_seconds = 300;
+};
+
+}  // namespace slotkv::cli

@@ -1,0 +1,157 @@
+#include "cli/import/shard_reader.h"
+
+#include "cli/console.h"
+#include "cli/retry.h"
+
+namespace slotkv::cli {
+namespace {
+
+// Each attempt makes the source fork.
+constexpr size_t kMaxSnapshotAttemptCount = 3;
+
+}  // namespace
+
+Status ShardReader::add_endpoint(Status status) const {
+  const std::string prefix = format_endpoint(shard_.endpoint) + ": ";
+  if (status || status.get_error().message.starts_with(prefix)) {
+    return status;
+  }
+  return Error{prefix + status.get_error().message};
+}
+
+Status ShardReader::spool_snapshot() {
+  SLOTKV_RETURN_IF_ERROR(check_topology());
+  if (context_.options.follows_source) {
+    SLOTKV_RETURN_IF_ERROR(check_follow_support());
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply key_count, node_.run_command({"DBSIZE"}));
+  context_.counters.total_source_key_count += key_count.integer;
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    Status status = try_spool_snapshot();
+    if (status) {
+      return check_topology();
+    }
+    const bool is_connected = is_scanning_ ? node_.is_connected() : link_.is_connected();
+    if (is_connected || attempt_count == kMaxSnapshotAttemptCount) {
+      return status;
+    }
+    print_line("Reading the shard again: {}", add_endpoint(status).get_error().message);
+    for (const Slot slot : shard_.slots.list_slots()) {
+      context_.spool.clear_slot(slot);
+    }
+    SLOTKV_RETURN_IF_ERROR(retry_until_success(
+        context_.timeout, [this] { return check_topology(); },
+        [this] { return context_.tasks.check_cancellation(); }));
+  }
+}
+
+Status ShardReader::try_spool_snapshot() {
+  is_scanning_ = false;
+  if (context_.options.uses_scan) {
+    return scan_keyspace("--scan");
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const std::optional<std::string> refusal, link_.request_snapshot());
+  if (!refusal) {
+    ValueSpooler spooler(context_, shard_.slots, DuplicateKeys::kImpossible);
+    return link_.read_snapshot(spooler);
+  }
+  if (context_.options.follows_source) {
+    return make_error("--follow needs PSYNC, which the source refused: {}", *refusal);
+  }
+  return scan_keyspace(*refusal);
+}
+
+Status ShardReader::scan_keyspace(std::string_view reason) {
+  is_scanning_ = true;
+  print_warning(
+      "reading {} with SCAN and DUMP ({}). This is not a snapshot: concurrent writes may be "
+      "missed, and transactions may arrive in part",
+      format_endpoint(shard_.endpoint), reason);
+  return KeyFetcher(context_, node_, shard_.slots).scan_keyspace();
+}
+
+Status ShardReader::check_topology() {
+  const std::scoped_lock lock(node_mutex_);
+  SLOTKV_ASSIGN_OR_RETURN(const SourceTopology topology, node_.fetch_topology());
+  if (std::ranges::find(topology.shards, shard_) == topology.shards.end()) {
+    return Error{"the source has failed over or moved slots during the import"};
+  }
+  return {};
+}
+
+Status ShardReader::check_follow_support() {
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_command({"INFO"}));
+  if (client::find_info_field(info.text, "role") != "master") {
+    return Error{"--follow needs a primary, because pausing a replica stops no writes"};
+  }
+  const auto version = client::find_info_field(info.text, "redis_version").value_or("");
+  if (parse_int64(version.substr(0, version.find('.'))) < 7) {
+    return make_error("--follow needs the absolute deadlines of version 7.0 or later, not {}",
+                      sanitize_text(version));
+  }
+  // Reports a missing permission before the copy instead of after it.
+  SLOTKV_RETURN_IF_ERROR(run_command({"CLIENT", "PAUSE", "0", "WRITE"}));
+  return {};
+}
+
+Status ShardReader::follow_stream(const std::atomic<bool>& should_stop) {
+  while (!should_stop) {
+    SLOTKV_RETURN_IF_ERROR(link_.poll_commands([this](Arguments arguments) {
+      const std::scoped_lock lock(stream_mutex_);
+      return stream_.handle_command(arguments);
+    }));
+  }
+  return {};
+}
+
+Result<uint64_t> ShardReader::drain_stream() {
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_command({"INFO", "replication"}));
+  const std::optional<int64_t> offset =
+      parse_int64(client::find_info_field(info.text, "master_repl_offset").value_or(""));
+  if (!offset || client::find_info_field(info.text, "role") != "master" ||
+      client::find_info_field(info.text, "master_replid") != link_.get_replication_id()) {
+    return Error{"the source has failed over or restarted during the import"};
+  }
+  const MonotonicTime deadline = read_monotonic_clock() + context_.timeout;
+  SLOTKV_RETURN_IF_ERROR(context_.tasks.wait_until(
+      [&] { return link_.get_offset() >= *offset || read_monotonic_clock() > deadline; }));
+  if (link_.get_offset() < *offset) {
+    return make_error("timed out at replication offset {} of {}", link_.get_offset(), *offset);
+  }
+  const std::scoped_lock lock(stream_mutex_);
+  return stream_.get_write_count();
+}
+
+Status ShardReader::pause_writes() {
+  const std::string timeout_ms = std::to_string(context_.options.pause_seconds * 1000);
+  SLOTKV_RETURN_IF_ERROR(run_command({"CLIENT", "PAUSE", timeout_ms, "WRITE"}));
+  return {};
+}
+
+Status ShardReader::resume_writes() {
+  SLOTKV_RETURN_IF_ERROR(run_command({"CLIENT", "UNPAUSE"}));
+  return {};
+}
+
+Status ShardReader::spool_final_state() {
+  SLOTKV_ASSIGN_OR_RETURN(final_write_count_, drain_stream());
+  const std::scoped_lock lock(stream_mutex_);
+  return stream_.fetch_dirty_keys();
+}
+
+// A paused source still replicates PING, so its offset cannot show that nothing was written.
+Status ShardReader::confirm_pause() {
+  SLOTKV_RETURN_IF_ERROR(pause_writes());
+  SLOTKV_ASSIGN_OR_RETURN(const uint64_t write_count, drain_stream());
+  if (write_count != final_write_count_) {
+    return Error{"the source accepted writes during the cut-over: its pause was ended or expired"};
+  }
+  return check_topology();
+}
+
+Result<client::Reply> ShardReader::run_command(const client::Command& command) {
+  const std::scoped_lock lock(node_mutex_);
+  return node_.run_checked_command(command);
+}
+
+}  // namespace slotkv::cli

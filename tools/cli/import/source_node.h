@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+
+#include "client/connection.h"
+#include "util/slot_set.h"
+
+namespace slotkv::cli {
+
+struct SourceShard {
+  Endpoint endpoint;  // Of its primary.
+  SlotSet slots;
+
+  friend bool operator==(const SourceShard&, const SourceShard&) = default;
+};
+
+struct SourceTopology {
+  std::vector<SourceShard> shards;  // A standalone server is one shard with every slot.
+  std::string identity;             // Distinguishes sources that have used the same address.
+};
+
+// A Redis or Valkey server. Opens a new connection after a failure. Not thread-safe.
+class SourceNode {
+ public:
+  SourceNode(Endpoint endpoint, client::ConnectionOptions options)
+      : endpoint_(std::move(endpoint)), options_(std::move(options)) {}
+
+  bool is_connected() const { return connection_ && connection_->is_open(); }
+  Result<client::Connection*> get_connection();
+  // `command` must be idempotent: it is repeated once if the connection fails.
+  Result<client::Reply> run_command(const client::Command& command);
+  // Also fails for an error reply.
+  Result<client::Reply> run_checked_command(const client::Command& command);
+
+  // Fails if this node has a slot in the migrating or importing state, or has restarted since the
+  // last call, which may have emptied it.
+  Result<SourceTopology> fetch_topology();
+
+ private:
+  Endpoint endpoint_;
+  client::ConnectionOptions options_;
+  std::optional<client::Connection> connection_;
+  std::optional<std::string> run_id_;
+};
+
+}  // namespace slotkv::cli

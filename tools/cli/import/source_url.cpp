@@ -1,0 +1,66 @@
+#include "cli/import/source_url.h"
+
+#include <charconv>
+
+namespace slotkv::cli {
+namespace {
+
+constexpr size_t kNotFound = std::string_view::npos;
+
+Error make_url_error() {
+  return Error{"--from is not a valid URL: expected redis[s]://[[USER]:PASSWORD@]HOST[:PORT]"};
+}
+
+Result<std::string> decode_percent_escapes(std::string_view text) {
+  std::string decoded;
+  for (size_t index = 0; index < text.size(); ++index) {
+    auto byte = static_cast<uint8_t>(text[index]);
+    if (byte == '%') {
+      const std::string_view digits = text.substr(index + 1, 2);
+      if (std::from_chars(digits.begin(), digits.end(), byte, 16).ptr - digits.begin() != 2) {
+        return Error{"--from has a '%' without two hexadecimal digits: write a literal one as %25"};
+      }
+      index += 2;
+    }
+    decoded.push_back(static_cast<char>(byte));
+  }
+  return decoded;
+}
+
+// As in redis-cli, `text` without a colon is a password.
+Status parse_user_information(std::string_view text, SourceUrl& url) {
+  if (const size_t colon_index = text.find(':'); colon_index != kNotFound) {
+    SLOTKV_ASSIGN_OR_RETURN(url.username, decode_percent_escapes(text.substr(0, colon_index)));
+    text.remove_prefix(colon_index + 1);
+  }
+  SLOTKV_ASSIGN_OR_RETURN(url.password, decode_percent_escapes(text));
+  return {};
+}
+
+}  // namespace
+
+Result<SourceUrl> parse_source_url(std::string_view text) {
+  const std::string scheme = to_lower_case(text.substr(0, text.find("://")));
+  SourceUrl url{.uses_tls = scheme == "rediss" || scheme == "valkeys"};
+  if (!is_url(text) || (!url.uses_tls && scheme != "redis" && scheme != "valkey")) {
+    return make_url_error();
+  }
+  text.remove_prefix(scheme.size() + 3);
+  if (const size_t at_index = text.rfind('@'); at_index != kNotFound) {
+    SLOTKV_RETURN_IF_ERROR(parse_user_information(text.substr(0, at_index), url));
+    text.remove_prefix(at_index + 1);
+  }
+  std::string address(text.substr(0, text.find('/')));
+  const std::string_view path = text.substr(address.size());
+  if (address.ends_with(']') || address.find(':') == kNotFound) {
+    address += ":6379";
+  }
+  const Result<Endpoint> endpoint = parse_endpoint(address);
+  if (!endpoint || address.find('?') != kNotFound || !std::string_view("/0").starts_with(path)) {
+    return make_url_error();
+  }
+  url.endpoint = *endpoint;
+  return url;
+}
+
+}  // namespace slotkv::cli

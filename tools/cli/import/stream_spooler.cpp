@@ -1,0 +1,190 @@
+#include "cli/import/stream_spooler.h"
+
+#include "protocol/request_parser.h"
+
+namespace slotkv::cli {
+namespace {
+
+constexpr size_t kMaxDirtyKeyBytes = 64 * kMiB;
+constexpr size_t kDirtyKeyOverheadBytes = 80;
+
+bool is_one_of(std::string_view name, std::initializer_list<std::string_view> names) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+// Whether the command stays within the target's default limits, with the prefix of IMPORT APPLY.
+bool fits_in_request(Arguments arguments) {
+  size_t byte_count = 0;
+  for (const std::string_view argument : arguments) {
+    byte_count += argument.size();
+  }
+  return byte_count <= kMaxValueBytes && arguments.size() <= RequestLimits{}.max_argument_count / 2;
+}
+
+// `row` of COMMAND INFO starts with: name, arity, flags, first key index, last key index.
+bool declares_single_key(const client::Reply& row) {
+  const std::vector<client::Reply>& fields = row.elements;
+  return fields.size() > 4 && fields[3].integer == 1 && fields[4].integer == 1 &&
+         std::ranges::count(fields[2].elements, "movablekeys", &client::Reply::text) == 0;
+}
+
+// Returns the database to which MOVE, or COPY with the DB option, writes.
+std::optional<std::string_view> find_destination_database(std::string_view name,
+                                                          Arguments arguments) {
+  if (name == "move" && arguments.size() > 2) {
+    return arguments[2];
+  }
+  for (size_t index = arguments.size() - 1; name == "copy" && index > 3; --index) {
+    if (equals_ignoring_case(arguments[index - 1], "db")) {
+      return arguments[index];
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Status StreamSpooler::handle_command(Arguments arguments) {
+  const std::string name = to_lower_case(arguments[0]);
+  // Transactions stay whole without MULTI and EXEC: nothing is visible before the cut-over, whose
+  // offset is never inside a transaction.
+  if (is_one_of(name, {"multi", "exec", "ping", "replconf", "publish", "spublish", "script"})) {
+    return {};
+  }
+  if (name == "select") {
+    database_index_ = arguments.back();
+    return {};
+  }
+  if (is_one_of(name, {"flushall", "swapdb"}) || (name == "flushdb" && database_index_ == "0")) {
+    return make_error("the source ran {}, which --follow cannot apply", to_upper_case(name));
+  }
+  if (name == "function") {
+    return context_.report_unsupported("the source", "a function library");
+  }
+  const std::string_view destination_database =
+      find_destination_database(name, arguments).value_or(database_index_);
+  if (database_index_ == "0" && destination_database == "0") {
+    return handle_write(name, arguments);
+  }
+  if (destination_database == "0") {
+    return mark_dirty(arguments[name == "move" ? 1 : 2]);
+  }
+  if (reported_databases_.emplace(destination_database).second) {
+    SLOTKV_RETURN_IF_ERROR(context_.report_unsupported(
+        arguments.size() > 1 ? describe_key(arguments[1]) : "the source",
+        "a write to database " + sanitize_text(destination_database)));
+  }
+  return database_index_ == "0" ? mark_dirty(arguments[1]) : Status{};
+}
+
+Status StreamSpooler::handle_write(const std::string& name, Arguments arguments) {
+  keys_.clear();
+  const CommandSpec* command = resolve_command(arguments, KeyHasher(0), keys_);
+  if (command == nullptr || keys_.empty() ||
+      !std::holds_alternative<WriteHandler>(command->handler)) {
+    return handle_unknown_write(name, arguments);
+  }
+  const bool is_within_limits = fits_in_request(arguments);
+  if (is_one_of(name, {"del", "unlink"})) {
+    for (const std::string_view key : arguments.subspan(1)) {
+      SLOTKV_RETURN_IF_ERROR(spool_overwrite(key, {"DEL", key}));
+    }
+  } else if (is_within_limits && is_one_of(name, {"mset", "msetnx"})) {
+    // A source replicates MSETNX only if it has succeeded.
+    for (size_t index = 1; index + 1 < arguments.size(); index += 2) {
+      SLOTKV_RETURN_IF_ERROR(
+          spool_overwrite(arguments[index], {"SET", arguments[index], arguments[index + 1]}));
+    }
+  } else if (is_within_limits && name != "restore" && can_replay_on_keys()) {
+    // RESTORE is excluded because its payload may have an unsupported type.
+    SLOTKV_ASSIGN_OR_RETURN(const bool is_imported, register_write(keys_[0].get_name()));
+    return is_imported ? context_.spool.append_command(keys_[0].get_slot(), arguments) : Status{};
+  } else {
+    for (const SlotKey& key : keys_) {
+      SLOTKV_RETURN_IF_ERROR(mark_dirty(key.get_name()));
+    }
+  }
+  return {};
+}
+
+Status StreamSpooler::handle_unknown_write(const std::string& name, Arguments arguments) {
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> keys, fetch_key_names(name, arguments));
+  for (const std::string& key : keys) {
+    SLOTKV_RETURN_IF_ERROR(mark_dirty(key));
+    // Reports a command such as XADD now, rather than during the pause.
+    if (!context_.options.skips_unsupported && dirty_keys_.contains(key) &&
+        probed_command_names_.insert(name).second) {
+      SLOTKV_RETURN_IF_ERROR(fetcher_.fetch_keys({&key, 1}));
+    }
+  }
+  return {};
+}
+
+// Asks the source once for a command whose only key is its first argument, and otherwise each time.
+Result<std::vector<std::string>> StreamSpooler::fetch_key_names(const std::string& name,
+                                                                Arguments arguments) {
+  const auto [has_single_key, is_new] = has_single_key_by_command_.try_emplace(name);
+  if (is_new) {
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply rows, node_.run_command({"COMMAND", "INFO", name}));
+    has_single_key->second = rows.elements.size() == 1 && declares_single_key(rows.elements[0]);
+  }
+  if (has_single_key->second && arguments.size() > 1) {
+    return std::vector{std::string(arguments[1])};
+  }
+  client::Command query{"COMMAND", "GETKEYS"};
+  query.insert(query.end(), arguments.begin(), arguments.end());
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply, node_.run_command(query));
+  if (reply.elements.empty()) {
+    return make_error("the source ran {}, which --follow cannot apply. COMMAND GETKEYS answers: {}",
+                      sanitize_text(to_upper_case(name)), sanitize_text(reply.text));
+  }
+  std::vector<std::string> keys;
+  std::ranges::transform(reply.elements, std::back_inserter(keys), &client::Reply::text);
+  return keys;
+}
+
+Status StreamSpooler::spool_overwrite(std::string_view key,
+                                      std::initializer_list<std::string_view> command) {
+  SLOTKV_ASSIGN_OR_RETURN(const bool is_imported, register_write(key));
+  if (const auto position = dirty_keys_.find(key); position != dirty_keys_.end()) {
+    dirty_key_bytes_ -= key.size() + kDirtyKeyOverheadBytes;
+    dirty_keys_.erase(position);
+  }
+  return is_imported ? context_.spool.append_command(compute_slot(key), command) : Status{};
+}
+
+bool StreamSpooler::can_replay_on_keys() const {
+  return std::ranges::all_of(keys_, [this](const SlotKey& key) {
+    return key.get_slot() == keys_[0].get_slot() && !dirty_keys_.contains(key.get_name());
+  });
+}
+
+Result<bool> StreamSpooler::register_write(std::string_view key) {
+  const Slot slot = compute_slot(key);
+  if (!context_.slots.contains(slot)) {
+    return false;
+  }
+  SLOTKV_RETURN_IF_ERROR(check_source_ownership(shard_.slots, key, slot));
+  ++write_count_;
+  return true;
+}
+
+Status StreamSpooler::mark_dirty(std::string_view key) {
+  SLOTKV_ASSIGN_OR_RETURN(const bool is_imported, register_write(key));
+  if (is_imported && dirty_keys_.emplace(key).second) {
+    dirty_key_bytes_ += key.size() + kDirtyKeyOverheadBytes;
+  }
+  if (dirty_key_bytes_ > kMaxDirtyKeyBytes) {
+    return make_error(
+        "commands that slotkv lacks, or that span slots, have written {} keys, whose names exceed "
+        "the limit of {} bytes. Stop those writers, or import without --follow",
+        dirty_keys_.size(), kMaxDirtyKeyBytes);
+  }
+  return {};
+}
+
+Status StreamSpooler::fetch_dirty_keys() {
+  return fetcher_.fetch_keys(std::vector(dirty_keys_.begin(), dirty_keys_.end()));
+}
+
+}  // namespace slotkv::cli

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cli/import/key_fetcher.h"
+#include "commands/command_table.h"
+
+namespace slotkv::cli {
+
+// Spools the commands of a replication stream. The spool orders commands only within a slot, so one
+// that spans slots cannot be replayed, and neither can one that slotkv lacks. Its keys become
+// dirty: their commands are ignored, and their values are fetched while the source is paused.
+// Not thread-safe.
+class StreamSpooler {
+ public:
+  StreamSpooler(ImportContext& context, const SourceShard& shard,
+                const client::ConnectionOptions& options)
+      : context_(context), shard_(shard), node_(shard.endpoint, options) {}
+
+  Status handle_command(Arguments arguments);
+  // The source must be paused, and all its commands handled.
+  Status fetch_dirty_keys();
+  // Increases with each command that writes to an imported slot.
+  uint64_t get_write_count() const { return write_count_; }
+
+ private:
+  Status handle_write(const std::string& name, Arguments arguments);
+  Status handle_unknown_write(const std::string& name, Arguments arguments);
+  Result<std::vector<std::string>> fetch_key_names(const std::string& name, Arguments arguments);
+  // Spools a command that determines the whole state of its only `key`.
+  Status spool_overwrite(std::string_view key, std::initializer_list<std::string_view> command);
+  bool can_replay_on_keys() const;
+  // Returns whether `key` is in an imported slot, and then counts a write.
+  Result<bool> register_write(std::string_view key);
+  Status mark_dirty(std::string_view key);
+
+  ImportContext& context_;
+  const SourceShard& shard_;
+  SourceNode node_;
+  KeyFetcher fetcher_{context_, node_, shard_.slots};
+
+  std::string database_index_ = "0";
+  std::set<std::string, std::less<>> reported_databases_;
+  std::set<std::string, std::less<>> probed_command_names_;
+  std::map<std::string, bool> has_single_key_by_command_;
+  std::set<std::string, std::less<>> dirty_keys_;
+  size_t dirty_key_bytes_ = 0;
+  uint64_t write_count_ = 0;
+  std::vector<SlotKey> keys_;  // Of the current command.
+};
+
+}  // namespace slotkv::cli

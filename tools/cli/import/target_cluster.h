@@ -1,0 +1,36 @@
+#pragma once
+
+#include "cli/cluster/cluster_client.h"
+#include "cli/import/import_context.h"
+
+namespace slotkv::cli {
+
+// The cluster that receives an import. Thread-safe.
+//
+// A job's ID starts with a digest of the source and the options. The shards' job histories thus
+// record which slots are finished, and the CLI keeps no state of its own.
+class TargetCluster {
+ public:
+  TargetCluster(ClusterClient& cluster, std::string_view import_identity);
+
+  // Aborts the jobs that earlier runs have left open, waits for those that are committing, and
+  // returns the slots of the committed ones. A new generation disregards all earlier jobs, also in
+  // later runs.
+  Result<SlotSet> resolve_earlier_jobs(bool starts_new_generation);
+  std::string make_job_id() const;
+
+  // Refreshes the map, and partitions `slots` by owner.
+  Result<std::map<ShardId, SlotSet>> group_by_owner(const SlotSet& slots);
+  Result<client::Connection> connect_to_primary(ShardId shard_id);
+  Result<client::Reply> run_on_primary(ShardId shard_id, const client::Command& command);
+
+ private:
+  Status resolve_jobs_of_shard(ShardId shard_id, SlotSet& finished_slots);
+
+  std::mutex mutex_;
+  ClusterClient& cluster_;
+  std::string job_id_prefix_;
+  int64_t generation_ = 0;  // The suffix of job IDs.
+};
+
+}  // namespace slotkv::cli

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "cli/import/import_context.h"
+#include "rdb/rdb_reader.h"
+
+namespace slotkv::cli {
+
+// Whether the spool may already have commands for a key, which a new value must then delete.
+enum class DuplicateKeys : uint8_t { kImpossible, kPossible };
+
+// Fails if a source has `key` in a `slot` that it does not own.
+Status check_source_ownership(const SlotSet& source_slots, std::string_view key, Slot slot);
+
+// Converts decoded values into the commands that recreate them, and spools those of the imported
+// slots. A large collection becomes several commands.
+class ValueSpooler final : public RdbHandler {
+ public:
+  ValueSpooler(ImportContext& context, const SlotSet& source_slots, DuplicateKeys duplicate_keys)
+      : context_(context), source_slots_(source_slots), duplicate_keys_(duplicate_keys) {}
+
+  Status begin_value(const RdbKey& key, ValueType type) override;
+  Status add_element(const RdbElement& element) override;
+  Status end_value() override;
+  Status handle_unsupported(const RdbKey* key, std::string_view description) override;
+
+ private:
+  void add_argument(std::string_view argument);
+  Status flush_elements();
+  std::string format_deadline() const;
+
+  ImportContext& context_;
+  const SlotSet& source_slots_;
+  DuplicateKeys duplicate_keys_;
+
+  // The current value.
+  RdbKey key_;
+  Slot slot_;
+  ValueType type_ = ValueType::kString;
+  bool is_spooling_ = false;
+  ByteBuffer arguments_;
+  size_t argument_count_ = 0;
+};
+
+}  // namespace slotkv::cli

@@ -1,0 +1,236 @@
+// An import first spools and verifies the whole source, and only then opens jobs. So a truncated,
+// corrupt or unsupported source publishes nothing, however many jobs it would need.
+
+#include "cli/cluster/selector.h"
+#include "cli/console.h"
+#include "cli/import/file_source.h"
+#include "cli/import/progress_reporter.h"
+#include "cli/import/slot_loader.h"
+#include "cli/import/source_url.h"
+#include "cli/subcommands/subcommands.h"
+#include "client/stop_signal.h"
+#include "socket/tcp_socket.h"
+
+namespace slotkv::cli {
+namespace {
+
+class Importer {
+ public:
+  Importer(ClusterClient& cluster, const ImportOptions& options)
+      : cluster_(cluster),
+        options_(options),
+        context_{options, cluster.get_timeout(), options.slots} {}
+
+  Status import_source() {
+    const MonotonicTime start_time = read_monotonic_clock();
+    if (!options_.target_shard_selector.empty()) {
+      SLOTKV_ASSIGN_OR_RETURN(destination_id_,
+                              select_shard(cluster_, options_.target_shard_selector));
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const std::string source_identity, discover_source());
+    SLOTKV_RETURN_IF_ERROR(skip_finished_slots(source_identity));
+    if (context_.slots.is_empty()) {
+      return {};
+    }
+    SLOTKV_RETURN_IF_ERROR(inspect_target());
+    SLOTKV_RETURN_IF_ERROR(context_.spool.open_file(options_.spool_directory));
+
+    client::install_stop_signal_handler();
+    const Status status = spool_source();
+    context_.tasks.report_status(status ? load_spool() : status);
+    should_stop_following_ = true;
+    if (const Status outcome = context_.tasks.join_tasks(); !outcome) {
+      cutover_.abandon_cutover(/*has_finished_slots=*/context_.slots != options_.slots);
+      print_line("Stopped with {} of {} slots published",
+                 context_.counters.published_slot_count.load(), context_.slots.count_slots());
+      return outcome.get_error();
+    }
+    print_summary(read_monotonic_clock() - start_time);
+    return {};
+  }
+
+ private:
+  // Returns the source's identity.
+  Result<std::string> discover_source() {
+    if (std::ranges::none_of(options_.sources, is_url)) {
+      if (options_.follows_source || options_.uses_scan) {
+        return Error{"--follow and --scan need a server: --from redis://HOST:PORT"};
+      }
+      SLOTKV_ASSIGN_OR_RETURN(files_, list_source_files(options_.sources));
+      return files_.identity;
+    }
+    if (options_.sources.size() > 1) {
+      return Error{"--from takes either one URL or any number of files"};
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const SourceUrl url, parse_source_url(options_.sources.front()));
+    client::CredentialOptions credential_options = options_.source_credentials;
+    credential_options.uses_tls |= url.uses_tls;
+    client::Credentials& credentials = source_options_.credentials;
+    SLOTKV_ASSIGN_OR_RETURN(credentials, client::load_credentials(credential_options));
+    credentials.username = url.username;
+    if (credentials.password.empty()) {
+      credentials.password = url.password;
+    }
+    SLOTKV_ASSIGN_OR_RETURN(topology_, SourceNode(url.endpoint, source_options_).fetch_topology());
+
+    SlotSet unowned_slots = options_.slots;
+    for (const SourceShard& shard : topology_.shards) {
+      unowned_slots.erase_set(shard.slots);
+    }
+    if (!unowned_slots.is_empty()) {
+      return make_error("no node of the source owns slots {}. Select the others with --slots",
+                        sanitize_text(format_slot_set(unowned_slots)));
+    }
+    return topology_.identity;
+  }
+
+  Status skip_finished_slots(const std::string& source_identity) {
+    target_.emplace(cluster_, format_text("{} {} {} {}", source_identity, destination_id_.value,
+                                          options_.follows_source, options_.replaces_keys));
+    SLOTKV_ASSIGN_OR_RETURN(const SlotSet finished_slots,
+                            target_->resolve_earlier_jobs(options_.repeats_finished_slots));
+    context_.slots.erase_set(finished_slots);
+    if (context_.slots != options_.slots) {
+      print_warning(
+          "skipping {} slots that an earlier run has finished. Later writes to them on the source "
+          "are not copied. --restart imports them again",
+          options_.slots.count_slots() - context_.slots.count_slots());
+    }
+    return {};
+  }
+
+  // A shard that does not answer is left to its loader, which retries.
+  Status inspect_target() {
+    SLOTKV_ASSIGN_OR_RETURN(slots_by_owner_, target_->group_by_owner(context_.slots));
+    uint64_t key_count = 0;
+    for (const auto& [owner_id, slots] : slots_by_owner_) {
+      const Result<NodeState> state = cluster_.fetch_primary_state(owner_id);
+      if (!state) {
+        continue;
+      }
+      if (destination_id_ && destination_id_ != owner_id && state->reserved_slots.overlaps(slots)) {
+        return make_error("slots {} are reserved, and cannot move until they are imported",
+                          sanitize_text(format_slot_set(state->reserved_slots)));
+      }
+      key_count += state->key_count;
+    }
+    if (key_count > 0 && !options_.replaces_keys) {
+      print_line("The target shards have {} keys, which win over imported ones without --replace",
+                 key_count);
+    }
+    return {};
+  }
+
+  Status spool_source() {
+    for (const SourceShard& shard : topology_.shards) {
+      if (shard.slots.overlaps(context_.slots)) {
+        ShardReader& reader = readers_.emplace_back(context_, shard, source_options_);
+        ++pending_snapshot_count_;
+        context_.tasks.start_task([&] { return reader.add_endpoint(read_shard(reader)); });
+      }
+    }
+    if (readers_.empty()) {
+      ++pending_snapshot_count_;
+      context_.tasks.start_task([this]() -> Status {
+        SLOTKV_RETURN_IF_ERROR(spool_source_files(context_, files_));
+        --pending_snapshot_count_;
+        return {};
+      });
+    }
+    ProgressReporter progress(context_);
+    SLOTKV_RETURN_IF_ERROR(context_.tasks.wait_until([&] {
+      progress.report_reading();
+      return pending_snapshot_count_ == 0;
+    }));
+    print_line("Read {} keys, {}, from {} {}", context_.counters.read_key_count.load(),
+               format_byte_size(context_.counters.read_bytes),
+               readers_.size() + files_.paths.size(), readers_.empty() ? "files" : "shards");
+    return {};
+  }
+
+  Status read_shard(ShardReader& reader) {
+    SLOTKV_RETURN_IF_ERROR(reader.spool_snapshot());
+    --pending_snapshot_count_;
+    return options_.follows_source ? reader.follow_stream(should_stop_following_) : Status{};
+  }
+
+  Status load_spool() {
+    for (const auto& [owner_id, slots] : slots_by_owner_) {
+      SlotLoader& loader = loaders_.emplace_back(
+          context_, *target_, options_.follows_source ? &cutover_ : nullptr, slots, destination_id_,
+          destination_id_ ? slots_by_owner_.size() : 1);
+      context_.tasks.start_task([&loader] { return loader.load_slots(); });
+    }
+    ProgressReporter progress(context_);
+    if (options_.follows_source) {
+      SLOTKV_RETURN_IF_ERROR(wait_for_cutover(progress));
+      SLOTKV_RETURN_IF_ERROR(cutover_.pause_and_drain());
+    }
+    SLOTKV_RETURN_IF_ERROR(wait_for_loaders(progress, &SlotLoader::is_finished));
+    return options_.follows_source ? cutover_.finish_cutover(options_.pause_seconds) : Status{};
+  }
+
+  Status wait_for_cutover(ProgressReporter& progress) {
+    SLOTKV_RETURN_IF_ERROR(wait_for_loaders(progress, &SlotLoader::is_caught_up));
+    uint64_t deferred_bytes = 0;
+    for (const SlotLoader& loader : loaders_) {
+      deferred_bytes += loader.get_deferred_bytes();
+    }
+    if (deferred_bytes > 0) {
+      print_warning("about {} exceeds the import budget, and is sent while the source is paused",
+                    format_byte_size(deferred_bytes));
+    }
+    if (options_.cutover_file.empty()) {
+      return {};
+    }
+    print_line("Following the source. Create {} to cut over", options_.cutover_file);
+    SLOTKV_RETURN_IF_ERROR(context_.tasks.wait_until([this] {
+      std::error_code ignored;
+      return std::filesystem::exists(options_.cutover_file, ignored);
+    }));
+    return wait_for_loaders(progress, &SlotLoader::is_caught_up);
+  }
+
+  Status wait_for_loaders(ProgressReporter& progress, bool (SlotLoader::*condition)() const) {
+    return context_.tasks.wait_until([&] {
+      progress.report_loading();
+      return std::ranges::all_of(loaders_, condition);
+    });
+  }
+
+  void print_summary(Duration elapsed) const {
+    const ImportCounters& counters = context_.counters;
+    print_line("Imported {} keys into {} slots with {} jobs in {:.1f} s",
+               counters.published_key_count.load(), counters.published_slot_count.load(),
+               counters.published_job_count.load(), elapsed / 1.0s);
+    if (counters.skipped_count > 0) {
+      print_warning("skipped {} unsupported items", counters.skipped_count.load());
+    }
+  }
+
+  ClusterClient& cluster_;
+  const ImportOptions& options_;
+  ImportContext context_;
+
+  SourceFiles files_;
+  SourceTopology topology_;
+  client::ConnectionOptions source_options_{.reply_timeout = 30s};
+  std::deque<ShardReader> readers_;
+  std::atomic<size_t> pending_snapshot_count_ = 0;
+  std::atomic<bool> should_stop_following_ = false;
+  Cutover cutover_{readers_};
+
+  ShardId destination_id_;
+  std::optional<TargetCluster> target_;
+  std::map<ShardId, SlotSet> slots_by_owner_;
+  std::deque<SlotLoader> loaders_;
+};
+
+}  // namespace
+
+Status run_import(ClusterClient& cluster, const ImportOptions& options) {
+  raise_descriptor_limit();  // Each shard of the source takes up to three connections.
+  return Importer(cluster, options).import_source();
+}
+
+}  // namespace slotkv::cli

@@ -1,0 +1,40 @@
+#include "cli/task_group.h"
+
+#include <algorithm>
+
+#include "client/stop_signal.h"
+#include "util/clock.h"
+
+namespace slotkv::cli {
+
+void TaskGroup::start_task(std::function<Status()> task) {
+  threads_.emplace_back([this, task = std::move(task)] { report_status(task()); });
+}
+
+void TaskGroup::report_status(const Status& status) {
+  const std::scoped_lock lock(mutex_);
+  if (status_) {
+    status_ = status;
+  }
+}
+
+Status TaskGroup::check_cancellation() const {
+  const std::scoped_lock lock(mutex_);
+  return client::has_received_stop_signal() ? Error{"interrupted by a signal"} : status_;
+}
+
+Status TaskGroup::wait_until(const std::function<bool()>& condition) const {
+  for (Duration delay = 100us; !condition(); delay = std::min<Duration>(2 * delay, 5ms)) {
+    SLOTKV_RETURN_IF_ERROR(check_cancellation());
+    std::this_thread::sleep_for(delay);
+  }
+  return check_cancellation();
+}
+
+Status TaskGroup::join_tasks() {
+  std::ranges::for_each(threads_, &std::thread::join);
+  threads_.clear();
+  return status_;
+}
+
+}  // namespace slotkv::cli
