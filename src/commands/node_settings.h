@@ -48,6 +48,8 @@ struct NodeSettings {
   Duration unavailable_timeout = 1s;
   // How long a deposed primary waits to learn the outcome of a write before it answers UNKNOWN.
   Duration unknown_outcome_timeout = 2s;
+  // How long one loop iteration may compute before the other members treat this node as silent.
+  Duration busy_timeout = 60s;
 
   MemoryLimits memory;
   // While false, the import budget is a quarter of max_memory_bytes.

@@ -250,6 +250,8 @@ std::vector<SettingSpec> build_settings_table() {
       define_setting<DurationCodec>("replica-read-timeout-ms", kStartup,
           FIELD(replication.replica_read_timeout),
           "A replica stops serving reads after this long without contact with a primary"),
+      define_setting<DurationCodec>("busy-timeout-ms", kStartup, FIELD(busy_timeout),
+          "A node that computes this long for one command or transaction counts as silent"),
       define_setting<DurationCodec>("disk-stall-timeout-ms", kStartup,
           FIELD(replication.disk_stall_timeout),
           "A primary whose log write takes this long hands over leadership"),

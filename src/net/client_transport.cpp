@@ -27,7 +27,7 @@ Status ClientTransport::start_listening() {
 }
 
 void ClientTransport::handle_events(std::span<const PollEvent> events, MonotonicTime now,
-                                    Node& node) {
+                                    ClientReceiver& receiver) {
   now_ = now;
   has_advanced_tls_handshake_ = false;
   listener_.run_timers(now);
@@ -38,10 +38,10 @@ void ClientTransport::handle_events(std::span<const PollEvent> events, Monotonic
       kMaxConnectionInputBytes, kMaxIterationInputBytes / std::max<size_t>(events.size(), 1));
   for (const PollEvent& event : events) {
     if (event.token.source == EventSource::kClient) {
-      handle_connection_event(event, max_input_bytes, node);
+      handle_connection_event(event, max_input_bytes, receiver);
     } else if (event.token.source == EventSource::kClientListener) {
       listener_.accept_connections(
-          now, [&](AcceptedSocket accepted) { add_connection(std::move(accepted), node); });
+          now, [&](AcceptedSocket accepted) { add_connection(std::move(accepted), receiver); });
     }
   }
 }
@@ -95,7 +95,7 @@ void ClientTransport::close_oldest_lingering_connection() {
   linger_deadlines_.pop_front();
 }
 
-void ClientTransport::add_connection(AcceptedSocket accepted, Node& node) {
+void ClientTransport::add_connection(AcceptedSocket accepted, ClientReceiver& receiver) {
   while (connections_.size() >= max_connection_count_ && !linger_deadlines_.empty()) {
     close_oldest_lingering_connection();
   }
@@ -113,17 +113,17 @@ void ClientTransport::add_connection(AcceptedSocket accepted, Node& node) {
     return warnings_.write_warning(now_, "refusing clients: " + status.get_error().message);
   }
   connections_.emplace(id, Connection{.stream = std::move(stream)});
-  node.handle_client_connected(id, format_endpoint(to_endpoint(accepted.remote_address)));
+  receiver.handle_client_connected(id, format_endpoint(to_endpoint(accepted.remote_address)));
 }
 
-// Each call into `node` may close connections, so no reference is kept across one.
+// Each call into `receiver` may close connections, so no reference is kept across one.
 void ClientTransport::handle_connection_event(const PollEvent& event, size_t max_input_bytes,
-                                              Node& node) {
+                                              ClientReceiver& receiver) {
   const ClientId id = {event.token.id};
   auto entry = connections_.find(id);
   if (event.is_writable() && !event.is_broken() && is_open(id)) {
     set_interest_flag(id, entry->second, EPOLLOUT, false);
-    node.handle_client_writable(id);
+    receiver.handle_client_writable(id);
     entry = connections_.find(id);
   }
   if (entry == connections_.end()) {
@@ -133,14 +133,14 @@ void ClientTransport::handle_connection_event(const PollEvent& event, size_t max
     discard_input(id, entry->second);
   } else if (event.is_broken()) {
     entry->second.has_failed = true;
-    node.handle_client_error(id);
+    receiver.handle_client_error(id);
   } else if (event.is_readable() && (entry->second.interest & EPOLLIN) != 0) {
-    receive_input(id, entry->second, max_input_bytes, node);
+    receive_input(id, entry->second, max_input_bytes, receiver);
   }
 }
 
 void ClientTransport::receive_input(ClientId id, Connection& connection, size_t max_bytes,
-                                    Node& node) {
+                                    ClientReceiver& receiver) {
   if (connection.stream.is_tls_handshake_pending() &&
       std::exchange(has_advanced_tls_handshake_, true)) {
     return;  // The next poll reports it again.
@@ -149,7 +149,7 @@ void ClientTransport::receive_input(ClientId id, Connection& connection, size_t 
   const Result<StreamState> state = connection.stream.receive_bytes(input_, max_bytes);
   if (!state) {
     connection.has_failed = true;
-    return node.handle_client_error(id);
+    return receiver.handle_client_error(id);
   }
   const bool has_input_ended = *state == StreamState::kEndOfInput;
   if (has_input_ended) {
@@ -157,10 +157,10 @@ void ClientTransport::receive_input(ClientId id, Connection& connection, size_t 
     set_interest_flag(id, connection, EPOLLIN, false);
   }
   if (!input_.empty()) {
-    node.handle_client_input(id, input_.get_view());
+    receiver.handle_client_input(id, input_.get_view());
   }
   if (has_input_ended && is_open(id)) {
-    node.handle_client_end_of_input(id);
+    receiver.handle_client_end_of_input(id);
   }
 }
 

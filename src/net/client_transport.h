@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "net/listener.h"
-#include "node/node.h"
+#include "node/node_io.h"
 #include "socket/socket_stream.h"
 
 namespace slotkv {
@@ -19,8 +19,9 @@ class ClientTransport final : public ClientIo {
 
   Status start_listening();
 
-  // Passes the input of the client events among `events` to `node`.
-  void handle_events(std::span<const PollEvent> events, MonotonicTime now, Node& node);
+  // Passes the input of the client events among `events` to `receiver`.
+  void handle_events(std::span<const PollEvent> events, MonotonicTime now,
+                     ClientReceiver& receiver);
   MonotonicTime get_next_wakeup() const;
 
   size_t send_to_client(ClientId id, std::string_view bytes) override;
@@ -44,10 +45,12 @@ class ClientTransport final : public ClientIo {
 
   // False once the node has closed the connection.
   bool is_open(ClientId id) const;
-  void add_connection(AcceptedSocket accepted, Node& node);
+  void add_connection(AcceptedSocket accepted, ClientReceiver& receiver);
   void close_oldest_lingering_connection();
-  void handle_connection_event(const PollEvent& event, size_t max_input_bytes, Node& node);
-  void receive_input(ClientId id, Connection& connection, size_t max_bytes, Node& node);
+  void handle_connection_event(const PollEvent& event, size_t max_input_bytes,
+                               ClientReceiver& receiver);
+  void receive_input(ClientId id, Connection& connection, size_t max_bytes,
+                     ClientReceiver& receiver);
   void discard_input(ClientId id, const Connection& connection);
   void set_interest_flag(ClientId id, Connection& connection, uint32_t flag, bool is_set);
 

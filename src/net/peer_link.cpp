@@ -17,8 +17,12 @@ constexpr size_t kMaxReceiveBytes = kMiB;
 
 Status PeerLink::start_polling() {
   enable_keepalive(stream_.get_socket(), kKeepaliveTime);
-  set_acknowledgement_timeout(stream_.get_socket(), kAcknowledgementTimeout);
+  set_peer_busy(false);
   return poller_.add_descriptor(stream_.get_socket(), {EventSource::kPeerLink, id_}, EPOLLIN);
+}
+
+void PeerLink::set_peer_busy(bool is_busy) {
+  set_acknowledgement_timeout(stream_.get_socket(), is_busy ? 0ms : kAcknowledgementTimeout);
 }
 
 Status PeerLink::receive_input() {

@@ -19,6 +19,9 @@ class PeerLink {
 
   // Sets the socket options and starts polling.
   Status start_polling();
+  // A busy peer reads nothing, and the kernel applies the acknowledgement timeout to its closed
+  // receive window too. So the timeout is suspended meanwhile.
+  void set_peer_busy(bool is_busy);
   // Appends a bounded number of bytes to the session's input. The end of the stream is an error.
   Status receive_input();
   // Sends as much of the session's output as the socket accepts. Once the socket is full, it does

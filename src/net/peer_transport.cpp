@@ -1,6 +1,7 @@
 #include "net/peer_transport.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace slotkv {
 namespace {
@@ -11,6 +12,13 @@ constexpr Duration kResolverPollInterval = 2ms;
 // The longest time between two runs of the timers, which also free unused buffers and routes.
 constexpr Duration kSweepInterval = 5s;
 constexpr size_t kMaxUnauthenticatedLinkCount = 512;
+constexpr Duration kBusySignalLifetime = 2s;
+
+void call_unlocked(std::mutex& locked_mutex, const auto& function) {
+  locked_mutex.unlock();
+  function();
+  locked_mutex.lock();
+}
 
 }  // namespace
 
@@ -22,6 +30,7 @@ PeerTransport::PeerTransport(Poller& poller, FileDescriptor socket, PeerTranspor
       receiver_(receiver) {}
 
 void PeerTransport::handle_events(std::span<const PollEvent> events, MonotonicTime now) {
+  std::unique_lock lock(mutex_);
   now_ = now;
   has_advanced_tls_handshake_ = false;
   listener_.run_timers(now);
@@ -41,6 +50,7 @@ void PeerTransport::handle_events(std::span<const PollEvent> events, MonotonicTi
     run_link_timers();
     run_route_timers();
   }
+  lock.unlock();
   for (const auto& [endpoint, channel] : std::exchange(unreported_disconnects_, {})) {
     receiver_.handle_peer_disconnect(endpoint, channel);
   }
@@ -48,6 +58,7 @@ void PeerTransport::handle_events(std::span<const PollEvent> events, MonotonicTi
 
 void PeerTransport::send_parts(const Endpoint& recipient, PeerChannel channel,
                                std::span<const std::string_view> parts) {
+  const std::lock_guard lock(mutex_);
   Route& route = get_route(recipient, channel);
   ByteBuffer* queue = &route.backlog;
   if (route.link == nullptr) {
@@ -63,6 +74,7 @@ void PeerTransport::send_parts(const Endpoint& recipient, PeerChannel channel,
 }
 
 void PeerTransport::flush_messages() {
+  const std::lock_guard lock(mutex_);
   for (const uint64_t id : unflushed_link_ids_) {
     const auto found = links_.find(id);
     if (found == links_.end()) {
@@ -75,6 +87,19 @@ void PeerTransport::flush_messages() {
     }
   }
   unflushed_link_ids_.clear();
+}
+
+void PeerTransport::send_busy_signals() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [endpoint, route] : routes_[static_cast<size_t>(PeerChannel::kReplication)]) {
+    if (route.link == nullptr || !route.link->link.get_handshake().is_complete()) {
+      continue;
+    }
+    PeerLink& link = route.link->link;
+    enqueue_frame(link.get_session().get_output(), {});
+    link.mark_writable();
+    std::ignore = link.send_output();  // The next poll reports a broken link.
+  }
 }
 
 MonotonicTime PeerTransport::get_next_wakeup() const {
@@ -226,13 +251,27 @@ Status PeerTransport::receive_messages(LinkEntry& entry) {
     SLOTKV_ASSIGN_OR_RETURN(const std::optional<std::string_view> message, session.take_message());
     if (!message) {
       if (session.get_input().size() > old_input_size) {
-        receiver_.handle_peer_progress(handshake.get_remote_endpoint(), handshake.get_channel());
+        call_unlocked(mutex_, [&] {
+          receiver_.handle_peer_progress(handshake.get_remote_endpoint(), handshake.get_channel());
+        });
       }
       return stream_status;
     }
-    receiver_.handle_peer_message(handshake.get_remote_endpoint(), handshake.get_channel(),
-                                  *message);
+    deliver_message(entry, *message);
   }
+}
+
+void PeerTransport::deliver_message(LinkEntry& entry, std::string_view message) {
+  const Endpoint& sender = entry.link.get_handshake().get_remote_endpoint();
+  const PeerChannel channel = entry.link.get_handshake().get_channel();
+  if (!message.empty() || channel != PeerChannel::kReplication) [[likely]] {
+    return call_unlocked(mutex_, [&] { receiver_.handle_peer_message(sender, channel, message); });
+  }
+  if (!std::exchange(entry.busy_deadline, now_ + kBusySignalLifetime)) {
+    entry.link.set_peer_busy(true);
+    schedule_timers(now_ + kBusySignalLifetime);
+  }
+  call_unlocked(mutex_, [&] { receiver_.handle_peer_busy(sender); });
 }
 
 // A peer dials only if it has no link, so an accepted link normally supersedes the present one,
@@ -276,9 +315,21 @@ void PeerTransport::schedule_flush(LinkEntry& entry) {
   }
 }
 
+void PeerTransport::run_busy_timer(LinkEntry& entry) {
+  if (!entry.busy_deadline) {
+    return;
+  }
+  if (now_ < *entry.busy_deadline) {
+    return schedule_timers(*entry.busy_deadline);
+  }
+  entry.busy_deadline.reset();
+  entry.link.set_peer_busy(false);
+}
+
 void PeerTransport::run_link_timers() {
   for (auto next = links_.begin(); next != links_.end();) {
     LinkEntry& entry = (next++)->second;
+    run_busy_timer(entry);
     const bool is_authenticated = entry.link.get_handshake().is_complete();
     const Duration idle_timeout =
         entry.route != nullptr ? options_.idle_timeout : options_.handshake_timeout;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <mutex>
 #include <set>
 #include <vector>
 
@@ -21,6 +22,8 @@ class PeerReceiver {
                                    std::string_view message) = 0;
   // Part of a message has arrived, so `sender` is alive however long the rest takes.
   virtual void handle_peer_progress(const Endpoint& /*sender*/, PeerChannel /*channel*/) {}
+  // `sender` has called send_busy_signals.
+  virtual void handle_peer_busy(const Endpoint& /*sender*/) {}
   // The connection broke or could not be established. Its queued messages are lost.
   virtual void handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) = 0;
 };
@@ -52,6 +55,9 @@ class PeerTransport final : public PeerSender {
                   std::span<const std::string_view> parts) override;
   // Sends the queued messages, with one system call for each link.
   void flush_messages();
+  // Sends an empty frame on each replication link. It is the only function that another thread may
+  // call, and the only source of empty messages on that channel.
+  void send_busy_signals();
   MonotonicTime get_next_wakeup() const;
 
   size_t count_links() const { return links_.size(); }
@@ -76,6 +82,7 @@ class PeerTransport final : public PeerSender {
     Route* route = nullptr;
     MonotonicTime start_time;
     MonotonicTime activity_time;
+    std::optional<MonotonicTime> busy_deadline;  // Until then the peer counts as busy.
     bool is_flush_scheduled = false;
   };
 
@@ -93,12 +100,14 @@ class PeerTransport final : public PeerSender {
   void serve_replication_links();
   void handle_link_event(const PollEvent& event);
   Status receive_messages(LinkEntry& entry);
+  void deliver_message(LinkEntry& entry, std::string_view message);
   // Decides whether the newly authenticated link carries its route's messages.
   void activate_link(LinkEntry& entry);
   bool wins_simultaneous_dial(const LinkEntry& entry) const;
   void schedule_flush(LinkEntry& entry);
 
   void schedule_timers(MonotonicTime time) { timer_time_ = std::min(timer_time_, time); }
+  void run_busy_timer(LinkEntry& entry);
   void run_link_timers();
   void run_route_timers();
 
@@ -112,6 +121,9 @@ class PeerTransport final : public PeerSender {
   MonotonicTime timer_time_;
   bool has_advanced_tls_handshake_ = false;  // In this iteration.
 
+  // Guards the routes and links against send_busy_signals. It is not held during a call to the
+  // receiver, which may be the slow part of an iteration.
+  std::mutex mutex_;
   std::array<std::map<Endpoint, Route>, kPeerChannelCount> routes_;
   std::map<uint64_t, LinkEntry> links_;
   uint64_t last_link_id_ = 0;

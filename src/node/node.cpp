@@ -142,6 +142,8 @@ void Node::handle_peer_progress(const Endpoint& sender, PeerChannel channel) {
   }
 }
 
+void Node::handle_peer_busy(const Endpoint& sender) { parts_->log.handle_peer_busy(sender); }
+
 void Node::handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) {
   if (channel != PeerChannel::kReplication) {
     return;

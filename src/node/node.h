@@ -17,10 +17,10 @@ struct NodeServices;
 // clock, so equal inputs and `random_seed` give equal outputs. Not thread-safe.
 //
 // After loading, each loop iteration calls set_time, the input functions, and run_batch.
-class Node {
+class Node final : public ClientReceiver {
  public:
   Node(NodeSettings settings, const NodeIo& io, ClockReading now, uint64_t random_seed);
-  ~Node();
+  ~Node() override;
 
   // Receives the data directory's contents before the first iteration.
   StoredStateLoader& get_loader();
@@ -32,20 +32,18 @@ class Node {
   // otherwise run at a time before it was sent, and see a key that has expired.
   void set_time(ClockReading now);
 
-  // `id` must be nonzero and never used before.
-  void handle_client_connected(ClientId id, std::string remote_address);
-  // Copies `bytes`.
-  void handle_client_input(ClientId id, std::string_view bytes);
-  void handle_client_writable(ClientId id);
-  // The client will send nothing more. Its complete requests are still answered.
-  void handle_client_end_of_input(ClientId id);
-  // The connection is broken. ClientIo::close_client follows within this iteration.
-  void handle_client_error(ClientId id);
+  void handle_client_connected(ClientId id, std::string remote_address) override;
+  void handle_client_input(ClientId id, std::string_view bytes) override;
+  void handle_client_writable(ClientId id) override;
+  void handle_client_end_of_input(ClientId id) override;
+  void handle_client_error(ClientId id) override;
 
   // `sender` is the peer endpoint that the sending node announces.
   void handle_peer_message(const Endpoint& sender, PeerChannel channel, std::string_view message);
   // Part of a message has arrived.
   void handle_peer_progress(const Endpoint& sender, PeerChannel channel);
+  // `sender` is in a long iteration and cannot send or answer messages meanwhile.
+  void handle_peer_busy(const Endpoint& sender);
   void handle_peer_disconnect(const Endpoint& peer, PeerChannel channel);
   void handle_disk_completion(const DiskCompletion& completion);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <string_view>
 
 #include "commands/node_statistics.h"
@@ -9,6 +10,22 @@
 #include "wal/disk_request.h"
 
 namespace slotkv {
+
+// The events of client connections.
+class ClientReceiver {
+ public:
+  virtual ~ClientReceiver() = default;
+
+  // `id` must be nonzero and never used before.
+  virtual void handle_client_connected(ClientId id, std::string remote_address) = 0;
+  // Copies `bytes`.
+  virtual void handle_client_input(ClientId id, std::string_view bytes) = 0;
+  virtual void handle_client_writable(ClientId id) = 0;
+  // The client will send nothing more. Its complete requests are still answered.
+  virtual void handle_client_end_of_input(ClientId id) = 0;
+  // The connection is broken. ClientIo::close_client follows within this iteration.
+  virtual void handle_client_error(ClientId id) = 0;
+};
 
 // A node's outputs. The server implements them with sockets and threads, and the simulator with
 // queues. None of them blocks or calls back into the node.

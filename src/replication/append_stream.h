@@ -38,6 +38,7 @@ class AppendStream {
   // every reply to a message that was sent before this call.
   void handle_incarnation(IncarnationId incarnation);
   void handle_disconnect();
+  void record_contact() { last_reply_time_ = context_.now; }
   // A stream that is not eager coalesces entries and rounds for coalescing_interval.
   void set_eager(bool is_eager) { is_eager_ = is_eager; }
   void request_heartbeat() { needs_heartbeat_ = true; }

@@ -188,6 +188,19 @@ void RaftLeader::handle_disconnect(const Endpoint& endpoint) {
   }
 }
 
+// A busy member explains why no commit advances, unless this node's own disk has stalled.
+void RaftLeader::handle_busy_member(const Endpoint& endpoint) {
+  for (AppendStream& stream : streams_) {
+    if (stream.get_peer().endpoint != endpoint) {
+      continue;
+    }
+    stream.record_contact();
+    if (context_.is_disk_healthy()) {
+      commit_progress_time_ = context_.now;
+    }
+  }
+}
+
 const std::vector<Member>& RaftLeader::get_target_members() const {
   return requested_members_ ? *requested_members_ : context_.log.get_latest_membership().members;
 }

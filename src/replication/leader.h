@@ -45,6 +45,7 @@ class RaftLeader {
   AppendStream* find_stream(NodeId id);
   void handle_reply(const ReplicationHeader& header, const AppendReply& reply);
   void handle_disconnect(const Endpoint& endpoint);
+  void handle_busy_member(const Endpoint& endpoint);
   // Commits what this node and a quorum hold durably.
   void advance_commit();
 

@@ -173,6 +173,14 @@ void RaftNode::handle_peer_progress(const Endpoint& peer) {
   }
 }
 
+void RaftNode::handle_peer_busy(const Endpoint& peer) {
+  if (leader_) {
+    leader_->handle_busy_member(peer);
+  } else {
+    handle_peer_progress(peer);
+  }
+}
+
 void RaftNode::handle_disk_completion(const DiskCompletion& completion) {
   if (completion.lane == DiskLane::kLog) {
     context_.log.handle_write_completion(completion.status, context_.now);

@@ -64,6 +64,8 @@ void ReplicatedLog::handle_peer_disconnect(const Endpoint& peer) {
   node_->handle_peer_disconnect(peer);
 }
 
+void ReplicatedLog::handle_peer_busy(const Endpoint& peer) { node_->handle_peer_busy(peer); }
+
 void ReplicatedLog::handle_peer_progress(const Endpoint& peer) {
   node_->handle_peer_progress(peer);
 }

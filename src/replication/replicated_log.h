@@ -49,6 +49,8 @@ class ReplicatedLog : public StoredStateLoader {
   void handle_peer_disconnect(const Endpoint& peer);
   // Part of a message has arrived on the replication link from `peer`.
   void handle_peer_progress(const Endpoint& peer);
+  // `peer` is running or applying a slow command. This postpones timeouts and confirms nothing.
+  void handle_peer_busy(const Endpoint& peer);
   void handle_disk_completion(const DiskCompletion& completion);
   void run_timers();
   // Appends the entries that the log itself needs, advances snapshots by a bounded amount, and

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/loading_responder.h"
 #include "util/log.h"
 
 namespace slotkv {
@@ -38,6 +39,10 @@ Status Server::run_until_stopped() {
 }
 
 Status Server::load_node() {
+  SLOTKV_RETURN_IF_ERROR(clients_.start_listening());
+  const std::jthread responder_thread([this](const std::stop_token& stop_token) {
+    LoadingResponder(poller_, clients_).run_until_stopped(stop_token);
+  });
   const MonotonicTime start_time = read_monotonic_clock();
   const auto prefault_handler = std::bind_front(&MemoryPrefaulter::request_prefault, &prefaulter_);
   // The second attempt follows a quarantine, and finds an empty directory.
@@ -63,8 +68,9 @@ Status Server::start_serving() {
   SLOTKV_RETURN_IF_ERROR(poller_.add_descriptor(signals_, {EventSource::kSignal}, EPOLLIN));
   SLOTKV_RETURN_IF_ERROR(disk_.start_threads(poller_));
   prefaulter_.start_thread();
+  watchdog_.start_thread(settings_.replication.heartbeat_interval, settings_.busy_timeout,
+                         [this] { peers_.send_busy_signals(); });
   SLOTKV_RETURN_IF_ERROR(peers_.start_listening());
-  SLOTKV_RETURN_IF_ERROR(clients_.start_listening());
   log_info("listening on {} with port={} peer-port={}", settings_.bind_host,
            settings_.address.client_port, settings_.address.peer_port);
   return {};
@@ -73,6 +79,7 @@ Status Server::start_serving() {
 void Server::run_iteration() {
   const std::span<const PollEvent> events = poller_.wait_for_events(compute_poll_timeout());
   const ClockReading now = read_clocks();
+  watchdog_.begin_iteration(now.monotonic);
   node_->set_time(now);
 
   for (const DiskCompletion& completion : disk_.take_completions()) {
@@ -91,6 +98,7 @@ void Server::run_iteration() {
   peers_.flush_messages();  // The replicas work on this batch while earlier replies are sent.
   node_->send_replies();
   peers_.flush_messages();  // Closing a connection can produce messages.
+  watchdog_.end_iteration();
 }
 
 Duration Server::compute_poll_timeout() {
@@ -115,6 +123,11 @@ void Server::handle_peer_message(const Endpoint& sender, PeerChannel channel,
 
 void Server::handle_peer_progress(const Endpoint& sender, PeerChannel channel) {
   node_->handle_peer_progress(sender, channel);
+}
+
+void Server::handle_peer_busy(const Endpoint& sender) {
+  node_->set_time(read_clocks());
+  node_->handle_peer_busy(sender);
 }
 
 void Server::handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) {

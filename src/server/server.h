@@ -6,6 +6,7 @@
 #include "net/peer_transport.h"
 #include "node/node.h"
 #include "server/disk_threads.h"
+#include "server/loop_watchdog.h"
 #include "server/memory_prefaulter.h"
 #include "server/process.h"
 #include "server/server_resources.h"
@@ -31,6 +32,7 @@ class Server final : private PeerReceiver {
   void handle_peer_message(const Endpoint& sender, PeerChannel channel,
                            std::string_view message) override;
   void handle_peer_progress(const Endpoint& sender, PeerChannel channel) override;
+  void handle_peer_busy(const Endpoint& sender) override;
   void handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) override;
 
   NodeSettings settings_;  // As of the start. The node has the current ones.
@@ -44,6 +46,7 @@ class Server final : private PeerReceiver {
   SystemProcessMonitor process_monitor_;
   MemoryPrefaulter prefaulter_;
   std::optional<Node> node_;
+  LoopWatchdog watchdog_;
 
   FileDescriptor signals_;
   size_t signal_count_ = 0;

@@ -36,6 +36,7 @@ struct TestPeer final : PeerReceiver {
     last_source = {sender, channel};
     messages.emplace_back(message);
   }
+  void handle_peer_busy(const Endpoint& sender) override { busy_peers.push_back(sender); }
   void handle_peer_disconnect(const Endpoint& peer, PeerChannel /*channel*/) override {
     disconnects.push_back(peer);
   }
@@ -54,6 +55,7 @@ struct TestPeer final : PeerReceiver {
   std::pair<Endpoint, PeerChannel> last_source;
   std::vector<std::string> messages;
   std::vector<Endpoint> disconnects;
+  std::vector<Endpoint> busy_peers;
 };
 
 // The sockets are real, but the transports' clock advances only when a test changes `now`.
@@ -98,13 +100,21 @@ class PeerTransportTest : public testing::Test {
 
 TEST_F(PeerTransportTest, DeliversQueuedMessagesInOrderAndRepliesOnSameLink) {
   const std::string large_message(8 * kMiB, 'x');
-  first.send_to(second, "");
+  first.send_to(second, "first");
   first.send_to(second, large_message);
   ASSERT_TRUE(deliver_message(first, second, "last"));
-  EXPECT_TRUE(second.messages == (std::vector<std::string>{"", large_message, "last"}));
+  EXPECT_TRUE(second.messages == (std::vector<std::string>{"first", large_message, "last"}));
   ASSERT_TRUE(deliver_message(second, first, "reply"));
   EXPECT_EQ(first.last_source, std::pair(second.endpoint, kChannel));
   EXPECT_EQ(first.transport.count_links(), 1);
+}
+
+TEST_F(PeerTransportTest, DeliversBusySignalAsNoMessage) {
+  ASSERT_TRUE(deliver_message(first, second, "before"));
+  first.transport.send_busy_signals();
+  ASSERT_TRUE(deliver_message(first, second, "after"));
+  EXPECT_THAT(second.messages, ElementsAre("before", "after"));
+  EXPECT_THAT(second.busy_peers, ElementsAre(first.endpoint));
 }
 
 TEST_F(PeerTransportTest, UsesOneLinkForEachChannelAndResolvesHostNames) {

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <stop_token>
+
+#include "net/client_transport.h"
+#include "protocol/request_parser.h"
+
+namespace slotkv {
+
+// Answers every request with a LOADING error while another thread loads the data directory.
+//
+// Its connections are closed rather than passed on to the node: a client whose AUTH or MULTI was
+// refused must not have the rest of its pipeline executed.
+class LoadingResponder final : private ClientReceiver {
+ public:
+  // `clients` is listening.
+  LoadingResponder(Poller& poller, ClientTransport& clients) : poller_(poller), clients_(clients) {}
+
+  // No other thread may use the poller or the transport until this returns.
+  void run_until_stopped(const std::stop_token& stop_token);
+
+ private:
+  struct Connection {
+    ByteBuffer input;
+    RequestParser parser;
+  };
+
+  void handle_client_connected(ClientId id, std::string /*remote_address*/) override {
+    connections_.try_emplace(id);
+  }
+  void handle_client_input(ClientId id, std::string_view bytes) override;
+  void handle_client_writable(ClientId /*id*/) override {}
+  void handle_client_end_of_input(ClientId id) override { close_connection(id); }
+  void handle_client_error(ClientId id) override { close_connection(id); }
+  void close_connection(ClientId id);
+
+  Poller& poller_;
+  ClientTransport& clients_;
+  std::map<ClientId, Connection> connections_;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,72 @@
+"""A command that outlasts the election timeout gets its reply and deposes no primary."""
+
+import time
+
+import pytest
+
+pytestmark = pytest.mark.sanitize
+
+MEMBER_COUNT = 20_000
+# Above two election timeouts, after which a primary with silent replicas steps down.
+MIN_DURATION_SECONDS = 1.2
+
+
+def create_sorted_set(client):
+    arguments = (item for index in range(MEMBER_COUNT) for item in (index, f"member:{index}"))
+    assert client.execute("ZADD", "z", *arguments) == MEMBER_COUNT
+
+
+def run_with_growing_size(run_request, min_duration):
+    """Calls `run_request` with growing sizes until one call takes `min_duration` seconds."""
+    size = 1
+    while True:
+        start_time = time.monotonic()
+        run_request(size)
+        if time.monotonic() - start_time >= min_duration:
+            return
+        size += (size + 1) // 2
+
+
+def test_slow_read_keeps_the_primary(shard):
+    primary = shard.wait_for_primary()
+    client = primary.connect()
+    create_sorted_set(client)
+    term = primary.get_info()["term"]
+
+    def count_intersection(key_count):
+        assert client.execute("ZINTERCARD", key_count, *["z"] * key_count) == MEMBER_COUNT
+
+    run_with_growing_size(count_intersection, MIN_DURATION_SECONDS)
+
+    assert primary.get_info()["term"] == term
+
+
+def test_write_that_is_slow_on_every_member_keeps_the_primary(shard):
+    primary = shard.wait_for_primary()
+    client = primary.connect()
+    create_sorted_set(client)
+    term = primary.get_info()["term"]
+
+    def copy_sorted_set(copy_count):
+        commands = [["COPY", "z", "y", "REPLACE"]] * copy_count
+        assert client.execute_transaction(*commands) == [1] * copy_count
+        # The first write makes the replicas apply the copies, and the second waits for them.
+        assert client.execute("SET", "marker", 1) == "OK"
+        assert client.execute("SET", "marker", 2) == "OK"
+
+    run_with_growing_size(copy_sorted_set, 2 * MIN_DURATION_SECONDS)
+
+    assert primary.get_info()["term"] == term
+
+
+def test_primary_that_computes_beyond_the_busy_timeout_is_replaced(start_cluster):
+    [shard] = start_cluster(1, {"busy-timeout-ms": 200}).shards
+    primary = shard.wait_for_primary()
+    client = primary.connect()
+    create_sorted_set(client)
+
+    key_count = 500_000  # Minutes of work.
+    client.send_commands([["ZINTERCARD", key_count, *["z"] * key_count]])
+
+    assert shard.wait_for_primary(excluded=primary).execute("ZCARD", "z") == MEMBER_COUNT
+    primary.kill()

@@ -1,0 +1,57 @@
+#include "server/loading_responder.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+namespace slotkv {
+namespace {
+
+const std::string kLoadingReply = "-LOADING slotkv is loading the dataset in memory\r\n";
+
+class LoadingResponderTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    FileDescriptor socket = *bind_socket(*resolve_numeric_endpoint({"127.0.0.1", 0}));
+    SocketAddress address;
+    ASSERT_EQ(::getsockname(socket.get(), address.get_pointer(), &address.size), 0);
+    transport.emplace(poller, std::move(socket), TlsContext(), /*max_connection_count=*/4);
+    ASSERT_TRUE(transport->start_listening());
+    thread = std::jthread([this](const std::stop_token& stop_token) {
+      LoadingResponder(poller, *transport).run_until_stopped(stop_token);
+    });
+    ASSERT_EQ(::connect(client.get(), address.get_pointer(), address.size), 0);
+  }
+
+  void send_bytes(std::string_view bytes) const {
+    ASSERT_EQ(::send(client.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), std::ssize(bytes));
+  }
+  // Returns fewer than `byte_count` bytes at the end of the stream.
+  std::string receive_bytes(size_t byte_count) const {
+    std::string bytes(byte_count, '\0');
+    bytes.resize(::recv(client.get(), bytes.data(), byte_count, MSG_WAITALL));
+    return bytes;
+  }
+
+  Poller poller = *Poller::create();
+  std::optional<ClientTransport> transport;
+  FileDescriptor client{::socket(AF_INET, SOCK_STREAM, 0)};
+  std::jthread thread;
+};
+
+TEST_F(LoadingResponderTest, AnswersEachRequestOnceAndClosesWhenStopped) {
+  send_bytes("PING\r\n\r\n*2\r\n$3\r\nGET\r\n$1");
+  EXPECT_EQ(receive_bytes(kLoadingReply.size()), kLoadingReply);
+  send_bytes("\r\nk\r\nMULTI\r\n");
+  EXPECT_EQ(receive_bytes(2 * kLoadingReply.size()), kLoadingReply + kLoadingReply);
+  thread.request_stop();
+  EXPECT_EQ(receive_bytes(1), "");
+}
+
+TEST_F(LoadingResponderTest, AnswersAnOversizedRequestAndCloses) {
+  send_bytes("*1\r\n$1000000\r\n");
+  EXPECT_EQ(receive_bytes(kKiB), kLoadingReply);
+}
+
+}  // namespace
+}  // namespace slotkv
