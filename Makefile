@@ -9,7 +9,7 @@ PROGRAMS = slotkv-server slotkv slotkv-bench
 
 .DEFAULT_GOAL := build
 .NOTPARALLEL:
-.PHONY: build build-tests package run test sanitize models faults fuzz bench
+.PHONY: build build-tests package run test sanitize models faults fuzz bench survey
 .PHONY: lint format docs clean help
 
 build: packages-build build/release/build.ninja ## Build the programs into build/release/bin
@@ -49,6 +49,10 @@ fuzz: packages-build packages-fuzz build/fuzz/build.ninja ## Fuzz each parser fo
 bench: build ## Compare with Valkey and Redis (needs micromamba)
 	scripts/create_environments.sh valkey redis
 	python3 -m benchmarks.compare $(BENCH_FLAGS)
+
+survey: build ## Time every kind of request beside Valkey and Redis (needs micromamba)
+	scripts/create_environments.sh valkey redis
+	python3 -m benchmarks.survey $(SURVEY_FLAGS)
 
 lint: packages-build packages-lint ## Check format, lint rules and types
 	cmake --preset release

@@ -110,6 +110,8 @@ PEER_SETTINGS = {
     "client-output-buffer-limit": "replica 0 0 0",
     "repl-diskless-sync-delay": "0",
     "latency-tracking": "no",
+    "maxclients": "16000",
+    "set-proc-title": "no",
     "slowlog-log-slower-than": "-1",
 }
 

@@ -7,14 +7,11 @@ open-loop rate whose checkout p99 meets the limit. docs/performance.md describes
 import argparse
 import dataclasses
 import json
-import os
 import shlex
 import tempfile
-from fnmatch import fnmatch
 from pathlib import Path
 
 from benchmarks.clusters import (
-    BUILD_DIRECTORY,
     NODES_PER_SHARD,
     SLOTKV_PROGRAM_DIRECTORY,
     BenchmarkError,
@@ -22,20 +19,15 @@ from benchmarks.clusters import (
     run_program,
     run_script,
 )
+from benchmarks.options import add_system_options, assign_cores, select_systems
 from benchmarks.plot import draw_plot
 from benchmarks.results import Series, format_table
 from benchmarks.search import Measurement, search_rates, select_best
-from benchmarks.systems import PEERS, System, list_peer_systems, list_slotkv_systems
+from benchmarks.systems import System
 
 PROFILES = ("multiplexed", "pooled")
 # Bursts exceed the mean rate, so the first search starts well below the closed-loop rate.
 INITIAL_RATE_SHARE = 0.55
-
-
-def parse_cores(text: str) -> list[int]:
-    """Parses a list such as "0-2,8"."""
-    bounds = [item.split("-") for item in text.split(",")]
-    return [core for item in bounds for core in range(int(item[0]), int(item[-1]) + 1)]
 
 
 def parse_options() -> argparse.Namespace:
@@ -44,71 +36,20 @@ def parse_options() -> argparse.Namespace:
         description=__doc__,
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
+    add_system_options(parser)
     add = parser.add_argument
-    add(
-        "--systems",
-        nargs="+",
-        default=["*"],
-        metavar="PATTERN",
-        help="{slotkv,valkey,redis,LABEL}-{fsync,replicated}, with wildcards",
-    )
     add("--profiles", nargs="+", default=PROFILES, choices=PROFILES, help="client profiles")
-    add(
-        "--variant",
-        action="append",
-        default=[],
-        metavar="'LABEL=DIRECTORY [SERVER_FLAG...]'",
-        help="adds the slotkv programs in DIRECTORY as systems; may be repeated",
-    )
-    add("--runs", type=int, default=3, help="repetitions of each configuration")
     add("--steps", type=int, default=6, help="most open-loop measurements in one search")
     add("--rates", nargs="+", type=float, help="measure these operations/s instead of searching")
     add("--duration", type=int, default=2, help="seconds of each measurement")
     add("--p99-limit-ms", type=float, default=5.25, help="5 ms plus three loopback round trips")
     add("--shards", type=int, default=1, help="each has three nodes")
-    add("--server-cores", type=parse_cores, help="such as 0-2; each node is pinned to one")
-    add("--generator-cores", type=parse_cores, help="such as 3-5; one thread runs on each")
     add("--generator-flags", type=shlex.split, default=[], help="as in --generator-flags=--zipf=0")
-    add("--base-port", type=int, default=7000, help="lowest port to use")
-    add(
-        "--peer-directory",
-        type=Path,
-        default=BUILD_DIRECTORY / "environments",
-        help="contains valkey/bin and redis/bin",
-    )
-    add(
-        "--output-directory",
-        type=Path,
-        default=BUILD_DIRECTORY / "benchmark",
-        help="receives the results, and holds the servers' data during a run",
-    )
     options = parser.parse_args()
     if min(options.runs, options.steps, options.duration, options.shards) < 1:
         parser.error("--runs, --steps, --duration and --shards must be at least 1")
-
-    cores = sorted(os.sched_getaffinity(0))
-    node_count = options.shards * NODES_PER_SHARD
-    options.server_cores = options.server_cores or cores[:-1][:node_count] or cores
-    spare_cores = [core for core in cores if core not in options.server_cores]
-    options.generator_cores = options.generator_cores or spare_cores[:node_count] or cores
+    assign_cores(options, options.shards * NODES_PER_SHARD)
     return options
-
-
-def select_systems(options: argparse.Namespace) -> list[System]:
-    systems = list_slotkv_systems("slotkv", SLOTKV_PROGRAM_DIRECTORY, [])
-    for variant in options.variant:
-        label, _, value = variant.partition("=")
-        if not value.strip():
-            raise BenchmarkError(f"--variant '{variant}' is not LABEL=DIRECTORY")
-        directory, *flags = shlex.split(value)
-        systems += list_slotkv_systems(label, Path(directory), flags)
-    for peer in PEERS:
-        systems += list_peer_systems(peer, options.peer_directory / peer / "bin")
-    names = [system.name for system in systems]
-    for pattern in options.systems:
-        if not any(fnmatch(name, pattern) for name in names):
-            raise BenchmarkError(f"--systems '{pattern}' matches none of {', '.join(names)}")
-    return [item for item in systems if any(fnmatch(item.name, glob) for glob in options.systems)]
 
 
 def run_generator(options: argparse.Namespace, rate: float, *flags: object) -> Measurement:
