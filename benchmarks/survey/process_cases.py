@@ -11,7 +11,7 @@ from pathlib import Path
 
 from benchmarks.clusters import HOST, wait_until
 from benchmarks.survey.shard import KEY, Sample, Shard, execute_command
-from tools.checker.resp import Client, get_error_code
+from checker.resp import Client, get_error_code
 
 CONNECTION_COUNT = 15_000
 

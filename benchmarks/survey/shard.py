@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from benchmarks.clusters import HOST, BenchmarkError, LocalCluster, run_program, wait_until
-from tools.checker.resp import Client, Reply, ReplyError
+from checker.resp import Client, Reply, ReplyError
 
 RANDOM = "__rand_int__"  # valkey-benchmark replaces it with 12 digits.
 KEY = f"key:{RANDOM}"
