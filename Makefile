@@ -9,7 +9,11 @@ PROGRAMS = slotkv-server slotkv slotkv-bench
 
 .DEFAULT_GOAL := build
 .NOTPARALLEL:
+<<<<<<< Updated upstream
 .PHONY: build build-tests package run test sanitize models faults fuzz bench survey
+=======
+.PHONY: build build-tests package run test sanitize models seeded-bugs faults fuzz bench
+>>>>>>> Stashed changes
 .PHONY: lint format docs clean help
 
 build: packages-build build/release/build.ninja ## Build the programs into build/release/bin
@@ -36,6 +40,9 @@ sanitize: packages-build packages-test build/sanitize/build.ninja ## Test under 
 
 models: packages-build packages-test ## Check the protocol models with Spin
 	/usr/bin/python3 models/check_models.py
+
+seeded-bugs: packages-build packages-test ## Show that the simulator detects each seeded bug
+	python3 -m scripts.check_seeded_bugs
 
 faults: TEST_JOBS = 1
 faults: build-tests ## Run every fault scenario at full size under checked load

@@ -20,9 +20,11 @@ bool is_expected_error(const Reply& reply) {
 
 }  // namespace
 
-DataClient::DataClient(Cluster& cluster, Duration end_time, History& history, size_t client_index)
+DataClient::DataClient(Cluster& cluster, Duration end_time, History& history, size_t client_index,
+                       WritePattern write_pattern)
     : Actor(cluster, end_time),
       history_(history),
+      write_pattern_(write_pattern),
       next_connection_number_((client_index + 1) * 1'000'000),
       routes_(history.groups.size(), &cluster.get_machines().front()) {}
 
@@ -40,11 +42,20 @@ void DataClient::run_step() {
   }
 }
 
+bool DataClient::may_write() const {
+  return write_pattern_ == WritePattern::kContinuous ||
+         (write_pattern_ == WritePattern::kIntermittent && world_.get_elapsed() % 900ms < 100ms);
+}
+
 void DataClient::start_operation(const KeyGroup& group) {
   Operation& operation = history_.operations.emplace_back();
   operation.id = history_.operations.size() - 1;
   operation.group_index = group.index;
-  operation.is_write = random_.draw_boolean(0.4);
+  operation.is_write = may_write() && random_.draw_boolean(0.4);
+  if (Machine* owner = cluster_.find_owner(group.slots[0]);
+      owner != nullptr && write_pattern_ == WritePattern::kIntermittent) {
+    routes_[group.index] = owner;
+  }
   operation.commands = operation.is_write ? generate_write(world_, group, operation.id)
                                           : generate_read(world_, group);
 

@@ -7,11 +7,16 @@
 
 namespace slotkv::simulation {
 
+// An uncommitted write blocks the reads of a cut-off primary, and so would hide stale ones. An
+// intermittent writer pauses for longer than an election, and then finds the new primary at once.
+enum class WritePattern : uint8_t { kContinuous, kIntermittent, kNone };
+
 // An application that pipelines reads, writes and transactions, follows redirects, and records
 // everything in the history. It also sends requests to the wrong nodes.
 class DataClient final : public Actor {
  public:
-  DataClient(Cluster& cluster, Duration end_time, History& history, size_t client_index);
+  DataClient(Cluster& cluster, Duration end_time, History& history, size_t client_index,
+             WritePattern write_pattern);
 
  private:
   struct Connection {
@@ -23,6 +28,7 @@ class DataClient final : public Actor {
   using ResultHandler = std::function<void(const Reply*)>;
 
   void run_step() override;
+  bool may_write() const;
   void start_operation(const KeyGroup& group);
   void finish_operation(Operation& operation, const Reply* reply);
   void start_listing();
@@ -33,6 +39,7 @@ class DataClient final : public Actor {
                           ResultHandler handler);
 
   History& history_;
+  WritePattern write_pattern_;
   uint64_t next_connection_number_;
   size_t pending_count_ = 0;
   std::vector<Machine*> routes_;  // The presumed primary of each group.

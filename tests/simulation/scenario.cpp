@@ -164,8 +164,12 @@ ScenarioResult run_scenario(uint64_t seed, bool prints_log) {
   observe_cluster(cluster, history);
   const Duration end_time = world.get_elapsed() + kFaultPhase;
   std::deque<DataClient> data_clients;
+  const bool is_read_mostly = world.get_random().draw_boolean(0.15);
   for (size_t index = 0; index < kDataClientCount; ++index) {
-    data_clients.emplace_back(cluster, end_time, history, index);
+    data_clients.emplace_back(cluster, end_time, history, index,
+                              !is_read_mostly ? WritePattern::kContinuous
+                              : index == 0    ? WritePattern::kIntermittent
+                                              : WritePattern::kNone);
   }
   std::deque<ImportSource> import_sources;
   for (uint64_t count = world.get_random().draw_below(kImportSourceCount + 1); count > 0; --count) {

@@ -22,6 +22,18 @@ TEST_F(ReplyReleaseTest, WriteAndItsReadersWaitForASecondDisk) {
   EXPECT_EQ(reader.receive_text(), "PONG");
 }
 
+TEST_F(ReplyReleaseTest, ReportedExpiryIsInTheCommittedLog) {
+  const ReplicatedLog& log = primary.get_services().log;
+  for (int count = 0; count < 10; ++count) {
+    const UnixTime deadline = log.get_shard_time() + 40ms;
+    ASSERT_EQ(
+        client.run_command({"SET", key, "hold", "PXAT", std::to_string(to_unix_ms(deadline))}),
+        "OK");
+    ASSERT_TRUE(world.run_until([&] { return client.run_command({"GET", key}) == "nil"; }, 1s));
+    EXPECT_GE(log.get_state_time(), deadline);
+  }
+}
+
 TEST_F(ReplyReleaseTest, IsolatedPrimaryAnswersNeitherReadsNorWrites) {
   network.isolate_machine(primary);
   client.send_command({"GET", key});

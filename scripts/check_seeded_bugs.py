@@ -1,0 +1,184 @@
+"""Shows that simulation detects faults: seeds one bug at a time into a copy of the sources."""
+
+import argparse
+import os
+import shutil
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+WORK_DIRECTORY = REPOSITORY / "build" / "seeded-bugs"
+
+
+@dataclass(frozen=True)
+class SeededBug:
+    name: str
+    path: str
+    correct_code: str
+    faulty_code: str
+
+
+SEEDED_BUGS = (
+    SeededBug(
+        "acknowledge-without-replica",
+        "src/replication/leader.cpp",
+        "std::min(durable_index, quorum_index)",
+        "std::max(durable_index, quorum_index)",
+    ),
+    SeededBug(
+        "acknowledge-without-sync",
+        "src/wal/segment_writer.cpp",
+        "if (durability_ == Durability::kFsync) {",
+        "if (false) {",
+    ),
+    SeededBug(
+        "read-without-quorum-round",
+        "src/node/commit_pipeline.cpp",
+        "*batch.round > log.get_confirmed_round()",
+        "false",
+    ),
+    SeededBug(
+        "redirect-unknown-write",
+        "src/node/commit_pipeline.cpp",
+        "batch.outcome == Outcome::kDiscarded || batch.round",
+        "true",
+    ),
+    SeededBug(
+        "vote-before-catch-up",
+        "src/replication/recovery.cpp",
+        "log.get_entries().get_position(writer.get_durable_index()) >= *floor_",
+        "true",
+    ),
+    SeededBug(
+        "vote-for-shorter-log",
+        "src/replication/election.cpp",
+        "campaign_->is_pre_vote, context_.log.get_last()}",
+        "campaign_->is_pre_vote, {context_.get_term() + 1, {}}}",
+    ),
+    SeededBug(
+        "cached-slot",
+        "src/storage/slot_key.h",
+        "return {name, compute_slot(name), hash_bytes(name)};",
+        'thread_local Slot slot; if (!name.ends_with("hold1")) { slot = compute_slot(name); }'
+        "return {name, slot, hash_bytes(name)};",
+    ),
+    SeededBug(
+        "missed-transaction-undo",
+        "src/commands/executor.cpp",
+        "keyspace_.roll_back_to(unit.savepoint);",
+        "",
+    ),
+    SeededBug(
+        "expiry-without-time-entry",
+        "src/node/node.cpp",
+        " || parts.executor.needs_time_entry()",
+        "",
+    ),
+    SeededBug(
+        "replica-read-without-barrier",
+        "src/commands/executor.cpp",
+        "std::max(shard_time_, node_.now.wall)",
+        "state_time_",
+    ),
+    SeededBug(
+        "replica-scan-without-barrier",
+        "src/commands/admission.cpp",
+        "is_replica && needs.is_keyspace_wide",
+        "false",
+    ),
+    SeededBug(
+        "leaked-import-staging",
+        "src/transfer/import_records.cpp",
+        "context.keyspace.drop_staging(get_staging_id(job.number));",
+        "",
+    ),
+    SeededBug(
+        "send-uncommitted-decision",
+        "src/node/commit_pipeline.cpp",
+        "open_batch_.messages.push_back({recipient, channel});",
+        "return peers_.send_parts(recipient, channel, parts);",
+    ),
+    SeededBug(
+        "stream-drops-later-writes",
+        "src/storage/slot_stream.cpp",
+        "    forward_key_effect(effect, *key);",
+        "",
+    ),
+)
+
+
+def build_checks() -> Path:
+    build_directory = WORK_DIRECTORY / "build" / "release"
+    for command in (
+        ["cmake", "--preset", "release", "-DCMAKE_CXX_FLAGS=-w"],
+        [
+            "cmake",
+            "--build",
+            str(build_directory),
+            "--target",
+            "slotkv-simulate",
+            "node_test",
+            "-j",
+            str(len(os.sched_getaffinity(0))),
+        ],
+    ):
+        result = subprocess.run(
+            command, cwd=WORK_DIRECTORY, capture_output=True, text=True, check=False
+        )
+        if result.returncode != 0:
+            sys.exit(result.stdout + result.stderr)
+    return build_directory
+
+
+def find_first_violation(bug: SeededBug, seed_count: int) -> str | None:
+    source_path = WORK_DIRECTORY / bug.path
+    source = source_path.read_text()
+    if bug.correct_code not in source:
+        sys.exit(f"{bug.name}: {bug.path} no longer contains {bug.correct_code!r}")
+    source_path.write_text(source.replace(bug.correct_code, bug.faulty_code))
+    try:
+        build_directory = build_checks()
+    finally:
+        source_path.write_text(source)
+    for command, line_prefix in (
+        (["bin/slotkv-simulate", "--count", str(seed_count), "--max-failures", "1"], ""),
+        (["tests/bin/node_test"], "[  FAILED  ]"),
+    ):
+        result = subprocess.run(
+            command,
+            cwd=build_directory,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+            errors="replace",
+            check=False,
+        )
+        if result.returncode != 0:
+            lines = (line for line in result.stdout.splitlines() if line.startswith(line_prefix))
+            return next(lines, f"{command[0]} exited with {result.returncode}")
+    return None
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--only", nargs="+", choices=[bug.name for bug in SEEDED_BUGS])
+    parser.add_argument("--seed-count", type=int, default=3000, help="most seeds for one bug")
+    options = parser.parse_args()
+
+    shutil.rmtree(WORK_DIRECTORY, ignore_errors=True)
+    shutil.copytree(
+        REPOSITORY, WORK_DIRECTORY, ignore=shutil.ignore_patterns("build", ".*", "node_modules")
+    )
+    missed_count = 0
+    for bug in SEEDED_BUGS:
+        if options.only is None or bug.name in options.only:
+            violation = find_first_violation(bug, options.seed_count)
+            missed_count += violation is None
+            print(f"{bug.name}: {(violation or 'NOT DETECTED')[:150]}", flush=True)
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
