@@ -188,14 +188,14 @@ def test_scripts_of_a_transaction_share_one_time_limit(shard):
 
 
 def test_size_limits_roll_the_script_back(start_cluster):
-    settings = {"maxmemory": "16mb", "max-script-memory": "4mb", "proto-max-bulk-len": "128kb"}
+    settings = {"maxmemory": "16mb", "max-script-memory": "8mb", "proto-max-bulk-len": "128kb"}
     [shard] = start_cluster(1, settings).shards
     expected_errors = {
         "redis.call('GET', ('k'):rep(65536))": "ERR key exceeds the maximum size of 65535 bytes",
         "redis.call('SET', 'k', ('v'):rep(131073))": "ERR argument 3 has 131073 bytes",
         "for i = 1, 99 do redis.pcall('SETRANGE', i, 1e6, 'v') end": "OOM command not allowed",
-        "redis.call('SETRANGE', 1, 5e6, 'v') redis.pcall('GET', 1)": "limit of 4194304 bytes",
-        "pcall(string.rep, 'v', 5e6)": "limit of 4194304 bytes",
+        "redis.call('SETRANGE', 1, 9e6, 'v') redis.pcall('GET', 1)": "limit of 8388608 bytes",
+        "pcall(string.rep, 'v', 3e6)": "limit of 8388608 bytes",
         "local t = {} t[1] = t return t": "ERR reached lua stack limit",
         "local function f() return 1 + f() end f()": "stack overflow",
         "string.find(('a'):rep(3e5), ('a?'):rep(3e5))": "pattern too complex",

@@ -150,7 +150,8 @@ Status LuaInterpreter::run_protected(const Script& script, ScriptContext& contex
   } else if (abort_reason == AbortReason::kMemory) {
     runtime_.must_discard_state = true;
     task.status = make_error(
-        "ERR Script rolled back: it exceeded the memory limit of {} bytes (max-script-memory)",
+        "ERR Script rolled back: it exceeded the memory limit of {} bytes (max-script-memory), or "
+        "a quarter of that in one string or table",
         max_bytes);
   } else if (status != 0) {
     task.status = Error{"ERR " + get_reply_line(lua_, -1)};

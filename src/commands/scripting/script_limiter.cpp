@@ -2,7 +2,6 @@
 
 #include <bit>
 #include <cstdlib>
-#include <lua.hpp>
 #include <new>
 
 namespace slotkv {
@@ -27,6 +26,7 @@ void ScriptLimiter::begin_script(NodeControl& control, Duration deadline, size_t
   control_ = &control;
   deadline_ = deadline;
   max_heap_bytes_ = heap_bytes_ + max_added_bytes;
+  max_object_bytes_ = max_added_bytes / 4;
   largest_object_bytes_ = std::bit_ceil(std::max(code_bytes, kMinObjectBytes));
   work_bytes_ = 0;
   set_running_thread(main_thread_);
@@ -79,7 +79,8 @@ void ScriptLimiter::handle_count_hook(lua_State* lua, lua_Debug* /*event*/) {
 bool ScriptLimiter::admit_growth(size_t old_size, size_t new_size) {
   if (control_ != nullptr && abort_reason_ == AbortReason::kNone) [[likely]] {
     work_bytes_ += std::max(new_size, kMinObjectBytes);
-    if (heap_bytes_ + (new_size - old_size) > max_heap_bytes_) [[unlikely]] {
+    if (heap_bytes_ + (new_size - old_size) > max_heap_bytes_ || new_size > max_object_bytes_)
+        [[unlikely]] {
       abort_reason_ = AbortReason::kMemory;
     } else if (new_size > largest_object_bytes_) [[unlikely]] {
       largest_object_bytes_ = std::bit_ceil(new_size);

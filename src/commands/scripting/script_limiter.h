@@ -1,11 +1,9 @@
 #pragma once
 
+#include <lua.hpp>
 #include <span>
 
 #include "commands/server_context.h"
-
-struct lua_State;
-struct lua_Debug;
 
 namespace slotkv {
 
@@ -73,7 +71,8 @@ class ScriptLimiter {
   Duration deadline_{};
   size_t heap_bytes_ = 0;
   size_t max_heap_bytes_ = 0;
-  size_t work_bytes_ = 0;                          // Since the last clock reading.
+  size_t max_object_bytes_ = 0;  // Bounds the time of one instruction, which cannot be interrupted.
+  size_t work_bytes_ = 0;        // Since the last clock reading.
   size_t largest_object_bytes_ = kMinObjectBytes;  // Rounded up to a power of two.
   std::span<char> parser_input_;
   AbortReason abort_reason_ = AbortReason::kNone;
