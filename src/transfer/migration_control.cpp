@@ -106,6 +106,11 @@ std::vector<MigrationSummary> MigrationControl::list_migrations() const {
   return summaries;
 }
 
+bool MigrationControl::is_leaving_manually(Slot slot) const {
+  const OutgoingMigration* job = context_.jobs.find_outgoing(make_slot_set(slot));
+  return job != nullptr && job->is_manual;
+}
+
 Result<StepProgress> MigrationControl::set_slot_importing(Slot slot, ShardId source,
                                                           WaitTime waited) {
   if (const IncomingMigration* job = context_.jobs.find_incoming(make_slot_set(slot))) {

@@ -41,6 +41,9 @@ class MigrationControl {
   // Running migrations, then ended ones, each newest first.
   std::vector<MigrationSummary> list_migrations() const;
 
+  // Whether `slot` is leaving in a job that only a CLUSTER SETSLOT step can end.
+  bool is_leaving_manually(Slot slot) const;
+
   // The steps of CLUSTER SETSLOT. `waited` is absent in a command's first call, and is the time
   // since then in each repetition.
   using WaitTime = std::optional<Duration>;

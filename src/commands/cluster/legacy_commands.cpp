@@ -41,7 +41,6 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     define_rejected("cluster|reset", -2, kUseRemove),
     define_rejected("cluster|set-config-epoch", 3, kUseCreate),
     define_rejected("failover", -1, kUseFailover),
-    define_rejected("migrate", -6, kUseMigration),
     define_rejected("replicaof", 3, kUseReplace),
     define_rejected("slaveof", 3, kUseReplace),
 });

@@ -22,6 +22,7 @@ struct FixedSetting {
 // Valkey settings that tools query, with the values that describe this server.
 constexpr auto kFixedSettings = std::to_array<FixedSetting>({
     {"appendonly", "yes"},
+    {"cluster-databases", "1"},
     {"cluster-enabled", "yes"},
     {"cluster-require-full-coverage", "no"},
     {"databases", "1"},

@@ -119,6 +119,24 @@ void execute_cluster_setslot(ServerContext& context, ReplyWriter& reply) {
   reply_or_retry(*progress, context, reply);
 }
 
+// MIGRATE host port key|"" database timeout [option ...] [KEYS key ...]
+// A tool that moves keys one by one has already stopped the slot's writes with SETSLOT MIGRATING,
+// and exits at this error. So that job is rolled back first.
+void execute_migrate(ServerContext& context, ReplyWriter& reply) {
+  const Arguments arguments = context.arguments;
+  const bool has_key_list = arguments[3].empty() && arguments.size() > 7;
+  const Slot slot = compute_slot(has_key_list ? arguments.back() : arguments[3]);
+  MigrationControl& migrations = context.node.transfers.get_migrations();
+  // An error reply would undo the rollback, so it follows in a later batch.
+  if (migrations.is_leaving_manually(slot) && migrations.set_slot_stable(slot, std::nullopt)) {
+    context.should_retry = true;
+    return;
+  }
+  reply.write_error(
+      "ERR MIGRATE is not supported. Move whole slots with CLUSTER MIGRATESLOTS, 'slotkv cluster "
+      "rebalance', or valkey-cli's --cluster-use-atomic-slot-migration.");
+}
+
 // clang-format off
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"cluster|cancelslotmigrations", 2, execute_cluster_cancelslotmigrations, {},
@@ -129,6 +147,8 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Starts moving slots of this shard to other shards."},
     {"cluster|setslot", -4, execute_cluster_setslot, {}, kChangesTransferJobs,
      "Runs one step of a slot's migration."},
+    {"migrate", -6, execute_migrate, {}, kChangesTransferJobs,
+     "Not supported. Rolls back a CLUSTER SETSLOT migration of the key's slot."},
 });
 // clang-format on
 

@@ -5,7 +5,9 @@
 namespace slotkv {
 
 Result<SlotSet> consume_slot_ranges(Arguments& arguments, std::string_view terminator) {
-  if (arguments.empty() || !equals_ignoring_case(arguments[0], "slotsrange")) {
+  // valkey-cli 9.1 sends the keyword with its terminating null byte.
+  if (arguments.empty() ||
+      !equals_ignoring_case(arguments[0].substr(0, arguments[0].find('\0')), "slotsrange")) {
     return Error{std::string(kSyntaxError)};
   }
   const auto is_end = [&](size_t index) {
