@@ -1,49 +1,102 @@
-"""Usage: redis_py_application.py PORT debian|resp2|resp3 sell|read
+"""Usage: redis_py_application.py CLIENT PORT...
 
-Sells seats through RedisCluster, or reads the orders from replicas. It runs under the interpreter
-that has the redis-py to test. Debian's version has neither RESP3 nor cluster transactions.
+The application of test_applications.py for each variant of redis-py, with the settings of
+docs/clients.md. It runs under the interpreter that has the version to test.
 """
 
+import asyncio
+import itertools
+import json
 import sys
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
-from redis.cluster import RedisCluster
+import redis
+import redis.asyncio
+import redis.asyncio.retry
+from redis.backoff import ConstantBackoff
+from redis.exceptions import RedisClusterException, RedisError
 
-SEAT_COUNT = 200
-
-
-def sell_seat(client: Any, seat: int, use_transaction: bool) -> None:
-    hold, cart, order = (f"{kind}:{{{seat}}}" for kind in ("hold", "cart", "order"))
-    assert client.set(hold, "fan", nx=True, ex=600) is True
-    assert client.set(hold, "other fan", nx=True, ex=600) is None
-    assert 0 < client.ttl(hold) <= 600
-    assert client.hset(cart, mapping={"seat": seat, "price": 90}) == 2
-    assert client.hgetall(cart) == {"seat": str(seat), "price": "90"}
-    pipeline = client.pipeline(transaction=use_transaction)
-    pipeline.incr(order).getdel(hold).hdel(cart, "seat", "price")
-    assert pipeline.execute() == [1, "fan", 2]
+BUYER_COUNT = 8
+EVENT_COUNT = 16
+CARTS_PER_SEAT = 3
+CHECKOUT_SCRIPT = (Path(__file__).parents[2] / "examples/checkout.lua").read_text()
 
 
-def read_orders(client: Any) -> None:
-    deadline = time.monotonic() + 60
-    for seat in range(SEAT_COUNT):
-        while client.get(f"order:{{{seat}}}") != "1":
-            assert time.monotonic() < deadline, f"no node shows the order for seat {seat}"
+def create_client(name: str, ports: list[int]) -> Any:
+    module: Any = redis.asyncio.cluster if name == "redis-py-asyncio" else redis.cluster
+    seeds = [module.ClusterNode("127.0.0.1", port) for port in ports]
+    options: dict[str, Any] = {"startup_nodes": seeds, "decode_responses": True}
+    options |= {"socket_timeout": 1, "socket_connect_timeout": 1}
+    if name == "redis-py-debian":
+        return redis.RedisCluster(read_from_replicas=True, reinitialize_steps=1, **options)
+    options["load_balancing_strategy"] = redis.cluster.LoadBalancingStrategy.ROUND_ROBIN
+    backoff = ConstantBackoff(0.05)
+    if name == "redis-py-asyncio":
+        return redis.asyncio.RedisCluster(retry=redis.asyncio.retry.Retry(backoff, 12), **options)
+    options["protocol"] = 3 if name == "redis-py-resp3" else 2
+    return redis.RedisCluster(retry=redis.retry.Retry(backoff, 12), **options)
 
 
-def main() -> None:
-    port, variant, action = int(sys.argv[1]), sys.argv[2], sys.argv[3]
-    options: dict[str, Any] = {"host": "127.0.0.1", "port": port, "decode_responses": True}
-    if variant == "resp3":
-        options["protocol"] = 3
-    client = RedisCluster(read_from_replicas=action == "read", **options)
-    if action == "read":
-        read_orders(client)
-    else:
-        for seat in range(SEAT_COUNT):
-            sell_seat(client, seat, use_transaction=variant != "debian")
+class Application:
+    def __init__(self, client_name: str, ports: list[int]) -> None:
+        self._client_name = client_name
+        self._client = create_client(client_name, ports)
+        self._cart_numbers = itertools.count()
+
+    async def run_buyers(self) -> None:
+        loop, input_end = asyncio.get_running_loop(), asyncio.Event()
+        loop.set_default_executor(ThreadPoolExecutor(BUYER_COUNT))
+        loop.add_reader(sys.stdin, input_end.set)
+
+        async def run_buyer() -> None:
+            while not input_end.is_set():
+                print(json.dumps(await self._buy_seat(next(self._cart_numbers))), flush=True)
+                await asyncio.sleep(0.01)
+
+        await asyncio.gather(*(run_buyer() for _ in range(BUYER_COUNT)))
+
+    async def _buy_seat(self, cart: int) -> dict[str, object]:
+        seat, start_time = cart // CARTS_PER_SEAT, time.monotonic()
+        tag = f"{{{seat % EVENT_COUNT}}}"
+        hold, sold, cart_key = f"hold:{tag}:{seat}", f"sold:{tag}:{seat}", f"cart:{tag}:{cart}"
+        keys = [f"order:{tag}:{cart}", cart_key, f"sold-count:{tag}", hold, sold]
+        await self._retry_call(lambda: self._client.set(hold, cart, nx=True, ex=600))
+        await self._retry_call(lambda: self._fill_cart(cart_key, seat))
+        is_sold = await self._retry_call(lambda: self._client.eval(CHECKOUT_SCRIPT, 5, *keys, cart))
+        owner = await self._retry_call(lambda: self._client.get(sold))
+        duration_ms = 1000 * (time.monotonic() - start_time)
+        return {
+            "cart": str(cart),
+            "key": sold,
+            "is_sold": is_sold,
+            "owner": owner,
+            "duration_ms": duration_ms,
+        }
+
+    def _fill_cart(self, key: str, seat: int) -> Any:
+        if self._client_name == "redis-py-asyncio":
+            return self._fill_cart_asynchronously(key, seat)
+        # Debian's version has no cluster transactions.
+        pipeline = self._client.pipeline(transaction=self._client_name != "redis-py-debian")
+        return pipeline.hset(key, "seat", seat).expire(key, 1800).execute()
+
+    async def _fill_cart_asynchronously(self, key: str, seat: int) -> None:
+        async with self._client.pipeline(transaction=True) as pipeline:
+            await pipeline.hset(key, "seat", seat).expire(key, 1800).execute()
+
+    async def _retry_call(self, call: Callable[[], Any]) -> Any:
+        is_async = self._client_name == "redis-py-asyncio"
+        while True:
+            try:
+                return await (call() if is_async else asyncio.to_thread(call))
+            except (RedisError, RedisClusterException) as error:
+                print(repr(error), file=sys.stderr)
+            await asyncio.sleep(0.02)
 
 
 if __name__ == "__main__":
-    main()
+    asyncio.run(Application(sys.argv[1], list(map(int, sys.argv[2:]))).run_buyers())

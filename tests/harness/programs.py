@@ -4,6 +4,7 @@ import os
 import subprocess
 from collections.abc import Mapping
 from pathlib import Path
+from typing import NoReturn
 
 import pytest
 
@@ -16,14 +17,18 @@ def get_program(name: str) -> Path:
     return BUILD_DIRECTORY / "bin" / name
 
 
+def skip_outside_ci(reason: str) -> NoReturn:
+    """Skips the test, or fails it in CI."""
+    if os.environ.get("CI") == "true":
+        pytest.fail(reason)
+    pytest.skip(reason)
+
+
 def find_optional_program(environment: str, name: str) -> Path:
     """Returns a program of scripts/environments.txt. If it is missing, skips, or fails in CI."""
     path = REPOSITORY_ROOT / "build/environments" / environment / "bin" / name
     if not path.exists():
-        reason = f"{path} is missing: put micromamba on PATH and run `make test`"
-        if os.environ.get("CI") == "true":
-            pytest.fail(reason)
-        pytest.skip(reason)
+        skip_outside_ci(f"{path} is missing: put micromamba on PATH and run `make test`")
     return path
 
 

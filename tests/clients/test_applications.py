@@ -1,0 +1,114 @@
+"""Unmodified client libraries sell no seat twice through a migration and failovers.
+
+An application's buyers compete for seats until its standard input ends. For each purchase it holds
+a seat, fills a cart in a transaction, runs examples/checkout.lua and reads the seat's owner with
+replica reads enabled. It retries each step after any error, and prints the result as a JSON line.
+"""
+
+import json
+import subprocess
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from clients.interpreters import find_interpreter
+from harness import read_strings, scan_keys, wait_until
+from harness.transfers import migrate_slots
+
+PYTHON_CLIENTS = ["redis-py", "redis-py-resp3", "redis-py-asyncio", "redis-py-debian"]
+NODE_CLIENTS = ["ioredis", "node-redis", "glide"]
+# Consecutive carts that include every event twice.
+PROBE_CART_COUNT = 100
+
+
+class Application:
+    def __init__(self, client_name, cluster, output_path, cleanup):
+        is_python = client_name in PYTHON_CLIENTS
+        file_name = "redis_py_application.py" if is_python else "node_application.mjs"
+        program = Path(__file__).with_name(file_name)
+        is_debian = client_name == "redis-py-debian"
+        interpreter = "/usr/bin/python3" if is_debian else find_interpreter(program)
+        self._output_path = output_path
+        with output_path.open("w") as output:
+            command = [
+                interpreter,
+                program,
+                client_name,
+                *(str(node.port) for node in cluster.nodes),
+            ]
+            self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output)
+        cleanup.enter_context(self._process)
+        cleanup.callback(self._process.kill)
+
+    def read_purchases(self):
+        lines = self._output_path.read_text().split("\n")[:-1]
+        # GLIDE also writes its log to standard output.
+        return [json.loads(line) for line in lines if line.startswith("{")]
+
+    def run_phase(self, description, action):
+        """Calls `action`, and waits until all pending purchases and some new ones have ended."""
+        first_index = len(self.read_purchases())
+        action()
+        expected_carts = set(map(str, range(len(self.read_purchases()) + PROBE_CART_COUNT)))
+
+        def has_recovered():
+            assert self._process.poll() is None, "the application has exited"
+            return expected_carts <= {purchase["cart"] for purchase in self.read_purchases()}
+
+        wait_until(has_recovered, f"the application recovers from the {description}", timeout=60)
+        stall_ms = max(purchase["duration_ms"] for purchase in self.read_purchases()[first_index:])
+        print(f"{description}: the slowest purchase took {stall_ms:.0f} ms")
+
+    def stop_buyers(self):
+        self._process.communicate(timeout=60)
+        assert self._process.returncode == 0
+
+
+def assert_consistent_sales(purchases, stored_values):
+    sales = [purchase for purchase in purchases if purchase["is_sold"]]
+    owners = {sale["key"]: sale["cart"] for sale in sales}
+    assert len(owners) == len(sales), "a seat was sold twice"
+    assert 0 < len(sales) < len(purchases)
+    assert all(purchase["owner"] in (None, owners.get(purchase["key"])) for purchase in purchases)
+    counts = Counter(f"sold-count:{key.split(':')[1]}" for key in owners)
+    assert stored_values == owners | {key: str(count) for key, count in counts.items()}
+
+
+@pytest.mark.parametrize("client_name", PYTHON_CLIENTS + NODE_CLIENTS)
+def test_client_sells_no_seat_twice(start_cluster, client_name, tmp_path, cleanup, pytestconfig):
+    cluster = start_cluster(2, default_timeouts=pytestconfig.getoption("--full-size"))
+    source, target = cluster.shards
+    application = Application(client_name, cluster, tmp_path / "purchases", cleanup)
+
+    application.run_phase("start", lambda: None)
+    for shard in cluster.shards:
+        assert any("cmdstat_get" in node.get_info("commandstats") for node in shard.get_replicas())
+    application.run_phase("migration", lambda: migrate_slots(source, target, range(4096)))
+    successor = source.get_replicas()[0]
+    application.run_phase("handover", lambda: successor.execute("CLUSTER", "FAILOVER"))
+    # redis-py 4.3 raises "cannot pickle" whenever it refreshes its map after a connection error.
+    if client_name != "redis-py-debian":
+        application.run_phase("crash", target.wait_for_primary().kill)
+        application.run_phase("pause", source.wait_for_primary().pause)
+    application.stop_buyers()
+
+    stored_values = {}
+    for shard in cluster.shards:
+        with shard.wait_for_primary().connect() as client:
+            stored_values |= read_strings(client, scan_keys(client, "MATCH", "sold*"))
+    assert_consistent_sales(application.read_purchases(), stored_values)
+
+
+def test_sales_check_detects_violations():
+    sale = {"cart": "0", "key": "sold:{0}:0", "is_sold": 1, "owner": "0"}
+    refusal = sale | {"cart": "1", "is_sold": 0}
+    stored_values = {"sold:{0}:0": "0", "sold-count:{0}": "1"}
+    assert_consistent_sales([sale, refusal], stored_values)
+
+    for change in ({"is_sold": 1}, {"owner": "1"}):
+        with pytest.raises(AssertionError):
+            assert_consistent_sales([sale, refusal | change], stored_values)
+    for change in ({"sold:{0}:0": "1"}, {"sold-count:{0}": "2"}):
+        with pytest.raises(AssertionError):
+            assert_consistent_sales([sale, refusal], stored_values | change)

@@ -1,0 +1,37 @@
+"""Debian's unmodified redis_exporter."""
+
+import subprocess
+from contextlib import closing
+from http.client import HTTPConnection
+
+from harness import wait_until
+
+
+def fetch_metrics(port):
+    with closing(HTTPConnection("127.0.0.1", port, timeout=30)) as connection:
+        connection.request("GET", "/metrics")
+        lines = connection.getresponse().read().decode().splitlines()
+    return dict(line.rsplit(" ", 1) for line in lines if line.startswith("redis_"))
+
+
+def test_exporter_scrapes_a_primary_and_a_replica(shard, reserve_ports, cleanup):
+    def scrape_node(node):
+        [port] = reserve_ports(1)
+        flags = [f"-redis.addr=redis://{node.address}", f"-web.listen-address=127.0.0.1:{port}"]
+        exporter = cleanup.enter_context(subprocess.Popen(["prometheus-redis-exporter", *flags]))
+        cleanup.callback(exporter.kill)
+        return wait_until(lambda: fetch_metrics(port), "the exporter answers")
+
+    primary = shard.wait_for_primary()
+    primary.execute("SET", "hold", "cart", "EX", 600)
+    shard.wait_until_replicated()
+
+    primary_metrics, replica_metrics = scrape_node(primary), scrape_node(shard.get_replicas()[0])
+
+    for metrics in (primary_metrics, replica_metrics):
+        assert metrics["redis_up"] == metrics["redis_cluster_state"] == "1"
+        assert metrics['redis_db_keys_expiring{db="db0"}'] == "1"
+        assert metrics['redis_exporter_last_scrape_error{err=""}'] == "0"
+    assert primary_metrics["redis_connected_slaves"] == "2"
+    assert primary_metrics['redis_commands_total{cmd="set"}'] == "1"
+    assert [value for name, value in replica_metrics.items() if "master_link_up" in name] == ["1"]
