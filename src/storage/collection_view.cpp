@@ -1,11 +1,15 @@
 #include "storage/collection_view.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "storage/large_collection.h"
 #include "storage/packed_collection.h"
 #include "util/check.h"
 
 namespace slotkv {
 namespace {
+
+constexpr size_t kMemberGroupSize = 32;
 
 ScoredMember decode_member(CollectionElement element) {
   return {element.name, decode_score(element.value)};
@@ -50,6 +54,29 @@ CollectionElement get_element_at(const Entry& entry, size_t index) {
 }
 
 }  // namespace
+
+void visit_member_groups(std::span<const ScoredMember> members,
+                         const std::function<void(std::span<const ScoredMember>)>& visitor) {
+  while (!members.empty()) {
+    const std::span group = members.first(std::min(members.size(), kMemberGroupSize));
+    members = members.subspan(group.size());
+    for (const ScoredMember& member : group) {
+      prefetch_line(member.name.data());
+    }
+    visitor(group);
+  }
+}
+
+void prefetch_members(const Entry* collection, std::span<const ScoredMember> group) {
+  if (collection == nullptr || !collection->is_large()) {
+    return;
+  }
+  boost::container::static_vector<std::string_view, kMemberGroupSize> names;
+  for (const ScoredMember& member : group) {
+    names.push_back(member.name);
+  }
+  collection->get_large_collection().prefetch_elements(names);
+}
 
 size_t HashView::count_fields() const { return count_collection_elements(*entry_); }
 

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "util/random.h"
@@ -29,6 +30,13 @@ struct ScoredMember {
 };
 
 enum class VisitOrder : uint8_t { kAscending, kDescending };
+
+// Calls `visitor` with consecutive groups of `members`, after it has started to load their names.
+// A group is small enough for prefetch_members.
+void visit_member_groups(std::span<const ScoredMember> members,
+                         const std::function<void(std::span<const ScoredMember>)>& visitor);
+// Overlaps the cache misses of looking up one group in `collection`, which may be null.
+void prefetch_members(const Entry* collection, std::span<const ScoredMember> group);
 
 // Each scan function visits about `count` elements and returns the next cursor, or zero at the end.
 // An element that is present during a whole iteration is visited at least once. Each sample

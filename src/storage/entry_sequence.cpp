@@ -34,14 +34,62 @@ Subtree summarize_node(InnerNode& node) {
   return subtree;
 }
 
-// Returns the child that holds `index`, or the last child for the end index, and makes `index`
-// relative to that child.
-size_t find_child(const InnerNode& node, size_t& index) {
-  size_t child_index = 0;
-  for (; child_index + 1 < node.size() && index >= node[child_index].entry_count; ++child_index) {
-    index -= node[child_index].entry_count;
+// Returns the child of the inner node `parent` that holds `index`, or the last child for the end
+// index, and makes `index` relative to that child. Counts from the nearer end.
+size_t find_child(const Subtree& parent, size_t& index) {
+  const InnerNode& node = get_node<InnerNode>(parent);
+  if (index < parent.entry_count / 2) {
+    size_t child_index = 0;
+    for (; index >= node[child_index].entry_count; ++child_index) {
+      index -= node[child_index].entry_count;
+    }
+    return child_index;
   }
+  size_t child_index = node.size() - 1;
+  size_t first_index = parent.entry_count - node.back().entry_count;
+  while (first_index > index) {
+    first_index -= node[--child_index].entry_count;
+  }
+  index -= first_index;
   return child_index;
+}
+
+const Entry* get_first_entry(const Entry* entry) { return entry; }
+const Entry* get_first_entry(const Subtree& subtree) { return subtree.first_entry; }
+
+const Entry* get_last_entry(Subtree subtree, size_t height) {
+  for (; height > 0; --height) {
+    subtree = get_node<InnerNode>(subtree).back();
+  }
+  return get_node<LeafNode>(subtree).back();
+}
+
+// Returns the number of leading items whose first entry satisfies `is_before`. Each comparison
+// reads another entry, so a binary search would wait for six cache misses in turn. This searches
+// every eighth item and then the items between two of them, and waits once for each group.
+template <typename Item>
+size_t count_leading_items(const TreeNode<Item>& node,
+                           const std::function<bool(const Entry*)>& is_before) {
+  constexpr size_t kStride = 8;
+  boost::container::static_vector<const Entry*, kStride> entries;
+  const auto search_items = [&](size_t first_index, size_t end_index, size_t step) {
+    entries.clear();
+    for (size_t index = first_index; index < end_index; index += step) {
+      prefetch_entry_key(entries.emplace_back(get_first_entry(node[index])));
+    }
+    return entries.index_of(
+        std::partition_point(entries.begin(), entries.end(), std::ref(is_before)));
+  };
+  const size_t first_index = kStride * search_items(kStride - 1, node.size(), kStride);
+  return first_index +
+         search_items(first_index, std::min(first_index + kStride - 1, node.size()), 1);
+}
+
+void prefetch_leaf(const Subtree& leaf) {
+  constexpr size_t kLineBytes = 64;
+  for (size_t offset = 0; offset < sizeof(LeafNode); offset += kLineBytes) {
+    prefetch_line(static_cast<const char*>(leaf.node) + offset);
+  }
 }
 
 // Moves items between adjacent nodes until `left` has `left_size` of them.
@@ -75,22 +123,24 @@ void EntrySequence::destroy_node(Node& node) {
 
 size_t EntrySequence::find_partition_index(
     const std::function<bool(const Entry*)>& is_before) const {
-  if (root_.node == nullptr) {
+  // Queues and bulk changes work at the ends.
+  if (root_.node == nullptr || !is_before(root_.first_entry)) {
     return 0;
+  }
+  if (is_before(get_last_entry(root_, height_))) {
+    return count_entries();
   }
   size_t index = 0;
   const Subtree* subtree = &root_;
   for (size_t height = height_; height > 0; --height) {
     const InnerNode& node = get_node<InnerNode>(*subtree);
-    const auto next_child =
-        std::partition_point(node.begin() + 1, node.end(),
-                             [&](const Subtree& child) { return is_before(child.first_entry); });
-    for (subtree = node.data(); subtree != &next_child[-1]; ++subtree) {
+    const size_t child_index = std::max<size_t>(count_leading_items(node, is_before), 1) - 1;
+    for (subtree = node.data(); subtree != &node[child_index]; ++subtree) {
       index += subtree->entry_count;
     }
   }
-  const LeafNode& leaf = get_node<LeafNode>(*subtree);
-  return index + leaf.index_of(std::partition_point(leaf.begin(), leaf.end(), std::ref(is_before)));
+  prefetch_leaf(*subtree);
+  return index + count_leading_items(get_node<LeafNode>(*subtree), is_before);
 }
 
 void EntrySequence::visit_entries(size_t first_index, size_t count, VisitOrder order,
@@ -102,11 +152,13 @@ void EntrySequence::visit_entries(size_t first_index, size_t count, VisitOrder o
     size_t index = is_ascending ? end_index - count : first_index + count - 1;
     const Subtree* subtree = &root_;
     for (size_t height = height_; height > 0; --height) {
-      const InnerNode& node = get_node<InnerNode>(*subtree);
-      subtree = &node[find_child(node, index)];
+      subtree = &get_node<InnerNode>(*subtree)[find_child(*subtree, index)];
     }
     const LeafNode& leaf = get_node<LeafNode>(*subtree);
     const size_t step_count = std::min(count, is_ascending ? leaf.size() - index : index + 1);
+    for (size_t step = 0; step < step_count; ++step) {
+      prefetch_entry_key(leaf[is_ascending ? index + step : index - step]);
+    }
     for (size_t step = 0; step < step_count; ++step) {
       if (!visitor(*leaf[is_ascending ? index + step : index - step])) {
         return;
@@ -136,7 +188,7 @@ std::optional<Subtree> EntrySequence::insert_below(Subtree& subtree, size_t heig
     return insert_item(subtree, index, entry);
   }
   auto& node = get_node<InnerNode>(subtree);
-  const size_t child_index = find_child(node, index);
+  const size_t child_index = find_child(subtree, index);
   if (const auto sibling = insert_below(node[child_index], height - 1, index, entry)) {
     return insert_item(subtree, child_index + 1, *sibling);
   }
@@ -180,8 +232,8 @@ void EntrySequence::rebalance_child(Subtree& parent, size_t child_index) {
 }
 
 Entry* EntrySequence::erase_below(Subtree& subtree, size_t height, size_t index) {
-  --subtree.entry_count;
   if (height == 0) {
+    --subtree.entry_count;
     auto& leaf = get_node<LeafNode>(subtree);
     Entry* entry = leaf[index];
     leaf.erase(leaf.nth(index));
@@ -189,7 +241,8 @@ Entry* EntrySequence::erase_below(Subtree& subtree, size_t height, size_t index)
     return entry;
   }
   auto& node = get_node<InnerNode>(subtree);
-  const size_t child_index = find_child(node, index);
+  const size_t child_index = find_child(subtree, index);
+  --subtree.entry_count;
   Entry* entry = erase_below(node[child_index], height - 1, index);
   if (height == 1) {
     rebalance_child<LeafNode>(subtree, child_index);

@@ -1,9 +1,59 @@
 #include "storage/key_writer.h"
 
 #include "storage/packed_collection.h"
-#include "storage/value_encoder.h"
 
 namespace slotkv {
+
+// Replaces a key with a collection that it creates element by element. Once the entry is large,
+// the elements need no undo records, because a rollback discards the entry as a whole.
+class KeyWriter::CollectionBuilder {
+ public:
+  CollectionBuilder(KeyWriter& writer, const SlotKey& key, ValueType type)
+      : writer_(writer), undo_log_(writer.keyspace_.state_.undo_log), key_(key), type_(type) {
+    if (writer_.find_stored_entry(key_) != nullptr) {
+      writer_.execute_effect(key_, {.kind = EffectKind::kDeleteKey});
+    }
+  }
+  CollectionBuilder(const CollectionBuilder&) = delete;
+  CollectionBuilder& operator=(const CollectionBuilder&) = delete;
+  ~CollectionBuilder() { undo_log_.set_recording(true); }
+
+  void append_element(CollectionElement element) {
+    const bool is_list = type_ == ValueType::kList;
+    writer_.execute_effect(key_,
+                           {.kind = is_list ? EffectKind::kInsertListItem : EffectKind::kSetElement,
+                            .type = type_,
+                            .name = element.name,
+                            .value = element.value,
+                            .index = is_list ? item_count_++ : 0});
+    if (large_entry_ != nullptr) {
+      return;
+    }
+    if (const Entry* entry = writer_.find_stored_entry(key_); entry->is_large()) {
+      large_entry_ = entry;
+      undo_log_.set_recording(false);
+    }
+  }
+
+  void append_members(std::span<const ScoredMember> members) {
+    visit_member_groups(members, [this](std::span<const ScoredMember> group) {
+      prefetch_members(large_entry_, group);
+      for (const ScoredMember& member : group) {
+        const EncodedScore score(member.score);
+        append_element(
+            {member.name, type_ == ValueType::kSet ? std::string_view() : score.get_view()});
+      }
+    });
+  }
+
+ private:
+  KeyWriter& writer_;
+  UndoLog& undo_log_;
+  const SlotKey& key_;
+  ValueType type_;
+  size_t item_count_ = 0;
+  const Entry* large_entry_ = nullptr;
+};
 
 bool KeyWriter::execute_effect(const SlotKey& key, Effect&& effect) {
   effect.staging_id = get_staging_id();
@@ -41,21 +91,40 @@ void KeyWriter::set_deadline(const SlotKey& key, UnixTime deadline) {
 }
 
 void KeyWriter::copy_key(const SlotKey& source, const SlotKey& destination) {
-  constexpr size_t kPieceBytes = 256 * kKiB;
   const Entry* entry = find_key(source);
   SLOTKV_CHECK(entry != nullptr && source.get_name() != destination.get_name());
   if (entry->get_type() == ValueType::kString) {
     set_string(destination, entry->get_string(), entry->get_deadline());
     return;
   }
-  if (find_stored_entry(destination) != nullptr) {
-    execute_effect(destination, {.kind = EffectKind::kDeleteKey});
+  if (!entry->is_large()) {
+    execute_effect(destination,
+                   make_inline_entry_effect(*entry, destination.get_name(), get_staging_id()));
+    return;
   }
-  LargeValueEncoder encoder(keyspace_.get_hasher(), entry->get_type());
-  for (ByteBuffer piece; !encoder.is_finished(); piece.clear()) {
-    encoder.encode_piece(*entry, destination.get_name(), get_staging_id(), kPieceBytes, piece);
-    visit_effects(piece.get_view(),
-                  [&](const Effect& effect) { keyspace_.execute_key_effect(effect, destination); });
+  copy_large_collection(*entry, destination);
+  if (entry->get_deadline() != kNoDeadline) {
+    set_deadline(destination, entry->get_deadline());
+  }
+}
+
+void KeyWriter::copy_large_collection(const Entry& source, const SlotKey& destination) {
+  CollectionBuilder builder(*this, destination, source.get_type());
+  if (source.get_type() == ValueType::kList) {
+    const ListView list = source.get_list();
+    list.visit_items(0, list.count_items(), VisitOrder::kAscending, [&](std::string_view item) {
+      builder.append_element({item, {}});
+      return true;
+    });
+  } else if (source.get_type() == ValueType::kSortedSet) {
+    const SortedSetView sorted_set = source.get_sorted_set();
+    std::vector<ScoredMember> members;
+    members.reserve(sorted_set.count_members());
+    sorted_set.visit_members(0, sorted_set.count_members(), VisitOrder::kAscending,
+                             [&](ScoredMember member) { members.push_back(member); });
+    builder.append_members(members);
+  } else {
+    HashView(source).visit_fields([&](HashField field) { builder.append_element(field); });
   }
 }
 
@@ -138,6 +207,11 @@ bool KeyWriter::set_sorted_set_score(const SlotKey& key, std::string_view name, 
 
 bool KeyWriter::delete_sorted_set_member(const SlotKey& key, std::string_view name) {
   return delete_element(key, ValueType::kSortedSet, name);
+}
+
+void KeyWriter::set_members(const SlotKey& key, ValueType type,
+                            std::span<const ScoredMember> members) {
+  CollectionBuilder(*this, key, type).append_members(members);
 }
 
 void KeyWriter::insert_list_item(const SlotKey& key, size_t index, std::string_view item) {

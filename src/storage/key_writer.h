@@ -51,6 +51,10 @@ class KeyWriter : public KeyReader {
   bool set_sorted_set_score(const SlotKey& key, std::string_view name, double score);
   bool delete_sorted_set_member(const SlotKey& key, std::string_view name);
 
+  // Replaces the key with a persistent set or sorted set, or deletes it if `members` is empty.
+  // The names must not point into the key's entry. A sorted set is built fastest in rank order.
+  void set_members(const SlotKey& key, ValueType type, std::span<const ScoredMember> members);
+
   // The key must be a live list, or not live, which creates a list. `index` is at most its length.
   void insert_list_item(const SlotKey& key, size_t index, std::string_view item);
   // For both, the key must be a live list that has the indexes. Erasing every item deletes the key.
@@ -61,9 +65,12 @@ class KeyWriter : public KeyReader {
   void delete_all_keys();
 
  private:
+  class CollectionBuilder;
+
   // Returns whether the effect added an element.
   bool execute_effect(const SlotKey& key, Effect&& effect);
   void delete_expired_key(const SlotKey& key);
+  void copy_large_collection(const Entry& source, const SlotKey& destination);
   bool set_element(const SlotKey& key, ValueType type, CollectionElement element);
   bool delete_element(const SlotKey& key, ValueType type, std::string_view name);
 

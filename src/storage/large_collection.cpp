@@ -13,6 +13,16 @@ const Entry* LargeCollection::find_element(std::string_view name) const {
   return table_.find_entry(name, hasher_.hash_bytes(name));
 }
 
+void LargeCollection::prefetch_elements(std::span<const std::string_view> names) const {
+  for (const std::string_view name : names) {
+    prefetch_line(&table_.get_home_bucket(hasher_.hash_bytes(name)));
+  }
+  for (const std::string_view name : names) {
+    const uint64_t hash = hasher_.hash_bytes(name);
+    table_.get_home_bucket(hash).prefetch_match(hash);
+  }
+}
+
 Entry* LargeCollection::exchange_element(std::string_view name, Entry* element) {
   const uint64_t hash = hasher_.hash_bytes(name);
   Entry* old_element =

@@ -22,6 +22,8 @@ class LargeCollection {
 
   // For hashes, sets and sorted sets.
   const Entry* find_element(std::string_view name) const;
+  // Starts loading what find_element will read for each of `names`.
+  void prefetch_elements(std::span<const std::string_view> names) const;
   // Makes `element`, which may be null, the element called `name`. Returns the old one, or null.
   Entry* exchange_element(std::string_view name, Entry* element);
 

@@ -3,9 +3,9 @@
 // Random elements of a collection, for HRANDFIELD, SRANDMEMBER, SPOP and ZRANDMEMBER.
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
 #include <string_view>
-#include <unordered_set>
 #include <vector>
 
 #include "commands/command_table.h"
@@ -48,7 +48,7 @@ std::vector<Element> draw_samples(const SampleSource<Element>& source, const Sam
     return elements;
   }
   std::vector<Element> samples;
-  std::unordered_set<std::string_view> names;
+  boost::unordered_flat_set<std::string_view> names;
   while (samples.size() < request.count) {
     const Element element = source.draw_element();
     if (request.allows_repeats || names.insert(source.get_name(element)).second) {

@@ -5,7 +5,6 @@
 #include <cmath>
 #include <functional>
 #include <map>
-#include <string>
 
 namespace slotkv {
 namespace {
@@ -33,16 +32,17 @@ std::optional<double> find_score(const SetOperand& operand, std::string_view nam
   return operand.entry->get_sorted_set().find_score(name);
 }
 
-void visit_members(const SetOperand& operand, const MemberVisitor& visitor) {
+// Visits about `count` members. Returns the next cursor, or zero at the end.
+uint64_t scan_members(const SetOperand& operand, uint64_t cursor, size_t count,
+                      const MemberVisitor& visitor) {
   if (operand.entry == nullptr) {
-    return;
+    return 0;
   }
   if (is_plain_set(*operand.entry)) {
-    return operand.entry->get_set().visit_members(
-        [&visitor](std::string_view name) { visitor({name, 1}); });
+    return operand.entry->get_set().scan_members(
+        cursor, count, [&visitor](std::string_view name) { visitor({name, 1}); });
   }
-  operand.entry->get_sorted_set().visit_members(0, count_members(operand), VisitOrder::kAscending,
-                                                visitor);
+  return operand.entry->get_sorted_set().scan_members(cursor, count, visitor);
 }
 
 // Operands of equal size keep their order.
@@ -66,11 +66,26 @@ double aggregate_scores(ScoreAggregate aggregate, double total, double score) {
   return aggregate == ScoreAggregate::kMin ? std::min(total, score) : std::max(total, score);
 }
 
-std::vector<ScoredMember> compute_union(const SetExpression& expression) {
+// The hash function of the operands' tables. They are scanned in the order of its high bits, which
+// also select the bucket of an unordered_flat_map, so such a map is accessed sequentially.
+struct MemberHash {
+  using is_avalanching = void;  // NOLINT(readability-identifier-naming): Boost's name.
+  size_t operator()(std::string_view name) const { return hasher.hash_bytes(name); }
+  KeyHasher hasher;
+};
+
+std::vector<ScoredMember> compute_union(const SetExpression& expression, const KeyHasher& hasher) {
   std::vector<ScoredMember> members;
-  boost::unordered_flat_map<std::string_view, size_t> member_indexes;
+  boost::unordered_flat_map<std::string_view, size_t, MemberHash> member_indexes(
+      0, MemberHash{hasher});
+  members.reserve(count_members(expression.operands.back()));
   for (const SetOperand& operand : expression.operands) {
-    visit_members(operand, [&](ScoredMember member) {
+    // Sequential insertions would overflow the first buckets of a map that is still growing.
+    if (const size_t count = members.size() + count_members(operand);
+        count > member_indexes.max_load()) {
+      member_indexes.reserve(count);
+    }
+    scan_members(operand, 0, SIZE_MAX, [&](ScoredMember member) {
       member.score = replace_nan(member.score * operand.weight);
       const auto [position, is_new] = member_indexes.try_emplace(member.name, members.size());
       if (is_new) {
@@ -84,66 +99,99 @@ std::vector<ScoredMember> compute_union(const SetExpression& expression) {
   return members;
 }
 
-std::vector<ScoredMember> compute_intersection(const SetExpression& expression) {
+// Returns at most `max_count` members of the first operand for which `should_keep` is true. That
+// function looks the member up in the other operands, and may change its score.
+std::vector<ScoredMember> filter_members(std::span<const SetOperand> operands, size_t max_count,
+                                         const auto& should_keep) {
+  constexpr size_t kMinScanCount = 32;
+  constexpr size_t kMaxScanCount = 4096;
   std::vector<ScoredMember> members;
-  const SetOperand& smallest = expression.operands.front();
-  visit_members(smallest, [&](ScoredMember member) {
-    if (members.size() == expression.max_member_count) {
-      return;
-    }
-    member.score = replace_nan(member.score * smallest.weight);
-    for (const SetOperand& operand : std::span(expression.operands).subspan(1)) {
-      const std::optional<double> score = find_score(operand, member.name);
-      if (!score) {
-        return;
+  const auto filter_group = [&](std::span<const ScoredMember> group) {
+    prefetch_members(operands.size() > 1 ? operands[1].entry : nullptr, group);
+    for (ScoredMember member : group) {
+      if (members.size() < max_count && should_keep(member)) {
+        members.push_back(member);
       }
-      member.score = aggregate_scores(expression.aggregate, member.score, *score * operand.weight);
     }
-    members.push_back(member);
-  });
+  };
+  std::vector<ScoredMember> candidates;
+  uint64_t cursor = 0;
+  size_t scan_count = kMinScanCount;
+  do {
+    candidates.clear();
+    cursor = scan_members(operands.front(), cursor, scan_count,
+                          [&](ScoredMember member) { candidates.push_back(member); });
+    visit_member_groups(candidates, std::ref(filter_group));
+    scan_count = std::min(2 * scan_count, kMaxScanCount);
+  } while (cursor != 0 && members.size() < max_count);
   return members;
 }
 
-std::vector<ScoredMember> compute_difference(std::span<const SetOperand> operands) {
-  std::vector<ScoredMember> members;
-  visit_members(operands.front(), [&](ScoredMember member) {
-    const auto has_member = [&](const SetOperand& operand) {
-      return find_score(operand, member.name).has_value();
-    };
-    if (std::ranges::none_of(operands.subspan(1), has_member)) {
-      members.push_back(member);
+std::vector<ScoredMember> compute_intersection(const SetExpression& expression) {
+  const std::span operands(expression.operands);
+  return filter_members(operands, expression.max_member_count, [&](ScoredMember& member) {
+    member.score = replace_nan(member.score * operands.front().weight);
+    for (const SetOperand& operand : operands.subspan(1)) {
+      const std::optional<double> score = find_score(operand, member.name);
+      if (!score) {
+        return false;
+      }
+      member.score = aggregate_scores(expression.aggregate, member.score, *score * operand.weight);
     }
+    return true;
   });
-  return members;
+}
+
+std::vector<ScoredMember> compute_difference(std::span<const SetOperand> operands) {
+  return filter_members(operands, SIZE_MAX, [&](const ScoredMember& member) {
+    return std::ranges::none_of(operands.subspan(1), [&](const SetOperand& operand) {
+      return find_score(operand, member.name).has_value();
+    });
+  });
 }
 
 }  // namespace
 
-std::vector<ScoredMember> evaluate_expression(SetExpression expression) {
+std::vector<ScoredMember> evaluate_expression(SetExpression expression, const KeyReader& reader) {
   if (expression.operation == SetOperation::kDifference) {
     return compute_difference(expression.operands);
   }
   // Valkey adds scores in this order too, so sums are rounded alike.
   sort_by_size(expression.operands);
-  return expression.operation == SetOperation::kUnion ? compute_union(expression)
-                                                      : compute_intersection(expression);
+  return expression.operation == SetOperation::kUnion
+             ? compute_union(expression, reader.get_keyspace().get_hasher())
+             : compute_intersection(expression);
+}
+
+void sort_by_rank(std::span<ScoredMember> members) {
+  const auto get_order = [](const ScoredMember& member) {
+    return std::pair(member.score, member.name);
+  };
+  if (!std::ranges::is_sorted(members, {}, get_order)) {
+    std::ranges::sort(members, {}, get_order);
+  }
+}
+
+ByteBuffer copy_member_names(std::span<ScoredMember> members) {
+  ByteBuffer names;
+  for (const ScoredMember& member : members) {
+    names.append(member.name);
+  }
+  std::string_view remaining_names = names.get_view();
+  for (ScoredMember& member : members) {
+    member.name = remaining_names.substr(0, member.name.size());
+    remaining_names.remove_prefix(member.name.size());
+  }
+  return names;
 }
 
 void store_members(KeyWriter& writer, const SlotKey& key, ValueType type,
-                   std::span<const ScoredMember> members) {
-  // The first mutation invalidates the names.
-  std::string copied_names;
-  for (const ScoredMember& member : members) {
-    copied_names += member.name;
+                   std::vector<ScoredMember> members) {
+  const ByteBuffer names = copy_member_names(members);
+  if (type == ValueType::kSortedSet) {
+    sort_by_rank(members);
   }
-  writer.delete_key(key);
-  std::string_view remaining_names = copied_names;
-  for (const ScoredMember& member : members) {
-    const std::string_view name = remaining_names.substr(0, member.name.size());
-    remaining_names.remove_prefix(name.size());
-    type == ValueType::kSet ? writer.add_set_member(key, name)
-                            : writer.set_sorted_set_score(key, name, member.score);
-  }
+  writer.set_members(key, type, members);
 }
 
 }  // namespace slotkv

@@ -25,11 +25,15 @@ struct SetExpression {
 };
 
 // Returns the members in no particular order. Their names point into the operands.
-std::vector<ScoredMember> evaluate_expression(SetExpression expression);
+std::vector<ScoredMember> evaluate_expression(SetExpression expression, const KeyReader& reader);
+
+void sort_by_rank(std::span<ScoredMember> members);
+// Makes the names point into the result, so that they survive mutations of the keyspace.
+[[nodiscard]] ByteBuffer copy_member_names(std::span<ScoredMember> members);
 
 // Replaces `key` with a persistent set or sorted set of `members`, or deletes it if there are none.
 // The names may point into any entry.
 void store_members(KeyWriter& writer, const SlotKey& key, ValueType type,
-                   std::span<const ScoredMember> members);
+                   std::vector<ScoredMember> members);
 
 }  // namespace slotkv

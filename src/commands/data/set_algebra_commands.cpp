@@ -14,7 +14,7 @@ Result<std::vector<ScoredMember>> combine_sets(KeyReader& reader, std::span<cons
     SLOTKV_ASSIGN_OR_RETURN(const Entry* entry, find_typed_key(reader, key, ValueType::kSet));
     expression.operands.push_back({entry});
   }
-  return evaluate_expression(std::move(expression));
+  return evaluate_expression(std::move(expression), reader);
 }
 
 // SUNION, SINTER and SDIFF: key [key ...]
@@ -31,11 +31,11 @@ void execute_combine(ReadContext& context, ReplyWriter& reply) {
 // SUNIONSTORE, SINTERSTORE and SDIFFSTORE: destination key [key ...]
 template <SetOperation kOperation>
 void execute_store(WriteContext& context, ReplyWriter& reply) {
-  SLOTKV_ASSIGN_OR_REPLY(const std::vector<ScoredMember> members,
+  SLOTKV_ASSIGN_OR_REPLY(std::vector<ScoredMember> members,
                          combine_sets(context.writer, context.keys.subspan(1), {kOperation}),
                          reply);
-  store_members(context.writer, context.keys[0], ValueType::kSet, members);
   reply.write_count(members.size());
+  store_members(context.writer, context.keys[0], ValueType::kSet, std::move(members));
 }
 
 // SINTERCARD numkeys key [key ...] [LIMIT limit]

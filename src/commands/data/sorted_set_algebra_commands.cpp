@@ -1,6 +1,5 @@
 // Commands that combine sorted sets and sets.
 
-#include <algorithm>
 #include <utility>
 
 #include "commands/data/family_support.h"
@@ -88,9 +87,8 @@ void execute_combine(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const CombineRequest request,
                          prepare_request(context, context.reader, kOperation, ResultUse::kReply),
                          reply);
-  std::vector<ScoredMember> members = evaluate_expression(request.expression);
-  std::ranges::sort(
-      members, {}, [](const ScoredMember& member) { return std::pair(member.score, member.name); });
+  std::vector<ScoredMember> members = evaluate_expression(request.expression, context.reader);
+  sort_by_rank(members);
   write_scored_members(members, request.includes_scores, reply);
 }
 
@@ -100,9 +98,9 @@ void execute_store(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const CombineRequest request,
                          prepare_request(context, context.writer, kOperation, ResultUse::kStore),
                          reply);
-  const std::vector<ScoredMember> members = evaluate_expression(request.expression);
-  store_members(context.writer, context.keys[0], ValueType::kSortedSet, members);
+  std::vector<ScoredMember> members = evaluate_expression(request.expression, context.writer);
   reply.write_count(members.size());
+  store_members(context.writer, context.keys[0], ValueType::kSortedSet, std::move(members));
 }
 
 // ZINTERCARD numkeys key [key ...] [LIMIT limit]
@@ -110,7 +108,7 @@ void execute_zintercard(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const CombineRequest request,
                          prepare_request(context, context.reader, kIntersection, ResultUse::kCount),
                          reply);
-  reply.write_count(evaluate_expression(request.expression).size());
+  reply.write_count(evaluate_expression(request.expression, context.reader).size());
 }
 
 constexpr KeyPositions kStoreKeys{.first = 1, .count_index = 2};

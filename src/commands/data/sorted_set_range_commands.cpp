@@ -1,6 +1,5 @@
 // Commands that read, store or remove consecutive members of a sorted set.
 
-#include <string>
 #include <vector>
 
 #include "commands/data/family_support.h"
@@ -102,11 +101,16 @@ void delete_selection(KeyWriter& writer, const SlotKey& key, const Selection& se
     writer.delete_key(key);
     return;
   }
-  std::vector<std::string> names;
-  selection.visit_members([&names](ScoredMember member) { names.emplace_back(member.name); });
-  for (const std::string& name : names) {
-    writer.delete_sorted_set_member(key, name);
-  }
+  std::vector<ScoredMember> members;
+  members.reserve(selection.ranks.count);
+  selection.visit_members([&](ScoredMember member) { members.push_back(member); });
+  const ByteBuffer names = copy_member_names(members);
+  visit_member_groups(members, [&](std::span<const ScoredMember> group) {
+    prefetch_members(writer.find_key(key), group);
+    for (const ScoredMember& member : group) {
+      writer.delete_sorted_set_member(key, member.name);
+    }
+  });
 }
 
 // ZRANGE key start stop [BYSCORE | BYLEX] [REV] [LIMIT offset count] [WITHSCORES]
@@ -130,8 +134,8 @@ void execute_zrangestore(WriteContext& context, ReplyWriter& reply) {
   if (selection.entry != nullptr) {
     members = list_scored_members(selection.entry->get_sorted_set(), selection.ranks);
   }
-  store_members(context.writer, context.keys[0], ValueType::kSortedSet, members);
   reply.write_count(members.size());
+  store_members(context.writer, context.keys[0], ValueType::kSortedSet, std::move(members));
 }
 
 // ZCOUNT and ZLEXCOUNT: key min max

@@ -94,5 +94,38 @@ TEST_F(CollectionCommandsTest, NeverStoresNanScore) {
   EXPECT_EQ(run_command("ZSCORE queue a"), "'0'");
 }
 
+TEST_F(CollectionCommandsTest, CommandsThatBuildLargeCollectionsRollBackCompletely) {
+  for (int index = 0; index < 5000; ++index) {
+    run_command(format_text("HSET hash m{} v", index));
+    run_command(format_text("SADD set m{}", 2 * index));
+    run_command(format_text("ZADD zset {} m{}", index % 7, index));
+    run_command(format_text("RPUSH list m{}", index));
+  }
+  run_command("PEXPIRE list 1000");
+  const auto initial_digest = keyspace.compute_digest();
+  for (const auto& [command, expected] : {std::pair("COPY hash set REPLACE", "1"),
+                                          {"COPY list new", "1"},
+                                          {"COPY zset new", "1"},
+                                          {"SUNIONSTORE set set set", "5000"},
+                                          {"ZUNIONSTORE zset 2 zset set", "7500"},
+                                          {"ZINTERSTORE list 2 zset set", "2500"},
+                                          {"ZDIFFSTORE new 2 zset set", "2500"},
+                                          {"ZREMRANGEBYRANK zset 1000 2999", "2000"}}) {
+    SCOPED_TRACE(command);
+    const Savepoint savepoint = keyspace.get_savepoint();
+    EXPECT_EQ(run_command(command), expected);
+    EXPECT_EQ(run_command("HDEL hash m1"), "1");
+    EXPECT_TRUE(keyspace.verify_invariants());
+    keyspace.roll_back_to(savepoint);
+    EXPECT_EQ(keyspace.compute_digest(), initial_digest);
+  }
+  EXPECT_EQ(run_command("COPY list new"), "1");
+  EXPECT_EQ(run_command("PTTL new"), "1000");
+  EXPECT_EQ(run_command("LRANGE new 0 -1"), run_command("LRANGE list 0 -1"));
+  EXPECT_EQ(run_command("ZINTERCARD 2 zset set LIMIT 100"), "100");
+  EXPECT_EQ(run_command("ZUNIONSTORE new 1 zset"), "5000");
+  EXPECT_EQ(run_command("ZRANGE new 0 -1 WITHSCORES"), run_command("ZRANGE zset 0 -1 WITHSCORES"));
+}
+
 }  // namespace
 }  // namespace slotkv
