@@ -11,6 +11,12 @@
 
 namespace slotkv {
 
+// A barrier that was requested after a connection's input through `offset` had arrived.
+struct InputBarrier {
+  BarrierId id;
+  uint64_t offset = 0;
+};
+
 // Why a connection's next request has not run yet. Offsets count the connection's input bytes.
 struct RequestWait {
   WaitReason reason = WaitReason::kNone;
@@ -22,9 +28,8 @@ struct RequestWait {
   uint64_t timed_offset = 0;
   bool is_timeout_shared = false;  // `timed_offset` was extended past the request that waited.
 
-  // `barrier` was requested after the input through `barrier_offset` had arrived.
-  BarrierId barrier;
-  uint64_t barrier_offset = 0;
+  InputBarrier barrier;
+  InputBarrier next_barrier;  // Requested in advance. It completes while earlier requests run.
 };
 
 // A client connection inside the node. Bytes flow from `input` through `held_replies` to `output`.

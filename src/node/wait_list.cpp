@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kPollInterval = 10ms;
 // A client that has ended its input may have left, which only a send would reveal.
 constexpr Duration kMaxWaitAfterEndOfInput = 10s;
+// A barrier costs a log entry. One that may prove needless is requested only for this much input.
+constexpr size_t kMinAdvanceBarrierBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -25,10 +27,10 @@ void WaitList::park_connection(ClientConnection& connection, WaitReason reason,
   if (starts_retries) {
     wait.retry_term = node_.log.get_term();
   }
-  if (reason == WaitReason::kBarrier && end_offset > wait.barrier_offset) {
+  if (reason == WaitReason::kBarrier && end_offset > wait.barrier.offset) {
     ++node_.statistics.barrier_wait_count;
-    wait.barrier = node_.log.request_barrier();
-    wait.barrier_offset = connection.input_offset + connection.input.size();
+    wait.barrier =
+        end_offset <= wait.next_barrier.offset ? wait.next_barrier : request_barrier(connection);
   }
   if (reason == WaitReason::kHandler && connection.has_ended_input &&
       now - wait.start_time >= kMaxWaitAfterEndOfInput) {
@@ -55,11 +57,27 @@ void WaitList::wake_connections() {
         wait.reason == WaitReason::kLog || wait.reason == WaitReason::kHandler;
     if (has_routing_change || wait.retry_time <= node_.now.monotonic ||
         (waits_for_commit && has_commit) ||
-        (wait.reason == WaitReason::kBarrier && wait.barrier <= seen_.completed_barrier)) {
+        (wait.reason == WaitReason::kBarrier && wait.barrier.id <= seen_.completed_barrier)) {
+      request_next_barrier(connection);
       clients_.wake_connection(connection);
     } else {
       next_retry_time_ = std::min(next_retry_time_, wait.retry_time);
     }
+  }
+}
+
+InputBarrier WaitList::request_barrier(const ClientConnection& connection) {
+  return {node_.log.request_barrier(), connection.input_offset + connection.input.size()};
+}
+
+void WaitList::request_next_barrier(ClientConnection& connection) {
+  RequestWait& wait = connection.wait;
+  const uint64_t covered_offset = std::max(wait.barrier.offset, wait.next_barrier.offset);
+  if (wait.reason == WaitReason::kBarrier &&
+      node_.log.get_serving_role() == ServingRole::kReplica &&
+      connection.input_offset + connection.input.size() >=
+          covered_offset + kMinAdvanceBarrierBytes) {
+    wait.next_barrier = request_barrier(connection);
   }
 }
 

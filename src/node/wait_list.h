@@ -14,10 +14,12 @@ class WaitList {
   // Each takes the input offset at which the connection's next request ends.
   RequestProgress get_progress(const ClientConnection& connection, uint64_t end_offset) const {
     const RequestWait& wait = connection.wait;
+    const auto has_passed = [&](const InputBarrier& barrier) {
+      return end_offset <= barrier.offset && barrier.id <= seen_.completed_barrier;
+    };
     return {.waited = end_offset <= wait.timed_offset ? node_.now.monotonic - wait.start_time
                                                       : Duration{},
-            .has_passed_barrier =
-                end_offset <= wait.barrier_offset && wait.barrier <= seen_.completed_barrier,
+            .has_passed_barrier = has_passed(wait.barrier) || has_passed(wait.next_barrier),
             .retry_term = wait.retry_term};
   }
   void park_connection(ClientConnection& connection, WaitReason reason, uint64_t end_offset);
@@ -53,6 +55,8 @@ class WaitList {
     BarrierId completed_barrier;
   };
 
+  InputBarrier request_barrier(const ClientConnection& connection);
+  void request_next_barrier(ClientConnection& connection);
   ObservedState observe_state() const;
   MonotonicTime compute_retry_time(const ClientConnection& connection) const;
 

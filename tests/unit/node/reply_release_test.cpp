@@ -94,6 +94,23 @@ TEST_F(ReplyReleaseTest, StoppingPrimaryTriesAnotherSuccessor) {
       [&] { return other_replica.has_role(ServingRole::kPrimary) || !primary.is_running(); }, 1s));
 }
 
+using AdvanceBarrierTest = ShardTest;
+
+TEST_F(AdvanceBarrierTest, CoversOnlyTheRequestsThatPrecedeIt) {
+  constexpr int kRoundCount = 50;
+  const std::string padding(40 * kKiB, 'x');
+  for (int round = 0; round < kRoundCount; ++round) {
+    ASSERT_EQ(client.run_command({"SET", make_key(round), "v"}), "OK");
+    replica_client.send_command({"DBSIZE"});
+    world.run_for(round * 10us);
+    replica_client.send_command({"ECHO", padding});
+  }
+  for (int round = 0; round < kRoundCount; ++round) {
+    EXPECT_GT(std::stoi(replica_client.receive_text()), round);
+    EXPECT_TRUE(replica_client.receive_text() == padding);
+  }
+}
+
 class ReplicaBarrierTest : public ShardTest {
  protected:
   void SetUp() override {
