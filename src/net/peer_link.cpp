@@ -12,6 +12,7 @@ namespace {
 constexpr Milliseconds kAcknowledgementTimeout = 2s;
 constexpr std::chrono::seconds kKeepaliveTime = 15s;
 constexpr size_t kMaxReceiveBytes = kMiB;
+constexpr size_t kMaxMovedBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -28,7 +29,11 @@ void PeerLink::set_peer_busy(bool is_busy) {
 Status PeerLink::receive_input() {
   ByteBuffer& input = session_.get_input();
   const size_t old_size = input.size();
-  SLOTKV_ASSIGN_OR_RETURN(const StreamState state, stream_.receive_bytes(input, receive_bytes_));
+  // Stopping at the end of a large frame leaves the buffer empty, so no bytes have to move.
+  const size_t missing_bytes = old_size > kMaxMovedBytes ? session_.count_missing_bytes() : 0;
+  const size_t max_bytes =
+      missing_bytes > 0 ? std::min(missing_bytes, receive_bytes_) : receive_bytes_;
+  SLOTKV_ASSIGN_OR_RETURN(const StreamState state, stream_.receive_bytes(input, max_bytes));
   if (state == StreamState::kEndOfInput) {
     return make_error("the peer closed the connection");
   }

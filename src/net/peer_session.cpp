@@ -52,6 +52,14 @@ Result<std::optional<std::string_view>> PeerSession::take_message() {
   return take_frame(kMaxPeerMessageBytes);
 }
 
+size_t PeerSession::count_missing_bytes() const {
+  if (input_.size() < sizeof(uint32_t)) {
+    return 0;
+  }
+  const size_t frame_bytes = sizeof(uint32_t) + load_fixed<uint32_t>(input_.get_view().data());
+  return frame_bytes - std::min(frame_bytes, input_.size());
+}
+
 Result<std::optional<std::string_view>> PeerSession::take_frame(size_t max_message_bytes) {
   ByteReader reader(input_.get_view());
   const auto message_bytes = reader.read_fixed<uint32_t>();

@@ -11,6 +11,8 @@ constexpr Duration kSourceCheckInterval = 100ms;
 constexpr Duration kPressureCheckInterval = 20ms;
 // Under memory pressure, a connection that transfers nothing for this long is closed.
 constexpr Duration kStallTimeout = 2s;
+// A connection that waits for a barrier reads this far ahead, so that the next one covers more.
+constexpr size_t kMaxBarrierBacklogBytes = kMiB;
 // The capacity that all empty buffers of one kind may keep together.
 constexpr size_t kRetainedBufferBytes = 8 * kMiB;
 
@@ -20,6 +22,17 @@ bool is_finished(const ClientConnection& connection) {
       !connection.session.is_closing &&
       (!connection.has_ended_input || connection.schedule_hook.is_linked());
   return !accepts_requests && connection.held_replies.empty() && connection.output.empty();
+}
+
+// Reserving this saves the copies of a doubling buffer. A client must send a share of what it
+// announces, so that headers alone reserve little.
+size_t estimate_request_bytes(const ClientConnection& connection) {
+  constexpr size_t kMaxGrowthFactor = 32;
+  constexpr size_t kTrailingOptionBytes = 256;
+  const size_t announced_bytes = connection.parser.get_announced_bytes();
+  return announced_bytes == 0 ? 0
+                              : std::min(announced_bytes + kTrailingOptionBytes,
+                                         kMaxGrowthFactor * connection.input.size());
 }
 
 }  // namespace
@@ -55,6 +68,10 @@ void ClientTable::receive_input(ClientId id, std::string_view bytes) {
   statistics_.input_bytes += bytes.size();
   if (connection.session.is_closing) {
     return;
+  }
+  if (const size_t expected_bytes = estimate_request_bytes(connection);
+      expected_bytes > connection.input.size()) [[unlikely]] {
+    connection.input.prepare_append(expected_bytes - connection.input.size());
   }
   connection.input.append(bytes);
   connection.last_input_time = now_;
@@ -241,7 +258,8 @@ void ClientTable::update_buffers(ClientConnection& connection) {
                                      connection.is_import_source ? connection.input.size() : 0);
   for (ByteBuffer* buffer : {&connection.input, &connection.held_replies, &connection.output}) {
     if (buffer->capacity() * connections_.size() > kRetainedBufferBytes &&
-        buffer->size() < buffer->capacity() / 4) {
+        std::max(buffer->size(), buffer == &connection.input ? estimate_request_bytes(connection)
+                                                             : 0) < buffer->capacity() / 4) {
       buffer->shrink_to_fit();
     }
   }
@@ -257,6 +275,10 @@ bool ClientTable::should_read(const ClientConnection& connection) const {
   }
   if (has_input_pressure()) {
     return connection.session.id == preferred_reader_id_ && !has_backlog;
+  }
+  if (connection.wait.reason == WaitReason::kBarrier &&
+      connection.input.size() < kMaxBarrierBacklogBytes) {
+    return true;
   }
   // Many clients write a whole pipeline before they read, and would deadlock if both directions
   // paused.

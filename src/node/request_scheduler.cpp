@@ -13,6 +13,12 @@ constexpr RequestLimits kUnauthenticatedLimits{.max_argument_count = 10,
                                                .max_request_bytes = 32 * kKiB,
                                                .max_inline_bytes = 16 * kKiB};
 
+bool may_be_slow(const Request& request, size_t request_bytes) {
+  constexpr size_t kMaxFastRequestBytes = 16 * kKiB;
+  return request_bytes > kMaxFastRequestBytes ||
+         (request.command != nullptr && !request.command->flags.is_fast);
+}
+
 }  // namespace
 
 RequestScheduler::RequestScheduler(NodeServices& node, ClientTable& clients, WaitList& wait_list,
@@ -95,8 +101,7 @@ void RequestScheduler::run_window() {
     } else {
       const Request request = window_requests_.get_request(index);
       run_request(*connection, request, request_bytes);
-      is_interrupted =
-          request.command != nullptr && !request.command->flags.is_fast && !has_time_left();
+      is_interrupted = may_be_slow(request, request_bytes) && !has_time_left();
     }
   }
   window_requests_.clear();

@@ -82,6 +82,7 @@ template <typename Consumer>
       return reject_request(format_text("request exceeds {} bytes", limits.max_request_bytes));
     }
     if (next_offset > input.size()) [[unlikely]] {
+      announced_bytes_ = next_offset;
       break;
     }
     const char* body = cursor + header.line_bytes;

@@ -40,7 +40,9 @@ class RequestParser {
                             std::vector<std::string_view>& arguments);
 
   // Forgets the incomplete request.
-  void reset() { scanned_bytes_ = 0; }
+  void reset() { scanned_bytes_ = announced_bytes_ = 0; }
+  // The size that the incomplete request has at least, according to its bulk lengths.
+  size_t get_announced_bytes() const { return announced_bytes_; }
   void release_arguments() { unescaped_arguments_.clear(); }
 
   // After kInvalid: "ERR Protocol error: ...".
@@ -60,6 +62,7 @@ class RequestParser {
   // The checked prefix of the incomplete request, and the number of bulk strings after it.
   size_t scanned_bytes_ = 0;
   size_t missing_argument_count_ = 0;
+  size_t announced_bytes_ = 0;
   std::forward_list<std::string> unescaped_arguments_;
   std::string error_;
 };

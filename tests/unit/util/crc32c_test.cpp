@@ -10,8 +10,8 @@ namespace {
 TEST(Crc32cTest, MatchesStandardCheckValue) { EXPECT_EQ(compute_crc32c("123456789"), 0xe3069283); }
 
 TEST(Crc32cTest, PortableImplementationAgreesForEverySize) {
-  for (std::string bytes; bytes.size() < 100;
-       bytes.push_back(static_cast<char>(bytes.size() * 37))) {
+  for (std::string bytes; bytes.size() < 5000;
+       bytes.push_back(static_cast<char>(bytes.size() * 37 % 251))) {
     EXPECT_EQ(compute_crc32c(bytes), compute_portable_crc32c(bytes)) << bytes.size();
   }
 }
