@@ -9,12 +9,8 @@ PROGRAMS = slotkv-server slotkv slotkv-bench
 
 .DEFAULT_GOAL := build
 .NOTPARALLEL:
-<<<<<<< Updated upstream
 .PHONY: build build-tests package run test sanitize models faults fuzz bench survey
-=======
-.PHONY: build build-tests package run test sanitize models seeded-bugs faults fuzz bench
->>>>>>> Stashed changes
-.PHONY: lint format docs clean help
+.PHONY: seeded-bugs lint format docs clean help
 
 build: packages-build build/release/build.ninja ## Build the programs into build/release/bin
 	cmake --build build/release -j $(JOBS) --target $(PROGRAMS)
