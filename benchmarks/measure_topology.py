@@ -63,14 +63,18 @@ def read_disk_megabytes(directory: Path) -> float:
     return sum(path.stat().st_blocks * 512 for path in directory.rglob("*")) / 1e6
 
 
-def measure_idle_cost(cluster: LocalCluster, directory: Path) -> None:
+def measure_cpu_percentages(process_ids: Sequence[int]) -> list[float]:
+    start_seconds = {process_id: read_cpu_seconds(process_id) for process_id in process_ids}
     time.sleep(IDLE_SECONDS)
-    start_seconds = {process_id: read_cpu_seconds(process_id) for process_id in cluster.process_ids}
-    time.sleep(IDLE_SECONDS)
-    percentages = [
+    return [
         (read_cpu_seconds(process_id) - seconds) / IDLE_SECONDS * 100
         for process_id, seconds in start_seconds.items()
     ]
+
+
+def measure_idle_cost(cluster: LocalCluster, directory: Path) -> None:
+    time.sleep(IDLE_SECONDS)
+    percentages = measure_cpu_percentages(cluster.process_ids)
     shard_count = len(cluster.ports) // NODES_PER_SHARD
     print_summary("Idle CPU of a primary (% of a core)", percentages[:shard_count])
     print_summary("Idle CPU of a replica (% of a core)", percentages[shard_count:])
