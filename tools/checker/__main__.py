@@ -43,6 +43,7 @@ def run_record(arguments: argparse.Namespace) -> int:
         register_count=arguments.registers,
         rate=arguments.rate,
         runs_transfers=arguments.transfers,
+        lists_all_keys=not arguments.scan_only,
     )
     stop_event = threading.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM):
@@ -95,6 +96,11 @@ def add_record_arguments(parser: argparse.ArgumentParser) -> None:
         "--transfers",
         action="store_true",
         help="move slots 0-299 back and forth with migrations and imports; for one recorder only",
+    )
+    parser.add_argument(
+        "--scan-only",
+        action="store_true",
+        help="omit KEYS and RANDOMKEY MATCH, which block a node while they visit all its keys",
     )
 
 

@@ -29,6 +29,7 @@ class RecorderOptions:
     register_count: int
     rate: float
     runs_transfers: bool
+    lists_all_keys: bool
 
 
 def record_history(
@@ -36,7 +37,7 @@ def record_history(
 ) -> None:
     """Records for the duration or until `stop_event` is set, and then reads every register."""
     name = uuid.uuid4().hex[:8]
-    workload = Workload(options.run_id, options.register_count)
+    workload = Workload(options.run_id, options.register_count, options.lists_all_keys)
     seeds = random.Random(options.random_seed)
 
     def create_router(timeout: float = LONG_TIMEOUT_SECONDS) -> Router:

@@ -17,7 +17,8 @@ HOLD_ACTIONS: list[HoldAction] = ["create", "create", "renew", "renew", "release
 class Workload:
     """The registers of one run. Recorders with equal arguments share the same registers."""
 
-    def __init__(self, run_id: str, register_count: int) -> None:
+    def __init__(self, run_id: str, register_count: int, lists_all_keys: bool) -> None:
+        self._lists_all_keys = lists_all_keys
         self.key_prefix = f"checker:{run_id}"
         self.slots_by_register: dict[str, int] = {}
         for index in range(register_count):
@@ -60,4 +61,5 @@ class Workload:
             ["SCAN", 0, "MATCH", pattern, "COUNT", 1000],
         ]
         # The first two may visit every key of the node.
-        return generator.choices(listings, weights=[1, 1, 8])[0]
+        weights = [1, 1, 8] if self._lists_all_keys else [0, 0, 1]
+        return generator.choices(listings, weights)[0]
