@@ -10,7 +10,8 @@ namespace {
 
 constexpr Duration kMigrationRestartInterval = 500ms;
 constexpr Duration kFailurePause = 100ms;
-constexpr uint64_t kBatchBytes = 64 * kKiB;
+constexpr uint64_t kMinBatchBytes = 64 * kKiB;
+constexpr uint64_t kMaxBatchBytes = kMiB;
 constexpr double kJobSeconds = 1;
 // The rest of the budget is for per-key overhead, migrations and memory that is not yet freed.
 constexpr uint64_t kJobsPerBudget = 4;
@@ -162,12 +163,18 @@ Status TransferDriver::stream_keys(ImportJob& job, uint64_t key_count) {
   const RunSchedule& schedule = context_.schedule;
   const uint64_t value_bytes = context_.config.transfers.import_value_bytes;
   // Every source gets at least one batch.
-  const uint64_t max_batch_size = std::max<uint64_t>(
-      std::min(kBatchBytes / value_bytes, key_count / range_.import_connection_count), 1);
+  const uint64_t keys_per_source = key_count / range_.import_connection_count;
   do {
     const auto offered_bytes = static_cast<double>(offered_key_count_ * value_bytes);
     schedule.sleep_until(schedule.measurement_start +
                          Duration(std::llround(1e6 * offered_bytes / import_bytes_per_second_)));
+    // One batch is in flight at a time, so batches grow when round trips would limit the rate.
+    const double elapsed_seconds = to_seconds(read_monotonic_clock() - schedule.measurement_start);
+    const auto batch_bytes = static_cast<uint64_t>(
+        std::clamp<double>(elapsed_seconds * import_bytes_per_second_ - offered_bytes,
+                           kMinBatchBytes, kMaxBatchBytes));
+    const uint64_t max_batch_size =
+        std::max<uint64_t>(std::min(batch_bytes / value_bytes, keys_per_source), 1);
     const uint32_t sent_count = job.get_keys().key_count;
     const uint32_t batch_size = std::min(max_batch_size, key_count - sent_count);
     if (sent_count <= key_count / 2 && key_count / 2 < sent_count + batch_size) {
