@@ -5,7 +5,10 @@ PYTHONPATH=tools. docs/scale.md has the procedure and the results.
 """
 
 import argparse
+import math
 import resource
+import socket
+import statistics
 import subprocess
 import time
 from collections.abc import Iterator
@@ -26,7 +29,8 @@ from checker.resp import Client
 from checker.slots import make_key
 
 CONNECT_THREAD_COUNT = 32
-PING_COUNT = 2000
+CONNECT_TIMEOUT_SECONDS = 10
+HANDSHAKE_COUNT = 360
 
 
 def read_hosts(options: argparse.Namespace) -> list[str]:
@@ -45,7 +49,9 @@ def list_addresses(options: argparse.Namespace) -> list[str]:
 def connect_to_nodes(options: argparse.Namespace) -> Iterator[dict[str, Client]]:
     password = options.password_file.read_text().rstrip("\r\n")
     with ExitStack() as stack, ThreadPoolExecutor(CONNECT_THREAD_COUNT) as executor:
-        clients = executor.map(lambda item: Client(item, password=password), list_addresses(options))
+        clients = executor.map(
+            lambda item: Client(item, password=password), list_addresses(options)
+        )
         yield {client.address: stack.enter_context(client) for client in clients}
 
 
@@ -86,14 +92,15 @@ def create_cluster(options: argparse.Namespace) -> None:
 
 
 def measure_round_trips(options: argparse.Namespace) -> None:
-    """Measure the round trip of PING from this machine to the nodes."""
-    with connect_to_nodes(options) as clients:
-        milliseconds = []
-        for client in [*clients.values()] * max(PING_COUNT // len(clients), 1):
-            start_time = time.monotonic()
-            client.execute("PING")
-            milliseconds.append((time.monotonic() - start_time) * 1000)
-    print_summary("Round trip (ms)", milliseconds)
+    """Time TCP handshakes with the servers, which involve only the network and the kernels."""
+    addresses = [(socket.gethostbyname(host), options.base_port) for host in read_hosts(options)]
+    milliseconds = []
+    for address in addresses * math.ceil(HANDSHAKE_COUNT / len(addresses)):
+        start_time = time.monotonic()
+        socket.create_connection(address, CONNECT_TIMEOUT_SECONDS).close()
+        milliseconds.append((time.monotonic() - start_time) * 1000)
+    percentiles = statistics.quantiles(milliseconds, n=100)
+    print(f"Round trip (ms): median {percentiles[49]:.2f}, p99 {percentiles[98]:.2f}")
 
 
 def measure_idle_cost(options: argparse.Namespace) -> None:

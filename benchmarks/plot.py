@@ -1,7 +1,7 @@
 """Draws checkout p99 against throughput as SVG, with logarithmic axes."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from html import escape
 
@@ -37,6 +37,15 @@ def draw_text(x: float, y: float, text: str, anchor: str = "middle", angle: int 
         f'<text transform="translate({x} {y}) rotate({angle})" text-anchor="{anchor}">'
         f"{escape(text)}</text>"
     )
+
+
+def draw_document(height: int, elements: Iterable[str]) -> str:
+    header = [
+        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {height}" '
+        'font-family="sans-serif" font-size="13">',
+        f'<rect width="{WIDTH}" height="{height}" fill="white"/>',
+    ]
+    return "\n".join([*header, *elements, "</svg>\n"])
 
 
 def draw_axes(rates: LogAxis, latencies: LogAxis, p99_limit_ms: float) -> Iterator[str]:
@@ -75,12 +84,9 @@ def draw_plot(title: str, all_series: Sequence[Series], p99_limit_ms: float) -> 
     latency_values = [p99_limit_ms, *(item.checkout_p99_ms for item in items)]
     latencies = LogAxis(list_ticks(latency_values), BOTTOM, TOP)
     elements = [
-        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {HEIGHT}" '
-        'font-family="sans-serif" font-size="13">',
-        f'<rect width="{WIDTH}" height="{HEIGHT}" fill="white"/>',
         draw_text((LEFT + RIGHT) / 2, TOP - 16, title),
         *draw_axes(rates, latencies, p99_limit_ms),
     ]
     for index, series in enumerate(all_series):
         elements.extend(draw_series(index, series, rates, latencies))
-    return "\n".join([*elements, "</svg>\n"])
+    return draw_document(HEIGHT, elements)
