@@ -66,6 +66,10 @@ VALID_HISTORIES = {
 }
 
 INVALID_HISTORIES = {
+    "collection_lacks_the_last_write": (
+        "partial_transaction",
+        [WRITE_X, make_operation("b", 2, make_read("x", 1, "a", collections=[["a"], []]))],
+    ),
     "stale_primary_read": ("order_cycle", [WRITE_X, make_operation("b", 2, OLD_X)]),
     "read_before_the_write_started": (
         "order_cycle",

@@ -32,6 +32,8 @@ class Access:
     new_deadline: float | None = None
     # Whether the write creates the hold, as opposed to renewing, keeping or releasing it.
     creates_hold: bool = False
+    # The elements of the hash, set, sorted set and list before the write. Empty for an MGET.
+    collections: list[list[str]] = field(default_factory=list)
 
 
 @dataclass

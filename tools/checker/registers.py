@@ -23,6 +23,17 @@ def list_register_keys(register: str) -> list[str]:
     return [f"{register}:version", f"{register}:writer", register + HOLD_SUFFIX]
 
 
+def build_read_commands(register: str) -> list[Command]:
+    """Reads the strings, then the collections, whose only element is the writer ID."""
+    return [
+        ["MGET", *list_register_keys(register)],
+        ["HVALS", f"{register}:hash"],
+        ["SMEMBERS", f"{register}:set"],
+        ["ZRANGE", f"{register}:zset", 0, -1],
+        ["LRANGE", f"{register}:list", 0, -1],
+    ]
+
+
 def build_write_commands(register: str, write: Write, operation_id: str) -> list[Command]:
     version_key, writer_key, hold_key = list_register_keys(register)
     hold_commands: dict[HoldAction, list[Command]] = {
@@ -34,6 +45,14 @@ def build_write_commands(register: str, write: Write, operation_id: str) -> list
     return [
         ["INCR", version_key],
         ["SET", writer_key, operation_id],
+        ["HSET", f"{register}:hash", "writer", operation_id],
+        ["SPOP", f"{register}:set"],
+        ["SADD", f"{register}:set", operation_id],
+        ["ZADD", f"{register}:zset", 0, operation_id],
+        ["ZREMRANGEBYSCORE", f"{register}:zset", 1, 1],
+        ["ZINCRBY", f"{register}:zset", 1, operation_id],
+        ["RPUSH", f"{register}:list", operation_id],
+        ["LTRIM", f"{register}:list", -1, -1],
         *hold_commands[write.hold_action],
     ]
 
@@ -56,10 +75,10 @@ class Request:
         ]
 
     def build_commands(self, operation_id: str) -> list[Command]:
-        key_groups = [list_register_keys(register) for register in self.registers]
         if not self.is_transaction:
+            key_groups = map(list_register_keys, self.registers)
             return [["MGET", *itertools.chain(*key_groups)]]
-        commands: list[Command] = [["MGET", *keys] for keys in key_groups]
+        commands = self._build_reads()
         if self.listing is not None:
             commands.append(self.listing)
         for register, write in self.writes.items():
@@ -71,8 +90,13 @@ class Request:
 
     def parse_reply(self, reply: list[Reply], operation: Operation) -> None:
         """Fills in `operation` from the successful reply to the last command."""
+        read_count = len(self._build_reads())
+        stride = read_count // len(self.registers)
         for index, access in enumerate(operation.accesses):
-            values = reply[index] if self.is_transaction else reply[3 * index : 3 * index + 3]
+            if self.is_transaction:
+                values, *access.collections = reply[stride * index : stride * (index + 1)]
+            else:
+                values = reply[3 * index : 3 * index + 3]
             version, access.writer_id, hold = values
             access.version = int(version or 0)
             access.has_hold = hold is not None
@@ -80,9 +104,12 @@ class Request:
                 deadline_ms = reply[list(self.writes).index(access.register) - len(self.writes)]
                 access.new_deadline = deadline_ms / 1000 if deadline_ms > 0 else None
         if self.listing is not None:
-            keys = _parse_listed_keys(self.listing, reply[len(self.registers)])
+            keys = _parse_listed_keys(self.listing, reply[read_count])
             operation.listed_registers = [key.removesuffix(HOLD_SUFFIX) for key in keys]
             operation.is_listing_complete = self.listing[0] == "KEYS"
+
+    def _build_reads(self) -> list[Command]:
+        return [command for register in self.registers for command in build_read_commands(register)]
 
 
 def _parse_listed_keys(listing: Command, reply: Reply) -> list[str]:

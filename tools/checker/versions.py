@@ -44,6 +44,12 @@ class VersionIndex:
             versions.unknown_writes.append(operation)
 
     def _add_observation(self, reader: Operation, access: Access) -> None:
+        expected_elements = [] if access.writer_id is None else [access.writer_id]
+        if any(elements != expected_elements for elements in access.collections):
+            message = (
+                f"{access.register} has {access.collections}, but writer_id={access.writer_id}"
+            )
+            self.violations.append(Violation("partial_transaction", message, [reader]))
         if access.version == 0 and access.writer_id is None:
             return
         state = f"{access.register} has version={access.version}, writer_id={access.writer_id}"
