@@ -99,9 +99,9 @@ double RdbValueDecoder::read_text_score() {
     case 253:
       return NAN;
     case 254:
-      return INFINITY;
+      return HUGE_VAL;
     case 255:
-      return -INFINITY;
+      return -HUGE_VAL;
     default:
       input_.read_bytes(size, field_value_);
       return parse_score(field_value_);

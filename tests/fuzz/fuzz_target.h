@@ -25,5 +25,6 @@ FuzzTarget get_cluster_message_target();
 FuzzTarget get_effects_target();
 FuzzTarget get_data_file_target();
 FuzzTarget get_rdb_target();
+FuzzTarget get_restore_target();
 
 }  // namespace slotkv::fuzz

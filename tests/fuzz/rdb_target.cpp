@@ -31,10 +31,14 @@ void read_snapshot(std::string_view bytes) {
   std::ignore = read_rdb_snapshot(input, handler);
 }
 
-void run_input(std::string_view input) {
+void decode_input(std::string_view input) {
   read_snapshot(std::string("REDIS0014").append(input));
   read_snapshot(std::string("VALKEY080").append(input));
+  DiscardingHandler handler;
+  std::ignore = read_dump_payload(add_dump_footer(input), {}, handler);
+}
 
+void restore_input(std::string_view input) {
   Keyspace keyspace(/*hash_seed=*/1);
   KeyWriter writer(keyspace, {}, StagingId{1});
   const SlotKey key = keyspace.get_hasher().make_key("key");
@@ -62,6 +66,8 @@ std::vector<std::string> make_corpus() {
 
 }  // namespace
 
-FuzzTarget get_rdb_target() { return {"rdb", run_input, make_corpus}; }
+FuzzTarget get_rdb_target() { return {"rdb", decode_input, make_corpus}; }
+
+FuzzTarget get_restore_target() { return {"restore", restore_input, make_corpus}; }
 
 }  // namespace slotkv::fuzz

@@ -1,0 +1,54 @@
+# The import pipeline, the cut-over and backups
+
+## Problem
+
+A source can be many times the import budget, and an RDB snapshot is not in slot order. Its checksum
+comes last, yet a corrupt source must publish nothing.
+
+| Option | Verdict |
+|---|---|
+| Stream the snapshot into open jobs | Every slot's job stays open to the end, so the source must fit in the budget |
+| One `PSYNC` for each job | One fork and one full transfer for each job, and no common snapshot |
+| Sorted runs with an index | The index grows with runs times slots |
+| **A linked list of 4 KiB pages for each slot** | Constant memory, and a reader can follow a list while the replication stream extends it |
+
+Only the last was built. Its cost is that reading and loading do not overlap. For 1 GB on three
+shared cores of a loaded machine, three runs took 23.8, 18.3 and 18.6 s, with 95 MiB in the CLI. The
+first spent half its time in each phase. In a profile of the CLI, writing the spool took 26%, reading
+it 9%, deleting it 8%, and CRC-64 11%.
+
+## Following a source that exceeds the budget
+
+| Option | Verdict |
+|---|---|
+| Cut over job by job | `CLIENT PAUSE` covers a node, so between pauses the source accepts writes to published slots |
+| Publish the snapshot, then replay on live keys | Live keys expire before their renewal arrives, and nothing can be rolled back |
+| **Stage what fits, and send the rest during one pause** | Correct at any size. The pause grows with the excess |
+
+With 1 GB, three target shards and one writer, the cut-over took 68 ms with a budget of 1 GiB, and
+9.7 s with 32 MiB (one run each).
+
+The spool has no order across slots, and slotkv lacks some commands. Refusing `RENAME` or `SETBIT`
+would make many sources unusable, so their keys are fetched with `DUMP` during the pause.
+
+## Backups
+
+The server streams effects, and the CLI rebuilds the shard and encodes it. A server that wrote RDB
+itself would need a fork or old versions of changed keys, since RDB cannot amend a key. The cost is
+the CLI's memory: 1,049 MiB for 1 GB with three shards at once. The stream covers the whole state,
+because a stream of given slots breaks at each migration and import.
+
+## Wrong guesses
+
+- **A paused source has a constant offset.** It still replicates `PING`. The confirmation drains the
+  stream again and compares the number of writes.
+- **Listpacks are the same in both forks.** After an item of exactly 16,383 bytes, Redis 7.0 and
+  Valkey write a three-byte size, and Redis 8.8 a two-byte one. The first decoder had fixed
+  thresholds. It now looks for the leading zero byte, and the test data has such an item.
+- **A command that the source accepted is valid here.** Random commands found hexadecimal scores in
+  Redis 7.0, and `LSET` indexes that all three servers truncate to 32 bits. Both stop the import with
+  the command and key.
+- **A failed cut-over leaves the source paused.** A test that ended the pause during the cut-over
+  once found the source writable afterwards. The CLI now pauses again before it exits.
+- **One fuzz target is enough.** With a keyspace for each input it ran 240 inputs/s, so the decoder
+  has a target of its own.
