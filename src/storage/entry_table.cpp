@@ -268,21 +268,32 @@ void EntryTable::collect_marked_entries(size_t max_size, std::vector<const Entry
   }
 }
 
+size_t EntryTable::measure_index_bytes() const {
+  size_t byte_count = sizeof(EntryTable) + get_directory_bytes();
+  for (const TableSegment& segment : get_directory()) {
+    byte_count += segment.get_memory_bytes();
+  }
+  return byte_count;
+}
+
+KeyCounters EntryTable::compute_counters() const {
+  KeyCounters counters{.memory_bytes = measure_index_bytes()};
+  visit_entries([&](const Entry& entry) { counters += measure_entry(entry); });
+  return counters;
+}
+
 bool EntryTable::is_consistent() const {
-  KeyCounters recount{.memory_bytes = sizeof(EntryTable) + get_directory_bytes()};
   size_t marked_count = 0;
   bool is_indexed = true;
   for (const TableSegment& segment : get_directory()) {
-    recount.memory_bytes += segment.get_memory_bytes();
     marked_count += segment.count_marked_entries();
     is_indexed &= segment.is_consistent() && deadline_bound_ <= segment.get_deadline_bound();
   }
   visit_entries([&](const Entry& entry) {
-    recount += measure_entry(entry);
     is_indexed &=
         find_entry(entry.get_key(), context_.hasher.hash_bytes(entry.get_key())) == &entry;
   });
-  return is_indexed && recount == counters_ && marked_count == marked_count_;
+  return is_indexed && compute_counters() == counters_ && marked_count == marked_count_;
 }
 
 }  // namespace slotkv

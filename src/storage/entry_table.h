@@ -75,6 +75,14 @@ class EntryTable {
   // Draws uniformly. There must be an unmarked entry.
   const Entry* sample_unmarked_entry(Random& random) const;
 
+  void compact_buckets(uint64_t position) {
+    get_segment(position).compact_buckets(context_.allocator);
+  }
+  // Returns the part of get_memory_bytes that is not entries.
+  size_t measure_index_bytes() const;
+  // Corrects the counters after entries were modified through another table.
+  void recount_entries() { counters_ = compute_counters(); }
+
   // Moves the entries of one segment to `entries`, or returns false if no segment is left. After
   // the first call, the table supports only this function and destruction.
   bool drain_segment(std::vector<Entry*>& entries);
@@ -101,6 +109,7 @@ class EntryTable {
   }
 
   std::span<TableSegment> get_directory() const { return {directory_, size_t{1} << depth_}; }
+  KeyCounters compute_counters() const;
   size_t get_directory_bytes() const;
   // A segment that covers several directory elements is stored in the first of them.
   TableSegment& get_segment(uint64_t position) const {

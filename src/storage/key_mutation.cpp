@@ -100,7 +100,7 @@ class KeyMutation {
   MutationOutcome modify_in_place(const Function& modify) {
     const auto run_modification = [&tables = state_.tables, id = get_table_id(),
                                    hash = key_.get_hash(), entry = entry_](const auto& function) {
-      tables.modify_table(id, [&](EntryTable& table) {
+      tables.modify_table(id, entry->get_key(), hash, [&](EntryTable& table) {
         table.modify_entry(*entry, hash, [&] { function(*entry); });
       });
     };

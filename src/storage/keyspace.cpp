@@ -14,8 +14,8 @@ Keyspace::~Keyspace() {
   clear();
 }
 
-KeyCounters Keyspace::get_slot_counters(Slot slot) const {
-  const EntryTable* table = state_.tables.find_served_table(slot);
+KeyCounters Keyspace::get_slot_counters(Slot slot, StagingId staging_id) const {
+  const EntryTable* table = state_.tables.find_table({slot, staging_id});
   return table == nullptr ? KeyCounters{} : table->get_counters();
 }
 
@@ -83,6 +83,14 @@ bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count) {
                        get_hasher().make_key(entry->get_key()));
   }
   return has_unmarked_keys || is_reclaimable(summaries.get_total());
+}
+
+bool Keyspace::compact_memory(uint64_t threshold_bytes, size_t max_steps) {
+  constexpr size_t kStepsPerDiscardedSlab = 64;
+  while (max_steps > 0 && state_.context.allocator.discard_empty_slab()) {
+    max_steps -= std::min(max_steps, kStepsPerDiscardedSlab);
+  }
+  return max_steps == 0 || state_.compactor.compact_entries(threshold_bytes, max_steps);
 }
 
 UnixTime Keyspace::get_next_reclaim_time() const {

@@ -21,7 +21,7 @@ struct MemoryUsage {
   uint64_t served_bytes = 0;
   uint64_t staged_bytes = 0;
   uint64_t dropped_staged_bytes = 0;  // Dropped staging areas that are not freed yet.
-  uint64_t dropped_served_bytes = 0;  // Deleted, overwritten and departed data not freed yet.
+  uint64_t dropped_served_bytes = 0;  // Removed data that is not freed yet, and prepared merges.
 
   uint64_t get_total_bytes() const {
     return served_bytes + staged_bytes + dropped_staged_bytes + dropped_served_bytes;
@@ -61,10 +61,15 @@ class Keyspace {
     return {.served_bytes = get_served_counters().memory_bytes,
             .staged_bytes = state_.tables.get_staged_bytes(),
             .dropped_staged_bytes = state_.undo_log.get_dropped_staged_bytes(),
-            .dropped_served_bytes = state_.undo_log.get_dropped_served_bytes()};
+            .dropped_served_bytes = state_.undo_log.get_dropped_served_bytes() +
+                                    state_.tables.get_prepared_merge_bytes()};
   }
+  // Resident memory in addition to get_memory_usage: the free blocks of partly used slabs.
+  uint64_t get_fragmented_bytes() const { return state_.context.allocator.get_fragmented_bytes(); }
+  // The part of that which compaction cannot remove.
+  uint64_t get_unmovable_bytes() const { return state_.compactor.get_unmovable_bytes(); }
   KeyCounters get_served_counters() const { return state_.tables.get_served_counters(); }
-  KeyCounters get_slot_counters(Slot slot) const;
+  KeyCounters get_slot_counters(Slot slot, StagingId staging_id = {}) const;
   KeyCounters get_staging_counters(StagingId staging_id) const {
     return state_.tables.get_staging_counters(staging_id);
   }
@@ -79,7 +84,8 @@ class Keyspace {
   // Changing a slot to kAbsent or kReserved drops its served keys in constant time.
   void set_slot_status(Slot slot, const SlotStatus& status);
   // Moves the staged keys of the stable `slot` into the served keyspace, in time proportional to
-  // the smaller side. A served key that is expired at `now` never wins.
+  // the smaller side unless prepare_publication has completed. A served key that is expired at
+  // `now` never wins.
   void publish_staged_slot(StagingId staging_id, Slot slot, MergePolicy policy, UnixTime now);
   void drop_staging(StagingId staging_id);
   void set_record(std::string_view name, std::string_view value);
@@ -116,6 +122,16 @@ class Keyspace {
   // Performs about `max_steps` steps of deferred freeing, each comparable to one key operation.
   // Returns whether work remains.
   bool run_maintenance(size_t max_steps) { return state_.undo_log.free_garbage(max_steps); }
+  // Performs about `max_steps` steps of returning unused memory to the kernel, and of compaction
+  // if that may gain `threshold_bytes`. The open batch must be empty. Returns
+  // whether work may remain.
+  bool compact_memory(uint64_t threshold_bytes, size_t max_steps);
+  // Performs about `step_count` steps of a later publish_staged_slot in advance, without changing
+  // replicated state, and subtracts them. Returns whether none remains.
+  bool prepare_publication(StagingId staging_id, Slot slot, MergePolicy policy,
+                           size_t& step_count) {
+    return state_.tables.prepare_merge({slot, staging_id}, policy, step_count);
+  }
   // Advances the expiry index toward `now` by about `max_steps` steps, without changing replicated
   // state, so that KeyReader::count_keys need not catch up. For replicas: reclaim_expired_keys
   // includes it. Returns whether work remains.

@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "storage/compactor.h"
 #include "storage/table_store.h"
 #include "storage/undo_log.h"
 #include "storage/watch_registry.h"
@@ -19,6 +20,7 @@ struct KeyspaceState {
   StorageContext context;
   TableStore tables{context};
   UndoLog undo_log{context, tables};
+  Compactor compactor{context, tables, undo_log};
   mutable WatchRegistry watches{undo_log};  // Read-only sessions add watches too.
   RecordMap records;
   std::set<std::string> changed_records;

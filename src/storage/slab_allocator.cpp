@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <bitset>
 #include <cstdlib>
 
 #include "util/byte_size.h"
@@ -21,6 +22,8 @@ constexpr size_t kChunkBytes = 2 * kMiB;
 constexpr size_t kSlabsPerChunk = kChunkBytes / kSlabBytes;
 // A huge page is resident as a whole, which a nearly empty node should not pay for.
 constexpr size_t kSmallPageChunkCount = 2;
+constexpr size_t kMaxResidentEmptySlabCount = 16 * kMiB / kSlabBytes;
+constexpr size_t kPageBytes = 4 * kKiB;
 
 struct FreeBlock {
   FreeBlock* next;
@@ -72,6 +75,7 @@ struct SlabAllocator::Slab {
 struct alignas(64) SlabAllocator::Chunk {
   std::array<Slab, kSlabsPerChunk> slabs;
   size_t used_slab_count = 0;
+  std::bitset<kSlabsPerChunk> is_slab_discarded;
 
   static Chunk& find_owner(void* address) {
     return *reinterpret_cast<Chunk*>(static_cast<char*>(address) - get_chunk_offset(address));
@@ -97,8 +101,10 @@ void SlabAllocator::SlabList::remove_slab(Slab& slab) {
 SlabAllocator::~SlabAllocator() {
   static_assert(get_size_class(kMaxSlabBlockBytes) + 1 == kSizeClassCount);
   SLOTKV_CHECK(allocated_bytes_ == 0);
-  while (empty_slabs_.head != nullptr) {
-    unmap_chunk(Chunk::find_owner(empty_slabs_.head));
+  for (const SlabList* slabs : {&empty_slabs_, &discarded_slabs_}) {
+    while (slabs->head != nullptr) {
+      unmap_chunk(Chunk::find_owner(slabs->head));
+    }
   }
   if (prefaulted_chunk_ != nullptr) {
     munmap(prefaulted_chunk_, kChunkBytes);
@@ -119,6 +125,7 @@ void* SlabAllocator::allocate_block(size_t byte_count) {
     partial_slabs.push_slab(acquire_slab(block_bytes));
   }
   Slab& slab = *partial_slabs.head;
+  fragmented_bytes_ -= block_bytes;
   if (++slab.used_block_count == slab.block_count) {
     partial_slabs.remove_slab(slab);
   }
@@ -140,28 +147,75 @@ void SlabAllocator::free_block(void* block, size_t byte_count) {
   SlabList& partial_slabs = partial_slabs_[get_size_class(block_bytes)];
   Slab& slab = Chunk::find_owner(block).slabs[get_chunk_offset(block) / kSlabBytes];
   slab.free_blocks = new (block) FreeBlock{slab.free_blocks};
+  fragmented_bytes_ += block_bytes;
   if (slab.used_block_count == slab.block_count) {
     partial_slabs.push_slab(slab);
   }
   if (--slab.used_block_count == 0) [[unlikely]] {
     partial_slabs.remove_slab(slab);
+    fragmented_bytes_ -= slab.block_count * block_bytes;
     release_slab(slab);
   }
 }
 
-SlabAllocator::Slab& SlabAllocator::acquire_slab(size_t block_bytes) {
-  if (empty_slabs_.head == nullptr) {
-    add_chunk();
+bool SlabAllocator::should_relocate(const void* block, size_t byte_count) const {
+  const size_t block_bytes = get_block_bytes(byte_count);
+  if (!is_slab_block(block_bytes)) {
+    return !kUsesSlabs;  // Lets the sanitizer find pointers that outlive a relocation.
+  }
+  const size_t offset = get_chunk_offset(block);
+  const auto* chunk = reinterpret_cast<const Chunk*>(static_cast<const char*>(block) - offset);
+  const Slab& slab = chunk->slabs[offset / kSlabBytes];
+  return slab.used_block_count < slab.block_count &&
+         &slab != partial_slabs_[get_size_class(block_bytes)].head;
+}
+
+bool SlabAllocator::discard_empty_slab() {
+  static_assert(sizeof(Chunk) <= kPageBytes);
+  if (empty_slab_count_ <= kMaxResidentEmptySlabCount) {
+    return false;
   }
   Slab& slab = *empty_slabs_.head;
-  empty_slabs_.remove_slab(slab);
-  --empty_slab_count_;
+  unlink_empty_slab(slab);
+  discarded_slabs_.push_slab(slab);
+  Chunk& chunk = Chunk::find_owner(&slab);
+  if (chunk.is_slab_discarded.none()) {
+    madvise(&chunk, kChunkBytes, MADV_NOHUGEPAGE);  // khugepaged would make it resident again.
+  }
+  const size_t slab_index = &slab - chunk.slabs.data();
+  chunk.is_slab_discarded[slab_index] = true;
+  const size_t offset = std::max(slab_index * kSlabBytes, kPageBytes);
+  madvise(reinterpret_cast<char*>(&chunk) + offset, (slab_index + 1) * kSlabBytes - offset,
+          MADV_DONTNEED);
+  return true;
+}
+
+void SlabAllocator::unlink_empty_slab(Slab& slab) {
+  const Chunk& chunk = Chunk::find_owner(&slab);
+  if (chunk.is_slab_discarded[&slab - chunk.slabs.data()]) {
+    discarded_slabs_.remove_slab(slab);
+  } else {
+    empty_slabs_.remove_slab(slab);
+    --empty_slab_count_;
+  }
+}
+
+SlabAllocator::Slab& SlabAllocator::acquire_slab(size_t block_bytes) {
+  if (empty_slabs_.head == nullptr && discarded_slabs_.head == nullptr) {
+    add_chunk();
+  }
+  Slab& slab = *(empty_slabs_.head != nullptr ? empty_slabs_ : discarded_slabs_).head;
+  unlink_empty_slab(slab);
   Chunk& chunk = Chunk::find_owner(&slab);
   ++chunk.used_slab_count;
   const size_t slab_index = &slab - chunk.slabs.data();
   slab.free_blocks = nullptr;
   slab.unused_offset = slab_index == 0 ? sizeof(Chunk) : slab_index * kSlabBytes;
   slab.block_count = ((slab_index + 1) * kSlabBytes - slab.unused_offset) / block_bytes;
+  fragmented_bytes_ += slab.block_count * block_bytes;
+  if (chunk.is_slab_discarded[slab_index] && chunk.is_slab_discarded.reset(slab_index).none()) {
+    madvise(&chunk, kChunkBytes, MADV_HUGEPAGE);
+  }
   return slab;
 }
 
@@ -192,9 +246,8 @@ void SlabAllocator::add_chunk() {
 
 void SlabAllocator::unmap_chunk(Chunk& chunk) {
   for (Slab& slab : chunk.slabs) {
-    empty_slabs_.remove_slab(slab);
+    unlink_empty_slab(slab);
   }
-  empty_slab_count_ -= kSlabsPerChunk;
   --chunk_count_;
   munmap(&chunk, kChunkBytes);
 }

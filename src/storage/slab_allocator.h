@@ -20,7 +20,8 @@ using PrefaultHandler = std::function<void(std::span<char>)>;
 // size class is a multiple of 64 is aligned to a cache line.
 //
 // An empty slab serves any size class, and an empty 2 MiB chunk of slabs is unmapped. Chunks use
-// huge pages once the heap is large. The sanitizer build uses malloc for every block.
+// huge pages once the heap is large, except while the pages of one of their slabs are discarded.
+// The sanitizer build uses malloc for every block.
 class SlabAllocator {
  public:
   static constexpr size_t kMaxSlabBlockBytes = 8192;
@@ -59,6 +60,12 @@ class SlabAllocator {
   // The sum of get_block_bytes over all live blocks.
   uint64_t get_allocated_bytes() const { return allocated_bytes_; }
   size_t count_chunks() const { return chunk_count_; }
+  // The free blocks of partly used slabs, which serve only their own size class.
+  uint64_t get_fragmented_bytes() const { return fragmented_bytes_; }
+  // Returns whether replacing `block` with a new allocation helps to empty a partly used slab.
+  bool should_relocate(const void* block, size_t byte_count) const;
+  // Returns the pages of one surplus empty slab to the kernel, or false if there is none.
+  bool discard_empty_slab();
 
  private:
   struct Slab;
@@ -75,13 +82,16 @@ class SlabAllocator {
 
   Slab& acquire_slab(size_t block_bytes);
   void release_slab(Slab& slab);
+  void unlink_empty_slab(Slab& slab);
   void add_chunk();
   void unmap_chunk(Chunk& chunk);
 
   uint64_t allocated_bytes_ = 0;
+  uint64_t fragmented_bytes_ = 0;
   std::array<SlabList, kSizeClassCount> partial_slabs_;  // Slabs with a free block.
   SlabList empty_slabs_;
   size_t empty_slab_count_ = 0;
+  SlabList discarded_slabs_;  // Empty and not resident. Not part of empty_slab_count_.
   size_t chunk_count_ = 0;
   PrefaultHandler prefault_handler_;
   char* prefaulted_chunk_ = nullptr;  // Mapped for the next add_chunk.

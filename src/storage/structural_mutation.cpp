@@ -132,9 +132,40 @@ class TableMerge {
   std::vector<Entry*> displaced_entries_;  // Target entries that a source entry replaced.
 };
 
+// Detaches the table `id`, whose entries a prepared merge has taken over. `removed_entries` may be
+// null.
+void retire_merge_input(KeyspaceState& state, TableId id, EntryTable* removed_entries) {
+  EntryTable* table = state.tables.detach_table(id);
+  state.undo_log.record_action([&state, id, table, removed_entries] {
+    if (removed_entries != nullptr) {
+      state.context.allocator.destroy_object(removed_entries);
+    }
+    table->recount_entries();  // An undone write can leave a large value with another capacity.
+    state.tables.attach_table(id, table);
+  });
+  state.undo_log.retire_index(id.staging_id, table);
+  if (removed_entries != nullptr) {
+    state.undo_log.retire_object(id.staging_id, removed_entries);
+  }
+}
+
+void publish_merged_tables(KeyspaceState& state, TableId staged_id, const MergedTables& tables) {
+  const TableId served_id{staged_id.slot};
+  retire_merge_input(state, served_id, tables.replaced_served);
+  retire_merge_input(state, staged_id, tables.rejected_staged);
+  state.tables.attach_table(served_id, tables.published);
+  state.undo_log.record_action([&state, served_id] {
+    state.context.allocator.destroy_object(state.tables.detach_table(served_id));
+  });
+}
+
 void publish_staged_slot(KeyspaceState& state, const Effect& effect) {
-  if (const EntryTable* staged_table = state.tables.find_table({effect.slot, effect.staging_id})) {
+  const TableId id{effect.slot, effect.staging_id};
+  if (const EntryTable* staged_table = state.tables.find_table(id)) {
     state.watches.signal_slot(effect.slot, staged_table);
+    if (const auto tables = state.tables.take_merged_tables(id, effect.policy, effect.time)) {
+      return publish_merged_tables(state, id, *tables);
+    }
     TableMerge merge(state, effect);
     merge.merge_tables();
     state.undo_log.record_action([merge = std::move(merge)] { merge.undo_merge(); });

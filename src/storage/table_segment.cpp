@@ -31,6 +31,14 @@ void TableSegment::free_buckets(SlabAllocator& allocator) {
   *this = TableSegment(depth_);
 }
 
+void TableSegment::compact_buckets(SlabAllocator& allocator) {
+  const size_t byte_count = get_allocation_bytes(bucket_count_);
+  if (allocator.should_relocate(buckets_, byte_count)) {
+    void* copy = std::memcpy(allocator.allocate_block(byte_count), buckets_, byte_count);
+    allocator.free_block(std::exchange(buckets_, static_cast<TableBucket*>(copy)), byte_count);
+  }
+}
+
 // Allocations have 1, 2, 3, 4, 6, 8, 12, ... cache lines. Two sizes per doubling keep the load of a
 // growing segment above 54%.
 size_t TableSegment::choose_bucket_count(size_t entry_count) {

@@ -45,6 +45,8 @@ class TableSegment {
   // Has room for more than `entry_count` entries.
   TableSegment(SlabAllocator& allocator, unsigned depth, size_t entry_count);
   void free_buckets(SlabAllocator& allocator);
+  // Moves the buckets if they are in a partly used slab.
+  void compact_buckets(SlabAllocator& allocator);
 
   // Returns whether the buckets for `entry_count` entries would exceed the largest slab block.
   static bool should_split(size_t entry_count);

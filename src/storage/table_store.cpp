@@ -80,7 +80,7 @@ SlotSummary TableStore::summarize_slot(Slot slot) const {
 
 Entry* TableStore::exchange_entry(TableId id, std::string_view key, uint64_t hash, Entry* entry) {
   Entry* old_entry = nullptr;
-  modify_table(id, [&](EntryTable& table) {
+  modify_table(id, key, hash, [&](EntryTable& table) {
     old_entry = entry != nullptr ? table.put_entry(entry, hash) : table.erase_entry(key, hash);
   });
   return old_entry;
@@ -109,6 +109,7 @@ EntryTable* TableStore::detach_table(TableId id) {
   if (table == nullptr) {
     return nullptr;
   }
+  discard_merges(id);
   update_counters(id.staging_id, table->get_counters(), {});
   if (id.staging_id) {
     staged_tables_[id.slot.value].erase(id.staging_id);
@@ -117,6 +118,56 @@ EntryTable* TableStore::detach_table(TableId id) {
     update_summary(id.slot);
   }
   return table;
+}
+
+std::ranges::subrange<TableStore::MergeMap::iterator> TableStore::find_merges(TableId id) {
+  const TableId last_id{id.slot, id.staging_id ? id.staging_id : StagingId{UINT64_MAX}};
+  return {prepared_merges_.lower_bound(id), prepared_merges_.upper_bound(last_id)};
+}
+
+void TableStore::update_merges(TableId id, const std::function<void(PreparedMerge&)>& update) {
+  const uint64_t old_bytes = context_.allocator.get_allocated_bytes();
+  for (auto& [staged_id, merge] : find_merges(id)) {
+    update(merge);
+  }
+  prepared_merge_bytes_ += context_.allocator.get_allocated_bytes() - old_bytes;
+}
+
+void TableStore::discard_merges(TableId id) {
+  const uint64_t old_bytes = context_.allocator.get_allocated_bytes();
+  const auto merges = find_merges(id);
+  prepared_merges_.erase(merges.begin(), merges.end());
+  prepared_merge_bytes_ -= old_bytes - context_.allocator.get_allocated_bytes();
+}
+
+bool TableStore::prepare_merge(TableId id, MergePolicy policy, size_t& step_count) {
+  const EntryTable* served = find_served_table(id.slot);
+  const EntryTable* staged = find_staged_table(id);
+  bool is_complete = true;
+  if (served != nullptr && staged != nullptr) {
+    prepared_merges_.try_emplace(id, context_, *served, *staged, policy);
+    update_merges(id,
+                  [&](PreparedMerge& merge) { is_complete = merge.index_next_keys(step_count); });
+  }
+  return is_complete;
+}
+
+std::optional<MergedTables> TableStore::take_merged_tables(TableId id, MergePolicy policy,
+                                                           UnixTime now) {
+  std::optional<MergedTables> tables;
+  update_merges(id, [&](PreparedMerge& merge) {
+    if (merge.get_policy() == policy) {
+      mark_expired_keys_in_slot(now, id.slot);
+      tables = merge.take_tables(now);
+    }
+  });
+  if (tables) {
+    for (const EntryTable* table : tables->list_tables()) {
+      prepared_merge_bytes_ -= table != nullptr ? table->measure_index_bytes() : 0;
+    }
+    discard_merges(id);
+  }
+  return tables;
 }
 
 void TableStore::mark_slot(Slot slot, ExpiryMarkPass& pass) const {

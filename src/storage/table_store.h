@@ -2,9 +2,10 @@
 
 #include <array>
 #include <map>
+#include <ranges>
 #include <vector>
 
-#include "storage/entry_table.h"
+#include "storage/prepared_merge.h"
 #include "storage/slot_status.h"
 #include "storage/slot_summary_tree.h"
 
@@ -66,8 +67,9 @@ class TableStore {
   SlotSummary summarize_slot(Slot slot) const;
 
   // Calls `modify` with the table, which is created before and destroyed after the call as needed.
+  // It may change only `key`.
   template <typename Function>
-  void modify_table(TableId id, const Function& modify) {
+  void modify_table(TableId id, std::string_view key, uint64_t hash, const Function& modify) {
     EntryTable* table = find_table(id);
     if (table == nullptr) [[unlikely]] {
       table = context_.allocator.create_object<EntryTable>(context_);
@@ -75,7 +77,13 @@ class TableStore {
     }
     const KeyCounters old_counters = table->get_counters();
     const SlotSummary old_summary = summarize_table(*table);
+    if (!prepared_merges_.empty()) [[unlikely]] {
+      update_merges(id, [&](PreparedMerge& merge) { merge.remove_key(key, hash); });
+    }
     modify(*table);
+    if (!prepared_merges_.empty()) [[unlikely]] {
+      update_merges(id, [&](PreparedMerge& merge) { merge.index_key(key, hash); });
+    }
     update_counters(id.staging_id, old_counters, table->get_counters());
     if (table->count_entries() == 0) [[unlikely]] {
       context_.allocator.destroy_object(detach_table(id));
@@ -89,6 +97,13 @@ class TableStore {
   // Both transfer ownership. Null stands for an absent table.
   void attach_table(TableId id, EntryTable* table);
   EntryTable* detach_table(TableId id);
+
+  // Advances the merge of the staged table `id` with the served one. See
+  // PreparedMerge::index_next_keys. Detaching either table discards the merge.
+  bool prepare_merge(TableId id, MergePolicy policy, size_t& step_count);
+  // Completes that merge, if it was started. The caller must then replace both of its inputs.
+  std::optional<MergedTables> take_merged_tables(TableId id, MergePolicy policy, UnixTime now);
+  uint64_t get_prepared_merge_bytes() const { return prepared_merge_bytes_; }
 
   // Ensures that every marked key is expired at `now`, which may precede that of earlier calls.
   void validate_marks(UnixTime now) const {
@@ -110,6 +125,11 @@ class TableStore {
   }
 
   EntryTable* find_staged_table(TableId id) const;
+  using MergeMap = std::map<TableId, PreparedMerge>;
+  // Returns the prepared merges of which the table `id` is an input.
+  std::ranges::subrange<MergeMap::iterator> find_merges(TableId id);
+  void update_merges(TableId id, const std::function<void(PreparedMerge&)>& update);
+  void discard_merges(TableId id);
   void update_counters(StagingId staging_id, const KeyCounters& removed, const KeyCounters& added) {
     if (staging_id) {
       update_staging_counters(staging_id, removed, added);
@@ -140,6 +160,9 @@ class TableStore {
   std::vector<std::map<StagingId, EntryTable*>> staged_tables_;  // By slot. Empty until first used.
   std::map<StagingId, KeyCounters> staging_counters_;
   uint64_t staged_bytes_ = 0;
+
+  MergeMap prepared_merges_;  // By staged table.
+  uint64_t prepared_merge_bytes_ = 0;
 };
 
 }  // namespace slotkv

@@ -22,6 +22,33 @@ void UndoLog::record_exchange(TableId id, uint64_t hash, Entry* old_entry, Entry
   open_batch_.emplace_back(std::in_place_type<EntryExchange>, id, hash, old_entry, new_entry);
 }
 
+void UndoLog::record_relocation(TableId id, uint64_t hash, Entry* original, Entry* copy) {
+  SLOTKV_CHECK(open_batch_.empty());
+  if (sealed_batches_.empty()) {
+    return release_entry(id.staging_id, original);
+  }
+  get_dropped_data(id.staging_id).retained_bytes += original->get_memory_bytes();
+  sealed_batches_.back().emplace_back(std::in_place_type<EntryExchange>, id, hash, original, copy);
+}
+
+void UndoLog::retire_index(StagingId origin, EntryTable* table) {
+  if (!is_recording_) {
+    return context_.allocator.destroy_object(table);
+  }
+  const RetiredIndex record{origin, table, table->measure_index_bytes()};
+  get_dropped_data(origin).retained_bytes += record.byte_count;
+  open_batch_.emplace_back(record);
+}
+
+void UndoLog::undo_record(const RetiredIndex& record) {
+  get_dropped_data(record.origin).retained_bytes -= record.byte_count;
+}
+
+void UndoLog::confirm_record(const RetiredIndex& record) {
+  get_dropped_data(record.origin).retained_bytes -= record.byte_count;
+  context_.allocator.destroy_object(record.table);
+}
+
 // Frees an inline entry at once, while it is still in the cache.
 void UndoLog::release_entry(StagingId origin, Entry* entry) {
   if (entry == nullptr) {

@@ -24,6 +24,9 @@ class UndoLog {
 
   // Records that `new_entry` replaced `old_entry`. One of them may be null.
   void record_exchange(TableId id, uint64_t hash, Entry* old_entry, Entry* new_entry);
+  // Records that an equal `copy` replaced `original`, outside any batch. Unconfirmed records may
+  // refer to `original`, so the relocation is undone and confirmed with the newest of them.
+  void record_relocation(TableId id, uint64_t hash, Entry* original, Entry* copy);
   // Records any other mutation, which calling `undo` reverts.
   template <typename Function>
   void record_action(Function&& undo) {
@@ -42,6 +45,8 @@ class UndoLog {
       discard_object(origin, object);
     }
   }
+  // Like retire_object, for a table whose entries now belong to other tables.
+  void retire_index(StagingId origin, EntryTable* table);
   // Takes an object that no rollback needs.
   template <typename Object>
   void discard_object(StagingId origin, Object* object) {
@@ -73,8 +78,13 @@ class UndoLog {
     StagingId origin;
     Object* object;
   };
-  using Record =
-      std::variant<EntryExchange, Action, RetiredObject<Entry>, RetiredObject<EntryTable>>;
+  struct RetiredIndex {
+    StagingId origin;
+    EntryTable* table;
+    size_t byte_count;
+  };
+  using Record = std::variant<EntryExchange, Action, RetiredObject<Entry>,
+                              RetiredObject<EntryTable>, RetiredIndex>;
   using Batch = std::vector<Record>;
 
   struct DroppedData {
@@ -89,11 +99,13 @@ class UndoLog {
   void release_entry(StagingId origin, Entry* entry);
 
   void undo_record(const EntryExchange& record);
+  void undo_record(const RetiredIndex& record);
   static void undo_record(const Action& undo) { undo(); }
   template <typename Object>
   void undo_record(const RetiredObject<Object>& record);
 
   void confirm_record(const EntryExchange& record);
+  void confirm_record(const RetiredIndex& record);
   static void confirm_record(const Action& /*undo*/) {}
   template <typename Object>
   void confirm_record(const RetiredObject<Object>& record);

@@ -117,6 +117,8 @@ class ReplicatedKeyspaceRun {
       confirm_batch();
     }
     primary_.run_maintenance(random_.draw_below(50));
+    run_background_work(primary_);
+    run_background_work(replica_);
     replica_.mark_expired_keys(confirmed_model_.now, random_.draw_below(3));
     primary_snapshot_.copy_chunk(shape_, random_);
     replica_snapshot_.copy_chunk(shape_, random_);
@@ -147,6 +149,15 @@ class ReplicatedKeyspaceRun {
     std::string effects;
     KeyspaceModel model;
   };
+
+  // Neither compaction nor a preparation, however far it has come, may change any result.
+  void run_background_work(Keyspace& keyspace) {
+    keyspace.compact_memory(/*threshold_bytes=*/0, random_.draw_below(1000));
+    size_t step_count = random_.draw_below(shape_.keys_per_slot + 2);
+    keyspace.prepare_publication(workload_.draw_staging_id(),
+                                 RandomWorkload::get_slot(random_.draw_below(3)),
+                                 static_cast<MergePolicy>(random_.draw_below(2)), step_count);
+  }
 
   void run_transaction() {
     const Savepoint savepoint = primary_.get_savepoint();

@@ -200,5 +200,26 @@ TEST_F(KeyspaceDeathTest, RefusesToWriteToMigratingSlot) {
   EXPECT_DEATH(writer.delete_all_keys(), "kMigrating");
 }
 
+using CompactionTest = KeyspaceFixture;
+
+TEST_F(CompactionTest, RemovesFragmentationAfterScatteredDeletions) {
+  constexpr size_t kKeyCount = 200'000;
+  write_keys("{a}", kKeyCount);
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    if (index % 10 != 0) {
+      writer.delete_key(make_key(format_text("{{a}}{}", index)));
+    }
+  }
+  commit_batch(keyspace);
+  const uint64_t digest = keyspace.compute_digest();
+#ifndef SLOTKV_SANITIZE
+  ASSERT_GT(keyspace.get_fragmented_bytes(), 4'000'000);
+#endif
+  while (keyspace.compact_memory(/*threshold_bytes=*/kMiB, /*max_steps=*/1000)) {
+  }
+  EXPECT_LT(keyspace.get_fragmented_bytes(), kMiB);
+  EXPECT_EQ(keyspace.compute_digest(), digest);
+}
+
 }  // namespace
 }  // namespace slotkv

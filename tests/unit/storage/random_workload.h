@@ -22,6 +22,7 @@ class RandomWorkload {
 
   static Slot get_slot(size_t tag) { return compute_slot(std::to_string(tag)); }
   void run_operation();
+  StagingId draw_staging_id() { return {1 + random_.draw_below(2)}; }
 
  private:
   // One key, and a copy of its model value that the operation updates.
@@ -33,7 +34,6 @@ class RandomWorkload {
 
   std::string draw_bytes();
   UnixTime draw_deadline();
-  StagingId draw_staging_id() { return {1 + random_.draw_below(2)}; }
   std::string draw_element_name();
   std::optional<ModelKey> draw_writable_key(StagingId staging_id);
 
