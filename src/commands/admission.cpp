@@ -3,6 +3,10 @@
 namespace slotkv {
 namespace {
 
+// Beyond this, writes wait for compaction. It exceeds kMaxUncountedUnmovableBytes by more than the
+// compaction threshold of a full node, so a pass runs whenever they wait.
+constexpr uint64_t kMaxUncountedFragmentedBytes = 40 * kMiB;
+
 constexpr std::string_view kSlotNotServedError = "CLUSTERDOWN Hash slot not served";
 
 Admission refuse_request(std::string_view message) {
@@ -107,8 +111,10 @@ Admission admit_write(const AdmissionState& state, const RequestNeeds& needs) {
     return refuse_request(kOutOfMemoryError);
   }
   const MemoryUsage usage = state.keyspace.get_memory_usage();
-  const bool must_free_first =
-      usage.served_bytes + usage.dropped_served_bytes >= state.max_served_bytes;
+  const bool must_free_first = usage.served_bytes + usage.dropped_served_bytes +
+                                   subtract_saturating(state.keyspace.get_fragmented_bytes(),
+                                                       kMaxUncountedFragmentedBytes) >=
+                               state.max_served_bytes;
   return {must_free_first ? WaitReason::kLog : WaitReason::kNone};
 }
 

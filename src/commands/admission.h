@@ -48,6 +48,9 @@ struct RequestProgress {
   std::optional<Term> retry_term;   // The term in which its handler first asked for a retry.
 };
 
+// Fragmentation that compaction cannot remove counts as served memory beyond this.
+inline constexpr uint64_t kMaxUncountedUnmovableBytes = 16 * kMiB;
+
 // The node's situation during one batch.
 struct AdmissionState {
   const NodeSettings& settings;
@@ -63,7 +66,9 @@ struct AdmissionState {
   uint64_t max_served_bytes = 0;
 
   bool is_out_of_memory(uint64_t tolerance_bytes = 0) const {
-    return keyspace.get_memory_usage().served_bytes >= max_served_bytes + tolerance_bytes;
+    return keyspace.get_memory_usage().served_bytes +
+               subtract_saturating(keyspace.get_unmovable_bytes(), kMaxUncountedUnmovableBytes) >=
+           max_served_bytes + tolerance_bytes;
   }
 };
 

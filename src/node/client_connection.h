@@ -51,6 +51,7 @@ struct ClientConnection {
   ListHook throttle_hook;
 
   bool is_import_source = false;
+  bool is_preferred_source = false;  // Continues to read while the other sources are paused.
   bool is_reading = true;
   bool is_socket_full = false;
   bool has_released_replies = false;  // Since the last send.

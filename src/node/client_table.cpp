@@ -147,6 +147,7 @@ void ClientTable::release_former_sources(const TransferManager& transfers) {
     if (connection->is_import_source && !transfers.is_import_source(id)) {
       connection->is_import_source = false;
       update_buffers(*connection);
+      schedule_update(*connection);
     }
   }
 }
@@ -158,10 +159,12 @@ std::vector<ClientId> ClientTable::flush_connections() {
     relieve_output_pressure();
   }
   std::vector<ClientId> closed_sources;
-  while (!updated_.empty()) {
-    ClientConnection& connection = updated_.front();
-    updated_.pop_front();
-    update_connection(connection, closed_sources);
+  update_connections(closed_sources);
+  while (has_source_pressure() != next_source_selection_.has_value() ||
+         source_bytes_ > max_source_bytes_ ||
+         next_source_selection_.value_or(MonotonicTime::max()) <= now_) {
+    relieve_source_pressure();
+    update_connections(closed_sources);
   }
   if (input_bytes_ > settings_.clients.max_input_bytes) {
     next_pressure_check_ = now_;
@@ -172,7 +175,9 @@ std::vector<ClientId> ClientTable::flush_connections() {
 }
 
 MonotonicTime ClientTable::get_next_wakeup() const {
-  return ready_.empty() ? next_pressure_check_.value_or(MonotonicTime::max()) : now_;
+  return ready_.empty() ? std::min(next_pressure_check_.value_or(MonotonicTime::max()),
+                                   next_source_selection_.value_or(MonotonicTime::max()))
+                        : now_;
 }
 
 std::vector<ClientSummary> ClientTable::list_clients() const {
@@ -197,6 +202,14 @@ ClientConnection& ClientTable::get_connection(ClientId id) {
   return *position->second;
 }
 
+void ClientTable::update_connections(std::vector<ClientId>& closed_sources) {
+  while (!updated_.empty()) {
+    ClientConnection& connection = updated_.front();
+    updated_.pop_front();
+    update_connection(connection, closed_sources);
+  }
+}
+
 void ClientTable::update_connection(ClientConnection& connection,
                                     std::vector<ClientId>& closed_sources) {
   const ClientId id = connection.session.id;
@@ -209,6 +222,10 @@ void ClientTable::update_connection(ClientConnection& connection,
   }
   send_output(connection);
   update_buffers(connection);
+  if (connection.is_preferred_source && connection.source_charge.get_bytes() == 0) {
+    connection.is_preferred_source = false;
+    next_source_selection_ = now_;
+  }
 
   if (!connection.is_closed && (connection.is_aborted || is_finished(connection))) {
     connection.is_closed = true;
@@ -267,6 +284,9 @@ void ClientTable::update_buffers(ClientConnection& connection) {
 
 bool ClientTable::should_read(const ClientConnection& connection) const {
   if (connection.has_ended_input || connection.throttle_hook.is_linked()) {
+    return false;
+  }
+  if (connection.is_import_source && next_source_selection_ && !connection.is_preferred_source) {
     return false;
   }
   const bool has_backlog = connection.schedule_hook.is_linked();
@@ -328,6 +348,34 @@ void ClientTable::relieve_output_pressure() {
   }
 }
 
+// Prefers the source with the largest partial request, and the next one while that sends nothing.
+void ClientTable::relieve_source_pressure() {
+  for (const auto& [id, connection] : connections_) {
+    connection->is_preferred_source = false;
+    if (connection->is_import_source) {
+      schedule_update(*connection);
+    }
+  }
+  bool has_active_source = false;
+  for (ClientConnection* connection : list_largest_first(&ClientConnection::source_charge)) {
+    if (!has_source_pressure()) {
+      break;
+    }
+    const Duration idle_time =
+        connection->is_reading ? now_ - connection->last_input_time : Duration{};
+    if (source_bytes_ > max_source_bytes_ || idle_time >= kStallTimeout ||
+        is_receiver_stalled(*connection)) {
+      evict_connection(*connection, "import");
+    } else if (!has_active_source && !connection->schedule_hook.is_linked()) {
+      connection->is_preferred_source = true;
+      connection->throttle_hook.unlink();
+      has_active_source = idle_time < kPressureCheckInterval;
+    }
+  }
+  next_source_selection_ =
+      has_source_pressure() ? std::optional(now_ + kPressureCheckInterval) : std::nullopt;
+}
+
 bool ClientTable::is_receiver_stalled(const ClientConnection& connection) const {
   return connection.is_socket_full && now_ - connection.last_send_time >= kStallTimeout;
 }
@@ -340,8 +388,12 @@ void ClientTable::evict_connection(ClientConnection& connection, std::string_vie
   ++statistics_.evicted_connection_count;
   // An error can only answer the next request, and only if that has not started to run.
   if (connection.output_charge.get_bytes() == 0 && !connection.wait.retry_term) {
-    close_with_error(connection, format_text("ERR buffered requests exceed max-input-memory={}",
-                                             settings_.clients.max_input_bytes));
+    close_with_error(connection,
+                     connection.is_import_source && has_source_pressure()
+                         ? format_text("IMPORTFULL buffered requests exceed max_source_bytes={}",
+                                       max_source_bytes_)
+                         : format_text("ERR buffered requests exceed max-input-memory={}",
+                                       settings_.clients.max_input_bytes));
   } else {
     abort_connection(connection.session.id);
     connection.output = {};

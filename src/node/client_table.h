@@ -15,7 +15,7 @@ namespace slotkv {
 //
 // Input and output each have a node-wide limit. From half of it, large requests and replies wait,
 // small ones proceed, and connections that make no progress are closed. At the limit, the largest
-// user is closed.
+// user is closed. The input of import sources has a further limit, which works in the same way.
 class ClientTable {
  public:
   ClientTable(const NodeSettings& settings, NodeStatistics& statistics, ClientIo& io);
@@ -73,6 +73,9 @@ class ClientTable {
   void grant_source_input(size_t byte_count);
   // Stops charging the import budget for the buffered input of connections whose jobs have ended.
   void release_former_sources(const TransferManager& transfers);
+  void set_max_source_bytes(size_t byte_count) {
+    max_source_bytes_ = std::max(byte_count, kMinSourceLimitBytes);
+  }
   bool has_throttled_sources() const { return !throttled_.empty(); }
   size_t get_source_buffer_bytes() const { return source_bytes_; }
 
@@ -87,13 +90,17 @@ class ClientTable {
  private:
   static constexpr size_t kSmallBufferBytes = 64 * kKiB;
   static constexpr size_t kMaxPipelinedReplyBytes = 4 * kMiB;
+  // Half of this exceeds what one loop iteration reads, so pausing at half keeps the limit.
+  static constexpr size_t kMinSourceLimitBytes = 2 * kMiB;
 
   ClientConnection& get_connection(ClientId id);
   bool has_input_pressure() const { return input_bytes_ >= settings_.clients.max_input_bytes / 2; }
+  bool has_source_pressure() const { return source_bytes_ >= max_source_bytes_ / 2; }
   bool has_output_pressure() const {
     return output_bytes_ >= settings_.clients.max_output_bytes / 2;
   }
 
+  void update_connections(std::vector<ClientId>& closed_sources);
   void update_connection(ClientConnection& connection, std::vector<ClientId>& closed_sources);
   void send_output(ClientConnection& connection);
   void update_buffers(ClientConnection& connection);
@@ -104,6 +111,7 @@ class ClientTable {
   bool is_receiver_stalled(const ClientConnection& connection) const;
   void relieve_input_pressure();
   void relieve_output_pressure();
+  void relieve_source_pressure();
   void evict_connection(ClientConnection& connection, std::string_view buffer_kind);
 
   const NodeSettings& settings_;
@@ -115,6 +123,9 @@ class ClientTable {
   size_t input_bytes_ = 0;
   size_t output_bytes_ = 0;
   size_t source_bytes_ = 0;
+  size_t max_source_bytes_ = kMinSourceLimitBytes;
+  // Present while only the preferred sources read.
+  std::optional<MonotonicTime> next_source_selection_;
   int64_t source_quota_bytes_ = 0;
   MonotonicTime next_source_check_;
 

@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kReclaimInterval = 50ms;
 constexpr size_t kReclaimedKeysPerBatch = 512;
 constexpr size_t kMaintenanceStepsPerBatch = 2048;
+constexpr uint64_t kMinCompactionBytes = 16 * kMiB;
 // Import sources pause while this many iterations' worth of input is uncommitted, so that a
 // client's write never queues behind more.
 constexpr size_t kMaxUncommittedSourceIterations = 8;
@@ -66,6 +67,18 @@ struct Node::Components final : NodeControl {
     return facts;
   }
   bool is_primary() const { return executor.get_admission_state().role == ServingRole::kPrimary; }
+  // A pass visits every key, so it waits for a proportional gain unless memory is short.
+  uint64_t get_compaction_threshold() const {
+    const uint64_t fragmented_bytes = keyspace.get_fragmented_bytes();
+    if (fragmented_bytes < kMinCompactionBytes) [[likely]] {
+      return kMinCompactionBytes;
+    }
+    const uint64_t served_bytes = keyspace.get_memory_usage().served_bytes;
+    const uint64_t free_bytes = subtract_saturating(
+        log.get_shard_memory_limits().get_serving_bytes(),
+        served_bytes + fragmented_bytes + transfers.get_reserved_serving_bytes());
+    return kMinCompactionBytes + std::min(served_bytes / 4, free_bytes);
+  }
   bool accepts_source_input() const {
     return pipeline.get_unresolved_entry_bytes() <
            kMaxUncommittedSourceIterations * settings.transfer.max_bytes_per_iteration;
@@ -191,7 +204,9 @@ void Node::send_replies() {
   for (const ClientId source_id : parts.clients.flush_connections()) {
     parts.transfers.handle_client_closed(source_id);
   }
-  has_background_work_ |= parts.keyspace.run_maintenance(kMaintenanceStepsPerBatch);
+  has_background_work_ |=
+      parts.keyspace.run_maintenance(kMaintenanceStepsPerBatch) ||
+      parts.keyspace.compact_memory(parts.get_compaction_threshold(), kMaintenanceStepsPerBatch);
 }
 
 // Passes on what the log has applied, rolled back or loaded since the last batch.
@@ -218,6 +233,9 @@ void Node::begin_batch() {
       backup && is_primary) {
     backup->prepare_chunk(parts.keyspace, log.get_state_time());
   }
+  if (is_primary) {
+    parts.log.advance_shard_time(parts.transfers.get_required_shard_time());
+  }
   parts.clients.release_former_sources(parts.transfers);
   parts.transfers.begin_batch({.now = parts.services.now.monotonic,
                                .shard_time = log.get_shard_time(),
@@ -227,6 +245,7 @@ void Node::begin_batch() {
                                .has_proposal_capacity = is_primary && log.has_proposal_capacity(),
                                .memory_limits = log.get_shard_memory_limits(),
                                .source_buffer_bytes = parts.clients.get_source_buffer_bytes()});
+  parts.clients.set_max_source_bytes(parts.transfers.get_max_source_buffer_bytes());
   parts.executor.begin_batch();
   has_background_work_ = false;
 }

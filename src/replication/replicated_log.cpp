@@ -182,6 +182,8 @@ LogIndex ReplicatedLog::get_checkpoint_index() const {
   return node_->get_checkpoint_output().get_active_index();
 }
 
+void ReplicatedLog::advance_shard_time(UnixTime time) { context_->clock.advance_to(time); }
+
 UnixTime ReplicatedLog::get_shard_time() const { return context_->clock.get_time(); }
 
 UnixTime ReplicatedLog::get_state_time() const { return context_->log.get_state_time(); }

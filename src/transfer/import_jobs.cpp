@@ -380,7 +380,11 @@ void ImportJobs::advance_commit(const ImportJob& job) {
     return context_.keyspace.get_slot_status(slot).state == SlotState::kAbsent;
   });
   if (foreign_slots.is_empty()) {
-    return publish_import(context_, job);
+    if (preparer_.is_ready(job)) {
+      publish_import(context_, job);
+      context_.request_wakeup(context_.environment.now);  // Another import may have waited.
+    }
+    return;
   }
   const ShardId owner = context_.find_common_owner(foreign_slots);
   if (!owner) {

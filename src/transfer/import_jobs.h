@@ -6,6 +6,7 @@
 
 #include "storage/key_writer.h"
 #include "transfer/migration_target.h"
+#include "transfer/publication_preparer.h"
 #include "transfer/source_connections.h"
 
 namespace slotkv {
@@ -38,8 +39,8 @@ struct ImportSummary {
 // changed no replicated state, and its error starts with an error code.
 class ImportJobs {
  public:
-  ImportJobs(TransferContext& context, MigrationTarget& target)
-      : context_(context), target_(target) {}
+  ImportJobs(TransferContext& context, MigrationTarget& target, PublicationPreparer& preparer)
+      : context_(context), target_(target), preparer_(preparer) {}
 
   Status begin_import(ClientId client_id, std::string_view id, SlotSet slots, MergePolicy policy);
   Status apply_command(ClientId client_id, const ImportCommand& command);
@@ -96,6 +97,7 @@ class ImportJobs {
 
   TransferContext& context_;
   MigrationTarget& target_;
+  PublicationPreparer& preparer_;
   SourceConnections connections_;
   std::map<JobNumber, Session> sessions_;
 };

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "util/log.h"
+
 namespace slotkv {
 namespace {
 
@@ -189,6 +191,14 @@ Result<StepProgress> MigrationControl::set_slot_owner(Slot slot, ShardId owner, 
     }
     target_.request_step(*job, RequestedStep::kCommit);
     return StepProgress::kPending;
+  }
+  // A source hands off only to a prepared target, which keeps its job until it owns the slot. So
+  // only a forced recovery leaves a slot assigned to this shard without either.
+  if (const SlotAssignment assignment = context_.cluster_map.get_assignment(slot);
+      !current_owner && owner == local_shard_id && assignment.owner == local_shard_id) {
+    log_warning("slot {} is served empty: a forced recovery has lost its handoff", slot.value);
+    context_.keyspace.set_slot_status(slot, {SlotState::kStable, assignment.epoch, local_shard_id});
+    return StepProgress::kDone;
   }
   if (current_owner == local_shard_id || owner == local_shard_id) {
     return waited ? describe_ended_migration(slot) : describe_missing_copy(slot);

@@ -289,6 +289,11 @@ void MigrationTarget::run_job_timers(const IncomingMigration& job) {
     if (remaining <= 0ms) {
       return activate_slots(job);
     }
+    // A source whose clock has jumped since the last check must not expire this shard's keys.
+    if (remaining <= kMaxClockSkew) {
+      context_.required_shard_time = std::max(context_.required_shard_time, *session.handoff_time);
+      context_.request_wakeup(context_.environment.now);
+    }
     return context_.request_wakeup(context_.environment.now + std::min(remaining, 100ms));
   }
   if (is_import_request(job) && context_.find_common_owner(job.slots) != job.peer_shard_id) {

@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace slotkv {
-namespace {
-
-uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
-
-}  // namespace
 
 void TransferBudget::recompute_reservations() {
   unused_reserved_bytes_ = record_bytes_ = reserved_serving_bytes_ = 0;

@@ -21,6 +21,9 @@ struct TransferConfig {
   size_t max_window_bytes = 2 * kMiB;
   // The migration data, and the import input, that one loop iteration processes.
   size_t max_bytes_per_iteration = 256 * kKiB;
+  // An import whose publication would move more keys between tables is prepared in the background.
+  size_t max_unprepared_key_count = 16'384;
+  size_t prepared_keys_per_iteration = 2048;
 };
 
 }  // namespace slotkv

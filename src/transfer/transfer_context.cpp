@@ -1,11 +1,6 @@
 #include "transfer/transfer_context.h"
 
 namespace slotkv {
-namespace {
-
-constexpr Milliseconds kMaxClockSkew = 1s;
-
-}  // namespace
 
 TransferContext::TransferContext(const TransferConfig& config, Keyspace& keyspace,
                                  const ClusterMap& cluster_map, PeerSender& confirmed_peers,

@@ -10,6 +10,8 @@
 
 namespace slotkv {
 
+inline constexpr Milliseconds kMaxClockSkew = 1s;
+
 // The result of an operation that may have to wait. The caller repeats it while it is kPending.
 enum class StepProgress : uint8_t { kDone, kPending };
 
@@ -43,6 +45,7 @@ struct TransferContext {
   TransferBudget budget;
   ShardMessenger messenger;
   MonotonicTime next_wakeup = MonotonicTime::max();
+  UnixTime required_shard_time;
 };
 
 }  // namespace slotkv

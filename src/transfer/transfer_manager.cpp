@@ -31,7 +31,8 @@ struct TransferManager::Components {
   MigrationSource source{context};
   MigrationTarget target{context};
   MigrationControl control{context, source, target};
-  ImportJobs imports{context, target};
+  PublicationPreparer preparer{context};
+  ImportJobs imports{context, target, preparer};
 };
 
 TransferManager::TransferManager(const TransferConfig& config, Keyspace& keyspace,
@@ -61,7 +62,7 @@ void TransferManager::handle_record_change(std::string_view name) {
 }
 
 void TransferManager::begin_batch(const TransferEnvironment& environment) {
-  auto& [context, source, target, control, imports] = *components_;
+  auto& [context, source, target, control, preparer, imports] = *components_;
   if (environment.primary_term != context.environment.primary_term) {
     source.reset_sessions();
     target.reset_sessions();
@@ -80,11 +81,12 @@ void TransferManager::begin_batch(const TransferEnvironment& environment) {
 void TransferManager::finish_client_batch() { components_->imports.record_progress(); }
 
 void TransferManager::run_jobs() {
-  auto& [context, source, target, control, imports] = *components_;
+  auto& [context, source, target, control, preparer, imports] = *components_;
   const auto has_work = [](const TransferContext& state) {
     return state.jobs.has_running_jobs() || state.messenger.has_queued_messages();
   };
   context.next_wakeup = MonotonicTime::max();
+  preparer.advance_preparation();
   if (context.environment.primary_term == 0 || !has_work(context)) {
     return;
   }
@@ -150,6 +152,14 @@ std::optional<SlotMove> TransferManager::find_move(Slot slot) const {
 
 bool TransferManager::is_import_source(ClientId client_id) const {
   return components_->imports.get_connections().contains_client(client_id);
+}
+
+uint64_t TransferManager::get_max_source_buffer_bytes() const {
+  return components_->context.budget.get_buffer_limit();
+}
+
+UnixTime TransferManager::get_required_shard_time() const {
+  return components_->context.required_shard_time;
 }
 
 uint64_t TransferManager::get_reserved_serving_bytes() const {

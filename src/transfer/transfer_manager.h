@@ -76,6 +76,11 @@ class TransferManager {
   // that this shard owns and imports keys into, has none.
   std::optional<SlotMove> find_move(Slot slot) const;
   bool is_import_source(ClientId client_id) const;
+  // The share of the import budget for the buffered input of all sources.
+  uint64_t get_max_source_buffer_bytes() const;
+  // A handoff to this shard waits until the shard time has reached this, so a primary advances to
+  // it.
+  UnixTime get_required_shard_time() const;
   // Serving memory that committing imports and accepted migrations will occupy.
   uint64_t get_reserved_serving_bytes() const;
 

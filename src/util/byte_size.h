@@ -20,4 +20,8 @@ Result<uint64_t> parse_byte_size(std::string_view text);
 // Formats a size as INFO does: "512B", "1.50M".
 std::string format_byte_size(uint64_t byte_count);
 
+constexpr uint64_t subtract_saturating(uint64_t left, uint64_t right) {
+  return left > right ? left - right : 0;
+}
+
 }  // namespace slotkv

@@ -48,6 +48,8 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   settings.replication.snapshot_chunk_bytes = draw_size(256, 6);
   settings.transfer.max_bytes_per_iteration = draw_size(256, 6);
   settings.transfer.max_window_bytes = draw_size(settings.transfer.max_bytes_per_iteration, 3);
+  settings.transfer.max_unprepared_key_count = 1;
+  settings.transfer.prepared_keys_per_iteration = 2;
   settings.transfer.import_grace = Milliseconds(draw_size(100, 4));
   settings.transfer.import_idle_timeout = 2s;
   settings.transfer.migration_timeout = Milliseconds(draw_size(500, 3));

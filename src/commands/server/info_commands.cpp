@@ -78,6 +78,7 @@ void add_memory_section(const NodeServices& node, InfoText& info) {
   info.add_number("maxmemory_dataset", node.settings.memory.get_serving_bytes());
   info.add_number("mem_clients_normal", client_bytes);
   info.add_number("mem_cluster_slot_import", usage.staged_bytes);
+  info.add_number("allocator_frag_bytes", node.keyspace.get_fragmented_bytes());
   info.add_number("mem_pending_free", usage.dropped_served_bytes + usage.dropped_staged_bytes);
 }
 

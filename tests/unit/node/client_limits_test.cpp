@@ -122,5 +122,65 @@ TEST_F(ClientLimitsTest, ConnectionBeyondTheLimitIsToldWhy) {
   EXPECT_EQ(client.run_command({"PING"}), "PONG");
 }
 
+class SourceLimitTest : public ShardTest {
+ protected:
+  static constexpr size_t kMaxSourceBytes = 4 * kMiB;
+
+  SourceLimitTest() : ShardTest(make_settings()) {}
+
+  static NodeSettings make_settings() {
+    NodeSettings settings;
+    settings.memory = {.max_memory_bytes = 256 * kMiB, .import_budget_bytes = 8 * kMaxSourceBytes};
+    return settings;
+  }
+
+  // Connects a source that sends all of a request except its final CRLF.
+  BlockingClient send_partial_request(size_t source_index, size_t value_bytes) {
+    BlockingClient source = cluster.connect_to(primary);
+    EXPECT_EQ(source.run_command({"IMPORT", "BEGIN", "job", "SLOTSRANGE", "0", "9"}), "OK");
+    const std::string name = format_text("{:04}", source_index);
+    source.send_bytes(
+        format_text("*8\r\n$6\r\nIMPORT\r\n$5\r\nAPPLY\r\n$3\r\njob\r\n$4\r\n{}\r\n"
+                    "$1\r\n1\r\n$3\r\nSET\r\n${}\r\n{}\r\n${}\r\n{}",
+                    name, key.size(), key, value_bytes, std::string(value_bytes, 'v')),
+        1);
+    return source;
+  }
+
+  bool exceeds_limit_within(Duration duration) {
+    return world.run_until(
+        [&] {
+          return primary.get_services().control.get_client_totals().buffer_bytes > kMaxSourceBytes;
+        },
+        duration);
+  }
+};
+
+TEST_F(SourceLimitTest, SourcesWithPartialRequestsPauseWithinTheLimitAndThenFinish) {
+  std::vector<BlockingClient> sources;
+  sources.reserve(100);
+  for (size_t index = 0; index < 100; ++index) {
+    sources.push_back(send_partial_request(index, 200 * kKiB));
+  }
+  EXPECT_FALSE(exceeds_limit_within(500ms));
+  EXPECT_EQ(client.run_command({"SET", other_key, std::string(kMiB, 'v')}), "OK");
+  for (BlockingClient& source : sources) {
+    source.send_bytes("\r\n", 0);
+  }
+  EXPECT_FALSE(exceeds_limit_within(500ms));
+  for (BlockingClient& source : sources) {
+    ASSERT_EQ(source.receive_text(), "OK");
+  }
+}
+
+TEST_F(SourceLimitTest, StalledOrOversizedRequestClosesItsSource) {
+  for (const size_t value_bytes : {3 * kMiB, 5 * kMiB}) {
+    BlockingClient source = send_partial_request(0, value_bytes);
+    EXPECT_FALSE(exceeds_limit_within(500ms));
+    EXPECT_EQ(source.receive_text(),
+              "-IMPORTFULL buffered requests exceed max_source_bytes=4194304");
+  }
+}
+
 }  // namespace
 }  // namespace slotkv::simulation

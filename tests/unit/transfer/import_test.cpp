@@ -63,6 +63,33 @@ class ImportTest : public testing::Test {
   const std::string foreign_key = make_key(4, "key");
 };
 
+TEST_F(ImportTest, LargeMergeIsPreparedOnEachMemberAndStaysAtomicThroughFailover) {
+  cluster.config.max_unprepared_key_count = 100;
+  cluster.config.prepared_keys_per_iteration = 10;
+  for (size_t index = 250; index < 750; ++index) {
+    shard.set_string(make_key(0, format_text("job{}", index)), "live");
+  }
+  ASSERT_EQ(begin_import("job", 0, 1), "OK");
+  ASSERT_EQ(stage_values("job", 0, 500), 500);
+  ASSERT_EQ(describe_result(shard.get_imports().commit_import("job", 500)), "OK");
+  cluster.run_for(50ms);
+  for (const Keyspace* keyspace : {&shard.get_keyspace(), &shard.get_replica_keyspace()}) {
+    EXPECT_EQ(keyspace->get_served_counters().key_count, 500);
+    EXPECT_GT(keyspace->get_memory_usage().dropped_served_bytes, 0);
+  }
+
+  shard.fail_over();
+  shard.set_string(make_key(0, "job0"), "late");
+  shard.delete_key(make_key(0, "job250"));
+  ASSERT_EQ(commit_import("job", 500), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(shard.get_keyspace().get_served_counters().key_count, 750);
+  EXPECT_EQ(shard.find_string(make_key(0, "job0")), "late");
+  EXPECT_EQ(shard.find_string(make_key(0, "job250")), std::string(1000, 'v'));
+  EXPECT_EQ(shard.find_string(make_key(0, "job251")), "live");
+  EXPECT_EQ(shard.get_keyspace().compute_digest(), shard.get_replica_keyspace().compute_digest());
+}
+
 TEST_F(ImportTest, PublishesKeysOnlyAtCommitWithExactCount) {
   ASSERT_EQ(begin_import("job", 0, 1), "OK");
   ASSERT_EQ(apply_append("job", 1, owned_key, "value"), "OK");

@@ -263,6 +263,43 @@ TEST_F(MigrationTest, TargetWithSlowerClockRevivesNoKey) {
   EXPECT_EQ(target.find_string(make_key(0, "hold")), std::nullopt);
 }
 
+TEST_F(MigrationTest, TargetAdvancesItsClockInsteadOfWaiting) {
+  source.clock_offset = 900ms;
+  cluster.run_step();
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  EXPECT_TRUE(
+      cluster.run_until([&] { return target.get_slot_state(0) == SlotState::kStable; }, 50ms));
+}
+
+TEST_F(MigrationTest, SetSlotNodeAdoptsSlotWhosePreparedStateWasLost) {
+  fill_slot(0, 10);
+  cluster.packet_filter = make_drop_filter<DecisionNotice>();
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  ASSERT_TRUE(cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kAbsent; }));
+  // The state after a forced recovery from a member that had received nothing of the job.
+  Keyspace& keyspace = target.get_keyspace();
+  keyspace.drop_staging(StagingId{1});
+  while (!keyspace.get_records().empty()) {
+    keyspace.delete_record(std::string(keyspace.get_records().begin()->first));
+  }
+  cluster.run_for(5ms);
+  target.fail_over();
+  cluster.packet_filter = {};
+  ASSERT_TRUE(cluster.run_until_idle());
+  ASSERT_EQ(target.get_slot_state(0), SlotState::kAbsent);
+
+  const auto claim_slot = [&](TestShard& shard) {
+    return cluster.run_waiting_command([&](auto waited) {
+      return shard.get_migrations().set_slot_owner(kSlot, shard.get_id(), waited);
+    });
+  };
+  EXPECT_THAT(claim_slot(source), HasSubstr("is not migrating"));
+  EXPECT_THAT(claim_slot(cluster.get_shard(2)), HasSubstr("is not migrating"));
+  EXPECT_EQ(claim_slot(target), "OK");
+  EXPECT_EQ(target.get_keyspace().get_slot_status(kSlot),
+            (SlotStatus{SlotState::kStable, {2}, target.get_id()}));
+}
+
 TEST_F(MigrationTest, FailsIfClocksDifferByMoreThanOneSecond) {
   for (TestShard* faster : {&source, &target}) {
     faster->clock_offset = source.clock_offset + 1500ms;

@@ -116,6 +116,7 @@ void TestShard::run_iteration(MonotonicTime now) {
   if (is_awake) {
     get_transfers().run_jobs();
   }
+  get_replica_transfers().run_jobs();
   get_keyspace().reclaim_expired_keys(shard_time_, 4);
   seal_batch();
   primary_->keyspace.run_maintenance(64);
@@ -127,6 +128,9 @@ void TestShard::run_iteration(MonotonicTime now) {
 void TestShard::begin_batch() {
   shard_time_ =
       kStartTime + std::chrono::floor<Milliseconds>(now_.time_since_epoch()) + clock_offset;
+  const Milliseconds step = std::max(get_transfers().get_required_shard_time() - shard_time_, 0ms);
+  clock_offset += step;
+  shard_time_ += step;
   for (Member* member : {primary_.get(), replica_.get()}) {
     member->report_record_changes();
     member->transfers.begin_batch({.now = now_,
