@@ -19,6 +19,8 @@ constexpr uint64_t kMinCompactionBytes = 16 * kMiB;
 // Import sources pause while this many iterations' worth of input is uncommitted, so that a
 // client's write never queues behind more.
 constexpr size_t kMaxUncommittedSourceIterations = 8;
+// Keeps the uncommitted writes of other clients from starving a paced import.
+constexpr Duration kMaxPacedSourcePause = 2ms;
 constexpr Duration kShutdownTimeout = 2s;
 
 }  // namespace
@@ -80,8 +82,12 @@ struct Node::Components final : NodeControl {
     return kMinCompactionBytes + std::min(served_bytes / 4, free_bytes);
   }
   bool accepts_source_input() const {
+    const size_t iteration_bytes =
+        services.now.monotonic - last_source_grant_time < kMaxPacedSourcePause
+            ? transfers.get_iteration_bytes()
+            : settings.transfer.max_bytes_per_iteration;
     return pipeline.get_unresolved_entry_bytes() <
-           kMaxUncommittedSourceIterations * settings.transfer.max_bytes_per_iteration;
+           kMaxUncommittedSourceIterations * iteration_bytes;
   }
 
   NodeSettings settings;
@@ -91,6 +97,7 @@ struct Node::Components final : NodeControl {
   Keyspace keyspace;
   ClusterMap cluster_map;
   size_t queued_transaction_bytes = 0;
+  MonotonicTime last_source_grant_time;
   ClientTable clients;
   CommitPipeline pipeline;
   KeyspaceStateMachine state_machine{settings.replication, keyspace, pipeline};
@@ -199,7 +206,8 @@ void Node::run_batch() {
 void Node::send_replies() {
   Components& parts = *parts_;
   if (parts.accepts_source_input()) {
-    parts.clients.grant_source_input(parts.settings.transfer.max_bytes_per_iteration);
+    parts.clients.grant_source_input(parts.transfers.get_iteration_bytes());
+    parts.last_source_grant_time = parts.services.now.monotonic;
   }
   for (const ClientId source_id : parts.clients.flush_connections()) {
     parts.transfers.handle_client_closed(source_id);
@@ -244,7 +252,8 @@ void Node::begin_batch() {
                                .primary_term = is_primary ? log.get_term().value : 0,
                                .has_proposal_capacity = is_primary && log.has_proposal_capacity(),
                                .memory_limits = log.get_shard_memory_limits(),
-                               .source_buffer_bytes = parts.clients.get_source_buffer_bytes()});
+                               .source_buffer_bytes = parts.clients.get_source_buffer_bytes(),
+                               .client_request_count = parts.scheduler.count_client_requests()});
   parts.clients.set_max_source_bytes(parts.transfers.get_max_source_buffer_bytes());
   parts.executor.begin_batch();
   has_background_work_ = false;

@@ -145,6 +145,7 @@ ExecutionResult RequestScheduler::attempt_request(ClientConnection& connection,
     hold_reply(connection, reply_offset, result);
   }
   clients_.charge_output(connection);
+  client_request_count_ += connection.is_import_source ? 0 : 1;
   if (connection.is_import_source ||
       (request.command != nullptr && request.command->flags.requires_primary)) {
     connection.is_import_source = node_.transfers.is_import_source(connection.session.id);

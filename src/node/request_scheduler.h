@@ -20,6 +20,8 @@ class RequestScheduler {
 
   // Runs requests for a bounded time. Connections with more stay ready.
   void run_requests();
+  // The running total of the attempted requests of connections that are no import source.
+  uint64_t count_client_requests() const { return client_request_count_; }
 
  private:
   struct WindowItem {
@@ -44,6 +46,7 @@ class RequestScheduler {
   WaitList& wait_list_;
   Executor& executor_;
   CommitPipeline& pipeline_;
+  uint64_t client_request_count_ = 0;
 
   RequestList window_requests_;
   std::vector<WindowItem> window_items_;  // Parallel to window_requests_.

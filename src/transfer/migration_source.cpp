@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kMaxBacklogBytes = 2 * kMaxValueBytes;
 constexpr uint64_t kMaxAttemptCount = 16;
+// One full chunk of backlog restores the whole default window.
+constexpr size_t kWindowBytesPerBacklogByte = 8;
 constexpr unsigned kMaxFreezeTimeoutDoublings = 6;
 
 KeyCounters sum_slot_counters(const Keyspace& keyspace, const SlotSet& slots) {
@@ -156,7 +158,13 @@ void MigrationSource::send_chunks() {
   std::vector<const OutgoingMigration*> sealed_jobs;
   for (const auto& [job, session] : copying_jobs) {
     size_t& window_bytes = window_bytes_by_target[job->peer_shard_id];
-    if (window_bytes >= context_.config.max_window_bytes) {
+    // Pacing applies to the copy alone, so that the copy advances under any rate of forwarded
+    // writes.
+    const TransferPacer& pacer = context_.pacer;
+    const size_t backlog_bytes = session->stream ? session->stream->get_backlog_bytes() : 0;
+    if (window_bytes >= std::min(context_.config.max_window_bytes,
+                                 pacer.get_window_bytes(session->is_target_busy) +
+                                     kWindowBytesPerBacklogByte * backlog_bytes)) {
       continue;
     }
     if (sent_bytes >= max_sent_bytes) {
@@ -164,7 +172,8 @@ void MigrationSource::send_chunks() {
       break;
     }
     const size_t previous_bytes = session->window.get_unacknowledged_bytes();
-    if (send_next_chunk(*job, *session, max_sent_bytes - sent_bytes)) {
+    const size_t paced_bytes = pacer.get_iteration_bytes(session->is_target_busy) + backlog_bytes;
+    if (send_next_chunk(*job, *session, std::min(paced_bytes, max_sent_bytes - sent_bytes))) {
       sealed_jobs.push_back(job);
     }
     const size_t chunk_bytes = session->window.get_unacknowledged_bytes() - previous_bytes;
@@ -348,6 +357,7 @@ void MigrationSource::handle_acknowledgement(const OutgoingMigration& job,
   const MonotonicTime now = context_.environment.now;
   const bool has_advanced = progress.chunk_count > window.get_acknowledged_count();
   session.last_contact_time = now;
+  session.is_target_busy = progress.is_target_busy;
   session.is_accepted |= progress.state >= TargetState::kReceiving;
   window.acknowledge_chunks(progress.chunk_count);
   if (window.is_empty()) {

@@ -48,6 +48,7 @@ class MigrationSource {
     MonotonicTime last_contact_time;
     TransferRetryTimer retry_timer;
     bool is_accepted = false;  // The target has reserved its budget.
+    bool is_target_busy = false;
     std::unique_ptr<SlotStream> stream;
     ChunkWindow window;
     // Once this many chunks are acknowledged, the target is at most one round trip behind.

@@ -11,8 +11,15 @@ uint64_t add_growth_margin(uint64_t offered_bytes) {
   return offered_bytes + offered_bytes / 4 + 64 * kKiB;
 }
 
-MigrationProgress make_progress(const IncomingMigration& job, bool has_missing_chunks = false) {
-  return {job.id, job.attempt, job.state, job.requested_step, job.chunk_count, has_missing_chunks};
+MigrationProgress make_progress(const TransferContext& context, const IncomingMigration& job,
+                                bool has_missing_chunks = false) {
+  return {job.id,
+          job.attempt,
+          job.state,
+          job.requested_step,
+          job.chunk_count,
+          has_missing_chunks,
+          context.pacer.is_busy()};
 }
 
 bool is_import_request(const IncomingMigration& job) {
@@ -97,8 +104,8 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
     update_job(*job, [&](IncomingMigration& record) { record.offered_bytes = offer.memory_bytes; });
   }
   renew_lease(*job);
-  context_.messenger.send_to_primary(sender.shard_id,
-                                     make_progress(*job, offer.chunk_count > job->chunk_count));
+  context_.messenger.send_to_primary(
+      sender.shard_id, make_progress(context_, *job, offer.chunk_count > job->chunk_count));
 }
 
 const IncomingMigration* MigrationTarget::accept_offer(ShardId source,
@@ -174,7 +181,7 @@ void MigrationTarget::admit_queued_jobs() {
         record.reserved_bytes = std::min(preferred_bytes, available_bytes);
       });
       has_running_job = true;
-      context_.messenger.send_to_primary(job.peer_shard_id, make_progress(job));
+      context_.messenger.send_to_primary(job.peer_shard_id, make_progress(context_, job));
     }
   });
 }
@@ -213,7 +220,7 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
     }
   }
   renew_lease(*job);
-  context_.messenger.send_to_primary(sender.shard_id, make_progress(*job));
+  context_.messenger.send_to_primary(sender.shard_id, make_progress(context_, *job));
 }
 
 Result<StepProgress> MigrationTarget::stage_chunk(const IncomingMigration& job,
@@ -315,7 +322,7 @@ void MigrationTarget::run_job_timers(const IncomingMigration& job) {
     context_.messenger.send_to_members(job.peer_shard_id,
                                        PullRequest{job.id, job.slots, job.is_manual});
   } else {
-    context_.messenger.send_to_members(job.peer_shard_id, make_progress(job));
+    context_.messenger.send_to_members(job.peer_shard_id, make_progress(context_, job));
   }
 }
 

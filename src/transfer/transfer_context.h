@@ -5,7 +5,7 @@
 #include "transfer/job_table.h"
 #include "transfer/shard_messenger.h"
 #include "transfer/transfer_budget.h"
-#include "transfer/transfer_config.h"
+#include "transfer/transfer_pacer.h"
 #include "util/random.h"
 
 namespace slotkv {
@@ -44,6 +44,7 @@ struct TransferContext {
   JobTable jobs;
   TransferBudget budget;
   ShardMessenger messenger;
+  TransferPacer pacer{config};
   MonotonicTime next_wakeup = MonotonicTime::max();
   UnixTime required_shard_time;
 };

@@ -71,6 +71,7 @@ void TransferManager::begin_batch(const TransferEnvironment& environment) {
     context.request_wakeup(environment.now);
   }
   context.environment = environment;
+  context.pacer.measure_load(environment.now, environment.client_request_count);
   context.budget.recompute_reservations();
   // A replica can apply a rollback and the next job's data faster than it frees in the background.
   while (context.keyspace.get_memory_usage().dropped_staged_bytes > 0 &&
@@ -156,6 +157,10 @@ bool TransferManager::is_import_source(ClientId client_id) const {
 
 uint64_t TransferManager::get_max_source_buffer_bytes() const {
   return components_->context.budget.get_buffer_limit();
+}
+
+size_t TransferManager::get_iteration_bytes() const {
+  return components_->context.pacer.get_iteration_bytes();
 }
 
 UnixTime TransferManager::get_required_shard_time() const {

@@ -78,6 +78,8 @@ class TransferManager {
   bool is_import_source(ClientId client_id) const;
   // The share of the import budget for the buffered input of all sources.
   uint64_t get_max_source_buffer_bytes() const;
+  // The import input that one loop iteration may accept at the present load.
+  size_t get_iteration_bytes() const;
   // A handoff to this shard waits until the shard time has reached this, so a primary advances to
   // it.
   UnixTime get_required_shard_time() const;

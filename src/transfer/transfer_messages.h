@@ -63,6 +63,7 @@ struct MigrationProgress {
   RequestedStep requested_step = RequestedStep::kNone;
   uint64_t chunk_count = 0;
   bool has_missing_chunks = false;
+  bool is_target_busy = false;  // See TransferPacer.
 
   bool is_valid() const {
     return state <= TargetState::kPrepared && requested_step <= RequestedStep::kRollBack;
