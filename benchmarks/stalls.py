@@ -115,7 +115,7 @@ def measure_expiry(primary: Client, key_count: int) -> None:
     placeholder = b"#" * 13
     commands = generate_set_commands("hold", key_count, 24, "PXAT", placeholder)
     requests = b"".join(map(encode_command, commands))
-    deadline = time.time() + 1.5 + key_count / 500_000
+    deadline = time.time() + 4 + key_count / 500_000
     requests = requests.replace(placeholder, b"%d" % (deadline * 1e3))
     with measure_stalls("table growth", primary, key_count):
         run_pipeline(primary, requests, key_count)
@@ -133,7 +133,11 @@ def measure_transfers(first: Client, second: Client, key_count: int) -> None:
         with measure_stalls(f"commit, {job_id} slots", first):
             first.execute("IMPORT", "COMMIT", job_id, key_count)
     with measure_stalls("checkpoint", first):
-        first.execute("SAVE")
+        first.execute("BGSAVE")
+        wait_until(
+            lambda: "rdb_bgsave_in_progress:0" in first.execute("INFO", "persistence"),
+            "the checkpoint is written",
+        )
     for source, target in ((first, second), (second, first)):
         with measure_stalls("migration", first, 2 * key_count):
             migrate_slots(source, target)
