@@ -105,6 +105,15 @@ def migrate_slots(source: Client, target: Client) -> None:
         time.sleep(0.01)
 
 
+def write_checkpoint(client: Client) -> None:
+    def get_checkpoint_index() -> int:
+        return int(client.execute("INFO").split("checkpoint_index:")[1].split()[0])
+
+    old_index = get_checkpoint_index()
+    client.execute("BGSAVE")
+    wait_until(lambda: get_checkpoint_index() > old_index, "the checkpoint is written")
+
+
 def check_key_count(client: Client, expected_count: int) -> None:
     """`expected_count` excludes the counter of the probe."""
     if (key_count := client.execute("DBSIZE") - 1) != expected_count:
@@ -133,11 +142,7 @@ def measure_transfers(first: Client, second: Client, key_count: int) -> None:
         with measure_stalls(f"commit, {job_id} slots", first):
             first.execute("IMPORT", "COMMIT", job_id, key_count)
     with measure_stalls("checkpoint", first):
-        first.execute("BGSAVE")
-        wait_until(
-            lambda: "rdb_bgsave_in_progress:0" in first.execute("INFO", "persistence"),
-            "the checkpoint is written",
-        )
+        write_checkpoint(first)
     for source, target in ((first, second), (second, first)):
         with measure_stalls("migration", first, 2 * key_count):
             migrate_slots(source, target)
