@@ -10,6 +10,7 @@ the median of the members' wall clocks. The first version was wrong in four ways
 | A replica that has heard from a primary knows the time | In 1 of 6,000 seeds a primary's clock lagged by over a second. A report can be delayed by any amount | A replica counts only after the primary has confirmed its estimate to within 100 ms |
 | A sample is the member's clock at its receipt | At 400,000 operations/s with three correct clocks, a hold was read 26 ms after its deadline: both replies had queued, so both replicas looked slow | A sample is an interval as long as its round trip, and nothing is corrected within it |
 | A sample is fresh when it has just been read | In 2 of 51,000 seeds a new leader was paused, and then set its clock from two old replies that agreed | A sample expires 500 ms after its request |
+| A local clock outside a sample's interval is wrong | In 1 of about 10,000 whole-cluster seeds, a reply was delayed by 290 ms and a hold then outlived its deadline. A leader whose clock is a few milliseconds ahead of the interval took its other end | A local clock within 50 ms of the interval selects its nearest point |
 
 Waiting costs availability only if two nodes restart, the third is down, and a clock is wrong, or if all three
 wall clocks differ by more than 500 ms when the shard starts. A cold start also needs round trips below 500 ms.

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kWallClockResolution = UnixTime::duration(1);
 constexpr Duration kAgreementTolerance = 500ms;
+// Synchronized wall clocks differ by less than this.
+constexpr Duration kOrdinarySkew = 50ms;
 constexpr Duration kSampleLifetime = 500ms;
 constexpr Duration kStepThreshold = 500ms;
 // A gradual correction changes the clock's rate by one part in this many.
@@ -50,8 +52,9 @@ bool ShardClock::is_fresh(const Sample& sample) const {
 }
 
 // A sample was taken at an unknown instant of its round trip, so the samples only bound the median.
-// Within the bounds this takes the local wall clock, or else the value nearest to the shard time,
-// so that delayed messages cause no correction. Of two middle clocks the earlier one counts.
+// Within the bounds this takes the value nearest to a plausible local wall clock, or else to the
+// shard time, so that delayed messages cause no correction. Of two middle clocks the earlier one
+// counts.
 ShardClock::Median ShardClock::compute_median() const {
   const Duration local_time = reading_.wall.time_since_epoch();
   std::vector<Duration> lower_bounds{local_time};
@@ -69,11 +72,13 @@ ShardClock::Median ShardClock::compute_median() const {
   const size_t middle = (lower_bounds.size() - 1) / 2;
   const Duration lower = lower_bounds[middle];
   const Duration upper = std::max(lower, upper_bounds[middle]);
+  const Duration bounded_local_time = std::clamp(local_time, lower, upper);
   const bool is_local_plausible =
-      local_time >= lower && local_time <= std::min(upper, lower + kAgreementTolerance);
-  const Duration median = is_local_plausible
-                              ? std::clamp(time_, local_time, local_time + kWallClockResolution)
-                              : std::clamp(time_, lower, upper);
+      std::chrono::abs(local_time - bounded_local_time) <= kOrdinarySkew &&
+      local_time <= lower + kAgreementTolerance;
+  const Duration median = is_local_plausible ? std::clamp(time_, bounded_local_time,
+                                                          bounded_local_time + kWallClockResolution)
+                                             : std::clamp(time_, lower, upper);
   const auto agreeing_count = std::ranges::count_if(lower_bounds, [&](Duration time) {
     return std::chrono::abs(time - median) <= kAgreementTolerance;
   });

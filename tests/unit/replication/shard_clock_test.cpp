@@ -1,3 +1,5 @@
+#include "replication/shard_clock.h"
+
 #include "unit/replication/shard_fixture.h"
 
 namespace slotkv {
@@ -109,6 +111,17 @@ TEST_F(ShardClockTest, SlowsDownInsteadOfGoingBackward) {
   shard.run_for(20s);
   EXPECT_NEAR(measure_error_ms(primary), -800, 3);
   EXPECT_NEAR(measure_error_ms(replica), -800, 3);
+}
+
+TEST(ShardClockSampleTest, DelayedSampleOfASlightlySlowerClockCausesNoLag) {
+  const ClockReading now{MonotonicTime(10s), make_unix_time(1'800'000'000'000)};
+  ShardClock clock(now);
+  clock.record_sample({.member_id = NodeId{1},
+                       .wall_time = now.wall - 315ms,
+                       .request_time = now.monotonic - 300ms,
+                       .receive_time = now.monotonic});
+  ASSERT_TRUE(clock.try_synchronize(/*is_sole_voter=*/false));
+  EXPECT_EQ((now.wall - clock.get_time()).count(), 14);
 }
 
 TEST(ShardClockBootstrapTest, IgnoresTheFoundersWrongWallClock) {
