@@ -101,6 +101,9 @@ std::optional<Slot> find_migrating_slot(const Keyspace& keyspace) {
 }
 
 Admission admit_write(const AdmissionState& state, const RequestNeeds& needs) {
+  if (state.has_single_voter && !needs.changes_membership) [[unlikely]] {
+    return refuse_request("NOREPLICAS Not enough good replicas to write.");
+  }
   if (!state.has_proposal_capacity) {
     return {WaitReason::kLog};
   }

@@ -25,6 +25,7 @@ struct RequestNeeds {
   bool is_keyspace_wide = false;
   bool writes_all_slots = false;
   bool grows_memory = false;
+  bool changes_membership = false;
   bool is_transaction = false;  // Or a script.
   bool has_watches = false;
   bool allows_replica_reads = false;
@@ -35,6 +36,7 @@ struct RequestNeeds {
     is_keyspace_wide |= command.flags.is_keyspace_wide;
     writes_all_slots |= command.is_write() && command.flags.is_keyspace_wide;
     grows_memory |= command.flags.grows_memory;
+    changes_membership |= command.flags.changes_membership;
   }
   bool uses_replicated_state() const {
     return !keys.empty() || is_write || is_keyspace_wide || has_watches;
@@ -63,6 +65,7 @@ struct AdmissionState {
   bool is_shard_removed = false;
   const NodeAddress* remote_primary = nullptr;  // Null if it is unknown or is this node.
   bool has_proposal_capacity = false;
+  bool has_single_voter = false;
   uint64_t max_served_bytes = 0;
 
   bool is_out_of_memory(uint64_t tolerance_bytes = 0) const {

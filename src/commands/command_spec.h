@@ -41,6 +41,7 @@ struct CommandFlags {
   // A ServerHandler that changes replicated state. It is admitted as a keyless write, and its reply
   // is held until the batch commits.
   bool requires_primary : 1 = false;
+  bool changes_membership : 1 = false;  // The only write that a shard with one voter admits.
   // A ServerHandler that reports replicated state. On a primary its reply is held as a read's is.
   bool reads_replicated_state : 1 = false;
   bool forbids_script : 1 = false;  // Other flags can imply it: see is_allowed_in_script.

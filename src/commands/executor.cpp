@@ -55,6 +55,7 @@ void Executor::begin_batch() {
     writer_.emplace(keyspace_, shard_time_);
     const uint64_t serving_bytes = log.get_shard_memory_limits().get_serving_bytes();
     admission_state_.has_proposal_capacity = log.has_proposal_capacity();
+    admission_state_.has_single_voter = log.has_single_voter();
     admission_state_.max_served_bytes =
         serving_bytes - std::min(serving_bytes, node_.transfers.get_reserved_serving_bytes());
   }

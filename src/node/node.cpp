@@ -245,12 +245,14 @@ void Node::begin_batch() {
     parts.log.advance_shard_time(parts.transfers.get_required_shard_time());
   }
   parts.clients.release_former_sources(parts.transfers);
+  const bool can_run_transfers =
+      is_primary && log.has_proposal_capacity() && !log.has_single_voter();
   parts.transfers.begin_batch({.now = parts.services.now.monotonic,
                                .shard_time = log.get_shard_time(),
                                .shard_id = log.get_shard_id(),
                                .node_id = log.get_node_id(),
                                .primary_term = is_primary ? log.get_term().value : 0,
-                               .has_proposal_capacity = is_primary && log.has_proposal_capacity(),
+                               .has_proposal_capacity = can_run_transfers,
                                .memory_limits = log.get_shard_memory_limits(),
                                .source_buffer_bytes = parts.clients.get_source_buffer_bytes(),
                                .client_request_count = parts.scheduler.count_client_requests()});

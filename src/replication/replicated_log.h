@@ -63,6 +63,8 @@ class ReplicatedLog : public StoredStateLoader {
 
   // False at max_uncommitted_bytes. The caller then stops executing writes.
   bool has_proposal_capacity() const;
+  // Whether a forced recovery has left one voter, so that an entry commits with only one copy.
+  bool has_single_voter() const { return get_committed_membership().count_voters() == 1; }
   // Appends effects that the state already includes, with the time get_shard_time.
   LogPosition propose_effects(std::string_view effects);
   // Returns a round that begins after this call. Rounds increase across terms.

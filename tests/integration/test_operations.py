@@ -9,6 +9,7 @@ import pytest
 from harness import (
     Shard,
     assert_shard_contents,
+    get_error_code,
     make_key,
     make_redirect,
     make_strings,
@@ -23,6 +24,7 @@ from harness.operations import (
     interrupt_operation,
     run_operation,
 )
+from harness.transfers import set_slot_migrating, wait_until_transfers_released
 
 ONSALE_FLAGS = ["--rate", 3000, "--keys", 20000, "--threads", 1, "--warmup", 0, "--duration", 240]
 
@@ -133,6 +135,7 @@ def test_drain_continues_after_a_primary_is_killed(cluster, run_onsale, killed_s
         )
         killed_node.start()
         wait_for_redirects(cluster.shards[0].nodes, make_key(0), cluster.shards[1])
+        cluster.shards[1].wait_until_replicated()
         assert get_shard_values(cluster, "slots") == ["0-16383"]
 
 
@@ -240,13 +243,45 @@ def test_recover_and_replace_restore_a_shard_that_lost_two_machines(start_cluste
     wait_until(lambda: not get_node_state(survivor)["has_primary"], "the quorum is lost")
 
     run_program("slotkv", "shard", "recover", "--node", survivor.address)
+    client = survivor.connect()
+    assert client.execute("GET", "seat") == "sold"
+    for command in ("DEL seat", "FLUSHALL", "IMPORT BEGIN job SLOTSRANGE 0 0"):
+        assert get_error_code(client.try_execute(*command.split())) == "NOREPLICAS"
+
     for old_node, new_node in zip(lost_nodes, cluster.start_spare_nodes(2), strict=True):
         run_operation(
             cluster, "replace-node", "--shard", survivor.address, "--new", new_node.address
         )
         assert old_node.address not in survivor.execute("CLUSTER", "NODES")
+        assert client.execute("SET", "seat", "sold", "GET") == "sold"
     assert_healthy(cluster)
     assert_shard_contents(Shard(cluster.nodes), {"seat": "sold"})
+
+
+def test_repairs_do_not_discard_a_running_member_that_does_not_answer(cluster):
+    key = make_key(16383)
+    cluster.execute("SET", key, "sold")
+    shard = cluster.shards[1]
+    survivor, replicas = shard.wait_for_primary(), shard.get_replicas()
+    spare_addresses = [node.address for node in cluster.start_spare_nodes(3)]
+    for node in replicas:
+        node.pause()
+    wait_until(lambda: not get_node_state(survivor)["has_primary"], "the quorum is lost")
+
+    recover = run_program("slotkv", "shard", "recover", "--node", survivor.address, check=False)
+    survivor.pause()
+    recreate = run_program(
+        *("slotkv", "shard", "recreate", "--seed", cluster.nodes[0].address, "--accept-data-loss"),
+        *("--shard", survivor.address, *spare_addresses),
+        check=False,
+    )
+
+    assert "may hold acknowledged writes" in recover.stderr
+    assert "may hold acknowledged writes" in recreate.stderr
+    for node in shard.nodes:
+        node.resume()
+    assert_healthy(cluster)
+    assert_shard_contents(shard, {key: "sold"})
 
 
 def test_recover_is_refused_while_the_shard_has_a_primary(shard):
@@ -280,6 +315,26 @@ def test_recreate_gives_the_slots_of_a_lost_shard_to_an_empty_one(cluster):
         "value",
         None,
     ]
+
+
+@pytest.mark.parametrize("lost_shard_index", [0, 1], ids=["source", "target"])
+def test_recreate_ends_an_undecided_migration(cluster, lost_shard_index):
+    key = make_key(0)
+    cluster.execute("SET", key, "sold")
+    set_slot_migrating(*cluster.shards, 0)
+    lost_nodes = cluster.shards[lost_shard_index].nodes
+    spare_addresses = [node.address for node in cluster.start_spare_nodes(3)]
+    for node in lost_nodes:
+        node.kill()
+
+    run_program(
+        *("slotkv", "shard", "recreate", "--seed", cluster.get_seed().address),
+        *("--accept-data-loss", "--shard", lost_nodes[0].address, *spare_addresses),
+    )
+
+    wait_until_transfers_released(cluster)
+    assert_healthy(cluster)
+    assert cluster.execute("SET", key, "new", "GET") == [None, "sold"][lost_shard_index]
 
 
 def test_recreated_shard_that_returns_redirects_to_its_substitute(cluster):

@@ -106,20 +106,24 @@ void execute_operation(ServerContext& context, ReplyWriter& reply) {
 constexpr CommandFlags kOnAnyNode{.is_admin = true, .forbids_transaction = true};
 constexpr CommandFlags kOnPrimary{
     .is_admin = true, .forbids_transaction = true, .requires_primary = true};
+constexpr CommandFlags kChangesMembership{.is_admin = true,
+                                          .forbids_transaction = true,
+                                          .requires_primary = true,
+                                          .changes_membership = true};
 
 // clang-format off
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"cluster|addlearner", 5, execute_operation<add_learner>, {}, kOnPrimary,
+    {"cluster|addlearner", 5, execute_operation<add_learner>, {}, kChangesMembership,
      "Adds a non-voting member to this shard. Arguments: node-id host:port peer-port."},
     {"cluster|bootstrap", -3, execute_operation<bootstrap_shard>, {}, kOnAnyNode,
      "Creates a shard with this node as its primary. Arguments: encoded-map [RESERVE slots]."},
     {"cluster|failover", -2, execute_operation<start_failover>, {}, kOnAnyNode,
      "Asks the primary to transfer leadership to this replica."},
-    {"cluster|promotelearner", 3, execute_operation<promote_learner>, {}, kOnPrimary,
+    {"cluster|promotelearner", 3, execute_operation<promote_learner>, {}, kChangesMembership,
      "Makes a learner of this shard a voter. Arguments: node-id."},
     {"cluster|recover", 2, execute_operation<force_recovery>, {}, kOnAnyNode,
      "Declares this node's log authoritative in a shard that cannot recover by itself."},
-    {"cluster|removemember", 3, execute_operation<remove_member>, {}, kOnPrimary,
+    {"cluster|removemember", 3, execute_operation<remove_member>, {}, kChangesMembership,
      "Removes a member from this shard. Arguments: node-id."},
     {"cluster|retireshard", 2, execute_operation<retire_shard>, {}, kOnPrimary,
      "Permanently removes this shard, which must own no slot, from the cluster."},

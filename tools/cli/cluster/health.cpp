@@ -120,6 +120,18 @@ std::vector<std::string> find_problems(const ClusterSnapshot& snapshot) {
   return problems;
 }
 
+Status check_silent_members_stopped(const ClusterSnapshot& snapshot, const ShardRecord& shard) {
+  for (const NodeRecord& node : shard.nodes) {
+    const Result<NodeState>& state = snapshot.states.at(node.id);
+    if (!state && client::Connection::open(node.address.get_client_endpoint())) {
+      return make_error(
+          "{} is running and may hold acknowledged writes; wait until it answers, or stop it ({})",
+          format_address(node.address), state.get_error().message);
+    }
+  }
+  return {};
+}
+
 size_t count_colocated_shards(const ClusterMap& map) {
   return std::ranges::count_if(map.get_shards(), [](const auto& entry) {
     std::set<std::string_view> hosts;

@@ -1,8 +1,19 @@
+#include "cli/cluster/health.h"
 #include "cli/console.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
 
 namespace slotkv::cli {
+namespace {
+
+Status check_other_members(ClusterClient& cluster, const Endpoint& endpoint, ShardId shard_id) {
+  SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(endpoint));
+  const ShardRecord* shard = cluster.get_map().find_shard(shard_id);
+  return shard != nullptr ? check_silent_members_stopped(fetch_snapshot(cluster), *shard)
+                          : Status{};
+}
+
+}  // namespace
 
 Status run_recover(ClusterClient& cluster, const Endpoint& endpoint) {
   SLOTKV_ASSIGN_OR_RETURN(const NodeState initial_state, cluster.fetch_node_state(endpoint));
@@ -11,6 +22,7 @@ Status run_recover(ClusterClient& cluster, const Endpoint& endpoint) {
                abbreviate_id(initial_state.shard_id));
     return {};
   }
+  SLOTKV_RETURN_IF_ERROR(check_other_members(cluster, endpoint, initial_state.shard_id));
   SLOTKV_RETURN_IF_ERROR(cluster.get_connections().run_command(endpoint, {"CLUSTER", "RECOVER"}));
   SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
     SLOTKV_ASSIGN_OR_RETURN(const NodeState state, cluster.fetch_node_state(endpoint));
@@ -23,6 +35,7 @@ Status run_recover(ClusterClient& cluster, const Endpoint& endpoint) {
              abbreviate_id(initial_state.shard_id));
   print_line("If it now has fewer than {} nodes, run 'slotkv cluster replace-node --shard'.",
              kNodesPerShard);
+  print_line("With only one node it refuses writes, because a write needs two copies.");
   return {};
 }
 

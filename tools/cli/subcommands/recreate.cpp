@@ -21,7 +21,7 @@ Status check_no_surviving_member(const ClusterSnapshot& snapshot, const ShardRec
                         format_address(node.address), abbreviate_id(lost_shard.id));
     }
   }
-  return {};
+  return check_silent_members_stopped(snapshot, lost_shard);
 }
 
 // A handoff from the lost shard is known at least to its target, so every primary must answer.
