@@ -10,3 +10,7 @@ foreach(directory ${unit_directories})
   slotkv_add_test(${name} ${directory} slotkv_${name} slotkv_support)
 endforeach()
 target_link_libraries(node_test PRIVATE slotkv_simulation)
+
+file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/data/format_v1.tar.xz
+     DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/data)
+target_compile_definitions(node_test PRIVATE SLOTKV_TEST_DATA="${CMAKE_CURRENT_BINARY_DIR}/data")
