@@ -73,6 +73,13 @@ struct AdmissionState {
                subtract_saturating(keyspace.get_unmovable_bytes(), kMaxUncountedUnmovableBytes) >=
            max_served_bytes + tolerance_bytes;
   }
+  // A unit keeps the values that it replaces or deletes until it commits, so it cannot wait for
+  // their memory. The tolerance lets a unit at the memory limit rewrite its keys.
+  bool is_out_of_undo_memory() const {
+    const MemoryUsage usage = keyspace.get_memory_usage();
+    return usage.served_bytes + usage.dropped_served_bytes >=
+           max_served_bytes + std::min<uint64_t>(max_served_bytes, kMaxUnitEffectBytes);
+  }
 };
 
 enum class WaitReason : uint8_t {

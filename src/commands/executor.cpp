@@ -8,9 +8,6 @@ namespace {
 // A transaction of up to this size is queued even when others have exhausted the node-wide limit.
 constexpr size_t kGuaranteedQueueBytes = 16 * kKiB;
 
-// Bounds what one command or transaction adds to a log entry, which must fit in one peer message.
-constexpr size_t kMaxUnitEffectBytes = 256 * kMiB;
-
 // A write that starts below the memory limit is rolled back if it ends this far above it.
 constexpr size_t kMaxMemoryOvershootBytes = 2 * kMiB;
 
@@ -237,9 +234,8 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
                   ? Admission{WaitReason::kOutput}
                   : Admission{.refusal = make_error("ERR the reply exceeds the limit of {} bytes",
                                                     attempt.max_reply_bytes)};
-  } else if (exceeds_effect_limit(unit)) {
-    outcome.refusal =
-        make_error("ERR the changes exceed the limit of {} bytes", kMaxUnitEffectBytes);
+  } else if (keyspace_.exceeds_effect_limit(unit.savepoint)) {
+    outcome.refusal = make_effect_limit_error();
   } else if (unit.needs.grows_memory &&
              admission_state_.is_out_of_memory(kMaxMemoryOvershootBytes)) {
     outcome.refusal = Error{std::string(kOutOfMemoryError)};
@@ -296,13 +292,14 @@ void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply)
   reply.write_array_header(transaction_requests_.size());
   for (size_t index = 0; index < transaction_requests_.size() && !reply.has_overflowed(); ++index) {
     const Request request = transaction_requests_.get_request(index);
-    if (request.command->flags.grows_memory && admission_state_.is_out_of_memory()) {
+    if (request.command->flags.grows_memory &&
+        (admission_state_.is_out_of_memory() || admission_state_.is_out_of_undo_memory())) {
       unit.outcome.refusal = Error{std::string(kOutOfMemoryError)};
       return;
     }
     const size_t reply_offset = attempt.output.size();
     run_handler(request, unit, attempt, reply);
-    if (!unit.outcome.is_granted() || exceeds_effect_limit(unit)) {
+    if (!unit.outcome.is_granted() || keyspace_.exceeds_effect_limit(unit.savepoint)) {
       return;
     }
     if (reply.has_error()) {
@@ -314,10 +311,6 @@ void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply)
       return;
     }
   }
-}
-
-bool Executor::exceeds_effect_limit(const Unit& unit) const {
-  return keyspace_.get_savepoint().effect_bytes > unit.savepoint.effect_bytes + kMaxUnitEffectBytes;
 }
 
 bool Executor::run_handler(const Request& request, Unit& unit, Attempt& attempt,

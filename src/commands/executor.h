@@ -86,7 +86,6 @@ class Executor {
   // Returns whether the handler has asked for a retry.
   bool run_handler(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
   void run_script(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
-  bool exceeds_effect_limit(const Unit& unit) const;
 
   KeyReader& get_reader() { return writer_ ? *writer_ : *reader_; }
   CommandStatistics& get_statistics(const CommandSpec& command);

@@ -325,6 +325,7 @@ std::vector<ClientConnection*> ClientTable::list_largest_first(
 
 void ClientTable::relieve_input_pressure() {
   preferred_reader_id_ = {};
+  bool is_large_request_waiting = false;
   for (ClientConnection* connection : list_largest_first(&ClientConnection::input_charge)) {
     const bool is_sender_stalled =
         connection->is_reading && now_ - connection->last_input_time >= kStallTimeout;
@@ -335,7 +336,13 @@ void ClientTable::relieve_input_pressure() {
     } else if (!preferred_reader_id_ && !connection->schedule_hook.is_linked()) {
       preferred_reader_id_ = connection->session.id;
     }
+    is_large_request_waiting |= connection->wait.reason == WaitReason::kLog &&
+                                connection->input.size() >= kSmallBufferBytes;
     schedule_update(*connection);
+  }
+  // Further requests would queue behind it until they reach the limit and are evicted.
+  if (is_large_request_waiting) {
+    preferred_reader_id_ = {};
   }
 }
 

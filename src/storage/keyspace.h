@@ -10,6 +10,7 @@
 #include "storage/keyspace_state.h"
 #include "storage/slot_key.h"
 #include "storage/slot_status.h"
+#include "util/byte_size.h"
 #include "util/clock.h"
 #include "util/result.h"
 #include "util/slot_set.h"
@@ -33,6 +34,13 @@ struct Savepoint {
   size_t effect_bytes = 0;
   size_t undo_count = 0;
 };
+
+// Bounds what one command or transaction adds to a log entry, which must fit in one peer message.
+inline constexpr size_t kMaxUnitEffectBytes = 256 * kMiB;
+
+inline Error make_effect_limit_error() {
+  return make_error("ERR the changes exceed the limit of {} bytes", kMaxUnitEffectBytes);
+}
 
 class SlotStream;
 
@@ -100,6 +108,9 @@ class Keyspace {
 
   Savepoint get_savepoint() const {
     return {open_effects_.size(), state_.undo_log.count_open_records()};
+  }
+  bool exceeds_effect_limit(const Savepoint& start) const {
+    return open_effects_.size() > start.effect_bytes + kMaxUnitEffectBytes;
   }
   void roll_back_to(const Savepoint& savepoint);
   std::string_view get_open_effects() const { return open_effects_.get_view(); }

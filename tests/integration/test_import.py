@@ -241,3 +241,18 @@ def test_silent_source_with_a_partial_request_holds_no_import_memory_after_the_j
 
     wait_for_import_state(cluster.shards[0], "aborted")
     wait_until_transfers_released(cluster, timeout=20)
+
+
+def test_command_above_the_effect_limit_does_not_advance_the_sequence(start_cluster):
+    [shard] = start_cluster(1, {"durability": "replicated"}).shards
+    client = shard.wait_for_primary().connect()
+    source = ImportSource(client, range(16384))
+    assert source.try_apply("SADD", "seats", *range(5000)) == "OK"
+
+    # The effect for each member repeats the key, so the copy needs 300 MB of effects.
+    reply = source.try_apply("COPY", "seats", "k" * 60000)
+
+    assert str(reply) == "ERR the changes exceed the limit of 268435456 bytes"
+    assert source.try_apply("SET", "order", "paid") == "OK"
+    assert source.try_commit() == "OK"
+    assert sorted(client.execute("KEYS", "*")) == ["order", "seats"]

@@ -12,6 +12,7 @@ NodeSettings make_small_limits() {
                       .max_queued_transaction_bytes = kLimitBytes,
                       .max_output_bytes = kLimitBytes};
   settings.memory = {.max_memory_bytes = 8 * kMiB, .import_budget_bytes = 4 * kMiB};
+  settings.replication.max_uncommitted_bytes = kLimitBytes / 4;
   return settings;
 }
 
@@ -87,6 +88,18 @@ TEST_F(ClientLimitsTest, ConcurrentLargeRequestsTakeTurns) {
   EXPECT_EQ(get_buffer_bytes(), 0);
 }
 
+TEST_F(ClientLimitsTest, LargeRequestsThatWaitForTheLogAreNotEvicted) {
+  primary.stall_disk(800ms);
+  std::vector<BlockingClient> writers;
+  for (int count = 0; count < 6; ++count) {
+    writers.push_back(cluster.connect_to(primary));
+    writers.back().send_command({"SET", key, large_value});
+  }
+  for (BlockingClient& writer : writers) {
+    EXPECT_EQ(writer.receive_text(), "OK");
+  }
+}
+
 TEST_F(ClientLimitsTest, OversizedReplyRollsItsTransactionBack) {
   ASSERT_EQ(client.run_command({"SET", key, large_value}), "OK");
   EXPECT_EQ(client.run_transaction({{"INCR", other_key}, {"MGET", key, key}}),
@@ -111,6 +124,23 @@ TEST_F(ClientLimitsTest, MaxMemoryRefusesOnlyGrowth) {
   EXPECT_EQ(client.run_command({"DBSIZE"}), std::to_string(key_count));
   EXPECT_EQ(client.run_command({"DEL", key, other_key}), "2");
   EXPECT_EQ(client.run_command({"SET", key, "a"}), "OK");
+}
+
+TEST_F(ClientLimitsTest, ValuesKeptForRollbackCountTowardMaxMemory) {
+  const auto create_and_delete = [&](size_t repeat_count) {
+    std::vector<Command> commands = {{"INCR", other_key}};
+    for (size_t index = 0; index < repeat_count; ++index) {
+      commands.push_back({"SETRANGE", key, "999999", "v"});
+      commands.push_back({"DEL", key});
+    }
+    return client.run_transaction(commands);
+  };
+  const std::string script =
+      "for i = 1, 20 do redis.call('SETRANGE', KEYS[1], 999999, 'v') redis.call('DEL', KEYS[1]) "
+      "end";
+  EXPECT_THAT(create_and_delete(20), StartsWith("-OOM "));
+  EXPECT_THAT(client.run_command({"EVAL", script, "1", key}), StartsWith("-OOM "));
+  EXPECT_EQ(create_and_delete(2), "[1, 1000000, 1, 1000000, 1]");
 }
 
 TEST_F(ClientLimitsTest, ConnectionBeyondTheLimitIsToldWhy) {
