@@ -1,0 +1,56 @@
+"""Measures the RSS of a full node whose value size changes, with tools/ in PYTHONPATH.
+
+Each phase writes values of one size until the node is full, and then deletes 90% of them.
+"""
+
+import argparse
+import tempfile
+from pathlib import Path
+
+from benchmarks.clusters import (
+    SLOTKV_PROGRAM_DIRECTORY,
+    find_free_ports,
+    run_script,
+    run_slotkv_cluster,
+)
+from checker.resp import Client, get_error_code
+
+
+def fill_memory(primary: Client, prefix: str, value_bytes: int) -> list[str]:
+    """Returns the written keys."""
+    keys: list[str] = []
+    value = "v" * value_bytes
+    while True:
+        batch = [f"{prefix}{len(keys) + index}" for index in range(1_000_000 // value_bytes)]
+        arguments = [argument for key in batch for argument in (key, value)]
+        if get_error_code(primary.try_execute("MSET", *arguments)):
+            return keys
+        keys += batch
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--base-port", type=int, default=7000, help="lowest client port")
+    ports = find_free_ports(parser.parse_args().base_port, shard_count=1)
+    flags = ["--maxmemory", "256mb", "--import-budget", "16mb", "--durability", "replicated"]
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        run_slotkv_cluster(SLOTKV_PROGRAM_DIRECTORY, Path(directory), ports, flags) as cluster,
+        Client(cluster.seed) as seed,
+        Client("{}:{}".format(*seed.execute("CLUSTER", "SLOTS")[0][2])) as primary,
+    ):
+        for value_bytes in (500, 1500, 20_000, 3000):
+            keys = fill_memory(primary, f"{{{value_bytes}}}", value_bytes)
+            info = primary.execute("INFO", "memory")
+            used_mib, resident_mib = (
+                int(info.split(f"{name}:")[1].split()[0]) >> 20
+                for name in ("used_memory", "used_memory_rss")
+            )
+            print(f"{value_bytes} B: used {used_mib} MiB, RSS {resident_mib} MiB")
+            del keys[::10]
+            for index in range(0, len(keys), 5000):
+                primary.execute("DEL", *keys[index : index + 5000])
+
+
+if __name__ == "__main__":
+    run_script(main)
