@@ -18,7 +18,7 @@ from benchmarks.clusters import (
     run_script,
     run_slotkv_cluster,
 )
-from benchmarks.compare import parse_cores
+from benchmarks.options import parse_cores
 
 DURATION_SECONDS = 5
 CONCURRENCY = 16384  # Enough to saturate the shards despite the sync latency.
