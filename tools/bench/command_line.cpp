@@ -190,6 +190,8 @@ void add_process_options(CLI::App& command, OnsaleConfig& config) {
                    "Processes in the run, all with the same options");
   group.add_number("--process-index", config.workload.process_index, 0, KeyScope::kShared,
                    "This process; process 0 measures server CPU time");
+  group.add_flag("--skip-server-cpu", config.skips_server_cpu,
+                 "Do not poll every node for its CPU time");
   group.add_parsed("--start-at", "UNIX_SECONDS", config.start_time, parse_start_time,
                    "Common start of the warm-up, after every preload");
 }

@@ -95,6 +95,7 @@ struct OnsaleConfig {
   ClientProfile profile = ClientProfile::kMultiplexed;
   std::optional<UnixTime> start_time;
   bool skips_preload = false;
+  bool skips_server_cpu = false;
   bool is_quiet = false;
   WorkloadConfig workload;
   ClientConfig client;

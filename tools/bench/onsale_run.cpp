@@ -169,7 +169,7 @@ class OnsaleRun {
     client::install_stop_signal_handler();
     print_progress("Starting the on-sale");
     std::future<Statistics> server_cpu = std::async(std::launch::async, [this] {
-      return config_.workload.process_index == 0
+      return config_.workload.process_index == 0 && !config_.skips_server_cpu
                  ? ServerCpuMonitor(topology_, monitor_options_).measure_run(schedule_)
                  : Statistics();
     });
