@@ -29,6 +29,8 @@ std::vector<CommandSpec> collect_family_commands() {
       // server/
       {"connection", get_connection_commands()},
       {"connection", get_client_commands()},
+      {"server", get_acl_commands()},
+      {"server", get_latency_commands()},
       {"server", get_introspection_commands()},
       {"server", get_config_commands()},
       {"server", get_info_commands()},

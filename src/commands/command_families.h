@@ -34,6 +34,8 @@ std::span<const CommandSpec> get_assertion_commands();
 // server/
 std::span<const CommandSpec> get_connection_commands();
 std::span<const CommandSpec> get_client_commands();
+std::span<const CommandSpec> get_acl_commands();
+std::span<const CommandSpec> get_latency_commands();
 std::span<const CommandSpec> get_introspection_commands();
 std::span<const CommandSpec> get_config_commands();
 std::span<const CommandSpec> get_info_commands();

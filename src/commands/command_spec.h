@@ -5,6 +5,7 @@
 #include <string_view>
 #include <variant>
 
+#include "commands/users.h"
 #include "util/result.h"
 
 namespace slotkv {
@@ -46,6 +47,7 @@ struct CommandFlags {
   bool reads_replicated_state : 1 = false;
   bool forbids_script : 1 = false;  // Other flags can imply it: see is_allowed_in_script.
   bool is_read_only_script : 1 = false;
+  bool has_secret_arguments : 1 = false;  // The slow log redacts them.
 };
 
 // Which arguments are keys. The command name has index 0.
@@ -69,6 +71,7 @@ struct CommandSpec {
   CommandFlags flags;
   std::string_view summary;
   std::string_view group;  // For COMMAND DOCS. Set by the list of families, not by the row.
+  Permission permission = Permission::kAdminister;  // Set by the table, not by the row.
 
   // "cluster" for "cluster|slots", and the whole name for a top-level command.
   std::string_view get_top_level_name() const { return name.substr(0, name.find('|')); }

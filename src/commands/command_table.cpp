@@ -25,13 +25,33 @@ void execute_help(ServerContext& context, ReplyWriter& reply) {
   }
 }
 
+Permission derive_permission(const CommandSpec& command) {
+  const CommandFlags flags = command.flags;
+  if (flags.is_admin) {
+    // A server command that changes anything is forbidden in transactions.
+    return flags.forbids_transaction || command.is_write() ? Permission::kAdminister
+                                                           : Permission::kInspect;
+  }
+  if (command.is_write()) {
+    return flags.is_keyspace_wide || flags.requires_primary ? Permission::kAdminister
+                                                            : Permission::kWrite;
+  }
+  // Each command that a script calls is checked as well.
+  if (std::holds_alternative<ReadHandler>(command.handler) || command.keys.first != 0 ||
+      command.group == "scripting") {
+    return Permission::kRead;
+  }
+  return flags.allows_unauthenticated ? Permission::kAuthenticate : Permission::kConnect;
+}
+
 class CommandTable {
  public:
   CommandTable() : rows_(collect_family_commands()) {
     add_help_rows();
     std::ranges::sort(rows_, {}, &CommandSpec::name);
     SLOTKV_CHECK(std::ranges::adjacent_find(rows_, {}, &CommandSpec::name) == rows_.end());
-    for (const CommandSpec& row : rows_) {
+    for (CommandSpec& row : rows_) {
+      row.permission = derive_permission(row);
       CommandNameIndex::Bucket& bucket = index_.find_or_insert(row.get_top_level_name());
       if (row.is_subcommand()) {
         // Sorting has made the rows of one container adjacent.

@@ -21,6 +21,16 @@ std::string_view get_error_message(std::string_view encoded_reply) {
   return encoded_reply.substr(1, encoded_reply.size() - 3);
 }
 
+Error make_denial_error(const Session& session, const CommandSpec& command) {
+  return session.is_authenticated() ? make_error("NOPERM {}", session.describe_denial(command))
+                                    : Error{"NOAUTH Authentication required."};
+}
+
+bool can_log_fast_units(const NodeSettings& settings) {
+  return settings.slow_log_threshold_us >= 0 &&
+         Duration(settings.slow_log_threshold_us) < kMaxFastUnitDuration;
+}
+
 }  // namespace
 
 Executor::Executor(NodeServices& node, Keyspace& keyspace, size_t& queued_bytes,
@@ -69,8 +79,9 @@ ExecutionResult Executor::execute_request(const Request& request, Attempt& attem
   }
   const CommandSpec& command = *request.command;
   session.last_command = &command;
-  if (!session.is_authenticated && !command.flags.allows_unauthenticated) [[unlikely]] {
-    return refuse_before_admission(request, attempt, Error{"NOAUTH Authentication required."});
+  // The user cannot change while a transaction is open, so EXEC need not repeat this check.
+  if (!session.is_permitted(command)) [[unlikely]] {
+    return refuse_before_admission(request, attempt, make_denial_error(session, command));
   }
   if (session.transaction.is_open() && !command.flags.bypasses_transaction) {
     return queue_request(request, attempt);
@@ -224,9 +235,17 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   ReplyWriter reply = make_reply_writer(attempt);
   Admission& outcome = unit.outcome;
   if (unit.is_exec) {
+    CommandStatistics& statistics = get_statistics(*unit.request.command);
+    const std::optional<Duration> start_time = begin_call(statistics);
     run_transaction(unit, attempt, reply);
+    end_call(statistics, start_time);
   } else if (run_handler(unit.request, unit, attempt, reply)) {
     return {WaitReason::kHandler};
+  }
+  if (!unit.request.command->flags.is_fast || can_log_fast_units(node_.settings) ||
+      attempt.request_bytes + attempt.output.size() + keyspace_.get_savepoint().effect_bytes >
+          reply_offset + unit.savepoint.effect_bytes + kMaxFastUnitBytes) {
+    log_unit_if_slow(unit, attempt.session);
   }
 
   if (reply.has_overflowed()) [[unlikely]] {
@@ -248,6 +267,7 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   }
   if (writer_ && (reply.has_error() || !outcome.is_granted())) [[unlikely]] {
     keyspace_.roll_back_to(unit.savepoint);
+    start_timing();  // The next request must not be charged with a long rollback.
   }
   if (!outcome.is_granted()) [[unlikely]] {
     attempt.output.truncate_to(reply_offset);
@@ -285,7 +305,6 @@ ExecutionResult Executor::defer_or_refuse(const Admission& admission, const Unit
 }
 
 void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
-  ++get_statistics(*attempt.session.last_command).call_count;
   if (attempt.session.transaction.has_changed_watch(get_reader())) {
     return reply.write_null_array();
   }
@@ -315,11 +334,27 @@ void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply)
 
 bool Executor::run_handler(const Request& request, Unit& unit, Attempt& attempt,
                            ReplyWriter& reply) {
+  CommandStatistics& statistics = get_statistics(*request.command);
+  const std::optional<Duration> start_time = begin_call(statistics);
+  if (dispatch_handler(request, unit, attempt, reply)) {
+    return true;
+  }
+  end_call(statistics, start_time);
+  statistics.failed_count += reply.has_error() ? 1 : 0;
+  return false;
+}
+
+[[gnu::always_inline]] inline bool Executor::dispatch_handler(const Request& request, Unit& unit,
+                                                              Attempt& attempt,
+                                                              ReplyWriter& reply) {
   const CommandHandler& handler = request.command->handler;
   const CommandContext common{request.arguments, request.keys, shard_time_, random_};
   if (const auto* read_handler = std::get_if<ReadHandler>(&handler)) {
     ReadContext context{common, get_reader()};
+    context.reader.reset_lookup_counts();
     (*read_handler)(context, reply);
+    node_.statistics.keyspace_hit_count += context.reader.get_lookup_counts().hit_count;
+    node_.statistics.keyspace_miss_count += context.reader.get_lookup_counts().miss_count;
     for (const SlotKey& key : request.keys) {
       ++node_.statistics.slots[key.get_slot().value].read_count;
     }
@@ -352,10 +387,42 @@ bool Executor::run_handler(const Request& request, Unit& unit, Attempt& attempt,
     }
     reply.write_ok();
   }
-  CommandStatistics& statistics = get_statistics(*request.command);
-  ++statistics.call_count;
-  statistics.failed_count += reply.has_error() ? 1 : 0;
   return false;
+}
+
+inline std::optional<Duration> Executor::begin_call(CommandStatistics& statistics) {
+  if (statistics.skip_count > 0) [[likely]] {
+    return std::nullopt;
+  }
+  return node_.control.read_batch_duration();
+}
+
+inline void Executor::end_call(CommandStatistics& statistics, std::optional<Duration> start_time) {
+  ++statistics.call_count;
+  if (start_time) [[unlikely]] {
+    const Duration duration = node_.control.read_batch_duration() - *start_time;
+    statistics.record_timed_call(std::max(duration, Duration{}), node_.now.monotonic, random_);
+  } else if (statistics.skip_count > 0) {  // CONFIG RESETSTAT clears it during its own call.
+    --statistics.skip_count;
+  }
+}
+
+void Executor::log_unit_if_slow(const Unit& unit, const Session& session) {
+  const Duration start_time = last_batch_duration_;
+  start_timing();
+  const Duration duration = last_batch_duration_ - start_time;
+  const Duration threshold(node_.settings.slow_log_threshold_us);
+  if (duration < threshold || threshold < Duration{}) [[likely]] {
+    return;
+  }
+  ++node_.statistics.slow_request_count;
+  node_.slow_log.add_entry({.time = node_.now.wall,
+                            .duration = duration,
+                            .arguments = unit.is_exec ? summarize_transaction(transaction_requests_)
+                                                      : summarize_request(unit.request),
+                            .client_address = session.remote_address,
+                            .client_name = session.name},
+                           node_.settings.max_slow_log_entry_count);
 }
 
 CommandStatistics& Executor::get_statistics(const CommandSpec& command) {

@@ -21,6 +21,11 @@ enum class ReplyKind : uint8_t {
 inline constexpr std::string_view kUnknownOutcomeError =
     "UNKNOWN The primary was replaced before the command was confirmed; it may have been applied";
 
+// A command with the flag is_fast takes less than kMaxFastUnitDuration, unless its request, reply
+// and changes together exceed kMaxFastUnitBytes.
+inline constexpr size_t kMaxFastUnitBytes = 16 * kKiB;
+inline constexpr Duration kMaxFastUnitDuration = 1ms;
+
 // A request that waits has changed nothing, unless its handler has asked for the retry, and has
 // written no reply. The caller passes it again later.
 struct ExecutionResult {
@@ -37,6 +42,7 @@ struct Attempt {
   ByteBuffer& output;
   // A larger reply waits for kOutput if this is below Executor::get_max_reply_bytes, else it fails.
   size_t max_reply_bytes = 0;
+  size_t request_bytes = 0;
 };
 
 // Runs requests: authentication, MULTI queueing, admission, the handler, and rollback on failure.
@@ -49,6 +55,12 @@ class Executor {
   // Fixes the role and the instant at which the batch's requests run.
   void begin_batch();
   ExecutionResult execute_request(const Request& request, Attempt& attempt);
+
+  // The slow log charges a request with the time since the previous clock read. The clock is read
+  // here, which must precede each run of consecutive requests, and after each request that can be
+  // slow. So a duration also includes the fast requests just before, which take microseconds.
+  void start_timing() { last_batch_duration_ = node_.control.read_batch_duration(); }
+  Duration get_last_batch_duration() const { return last_batch_duration_; }
 
   const AdmissionState& get_admission_state() const { return admission_state_; }
   size_t get_max_reply_bytes() const { return node_.settings.clients.max_output_bytes / 2; }
@@ -85,7 +97,13 @@ class Executor {
   std::optional<Error> check_queue_limit(const Session& session, Arguments arguments) const;
   // Returns whether the handler has asked for a retry.
   bool run_handler(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
+  bool dispatch_handler(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
   void run_script(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
+
+  // Returns the start time if this call of the command is to be timed.
+  std::optional<Duration> begin_call(CommandStatistics& statistics);
+  void end_call(CommandStatistics& statistics, std::optional<Duration> start_time);
+  void log_unit_if_slow(const Unit& unit, const Session& session);
 
   KeyReader& get_reader() { return writer_ ? *writer_ : *reader_; }
   CommandStatistics& get_statistics(const CommandSpec& command);
@@ -103,6 +121,8 @@ class Executor {
   UnixTime present_estimate_;
   std::optional<KeyWriter> writer_;  // Only a primary has one.
   std::optional<KeyReader> reader_;  // Otherwise each request has its own.
+
+  Duration last_batch_duration_{};  // At the last clock read for the slow log.
 
   RequestList transaction_requests_;
   UndeclaredKey undeclared_key_;

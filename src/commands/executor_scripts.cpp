@@ -74,7 +74,8 @@ void Executor::run_script(const Request& request, Unit& unit, Attempt& attempt,
     unit.script_start_time = node_.control.read_batch_duration();
   }
   ScriptCommandRunner runner(*this, unit, attempt);
-  ScriptContext context{request.arguments, node_, runner, random_, *unit.script_start_time};
+  ScriptContext context{request.arguments, attempt.session,        node_, runner,
+                        random_,           *unit.script_start_time};
   const size_t reply_offset = attempt.output.size();
   if (const Status status = std::get<ScriptHandler>(request.command->handler)(context, reply);
       !status) {

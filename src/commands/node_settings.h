@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
+#include "commands/users.h"
 #include "protocol/request_parser.h"
 #include "replication/replication_config.h"
 #include "transfer/transfer_config.h"
@@ -16,6 +18,9 @@ namespace slotkv {
 // Limits on the memory of client connections. The byte limits are for all connections together.
 struct ClientLimits {
   size_t max_client_count = 20'000;
+  // Their partial requests, of 32 KiB at most, stay below half of max_input_bytes.
+  size_t max_unauthenticated_count = 4000;
+  Duration authentication_timeout = 10s;
   size_t max_input_bytes = 256 * kMiB;
   size_t max_queued_transaction_bytes = 128 * kMiB;  // Queued commands and watched keys.
   size_t max_output_bytes = 256 * kMiB;              // Held and unsent replies.
@@ -34,13 +39,19 @@ struct NodeSettings {
   std::string marker_directory = "/dev/shm";
   std::string pid_file;
   std::string password_file;
+  std::string users_file;
   std::string cluster_secret_file;
-  // The contents of those two files, which the server reads at startup.
-  std::string password;  // Empty if clients need none.
+  // The contents of those three files, which the server reads at startup.
+  std::vector<UserCredential> credentials;  // Empty if clients need none.
   std::string cluster_secret;
   TlsFiles tls;  // With a certificate, both ports use TLS.
   bool requires_client_certificate = false;
   Durability durability = Durability::kFsync;
+
+  uint16_t metrics_port = 0;  // Zero disables the HTTP endpoint.
+  std::string metrics_bind_host = "127.0.0.1";
+  int64_t slow_log_threshold_us = 10'000;  // A negative value disables the slow log.
+  size_t max_slow_log_entry_count = 128;
 
   // How long a request waits for a moving slot before it is redirected.
   Duration slot_move_timeout = 100ms;

@@ -9,6 +9,7 @@
 #include "commands/node_statistics.h"
 #include "commands/scripting/script_engine.h"
 #include "commands/session.h"
+#include "commands/slow_log.h"
 #include "util/slot_set.h"
 
 namespace slotkv {
@@ -67,6 +68,7 @@ struct NodeServices {
   ClockReading now;
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
   ScriptEngine scripts;
+  SlowLog slow_log;
   std::weak_ptr<BackupStream> backup;  // Owned by the session that reads it.
 };
 

@@ -18,7 +18,7 @@ class BackupStream;
 struct Session {
   ClientId id;
   RespVersion resp_version = RespVersion::kResp2;
-  bool is_authenticated = false;
+  PermissionSet permissions = {};
   bool allows_replica_reads = false;  // READONLY.
   bool is_closing = false;            // Close once the replies so far are sent.
   const CommandSpec* last_command = nullptr;
@@ -29,9 +29,24 @@ struct Session {
   std::shared_ptr<BackupStream> backup;
 
   std::string remote_address;
+  std::string user_name;
   std::string name;
   std::string library_name;
   std::string library_version;
+
+  bool is_authenticated() const { return permissions.contains(Permission::kConnect); }
+  bool is_permitted(const CommandSpec& command) const {
+    return permissions.contains(command.permission);
+  }
+  std::string describe_denial(const CommandSpec& command) const {
+    return format_text("User {} has no permissions to run the '{}' command", user_name,
+                       command.name);
+  }
+  // Sets the user of a new connection, which is an admin on a node without `credentials`.
+  void reset_user(std::span<const UserCredential> credentials) {
+    user_name = kDefaultUserName;
+    permissions = credentials.empty() ? get_admin_role().permissions : PermissionSet{};
+  }
 };
 
 }  // namespace slotkv

@@ -164,7 +164,9 @@ std::vector<SettingSpec> build_settings_table() {
       define_setting<HostCodec>("announce-host", kStartup, FIELD(address.host),
           "Address at which clients and other nodes reach this node (default: bind)"),
       define_setting<PathCodec>("password-file", kStartup, FIELD(password_file),
-          "File with the password that clients must give"),
+          "File with the password of the user 'default', who may run every command"),
+      define_setting<PathCodec>("users-file", kStartup, FIELD(users_file),
+          "File of 'name = role password' lines; roles: admin, application, read-only, monitor"),
       define_setting<PathCodec>("cluster-secret-file", kStartup, FIELD(cluster_secret_file),
           "File with the secret that all nodes of the cluster share"),
       define_setting<PathCodec>("tls-cert-file", kStartup, FIELD(tls.certificate_file),
@@ -181,6 +183,16 @@ std::vector<SettingSpec> build_settings_table() {
           "Directory on tmpfs for the marker that tells a process restart from an old disk"),
       define_setting<DurabilityCodec>("durability", kStartup, FIELD(durability),
           "Acknowledge a write once two nodes have synced it, or have it in the page cache"),
+
+      define_setting<IntegerCodec<uint16_t, 0, UINT16_MAX>>("metrics-port", kStartup,
+          FIELD(metrics_port), "HTTP port for /metrics, /healthz and /readyz; 0 disables it"),
+      define_setting<HostCodec>("metrics-bind", kStartup, FIELD(metrics_bind_host),
+          "Address of metrics-port, which has neither TLS nor authentication"),
+      define_setting<IntegerCodec<int64_t, -1, INT64_MAX>>("slowlog-log-slower-than", kRuntime,
+          FIELD(slow_log_threshold_us),
+          "Execution time in microseconds from which a request enters the slow log; -1 for never"),
+      define_setting<IntegerCodec<size_t, 0, 10'000>>("slowlog-max-len", kRuntime,
+          FIELD(max_slow_log_entry_count), "Limit on the entries of the slow log"),
 
       define_setting<SizeCodec<kMiB>>("maxmemory", kRuntime, FIELD(memory.max_memory_bytes),
           "Memory for keys and transfers; at the limit, writes that grow memory are refused",
@@ -216,6 +228,12 @@ std::vector<SettingSpec> build_settings_table() {
 
       define_setting<CountCodec>("maxclients", kRuntime, FIELD(clients.max_client_count),
           "Limit on client connections"),
+      define_setting<CountCodec>("max-unauthenticated-clients", kRuntime,
+          FIELD(clients.max_unauthenticated_count),
+          "Limit on client connections that have yet to authenticate"),
+      define_setting<DurationCodec>("auth-timeout-ms", kRuntime,
+          FIELD(clients.authentication_timeout),
+          "A client that must authenticate is disconnected unless it does so in this time"),
       define_setting<SizeCodec<>>("max-input-memory", kRuntime, FIELD(clients.max_input_bytes),
           "Limit on the unprocessed requests of all clients together"),
       define_setting<MessageSizeCodec>("max-transaction-memory", kRuntime,
@@ -305,6 +323,10 @@ Status validate_settings(const NodeSettings& settings) {
   }
   if (address.client_port != 0 && address.peer_port == address.client_port) {
     return make_error("port and peer-port are both {}", address.client_port);
+  }
+  if (settings.metrics_port != 0 && (settings.metrics_port == address.client_port ||
+                                     settings.metrics_port == address.peer_port)) {
+    return make_error("metrics-port={} must differ from port and peer-port", settings.metrics_port);
   }
   if (address.host == "0.0.0.0" || address.host == "::") {
     return make_error("clients cannot be redirected to {}: set announce-host", address.host);

@@ -18,6 +18,9 @@ enum class EventSource : uint8_t {
   kPeerListener,
   kDisk,
   kSignal,
+  kMonitoring,
+  kHttp,
+  kHttpListener,
 };
 
 // Names the owner of a descriptor. IDs are never reused, so a stale event finds no owner.

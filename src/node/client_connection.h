@@ -60,6 +60,7 @@ struct ClientConnection {
   bool is_closed = false;
   MonotonicTime last_input_time;
   MonotonicTime last_send_time;
+  std::optional<MonotonicTime> unauthenticated_since;
 
   RequestWait wait;
   Session session;

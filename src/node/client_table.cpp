@@ -46,18 +46,24 @@ void ClientTable::open_connection(ClientId id, std::string remote_address) {
   ClientConnection& connection = *position->second;
   connection.session.id = id;
   connection.session.remote_address = std::move(remote_address);
-  connection.session.is_authenticated = settings_.password.empty();
+  connection.session.reset_user(settings_.credentials);
   connection.session.connect_time = connection.session.last_request_time = now_;
-  if (++open_count_ <= settings_.clients.max_client_count) {
+  track_authentication(connection);
+  const bool is_below_client_limit = ++open_count_ <= settings_.clients.max_client_count;
+  if (is_below_client_limit &&
+      unauthenticated_.size() <= settings_.clients.max_unauthenticated_count) {
     ++statistics_.accepted_connection_count;
     return;
   }
   ++statistics_.rejected_connection_count;
-  close_with_error(connection, "ERR max number of clients reached");
+  close_with_error(connection, is_below_client_limit
+                                   ? "ERR max number of unauthenticated clients reached"
+                                   : "ERR max number of clients reached");
 }
 
 void ClientTable::close_with_error(ClientConnection& connection, std::string_view error) {
   SLOTKV_CHECK(connection.held_replies.empty());
+  statistics_.errors.record_error(error);
   ReplyWriter(connection.output, connection.session.resp_version).write_error(error);
   connection.session.is_closing = true;
   schedule_update(connection);
@@ -121,6 +127,7 @@ void ClientTable::release_replies(ClientConnection& connection, size_t byte_coun
 
 void ClientTable::replace_reply(ClientConnection& connection, size_t byte_count,
                                 std::string_view error) {
+  statistics_.errors.record_error(error);
   connection.held_replies.consume_front(byte_count);
   ReplyWriter(connection.output, connection.session.resp_version).write_error(error);
   connection.has_released_replies = true;
@@ -158,6 +165,9 @@ std::vector<ClientId> ClientTable::flush_connections() {
     relieve_input_pressure();
     relieve_output_pressure();
   }
+  while (get_authentication_deadline() <= now_) {
+    evict_unauthenticated(get_connection(unauthenticated_.begin()->second));
+  }
   std::vector<ClientId> closed_sources;
   update_connections(closed_sources);
   while (has_source_pressure() != next_source_selection_.has_value() ||
@@ -175,8 +185,9 @@ std::vector<ClientId> ClientTable::flush_connections() {
 }
 
 MonotonicTime ClientTable::get_next_wakeup() const {
-  return ready_.empty() ? std::min(next_pressure_check_.value_or(MonotonicTime::max()),
-                                   next_source_selection_.value_or(MonotonicTime::max()))
+  return ready_.empty() ? std::min({next_pressure_check_.value_or(MonotonicTime::max()),
+                                    next_source_selection_.value_or(MonotonicTime::max()),
+                                    get_authentication_deadline()})
                         : now_;
 }
 
@@ -221,6 +232,14 @@ void ClientTable::update_connection(ClientConnection& connection,
     connection.schedule_hook.unlink();
   }
   send_output(connection);
+  if (connection.unauthenticated_since || !connection.session.is_authenticated()) [[unlikely]] {
+    // Requests are buffered while the socket is full, which only an authenticated client may cause.
+    if (connection.is_socket_full && !connection.session.is_authenticated() &&
+        !connection.is_aborted) {
+      return evict_unauthenticated(connection);  // It schedules another update.
+    }
+    track_authentication(connection);
+  }
   update_buffers(connection);
   if (connection.is_preferred_source && connection.source_charge.get_bytes() == 0) {
     connection.is_preferred_source = false;
@@ -230,6 +249,7 @@ void ClientTable::update_connection(ClientConnection& connection,
   if (!connection.is_closed && (connection.is_aborted || is_finished(connection))) {
     connection.is_closed = true;
     --open_count_;
+    track_authentication(connection);
     io_.close_client(id);
     if (connection.is_import_source) {
       closed_sources.push_back(id);
@@ -303,6 +323,31 @@ bool ClientTable::should_read(const ClientConnection& connection) const {
   // Many clients write a whole pipeline before they read, and would deadlock if both directions
   // paused.
   return !has_backlog || connection.is_socket_full;
+}
+
+void ClientTable::track_authentication(ClientConnection& connection) {
+  const bool is_pending =
+      !connection.session.is_authenticated() && !connection.is_aborted && !connection.is_closed;
+  std::optional<MonotonicTime>& since = connection.unauthenticated_since;
+  if (is_pending && !since) {
+    since = now_;
+    unauthenticated_.emplace(now_, connection.session.id);
+  } else if (!is_pending && since) {
+    unauthenticated_.erase({*since, connection.session.id});
+    since.reset();
+  }
+}
+
+MonotonicTime ClientTable::get_authentication_deadline() const {
+  return unauthenticated_.empty()
+             ? MonotonicTime::max()
+             : unauthenticated_.begin()->first + settings_.clients.authentication_timeout;
+}
+
+void ClientTable::evict_unauthenticated(ClientConnection& connection) {
+  ++statistics_.evicted_connection_count;
+  abort_connection(connection.session.id);
+  track_authentication(connection);
 }
 
 void ClientTable::schedule_pressure_check() {

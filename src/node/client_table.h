@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -106,6 +107,10 @@ class ClientTable {
   void update_buffers(ClientConnection& connection);
   bool should_read(const ClientConnection& connection) const;
 
+  void track_authentication(ClientConnection& connection);
+  MonotonicTime get_authentication_deadline() const;
+  void evict_unauthenticated(ClientConnection& connection);
+
   void schedule_pressure_check();
   std::vector<ClientConnection*> list_largest_first(ByteCharge ClientConnection::* charge);
   bool is_receiver_stalled(const ClientConnection& connection) const;
@@ -132,6 +137,9 @@ class ClientTable {
   // Under input pressure, the one connection that may continue to receive a large request.
   ClientId preferred_reader_id_;
   std::optional<MonotonicTime> next_pressure_check_;
+
+  // The open connections that have yet to authenticate, by their `unauthenticated_since`.
+  std::set<std::pair<MonotonicTime, ClientId>> unauthenticated_;
 
   ScheduleList ready_;
   ConnectionList<&ClientConnection::update_hook> updated_;

@@ -34,6 +34,7 @@ void CommitPipeline::seal_with_round(LogPosition position, QuorumRound round) {
 }
 
 void CommitPipeline::seal_open_batch() {
+  open_batch_.start_time = now_;
   batches_.push_back(std::exchange(open_batch_, {}));
   open_batch_.replies.reserve(batches_.back().replies.size());
 }
@@ -71,6 +72,7 @@ void CommitPipeline::handle_skipped_entries() {
 
 void CommitPipeline::resolve_batches(const ReplicatedLog& log, const AdmissionState& state,
                                      MonotonicTime now) {
+  now_ = now;
   for (; !batches_.empty(); batches_.pop_front()) {
     const Batch& batch = batches_.front();
     if (batch.outcome == Outcome::kPending) {
@@ -102,6 +104,8 @@ MonotonicTime CommitPipeline::get_next_wakeup() const {
 }
 
 void CommitPipeline::release_batch(const Batch& batch) {
+  (batch.round ? statistics_.read_confirmation_durations : statistics_.commit_durations)
+      .add_sample(now_ - batch.start_time);
   for (const SlotFact& fact : batch.slot_facts) {
     cluster_map_.merge_assignment({fact.slot, fact.slot}, fact.assignment);
   }

@@ -52,6 +52,7 @@ class CommitPipeline : public PeerSender {
   void handle_skipped_entries();
 
   // Releases or replaces the output of the oldest batches, as far as their outcome is known.
+  // Batches that are sealed before the next call count as started at `now`.
   void resolve_batches(const ReplicatedLog& log, const AdmissionState& state, MonotonicTime now);
 
   bool is_empty() const { return batches_.empty(); }
@@ -77,6 +78,7 @@ class CommitPipeline : public PeerSender {
   struct Batch {
     LogPosition position;
     std::optional<QuorumRound> round;  // Absent if `position` is the batch's own entry.
+    MonotonicTime start_time;
     size_t entry_bytes = 0;
     bool has_writes = false;
     Outcome outcome = Outcome::kPending;
@@ -95,6 +97,7 @@ class CommitPipeline : public PeerSender {
   PeerSender& peers_;
   ClusterMap& cluster_map_;
 
+  MonotonicTime now_;
   Batch open_batch_;
   std::deque<Batch> batches_;
   size_t decided_count_ = 0;  // This many of the oldest batches are neither pending nor orphaned.

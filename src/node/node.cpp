@@ -183,6 +183,7 @@ void Node::run_batch() {
   const MonotonicTime now = parts.services.now.monotonic;
 
   ++parts.statistics.batch_count;
+  parts.statistics.sample_call_count(now);
   parts.log.run_timers();
   adopt_state_changes();
   begin_batch();
@@ -244,6 +245,9 @@ void Node::begin_batch() {
   if (is_primary) {
     parts.log.advance_shard_time(parts.transfers.get_required_shard_time());
   }
+  if (is_primary && std::exchange(last_primary_term_, log.get_term()) != log.get_term()) {
+    ++parts.statistics.won_election_count;
+  }
   parts.clients.release_former_sources(parts.transfers);
   const bool can_run_transfers =
       is_primary && log.has_proposal_capacity() && !log.has_single_voter();
@@ -273,11 +277,14 @@ void Node::reclaim_expired_keys() {
   if (now < next_reclaim_time_ || !parts.log.has_proposal_capacity()) {
     return;
   }
+  const uint64_t old_key_count = parts.keyspace.get_served_counters().key_count;
   if (parts.keyspace.reclaim_expired_keys(parts.log.get_shard_time(), kReclaimedKeysPerBatch)) {
     has_background_work_ = true;
   } else {
     next_reclaim_time_ = now + kReclaimInterval;
   }
+  parts.statistics.expired_key_count +=
+      old_key_count - parts.keyspace.get_served_counters().key_count;
 }
 
 void Node::seal_batch() {

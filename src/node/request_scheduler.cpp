@@ -14,8 +14,7 @@ constexpr RequestLimits kUnauthenticatedLimits{.max_argument_count = 10,
                                                .max_inline_bytes = 16 * kKiB};
 
 bool may_be_slow(const Request& request, size_t request_bytes) {
-  constexpr size_t kMaxFastRequestBytes = 16 * kKiB;
-  return request_bytes > kMaxFastRequestBytes ||
+  return request_bytes > kMaxFastUnitBytes ||
          (request.command != nullptr && !request.command->flags.is_fast);
 }
 
@@ -55,7 +54,7 @@ void RequestScheduler::fill_window() {
 }
 
 bool RequestScheduler::parse_requests(ClientConnection& connection) {
-  const bool is_authenticated = connection.session.is_authenticated;
+  const bool is_authenticated = connection.session.is_authenticated();
   const RequestLimits& limits = is_authenticated ? node_.settings.requests : kUnauthenticatedLimits;
   connection.parser.release_arguments();
   connection.session.last_request_time = node_.now.monotonic;
@@ -87,6 +86,7 @@ void RequestScheduler::run_window() {
   for (const SlotKey& key : window_requests_.get_all_keys()) {
     node_.keyspace.prefetch_entry(key);
   }
+  executor_.start_timing();
   bool is_interrupted = false;
   for (size_t index = 0; index < window_items_.size(); ++index) {
     const auto [connection, request_bytes] = window_items_[index];
@@ -101,7 +101,11 @@ void RequestScheduler::run_window() {
     } else {
       const Request request = window_requests_.get_request(index);
       run_request(*connection, request, request_bytes);
-      is_interrupted = may_be_slow(request, request_bytes) && !has_time_left();
+      if (request_bytes > kMaxFastUnitBytes) [[unlikely]] {
+        executor_.start_timing();  // Queueing or refusing it takes time too.
+      }
+      is_interrupted = executor_.get_last_batch_duration() >= kMaxBatchDuration &&
+                       may_be_slow(request, request_bytes);
     }
   }
   window_requests_.clear();
@@ -134,13 +138,18 @@ ExecutionResult RequestScheduler::attempt_request(ClientConnection& connection,
   Attempt attempt{.session = connection.session,
                   .progress = wait_list_.get_progress(connection, end_offset),
                   .output = is_primary ? connection.held_replies : connection.output,
-                  .max_reply_bytes = clients_.get_reply_allowance(connection)};
+                  .max_reply_bytes = clients_.get_reply_allowance(connection),
+                  .request_bytes = end_offset - connection.input_offset};
   if (attempt.max_reply_bytes == 0) [[unlikely]] {
     return {WaitReason::kOutput};
   }
 
   const size_t reply_offset = attempt.output.size();
   const ExecutionResult result = executor_.execute_request(request, attempt);
+  if (const std::string_view output = attempt.output.get_view();
+      output.size() > reply_offset && output[reply_offset] == '-') [[unlikely]] {
+    node_.statistics.errors.record_error(output.substr(reply_offset + 1));
+  }
   if (is_primary && result.wait_reason == WaitReason::kNone) {
     hold_reply(connection, reply_offset, result);
   }

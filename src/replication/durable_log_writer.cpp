@@ -59,6 +59,7 @@ void DurableLogWriter::complete_write(const InflightRequest& write, const Status
   if (std::exchange(write_retry_time_, std::nullopt)) {
     log_info("log writes succeed again");
   }
+  write_durations_.add_sample(now - write.start_time);
   durable_version_ = write.hard_state_version;
   durable_index_ = write.last_index.value_or(durable_index_);
 }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "replication/memory_log.h"
+#include "util/duration_histogram.h"
 #include "wal/disk_request.h"
 
 namespace slotkv {
@@ -32,6 +33,7 @@ class DurableLogWriter {
 
   // False after a failed log write, and while a request has taken `stall_timeout` or longer.
   bool is_healthy(MonotonicTime now, Duration stall_timeout) const;
+  const DurationHistogram& get_write_durations() const { return write_durations_; }
 
   void handle_completion(const Status& status, MonotonicTime now);
   void submit_next_request(MonotonicTime now);
@@ -64,6 +66,7 @@ class DurableLogWriter {
   std::optional<Activation> activation_;
   std::optional<InflightRequest> inflight_;
   std::optional<MonotonicTime> write_retry_time_;  // Set while the last write has failed.
+  DurationHistogram write_durations_;
 };
 
 }  // namespace slotkv

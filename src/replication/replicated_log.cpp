@@ -80,6 +80,16 @@ void ReplicatedLog::flush_output() { node_->flush_output(); }
 
 MonotonicTime ReplicatedLog::get_next_wakeup() const { return node_->get_next_wakeup(); }
 
+uint64_t ReplicatedLog::get_memory_bytes() const {
+  return context_->log.get_entries().get_memory_bytes();
+}
+
+const DurationHistogram& ReplicatedLog::get_sync_durations() const {
+  return context_->log.get_writer().get_write_durations();
+}
+
+bool ReplicatedLog::is_disk_healthy() const { return context_->is_disk_healthy(); }
+
 bool ReplicatedLog::has_proposal_capacity() const {
   const LocalLog& log = context_->log;
   return log.get_entries().count_bytes(log.get_commit().index, log.get_last().index) <

@@ -9,6 +9,7 @@
 #include "replication/replication_config.h"
 #include "replication/replication_types.h"
 #include "replication/state_machine.h"
+#include "util/duration_histogram.h"
 #include "util/memory_limits.h"
 #include "util/peer_sender.h"
 #include "wal/stored_state.h"
@@ -116,6 +117,10 @@ class ReplicatedLog : public StoredStateLoader {
   LogPosition get_last_position() const;
   LogIndex get_commit_index() const;  // The StateMachine has received the entries through it.
   LogIndex get_checkpoint_index() const;
+  uint64_t get_memory_bytes() const;  // Of the entries that are kept in memory.
+  // The times from submitting a log write to receiving its successful completion.
+  const DurationHistogram& get_sync_durations() const;
+  bool is_disk_healthy() const;  // False while log writes fail or stall.
 
   // The shard clock, which is constant within an iteration. It never decreases on a primary. On a
   // replica it is the primary's last reported time plus the elapsed time.

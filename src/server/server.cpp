@@ -26,9 +26,14 @@ Server::Server(NodeSettings settings, ServerResources resources)
       disk_(directory_),
       clients_(poller_, std::move(resources.client_socket), std::move(resources.client_tls),
                resources.max_client_count),
-      peers_(poller_, std::move(resources.peer_socket), std::move(resources.peer_options), *this) {}
+      peers_(poller_, std::move(resources.peer_socket), std::move(resources.peer_options), *this),
+      metrics_socket_(std::move(resources.metrics_socket)) {}
 
 Status Server::run_until_stopped() {
+  if (metrics_socket_) {
+    SLOTKV_ASSIGN_OR_RETURN(monitoring_,
+                            MonitoringEndpoint::start_endpoint(std::move(metrics_socket_)));
+  }
   SLOTKV_RETURN_IF_ERROR(load_node());
   SLOTKV_RETURN_IF_ERROR(start_serving());
   while (signal_count_ == 0 || (signal_count_ == 1 && !node_->is_shutdown_complete())) {
@@ -71,6 +76,9 @@ Status Server::start_serving() {
   watchdog_.start_thread(settings_.replication.heartbeat_interval, settings_.busy_timeout,
                          [this] { peers_.send_busy_signals(); });
   SLOTKV_RETURN_IF_ERROR(peers_.start_listening());
+  if (monitoring_) {
+    SLOTKV_RETURN_IF_ERROR(monitoring_->attach_event_loop(poller_));
+  }
   log_info("listening on {} with port={} peer-port={}", settings_.bind_host,
            settings_.address.client_port, settings_.address.peer_port);
   return {};
@@ -90,6 +98,8 @@ void Server::run_iteration() {
   for (const PollEvent& event : events) {
     if (event.token.source == EventSource::kSignal) {
       handle_signal();
+    } else if (event.token.source == EventSource::kMonitoring) {
+      monitoring_->publish_report(build_monitoring_report(node_->get_services()));
     }
   }
 

@@ -8,6 +8,7 @@
 #include "server/disk_threads.h"
 #include "server/loop_watchdog.h"
 #include "server/memory_prefaulter.h"
+#include "server/monitoring_endpoint.h"
 #include "server/process.h"
 #include "server/server_resources.h"
 
@@ -47,6 +48,8 @@ class Server final : private PeerReceiver {
   MemoryPrefaulter prefaulter_;
   std::optional<Node> node_;
   LoopWatchdog watchdog_;
+  FileDescriptor metrics_socket_;                   // Until `monitoring_` takes it.
+  std::unique_ptr<MonitoringEndpoint> monitoring_;  // Null without metrics-port.
 
   FileDescriptor signals_;
   size_t signal_count_ = 0;

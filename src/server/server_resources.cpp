@@ -1,11 +1,15 @@
 #include "server/server_resources.h"
 
+#include "net/http_server.h"
 #include "server/process.h"
 #include "socket/tcp_socket.h"
 #include "wal/posix_file_system.h"
 
 namespace slotkv {
 namespace {
+
+// HTTP connections, their listener and poller, and two eventfds.
+constexpr size_t kMonitoringDescriptorCount = HttpServer::kMaxConnectionCount + 6;
 
 Status load_tls_contexts(const NodeSettings& settings, ServerResources& resources) {
   if (settings.tls.certificate_file.empty()) {
@@ -49,6 +53,12 @@ Result<ServerResources> acquire_server_resources(const NodeSettings& settings) {
                           bind_endpoint({settings.bind_host, settings.address.client_port}));
   SLOTKV_ASSIGN_OR_RETURN(resources.peer_socket,
                           bind_endpoint({settings.bind_host, settings.address.peer_port}));
+  if (settings.metrics_port != 0) {
+    SLOTKV_ASSIGN_OR_RETURN(const SocketAddress address,
+                            resolve_endpoint({settings.metrics_bind_host, settings.metrics_port}));
+    SLOTKV_ASSIGN_OR_RETURN(resources.metrics_socket, bind_socket(address));
+    resources.max_client_count -= kMonitoringDescriptorCount;
+  }
   return resources;
 }
 

@@ -22,6 +22,8 @@ struct ServerResources {
 
   FileDescriptor peer_socket;
   PeerTransportOptions peer_options;
+
+  FileDescriptor metrics_socket;  // Only with metrics-port.
 };
 
 Result<ServerResources> acquire_server_resources(const NodeSettings& settings);

@@ -1,6 +1,7 @@
 #include "server/startup_settings.h"
 
 #include "commands/settings_table.h"
+#include "server/users_file.h"
 #include "socket/tcp_socket.h"
 #include "util/config_file.h"
 #include "util/text_file.h"
@@ -34,7 +35,7 @@ Status resolve_bind_host(NodeSettings& settings) {
   SLOTKV_ASSIGN_OR_RETURN(const SocketAddress address,
                           resolve_endpoint({.host = settings.bind_host}));
   if (!is_loopback_address(address) &&
-      (settings.password.empty() || settings.cluster_secret.empty())) {
+      (settings.credentials.empty() || settings.cluster_secret.empty())) {
     return make_error(
         "bind={} is not a loopback address, which requires --password-file and "
         "--cluster-secret-file",
@@ -63,7 +64,8 @@ Result<NodeSettings> load_settings(const ServerArguments& arguments) {
     return make_error("--data-dir is required; see --help");
   }
   derive_default_address(settings);
-  SLOTKV_ASSIGN_OR_RETURN(settings.password, read_secret_file(settings.password_file));
+  SLOTKV_ASSIGN_OR_RETURN(settings.credentials,
+                          load_user_credentials(settings.password_file, settings.users_file));
   SLOTKV_ASSIGN_OR_RETURN(settings.cluster_secret, read_secret_file(settings.cluster_secret_file));
   SLOTKV_RETURN_IF_ERROR(resolve_bind_host(settings));
   SLOTKV_RETURN_IF_ERROR(validate_settings(settings));

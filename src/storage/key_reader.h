@@ -16,6 +16,12 @@ struct ExpiryDependency {
   UnixTime earliest_live = kNoDeadline;  // Tracked by find_key only.
 };
 
+// Counts the results of KeyReader::find_key.
+struct LookupCounts {
+  uint64_t hit_count = 0;
+  uint64_t miss_count = 0;
+};
+
 struct KeyFilter {
   std::optional<std::string_view> pattern;
   std::optional<ValueType> type;
@@ -33,8 +39,10 @@ class KeyReader {
   const Entry* find_key(const SlotKey& key) {
     const Entry* entry = find_stored_entry(key);
     if (entry == nullptr || !check_liveness(*entry)) {
+      ++lookups_.miss_count;
       return nullptr;
     }
+    ++lookups_.hit_count;
     dependency_.earliest_live = std::min(dependency_.earliest_live, entry->get_deadline());
     return entry;
   }
@@ -56,6 +64,8 @@ class KeyReader {
   const Entry* sample_key(const KeyFilter& filter, Random& random);
 
   const ExpiryDependency& get_expiry_dependency() const { return dependency_; }
+  const LookupCounts& get_lookup_counts() const { return lookups_; }
+  void reset_lookup_counts() { lookups_ = {}; }
 
  protected:
   KeyReader(const Keyspace& keyspace, UnixTime now, StagingId staging_id)
@@ -88,6 +98,7 @@ class KeyReader {
   UnixTime now_;
   StagingId staging_id_;
   ExpiryDependency dependency_;
+  LookupCounts lookups_;
 };
 
 }  // namespace slotkv

@@ -38,7 +38,7 @@ def test_packaged_unit_command_serves_with_packaged_config(tmp_path, reserve_por
 
     [port] = reserve_ports(1)
     unit = (root / "lib/systemd/system/slotkv@.service").read_text()
-    unit = unit.replace("\\\n", "").replace("%i", str(port))
+    unit = unit.replace("\\\n", "").replace("%i", str(port)).replace("$SLOTKV_FLAGS", "")
     directives = dict(re.findall(r"^(\w+)=(.*)$", unit, re.MULTILINE))
     (root / "run" / directives["RuntimeDirectory"]).mkdir(parents=True)
     command = [re.sub("^/", f"{root}/", argument) for argument in directives["ExecStart"].split()]

@@ -1,5 +1,7 @@
 """The connection and server commands whose replies cannot be compared with Valkey's."""
 
+import re
+
 import pytest
 
 from harness import ReplyError, convert_to_dict, has_reply, wait_until
@@ -93,8 +95,8 @@ def test_commandstats_count_since_resetstat(client):
 
     client.execute_pipeline([["INCR", "a"], ["SET", "a", "x"], ["INCR", "a"]])
 
-    expected = "cmdstat_incr:calls=2,usec=0,usec_per_call=0.00,rejected_calls=0,failed_calls=1"
-    assert expected in client.execute("INFO", "commandstats").split()
+    expected = r"cmdstat_incr:calls=2,usec=\d+,usec_per_call=[\d.]+,rejected_calls=0,failed_calls=1"
+    assert re.search(expected + "\r", client.execute("INFO", "commandstats"))
 
 
 def test_config_set_changes_all_settings_or_none(client):

@@ -14,7 +14,10 @@ inline void add_credential_flags(CLI::App& command, CredentialOptions& options,
   const auto add_file = [&](const std::string& name, std::string& path, const std::string& help) {
     command.add_option(prefix + name, path, help)->type_name("FILE")->group(heading);
   };
-  add_file("password-file", options.password_file, "File with the nodes' password");
+  command.add_option(prefix + "user", options.username, "User name (default: default)")
+      ->type_name("NAME")
+      ->group(heading);
+  add_file("password-file", options.password_file, "File with the user's password");
   command.add_flag(prefix + "tls", options.uses_tls, "Use TLS; implied by the flags below")
       ->group(heading);
   add_file("tls-ca-cert-file", options.tls_files.ca_file,

@@ -17,6 +17,7 @@ struct CredentialOptions {
   std::string password_file;
   bool uses_tls = false;  // Implied by any of `tls_files`.
   TlsFiles tls_files;
+  std::string username;
 };
 
 Result<Credentials> load_credentials(const CredentialOptions& options);

@@ -25,7 +25,12 @@ void reject_command(ServerContext& context, ReplyWriter& reply) {
 
 constexpr CommandSpec define_rejected(std::string_view name, int16_t arity,
                                       std::string_view summary) {
-  return {name, arity, reject_command, {}, {.is_admin = true}, summary};
+  return {name,
+          arity,
+          reject_command,
+          {},
+          {.is_admin = true, .forbids_transaction = true, .has_secret_arguments = true},
+          summary};
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({

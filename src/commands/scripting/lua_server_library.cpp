@@ -89,6 +89,9 @@ Result<Request> resolve_call(lua_State* lua, LuaRuntime& runtime) {
   if (!command->is_allowed_in_script()) {
     return Error{"ERR This Valkey command is not allowed from script"};
   }
+  if (const Session& session = runtime.context->session; !session.is_permitted(*command)) {
+    return make_error("ERR ACL failure in script: {}", session.describe_denial(*command));
+  }
   if (runtime.is_read_only && command->is_write()) {
     return Error{"ERR Write commands are not allowed from read-only scripts."};
   }

@@ -109,7 +109,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      {.is_read_only_script = true}, "Runs a cached script that may not write."},
     {"script|exists", -3, execute_script_exists, {}, {.forbids_script = true},
      "Reports which scripts are in this node's cache."},
-    {"script|flush", -2, execute_script_flush, {}, {.forbids_transaction = true},
+    {"script|flush", -2, execute_script_flush, {}, {.is_admin = true, .forbids_transaction = true},
      "Empties this node's script cache."},
     {"script|kill", 2, execute_script_kill, {}, {.forbids_script = true},
      "Answers NOTBUSY, because the time limit ends a slow script."},

@@ -19,6 +19,7 @@ class ScriptHost {
 
 struct ScriptContext {
   Arguments arguments;
+  const Session& session;
   NodeServices& node;
   ScriptHost& host;
   Random& random;

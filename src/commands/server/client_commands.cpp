@@ -45,10 +45,10 @@ std::string format_client(const NodeServices& node, const ClientSummary& client)
   line += format_text("qbuf={} qbuf-free=0 argv-mem=0 multi-mem={} obl=0 oll=0 omem={} tot-mem={} ",
                       client.input_bytes, transaction.get_memory_bytes(), client.output_bytes,
                       client.input_bytes + transaction.get_memory_bytes() + client.output_bytes);
-  line += format_text("cmd={} user=default resp={} lib-name={} lib-ver={}\n",
+  line += format_text("cmd={} user={} resp={} lib-name={} lib-ver={}\n",
                       session.last_command != nullptr ? session.last_command->name : "NULL",
-                      static_cast<int>(session.resp_version), session.library_name,
-                      session.library_version);
+                      session.user_name, static_cast<int>(session.resp_version),
+                      session.library_name, session.library_version);
   return line;
 }
 
@@ -56,6 +56,7 @@ std::string format_client(const NodeServices& node, const ClientSummary& client)
 struct ClientFilter {
   std::set<ClientId> ids;
   std::optional<std::string_view> remote_address;
+  std::optional<std::string> user_name;
   std::optional<std::string_view> name;
   std::optional<std::string_view> library_name;
   std::optional<std::string_view> library_version;
@@ -68,7 +69,7 @@ struct ClientFilter {
     return !matches_nothing && !(skips_caller && session.id == context.session.id) &&
            (ids.empty() || ids.contains(session.id)) &&
            (!remote_address || remote_address == session.remote_address) &&
-           (!name || name == session.name) &&
+           (!user_name || user_name == session.user_name) && (!name || name == session.name) &&
            (!library_name || library_name == session.library_name) &&
            (!library_version || library_version == session.library_version) &&
            get_elapsed_seconds(context.node, session.connect_time) >= min_age_seconds &&
@@ -111,10 +112,11 @@ Status consume_client_filter(const NodeServices& node, OptionReader& reader, Cli
     return apply_type_filter(value, filter);
   }
   if (keyword == "user") {
-    return value == "default" ? Status()
-                              : make_error("ERR No such user '{}'", sanitize_text(value));
-  }
-  if (keyword == "addr") {
+    if (!has_user(node.settings.credentials, value)) {
+      return make_error("ERR No such user '{}'", sanitize_text(value));
+    }
+    filter.user_name = to_lower_case(value);
+  } else if (keyword == "addr") {
     filter.remote_address = value;
   } else if (keyword == "laddr") {
     filter.matches_nothing |= value != format_local_address(node);

@@ -105,15 +105,20 @@ void execute_resetstat(ServerContext& context, ReplyWriter& reply) {
   NodeStatistics& statistics = context.node.statistics;
   NodeStatistics cleared{.start_time = statistics.start_time, .run_id = statistics.run_id};
   cleared.commands.resize(statistics.commands.size());
+  cleared.call_count_samples.fill({context.node.now.monotonic});
   // A copy, not a move, so that references to this command's own counters stay valid.
   statistics = cleared;
   reply.write_ok();
 }
 
+// Tools made for Valkey send passwords with CONFIG SET.
+constexpr CommandFlags kSetFlags{
+    .is_admin = true, .forbids_transaction = true, .has_secret_arguments = true};
+
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"config|get", -3, execute_get, {}, kAdminQuery, "Returns the settings that match patterns."},
     {"config|resetstat", 2, execute_resetstat, {}, kAdminAction, "Clears the node's counters."},
-    {"config|set", -4, execute_set, {}, kAdminAction, "Changes settings until the node restarts."},
+    {"config|set", -4, execute_set, {}, kSetFlags, "Changes settings until the node restarts."},
 });
 
 }  // namespace

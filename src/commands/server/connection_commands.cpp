@@ -18,25 +18,17 @@ struct Credentials {
   std::string_view password;
 };
 
-// Runs in a time that depends only on the size of `candidate`. `secret` must not be empty.
-bool equals_in_constant_time(std::string_view candidate, std::string_view secret) {
-  // Volatile, so that the compiler cannot end the loop at the first difference.
-  volatile size_t difference = candidate.size() ^ secret.size();
-  for (size_t index = 0; index < candidate.size(); ++index) {
-    const char secret_byte = secret[index * static_cast<size_t>(index < secret.size())];
-    difference = difference | static_cast<uint8_t>(candidate[index] ^ secret_byte);
+Status authenticate_session(ServerContext& context, const Credentials& given) {
+  const std::vector<UserCredential>& credentials = context.node.settings.credentials;
+  if (credentials.empty() && given.user_name == kDefaultUserName) {
+    return {};
   }
-  return difference == 0;
-}
-
-Status authenticate_session(ServerContext& context, const Credentials& credentials) {
-  const std::string& password = context.node.settings.password;
-  const bool is_password_valid =
-      password.empty() || equals_in_constant_time(credentials.password, password);
-  if (!is_password_valid || credentials.user_name != "default") {
+  const UserCredential* credential = find_credential(credentials, given.user_name, given.password);
+  if (credential == nullptr) {
     return Error{"WRONGPASS invalid username-password pair or user is disabled."};
   }
-  context.session.is_authenticated = true;
+  context.session.user_name = credential->user_name;
+  context.session.permissions = credential->role->permissions;
   return {};
 }
 
@@ -46,12 +38,12 @@ void execute_auth(ServerContext& context, ReplyWriter& reply) {
     return reply.write_error(kSyntaxError);
   }
   const bool has_user_name = context.arguments.size() == 3;
-  if (!has_user_name && context.node.settings.password.empty()) {
+  if (!has_user_name && context.node.settings.credentials.empty()) {
     return reply.write_error(
         "ERR AUTH <password> called without any password configured for the default user. Are you "
         "sure your configuration is correct?");
   }
-  const std::string_view user_name = has_user_name ? context.arguments[1] : "default";
+  const std::string_view user_name = has_user_name ? context.arguments[1] : kDefaultUserName;
   reply.write_status(authenticate_session(context, {user_name, context.arguments.back()}));
 }
 
@@ -106,7 +98,7 @@ void execute_hello(ServerContext& context, ReplyWriter& reply) {
     SLOTKV_REPLY_IF_ERROR(authenticate_session(context, *options.credentials), reply);
   }
   Session& session = context.session;
-  if (!session.is_authenticated) {
+  if (!session.is_authenticated()) {
     return reply.write_error(
         "NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO "
         "<proto> AUTH <user> <pass> option can be used to authenticate the client and select the "
@@ -144,7 +136,7 @@ void execute_reset(ServerContext& context, ReplyWriter& reply) {
   Session& session = context.session;
   session.transaction.reset();
   session.resp_version = RespVersion::kResp2;
-  session.is_authenticated = context.node.settings.password.empty();
+  session.reset_user(context.node.settings.credentials);
   session.allows_replica_reads = false;
   session.name.clear();
   reply.write_simple_string("RESET");
@@ -172,8 +164,10 @@ void execute_readwrite(ServerContext& context, ReplyWriter& reply) {
 void execute_asking(ServerContext& /*context*/, ReplyWriter& reply) { reply.write_ok(); }
 
 constexpr CommandFlags kStateless{.is_fast = true};
-constexpr CommandFlags kStartsSession{
-    .is_fast = true, .allows_unauthenticated = true, .forbids_transaction = true};
+constexpr CommandFlags kStartsSession{.is_fast = true,
+                                      .allows_unauthenticated = true,
+                                      .forbids_transaction = true,
+                                      .has_secret_arguments = true};
 constexpr CommandFlags kEndsSession{
     .is_fast = true, .allows_unauthenticated = true, .bypasses_transaction = true};
 

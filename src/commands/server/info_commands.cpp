@@ -76,6 +76,7 @@ void add_memory_section(const NodeServices& node, InfoText& info) {
   info.add_size("maxmemory", node.settings.memory.max_memory_bytes);
   info.add_text("maxmemory_policy", "noeviction");
   info.add_number("maxmemory_dataset", node.settings.memory.get_serving_bytes());
+  info.add_number("mem_replication_backlog", node.log.get_memory_bytes());
   info.add_number("mem_clients_normal", client_bytes);
   info.add_number("mem_cluster_slot_import", usage.staged_bytes);
   info.add_number("allocator_frag_bytes", node.keyspace.get_fragmented_bytes());
@@ -92,25 +93,26 @@ void add_persistence_section(const NodeServices& node, InfoText& info) {
 
 void add_stats_section(const NodeServices& node, InfoText& info) {
   const NodeStatistics& statistics = node.statistics;
-  uint64_t call_count = 0;
-  uint64_t error_count = 0;
-  for (const CommandStatistics& command : statistics.commands) {
-    call_count += command.call_count;
-    error_count += command.rejected_count + command.failed_count;
-  }
   info.add_number("total_connections_received", statistics.accepted_connection_count);
-  info.add_number("total_commands_processed", call_count);
+  info.add_number("total_commands_processed", statistics.count_calls());
+  info.add_number("instantaneous_ops_per_sec",
+                  statistics.compute_calls_per_second(node.now.monotonic));
   info.add_number("total_net_input_bytes", statistics.input_bytes);
   info.add_number("total_net_output_bytes", statistics.output_bytes);
   info.add_number("rejected_connections", statistics.rejected_connection_count);
+  info.add_number("expired_keys", statistics.expired_key_count);
   info.add_number("evicted_keys", 0);
+  info.add_number("keyspace_hits", statistics.keyspace_hit_count);
+  info.add_number("keyspace_misses", statistics.keyspace_miss_count);
   info.add_number("evicted_clients", statistics.evicted_connection_count);
-  info.add_number("total_error_replies", error_count);
+  info.add_number("total_error_replies", statistics.errors.count_errors());
   info.add_number("eventloop_cycles", statistics.batch_count);
   info.add_number("total_redirects", statistics.redirect_count);
   info.add_number("total_barrier_waits", statistics.barrier_wait_count);
   info.add_number("total_rolled_back_transactions", statistics.rolled_back_transaction_count);
   info.add_number("total_unknown_outcomes", statistics.unknown_outcome_count);
+  info.add_number("total_commits", statistics.commit_durations.count_events());
+  info.add_number("total_commit_usec", statistics.commit_durations.get_sum() / 1us);
 }
 
 void add_primary_fields(const ReplicatedLog& log, InfoText& info) {
@@ -168,11 +170,22 @@ void add_commandstats_section(const NodeServices& node, InfoText& info) {
     if (counters.call_count + counters.rejected_count + counters.failed_count == 0) {
       continue;
     }
-    // Commands are not timed one by one, but exporters parse these fields by position.
+    const int64_t microseconds = counters.durations.get_sum() / 1us;
+    const uint64_t timed_count = std::max<uint64_t>(counters.durations.count_events(), 1);
     info.add_text(
         format_text("cmdstat_{}", get_command_table()[index].name),
-        format_text("calls={},usec=0,usec_per_call=0.00,rejected_calls={},failed_calls={}",
-                    counters.call_count, counters.rejected_count, counters.failed_count));
+        format_text("calls={},usec={},usec_per_call={:.2f},rejected_calls={},failed_calls={}",
+                    counters.call_count, microseconds,
+                    static_cast<double>(microseconds) / static_cast<double>(timed_count),
+                    counters.rejected_count, counters.failed_count));
+  }
+}
+
+void add_errorstats_section(const NodeServices& node, InfoText& info) {
+  for (const auto& [code, count] : node.statistics.errors.get_counts()) {
+    if (count > 0) {
+      info.add_text(format_text("errorstat_{}", code), format_text("count={}", count));
+    }
   }
 }
 
@@ -221,6 +234,7 @@ constexpr auto kSections = std::to_array<InfoSection>({
     {"Replication", add_replication_section},
     {"CPU", add_cpu_section},
     {"Commandstats", add_commandstats_section, /*is_default=*/false},
+    {"Errorstats", add_errorstats_section},
     {"Import", add_import_section},
     {"Cluster", add_cluster_section},
     {"Keyspace", add_keyspace_section},

@@ -147,7 +147,9 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Starts moving slots of this shard to other shards."},
     {"cluster|setslot", -4, execute_cluster_setslot, {}, kChangesTransferJobs,
      "Runs one step of a slot's migration."},
-    {"migrate", -6, execute_migrate, {}, kChangesTransferJobs,
+    {"migrate", -6, execute_migrate, {},
+     {.is_admin = true, .forbids_transaction = true, .requires_primary = true,
+      .has_secret_arguments = true},
      "Not supported. Rolls back a CLUSTER SETSLOT migration of the key's slot."},
 });
 // clang-format on

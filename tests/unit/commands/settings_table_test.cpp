@@ -14,8 +14,9 @@ std::string assign_and_format(NodeSettings& settings, std::string_view name,
 }
 
 TEST(SettingsTableTest, EverySettingAcceptsItsOwnValueAndRevealsNoSecret) {
-  NodeSettings settings = {
-      .address = {"host", 1, 2}, .password = "s3cr3t", .cluster_secret = "s3cr3t"};
+  NodeSettings settings = {.address = {"host", 1, 2},
+                           .credentials = {{"default", &get_admin_role(), "s3cr3t"}},
+                           .cluster_secret = "s3cr3t"};
   for (const SettingSpec& setting : get_settings_table()) {
     const std::string text = setting.format_value(settings);
     EXPECT_EQ(find_setting(to_upper_case(setting.name)), &setting);

@@ -58,7 +58,7 @@ TEST_F(StartupSettingsTest, BindingBeyondLoopbackRequiresBothSecrets) {
     flags.erase(name);
   }
   flags["password-file"] = flags["cluster-secret-file"] = secret_file;
-  EXPECT_EQ(load_config(config)->password, "s3cr3t");
+  EXPECT_EQ(load_config(config)->credentials.at(0).password, "s3cr3t");
   directory.write_file("secret", "\n");
   EXPECT_THAT(get_error(config), EndsWith("is empty, but must contain a password or secret"));
 }

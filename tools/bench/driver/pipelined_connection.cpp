@@ -12,7 +12,9 @@ namespace slotkv::bench {
 void PipelinedConnection::attach_socket(SocketStream socket, uint32_t connection_id) {
   state_.socket = std::move(socket);
   state_.history = {connection_id};
-  if (!config_.credentials.password.empty()) {
+  if (!config_.credentials.username.empty()) {
+    append_handshake_command({"AUTH", config_.credentials.username, config_.credentials.password});
+  } else if (!config_.credentials.password.empty()) {
     append_handshake_command({"AUTH", config_.credentials.password});
   }
   if (route_ == Route::kReplica) {

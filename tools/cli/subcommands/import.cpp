@@ -67,7 +67,9 @@ class Importer {
     credential_options.uses_tls |= url.uses_tls;
     client::Credentials& credentials = source_options_.credentials;
     SLOTKV_ASSIGN_OR_RETURN(credentials, client::load_credentials(credential_options));
-    credentials.username = url.username;
+    if (credentials.username.empty()) {
+      credentials.username = url.username;
+    }
     if (credentials.password.empty()) {
       credentials.password = url.password;
     }

@@ -77,17 +77,24 @@ std::string choose_client_host(ServerConfig config) {
 
 // The tool connects with the same files as the servers that it starts.
 std::map<std::string, std::string*> map_credential_settings(client::CredentialOptions& options) {
-  return {{"password-file", &options.password_file},
-          {"tls-cert-file", &options.tls_files.certificate_file},
-          {"tls-key-file", &options.tls_files.key_file},
-          {"tls-ca-cert-file", &options.tls_files.ca_file}};
+  std::map<std::string, std::string*> settings = {
+      {"tls-cert-file", &options.tls_files.certificate_file},
+      {"tls-key-file", &options.tls_files.key_file},
+      {"tls-ca-cert-file", &options.tls_files.ca_file}};
+  if (options.username.empty()) {  // A named user's password is in the servers' users-file.
+    settings["password-file"] = &options.password_file;
+  }
+  return settings;
 }
 
 // One attempt to start a local cluster, which can be undone.
 class ClusterLauncher {
  public:
-  ClusterLauncher(std::vector<LocalNode> nodes, bool is_new_cluster)
-      : nodes_(std::move(nodes)), is_new_cluster_(is_new_cluster) {}
+  ClusterLauncher(std::vector<LocalNode> nodes, bool is_new_cluster,
+                  client::CredentialOptions credential_options)
+      : nodes_(std::move(nodes)),
+        is_new_cluster_(is_new_cluster),
+        credential_options_(std::move(credential_options)) {}
 
   Status start_cluster(const ServerConfig& overrides, Duration timeout) {
     for (const LocalNode& node : nodes_) {
@@ -130,6 +137,13 @@ class ClusterLauncher {
 
  private:
   Status configure_node(const LocalNode& node, ServerConfig config) {
+    // Like the client ports, the metrics ports are consecutive.
+    if (const auto setting = config.find("metrics-port"); setting != config.end()) {
+      if (const int64_t port = parse_int64(setting->second).value_or(0);
+          port > 0 && port <= UINT16_MAX) {
+        setting->second = std::to_string(port + node.port - nodes_.front().port);
+      }
+    }
     if (!is_new_cluster_) {
       SLOTKV_ASSIGN_OR_RETURN(const ServerConfig previous, read_node_config(node));
       previous_configs_.push_back(previous);
@@ -199,7 +213,7 @@ Status start_in_locked_directory(const LocalStartOptions& options, const ServerC
     SLOTKV_ASSIGN_OR_RETURN(nodes, planned_nodes);
   }
   SLOTKV_RETURN_IF_ERROR(check_existing_nodes(options, nodes));
-  ClusterLauncher launcher(std::move(nodes), is_new_cluster);
+  ClusterLauncher launcher(std::move(nodes), is_new_cluster, options.credential_options);
   Status status = launcher.start_cluster(overrides, options.timeout);
   if (const Status cleanup = status ? Status() : launcher.roll_back(); !cleanup) {
     return make_error("{}; then {}", status.get_error().message, cleanup.get_error().message);

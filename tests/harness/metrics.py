@@ -1,0 +1,30 @@
+"""A client of a node's HTTP port."""
+
+import contextlib
+import http.client
+import re
+
+from harness.node import Node
+from harness.ports import HOST
+
+
+def get_metrics_port(node: Node) -> int:
+    [port] = re.findall(r"^metrics-port = \"?(\d+)", node.config_path.read_text(), re.MULTILINE)
+    return int(port)
+
+
+def fetch_path(node: Node, path: str, method: str = "GET") -> tuple[int, str]:
+    """Returns the status code and the body."""
+    connection = http.client.HTTPConnection(HOST, get_metrics_port(node), timeout=30)
+    with contextlib.closing(connection):
+        connection.request(method, path)
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+
+def fetch_metrics(node: Node) -> dict[str, float]:
+    """Maps each series, with its labels, to its value."""
+    status_code, text = fetch_path(node, "/metrics")
+    assert status_code == 200, text
+    samples = (line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
+    return {series: float(value) for series, value in samples}
