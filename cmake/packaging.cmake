@@ -4,7 +4,7 @@
 include(GNUInstallDirs)
 install(TARGETS slotkv-server slotkv slotkv-bench COMPONENT programs)
 install(DIRECTORY docs TYPE DOC COMPONENT programs)
-install(FILES packaging/slotkv.conf packaging/slotkv@.service
+install(FILES packaging/slotkv.conf packaging/slotkv@.service packaging/prometheus/alerts.yml
         DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples COMPONENT programs)
 
 install(FILES packaging/slotkv.conf DESTINATION /etc/slotkv COMPONENT service EXCLUDE_FROM_ALL)

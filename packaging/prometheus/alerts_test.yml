@@ -1,0 +1,286 @@
+# Unit tests for `promtool test rules`. In each, instance "a" must raise the alert and "b" must not.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - series: 'up{instance="a",job="slotkv"}'
+        values: "0x20"
+      - series: 'up{instance="b",job="slotkv"}'
+        values: "1x20"
+    alert_rule_test:
+      - alertname: SlotkvNodeDown
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, job: slotkv}
+            exp_annotations:
+              summary: a is unreachable. Restart or replace it.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_ready{instance="a"}'
+        values: "0x20"
+      - series: 'slotkv_ready{instance="b"}'
+        values: "0x20"
+      - series: 'slotkv_configured{instance="a"}'
+        values: "1x20"
+      - series: 'slotkv_configured{instance="b"}'
+        values: "0x20"
+    alert_rule_test:
+      - alertname: SlotkvNodeNotReady
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: a is not serving. Its /readyz gives the reason.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_node_info{instance="a",shard="s1"}'
+        values: "1x3 stale"
+      - series: 'slotkv_node_info{instance="b",shard="s2"}'
+        values: "1x20"
+      - series: 'slotkv_node_info{instance="removed",shard="s3"}'
+        values: "1x3 stale"
+      - series: 'slotkv_slots{instance="a",state="stable"}'
+        values: "9x3 stale"
+      - series: 'slotkv_slots{instance="b",state="stable"}'
+        values: "9x20"
+      - series: 'slotkv_slots{instance="removed",state="stable"}'
+        values: "9 9 0 0 stale"
+      - series: 'slotkv_primary{instance="a"}'
+        values: "1x3 stale"
+      - series: 'slotkv_primary{instance="b"}'
+        values: "1x20"
+    alert_rule_test:
+      - alertname: SlotkvShardWithoutPrimary
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: critical, shard: s1}
+            exp_annotations:
+              summary: Shard s1 has no primary. Run slotkv cluster status.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_serving_replicas{instance="a"}'
+        values: "1x20"
+      - series: 'slotkv_serving_replicas{instance="b"}'
+        values: "0x20"
+      - series: 'slotkv_primary{instance="a"}'
+        values: "1x20"
+      - series: 'slotkv_primary{instance="b"}'
+        values: "0x20"
+    alert_rule_test:
+      - alertname: SlotkvShardDegraded
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: The shard of a stops if one more node fails.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_node_info{instance="a",shard="s1"}'
+        values: "1x20"
+      - series: 'slotkv_node_info{instance="b",shard="s2"}'
+        values: "1x20"
+      - series: 'slotkv_elections_won_total{instance="a"}'
+        values: "0+1x20"
+      - series: 'slotkv_elections_won_total{instance="b"}'
+        values: "0x10 1x10"
+    alert_rule_test:
+      - alertname: SlotkvFrequentElections
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, shard: s1}
+            exp_annotations:
+              summary: Shard s1 keeps changing its primary. The logs give the causes.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_replica_lag_entries{instance="a",replica="r"}'
+        values: "6000x20"
+      - series: 'slotkv_replica_lag_entries{instance="b",replica="r"}'
+        values: "3x19 6000"
+    alert_rule_test:
+      - alertname: SlotkvReplicaLagging
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, replica: r}
+            exp_annotations:
+              summary: r is 6000 log entries behind.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_errors_total{instance="a",code="OOM"}'
+        values: "0+5x20"
+      - series: 'slotkv_errors_total{instance="b",code="OOM"}'
+        values: "0x18 5 5"
+    alert_rule_test:
+      - alertname: SlotkvRequestsFailing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, code: OOM}
+            exp_annotations:
+              summary: a keeps answering OOM.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_disk_healthy{instance="a"}'
+        values: "0x20"
+      - series: 'slotkv_disk_healthy{instance="b"}'
+        values: "1x20"
+    alert_rule_test:
+      - alertname: SlotkvDiskFailing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: Log writes fail or stall on a. Check its free disk space.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_commit_duration_seconds_bucket{instance="a",le="0.016384"}'
+        values: "0+90x20"
+      - series: 'slotkv_commit_duration_seconds_bucket{instance="a",le="0.032768"}'
+        values: "0+100x20"
+      - series: 'slotkv_commit_duration_seconds_bucket{instance="a",le="+Inf"}'
+        values: "0+100x20"
+      - series: 'slotkv_commit_duration_seconds_bucket{instance="b",le="0.016384"}'
+        values: "0+100x20"
+      - series: 'slotkv_commit_duration_seconds_bucket{instance="b",le="0.032768"}'
+        values: "0+100x20"
+      - series: 'slotkv_commit_duration_seconds_bucket{instance="b",le="+Inf"}'
+        values: "0+100x20"
+    alert_rule_test:
+      - alertname: SlotkvSlowCommits
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: The commit p99 of a exceeds 20 ms.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_log_sync_duration_seconds_bucket{instance="a",le="0.016384"}'
+        values: "0+90x20"
+      - series: 'slotkv_log_sync_duration_seconds_bucket{instance="a",le="0.032768"}'
+        values: "0+100x20"
+      - series: 'slotkv_log_sync_duration_seconds_bucket{instance="a",le="+Inf"}'
+        values: "0+100x20"
+      - series: 'slotkv_log_sync_duration_seconds_bucket{instance="b",le="0.016384"}'
+        values: "0+100x20"
+      - series: 'slotkv_log_sync_duration_seconds_bucket{instance="b",le="0.032768"}'
+        values: "0+100x20"
+      - series: 'slotkv_log_sync_duration_seconds_bucket{instance="b",le="+Inf"}'
+        values: "0+100x20"
+    alert_rule_test:
+      - alertname: SlotkvSlowLogSyncs
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: The log sync p99 of a exceeds 20 ms.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_redirects_total{instance="a"}'
+        values: "0+6000x20"
+      - series: 'slotkv_redirects_total{instance="b"}'
+        values: "0+6000x20"
+      - series: 'slotkv_commands_total{instance="a",command="get"}'
+        values: "0+60000x20"
+      - series: 'slotkv_commands_total{instance="b",command="get"}'
+        values: "0+600000x20"
+    alert_rule_test:
+      - alertname: SlotkvManyRedirects
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: Clients of a use an old slot map or omit READONLY.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_slots{instance="a",state="migrating"}'
+        values: "1x20"
+      - series: 'slotkv_slots{instance="b",state="migrating"}'
+        values: "0x19 1"
+      - series: 'slotkv_primary{instance="a"}'
+        values: "1x20"
+      - series: 'slotkv_primary{instance="b"}'
+        values: "1x20"
+    alert_rule_test:
+      - alertname: SlotkvSlotsFrozen
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, state: migrating}
+            exp_annotations:
+              summary: Migrating slots of a refuse writes. End the migration.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_memory_bytes{instance="a",area="dataset"}'
+        values: "95x20"
+      - series: 'slotkv_memory_bytes{instance="b",area="dataset"}'
+        values: "85x20"
+      - series: 'slotkv_dataset_limit_bytes{instance="a"}'
+        values: "100x20"
+      - series: 'slotkv_dataset_limit_bytes{instance="b"}'
+        values: "100x20"
+    alert_rule_test:
+      - alertname: SlotkvMemoryNearLimit
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: a will soon refuse writes. Raise maxmemory or add a shard.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_import_memory_bytes{instance="a"}'
+        values: "95x20"
+      - series: 'slotkv_import_memory_bytes{instance="b"}'
+        values: "85x20"
+      - series: 'slotkv_import_budget_bytes{instance="a"}'
+        values: "100x20"
+      - series: 'slotkv_import_budget_bytes{instance="b"}'
+        values: "100x20"
+    alert_rule_test:
+      - alertname: SlotkvImportBudgetNearLimit
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: Transfers to a are limited by import-budget.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_connections{instance="a"}'
+        values: "95x20"
+      - series: 'slotkv_connections{instance="b"}'
+        values: "85x20"
+      - series: 'slotkv_connection_limit{instance="a"}'
+        values: "100x20"
+      - series: 'slotkv_connection_limit{instance="b"}'
+        values: "100x20"
+    alert_rule_test:
+      - alertname: SlotkvConnectionsNearLimit
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: a is close to maxclients.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_errors_total{instance="a",code="WRONGPASS"}'
+        values: "0+600x20"
+      - series: 'slotkv_errors_total{instance="b",code="WRONGPASS"}'
+        values: "0+1x20"
+    alert_rule_test:
+      - alertname: SlotkvAccessDenied
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, code: WRONGPASS}
+            exp_annotations:
+              summary: a keeps answering WRONGPASS.
