@@ -77,6 +77,7 @@ class CommandLine {
     define_recreate(shard);
     define_import();
     define_backup();
+    define_top();
     app_.footer(
         "Example: slotkv local start --dir /tmp/slotkv && slotkv cluster status --seed "
         "127.0.0.1:7000");
@@ -197,6 +198,21 @@ class CommandLine {
                            [this](auto& cluster) { return run_status(cluster, is_json_); });
     command.remove_option(command.get_option("--timeout"));
     command.add_flag("--json", is_json_, "Print JSON");
+  }
+
+  void define_top() {
+    CLI::App& command =
+        add_seeded_command(app_, "top", "Show a live view of shards, hot slots and transfers", 0s,
+                           [this](auto& cluster) { return run_top(cluster, top_); });
+    command.remove_option(command.get_option("--timeout"));
+    command.add_option("--interval", top_.interval_seconds, "Time between refreshes")
+        ->check(CLI::Range(0.1, double{kMaxSeconds}).description(""))
+        ->type_name("SECONDS")
+        ->capture_default_str();
+    command.add_option("--count", top_.report_count, "Print this many reports instead, and exit")
+        ->check(CLI::Range(1, INT32_MAX).description(""));
+    command.add_flag("--json", top_.is_json, "Print each report as one line of JSON");
+    command.add_flag("--nodes", top_.shows_nodes, "Show a row for each node");
   }
 
   void define_check(CLI::App& parent) {
@@ -369,6 +385,7 @@ class CommandLine {
   LocalStartOptions local_;
   ImportOptions import_;
   BackupOptions backup_;
+  TopOptions top_;
   ReplaceNodeOptions replacement_;
   SlotSet reserved_slots_;
   bool is_json_ = false;

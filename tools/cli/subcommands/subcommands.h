@@ -37,6 +37,19 @@ Status run_status(ClusterClient& cluster, bool is_json);
 Status run_check(ClusterClient& cluster);
 Status run_add_shard(ClusterClient& cluster, const std::vector<Endpoint>& endpoints);
 
+struct TopOptions {
+  double interval_seconds = 2;
+  std::optional<size_t> report_count;  // Selects plain output, as `is_json` does.
+  bool is_json = false;
+  bool shows_nodes = false;
+
+  Duration get_interval() const {
+    return std::chrono::duration_cast<Duration>(interval_seconds * 1s);
+  }
+};
+
+Status run_top(ClusterClient& cluster, const TopOptions& options);
+
 struct ReplaceNodeOptions {
   std::string old_selector;
   std::string shard_selector;  // Instead of old_selector, for a shard that is missing a voter.
