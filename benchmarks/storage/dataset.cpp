@@ -33,6 +33,7 @@ void Dataset::run_operations(size_t operation_count, const IndexGenerator& get_k
                              const Operation& operation) {
   std::vector<std::string> names;
   std::vector<SlotKey> keys;
+  KeyPrefetcher prefetcher = primary.make_prefetcher();
   for (size_t index = 0; index < operation_count; names.clear(), keys.clear()) {
     for (; index < operation_count && names.size() < options_.batch_size; ++index) {
       names.push_back(format_key(get_key_index(index)));
@@ -42,11 +43,9 @@ void Dataset::run_operations(size_t operation_count, const IndexGenerator& get_k
         keys.push_back(primary.get_hasher().make_key(name));
       }
       for (const SlotKey& key : keys) {
-        primary.prefetch_bucket(key);
+        prefetcher.add_key(key, /*is_write=*/true);
       }
-      for (const SlotKey& key : keys) {
-        primary.prefetch_entry(key);
-      }
+      prefetcher.finish_keys();
       for (const SlotKey& key : keys) {
         KeyWriter writer(primary, now);
         operation(writer, key);

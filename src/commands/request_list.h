@@ -12,14 +12,14 @@ class RequestList {
   // Append one request's arguments to this vector, then call finish_request.
   std::vector<std::string_view>& get_argument_sink() { return arguments_; }
 
-  // Resolves the arguments that were appended since the last request, and returns its keys.
-  std::span<const SlotKey> finish_request(const KeyHasher& hasher) {
+  // Resolves the arguments that were appended since the last request.
+  Request finish_request(const KeyHasher& hasher) {
     const Boundary previous = boundaries_.back();
     const Arguments arguments = Arguments(arguments_).subspan(previous.argument_end);
     const CommandSpec* command =
         arguments.empty() ? nullptr : resolve_command(arguments, hasher, keys_);
     boundaries_.push_back({command, arguments_.size(), keys_.size()});
-    return get_all_keys().subspan(previous.key_end);
+    return {command, arguments, get_all_keys().subspan(previous.key_end)};
   }
 
   size_t size() const { return boundaries_.size() - 1; }

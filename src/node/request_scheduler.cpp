@@ -69,9 +69,7 @@ bool RequestScheduler::parse_requests(ClientConnection& connection) {
     if (result.status == ParseStatus::kIncomplete) {
       break;
     }
-    for (const SlotKey& key : window_requests_.finish_request(node_.keyspace.get_hasher())) {
-      node_.keyspace.prefetch_bucket(key);
-    }
+    prefetch_keys(window_requests_.finish_request(node_.keyspace.get_hasher()));
     if (result.status == ParseStatus::kInvalid) {
       window_items_.push_back({&connection, 0});
       break;
@@ -82,10 +80,15 @@ bool RequestScheduler::parse_requests(ClientConnection& connection) {
   return true;
 }
 
-void RequestScheduler::run_window() {
-  for (const SlotKey& key : window_requests_.get_all_keys()) {
-    node_.keyspace.prefetch_entry(key);
+void RequestScheduler::prefetch_keys(const Request& request) {
+  for (const SlotKey& key : request.keys) {
+    prefetch_line(&node_.statistics.slots[key.get_slot().value]);
+    prefetcher_.add_key(key, request.command->is_write());
   }
+}
+
+void RequestScheduler::run_window() {
+  prefetcher_.finish_keys();
   executor_.start_timing();
   bool is_interrupted = false;
   for (size_t index = 0; index < window_items_.size(); ++index) {

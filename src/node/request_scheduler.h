@@ -33,6 +33,7 @@ class RequestScheduler {
   void fill_window();
   // Returns whether the connection has no further complete request.
   bool parse_requests(ClientConnection& connection);
+  void prefetch_keys(const Request& request);
   void run_window();
   void run_request(ClientConnection& connection, const Request& request, size_t request_bytes);
   ExecutionResult attempt_request(ClientConnection& connection, const Request& request,
@@ -48,6 +49,7 @@ class RequestScheduler {
   CommitPipeline& pipeline_;
   uint64_t client_request_count_ = 0;
 
+  KeyPrefetcher prefetcher_ = node_.keyspace.make_prefetcher();
   RequestList window_requests_;
   std::vector<WindowItem> window_items_;  // Parallel to window_requests_.
 };

@@ -50,6 +50,14 @@ class EntryTable {
     const TableSegment::Cell cell = get_segment(get_table_position(hash)).find_cell(key, hash);
     return cell.bucket == nullptr ? nullptr : cell.bucket->get_entry(cell.index);
   }
+  // The two steps that lead to get_home_bucket without a cache miss.
+  void prefetch_header() const {
+    prefetch_line(this);
+    prefetch_line(reinterpret_cast<const char*>(&only_segment_ + 1) - 1);
+  }
+  void prefetch_segment(uint64_t hash) const {
+    prefetch_line(&directory_[get_table_position(hash) >> (32 - depth_)]);
+  }
   const TableBucket& get_home_bucket(uint64_t hash) const {
     return get_segment(get_table_position(hash)).get_home_bucket(hash);
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "storage/effect.h"
+#include "storage/key_prefetcher.h"
 #include "storage/keyspace_state.h"
 #include "storage/slot_key.h"
 #include "storage/slot_status.h"
@@ -82,10 +83,7 @@ class Keyspace {
     return state_.tables.get_staging_counters(staging_id);
   }
 
-  // The two prefetch stages of a lookup. Run each over many keys before the next. Any slot is
-  // valid.
-  void prefetch_bucket(const SlotKey& key) const { state_.tables.prefetch_bucket({}, key); }
-  void prefetch_entry(const SlotKey& key) const { state_.tables.prefetch_entry({}, key); }
+  KeyPrefetcher make_prefetcher() const { return KeyPrefetcher(state_.tables); }
 
   // Primitives.
 
@@ -178,6 +176,7 @@ class Keyspace {
   void forward_effect(const Effect& effect, const std::optional<SlotKey>& key);
 
   KeyspaceState state_;
+  KeyPrefetcher replay_prefetcher_{state_.tables};
   ByteBuffer open_effects_;
   std::vector<SlotStream*> streams_;
   std::vector<const Entry*> reclaimed_entries_;  // Kept for its capacity.

@@ -42,17 +42,13 @@ Error make_inapplicable_error(const Effect& effect) {
                                      : format_text("slot {}", effect.slot.value));
 }
 
-void prefetch_keys(const TableStore& tables, std::span<const DecodedEffect> window) {
+void prefetch_keys(KeyPrefetcher& prefetcher, std::span<const DecodedEffect> window) {
   for (const auto& [effect, key] : window) {
     if (key) {
-      tables.prefetch_bucket(effect.staging_id, *key);
+      prefetcher.add_key(*key, /*is_write=*/true, effect.staging_id);
     }
   }
-  for (const auto& [effect, key] : window) {
-    if (key) {
-      tables.prefetch_entry(effect.staging_id, *key);
-    }
-  }
+  prefetcher.finish_keys();
 }
 
 }  // namespace
@@ -60,7 +56,7 @@ void prefetch_keys(const TableStore& tables, std::span<const DecodedEffect> wind
 Status Keyspace::apply_effects(std::string_view effects) {
   SLOTKV_CHECK(state_.undo_log.count_sealed_batches() == 0 && open_effects_.empty());
   const auto apply_window = [this](std::span<DecodedEffect> window) -> Status {
-    prefetch_keys(state_.tables, window);
+    prefetch_keys(replay_prefetcher_, window);
     for (const auto& [effect, key] : window) {
       const MutationOutcome outcome =
           key ? apply_key_effect(state_, effect, *key) : apply_structural_effect(state_, effect);
@@ -117,7 +113,7 @@ Status Keyspace::stage_effects(StagingId staging_id, const SlotSet& slots,
         return make_error("an effect to be staged already has a staging_id");
       }
     }
-    prefetch_keys(state_.tables, window);
+    prefetch_keys(replay_prefetcher_, window);
     for (const auto& [effect, key] : window) {
       SLOTKV_RETURN_IF_ERROR(stage_effect(slots, effect, key));
     }

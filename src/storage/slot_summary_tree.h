@@ -24,6 +24,13 @@ class SlotSummaryTree {
   const SlotSummary& get_total() const { return nodes_.back(); }
   const SlotSummary& get_summary(Slot slot) const { return nodes_[slot.value]; }
   void set_summary(Slot slot, const SlotSummary& summary);
+  // Starts loading the two lowest nodes that set_summary changes. The others stay cached.
+  void prefetch_path(Slot slot) const {
+    for (const size_t offset : {size_t{slot.value}, kLevelOffsets[1] + slot.value / kFanout}) {
+      prefetch_line(&nodes_[offset]);
+      prefetch_line(&nodes_[offset].deadline_bound);
+    }
+  }
 
   // Returns the slot of the unmarked key that has `rank` such keys before it.
   Slot find_slot_by_rank(uint64_t rank) const;

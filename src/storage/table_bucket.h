@@ -75,15 +75,13 @@ class TableBucket {
     }
   }
   // Starts loading the entry that `hash` probably selects, or else the next bucket to be probed.
-  // Returns whether a tag matches.
-  bool prefetch_match(uint64_t hash) const {
+  void prefetch_match(uint64_t hash) const {
     const BucketCellMask cells = match_hash(hash);
     if (cells.bits != 0) {
       prefetch_entry(*cells);
     } else if (has_overflow()) {
       prefetch_line(this + 1);
     }
-    return cells.bits != 0;
   }
 
   bool is_marked(size_t cell) const { return (marked_cells_ >> cell & 1) != 0; }

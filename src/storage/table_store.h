@@ -42,20 +42,6 @@ class TableStore {
     const EntryTable* table = find_table({key.get_slot(), staging_id});
     return table == nullptr ? nullptr : table->find_entry(key.get_name(), key.get_hash());
   }
-  // The two prefetch stages of a key. They also load the counters that a write updates.
-  void prefetch_bucket(StagingId staging_id, const SlotKey& key) const {
-    if (const EntryTable* table = find_table({key.get_slot(), staging_id})) {
-      table->prefetch_counters();
-      prefetch_line(&table->get_home_bucket(key.get_hash()));
-    }
-  }
-  void prefetch_entry(StagingId staging_id, const SlotKey& key) const {
-    const EntryTable* table = find_table({key.get_slot(), staging_id});
-    if (table != nullptr &&
-        !table->get_home_bucket(key.get_hash()).prefetch_match(key.get_hash())) {
-      prefetch_line(&summary_tree_.get_summary(key.get_slot()));
-    }
-  }
   std::vector<TableId> list_staged_tables() const;
   // Returns the staged table of id.slot with the next higher staging ID.
   std::optional<TableId> find_next_staged_table(TableId id) const;
