@@ -47,6 +47,7 @@ struct NodeSettings {
   TlsFiles tls;  // With a certificate, both ports use TLS.
   bool requires_client_certificate = false;
   Durability durability = Durability::kFsync;
+  Duration batch_interval = 1ms;  // See BatchPacer.
 
   uint16_t metrics_port = 0;  // Zero disables the HTTP endpoint.
   std::string metrics_bind_host = "127.0.0.1";

@@ -67,6 +67,7 @@ struct NodeStatistics {
   uint64_t evicted_connection_count = 0;  // Closed at a buffer limit or for not authenticating.
   uint64_t input_bytes = 0;
   uint64_t output_bytes = 0;
+  uint64_t request_count = 0;
   uint64_t batch_count = 0;
   uint64_t redirect_count = 0;
   uint64_t barrier_wait_count = 0;

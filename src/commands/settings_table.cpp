@@ -183,6 +183,8 @@ std::vector<SettingSpec> build_settings_table() {
           "Directory on tmpfs for the marker that tells a process restart from an old disk"),
       define_setting<DurabilityCodec>("durability", kStartup, FIELD(durability),
           "Acknowledge a write once two nodes have synced it, or have it in the page cache"),
+      define_setting<MicrosecondCodec>("batch-interval-us", kRuntime, FIELD(batch_interval),
+          "Time between request batches, while waiting does not lower throughput; 0 disables it"),
 
       define_setting<IntegerCodec<uint16_t, 0, UINT16_MAX>>("metrics-port", kStartup,
           FIELD(metrics_port), "HTTP port for /metrics, /healthz and /readyz; 0 disables it"),

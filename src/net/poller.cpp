@@ -11,11 +11,14 @@ constexpr Duration kMaxTimeout = 1h;
 }  // namespace
 
 Result<Poller> Poller::create() {
-  FileDescriptor descriptor(::epoll_create1(EPOLL_CLOEXEC));
-  if (!descriptor) {
-    return make_system_error("epoll_create1");
+  Poller poller;
+  for (FileDescriptor& instance : poller.instances_) {
+    instance = FileDescriptor(::epoll_create1(EPOLL_CLOEXEC));
+    if (!instance) {
+      return make_system_error("epoll_create1");
+    }
   }
-  return Poller(std::move(descriptor));
+  return poller;
 }
 
 Status Poller::add_descriptor(const FileDescriptor& descriptor, PollToken token,
@@ -30,16 +33,16 @@ void Poller::change_interest(const FileDescriptor& descriptor, PollToken token, 
   SLOTKV_CHECK(control_descriptor(EPOLL_CTL_MOD, descriptor, token, interest) == 0);
 }
 
-std::span<const PollEvent> Poller::wait_for_events(Duration timeout) {
+std::span<const PollEvent> Poller::wait_for_events(Duration timeout, PollScope scope) {
   timeout = std::clamp(timeout, Duration::zero(), kMaxTimeout);
   std::array<epoll_event, kMaxEventCount> ready;
   int result = 0;
   if (has_precise_timeout_) {
     const timespec time = {.tv_sec = timeout / 1s, .tv_nsec = timeout % 1s / 1ns};
-    result = ::epoll_pwait2(descriptor_.get(), ready.data(), ready.size(), &time, nullptr);
+    result = ::epoll_pwait2(get_instance(scope), ready.data(), ready.size(), &time, nullptr);
     has_precise_timeout_ = result >= 0 || errno == EINTR;
   } else {
-    result = ::epoll_wait(descriptor_.get(), ready.data(), ready.size(),
+    result = ::epoll_wait(get_instance(scope), ready.data(), ready.size(),
                           static_cast<int>(std::chrono::ceil<Milliseconds>(timeout).count()));
     SLOTKV_CHECK(result >= 0 || errno == EINTR);
   }
@@ -58,7 +61,12 @@ int Poller::control_descriptor(int operation, const FileDescriptor& descriptor, 
   epoll_event event = {
       .events = interest,
       .data = {.u64 = token.id << kSourceBits | static_cast<uint64_t>(token.source)}};
-  return ::epoll_ctl(descriptor_.get(), operation, descriptor.get(), &event);
+  const int result =
+      ::epoll_ctl(get_instance(PollScope::kAll), operation, descriptor.get(), &event);
+  if (result != 0 || token.source == EventSource::kClient) {
+    return result;
+  }
+  return ::epoll_ctl(get_instance(PollScope::kWithoutClients), operation, descriptor.get(), &event);
 }
 
 }  // namespace slotkv

@@ -23,6 +23,8 @@ enum class EventSource : uint8_t {
   kHttpListener,
 };
 
+enum class PollScope : uint8_t { kAll, kWithoutClients };
+
 // Names the owner of a descriptor. IDs are never reused, so a stale event finds no owner.
 struct PollToken {
   EventSource source = EventSource::kClient;
@@ -39,7 +41,8 @@ struct PollEvent {
   bool is_broken() const { return (flags & (EPOLLERR | EPOLLHUP)) != 0; }
 };
 
-// An epoll instance. An interest is a set of EPOLL flags. Closing a descriptor removes it.
+// Waits for descriptors with epoll. An interest is a set of EPOLL flags. Closing a descriptor
+// removes it.
 class Poller {
  public:
   // Bounds the work of one iteration. The kernel reports the remaining descriptors first next time.
@@ -51,16 +54,18 @@ class Poller {
   void change_interest(const FileDescriptor& descriptor, PollToken token, uint32_t interest);
 
   // The result is valid until the next call.
-  std::span<const PollEvent> wait_for_events(Duration timeout);
+  std::span<const PollEvent> wait_for_events(Duration timeout, PollScope scope = PollScope::kAll);
 
  private:
-  explicit Poller(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+  Poller() = default;
+
+  int get_instance(PollScope scope) const { return instances_[static_cast<size_t>(scope)].get(); }
 
   int control_descriptor(int operation, const FileDescriptor& descriptor, PollToken token,
                          uint32_t interest);
 
-  FileDescriptor descriptor_;
-  bool has_precise_timeout_ = true;  // epoll_pwait2 needs Linux 5.11.
+  std::array<FileDescriptor, 2> instances_;  // Indexed by PollScope.
+  bool has_precise_timeout_ = true;          // epoll_pwait2 needs Linux 5.11.
   std::array<PollEvent, kMaxEventCount> events_;
 };
 

@@ -126,6 +126,7 @@ void RequestScheduler::run_request(ClientConnection& connection, const Request& 
     wait_list_.park_connection(connection, result.wait_reason, end_offset);
     return;
   }
+  ++node_.statistics.request_count;
   WaitList::finish_request(connection, end_offset, result.is_refused);
   connection.input.consume_front(request_bytes);
   connection.input_offset = end_offset;

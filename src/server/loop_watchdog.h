@@ -13,11 +13,12 @@ namespace slotkv {
 // blocked or never finishes. See journal/slow-commands.md.
 class LoopWatchdog {
  public:
-  // Watches the calling thread. While one of its iterations lasts and consumes CPU time, another
+  // While an iteration lasts and consumes CPU time, another
   // thread calls `handle_busy_loop` once per `interval`, until the iteration is `timeout` old.
   void start_thread(Duration interval, Duration timeout, std::function<void()> handle_busy_loop);
 
-  void begin_iteration(MonotonicTime now) { start_time_.store(now, std::memory_order_relaxed); }
+  // Any thread may run an iteration.
+  void begin_iteration(MonotonicTime now);
   void end_iteration() { start_time_.store(MonotonicTime::max(), std::memory_order_relaxed); }
 
  private:
@@ -25,6 +26,7 @@ class LoopWatchdog {
   Duration read_iteration_age() const;
 
   std::atomic<MonotonicTime> start_time_ = MonotonicTime::max();
+  std::atomic<clockid_t> cpu_clock_id_ = CLOCK_THREAD_CPUTIME_ID;
   std::jthread thread_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "commands/server_context.h"
 #include "server/loading_responder.h"
 #include "util/log.h"
 
@@ -23,7 +24,7 @@ Server::Server(NodeSettings settings, ServerResources resources)
       marker_store_(std::move(resources.marker_store)),
       directory_(*file_system_, *marker_store_, {.durability = settings_.durability},
                  generate_random_seed()),
-      disk_(directory_),
+      disk_(directory_, settings_.durability),
       clients_(poller_, std::move(resources.client_socket), std::move(resources.client_tls),
                resources.max_client_count),
       peers_(poller_, std::move(resources.peer_socket), std::move(resources.peer_options), *this),
@@ -36,9 +37,7 @@ Status Server::run_until_stopped() {
   }
   SLOTKV_RETURN_IF_ERROR(load_node());
   SLOTKV_RETURN_IF_ERROR(start_serving());
-  while (signal_count_ == 0 || (signal_count_ == 1 && !node_->is_shutdown_complete())) {
-    run_iteration();
-  }
+  loop_.run_until_finished();
   log_info("stopped");
   return {};
 }
@@ -84,8 +83,12 @@ Status Server::start_serving() {
   return {};
 }
 
-void Server::run_iteration() {
-  const std::span<const PollEvent> events = poller_.wait_for_events(compute_poll_timeout());
+bool Server::run_iteration() {
+  const NodeServices& services = node_->get_services();
+  const NodeStatistics& statistics = services.statistics;
+  const uint64_t old_request_count = statistics.request_count;
+  const uint64_t old_input_bytes = statistics.input_bytes;
+  const std::span<const PollEvent> events = wait_for_events();
   const ClockReading now = read_clocks();
   watchdog_.begin_iteration(now.monotonic);
   node_->set_time(now);
@@ -109,6 +112,25 @@ void Server::run_iteration() {
   node_->send_replies();
   peers_.flush_messages();  // Closing a connection can produce messages.
   watchdog_.end_iteration();
+
+  if (statistics.request_count > old_request_count) {  // CONFIG RESETSTAT lowers it.
+    pacer_.record_batch(now, statistics.request_count - old_request_count,
+                        statistics.input_bytes - old_input_bytes, services.settings.batch_interval);
+  }
+  return signal_count_ == 0 || (signal_count_ == 1 && !node_->is_shutdown_complete());
+}
+
+// While clients wait for the next batch, so do the timers that are not due yet.
+std::span<const PollEvent> Server::wait_for_events() {
+  if (const Duration delay = pacer_.get_delay(read_monotonic_clock()); delay > Duration::zero()) {
+    const bool has_work = compute_poll_timeout() == Duration::zero();
+    const std::span<const PollEvent> events =
+        poller_.wait_for_events(has_work ? Duration::zero() : delay, PollScope::kWithoutClients);
+    if (has_work || !events.empty()) {
+      return events;
+    }
+  }
+  return poller_.wait_for_events(compute_poll_timeout());
 }
 
 Duration Server::compute_poll_timeout() {

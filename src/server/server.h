@@ -5,7 +5,9 @@
 #include "net/client_transport.h"
 #include "net/peer_transport.h"
 #include "node/node.h"
+#include "server/batch_pacer.h"
 #include "server/disk_threads.h"
+#include "server/loop_runner.h"
 #include "server/loop_watchdog.h"
 #include "server/memory_prefaulter.h"
 #include "server/monitoring_endpoint.h"
@@ -26,7 +28,9 @@ class Server final : private PeerReceiver {
  private:
   Status load_node();
   Status start_serving();
-  void run_iteration();
+  // Returns false once the node has stopped.
+  bool run_iteration();
+  std::span<const PollEvent> wait_for_events();
   Duration compute_poll_timeout();
   void handle_signal();
 
@@ -53,6 +57,8 @@ class Server final : private PeerReceiver {
 
   FileDescriptor signals_;
   size_t signal_count_ = 0;
+  BatchPacer pacer_;
+  LoopRunner loop_{disk_, [this] { return run_iteration(); }};
 };
 
 }  // namespace slotkv

@@ -99,8 +99,12 @@ def test_acknowledged_writes_survive_a_reboot_of_every_node(cluster):
 
 @pytest.mark.parametrize("fault", ["disk_full", "disk_stalled"])
 @pytest.mark.parametrize("impaired_count", [2, 3])
-def test_requests_are_answered_while_no_quorum_can_write(start_cluster, fault, impaired_count):
-    cluster = start_cluster(1, {"disk-stall-timeout-ms": 2000}, fault_injection=True)
+@pytest.mark.parametrize("durability", ["fsync", "replicated"])
+def test_requests_are_answered_while_no_quorum_can_write(
+    start_cluster, fault, impaired_count, durability
+):
+    settings = {"disk-stall-timeout-ms": 2000, "durability": durability}
+    cluster = start_cluster(1, settings, fault_injection=True)
     [shard] = cluster.shards
     primary = shard.wait_for_primary()
     client = primary.connect()

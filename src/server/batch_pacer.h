@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+
+#include "util/clock.h"
+
+namespace slotkv {
+
+// Decides when the event loop reads clients again. Starting batches an interval apart lets more
+// requests share each wake-up, peer message and log write.
+//
+// A delay also lowers the throughput of clients that send only after a reply. So each period begins
+// with a short probe, which measures the request rate without delays, and pacing stops as soon as
+// the rate falls below that. Periods follow the wall clock, because a probe would show nothing
+// while other nodes delay the same clients. See journal/batch-pacing.md.
+class BatchPacer {
+ public:
+  // Reports a non-empty batch that began at `now`. An `interval` of zero disables pacing.
+  void record_batch(ClockReading now, uint64_t request_count, uint64_t input_bytes,
+                    Duration interval);
+
+  // Returns how long clients should still wait. The end of an interval is not worth another sleep.
+  Duration get_delay(MonotonicTime now) const {
+    return now + interval_ / 4 < next_batch_time_ ? next_batch_time_ - now : Duration::zero();
+  }
+
+ private:
+  enum class Phase : uint8_t { kProbing, kPacing, kSuspended };
+
+  void begin_period(int64_t period_index);
+  void finish_probe();
+  void check_request_rate(Duration elapsed, uint64_t request_count);
+
+  Duration interval_{};
+  MonotonicTime last_batch_time_;
+  MonotonicTime next_batch_time_;
+  Phase phase_ = Phase::kSuspended;
+  int64_t period_index_ = 0;
+
+  uint64_t probe_request_count_ = 0;
+  uint64_t previous_probe_request_count_ = 0;
+  uint64_t probe_batch_count_ = 0;
+  double missing_request_count_ = 0;  // A cumulative sum that never falls below zero.
+  int failure_count_ = 0;             // Consecutive periods in which the rate fell.
+};
+
+}  // namespace slotkv

@@ -1,0 +1,85 @@
+#include "server/batch_pacer.h"
+
+#include <gtest/gtest.h>
+
+#include "util/byte_size.h"
+#include "util/random.h"
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kRoundTrip = 100us;
+constexpr Duration kRunDuration = 10s;
+constexpr int64_t kUnpacedBatchCount = kRunDuration / kRoundTrip;
+
+class BatchPacerTest : public testing::Test {
+ protected:
+  // Returns the number of batches. `count_requests` receives the time since the previous poll.
+  int64_t run_load(const std::function<uint64_t(Duration)>& count_requests) {
+    int64_t batch_count = 0;
+    for (const MonotonicTime end_time = now_ + kRunDuration; now_ < end_time;) {
+      const Duration elapsed = std::max(kRoundTrip, pacer_.get_delay(now_));
+      now_ += elapsed;
+      if (const uint64_t request_count = count_requests(elapsed); request_count > 0) {
+        pacer_.record_batch({now_, make_unix_time(now_.time_since_epoch() / 1ms)}, request_count,
+                            request_count * request_bytes_, interval_);
+        ++batch_count;
+      }
+    }
+    return batch_count;
+  }
+
+  int64_t run_closed_loop(uint64_t client_count) {
+    return run_load([=](Duration) { return client_count; });
+  }
+
+  // A request arrives in each microsecond with probability 0.1.
+  int64_t run_open_loop() {
+    return run_load([this](Duration elapsed) {
+      uint64_t request_count = 0;
+      for (; elapsed > 0us; --elapsed) {
+        request_count += random_.draw_boolean(0.1) ? 1 : 0;
+      }
+      return request_count;
+    });
+  }
+
+  void set_interval(Duration interval) { interval_ = interval; }
+  void set_request_bytes(uint64_t request_bytes) { request_bytes_ = request_bytes; }
+
+ private:
+  BatchPacer pacer_;
+  MonotonicTime now_{1h};
+  Random random_{1};
+  Duration interval_ = 1ms;
+  uint64_t request_bytes_ = 100;
+};
+
+TEST_F(BatchPacerTest, NeverDelaysOneSequentialClient) {
+  EXPECT_EQ(run_closed_loop(1), kUnpacedBatchCount);
+}
+
+TEST_F(BatchPacerTest, CostsClosedLoopsUnderTwoPercent) {
+  for (const uint64_t client_count : {2, 16, 50, 1000}) {
+    EXPECT_GT(run_closed_loop(client_count), kUnpacedBatchCount * 98 / 100) << client_count;
+  }
+}
+
+TEST_F(BatchPacerTest, FollowsChangesBetweenOpenAndClosedLoops) {
+  EXPECT_LT(run_open_loop(), 16'000);  // 9,500 paced batches, and 4,700 in the probes.
+  EXPECT_GT(run_closed_loop(8), kUnpacedBatchCount * 98 / 100);
+  EXPECT_LT(run_open_loop(), 24'000);
+}
+
+TEST_F(BatchPacerTest, DoesNotDelayAfterLargeBatches) {
+  set_request_bytes(kMiB);
+  EXPECT_GT(run_open_loop(), kUnpacedBatchCount * 99 / 100);
+}
+
+TEST_F(BatchPacerTest, IsDisabledByZeroInterval) {
+  set_interval(0us);
+  EXPECT_EQ(run_closed_loop(8), kUnpacedBatchCount);
+}
+
+}  // namespace
+}  // namespace slotkv
