@@ -29,8 +29,12 @@ class CommitPipeline : public PeerSender {
 
   // Adds to the open batch the reply that forms the last `size` bytes of connection.held_replies.
   void hold_reply(ClientConnection& connection, size_t size, const ExecutionResult& result) {
-    open_batch_.replies.push_back(
-        {&connection, static_cast<uint32_t>(size), result.slot, result.reply_kind});
+    // Copying a temporary would reload its narrow stores as one vector, which stalls the processor.
+    HeldReply& reply = open_batch_.replies.emplace_back();
+    reply.connection = &connection;
+    reply.size = static_cast<uint32_t>(size);
+    reply.slot = result.slot;
+    reply.kind = result.reply_kind;
     open_batch_.has_writes |= result.reply_kind >= ReplyKind::kWrite;
   }
   // Adds a message to the open batch.

@@ -3,7 +3,7 @@
 namespace slotkv {
 namespace {
 
-constexpr size_t kWindowRequests = 48;
+constexpr size_t kWindowRequests = 96;
 // Replication and the replies of earlier batches wait while a batch runs.
 constexpr Duration kMaxBatchDuration = 1ms;
 

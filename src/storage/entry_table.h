@@ -61,6 +61,9 @@ class EntryTable {
   const TableBucket& get_home_bucket(uint64_t hash) const {
     return get_segment(get_table_position(hash)).get_home_bucket(hash);
   }
+  const TableBucket& get_overflow_bucket(uint64_t hash) const {
+    return get_segment(get_table_position(hash)).get_overflow_bucket(hash);
+  }
 
   // Each returns the entry that had the key, or null.
   Entry* put_entry(Entry* entry, uint64_t hash);

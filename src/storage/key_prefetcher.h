@@ -7,7 +7,7 @@
 namespace slotkv {
 
 // Loads what the lookups of many keys will touch. Reaching one entry takes a chain of dependent
-// cache misses: table, segment, bucket, entry. Walking all chains level by level overlaps them.
+// cache misses: slot, table, segment, bucket, entry. Walking the chains in step overlaps them.
 //
 // The tables must not change between add_key and finish_keys.
 class KeyPrefetcher {
@@ -16,40 +16,28 @@ class KeyPrefetcher {
 
   // Any slot is valid.
   void add_key(const SlotKey& key, bool is_write, StagingId staging_id = {}) {
-    const EntryTable* table = tables_.find_table({key.get_slot(), staging_id});
-    if (table == nullptr) {
-      return;
-    }
-    table->prefetch_header();
-    if (is_write) {
-      table->prefetch_counters();
-      tables_.get_summary_tree().prefetch_path(key.get_slot());
-    }
-    lookups_[lookup_count_] = {table, key.get_hash()};
+    tables_.prefetch_slot(key.get_slot());
+    lookups_[lookup_count_] = {key.get_hash(), staging_id, key.get_slot(), is_write};
     if (++lookup_count_ == lookups_.size()) [[unlikely]] {
       finish_keys();
     }
   }
 
   // Walks the remaining levels for the keys that were added since the last call.
-  void finish_keys() {
-    const std::span lookups(lookups_.data(), std::exchange(lookup_count_, 0));
-    for (const auto [table, hash] : lookups) {
-      table->prefetch_segment(hash);
-    }
-    for (const auto [table, hash] : lookups) {
-      prefetch_line(&table->get_home_bucket(hash));
-    }
-    for (const auto [table, hash] : lookups) {
-      table->get_home_bucket(hash).prefetch_match(hash);
-    }
-  }
+  void finish_keys();
 
  private:
   struct Lookup {
-    const EntryTable* table;
-    uint64_t hash;
+    uint64_t hash = 0;
+    StagingId staging_id;
+    Slot slot;
+    bool is_write = false;
+    const EntryTable* table = nullptr;
+    const TableBucket* bucket = nullptr;
   };
+
+  // Drops the lookups without a table.
+  std::span<Lookup> prefetch_tables();
 
   const TableStore& tables_;
   size_t lookup_count_ = 0;

@@ -129,11 +129,15 @@ void* SlabAllocator::allocate_block(size_t byte_count) {
   if (++slab.used_block_count == slab.block_count) {
     partial_slabs.remove_slab(slab);
   }
+  // Both paths start loading the memory of the next allocation.
   if (slab.free_blocks != nullptr) {
+    __builtin_prefetch(slab.free_blocks->next);
     return std::exchange(slab.free_blocks, slab.free_blocks->next);
   }
   char* block = reinterpret_cast<char*>(&Chunk::find_owner(&slab)) + slab.unused_offset;
   slab.unused_offset += block_bytes;
+  __builtin_prefetch(block + block_bytes);
+  __builtin_prefetch(block + 2 * block_bytes - 1);
   return block;
 }
 

@@ -74,14 +74,13 @@ class TableBucket {
       prefetch_line(bytes + line * kLineBytes);
     }
   }
-  // Starts loading the entry that `hash` probably selects, or else the next bucket to be probed.
-  void prefetch_match(uint64_t hash) const {
+  // Starts loading the entry that `hash` probably selects. Returns whether a tag matches.
+  bool prefetch_match(uint64_t hash) const {
     const BucketCellMask cells = match_hash(hash);
     if (cells.bits != 0) {
       prefetch_entry(*cells);
-    } else if (has_overflow()) {
-      prefetch_line(this + 1);
     }
+    return cells.bits != 0;
   }
 
   bool is_marked(size_t cell) const { return (marked_cells_ >> cell & 1) != 0; }

@@ -63,6 +63,9 @@ class TableSegment {
   const TableBucket& get_home_bucket(uint64_t hash) const {
     return buckets_[get_home_index(get_table_position(hash))];
   }
+  const TableBucket& get_overflow_bucket(uint64_t hash) const {
+    return buckets_[get_next_index(get_home_index(get_table_position(hash)))];
+  }
   Cell find_cell(std::string_view key, uint64_t hash) const {
     const size_t home_index = get_home_index(get_table_position(hash));
     size_t index = home_index;

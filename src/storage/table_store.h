@@ -42,6 +42,10 @@ class TableStore {
     const EntryTable* table = find_table({key.get_slot(), staging_id});
     return table == nullptr ? nullptr : table->find_entry(key.get_name(), key.get_hash());
   }
+  void prefetch_slot(Slot slot) const {
+    prefetch_line(static_cast<const void*>(&served_tables_[slot.value]));
+    prefetch_line(&states_[slot.value]);
+  }
   std::vector<TableId> list_staged_tables() const;
   // Returns the staged table of id.slot with the next higher staging ID.
   std::optional<TableId> find_next_staged_table(TableId id) const;

@@ -112,8 +112,14 @@ void UndoLog::seal_batch() {
 void UndoLog::confirm_oldest_batch() {
   SLOTKV_CHECK(!sealed_batches_.empty());
   Batch& batch = sealed_batches_.front();
-  for (const Record& record : batch) {
-    std::visit([this](const auto& alternative) { this->confirm_record(alternative); }, record);
+  constexpr size_t kPrefetchDistance = 16;
+  for (size_t index = 0; index < batch.size(); ++index) {
+    const Record& upcoming = batch[std::min(index + kPrefetchDistance, batch.size() - 1)];
+    const auto* exchange = std::get_if<EntryExchange>(&upcoming);
+    if (exchange != nullptr && exchange->old_entry != nullptr) {
+      prefetch_line(exchange->old_entry);
+    }
+    std::visit([this](const auto& record) { this->confirm_record(record); }, batch[index]);
   }
   // Freeing keeps pace with writing, however rarely maintenance runs.
   free_garbage(std::min(batch.size(), kMaxStepsPerConfirmation));
