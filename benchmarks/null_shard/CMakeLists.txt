@@ -1,0 +1,1 @@
+slotkv_add_program(slotkv-null-shard-bench slotkv_net)
