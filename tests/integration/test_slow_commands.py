@@ -7,28 +7,34 @@ import pytest
 pytestmark = pytest.mark.sanitize
 
 MEMBER_COUNT = 20_000
+ELECTION_TIMEOUT_MS = 1000
 # Above two election timeouts, after which a primary with silent replicas steps down.
-MIN_DURATION_SECONDS = 1.2
+MIN_DURATION_SECONDS = 2.4
+
+
+@pytest.fixture
+def primary(start_cluster):
+    [shard] = start_cluster(1, {"election-timeout-ms": ELECTION_TIMEOUT_MS}).shards
+    return shard.wait_for_primary()
 
 
 def create_sorted_set(client):
-    arguments = (item for index in range(MEMBER_COUNT) for item in (index, f"member:{index}"))
+    arguments = (item for index in range(MEMBER_COUNT) for item in (index, index))
     assert client.execute("ZADD", "z", *arguments) == MEMBER_COUNT
 
 
-def run_with_growing_size(run_request, min_duration):
-    """Calls `run_request` with growing sizes until one call takes `min_duration` seconds."""
+def run_with_growing_size(run_request):
+    """Calls `run_request` with growing sizes until one call takes MIN_DURATION_SECONDS."""
     size = 1
     while True:
         start_time = time.monotonic()
         run_request(size)
-        if time.monotonic() - start_time >= min_duration:
+        if time.monotonic() - start_time >= MIN_DURATION_SECONDS:
             return
         size += (size + 1) // 2
 
 
-def test_slow_read_keeps_the_primary(shard):
-    primary = shard.wait_for_primary()
+def test_slow_read_keeps_the_primary(primary):
     client = primary.connect()
     create_sorted_set(client)
     term = primary.get_info()["term"]
@@ -36,13 +42,12 @@ def test_slow_read_keeps_the_primary(shard):
     def count_intersection(key_count):
         assert client.execute("ZINTERCARD", key_count, *["z"] * key_count) == MEMBER_COUNT
 
-    run_with_growing_size(count_intersection, MIN_DURATION_SECONDS)
+    run_with_growing_size(count_intersection)
 
     assert primary.get_info()["term"] == term
 
 
-def test_write_that_is_slow_on_every_member_keeps_the_primary(shard):
-    primary = shard.wait_for_primary()
+def test_write_that_is_slow_on_every_member_keeps_the_primary(primary):
     client = primary.connect()
     create_sorted_set(client)
     term = primary.get_info()["term"]
@@ -54,7 +59,7 @@ def test_write_that_is_slow_on_every_member_keeps_the_primary(shard):
         assert client.execute("SET", "marker", 1) == "OK"
         assert client.execute("SET", "marker", 2) == "OK"
 
-    run_with_growing_size(copy_sorted_set, 2 * MIN_DURATION_SECONDS)
+    run_with_growing_size(copy_sorted_set)
 
     assert primary.get_info()["term"] == term
 
