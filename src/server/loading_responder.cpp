@@ -10,7 +10,7 @@ namespace {
 // The clients of a shorter load wait in the listen queue and see no error.
 constexpr Duration kStartDelay = 100ms;
 constexpr Duration kStopPollInterval = 5ms;
-constexpr std::string_view kLoadingReply = "-LOADING slotkv is loading the dataset in memory\r\n";
+constexpr std::string_view kLoadingReply = "-CLUSTERDOWN The node is loading its data\r\n";
 // Small, because no client has authenticated. A larger request is answered and disconnected.
 constexpr RequestLimits kRequestLimits{.max_argument_count = 1024,
                                        .max_argument_bytes = 16 * kKiB,

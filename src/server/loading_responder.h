@@ -8,7 +8,7 @@
 
 namespace slotkv {
 
-// Answers every request with a LOADING error while another thread loads the data directory.
+// Answers every request with CLUSTERDOWN while another thread loads the data directory.
 //
 // Its connections are closed rather than passed on to the node: a client whose AUTH or MULTI was
 // refused must not have the rest of its pipeline executed.

@@ -95,6 +95,11 @@ class Application:
                 return await (call() if is_async else asyncio.to_thread(call))
             except (RedisError, RedisClusterException) as error:
                 print(repr(error), file=sys.stderr)
+            except AttributeError as error:
+                # After a timeout, redis.asyncio closes connections that other tasks are using.
+                if not is_async or error.obj is not None:
+                    raise
+                print(repr(error), file=sys.stderr)
             await asyncio.sleep(0.02)
 
 

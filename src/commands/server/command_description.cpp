@@ -24,7 +24,7 @@ std::vector<std::string_view> select_names(
 }
 
 std::vector<std::string_view> list_flags(const CommandSpec& command) {
-  return select_names({{"write", command.is_write()},
+  return select_names({{"write", command.is_write() && !command.flags.is_admin},
                        {"readonly", is_read(command)},
                        {"denyoom", command.flags.grows_memory},
                        {"admin", command.flags.is_admin},

@@ -7,7 +7,7 @@
 namespace slotkv {
 namespace {
 
-const std::string kLoadingReply = "-LOADING slotkv is loading the dataset in memory\r\n";
+const std::string kLoadingReply = "-CLUSTERDOWN The node is loading its data\r\n";
 
 class LoadingResponderTest : public testing::Test {
  protected:
