@@ -229,7 +229,9 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
 
   const size_t reply_offset = attempt.output.size();
   unit.savepoint = keyspace_.get_savepoint();
-  if (!writer_) {
+  if (writer_) {
+    writer_->begin_unit();
+  } else {
     reader_.emplace(keyspace_, state_time_);
   }
   ReplyWriter reply = make_reply_writer(attempt);

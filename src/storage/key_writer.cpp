@@ -58,7 +58,7 @@ class KeyWriter::CollectionBuilder {
 bool KeyWriter::execute_effect(const SlotKey& key, Effect&& effect) {
   effect.staging_id = get_staging_id();
   effect.key = key.get_name();
-  return keyspace_.execute_key_effect(effect, key);
+  return keyspace_.execute_key_effect(effect, key, unit_start_);
 }
 
 // Effects never consult a clock, so one that extends a collection must not find an expired key.

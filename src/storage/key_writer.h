@@ -19,6 +19,11 @@ class KeyWriter : public KeyReader {
   KeyWriter(Keyspace& keyspace, UnixTime now, StagingId staging_id = {})
       : KeyReader(keyspace, now, staging_id), keyspace_(keyspace) {}
 
+  // Once the changes from here on exceed the effect limit, they only record how to undo them, and
+  // the caller must roll them back. Each element's effect repeats its key, so the effects of one
+  // command could otherwise exhaust memory.
+  void begin_unit() { unit_start_ = keyspace_.get_savepoint(); }
+
   // Creates the key or replaces its value, whatever its type.
   void set_string(const SlotKey& key, std::string_view value, UnixTime deadline);
   // Overwrites part of a live string, extending it with zero bytes as needed. Repeated appends take
@@ -75,6 +80,7 @@ class KeyWriter : public KeyReader {
   bool delete_element(const SlotKey& key, ValueType type, std::string_view name);
 
   Keyspace& keyspace_;
+  std::optional<Savepoint> unit_start_;
 };
 
 }  // namespace slotkv

@@ -19,9 +19,12 @@ KeyCounters Keyspace::get_slot_counters(Slot slot, StagingId staging_id) const {
   return table == nullptr ? KeyCounters{} : table->get_counters();
 }
 
-bool Keyspace::execute_key_effect(const Effect& effect, const SlotKey& key) {
+bool Keyspace::execute_key_effect(const Effect& effect, const SlotKey& key,
+                                  const std::optional<Savepoint>& unit_start) {
   SLOTKV_CHECK(effect.staging_id || get_slot_state(key.get_slot()) == SlotState::kStable);
-  encode_effect(effect, open_effects_);
+  if (!unit_start || !exceeds_effect_limit(*unit_start)) [[likely]] {
+    encode_effect(effect, open_effects_);
+  }
   const MutationOutcome outcome = apply_key_effect(state_, effect, key);
   SLOTKV_CHECK(outcome != MutationOutcome::kInapplicable);
   return outcome == MutationOutcome::kAddedElement;

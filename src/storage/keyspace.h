@@ -167,8 +167,9 @@ class Keyspace {
   friend class SlotStream;
 
   // Each adds `effect` to the open batch and applies it. The first returns whether that added an
-  // element.
-  bool execute_key_effect(const Effect& effect, const SlotKey& key);
+  // element. For `unit_start`, see KeyWriter::begin_unit.
+  bool execute_key_effect(const Effect& effect, const SlotKey& key,
+                          const std::optional<Savepoint>& unit_start = std::nullopt);
   void execute_structural_effect(const Effect& effect);
 
   Status stage_effect(const SlotSet& slots, const Effect& effect,

@@ -171,6 +171,7 @@ Status ImportJobs::stage_command(const ImportJob& job, Session& session,
   if (command.execute) {
     const UnixTime now = context_.environment.shard_time;
     KeyWriter writer(keyspace, now, get_staging_id(job.number));
+    writer.begin_unit();
     Status status = command.execute(writer, now, context_.random);
     if (status && keyspace.exceeds_effect_limit(savepoint)) {
       status = make_effect_limit_error();

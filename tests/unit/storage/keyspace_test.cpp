@@ -28,6 +28,21 @@ TEST_F(KeyspaceTest, ReclaimsExpiredKeysInBoundedSlicesThatReplicate) {
   EXPECT_EQ(keyspace.get_next_reclaim_time(), kStartTime + 6ms);
 }
 
+TEST_F(KeyspaceTest, StopsRecordingEffectsOfAUnitThatExceedsTheLimit) {
+  const std::string name(kMaxKeyBytes, 'k');
+  const SlotKey key = make_key(name);
+  const Savepoint start = keyspace.get_savepoint();
+  writer.begin_unit();
+  for (size_t index = 0; index < kMaxUnitEffectBytes / kMaxKeyBytes + 100; ++index) {
+    writer.insert_list_item(key, index, "item");
+  }
+  EXPECT_TRUE(keyspace.exceeds_effect_limit(start));
+  EXPECT_LT(keyspace.get_open_effects().size(), kMaxUnitEffectBytes + 2 * kMaxKeyBytes);
+
+  keyspace.roll_back_to(start);
+  EXPECT_EQ(keyspace.get_served_counters(), KeyCounters{});
+}
+
 TEST_F(KeyspaceTest, DefersReclaimingWhileSlotMigrates) {
   write_keys("{a}", 5, kStartTime);
   keyspace.set_slot_status(compute_slot("a"), kMigratingStatus);
