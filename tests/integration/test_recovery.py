@@ -83,6 +83,21 @@ def test_checkpoints_truncate_the_log_and_preserve_types_and_deadlines(start_clu
         assert node.execute("GET", "blob").rstrip() == "399"
 
 
+def test_checkpoints_catch_up_with_an_unpaced_writer(start_cluster):
+    [shard] = start_cluster(1, SMALL_LOG).shards
+    client = shard.wait_for_primary().connect()
+    for index in range(400):
+        client.execute_transaction(["SET", "blob", str(index).ljust(MIB // 2)], ["INCR", "count"])
+
+    wait_for_recent_checkpoints(shard, max_entry_count=10)
+    for node in shard.nodes:
+        node.kill()
+    for node in shard.nodes:
+        node.start()
+
+    assert_shard_contents(shard, {"blob": "399".ljust(MIB // 2), "count": "400"})
+
+
 def test_process_restart_beside_a_dead_peer_does_not_stop_the_shard(shard):
     primary = shard.wait_for_primary()
     shard.get_replicas()[0].kill()
