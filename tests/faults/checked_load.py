@@ -11,6 +11,7 @@ from typing import Any
 
 from checker.history import read_history
 from checker.report import CheckOptions, Report, check_history
+from checker.resp import Reply
 from harness import (
     REPOSITORY_ROOT,
     SLOT_COUNT,
@@ -30,6 +31,13 @@ from harness.transfers import wait_until_transfers_released
 MAX_DURATION_SECONDS = 1200
 RECORDER_EXIT_TIMEOUT_SECONDS = 200
 NO_DEADLINE = -1  # As PEXPIRETIME reports it.
+READ_COMMANDS = {
+    "string": ["GET"],
+    "hash": ["HGETALL"],
+    "list": ["LRANGE", "0", "-1"],
+    "set": ["SMEMBERS"],
+    "zset": ["ZRANGE", "0", "-1", "WITHSCORES"],
+}
 DOCUMENTED_ERRORS = {"ASK", "CLUSTERDOWN", "EXECABORT", "MOVED", "UNKNOWN"}
 CONNECTION_ERRORS = {
     "BrokenPipeError",
@@ -142,15 +150,22 @@ def _audit_slot_counts(node: Node, owned_slots: set[int]) -> None:
     assert recount == Counter(dict(enumerate(slot_counts))), f"{node} has a wrong slot counter"
 
 
+def _normalize_value(type_name: str, reply: Reply) -> object:
+    if type_name == "hash":
+        return frozenset(convert_to_dict(reply).items())
+    if type_name == "set":
+        return frozenset(reply)
+    return reply if type_name == "string" else tuple(reply)
+
+
 def _read_contents(node: Node) -> set[tuple[str, object, int]]:
     """Returns the name, value and deadline of each key."""
+    contents: set[tuple[str, object, int]] = set()
     with node.connect(readonly=True) as client:
-        string_keys, hash_keys = (
-            sorted(scan_keys(client, "TYPE", name)) for name in ("string", "hash")
-        )
-        keys = string_keys + hash_keys
-        strings = execute_in_batches(client, [["GET", key] for key in string_keys])
-        hashes = execute_in_batches(client, [["HGETALL", key] for key in hash_keys])
-        deadlines = execute_in_batches(client, [["PEXPIRETIME", key] for key in keys])
-    values = strings + [frozenset(convert_to_dict(fields).items()) for fields in hashes]
-    return set(zip(keys, values, deadlines, strict=True))
+        for type_name, (name, *options) in READ_COMMANDS.items():
+            keys = sorted(scan_keys(client, "TYPE", type_name))
+            replies = execute_in_batches(client, [[name, key, *options] for key in keys])
+            values = [_normalize_value(type_name, reply) for reply in replies]
+            deadlines = execute_in_batches(client, [["PEXPIRETIME", key] for key in keys])
+            contents.update(zip(keys, values, deadlines, strict=True))
+    return contents
