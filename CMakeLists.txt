@@ -3,6 +3,9 @@ project(slotkv VERSION 0.1.0 LANGUAGES CXX)
 
 option(SLOTKV_BUILD_TESTS "Build the tests and microbenchmarks" ON)
 option(SLOTKV_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+# Raises multiplexed capacity by about 5%. Off because every link then recompiles its program. Turn it
+# on for production builds. See journal/request-path-alternatives.md.
+option(SLOTKV_LTO "Build with link-time optimization" OFF)
 option(SLOTKV_FUZZ "Instrument for libFuzzer and build slotkv-fuzz (needs Clang)" OFF)
 
 include(cmake/compiler_options.cmake)

@@ -30,3 +30,7 @@ endif()
 if(SLOTKV_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)
 endif()
+
+if(SLOTKV_LTO)
+  set(CMAKE_INTERPROCEDURAL_OPTIMIZATION ON)
+endif()

@@ -44,7 +44,9 @@ void BatchPacer::record_batch(ClockReading now, uint64_t request_count, uint64_t
 }
 
 void BatchPacer::begin_period(int64_t period_index) {
-  if (std::exchange(phase_, Phase::kProbing) == Phase::kPacing) {
+  // After a pause, the requests may come from other clients.
+  const bool follows_pause = period_index != period_index_ + 1;
+  if (std::exchange(phase_, Phase::kProbing) == Phase::kPacing || follows_pause) {
     failure_count_ = 0;
   }
   period_index_ = period_index;
