@@ -5,11 +5,19 @@ import re
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from checker.resp import Client
 from harness import run_program, wait_until
 from harness.programs import BUILD_DIRECTORY
 
 DPKG_DEB = Path("/usr/bin/dpkg-deb")
+
+
+@pytest.mark.parametrize("program", ["slotkv", "slotkv-server", "slotkv-bench"])
+def test_program_prints_its_version_and_help(program):
+    assert re.fullmatch(rf"{program} \d+\.\d+\.\d+\n", run_program(program, "--version").stdout)
+    assert "--version" in run_program(program, "--help").stdout
 
 
 def test_installed_programs_serve_an_onsale(tmp_path, reserve_ports, cleanup):

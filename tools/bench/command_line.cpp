@@ -240,6 +240,7 @@ Result<CommandLine> parse_command_line(std::vector<std::string> arguments) {
   CommandLine command_line;
   OnsaleConfig config;
   CLI::App program("Load generator for slotkv that checks every answer", "slotkv-bench");
+  program.set_version_flag("--version", "slotkv-bench " SLOTKV_VERSION);
   program.require_subcommand(1);
   program.get_formatter()->column_width(38);
   program.option_defaults()->take_last();
@@ -271,6 +272,8 @@ Result<CommandLine> parse_command_line(std::vector<std::string> arguments) {
     program.parse(arguments);
   } catch (const CLI::CallForHelp&) {
     return CommandLine{.help_text = program.help()};
+  } catch (const CLI::CallForVersion&) {
+    return CommandLine{.help_text = program.version() + "\n"};
   } catch (const CLI::ParseError& error) {
     return make_error("{} (see --help)", error.what());
   }
