@@ -26,11 +26,6 @@ Error make_denial_error(const Session& session, const CommandSpec& command) {
                                     : Error{"NOAUTH Authentication required."};
 }
 
-bool can_log_fast_units(const NodeSettings& settings) {
-  return settings.slow_log_threshold_us >= 0 &&
-         Duration(settings.slow_log_threshold_us) < kMaxFastUnitDuration;
-}
-
 }  // namespace
 
 Executor::Executor(NodeServices& node, Keyspace& keyspace, size_t& queued_bytes,
@@ -57,6 +52,10 @@ void Executor::begin_batch() {
   state_time_ = log.get_state_time();
   present_estimate_ = std::max(shard_time_, node_.now.wall);
 
+  const Duration threshold(node_.settings.slow_log_threshold_us);
+  const bool logs_fast_units = threshold >= Duration{} && threshold < kMaxFastUnitDuration;
+  max_untimed_bytes_ = logs_fast_units ? 0 : kMaxFastUnitBytes;
+
   writer_.reset();
   if (admission_state_.role == ServingRole::kPrimary) {
     writer_.emplace(keyspace_, shard_time_);
@@ -70,6 +69,22 @@ void Executor::begin_batch() {
 
 bool Executor::needs_time_entry() const {
   return writer_ && writer_->get_expiry_dependency().latest_expired > node_.log.get_state_time();
+}
+
+template <typename Call>
+[[gnu::always_inline]] inline bool Executor::sample_call(CommandStatistics& statistics,
+                                                         Call run_call) {
+  if (statistics.skip_count > 0) [[likely]] {
+    --statistics.skip_count;
+    return run_call();
+  }
+  const Duration start_time = node_.control.read_batch_duration();
+  if (run_call()) {
+    return true;
+  }
+  const Duration duration = node_.control.read_batch_duration() - start_time;
+  statistics.record_timed_call(std::max(duration, Duration{}), node_.now.monotonic, random_);
+  return false;
 }
 
 ExecutionResult Executor::execute_request(const Request& request, Attempt& attempt) {
@@ -238,15 +253,16 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   Admission& outcome = unit.outcome;
   if (unit.is_exec) {
     CommandStatistics& statistics = get_statistics(*unit.request.command);
-    const std::optional<Duration> start_time = begin_call(statistics);
-    run_transaction(unit, attempt, reply);
-    end_call(statistics, start_time);
+    ++statistics.call_count;
+    sample_call(statistics, [&] {
+      run_transaction(unit, attempt, reply);
+      return false;
+    });
   } else if (run_handler(unit.request, unit, attempt, reply)) {
     return {WaitReason::kHandler};
   }
-  if (!unit.request.command->flags.is_fast || can_log_fast_units(node_.settings) ||
-      attempt.request_bytes + attempt.output.size() + keyspace_.get_savepoint().effect_bytes >
-          reply_offset + unit.savepoint.effect_bytes + kMaxFastUnitBytes) {
+  if (!unit.request.command->flags.is_fast ||
+      attempt.request_bytes + attempt.output.size() - reply_offset > max_untimed_bytes_) {
     log_unit_if_slow(unit, attempt.session);
   }
 
@@ -337,18 +353,12 @@ void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply)
 bool Executor::run_handler(const Request& request, Unit& unit, Attempt& attempt,
                            ReplyWriter& reply) {
   CommandStatistics& statistics = get_statistics(*request.command);
-  const std::optional<Duration> start_time = begin_call(statistics);
-  if (dispatch_handler(request, unit, attempt, reply)) {
-    return true;
-  }
-  end_call(statistics, start_time);
-  statistics.failed_count += reply.has_error() ? 1 : 0;
-  return false;
+  return sample_call(statistics,
+                     [&] { return dispatch_handler(request, unit, attempt, reply, statistics); });
 }
 
-[[gnu::always_inline]] inline bool Executor::dispatch_handler(const Request& request, Unit& unit,
-                                                              Attempt& attempt,
-                                                              ReplyWriter& reply) {
+bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& attempt,
+                                ReplyWriter& reply, CommandStatistics& statistics) {
   const CommandHandler& handler = request.command->handler;
   const CommandContext common{request.arguments, request.keys, shard_time_, random_};
   if (const auto* read_handler = std::get_if<ReadHandler>(&handler)) {
@@ -389,24 +399,9 @@ bool Executor::run_handler(const Request& request, Unit& unit, Attempt& attempt,
     }
     reply.write_ok();
   }
-  return false;
-}
-
-inline std::optional<Duration> Executor::begin_call(CommandStatistics& statistics) {
-  if (statistics.skip_count > 0) [[likely]] {
-    return std::nullopt;
-  }
-  return node_.control.read_batch_duration();
-}
-
-inline void Executor::end_call(CommandStatistics& statistics, std::optional<Duration> start_time) {
   ++statistics.call_count;
-  if (start_time) [[unlikely]] {
-    const Duration duration = node_.control.read_batch_duration() - *start_time;
-    statistics.record_timed_call(std::max(duration, Duration{}), node_.now.monotonic, random_);
-  } else if (statistics.skip_count > 0) {  // CONFIG RESETSTAT clears it during its own call.
-    --statistics.skip_count;
-  }
+  statistics.failed_count += reply.has_error() ? 1 : 0;
+  return false;
 }
 
 void Executor::log_unit_if_slow(const Unit& unit, const Session& session) {

@@ -21,8 +21,8 @@ enum class ReplyKind : uint8_t {
 inline constexpr std::string_view kUnknownOutcomeError =
     "UNKNOWN The primary was replaced before the command was confirmed; it may have been applied";
 
-// A command with the flag is_fast takes less than kMaxFastUnitDuration, unless its request, reply
-// and changes together exceed kMaxFastUnitBytes.
+// A command with the flag is_fast takes less than kMaxFastUnitDuration, unless its request and
+// reply together exceed kMaxFastUnitBytes.
 inline constexpr size_t kMaxFastUnitBytes = 16 * kKiB;
 inline constexpr Duration kMaxFastUnitDuration = 1ms;
 
@@ -97,12 +97,13 @@ class Executor {
   std::optional<Error> check_queue_limit(const Session& session, Arguments arguments) const;
   // Returns whether the handler has asked for a retry.
   bool run_handler(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
-  bool dispatch_handler(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
+  bool dispatch_handler(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply,
+                        CommandStatistics& statistics);
   void run_script(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
 
-  // Returns the start time if this call of the command is to be timed.
-  std::optional<Duration> begin_call(CommandStatistics& statistics);
-  void end_call(CommandStatistics& statistics, std::optional<Duration> start_time);
+  // Calls `run_call`, which returns whether it must be retried, and times it if a sample is due.
+  template <typename Call>
+  bool sample_call(CommandStatistics& statistics, Call run_call);
   void log_unit_if_slow(const Unit& unit, const Session& session);
 
   KeyReader& get_reader() { return writer_ ? *writer_ : *reader_; }
@@ -123,6 +124,7 @@ class Executor {
   std::optional<KeyReader> reader_;  // Otherwise each request has its own.
 
   Duration last_batch_duration_{};  // At the last clock read for the slow log.
+  size_t max_untimed_bytes_ = 0;    // Of a fast request and its reply.
 
   RequestList transaction_requests_;
   UndeclaredKey undeclared_key_;

@@ -222,8 +222,9 @@ Section join_sections(std::vector<Section> sections, size_t height) {
 std::string_view get_sort_name(const ViewOptions& options) { return get_order(options).name; }
 
 std::vector<StyledLine> lay_out_activity(ClusterActivity activity, const ViewOptions& options) {
-  std::ranges::stable_sort(activity.shards, {}, [&](const ShardActivity& shard) {
-    return std::pair(shard.is_healthy(), -get_order(options).get_value(shard));
+  std::ranges::sort(activity.shards, {}, [&](const ShardActivity& shard) {
+    return std::tuple(shard.is_healthy(), -get_order(options).get_value(shard),
+                      shard.get_slot_order());
   });
   return join_sections({lay_out_summary(activity), lay_out_problems(activity),
                         lay_out_shards(activity.shards, options),

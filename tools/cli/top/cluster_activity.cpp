@@ -199,9 +199,7 @@ ClusterActivity compute_activity(const ClusterSample& previous, const ClusterSam
     shards.push_back(compute_shard_activity(record, previous, current));
     shards.back().slots = slots_by_owner[id];
   }
-  std::ranges::sort(shards, {}, [](const ShardActivity& shard) {
-    return std::tuple(shard.slots.is_empty(), shard.slots.ranges, shard.id);
-  });
+  std::ranges::sort(shards, {}, &ShardActivity::get_slot_order);
   return {current.map.get_cluster_id(), std::move(shards), find_hot_slots(previous, current),
           current.transfers};
 }

@@ -35,6 +35,10 @@ struct ShardActivity {
   uint64_t memory_bytes = 0;
   uint64_t memory_limit_bytes = 0;
 
+  // Shards without slots come last.
+  std::pair<size_t, ShardId> get_slot_order() const {
+    return {slots.is_empty() ? kSlotCount : slots.ranges.front().first.value, id};
+  }
   bool is_healthy() const {
     return !primary_address.empty() && serving_node_count >= kNodesPerShard;
   }
