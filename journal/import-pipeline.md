@@ -31,6 +31,22 @@ With 1 GB, three target shards and one writer, the cut-over took 68 ms with a bu
 The spool has no order across slots, and slotkv lacks some commands. Refusing `RENAME` or `SETBIT`
 would make many sources unusable, so their keys are fetched with `DUMP` during the pause.
 
+## Resuming a killed cut-over
+
+The first version skipped finished slots with a warning. If the pause had ended in between, the second
+run exited with status 0 although the target lacked acknowledged writes.
+
+| Option | Verdict |
+|---|---|
+| Keep the drained offsets in a local file | A run from another machine cannot resume |
+| Compare offsets for equality | `PING` advances the offset of a paused source |
+| Compare the contents of finished slots | Reads them from both sides during the pause |
+| **Keep the offsets in the target's job history, and read the backlog from them** | No new stored format. Missing evidence fails the run |
+
+Only the last was built. Any write on a source shard counts against all its finished slots. The
+digest in the job IDs of a followed import omits the source's identity: otherwise a restarted source
+would have no finished slots, and the target's stale keys would win.
+
 ## Backups
 
 The server streams effects, and the CLI rebuilds the shard and encodes it. A server that wrote RDB

@@ -1,6 +1,7 @@
 """`slotkv import --follow` loses no write that the source acknowledged before the cut-over."""
 
 import itertools
+import re
 import signal
 import threading
 import time
@@ -255,6 +256,61 @@ def test_second_run_finishes_a_killed_cutover(stopped_cutover):
 
     assert "slots that an earlier run has finished" in result.stderr
     assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
+
+
+def test_second_run_refuses_stale_slots_of_a_killed_cutover(stopped_cutover):
+    cluster, source, run = stopped_cutover
+    primary = cluster.shards[0].wait_for_primary()
+    run.kill()
+    wait_until_transfers_released(cluster)
+    published_key_count = primary.execute("DBSIZE")
+    source.execute_all([["CLIENT", "UNPAUSE"], ["SET", make_key(0), "late"]])
+
+    error = run_failing_import(cluster, source.url, "--follow")
+
+    assert re.search(r"slots 0-\d+, .* may be stale: .* accepted SET .* add --restart", error)
+    assert primary.execute("DBSIZE") == published_key_count
+    assert not is_paused(source)
+
+    primary.execute("FLUSHALL")
+    run_import(cluster, source.url, "--follow", "--restart")
+    assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
+
+
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_second_run_pauses_and_verifies_finished_source_shards(
+    cluster, start_reference, start_following, cutover_path, name
+):
+    flags = ["--cluster-enabled", "yes", "--repl-ping-replica-period", 1]
+    servers = [start_reference(name, *flags) for _ in range(2)]
+    form_reference_cluster(servers)
+    run_import(cluster, servers[0].url, "--follow", "--slots", "0-8191")
+    servers[0].execute("CLIENT", "UNPAUSE")
+
+    run_import(cluster, servers[0].url, "--follow")
+    with servers[0].connect() as client:
+        client.send_commands([["DEL", make_key(0)]])
+        assert not has_reply(client, timeout=1)
+
+    run = start_following(cluster, servers[0])
+    servers[0].execute_all([["CLIENT", "UNPAUSE"], ["SET", make_key(0), "late"]])
+    cutover_path.touch()
+    assert re.search(r"slots 0-8191, .* may be stale: .* accepted SET", run.wait_for_exit(1))
+
+
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_second_run_needs_the_replication_history(cluster, start_reference, name):
+    source = start_reference(name)
+    run_import(cluster, source.url, "--follow")
+    # PUBLISH advances the replication offset without a write.
+    source.execute_all([["CLIENT", "UNPAUSE"], ["PUBLISH", "channel", "message"]])
+    run_import(cluster, source.url, "--follow")
+
+    source.execute("DEBUG", "CHANGE-REPL-ID")
+
+    for url in (source.url, start_reference(name).url):
+        error = run_failing_import(cluster, url, "--follow")
+        assert re.search(r"slots 0-16383, .* may be stale: .* no drained offset", error)
 
 
 def test_cutover_that_fails_before_any_commit_resumes_the_source(

@@ -13,9 +13,49 @@ Status Cutover::pause_and_drain() {
   pause_time_ = read_monotonic_clock();
   SLOTKV_RETURN_IF_ERROR(run_on_readers(&ShardReader::pause_writes));
   SLOTKV_RETURN_IF_ERROR(run_on_readers(&ShardReader::spool_final_state));
+  // confirm_pause detects any write that follows this verification.
+  SLOTKV_RETURN_IF_ERROR(verify_finished_slots());
   print_line("Cut-over: the source is paused and its replication stream is drained");
   is_spool_complete_ = true;
   return {};
+}
+
+Status Cutover::verify_finished_slots() {
+  SlotSet stale_slots;
+  std::string cause;
+  for (const FinishedSlots& finished : finished_) {
+    for (ShardReader& reader : readers_) {
+      if (!reader.get_shard().slots.overlaps(finished.slots)) {
+        continue;
+      }
+      if (const Status status = reader.verify_no_writes_since(finished.drained_offsets); !status) {
+        cause = reader.add_endpoint(status).get_error().message;
+        for (const Slot slot : finished.slots.list_slots()) {
+          if (reader.get_shard().slots.contains(slot)) {
+            stale_slots.insert_slot(slot);
+          }
+        }
+      }
+    }
+  }
+  if (stale_slots.is_empty()) {
+    return {};
+  }
+  // --restart imports every slot again, and any key left in the target would win.
+  return make_error(
+      "slots {}, which an earlier run has published, may be stale: {}. Unless clients have already "
+      "moved to the target, delete the keys of all imported slots there and add --restart",
+      format_slot_set(stale_slots), cause);
+}
+
+ReplicationOffsets Cutover::get_drained_offsets(const SlotSet& slots) const {
+  ReplicationOffsets offsets;
+  for (const ShardReader& reader : readers_) {
+    if (reader.get_shard().slots.overlaps(slots)) {
+      offsets.insert(reader.get_final_offset());
+    }
+  }
+  return offsets;
 }
 
 Status Cutover::authorize_commit(const SlotSet& slots) {

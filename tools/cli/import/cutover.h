@@ -10,10 +10,14 @@ namespace slotkv::cli {
 // while the source still equals the spool.
 class Cutover {
  public:
-  explicit Cutover(std::deque<ShardReader>& readers) : readers_(readers) {}
+  Cutover(std::deque<ShardReader>& readers, const std::vector<FinishedSlots>& finished)
+      : readers_(readers), finished_(finished) {}
 
   // The main thread calls these.
   Status pause_and_drain();
+  // Fails unless the source shards of finished slots have accepted no write since they were
+  // drained.
+  Status verify_finished_slots();
   // Confirms, after the last commit, that the pause has held throughout.
   Status finish_cutover(int64_t pause_seconds);
   // After a failure. Ends the pause, unless any slot may have been published.
@@ -21,6 +25,8 @@ class Cutover {
 
   // Any thread calls these.
   bool is_spool_complete() const { return is_spool_complete_; }
+  // Of the source shards that own any of `slots`. The spool must be complete.
+  ReplicationOffsets get_drained_offsets(const SlotSet& slots) const;
   Status authorize_commit(const SlotSet& slots);
 
  private:
@@ -29,6 +35,7 @@ class Cutover {
                         const SlotSet& slots = {{kAllSlots}});
 
   std::deque<ShardReader>& readers_;
+  const std::vector<FinishedSlots>& finished_;
   std::optional<MonotonicTime> pause_time_;
   std::atomic<bool> is_spool_complete_ = false;
   std::atomic<bool> has_authorized_commit_ = false;

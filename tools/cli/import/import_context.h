@@ -2,6 +2,7 @@
 
 #include "cli/import/command_spool.h"
 #include "cli/import/import_options.h"
+#include "cli/import/replication_offsets.h"
 #include "cli/task_group.h"
 
 namespace slotkv::cli {

@@ -35,11 +35,12 @@ JobRecovery choose_recovery(std::string_view error) {
 
 }  // namespace
 
-JobSender::JobSender(ImportContext& context, TargetCluster& target, const JobPlan& plan)
+JobSender::JobSender(ImportContext& context, TargetCluster& target, const JobPlan& plan,
+                     std::string id)
     : context_(context),
       target_(target),
       plan_(plan),
-      id_(target.make_job_id()),
+      id_(std::move(id)),
       reader_(context.spool, plan.slots) {
   for (const char* argument : {"IMPORT", "APPLY", id_.c_str(), "cli"}) {
     client::append_argument(request_prefix_, argument);

@@ -20,7 +20,7 @@ enum class JobRecovery : uint8_t { kNone, kRepeat, kSplit };
 // them again after IMPORTFULL, a lost connection or a failover. The server ignores repeats.
 class JobSender {
  public:
-  JobSender(ImportContext& context, TargetCluster& target, const JobPlan& plan);
+  JobSender(ImportContext& context, TargetCluster& target, const JobPlan& plan, std::string id);
 
   Status begin_job();
   // Stages the commands spooled since the last call, and waits for their acknowledgements. Sends

@@ -104,7 +104,13 @@ Status ReplicationLink::poll_commands(const std::function<Status(Arguments)>& ha
   return is_connected() ? status : Status{};
 }
 
-Status ReplicationLink::resume_stream() {
+Status ReplicationLink::request_backlog(const std::string& replication_id, int64_t offset) {
+  replication_id_ = replication_id;
+  offset_ = offset;
+  return request_continuation();
+}
+
+Status ReplicationLink::request_continuation() {
   std::string line;
   SLOTKV_RETURN_IF_ERROR(retry_until_success(
       context_.timeout,
@@ -119,6 +125,11 @@ Status ReplicationLink::resume_stream() {
         "over, or its repl-backlog-size or client-output-buffer-limit is too small",
         get_offset());
   }
+  return {};
+}
+
+Status ReplicationLink::resume_stream() {
+  SLOTKV_RETURN_IF_ERROR(request_continuation());
   print_line("Resumed the replication stream of {} at offset {}", format_endpoint(endpoint_),
              get_offset());
   return {};

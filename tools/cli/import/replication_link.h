@@ -18,6 +18,8 @@ class ReplicationLink {
   // allow PSYNC, and otherwise nothing.
   Result<std::optional<std::string>> request_snapshot();
   Status read_snapshot(RdbHandler& handler);
+  // Instead of a snapshot: connects and continues after `offset`, from the source's backlog.
+  Status request_backlog(const std::string& replication_id, int64_t offset);
 
   // Passes the buffered commands to `handle_command`, then waits briefly for more. Resumes at the
   // same offset after a lost connection.
@@ -32,6 +34,7 @@ class ReplicationLink {
  private:
   // Returns the reply line.
   Result<std::string> send_psync(const std::string& replication_id, int64_t offset);
+  Status request_continuation();
   Status resume_stream();
   Status receive_input();
   Status wait_for_input(size_t byte_count);

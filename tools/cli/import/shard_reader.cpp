@@ -8,6 +8,8 @@ namespace {
 
 // Each attempt makes the source fork.
 constexpr size_t kMaxSnapshotAttemptCount = 3;
+constexpr const char* kFailoverMessage =
+    "the source has failed over or restarted during the import";
 
 }  // namespace
 
@@ -104,19 +106,53 @@ Status ShardReader::follow_stream(const std::atomic<bool>& should_stop) {
   return {};
 }
 
-Result<uint64_t> ShardReader::drain_stream() {
+Result<std::pair<std::string, int64_t>> ShardReader::fetch_replication_offset() {
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_command({"INFO", "replication"}));
+  const auto replication_id = client::find_info_field(info.text, "master_replid");
   const std::optional<int64_t> offset =
       parse_int64(client::find_info_field(info.text, "master_repl_offset").value_or(""));
-  if (!offset || client::find_info_field(info.text, "role") != "master" ||
-      client::find_info_field(info.text, "master_replid") != link_.get_replication_id()) {
-    return Error{"the source has failed over or restarted during the import"};
+  if (!replication_id || !offset || client::find_info_field(info.text, "role") != "master") {
+    return Error{kFailoverMessage};
   }
+  return std::pair{std::string(*replication_id), *offset};
+}
+
+Status ShardReader::verify_no_writes_since(const ReplicationOffsets& drained_offsets) {
+  SLOTKV_ASSIGN_OR_RETURN(const auto current, fetch_replication_offset());
+  const auto& [replication_id, end_offset] = current;
+  const auto drained = drained_offsets.find(replication_id);
+  if (drained == drained_offsets.end()) {
+    return Error{
+        "the target has no drained offset for this replication ID: the source has restarted, "
+        "failed over or freed its backlog, it is another source, or the job history has "
+        "overflowed"};
+  }
+  // PING also advances the offset, so the commands in between decide.
+  ReplicationLink link(context_, shard_.endpoint, connection_options_);
+  SLOTKV_RETURN_IF_ERROR(link.request_backlog(replication_id, drained->second));
+  while (link.get_offset() < end_offset) {
+    SLOTKV_RETURN_IF_ERROR(link.poll_commands([&](Arguments arguments) -> Status {
+      if (is_replicated_write(to_lower_case(arguments[0]))) {
+        return make_error("the source accepted {} after the drained offset {}",
+                          sanitize_text(to_upper_case(arguments[0])), drained->second);
+      }
+      return {};
+    }));
+  }
+  return {};
+}
+
+Result<uint64_t> ShardReader::drain_stream() {
+  SLOTKV_ASSIGN_OR_RETURN(const auto current, fetch_replication_offset());
+  if (current.first != link_.get_replication_id()) {
+    return Error{kFailoverMessage};
+  }
+  const int64_t offset = current.second;
   const MonotonicTime deadline = read_monotonic_clock() + context_.timeout;
   SLOTKV_RETURN_IF_ERROR(context_.tasks.wait_until(
-      [&] { return link_.get_offset() >= *offset || read_monotonic_clock() > deadline; }));
-  if (link_.get_offset() < *offset) {
-    return make_error("timed out at replication offset {} of {}", link_.get_offset(), *offset);
+      [&] { return link_.get_offset() >= offset || read_monotonic_clock() > deadline; }));
+  if (link_.get_offset() < offset) {
+    return make_error("timed out at replication offset {} of {}", link_.get_offset(), offset);
   }
   const std::scoped_lock lock(stream_mutex_);
   return stream_.get_write_count();
@@ -134,6 +170,9 @@ Status ShardReader::resume_writes() {
 }
 
 Status ShardReader::spool_final_state() {
+  // The offset is read first, so that the spool has every write up to it.
+  SLOTKV_ASSIGN_OR_RETURN(const auto current, fetch_replication_offset());
+  final_offset_ = current.second;
   SLOTKV_ASSIGN_OR_RETURN(final_write_count_, drain_stream());
   const std::scoped_lock lock(stream_mutex_);
   return stream_.fetch_dirty_keys();

@@ -11,6 +11,7 @@ class ShardReader {
   ShardReader(ImportContext& context, SourceShard shard, const client::ConnectionOptions& options)
       : context_(context),
         shard_(std::move(shard)),
+        connection_options_(options),
         link_(context, shard_.endpoint, options),
         stream_(context, shard_, options),
         node_(shard_.endpoint, options) {}
@@ -18,6 +19,9 @@ class ShardReader {
   const SourceShard& get_shard() const { return shard_; }
   // Prefixes an error with the shard's endpoint.
   Status add_endpoint(Status status) const;
+
+  // Succeeds only if the source's backlog shows no write after its entry in `drained_offsets`.
+  Status verify_no_writes_since(const ReplicationOffsets& drained_offsets);
 
   // One thread calls these two in order.
   Status spool_snapshot();
@@ -32,10 +36,16 @@ class ShardReader {
   Status resume_writes();
   // Completes the spool with the final state of the paused source.
   Status spool_final_state();
-  // Extends the pause, and fails if an imported slot was written after spool_final_state.
+  // Extends the pause, and fails if a selected slot was written after spool_final_state.
   Status confirm_pause();
+  // The replication ID and offset that spool_final_state has reached.
+  ReplicationOffsets::value_type get_final_offset() const {
+    return {link_.get_replication_id(), final_offset_};
+  }
 
  private:
+  // Returns the replication ID and offset of the source, which must be a primary.
+  Result<std::pair<std::string, int64_t>> fetch_replication_offset();
   Status try_spool_snapshot();
   Status scan_keyspace(std::string_view reason);
   Status check_topology();
@@ -44,6 +54,7 @@ class ShardReader {
 
   ImportContext& context_;
   SourceShard shard_;
+  client::ConnectionOptions connection_options_;
   ReplicationLink link_;
   std::mutex stream_mutex_;
   StreamSpooler stream_;
@@ -51,6 +62,7 @@ class ShardReader {
   SourceNode node_;
   bool is_scanning_ = false;
   uint64_t final_write_count_ = 0;
+  int64_t final_offset_ = 0;
 };
 
 }  // namespace slotkv::cli

@@ -24,7 +24,7 @@ Status SlotLoader::load_slots() {
           return {};
         },
         [this] { return context_.tasks.check_cancellation(); }));
-    JobSender job(context_, target_, plan);
+    JobSender job(context_, target_, plan, target_.make_job_id());
     if (const Status status = run_job(job, plan)) {
       pending_slots_.erase_set(plan.slots);
       failure_time_.reset();
@@ -82,6 +82,7 @@ Status SlotLoader::run_job(JobSender& job, const JobPlan& plan) {
   SLOTKV_RETURN_IF_ERROR(job.begin_job());
   if (cutover_ != nullptr) {
     SLOTKV_RETURN_IF_ERROR(follow_until_cutover(job));
+    SLOTKV_RETURN_IF_ERROR(record_drained_offsets(plan));
   }
   SLOTKV_RETURN_IF_ERROR(job.stage_commands());
   if (cutover_ != nullptr) {
@@ -98,6 +99,19 @@ Status SlotLoader::follow_until_cutover(JobSender& job) {
     failure_time_.reset();
     std::this_thread::sleep_for(10ms);
   }
+  return {};
+}
+
+Status SlotLoader::record_drained_offsets(const JobPlan& plan) {
+  if (recorded_shard_id_ == plan.shard_id) {
+    return {};
+  }
+  for (const auto& [replication_id, offset] : cutover_->get_drained_offsets(pending_slots_)) {
+    JobSender job(context_, target_, plan, target_.make_offset_job_id(replication_id, offset));
+    SLOTKV_RETURN_IF_ERROR(job.begin_job());
+    job.abort_job();
+  }
+  recorded_shard_id_ = plan.shard_id;
   return {};
 }
 

@@ -32,6 +32,9 @@ class SlotLoader {
   Result<JobPlan> plan_job();
   Status run_job(JobSender& job, const JobPlan& plan);
   Status follow_until_cutover(JobSender& job);
+  // Stores the drained offsets of the pending slots in the job history of the shard of `plan`,
+  // once. They precede the commits there, so the history evicts them first.
+  Status record_drained_offsets(const JobPlan& plan);
   // Fails unless another job can succeed where `plan` has failed with `error`.
   Status prepare_recovery(const JobPlan& plan, JobRecovery recovery, const Error& error);
 
@@ -42,7 +45,8 @@ class SlotLoader {
   ShardId destination_id_;
   size_t sharing_count_;
 
-  uint64_t max_job_bytes_ = UINT64_MAX;        // Lowered when a job does not fit.
+  ShardId recorded_shard_id_;            // The last shard that has stored the drained offsets.
+  uint64_t max_job_bytes_ = UINT64_MAX;  // Lowered when a job does not fit.
   std::optional<MonotonicTime> failure_time_;  // Of the first failure since the last progress.
   std::atomic<bool> is_finished_ = false;
   std::atomic<bool> is_caught_up_ = false;

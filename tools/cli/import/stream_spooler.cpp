@@ -44,15 +44,19 @@ std::optional<std::string_view> find_destination_database(std::string_view name,
 
 }  // namespace
 
+bool is_replicated_write(std::string_view name) {
+  return !is_one_of(
+      name, {"multi", "exec", "ping", "replconf", "publish", "spublish", "script", "select"});
+}
+
 Status StreamSpooler::handle_command(Arguments arguments) {
   const std::string name = to_lower_case(arguments[0]);
-  // Transactions stay whole without MULTI and EXEC: nothing is visible before the cut-over, whose
-  // offset is never inside a transaction.
-  if (is_one_of(name, {"multi", "exec", "ping", "replconf", "publish", "spublish", "script"})) {
-    return {};
-  }
   if (name == "select") {
     database_index_ = arguments.back();
+  }
+  // Transactions stay whole without MULTI and EXEC: nothing is visible before the cut-over, whose
+  // offset is never inside a transaction.
+  if (!is_replicated_write(name)) {
     return {};
   }
   if (is_one_of(name, {"flushall", "swapdb"}) || (name == "flushdb" && database_index_ == "0")) {
@@ -161,12 +165,12 @@ bool StreamSpooler::can_replay_on_keys() const {
 
 Result<bool> StreamSpooler::register_write(std::string_view key) {
   const Slot slot = compute_slot(key);
-  if (!context_.slots.contains(slot)) {
+  if (!context_.options.slots.contains(slot)) {
     return false;
   }
   SLOTKV_RETURN_IF_ERROR(check_source_ownership(shard_.slots, key, slot));
   ++write_count_;
-  return true;
+  return context_.slots.contains(slot);
 }
 
 Status StreamSpooler::mark_dirty(std::string_view key) {

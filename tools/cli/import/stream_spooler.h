@@ -8,6 +8,9 @@
 
 namespace slotkv::cli {
 
+// Whether a replicated command, whose `name` is in lower case, can change data.
+bool is_replicated_write(std::string_view name);
+
 // Spools the commands of a replication stream. The spool orders commands only within a slot, so one
 // that spans slots cannot be replayed, and neither can one that slotkv lacks. Its keys become
 // dirty: their commands are ignored, and their values are fetched while the source is paused.
@@ -21,7 +24,7 @@ class StreamSpooler {
   Status handle_command(Arguments arguments);
   // The source must be paused, and all its commands handled.
   Status fetch_dirty_keys();
-  // Increases with each command that writes to an imported slot.
+  // Increases with each command that writes to a selected slot, even a finished one.
   uint64_t get_write_count() const { return write_count_; }
 
  private:
@@ -31,7 +34,7 @@ class StreamSpooler {
   // Spools a command that determines the whole state of its only `key`.
   Status spool_overwrite(std::string_view key, std::initializer_list<std::string_view> command);
   bool can_replay_on_keys() const;
-  // Returns whether `key` is in an imported slot, and then counts a write.
+  // Returns whether `key` is in an imported slot. Counts a write to any selected slot.
   Result<bool> register_write(std::string_view key);
   Status mark_dirty(std::string_view key);
 

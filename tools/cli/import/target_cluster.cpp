@@ -3,45 +3,82 @@
 #include <xxhash.h>
 
 #include <random>
+#include <sstream>
 
 #include "cli/retry.h"
 
 namespace slotkv::cli {
+namespace {
+
+constexpr size_t kRandomIdLength = 16;
+
+std::string make_random_id() {
+  std::random_device random;
+  return format_text("{:08x}{:08x}", random(), random());
+}
+
+// Adds to `offsets` if `job_id` ends with "@<replication ID>@<offset>-<generation>".
+void parse_drained_offset(const std::string& job_id, ReplicationOffsets& offsets) {
+  std::istringstream fields(job_id);
+  std::string prefix;
+  std::string replication_id;
+  int64_t offset = 0;
+  if (std::getline(fields, prefix, '@') && std::getline(fields, replication_id, '@') &&
+      fields >> offset) {
+    offsets[replication_id] = offset;
+  }
+}
+
+}  // namespace
 
 TargetCluster::TargetCluster(ClusterClient& cluster, std::string_view import_identity)
     : cluster_(cluster),
       job_id_prefix_(format_text("import-{:016x}-",
-                                 XXH3_64bits(import_identity.data(), import_identity.size()))) {}
+                                 XXH3_64bits(import_identity.data(), import_identity.size()))),
+      run_id_(make_random_id()) {}
 
-Result<SlotSet> TargetCluster::resolve_earlier_jobs(bool starts_new_generation) {
+Result<std::vector<FinishedSlots>> TargetCluster::resolve_earlier_jobs(const SlotSet& slots,
+                                                                       bool starts_new_generation) {
   const std::scoped_lock lock(mutex_);
-  SlotSet finished_slots;
+  std::vector<FinishedSlots> finished;
   SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster_.get_timeout(), [&]() -> Status {
+    finished.clear();
     SLOTKV_RETURN_IF_ERROR(cluster_.refresh_map());
     for (const auto& [shard_id, shard] : cluster_.get_map().get_shards()) {
-      SLOTKV_RETURN_IF_ERROR(resolve_jobs_of_shard(shard_id, finished_slots));
+      SLOTKV_RETURN_IF_ERROR(resolve_jobs_of_shard(shard_id, slots, finished));
     }
     return {};
   }));
   if (starts_new_generation) {
     ++generation_;
-    return SlotSet{};
+    finished.clear();
   }
-  return finished_slots;
+  return finished;
 }
 
-Status TargetCluster::resolve_jobs_of_shard(ShardId shard_id, SlotSet& finished_slots) {
+Status TargetCluster::resolve_jobs_of_shard(ShardId shard_id, const SlotSet& slots,
+                                            std::vector<FinishedSlots>& finished) {
   SLOTKV_ASSIGN_OR_RETURN(const auto jobs, cluster_.run_on_primary(shard_id, {"IMPORT", "LIST"}));
+  std::map<std::string, FinishedSlots> runs;
   for (const client::Reply& job : jobs.elements) {
     const std::string& id = job.get_field("id").text;
     const std::string& state = job.get_field("state").text;
     if (!id.starts_with(job_id_prefix_)) {
       continue;
     }
+    const std::string run_id = id.substr(job_id_prefix_.size(), kRandomIdLength);
+    parse_drained_offset(id, runs[run_id].drained_offsets);
+    SLOTKV_ASSIGN_OR_RETURN(const SlotSet job_slots, parse_slot_set(job.get_field("slots").text));
+    if (!job_slots.overlaps(slots)) {
+      continue;
+    }
     const int64_t generation = parse_int64(id.substr(id.rfind('-') + 1)).value_or(0);
     if (generation > generation_) {
       generation_ = generation;
-      finished_slots = {};
+      finished.clear();
+      for (auto& [earlier_run_id, run] : runs) {
+        run.slots = {};
+      }
     }
     if (state == "committing" || job.get_field("source_count").integer > 0) {
       return make_error("another run of this import has the {} job {}", state, sanitize_text(id));
@@ -49,16 +86,23 @@ Status TargetCluster::resolve_jobs_of_shard(ShardId shard_id, SlotSet& finished_
     if (state == "open") {
       SLOTKV_RETURN_IF_ERROR(cluster_.run_on_primary(shard_id, {"IMPORT", "ABORT", id}));
     } else if (state == "committed" && generation == generation_) {
-      SLOTKV_ASSIGN_OR_RETURN(const SlotSet slots, parse_slot_set(job.get_field("slots").text));
-      finished_slots.insert_set(slots);
+      runs[run_id].slots.insert_set(job_slots);
     }
+  }
+  for (auto& [run_id, run] : runs) {
+    finished.push_back(std::move(run));
   }
   return {};
 }
 
-std::string TargetCluster::make_job_id() const {
-  std::random_device random;
-  return format_text("{}{:08x}{:08x}-{}", job_id_prefix_, random(), random(), generation_);
+std::string TargetCluster::make_job_id(std::string_view annotation) const {
+  return format_text("{}{}{}{}-{}", job_id_prefix_, run_id_, make_random_id(), annotation,
+                     generation_);
+}
+
+std::string TargetCluster::make_offset_job_id(std::string_view replication_id,
+                                              int64_t offset) const {
+  return make_job_id(format_text("@{}@{}", replication_id, offset));
 }
 
 Result<std::map<ShardId, SlotSet>> TargetCluster::group_by_owner(const SlotSet& slots) {

@@ -13,11 +13,14 @@ class TargetCluster {
  public:
   TargetCluster(ClusterClient& cluster, std::string_view import_identity);
 
-  // Aborts the jobs that earlier runs have left open, waits for those that are committing, and
-  // returns the slots of the committed ones. A new generation disregards all earlier jobs, also in
-  // later runs.
-  Result<SlotSet> resolve_earlier_jobs(bool starts_new_generation);
-  std::string make_job_id() const;
+  // Aborts the jobs on `slots` that earlier runs have left open, waits for those that are
+  // committing, and returns the slots of the committed ones. A new generation disregards all
+  // earlier jobs, also in later runs.
+  Result<std::vector<FinishedSlots>> resolve_earlier_jobs(const SlotSet& slots,
+                                                          bool starts_new_generation);
+  std::string make_job_id(std::string_view annotation = "") const;
+  // The ID of an empty job that records where this run has drained a source shard.
+  std::string make_offset_job_id(std::string_view replication_id, int64_t offset) const;
 
   // Refreshes the map, and partitions `slots` by owner.
   Result<std::map<ShardId, SlotSet>> group_by_owner(const SlotSet& slots);
@@ -25,11 +28,13 @@ class TargetCluster {
   Result<client::Reply> run_on_primary(ShardId shard_id, const client::Command& command);
 
  private:
-  Status resolve_jobs_of_shard(ShardId shard_id, SlotSet& finished_slots);
+  Status resolve_jobs_of_shard(ShardId shard_id, const SlotSet& slots,
+                               std::vector<FinishedSlots>& finished);
 
   std::mutex mutex_;
   ClusterClient& cluster_;
   std::string job_id_prefix_;
+  std::string run_id_;      // Follows the prefix in job IDs.
   int64_t generation_ = 0;  // The suffix of job IDs.
 };
 

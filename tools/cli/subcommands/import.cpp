@@ -29,8 +29,13 @@ class Importer {
     }
     SLOTKV_ASSIGN_OR_RETURN(const std::string source_identity, discover_source());
     SLOTKV_RETURN_IF_ERROR(skip_finished_slots(source_identity));
-    if (context_.slots.is_empty()) {
+    if (context_.slots.is_empty() && !options_.follows_source) {
       return {};
+    }
+    create_readers();
+    if (options_.follows_source) {
+      // Reports stale slots before the source forks or pauses. The cut-over verifies them again.
+      SLOTKV_RETURN_IF_ERROR(cutover_.verify_finished_slots());
     }
     SLOTKV_RETURN_IF_ERROR(inspect_target());
     SLOTKV_RETURN_IF_ERROR(context_.spool.open_file(options_.spool_directory));
@@ -87,18 +92,34 @@ class Importer {
   }
 
   Status skip_finished_slots(const std::string& source_identity) {
-    target_.emplace(cluster_, format_text("{} {} {} {}", source_identity, destination_id_.value,
-                                          options_.follows_source, options_.replaces_keys));
-    SLOTKV_ASSIGN_OR_RETURN(const SlotSet finished_slots,
-                            target_->resolve_earlier_jobs(options_.repeats_finished_slots));
-    context_.slots.erase_set(finished_slots);
+    // A followed source is identified by its replication IDs instead, so that its restart cannot
+    // hide the slots that were published before.
+    target_.emplace(
+        cluster_,
+        format_text("{} {} {} {}", options_.follows_source ? "" : source_identity,
+                    destination_id_.value, options_.follows_source, options_.replaces_keys));
+    SLOTKV_ASSIGN_OR_RETURN(
+        finished_, target_->resolve_earlier_jobs(options_.slots, options_.repeats_finished_slots));
+    for (const FinishedSlots& finished : finished_) {
+      context_.slots.erase_set(finished.slots);
+    }
     if (context_.slots != options_.slots) {
       print_warning(
           "skipping {} slots that an earlier run has finished. Later writes to them on the source "
-          "are not copied. --restart imports them again",
-          options_.slots.count_slots() - context_.slots.count_slots());
+          "{}. --restart imports them again",
+          options_.slots.count_slots() - context_.slots.count_slots(),
+          options_.follows_source ? "fail this run" : "are not copied");
     }
     return {};
+  }
+
+  // A cut-over also pauses and follows the source shards whose slots are all finished.
+  void create_readers() {
+    for (const SourceShard& shard : topology_.shards) {
+      if (shard.slots.overlaps(options_.follows_source ? options_.slots : context_.slots)) {
+        readers_.emplace_back(context_, shard, source_options_);
+      }
+    }
   }
 
   // A shard that does not answer is left to its loader, which retries.
@@ -124,12 +145,9 @@ class Importer {
   }
 
   Status spool_source() {
-    for (const SourceShard& shard : topology_.shards) {
-      if (shard.slots.overlaps(context_.slots)) {
-        ShardReader& reader = readers_.emplace_back(context_, shard, source_options_);
-        ++pending_snapshot_count_;
-        context_.tasks.start_task([&] { return reader.add_endpoint(read_shard(reader)); });
-      }
+    for (ShardReader& reader : readers_) {
+      ++pending_snapshot_count_;
+      context_.tasks.start_task([&] { return reader.add_endpoint(read_shard(reader)); });
     }
     if (readers_.empty()) {
       ++pending_snapshot_count_;
@@ -220,7 +238,8 @@ class Importer {
   std::deque<ShardReader> readers_;
   std::atomic<size_t> pending_snapshot_count_ = 0;
   std::atomic<bool> should_stop_following_ = false;
-  Cutover cutover_{readers_};
+  std::vector<FinishedSlots> finished_;
+  Cutover cutover_{readers_, finished_};
 
   ShardId destination_id_;
   std::optional<TargetCluster> target_;
