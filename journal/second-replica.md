@@ -20,3 +20,19 @@ the replies. We had expected more. It is on by default.
 
 The machine had a load average of about 60 on 32 cores. Checkout p99 varied from 3 to 25 ms, with one run of
 113 ms with coalescing, so these runs do not establish its cost in tail latency.
+
+## With paced batches
+
+Pacing already limits both replicas to about one message per millisecond.
+
+| Durability | Profile, operations/s | `0` | `1000` | `3000` |
+|---|---|---|---|---|
+| fsync | multiplexed, 100,000 | 82, 84, 84 | 85, 90, 92 | 97, 91, 104 |
+| fsync | multiplexed, 400,000 | 252, 223, 236 | 246, 231, 235 | 247, 268, 244 |
+| fsync | pooled, 12,000 | 11.6, 11.8, 11.3 | 11.6, 11.7, 12.0 | 12.6, 13.4, 9.9 |
+| replicated | multiplexed, 100,000 | 104, 100, 107 | 100, 120, 110 | 112, 131, 133 |
+| replicated | multiplexed, 400,000 | 275, 268, 304 | 275, 261, 303 | 289, 278, 291 |
+| replicated | pooled, 12,000 | 13.7, 14.5, 14.5 | 15.0, 14.2, 14.8 | 13.8, 15.8, 16.5 |
+
+3 ms gains another 5 to 19% in the medians. The default stays at 1 ms, because a stall of the fast
+replica would otherwise take most of the latency limit.

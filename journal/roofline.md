@@ -1,0 +1,35 @@
+# Roofline of the on-sale
+
+## Kernel
+
+`slotkv-null-shard-bench DIRECTORY RATE CONNECTIONS_PER_NODE DURABILITY` runs three threads that
+receive, replicate, log and answer 80-byte messages in 1 ms batches, and do nothing else. CPU µs per
+operation, median (range) of three runs on a shared AMD EPYC VM:
+
+| Operations/s | Connections per node | replicated | fsync |
+|---|---|---|---|
+| 100,000 | 3 | 3.7 (3.3-3.7) | 5.0 (4.7-5.1) |
+| 600,000 | 3 | 0.70 (0.66-0.73) | 0.96 (0.92-0.96) |
+| 60,000 | 256 | 13.7 (12.5-13.9) | 15.7 (14.9-17.1) |
+
+So one batch on three nodes, with 13 sends and their wake-ups, costs about 360 µs whatever it holds.
+Three syncs add about 140 µs. A pooled request adds about 8 µs. On loopback the sender also pays for the
+receiver's TCP processing and wake-up. At 12,000 pooled operations/s, over half of the primary's time was
+in `send`, and a fifth in waking the receiver.
+
+## Memory
+
+An operation touches about 1.5 keys, and a third of those are written on three nodes, so there are about
+2.5 lookups. Each loads about 7 cache lines. At the 17 ns per load that this machine reaches with 16
+overlapped misses, that is 0.3 µs; one at a time, at 338 ns, it would be 6 µs. These counts are
+estimates from the workload's mix.
+
+## Distance
+
+At 600,000 multiplexed operations/s the sum is 1.0 µs without syncs and 1.3 µs with them, before any
+parsing, hashing or command logic. With syncs slotkv took 2.7 µs: 1.2 in the kernel and 1.5 in user code.
+At 60,000 pooled operations/s without syncs it took 22 µs against 14.
+
+The user profile is flat apart from the prefetch stages. Rehashing growing tables has 2 to 3%, and
+zeroing new memory up to 5%. The primary limits the peak rate, and spends about four fifths of its time
+in user code there. Checkpoints did not occur in these short runs, and their cost was not measured.
