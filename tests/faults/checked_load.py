@@ -12,6 +12,7 @@ from typing import Any
 from checker.history import read_history
 from checker.report import CheckOptions, Report, check_history
 from checker.resp import Reply
+from checker.scripts import ROLLBACK_ERROR_CODE, SCRIPT_TIMEOUT_ERROR
 from harness import (
     REPOSITORY_ROOT,
     SLOT_COUNT,
@@ -38,7 +39,7 @@ READ_COMMANDS = {
     "set": ["SMEMBERS"],
     "zset": ["ZRANGE", "0", "-1", "WITHSCORES"],
 }
-DOCUMENTED_ERRORS = {"ASK", "CLUSTERDOWN", "EXECABORT", "MOVED", "UNKNOWN"}
+DOCUMENTED_ERRORS = {"ASK", "CLUSTERDOWN", "EXECABORT", "MOVED", "READONLY", "UNKNOWN"}
 CONNECTION_ERRORS = {
     "BrokenPipeError",
     "ConnectionError",
@@ -89,6 +90,8 @@ class CheckedLoad:
         assert exit_status == 0, f"the recorder exited with status {exit_status}"
         expected_errors = {
             "TimeoutError",
+            ROLLBACK_ERROR_CODE,
+            SCRIPT_TIMEOUT_ERROR,
             *DOCUMENTED_ERRORS,
             *CONNECTION_ERRORS,
             *additional_errors,

@@ -8,6 +8,7 @@ import argparse
 import random
 import re
 import signal
+import ssl
 import sys
 import threading
 import uuid
@@ -17,6 +18,7 @@ from checker.history import HistoryWriter, read_history
 from checker.recorder import RecorderOptions, record_history
 from checker.report import CheckOptions, check_history
 from checker.resp import ReplyError
+from checker.routing import Credentials
 
 
 def parse_positive_integer(text: str) -> int:
@@ -31,11 +33,20 @@ def parse_run_id(text: str) -> str:
     return text
 
 
+def load_credentials(password_file: Path | None, ca_cert_file: Path | None) -> Credentials:
+    password = password_file.read_text().rstrip("\r\n") if password_file else None
+    if ca_cert_file is None:
+        return Credentials(password)
+    try:
+        return Credentials(password, ssl.create_default_context(cafile=ca_cert_file))
+    except OSError as error:
+        raise ValueError(f"cannot load --tls-ca-cert-file {ca_cert_file}: {error}") from error
+
+
 def run_record(arguments: argparse.Namespace) -> int:
-    password_file = arguments.password_file
     options = RecorderOptions(
         seed_address=arguments.seed,
-        password=password_file.read_text().rstrip("\r\n") if password_file else None,
+        credentials=load_credentials(arguments.password_file, arguments.tls_ca_cert_file),
         run_id=arguments.run_id,
         random_seed=arguments.random_seed,
         duration_seconds=arguments.duration,
@@ -73,6 +84,9 @@ def add_record_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", required=True, metavar="HOST:PORT", help="any node")
     parser.add_argument("--output", required=True, type=Path, help="the history file to create")
     parser.add_argument("--password-file", type=Path)
+    parser.add_argument(
+        "--tls-ca-cert-file", type=Path, help="use TLS, and verify nodes against these authorities"
+    )
     parser.add_argument(
         "--run-id",
         type=parse_run_id,

@@ -53,6 +53,7 @@ class Operation:
     # The registers whose holds KEYS, SCAN or RANDOMKEY returned before the operation's writes.
     listed_registers: list[str] = field(default_factory=list)
     is_listing_complete: bool = False
+    is_script: bool = False
 
 
 @dataclass

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from checker.history import HistoryWriter
 from checker.request_worker import RequestWorker
-from checker.routing import Router
+from checker.routing import Credentials, Router
 from checker.transfer_worker import TransferWorker
 from checker.workload import Workload
 
@@ -21,7 +21,7 @@ LONG_TIMEOUT_SECONDS = 15
 @dataclass(frozen=True)
 class RecorderOptions:
     seed_address: str
-    password: str | None
+    credentials: Credentials
     run_id: str
     random_seed: int
     duration_seconds: float
@@ -41,7 +41,7 @@ def record_history(
     seeds = random.Random(options.random_seed)
 
     def create_router(timeout: float = LONG_TIMEOUT_SECONDS) -> Router:
-        return Router(options.seed_address, options.password, timeout)
+        return Router(options.seed_address, options.credentials, timeout)
 
     final_reader = RequestWorker(f"{name}-final", create_router(), writer)
     with ThreadPoolExecutor(options.client_count + 1) as executor:

@@ -6,6 +6,7 @@ from typing import Literal
 
 from checker.history import Access, Operation
 from checker.resp import Command, Reply
+from checker.scripts import ScriptForm, build_script_command
 
 HOLD_SUFFIX = ":hold"
 
@@ -66,6 +67,7 @@ class Request:
     listing: Command | None = None  # KEYS, SCAN or RANDOMKEY, matching only holds.
     is_transaction: bool = True  # False only for a read without a listing, sent as one MGET.
     rolls_back: bool = False  # Appends a command that fails after the writes.
+    script_form: ScriptForm | None = None  # Sends the transaction as a script instead of MULTI.
 
     def list_accesses(self) -> list[Access]:
         created = [name for name, write in self.writes.items() if write.hold_action == "create"]
@@ -84,6 +86,8 @@ class Request:
         for register, write in self.writes.items():
             commands += build_write_commands(register, write, operation_id)
         commands += [["PEXPIRETIME", register + HOLD_SUFFIX] for register in self.writes]
+        if self.script_form is not None:
+            return [build_script_command(self.script_form, commands, self.rolls_back)]
         if self.rolls_back:
             commands.append(["ASSERT", f"{self.registers[0]}:missing", "EXISTS"])
         return [["MULTI"], *commands, ["EXEC"]]

@@ -8,6 +8,7 @@ from checker.expiry import ExpiryChecker
 from checker.history import History, Operation, SlotMove, Violation
 from checker.ordering import PrecedenceGraph
 from checker.ownership import find_ownership_violations
+from checker.scripts import SCRIPT_TIMEOUT_ERROR
 from checker.versions import VersionIndex
 
 MAX_PRINTED_VIOLATION_COUNT = 10
@@ -29,7 +30,7 @@ class CheckOptions:
 class Report:
     violations: list[Violation]
     coverage: Counter[str]
-    error_counts: Counter[str]  # By the error's first word.
+    error_counts: Counter[str]  # By the error's first word, or SCRIPT_TIMEOUT_ERROR.
 
     def __str__(self) -> str:
         violation_counts = Counter(violation.kind for violation in self.violations)
@@ -54,10 +55,11 @@ def check_history(history: History, options: CheckOptions) -> Report:
     if not options.has_unrecorded_moves:
         violations += find_ownership_violations(History(operations, moves))
     coverage = Counter(map(_classify_operation, operations))
+    coverage.update(f"script_{_classify_operation(op)}" for op in operations if op.is_script)
     coverage["listed_holds"] = sum(len(operation.listed_registers) for operation in operations)
     coverage["slot_moves"] = len(moves)
     return Report(
-        violations, coverage, Counter(op.error.split()[0] for op in operations if op.error)
+        violations, coverage, Counter(_classify_error(op.error) for op in operations if op.error)
     )
 
 
@@ -76,6 +78,10 @@ def _classify_operation(operation: Operation) -> str:
     if any(access.is_write for access in operation.accesses):
         return "writes"
     return "primary_reads" if operation.replica_session is None else "replica_reads"
+
+
+def _classify_error(error: str) -> str:
+    return SCRIPT_TIMEOUT_ERROR if SCRIPT_TIMEOUT_ERROR in error else error.split()[0]
 
 
 def _format_counts(counts: Counter[str]) -> str:

@@ -52,6 +52,7 @@ class RequestWorker:
     def _send_request(self, request: Request, address: str, readonly: bool) -> Operation:
         operation = Operation(next(self._operation_ids), time.time(), 0, request.list_accesses())
         operation.address = address
+        operation.is_script = request.script_form is not None
         try:
             self._execute_request(request, operation, readonly)
         except ReplyError as error:

@@ -3,13 +3,26 @@
 import contextlib
 import functools
 import random
+import ssl
 import uuid
 from dataclasses import dataclass
 
 from checker.resp import Client, ReplyError
 from checker.slots import SLOT_COUNT
 
+SEED_TIMEOUT_SECONDS = 30
 MAP_REFRESH_TIMEOUT_SECONDS = 0.5
+
+
+@dataclass(frozen=True)
+class Credentials:
+    password: str | None = None
+    tls_context: ssl.SSLContext | None = None
+
+    def open_client(self, address: str, timeout: float) -> Client:
+        return Client(
+            address, password=self.password, timeout=timeout, tls_context=self.tls_context
+        )
 
 
 @dataclass(frozen=True)
@@ -32,13 +45,13 @@ class Session:
 class Router:
     """The slot map stays stale until refresh_map is called. Not thread-safe."""
 
-    def __init__(self, seed_address: str, password: str | None, timeout: float) -> None:
-        self._password = password
+    def __init__(self, seed_address: str, credentials: Credentials, timeout: float) -> None:
+        self._credentials = credentials
         self._timeout = timeout
         self._known_addresses = {seed_address}
         self._ranges: list[tuple[range, ShardAddresses]] = []
         self._sessions: dict[tuple[str, bool], Session] = {}
-        with Client(seed_address, password=password) as client:
+        with credentials.open_client(seed_address, SEED_TIMEOUT_SECONDS) as client:
             self._fetch_map(client)
 
     def refresh_map(self) -> None:
@@ -46,7 +59,7 @@ class Router:
         address = random.choice(sorted(self._known_addresses))
         with (
             contextlib.suppress(OSError, ReplyError),
-            Client(address, password=self._password, timeout=MAP_REFRESH_TIMEOUT_SECONDS) as client,
+            self._credentials.open_client(address, MAP_REFRESH_TIMEOUT_SECONDS) as client,
         ):
             self._fetch_map(client)
 
@@ -55,7 +68,7 @@ class Router:
 
     def connect(self, address: str) -> Client:
         """Opens a connection that the caller owns."""
-        return Client(address, password=self._password, timeout=self._timeout)
+        return self._credentials.open_client(address, self._timeout)
 
     def open_session(self, address: str, *, readonly: bool = False) -> Session:
         """Returns the open session to `address`, or connects. Raises OSError or ReplyError."""

@@ -5,12 +5,14 @@ import random
 from checker.registers import HOLD_SUFFIX, HoldAction, Request, Write
 from checker.resp import Command
 from checker.routing import Router
+from checker.scripts import generate_script_form
 from checker.slots import SLOT_COUNT, make_key
 
 # Half of the registers lie in the slots that the transfer worker moves.
 MOVING_SLOTS = range(300)
 MAX_REGISTERS_PER_REQUEST = 4
 MAX_HOLD_DURATION_MS = 250
+SCRIPT_SHARE = 0.3
 HOLD_ACTIONS: list[HoldAction] = ["create", "create", "renew", "renew", "release", "keep"]
 
 
@@ -43,6 +45,8 @@ class Workload:
             request.rolls_back = generator.random() < 0.05
         elif request.listing is None:
             request.is_transaction = generator.random() < 0.5
+        if request.is_transaction and generator.random() < SCRIPT_SHARE:
+            request.script_form = generate_script_form(generator, has_writes=bool(request.writes))
         return request
 
     def _choose_registers(self, generator: random.Random, router: Router) -> list[str]:

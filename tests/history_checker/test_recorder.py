@@ -1,0 +1,89 @@
+"""The recorder against real clusters."""
+
+import itertools
+import os
+import subprocess
+import sys
+
+from checker.history import Operation, read_history
+from checker.registers import Request, Write
+from checker.report import CheckOptions, check_history
+from checker.scripts import ROLLBACK_ERROR_CODE, ScriptForm
+from harness import REPOSITORY_ROOT, get_error_code
+from harness.certificates import create_certificate
+
+
+def run_recorder(cluster, history_path, *flags):
+    flags = ["--seed", cluster.get_seed().address, "--output", history_path, *flags]
+    return subprocess.run(
+        [sys.executable, "-m", "checker", "record", "--clients=4", *map(str, flags)],
+        env=os.environ | {"PYTHONPATH": str(REPOSITORY_ROOT / "tools")},
+        stderr=subprocess.PIPE,
+        text=True,
+        check=False,
+    )
+
+
+def test_recorder_sends_scripts_over_tls_with_a_password(start_cluster, tmp_path):
+    tls_settings = create_certificate(tmp_path, "node")
+    cluster = start_cluster(2, tls_settings, password="secret")
+    password_path, history_path = tmp_path / "recorder-password", tmp_path / "history.jsonl"
+    password_path.write_bytes(b"secret\r\n")
+
+    result = run_recorder(
+        cluster,
+        history_path,
+        "--duration=4",
+        "--transfers",
+        f"--password-file={password_path}",
+        f"--tls-ca-cert-file={tls_settings['tls-ca-cert-file']}",
+    )
+
+    assert (result.returncode, result.stderr) == (0, "")
+    history = read_history([history_path])
+    report = check_history(history, CheckOptions())
+    assert report.violations == []
+    assert {"script_writes", "script_primary_reads", "script_replica_reads"} <= set(report.coverage)
+
+    for operation in history.operations:
+        if operation.is_script:
+            operation.outcome = "refused"
+    violations = check_history(history, CheckOptions()).violations
+    assert "refused_write_applied" in {violation.kind for violation in violations}
+
+
+def test_recorder_reports_an_untrusted_or_missing_certificate(start_cluster, tmp_path):
+    cluster = start_cluster(1, create_certificate(tmp_path, "node"))
+    other_path = create_certificate(tmp_path, "other")["tls-ca-cert-file"]
+    missing_path = tmp_path / "missing.crt"
+    for path, expected_message in (
+        (other_path, "CERTIFICATE_VERIFY_FAILED"),
+        (missing_path, f"cannot load --tls-ca-cert-file {missing_path}"),
+    ):
+        result = run_recorder(cluster, path.with_suffix(".jsonl"), "--tls-ca-cert-file", path)
+        assert result.returncode == 2
+        assert expected_message in result.stderr
+
+
+def test_each_script_form_commits_or_rolls_back_like_a_transaction(start_cluster):
+    primary = start_cluster(1).shards[0].wait_for_primary()
+    for index, (shebang, declares_keys) in enumerate(
+        itertools.product(["", "#!lua"], [True, False])
+    ):
+        register = f"{{{index}}}"
+        form = ScriptForm("EVAL", shebang, declares_keys)
+        for rolls_back, expected_code in ((False, None), (True, ROLLBACK_ERROR_CODE)):
+            writes = {register: Write("create", 600_000)}
+            write = Request([register], writes, rolls_back=rolls_back, script_form=form)
+            [command] = write.build_commands("rolled-back" if rolls_back else "committed")
+            with primary.connect() as client:
+                assert get_error_code(client.try_execute(*command)) == expected_code
+
+        listing = ["KEYS", f"{register}:hold"]
+        read = Request([register], listing=listing, script_form=ScriptForm("EVAL_RO"))
+        operation = Operation("read", 0, 0, read.list_accesses())
+        read.parse_reply(primary.execute(*read.build_commands("read")[0]), operation)
+        [access] = operation.accesses
+        assert (access.version, access.writer_id, access.has_hold) == (1, "committed", True)
+        assert access.collections == [["committed"]] * 4
+        assert operation.listed_registers == [register]
