@@ -30,7 +30,9 @@ record but decodes (medians of three runs, a million keys in 136 slots).
 - Undoing a range write to an empty string allocated zero bytes. That crashed the slab allocator but
   not the sanitizer build, which uses `malloc`. Both builds now check the size.
 
-## Open: merging an import
+## Merging an import
+
+This describes the first version. [flat-tails.md](flat-tails.md) has the remedy.
 
 Publishing moves the smaller table into the larger one in a single step. With a million keys on each
 side that takes 112 to 220 ms, against a stall target of 20 ms. Two remedies were considered, and

@@ -30,7 +30,9 @@ not fit waits while memory is being freed, and the gauge reports allocations.
 A replica can apply a rollback and the next job's data faster than it frees in the background. Above
 the staging limit it therefore frees synchronously.
 
-## Open: the merge stall
+## The merge stall
+
+This describes the first version. [flat-tails.md](flat-tails.md) has the remedy.
 
 Publishing merges the smaller table of each slot into the larger within one log entry. `IMPORT COMMIT`
 took 6 ms for 500,000 keys into empty slots, 15 ms for 50,000 into 1 million live keys, and 101 ms for

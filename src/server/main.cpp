@@ -8,6 +8,11 @@
 #include "server/stderr_log.h"
 #include "util/log.h"
 
+// jemalloc's options. They remove a page of padding from each large value, and return freed pages
+// to the kernel on an idle node too.
+extern "C" const char* const malloc_conf =
+    "cache_oblivious:false,background_thread:true";  // NOLINT(readability-identifier-naming)
+
 namespace slotkv {
 namespace {
 

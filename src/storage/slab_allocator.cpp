@@ -1,6 +1,7 @@
 #include "storage/slab_allocator.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <bitset>
 #include <cstdlib>
@@ -22,8 +23,9 @@ constexpr size_t kChunkBytes = 2 * kMiB;
 constexpr size_t kSlabsPerChunk = kChunkBytes / kSlabBytes;
 // A huge page is resident as a whole, which a nearly empty node should not pay for.
 constexpr size_t kSmallPageChunkCount = 2;
-constexpr size_t kMaxResidentEmptySlabCount = 16 * kMiB / kSlabBytes;
-constexpr size_t kPageBytes = 4 * kKiB;
+constexpr size_t kMaxResidentFreedBytes = 16 * kMiB;
+constexpr size_t kMaxResidentEmptySlabCount = kMaxResidentFreedBytes / kSlabBytes;
+const size_t kPageBytes = sysconf(_SC_PAGESIZE);
 
 struct FreeBlock {
   FreeBlock* next;
@@ -116,6 +118,7 @@ void* SlabAllocator::allocate_block(size_t byte_count) {
   const size_t block_bytes = get_block_bytes(byte_count);
   allocated_bytes_ += block_bytes;
   if (!is_slab_block(block_bytes)) {
+    freed_malloc_bytes_ = subtract_saturating(freed_malloc_bytes_, byte_count);
     void* block = std::malloc(byte_count);
     SLOTKV_CHECK(block != nullptr);
     return block;
@@ -145,8 +148,7 @@ void SlabAllocator::free_block(void* block, size_t byte_count) {
   const size_t block_bytes = get_block_bytes(byte_count);
   allocated_bytes_ -= block_bytes;
   if (!is_slab_block(block_bytes)) {
-    std::free(block);
-    return;
+    return free_malloc_block(block, byte_count);
   }
   SlabList& partial_slabs = partial_slabs_[get_size_class(block_bytes)];
   Slab& slab = Chunk::find_owner(block).slabs[get_chunk_offset(block) / kSlabBytes];
@@ -162,6 +164,17 @@ void SlabAllocator::free_block(void* block, size_t byte_count) {
   }
 }
 
+// malloc keeps freed pages resident for seconds, during which slabs cannot use them.
+void SlabAllocator::free_malloc_block(void* block, size_t byte_count) {
+  const size_t head_bytes = -reinterpret_cast<uintptr_t>(block) % kPageBytes;
+  if (freed_malloc_bytes_ >= kMaxResidentFreedBytes && byte_count >= head_bytes + kPageBytes) {
+    madvise(static_cast<char*>(block) + head_bytes,
+            (byte_count - head_bytes) / kPageBytes * kPageBytes, MADV_DONTNEED);
+  }
+  freed_malloc_bytes_ += byte_count;
+  std::free(block);
+}
+
 bool SlabAllocator::should_relocate(const void* block, size_t byte_count) const {
   const size_t block_bytes = get_block_bytes(byte_count);
   if (!is_slab_block(block_bytes)) {
@@ -175,7 +188,7 @@ bool SlabAllocator::should_relocate(const void* block, size_t byte_count) const 
 }
 
 bool SlabAllocator::discard_empty_slab() {
-  static_assert(sizeof(Chunk) <= kPageBytes);
+  static_assert(sizeof(Chunk) <= 4 * kKiB);
   if (empty_slab_count_ <= kMaxResidentEmptySlabCount) {
     return false;
   }

@@ -80,6 +80,7 @@ class SlabAllocator {
 
   static constexpr size_t kSizeClassCount = 72;
 
+  void free_malloc_block(void* block, size_t byte_count);
   Slab& acquire_slab(size_t block_bytes);
   void release_slab(Slab& slab);
   void unlink_empty_slab(Slab& slab);
@@ -88,6 +89,7 @@ class SlabAllocator {
 
   uint64_t allocated_bytes_ = 0;
   uint64_t fragmented_bytes_ = 0;
+  uint64_t freed_malloc_bytes_ = 0;  // Below the peak of the blocks from malloc.
   std::array<SlabList, kSizeClassCount> partial_slabs_;  // Slabs with a free block.
   SlabList empty_slabs_;
   size_t empty_slab_count_ = 0;
