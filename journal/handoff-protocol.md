@@ -44,8 +44,8 @@ seeded bugs. 4,650 seeds of the randomized test pass. Bugs seeded in the code:
 
 ## Speed
 
-The goal was 1.6 million 100-byte keys/s and a 20 ms stall. Neither is shown yet: see the figures in
-docs/transfers.md, taken with six nodes on three cores at a load average near 100. Under those
+The goal was 1.6 million 100-byte keys/s and a 20 ms stall. The first figures, 448,000 to 659,000 and
+20 to 42 ms, were taken with six nodes on three cores at a load average near 100. Under those
 conditions the event loops used 490 to 780 ns of CPU per key on the source and 650 to 960 ns on the
 target, which would allow 1.0 to 1.5 million keys/s with a core each. The largest item of the profile,
 with the logs on tmpfs, is the kernel zeroing new pages (22%). The lowest stall seen was 7.8 ms.
