@@ -12,7 +12,7 @@ from harness.transfers import wait_until_transfers_released
 pytestmark = pytest.mark.timeout(MAX_DURATION_SECONDS)
 
 MIB = 2**20
-# One operation in eight is a checkout.
+# One operation in ten is a checkout, since a checkout without holds becomes a hold.
 CHECKOUT_FLAGS = [
     "--mix=checkout=10,hold=38,renew=8,release=1,read-hold=15,read-order=4,sample=4,"
     "read-catalog=0,read-cart=0,read-counter=0,write-cart=0,increment=0",
