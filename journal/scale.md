@@ -52,4 +52,16 @@ Not explained:
 
 ## Scale-out
 
-A loading node answers `AUTH` with `LOADING`. The generator lists that as an error, and reconnects.
+The 30 and 120 machines ran at the same time, and the 1,000 afterward with the same build. Each was
+run once, and nothing was tuned between them.
+
+84 of the 200 reports of the largest run exceeded a size limit on copying and were lost with the
+machines. They should have been merged there first. The loss depends on a report's size, so the rest
+may be a biased sample. One figure casts doubt on the extrapolation: the servers' CPU time was 0.095
+cores per machine against 0.18 at the smaller sizes. The monitor skips a node that takes over 500 ms
+to answer, so it may have missed many.
+
+After the crash, the 45 slowest of 240 restarts were all on 15 of the 26 machines with a shard that
+had lost its quorum. Generators probe such a shard every 2 to 100 ms. A loading node refuses `AUTH`
+too, so each probe was a new connection. The likely fix is for a loading node to pace its accepts. It
+is not built.
