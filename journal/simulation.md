@@ -26,6 +26,9 @@ A seed costs about 0.13 CPU-seconds.
 | 7 of the first 1,000 | Two owners of a slot, and one lost write | The target of a migration took its ownership from gossip before it had activated |
 | 10 of the first 1,000 | A hold lived after its deadline | A new primary with one wrong clock in view set the shard time from it |
 | 1 of 10,000 | The healed cluster refused a read | A stopping node won an election and then exited as the primary |
+| 1 in two CPU-hours | A hold lived after its deadline | A delayed clock sample set a new primary's time; see shard-clock.md |
+
+After these fixes, 100,000 fresh seeds passed.
 
 ## What it missed at first
 

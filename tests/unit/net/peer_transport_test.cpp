@@ -118,6 +118,9 @@ TEST_F(PeerTransportTest, DeliversBusySignalAsNoMessage) {
 }
 
 TEST_F(PeerTransportTest, UsesOneLinkForEachChannelAndResolvesHostNames) {
+  if (!resolve_endpoint({"localhost", second.endpoint.port})) {
+    GTEST_SKIP() << "this system cannot resolve localhost, as in a root without /etc/hosts";
+  }
   ASSERT_TRUE(deliver_message(first, second, "replication"));
   first.transport.send_message({"localhost", second.endpoint.port}, PeerChannel::kGossip, "gossip");
   ASSERT_TRUE(run_until([&] {
