@@ -34,7 +34,7 @@ After these fixes, 100,000 fresh seeds passed.
 
 - With the quorum round for reads removed, 3,000 seeds passed. With 40% writes, a cut-off primary has an
   uncommitted write within milliseconds, and every later read waits behind it. 15% of seeds now have one
-  intermittent writer, and the bug is found within 250 seeds.
+  intermittent writer, and the bug is found after 250 to 1,600 seeds. A scripted test covers it too.
 - Reporting an expiry without committing the time is still not found by 3,000 seeds. It needs a
   successor whose clock is behind by more than the failover takes. A scripted test covers it.
 - An iteration takes no simulated time, so a clock read before `recv` looked correct. The 150 ms

@@ -93,7 +93,8 @@ def test_tool_verifies_authority_and_host(start_cluster, tls_settings):
     result = run_program(*command, node.address, "--tls", check=False)
     assert "verification failed: self-signed certificate" in result.stderr
     flags = format_flags(tls_settings)
-    result = run_program(*command, f"localhost:{node.port}", *flags, check=False)
+    # This names the same address without a resolver, and the certificate does not list it.
+    result = run_program(*command, f"127.1:{node.port}", *flags, check=False)
     assert "verification failed: hostname mismatch" in result.stderr
 
 

@@ -5,6 +5,7 @@ import os
 import pty
 import subprocess
 import termios
+from pathlib import Path
 
 import pytest
 
@@ -56,6 +57,7 @@ def test_report_shows_transfers_and_a_stopped_node(cluster, cleanup):
 
 
 @pytest.mark.parametrize("quit_key", [b"q", b"\x03"])
+@pytest.mark.skipif(not Path("/dev/pts/ptmx").exists(), reason="devpts is not mounted")
 def test_live_view_handles_keys_and_restores_the_terminal(cluster, cleanup, quit_key):
     controller, terminal = pty.openpty()
     cleanup.callback(os.close, controller)

@@ -34,6 +34,13 @@ TEST_F(ReplyReleaseTest, ReportedExpiryIsInTheCommittedLog) {
   }
 }
 
+TEST_F(ReplyReleaseTest, ReadOfCommittedStateWaitsForAQuorumRound) {
+  ASSERT_EQ(client.run_command({"SET", key, "a"}), "OK");
+  world.run_for(50ms);
+  network.isolate_machine(primary);
+  EXPECT_THAT(client.run_command({"GET", key}), StartsWith("-CLUSTERDOWN "));
+}
+
 TEST_F(ReplyReleaseTest, IsolatedPrimaryAnswersNeitherReadsNorWrites) {
   network.isolate_machine(primary);
   client.send_command({"GET", key});
