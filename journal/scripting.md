@@ -61,3 +61,10 @@ interpreter loop 3.4%, key lookups 3.2%, and clock readings 2.9%.
 - It also aborts if `CONFIG GET cluster-databases` is empty, after it has frozen a slot.
 - redis-py's default transaction retries ran out when slots moved back and forth every 0.2 s.
 - GLIDE's `periodicChecks` did not find a paused primary's successor in 20 s. A new client does.
+
+## Cost when no script runs
+
+Closed-loop on-sale on one shard, `replicated`, five alternating 5 s runs on an idle VM. Thousand
+operations per server CPU-second: 533 (482-554) at 155ab99e, and 500 (481-540) at e739371f, which added
+scripts. The ranges overlap, but the second was lower in all five pairs, by a median of 1.4%. The cause
+has not been profiled.
