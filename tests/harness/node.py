@@ -74,10 +74,8 @@ class Node:
         return str(self.execute("CLUSTER", "MYID"))
 
     def get_info(self, section: str = "all") -> dict[str, Any]:
-        """Returns the fields of INFO, with unsigned integers converted."""
-        lines = self.execute("INFO", section).splitlines()
-        fields = (line.split(":", 1) for line in lines if ":" in line)
-        return {name: int(value) if value.isdigit() else value for name, value in fields}
+        with self.connect() as client:
+            return client.get_info(section)
 
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace") if self.log_path.exists() else ""

@@ -100,6 +100,12 @@ class Client:
         """Wraps `commands` in MULTI and EXEC. Returns EXEC's reply, which may be a ReplyError."""
         return self.execute_pipeline([["MULTI"], *commands, ["EXEC"]])[-1]
 
+    def get_info(self, section: str = "all") -> dict[str, Any]:
+        """Returns the fields of INFO, with unsigned integers converted."""
+        lines = self.execute("INFO", section).splitlines()
+        fields = (line.split(":", 1) for line in lines if ":" in line)
+        return {name: int(value) if value.isdigit() else value for name, value in fields}
+
     def send_commands(self, commands: Iterable[Command]) -> None:
         self.socket.sendall(b"".join(map(encode_command, commands)))
 
