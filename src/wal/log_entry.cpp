@@ -1,7 +1,5 @@
 #include "wal/log_entry.h"
 
-#include <algorithm>
-
 #include "util/crc32c.h"
 
 namespace slotkv {
@@ -28,7 +26,7 @@ LogEntry::LogEntry(const LogEntryHeader& header, std::string_view payload)
       store_fields(checked_bytes, static_cast<uint32_t>(payload.size()), header.position.term.value,
                    header.position.index.value, header.commit_index.value,
                    to_unix_ms(header.shard_time), static_cast<uint8_t>(header.type));
-  std::ranges::copy(payload, payload_bytes);
+  payload.copy(payload_bytes, payload.size());
   store_fixed(bytes.get(), compute_crc32c({checked_bytes, size_ - kChecksumBytes}));
   bytes_ = std::move(bytes);
 }
@@ -57,7 +55,7 @@ Result<LogEntry> LogEntry::read_from(ByteReader& reader) {
     return make_error("log entry has unknown type={}", static_cast<int>(entry.header_.type));
   }
   std::shared_ptr<char[]> bytes = std::make_shared_for_overwrite<char[]>(encoded.size());
-  std::ranges::copy(encoded, bytes.get());
+  encoded.copy(bytes.get(), encoded.size());  // GCC 12 compiles std::ranges::copy to a byte loop.
   entry.bytes_ = std::move(bytes);
   entry.size_ = encoded.size();
   return entry;
