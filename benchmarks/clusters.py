@@ -62,12 +62,14 @@ def run_program(*arguments: object) -> str:
     return result.stdout
 
 
-def wait_until(condition: Callable[[], bool], description: str, timeout: float = 60) -> None:
+def wait_until(
+    condition: Callable[[], bool], description: str, timeout: float = 60, interval: float = 0.05
+) -> None:
     deadline = time.monotonic() + timeout
     while not condition():
         if time.monotonic() > deadline:
             raise BenchmarkError(f"timed out after {timeout} s waiting until {description}")
-        time.sleep(0.05)
+        time.sleep(interval)
 
 
 def find_free_ports(first_port: int, shard_count: int) -> range:

@@ -1,19 +1,26 @@
 """Times many kinds of requests on one shard of slotkv, Valkey and Redis.
 
-Each run starts a fresh shard of every system in turn. docs/performance-survey.md has the method.
+Each run starts a fresh shard on four cores of its own, so a large machine runs several at once.
+docs/performance-survey.md has the method.
 """
 
 import argparse
+import multiprocessing
+import os
 import resource
 import tempfile
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack
+from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
+from queue import Queue
 
 from benchmarks.clusters import NODES_PER_SHARD, find_free_ports, run_script
 from benchmarks.options import add_system_options, assign_cores, select_systems
 from benchmarks.survey import process_cases, request_cases, size_cases
-from benchmarks.survey.report import Results, format_results, format_value
+from benchmarks.survey.report import Results, format_results, format_summary
 from benchmarks.survey.shard import KEY, Sample, Shard
 from benchmarks.systems import System
 
@@ -30,6 +37,20 @@ GROUPS = {
     "collections": size_cases.survey_collections,
     "expiry": size_cases.survey_expiry,
 }
+PORTS_PER_SHARD = 30
+
+
+@dataclass(frozen=True)
+class ShardResources:
+    server_cores: list[int]
+    generator_core: int
+    base_port: int
+
+
+@dataclass(frozen=True)
+class Run:
+    system: System
+    million_keys: int
 
 
 def parse_options() -> argparse.Namespace:
@@ -46,31 +67,60 @@ def parse_options() -> argparse.Namespace:
     options = parser.parse_args()
     if min(options.runs, *options.million_keys) < 1:
         parser.error("--runs and --million-keys must be at least 1")
-    assign_cores(options, NODES_PER_SHARD)
+    shard_count = max(1, len(os.sched_getaffinity(0)) // (NODES_PER_SHARD + 1))
+    assign_cores(options, NODES_PER_SHARD * shard_count)
     return options
 
 
-def survey_system(options: argparse.Namespace, system: System, key_count: int) -> Iterator[Sample]:
+def partition_resources(options: argparse.Namespace) -> list[ShardResources]:
+    """Returns the cores and ports of each shard that can run concurrently."""
+    shard_count = max(1, len(options.server_cores) // NODES_PER_SHARD)
+    return [
+        ShardResources(
+            options.server_cores[NODES_PER_SHARD * index :][:NODES_PER_SHARD],
+            generator_core,
+            options.base_port + PORTS_PER_SHARD * index,
+        )
+        for index, generator_core in enumerate(options.generator_cores[:shard_count])
+    ]
+
+
+def survey_system(
+    options: argparse.Namespace, run: Run, resources: ShardResources
+) -> Iterator[Sample]:
+    system, key_count = run.system, run.million_keys * 1_000_000
     generator = [
-        *("taskset", "--cpu-list", ",".join(map(str, options.generator_cores))),
+        *("taskset", "--cpu-list", str(resources.generator_core)),
         str(options.peer_directory / "valkey" / "bin" / "valkey-benchmark"),
     ]
-    ports = find_free_ports(options.base_port, shard_count=1)
+    ports = find_free_ports(resources.base_port, shard_count=1)
     with ExitStack() as stack:
         directory = Path(
             stack.enter_context(tempfile.TemporaryDirectory(dir=options.output_directory))
         )
         cluster = stack.enter_context(system.run_cluster(directory, ports))
-        cluster.pin_nodes(options.server_cores)
+        cluster.pin_nodes(resources.server_cores)
         is_peer = system.peer is not None
-        shard = Shard(
-            cluster, directory, is_peer, key_count, generator, options.server_cores, stack
-        )
+        shard = Shard(cluster, directory, is_peer, key_count, generator, stack)
         seconds = shard.run_sequentially(f"SET {KEY} __data__", key_count)
         yield Sample("SET of a new key", "µs", 1e6 * seconds / key_count)
         for name, survey_group in GROUPS.items():
             if name in options.groups:
+                start_time = time.monotonic()
                 yield from survey_group(shard)
+                seconds = time.monotonic() - start_time
+                print(f"{system.name}, {key_count:,} keys: {name} took {seconds:.0f} s", flush=True)
+
+
+def collect_samples(
+    options: argparse.Namespace, free_resources: Queue[ShardResources], run: Run
+) -> list[Sample]:
+    """Runs in a worker process, so that the other shards' clients do not delay its timers."""
+    resources = free_resources.get()
+    try:
+        return list(survey_system(options, run, resources))
+    finally:
+        free_resources.put(resources)
 
 
 def main() -> None:
@@ -79,16 +129,30 @@ def main() -> None:
     options.output_directory.mkdir(parents=True, exist_ok=True)
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    for million_keys in options.million_keys:
-        results: Results = {}
-        output_path = options.output_directory / f"survey-{million_keys}m.md"
-        for system in systems * options.runs:
-            for sample in survey_system(options, system, million_keys * 1_000_000):
-                label = f"{sample.case} | {sample.unit}"
-                results.setdefault(label, {}).setdefault(system.name, []).append(sample.value)
-                print(f"{system.name} | {label} | {format_value(sample.value)}", flush=True)
-            output_path.write_text(format_results(results, systems))
-        print(f"\n{output_path}:\n{output_path.read_text()}")
+    # The longest runs start first.
+    results: dict[int, Results] = {size: {} for size in sorted(options.million_keys, reverse=True)}
+    runs = [Run(system, size) for size in results for system in systems * options.runs]
+    partitions = partition_resources(options)
+    with multiprocessing.Manager() as manager, multiprocessing.Pool(len(partitions)) as pool:
+        free_resources = manager.Queue()
+        for resources in partitions:
+            free_resources.put(resources)
+        sample_lists = pool.imap(partial(collect_samples, options, free_resources), runs)
+        for run, samples in zip(runs, sample_lists, strict=True):
+            table = results[run.million_keys]
+            for sample in samples:
+                values = table.setdefault((sample.case, sample.unit), {})
+                values.setdefault(run.system.name, []).append(sample.value)
+            output_path = options.output_directory / f"survey-{run.million_keys}m.md"
+            output_path.write_text(format_results(table, systems))
+        pool.close()
+        pool.join()
+    summary = "\n".join(
+        f"## {size} million keys\n\n{format_summary(table, systems)}"
+        for size, table in reversed(results.items())
+    )
+    (options.output_directory / "survey-summary.md").write_text(summary)
+    print(f"\n{summary}")
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -49,12 +49,18 @@ def has_exited(process_id: int) -> bool:
         return True
 
 
+def measure_until(case: str, start_time: float, condition: Callable[[], bool]) -> Sample:
+    wait_until(condition, f"the end of '{case}'", timeout=300, interval=0.005)
+    return Sample(case, "ms", 1000 * (time.monotonic() - start_time))
+
+
 def measure_restart(shard: Shard, case: str, keeps_data: bool) -> Iterator[Sample]:
     """Kills a replica and starts it again. A peer that keeps its data has just saved it."""
     port = shard.find_replica()
     key_count = execute_command(shard.find_primary(), "DBSIZE")
     process_id = shard.get_process_id(port)
     command = Path(f"/proc/{process_id}/cmdline").read_text().rstrip("\0").split("\0")
+    cores = ",".join(map(str, os.sched_getaffinity(process_id)))
     working_directory = Path(f"/proc/{process_id}/cwd").resolve()
     if keeps_data and shard.is_peer:
         execute_command(port, "SAVE")
@@ -66,21 +72,42 @@ def measure_restart(shard: Shard, case: str, keeps_data: bool) -> Iterator[Sampl
         shutil.rmtree(shard.directory / str(port) / "data")
 
     start_time = time.monotonic()
-    process = subprocess.Popen(command, cwd=working_directory, stderr=subprocess.DEVNULL)
+    process = subprocess.Popen(
+        ["taskset", "--cpu-list", cores, *command], cwd=working_directory, stderr=subprocess.DEVNULL
+    )
     shard.cleanup.enter_context(process)
     shard.cleanup.callback(process.kill)
     shard.cluster.process_ids[shard.cluster.ports.index(port)] = process.pid
-    wait_until(
-        lambda: get_error_code(execute_command(port, "PING")) != "CONNECTION", f"{port} answers"
+    yield measure_until(
+        f"{case}: first reply",
+        start_time,
+        lambda: get_error_code(execute_command(port, "PING")) != "CONNECTION",
     )
-    yield Sample(f"{case}: first reply", "ms", 1000 * (time.monotonic() - start_time))
-    shard.cluster.pin_nodes(shard.server_cores)
-    wait_until(
-        lambda: execute_command(port, "DBSIZE") == key_count, f"{port} has all keys", timeout=300
+    yield measure_until(
+        f"{case}: serves all keys", start_time, lambda: execute_command(port, "DBSIZE") == key_count
     )
-    yield Sample(f"{case}: serves all keys", "ms", 1000 * (time.monotonic() - start_time))
+
+
+def measure_catch_up(shard: Shard) -> Sample:
+    """Pauses a replica while the primary overwrites keys, and waits until it has the last write."""
+    primary, port = shard.find_primary(), shard.find_replica()
+    with Client(f"{HOST}:{port}", timeout=120) as client:
+        client.execute("READONLY")
+        os.kill(shard.get_process_id(port), signal.SIGSTOP)
+        try:
+            flags = f"-r {shard.key_count} -n 1000000 -c 4 -P 250 -d 16 SET {KEY} __data__"
+            shard.run_generator(primary, flags)
+            execute_command(primary, "SET marker last")
+        finally:
+            os.kill(shard.get_process_id(port), signal.SIGCONT)
+        return measure_until(
+            "Catch-up after a million missed writes",
+            time.monotonic(),
+            lambda: client.try_execute("STRLEN", "marker") == len("last"),
+        )
 
 
 def survey_restarts(shard: Shard) -> Iterator[Sample]:
+    yield measure_catch_up(shard)
     yield from measure_restart(shard, "Restart", keeps_data=True)
     yield from measure_restart(shard, "Restart with an empty disk", keeps_data=False)

@@ -52,6 +52,9 @@ def survey_transactions(shard: Shard) -> Iterator[Sample]:
     commands = f"WATCH {prefix}:{RANDOM} {prefix}:{RANDOM} ; MULTI ; 2 {write} ; EXEC"
     load = Load("WATCH, MULTI with 2 SETs", commands, True, 64_000, 16, random_range=100_000)
     yield from shard.measure_load(load)
+    commands = f"READONLY ; MULTI ; 10 GET {prefix}:{RANDOM} ; EXEC"
+    load = Load("Replica: MULTI with 10 GETs", commands, False, 24_000, 6, random_range=100_000)
+    yield from shard.measure_load(load, shard.find_replica())
 
 
 def survey_values(shard: Shard) -> Iterator[Sample]:
@@ -93,13 +96,16 @@ def survey_barriers(shard: Shard) -> Iterator[Sample]:
         for depth in (1, 100):
             case = f"Replica: 100 reads with {name}, pipeline of {100 * depth}"
             load = Load(case, commands, count=3000, depth=depth, connection_count=1)
-            yield from shard.measure_load(load, replica)
+            yield from (item for item in shard.measure_load(load, replica) if item.unit == "µs")
 
-    yield from measure_reads("no barrier", f"GET {KEY}")
-    yield from measure_reads("a DBSIZE", "DBSIZE")
-    with shard.start_background_load("-c 1 --rps 500 --duration 60 SET expiring 1 PX 1") as writer:
+    listings = {"a DBSIZE": "DBSIZE", "a SCAN": "SCAN 0", "a RANDOMKEY": "RANDOMKEY"}
+    for name, command in {"no barrier": f"GET {KEY}", **listings}.items():
+        yield from measure_reads(name, command)
+    with shard.start_background_load("-c 1 --rps 500 --duration 600 SET expiring 1 PX 1") as writer:
         try:
             yield from measure_reads("a just-expired key", "GET expiring")
+            for name, command in listings.items():
+                yield from measure_reads(f"{name} while keys expire", command)
         finally:
             writer.kill()
     execute_command(shard.find_primary(), "DEL expiring")

@@ -62,7 +62,6 @@ class Shard:
     is_peer: bool
     key_count: int
     generator: list[str]  # The command line that starts valkey-benchmark.
-    server_cores: list[int]
     cleanup: ExitStack  # Ends restarted nodes before the cluster stops.
 
     def list_primaries(self) -> list[int]:

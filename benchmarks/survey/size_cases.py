@@ -106,6 +106,7 @@ def survey_expiry(shard: Shard) -> Iterator[Sample]:
     if time.time() > deadline:
         raise BenchmarkError("the keys expired before all of them had their deadline")
     time.sleep(deadline + 0.002 - time.time())
-    for command in ("SCAN 0 COUNT 100", "RANDOMKEY", "DBSIZE"):
+    own_commands = [] if shard.is_peer else ["RANDOMKEY MATCH *00"]
+    for command in ("SCAN 0 COUNT 100", "RANDOMKEY", *own_commands, "DBSIZE"):
         for role, port in ports.items():
             yield measure_command(f"{role}: `{command}`, 90% just expired", port, command)
