@@ -121,6 +121,16 @@ Admission admit_write(const AdmissionState& state, const RequestNeeds& needs) {
   return {must_free_first ? WaitReason::kLog : WaitReason::kNone};
 }
 
+// Either barrier shows which slots the shard owns. The executor requires a log entry afterwards if
+// the result includes a key that may have expired. Where that is foreseeable, this saves a wait.
+Admission admit_replica_listing(const AdmissionState& state, const RequestNeeds& needs,
+                                const RequestProgress& progress) {
+  const bool needs_log_entry = needs.reads_all_keys && !progress.passed_barrier &&
+                               state.keyspace.get_next_reclaim_time() <= state.present_estimate;
+  return admit_after_barrier(needs_log_entry ? BarrierKind::kLogEntry : BarrierKind::kReadIndex,
+                             state, needs, progress);
+}
+
 }  // namespace
 
 Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
@@ -171,18 +181,19 @@ Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
     return route_migrating_slot(state, *migrating_slot, progress);
   }
   if (is_replica && needs.is_keyspace_wide) {
-    return admit_after_barrier(state, needs, progress);
+    return admit_replica_listing(state, needs, progress);
   }
   return needs.is_write ? admit_write(state, needs) : Admission{};
 }
 
-Admission admit_after_barrier(const AdmissionState& state, const RequestNeeds& needs,
-                              const RequestProgress& progress) {
-  if (progress.has_passed_barrier) {
+Admission admit_after_barrier(BarrierKind kind, const AdmissionState& state,
+                              const RequestNeeds& needs, const RequestProgress& progress) {
+  if (progress.passed_barrier >= kind) {
     return {};
   }
   if (progress.waited < state.settings.unavailable_timeout) {
-    return {WaitReason::kBarrier};
+    return {kind == BarrierKind::kReadIndex ? WaitReason::kReadIndexBarrier
+                                            : WaitReason::kLogEntryBarrier};
   }
   return {.refusal = redirect_to_primary(state, get_first_slot(needs.keys))};
 }

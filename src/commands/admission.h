@@ -23,6 +23,7 @@ struct RequestNeeds {
   std::span<const SlotKey> keys;
   bool is_write = false;
   bool is_keyspace_wide = false;
+  bool reads_all_keys = false;
   bool writes_all_slots = false;
   bool grows_memory = false;
   bool changes_membership = false;
@@ -34,6 +35,7 @@ struct RequestNeeds {
     is_write |= command.is_write();
     is_transaction |= command.is_script();
     is_keyspace_wide |= command.flags.is_keyspace_wide;
+    reads_all_keys |= command.flags.reads_all_keys;
     writes_all_slots |= command.is_write() && command.flags.is_keyspace_wide;
     grows_memory |= command.flags.grows_memory;
     changes_membership |= command.flags.changes_membership;
@@ -46,8 +48,9 @@ struct RequestNeeds {
 // What earlier attempts to run a request have waited for.
 struct RequestProgress {
   Duration waited{};
-  bool has_passed_barrier = false;  // One that was requested after the request arrived.
-  std::optional<Term> retry_term;   // The term in which its handler first asked for a retry.
+  // The strongest completed barrier that was requested after the request arrived.
+  std::optional<BarrierKind> passed_barrier;
+  std::optional<Term> retry_term;  // The term in which its handler first asked for a retry.
 };
 
 // Fragmentation that compaction cannot remove counts as served memory beyond this.
@@ -67,6 +70,9 @@ struct AdmissionState {
   bool has_proposal_capacity = false;
   bool has_single_voter = false;
   uint64_t max_served_bytes = 0;
+  // A replica's result may include a key with a deadline at or before this time only after a
+  // kLogEntry barrier.
+  UnixTime present_estimate;
 
   bool is_out_of_memory(uint64_t tolerance_bytes = 0) const {
     return keyspace.get_memory_usage().served_bytes +
@@ -84,12 +90,17 @@ struct AdmissionState {
 
 enum class WaitReason : uint8_t {
   kNone,
-  kRouting,  // A change of role, slot state or cluster map.
-  kBarrier,  // A barrier that is requested now.
+  kRouting,           // A change of role, slot state or cluster map.
+  kReadIndexBarrier,  // A barrier of that kind, which is requested now.
+  kLogEntryBarrier,
   kLog,      // Log capacity, or memory that a commit frees.
   kHandler,  // A ServerHandler has asked for a retry.
   kOutput,   // Room for the reply.
 };
+
+constexpr bool is_barrier_wait(WaitReason reason) {
+  return reason == WaitReason::kReadIndexBarrier || reason == WaitReason::kLogEntryBarrier;
+}
 
 // The request runs if it neither waits nor is refused.
 struct Admission {
@@ -102,9 +113,9 @@ struct Admission {
 Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
                         const RequestProgress& progress);
 
-// Admits a replica's request that must first pass a barrier.
-Admission admit_after_barrier(const AdmissionState& state, const RequestNeeds& needs,
-                              const RequestProgress& progress);
+// Admits a replica's request that must first pass a barrier of `kind`.
+Admission admit_after_barrier(BarrierKind kind, const AdmissionState& state,
+                              const RequestNeeds& needs, const RequestProgress& progress);
 
 // Returns MOVED to the shard's primary, or CLUSTERDOWN if no other node is known to be it. A
 // request without keys has no `slot`.

@@ -35,6 +35,7 @@ struct CommandFlags {
   bool is_admin : 1 = false;
   bool grows_memory : 1 = false;      // Refused at maxmemory.
   bool is_keyspace_wide : 1 = false;  // Reaches keys that its arguments do not name.
+  bool reads_all_keys : 1 = false;    // The expiry of any key can change its result.
   bool allows_unauthenticated : 1 = false;
   // Refused inside MULTI, because a rollback could not undo it.
   bool forbids_transaction : 1 = false;

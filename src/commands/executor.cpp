@@ -50,7 +50,7 @@ void Executor::begin_batch() {
 
   shard_time_ = log.get_shard_time();
   state_time_ = log.get_state_time();
-  present_estimate_ = std::max(shard_time_, node_.now.wall);
+  admission_state_.present_estimate = std::max(shard_time_, node_.now.wall);
 
   const Duration threshold(node_.settings.slow_log_threshold_us);
   const bool logs_fast_units = threshold >= Duration{} && threshold < kMaxFastUnitDuration;
@@ -276,9 +276,11 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   } else if (unit.needs.grows_memory &&
              admission_state_.is_out_of_memory(kMaxMemoryOvershootBytes)) {
     outcome.refusal = Error{std::string(kOutOfMemoryError)};
-  } else if (!writer_ && reader_->get_expiry_dependency().earliest_live <= present_estimate_) {
+  } else if (!writer_ &&
+             reader_->get_expiry_dependency().earliest_live <= admission_state_.present_estimate) {
     // The key may have expired, or a renewal may be in flight. Only the primary knows which.
-    if (Admission admission = admit_after_barrier(admission_state_, unit.needs, attempt.progress);
+    if (Admission admission = admit_after_barrier(BarrierKind::kLogEntry, admission_state_,
+                                                  unit.needs, attempt.progress);
         !admission.is_granted()) {
       outcome = std::move(admission);
     }

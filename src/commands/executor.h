@@ -118,8 +118,6 @@ class Executor {
 
   UnixTime shard_time_;
   UnixTime state_time_;
-  // A replica may not return a key whose deadline is at or before this without a barrier.
-  UnixTime present_estimate_;
   std::optional<KeyWriter> writer_;  // Only a primary has one.
   std::optional<KeyReader> reader_;  // Otherwise each request has its own.
 

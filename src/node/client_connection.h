@@ -15,6 +15,7 @@ namespace slotkv {
 struct InputBarrier {
   BarrierId id;
   uint64_t offset = 0;
+  BarrierKind kind = BarrierKind::kReadIndex;
 };
 
 // Why a connection's next request has not run yet. Offsets count the connection's input bytes.

@@ -316,7 +316,7 @@ bool ClientTable::should_read(const ClientConnection& connection) const {
   if (has_input_pressure()) {
     return connection.session.id == preferred_reader_id_ && !has_backlog;
   }
-  if (connection.wait.reason == WaitReason::kBarrier &&
+  if (is_barrier_wait(connection.wait.reason) &&
       connection.input.size() < kMaxBarrierBacklogBytes) {
     return true;
   }

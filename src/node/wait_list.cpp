@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kPollInterval = 10ms;
 // A client that has ended its input may have left, which only a send would reveal.
 constexpr Duration kMaxWaitAfterEndOfInput = 10s;
-// A barrier costs a log entry. One that may prove needless is requested only for this much input.
+// A barrier that may prove needless is requested only for this much input.
 constexpr size_t kMinAdvanceBarrierBytes = 32 * kKiB;
 
 }  // namespace
@@ -18,7 +18,7 @@ void WaitList::park_connection(ClientConnection& connection, WaitReason reason,
   RequestWait& wait = connection.wait;
   const MonotonicTime now = node_.now.monotonic;
   const bool starts_retries = reason == WaitReason::kHandler && !wait.retry_term;
-  const bool has_timeout = reason == WaitReason::kRouting || reason == WaitReason::kBarrier;
+  const bool has_timeout = reason == WaitReason::kRouting || is_barrier_wait(reason);
   if (starts_retries || (has_timeout && end_offset > wait.timed_offset)) {
     wait.start_time = now;
     wait.timed_offset = end_offset;
@@ -27,10 +27,10 @@ void WaitList::park_connection(ClientConnection& connection, WaitReason reason,
   if (starts_retries) {
     wait.retry_term = node_.log.get_term();
   }
-  if (reason == WaitReason::kBarrier && end_offset > wait.barrier.offset) {
-    ++node_.statistics.barrier_wait_count;
-    wait.barrier =
-        end_offset <= wait.next_barrier.offset ? wait.next_barrier : request_barrier(connection);
+  if (reason == WaitReason::kReadIndexBarrier) {
+    await_barrier(connection, BarrierKind::kReadIndex, end_offset);
+  } else if (reason == WaitReason::kLogEntryBarrier) {
+    await_barrier(connection, BarrierKind::kLogEntry, end_offset);
   }
   if (reason == WaitReason::kHandler && connection.has_ended_input &&
       now - wait.start_time >= kMaxWaitAfterEndOfInput) {
@@ -57,7 +57,8 @@ void WaitList::wake_connections() {
         wait.reason == WaitReason::kLog || wait.reason == WaitReason::kHandler;
     if (has_routing_change || wait.retry_time <= node_.now.monotonic ||
         (waits_for_commit && has_commit) ||
-        (wait.reason == WaitReason::kBarrier && wait.barrier.id <= seen_.completed_barrier)) {
+        (is_barrier_wait(wait.reason) &&
+         find_passed_kind(wait.barrier, wait.barrier.offset) >= wait.barrier.kind)) {
       request_next_barrier(connection);
       clients_.wake_connection(connection);
     } else {
@@ -66,18 +67,29 @@ void WaitList::wake_connections() {
   }
 }
 
-InputBarrier WaitList::request_barrier(const ClientConnection& connection) {
-  return {node_.log.request_barrier(), connection.input_offset + connection.input.size()};
+InputBarrier WaitList::request_barrier(const ClientConnection& connection, BarrierKind kind) {
+  return {node_.log.request_barrier(kind), connection.input_offset + connection.input.size(), kind};
+}
+
+void WaitList::await_barrier(ClientConnection& connection, BarrierKind kind, uint64_t end_offset) {
+  RequestWait& wait = connection.wait;
+  const auto is_sufficient = [&](const InputBarrier& barrier) {
+    return end_offset <= barrier.offset && barrier.kind >= kind;
+  };
+  if (!is_sufficient(wait.barrier)) {
+    ++node_.statistics.barrier_wait_count;
+    wait.barrier =
+        is_sufficient(wait.next_barrier) ? wait.next_barrier : request_barrier(connection, kind);
+  }
 }
 
 void WaitList::request_next_barrier(ClientConnection& connection) {
   RequestWait& wait = connection.wait;
   const uint64_t covered_offset = std::max(wait.barrier.offset, wait.next_barrier.offset);
-  if (wait.reason == WaitReason::kBarrier &&
-      node_.log.get_serving_role() == ServingRole::kReplica &&
+  if (is_barrier_wait(wait.reason) && node_.log.get_serving_role() == ServingRole::kReplica &&
       connection.input_offset + connection.input.size() >=
           covered_offset + kMinAdvanceBarrierBytes) {
-    wait.next_barrier = request_barrier(connection);
+    wait.next_barrier = request_barrier(connection, wait.barrier.kind);
   }
 }
 
@@ -91,7 +103,8 @@ WaitList::ObservedState WaitList::observe_state() const {
   return {{log.get_serving_role(), primary != nullptr ? primary->id : NodeId{},
            node_.cluster_map.get_version()},
           log.get_commit_index(),
-          log.get_completed_barrier()};
+          log.get_completed_barrier(BarrierKind::kReadIndex),
+          log.get_completed_barrier(BarrierKind::kLogEntry)};
 }
 
 MonotonicTime WaitList::compute_retry_time(const ClientConnection& connection) const {
@@ -100,7 +113,7 @@ MonotonicTime WaitList::compute_retry_time(const ClientConnection& connection) c
   if (wait.reason == WaitReason::kOutput && connection.output_charge.get_bytes() > 0) {
     return MonotonicTime::max();  // Its next send wakes it.
   }
-  if (wait.reason != WaitReason::kRouting && wait.reason != WaitReason::kBarrier) {
+  if (wait.reason != WaitReason::kRouting && !is_barrier_wait(wait.reason)) {
     return now + kPollInterval;
   }
   const auto [first_timeout, last_timeout] =

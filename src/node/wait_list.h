@@ -14,12 +14,10 @@ class WaitList {
   // Each takes the input offset at which the connection's next request ends.
   RequestProgress get_progress(const ClientConnection& connection, uint64_t end_offset) const {
     const RequestWait& wait = connection.wait;
-    const auto has_passed = [&](const InputBarrier& barrier) {
-      return end_offset <= barrier.offset && barrier.id <= seen_.completed_barrier;
-    };
     return {.waited = end_offset <= wait.timed_offset ? node_.now.monotonic - wait.start_time
                                                       : Duration{},
-            .has_passed_barrier = has_passed(wait.barrier) || has_passed(wait.next_barrier),
+            .passed_barrier = std::max(find_passed_kind(wait.barrier, end_offset),
+                                       find_passed_kind(wait.next_barrier, end_offset)),
             .retry_term = wait.retry_term};
   }
   void park_connection(ClientConnection& connection, WaitReason reason, uint64_t end_offset);
@@ -52,10 +50,21 @@ class WaitList {
   struct ObservedState {
     RoutingState routing;
     LogIndex commit_index;
-    BarrierId completed_barrier;
+    BarrierId completed_read_index_barrier;
+    BarrierId completed_entry_barrier;
   };
 
-  InputBarrier request_barrier(const ClientConnection& connection);
+  // Returns the guarantee that `barrier` gives so far to the request that ends at `end_offset`.
+  std::optional<BarrierKind> find_passed_kind(const InputBarrier& barrier,
+                                              uint64_t end_offset) const {
+    if (end_offset > barrier.offset || barrier.id > seen_.completed_read_index_barrier) [[likely]] {
+      return std::nullopt;
+    }
+    return barrier.id <= seen_.completed_entry_barrier ? BarrierKind::kLogEntry
+                                                       : BarrierKind::kReadIndex;
+  }
+  InputBarrier request_barrier(const ClientConnection& connection, BarrierKind kind);
+  void await_barrier(ClientConnection& connection, BarrierKind kind, uint64_t end_offset);
   void request_next_barrier(ClientConnection& connection);
   ObservedState observe_state() const;
   MonotonicTime compute_retry_time(const ClientConnection& connection) const;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "replication/replication_context.h"
@@ -30,6 +31,8 @@ class AppendStream {
   LogIndex get_resume_index() const { return resume_index_; }
   // The index that the log must reach for the member's barrier.
   LogIndex get_barrier_index() const { return barrier_index_; }
+  // The member waits to apply the committed entry at `index`, so nothing before it is delayed.
+  void set_read_index(LogIndex index) { read_index_ = index; }
 
   // Returns false if the reply was outdated and ignored.
   bool handle_reply(IncarnationId incarnation, const AppendReply& reply);
@@ -55,7 +58,9 @@ class AppendStream {
   MonotonicTime compute_send_time();
   void send_request(bool is_established, bool should_campaign);
   bool needs_round() const;
-  bool is_barrier_waiting() const { return barrier_index_ > sent_commit_index_; }
+  bool is_barrier_waiting() const {
+    return std::max(barrier_index_, read_index_) > sent_commit_index_;
+  }
 
   ReplicationContext& context_;
   ShardPeer peer_;
@@ -71,6 +76,7 @@ class AppendStream {
   QuorumRound acknowledged_round_;
   BarrierId barrier_;
   LogIndex barrier_index_;
+  LogIndex read_index_;
   std::optional<AppendReply> last_reply_;
   MonotonicTime last_reply_time_;
   Duration smoothed_round_trip_{};

@@ -3,15 +3,10 @@
 namespace slotkv {
 namespace {
 
-// Further grants are dropped. The leader repeats its latest grant in every message.
+// Further grants are dropped. The leader repeats its latest kLogEntry grant in every message.
 constexpr size_t kMaxGrants = 64;
 
 }  // namespace
-
-BarrierId BarrierTracker::request_barrier() {
-  requested_ = reported_ + 1;
-  return requested_;
-}
 
 BarrierId BarrierTracker::report_barrier() {
   reported_ = requested_;
@@ -28,6 +23,13 @@ void BarrierTracker::complete_through(LogPosition commit) {
   while (!grants_.empty() && grants_.front().position.term == commit.term &&
          grants_.front().position.index <= commit.index) {
     completed_ = grants_.front().barrier;
+    grants_.pop_front();
+  }
+}
+
+void BarrierTracker::complete_barrier(BarrierId barrier) {
+  completed_ = std::max(completed_, barrier);
+  while (!grants_.empty() && grants_.front().barrier <= completed_) {
     grants_.pop_front();
   }
 }

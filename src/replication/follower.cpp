@@ -19,6 +19,16 @@ bool RaftFollower::has_recent_contact() const {
 
 bool RaftFollower::is_current() const { return context_.reading.monotonic < current_until_; }
 
+BarrierId RaftFollower::request_barrier(BarrierKind kind) {
+  (kind == BarrierKind::kReadIndex ? read_index_barriers_ : entry_barriers_)
+      .request_barrier(++last_barrier_);
+  return last_barrier_;
+}
+
+BarrierId RaftFollower::get_completed_barrier(BarrierKind kind) const {
+  return (kind == BarrierKind::kReadIndex ? read_index_barriers_ : entry_barriers_).get_completed();
+}
+
 void RaftFollower::request_leadership() {
   session_.leadership_request_deadline = context_.now + context_.config.election_timeout;
   session_.needs_reply = true;
@@ -27,7 +37,8 @@ void RaftFollower::request_leadership() {
 void RaftFollower::begin_session(const Endpoint& sender, const ReplicationHeader& header) {
   log_info("following {} in term {}", format_endpoint(sender), header.term.value);
   session_ = {.term = header.term, .leader = {header.sender_id, sender, header.sender_incarnation}};
-  barriers_.discard_grants();
+  read_index_barriers_.discard_grants();
+  entry_barriers_.discard_grants();
 }
 
 void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& request,
@@ -55,12 +66,47 @@ void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& re
   }
   context_.clock.advance_to(context_.log.get_state_time());
   if (message.header.recipient_incarnation == context_.incarnation) {
-    barriers_.record_grant(request.barrier, {session_.term, request.barrier_index});
+    entry_barriers_.record_grant(request.barrier, {session_.term, request.barrier_index});
     if (request.is_clock_confirmed) {
       context_.clock.mark_synchronized();
     }
   }
-  barriers_.complete_through(context_.log.get_commit());
+  complete_barriers();
+}
+
+void RaftFollower::handle_read_index(const ReadIndexReply& reply) {
+  session_.is_read_index_available = true;
+  context_.clock.follow_leader(reply.shard_time);
+  context_.clock.advance_to(context_.log.get_state_time());
+  read_index_barriers_.record_grant(reply.barrier, reply.commit);
+  complete_barriers();
+}
+
+void RaftFollower::complete_barriers() {
+  entry_barriers_.complete_through(context_.log.get_commit());
+  read_index_barriers_.complete_barrier(entry_barriers_.get_completed());
+  read_index_barriers_.complete_through(context_.log.get_commit());
+}
+
+// A request is never repeated. If it is lost, or the leader does not answer such requests, the
+// barrier becomes a kLogEntry barrier, which every AppendReply repeats.
+void RaftFollower::request_read_index(bool is_serving) {
+  const BarrierId barrier = read_index_barriers_.get_requested();
+  if (barrier <= read_index_barriers_.get_completed()) [[likely]] {
+    return;
+  }
+  const bool has_timed_out =
+      read_index_barriers_.is_awaiting_grant() &&
+      context_.now - session_.read_index_request_time >= context_.config.heartbeat_interval;
+  if (has_timed_out || !is_serving) {
+    session_.is_read_index_available = false;
+  } else if (read_index_barriers_.needs_message()) {
+    session_.read_index_request_time = context_.now;
+    context_.send_message(session_.leader, ReadIndexRequest{read_index_barriers_.report_barrier()});
+  }
+  if (!session_.is_read_index_available) {
+    entry_barriers_.request_barrier(barrier);
+  }
 }
 
 void RaftFollower::handle_partial_message() {
@@ -94,11 +140,15 @@ void RaftFollower::track_lag(LogIndex leader_commit_index) {
 
 void RaftFollower::flush_output(bool is_serving) {
   const LocalLog& log = context_.log;
+  if (find_leader() == nullptr || !log.get_writer().is_hard_state_durable()) {
+    return;
+  }
+  request_read_index(is_serving);
   const LogIndex durable_index = log.get_writer().get_durable_index();
   const LogIndex match_index = std::min(session_.match_index, durable_index);
-  const bool is_due =
-      session_.needs_reply || match_index > session_.reported_index || barriers_.needs_message();
-  if (!is_due || find_leader() == nullptr || !log.get_writer().is_hard_state_durable()) {
+  const bool is_due = session_.needs_reply || match_index > session_.reported_index ||
+                      entry_barriers_.needs_message();
+  if (!is_due) {
     return;
   }
   session_.needs_reply = false;
@@ -114,7 +164,7 @@ void RaftFollower::flush_output(bool is_serving) {
                   .commit = log.get_commit(),
                   .round = session_.round,
                   .send_time = std::exchange(session_.send_time, std::nullopt),
-                  .barrier = barriers_.report_barrier(),
+                  .barrier = entry_barriers_.report_barrier(),
                   .wall_time = context_.reading.wall,
                   .shard_time = context_.clock.get_time(),
                   .is_clock_synchronized = context_.clock.is_synchronized(),

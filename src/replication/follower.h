@@ -23,12 +23,14 @@ class RaftFollower {
   // Entries from another node may have replaced those that matched the leader's.
   void reset_match() { session_.match_index = session_.reported_index = {}; }
 
-  BarrierTracker& get_barriers() { return barriers_; }
+  BarrierId request_barrier(BarrierKind kind);
+  BarrierId get_completed_barrier(BarrierKind kind) const;
   void request_leadership();
 
-  // The message's term must be the present one.
+  // For both, the message's term must be the present one.
   void handle_append(const Endpoint& sender, const AppendRequest& request,
                      ReplicationMessage& message);
+  void handle_read_index(const ReadIndexReply& reply);
   // The leader's heartbeats are queued behind a large message that is still arriving.
   void handle_partial_message();
   void flush_output(bool is_serving);
@@ -54,16 +56,22 @@ class RaftFollower {
     std::optional<CommitTarget> commit_target;
     bool is_rejected = false;
     bool needs_reply = false;
+    bool is_read_index_available = false;  // The leader has answered the recent requests for it.
+    MonotonicTime read_index_request_time;
     MonotonicTime leadership_request_deadline = MonotonicTime::min();
   };
 
   void begin_session(const Endpoint& sender, const ReplicationHeader& header);
   void accept_entries(const AppendRequest& request, std::span<LogEntry> entries);
   void track_lag(LogIndex leader_commit_index);
+  void complete_barriers();
+  void request_read_index(bool is_serving);
 
   ReplicationContext& context_;
   LeaderSession session_;
-  BarrierTracker barriers_;
+  BarrierId last_barrier_;  // Of either kind.
+  BarrierTracker read_index_barriers_;
+  BarrierTracker entry_barriers_;
   // On the machine's clock, because the state also ages while the process is paused.
   MonotonicTime current_until_ = MonotonicTime::min();
 };

@@ -180,6 +180,22 @@ void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply
   }
 }
 
+// The sender and this node were both in this term after the barrier was requested. If they are a
+// quorum, no later leader existed then, so this node's commit position covers every earlier commit.
+void RaftLeader::handle_read_index_request(const ShardPeer& sender,
+                                           const ReadIndexRequest& request) {
+  AppendStream* stream = find_stream(sender.id);
+  const auto is_in_term = [&](NodeId id) {
+    return id == context_.get_node_id() || id == sender.id;
+  };
+  if (stream == nullptr || !is_established_ || !has_quorum(context_.log, is_in_term)) {
+    return;
+  }
+  const LogPosition commit = context_.log.get_commit();
+  stream->set_read_index(commit.index);
+  context_.send_message(sender, ReadIndexReply{request.barrier, commit, context_.clock.get_time()});
+}
+
 void RaftLeader::handle_disconnect(const Endpoint& endpoint) {
   for (AppendStream& stream : streams_) {
     if (stream.get_peer().endpoint == endpoint) {

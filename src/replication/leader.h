@@ -44,6 +44,7 @@ class RaftLeader {
 
   AppendStream* find_stream(NodeId id);
   void handle_reply(const ReplicationHeader& header, const AppendReply& reply);
+  void handle_read_index_request(const ShardPeer& sender, const ReadIndexRequest& request);
   void handle_disconnect(const Endpoint& endpoint);
   void handle_busy_member(const Endpoint& endpoint);
   // Commits what this node and a quorum hold durably.

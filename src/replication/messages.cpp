@@ -51,6 +51,8 @@ bool AppendReply::is_valid() const {
   return are_times_valid(wall_time, send_time) && are_times_valid(shard_time);
 }
 
+bool ReadIndexReply::is_valid() const { return are_times_valid(shard_time); }
+
 bool SnapshotChunk::is_valid() const {
   return !metadata ||
          (are_times_valid(metadata->shard_time) && decode_membership(metadata->membership));

@@ -65,6 +65,20 @@ struct AppendReply {
   bool is_valid() const;
 };
 
+// From a replica that is still in the message's term. A leader that forms a quorum with the sender
+// then knows that no later term had begun when `barrier` was requested. Any other stays silent.
+struct ReadIndexRequest {
+  BarrierId barrier;
+};
+
+struct ReadIndexReply {
+  BarrierId barrier;
+  LogPosition commit;
+  UnixTime shard_time;
+
+  bool is_valid() const;
+};
+
 // A pre-vote carries the sender's present term, and changes no term.
 struct VoteRequest {
   ExchangeId campaign_id;
@@ -135,7 +149,8 @@ inline constexpr uint64_t kSnapshotWindowChunks = 8;
 
 using ReplicationBody =
     std::variant<AppendRequest, AppendReply, VoteRequest, VoteReply, ProbeRequest, ProbeReply,
-                 FetchRequest, FetchReply, SnapshotChunk, SnapshotReply>;
+                 FetchRequest, FetchReply, SnapshotChunk, SnapshotReply, ReadIndexRequest,
+                 ReadIndexReply>;
 
 struct ReplicationHeader {
   ShardId shard_id;

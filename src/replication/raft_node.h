@@ -46,7 +46,7 @@ class RaftNode {
 
   // Null unless this node leads.
   RaftLeader* find_leader() { return leader_ ? &*leader_ : nullptr; }
-  BarrierTracker& get_barriers() { return follower_.get_barriers(); }
+  RaftFollower& get_follower() { return follower_; }
   CheckpointOutput& get_checkpoint_output() { return checkpoint_output_; }
   Checkpointer& get_checkpointer() { return checkpointer_; }
 
@@ -81,6 +81,8 @@ class RaftNode {
   AppendStream* find_stream(const Delivery& delivery);
   void handle_body(const Delivery& delivery, const AppendRequest& request);
   void handle_body(const Delivery& delivery, const AppendReply& reply);
+  void handle_body(const Delivery& delivery, const ReadIndexRequest& request);
+  void handle_body(const Delivery& delivery, const ReadIndexReply& reply);
   void handle_body(const Delivery& delivery, const VoteRequest& request);
   void handle_body(const Delivery& delivery, const VoteReply& reply);
   void handle_body(const Delivery& delivery, const ProbeRequest& request);

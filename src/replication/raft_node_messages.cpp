@@ -103,6 +103,18 @@ void RaftNode::handle_body(const Delivery& delivery, const AppendReply& reply) {
   }
 }
 
+void RaftNode::handle_body(const Delivery& delivery, const ReadIndexRequest& request) {
+  if (leader_ && delivery.get_header().term == context_.get_term()) {
+    leader_->handle_read_index_request(delivery.get_sender(), request);
+  }
+}
+
+void RaftNode::handle_body(const Delivery& delivery, const ReadIndexReply& reply) {
+  if (!leader_ && delivery.get_header().term == context_.get_term()) {
+    follower_.handle_read_index(reply);
+  }
+}
+
 void RaftNode::handle_body(const Delivery& delivery, const VoteRequest& request) {
   const ReplicationHeader& header = delivery.get_header();
   if (recovery_) {

@@ -113,10 +113,12 @@ QuorumRound ReplicatedLog::get_confirmed_round() const {
   return leader != nullptr ? leader->get_confirmed_round() : QuorumRound{};
 }
 
-BarrierId ReplicatedLog::request_barrier() { return node_->get_barriers().request_barrier(); }
+BarrierId ReplicatedLog::request_barrier(BarrierKind kind) {
+  return node_->get_follower().request_barrier(kind);
+}
 
-BarrierId ReplicatedLog::get_completed_barrier() const {
-  return node_->get_barriers().get_completed();
+BarrierId ReplicatedLog::get_completed_barrier(BarrierKind kind) const {
+  return node_->get_follower().get_completed_barrier(kind);
 }
 
 Status ReplicatedLog::bootstrap_shard(ShardId shard_id, std::vector<Member> members,

@@ -75,10 +75,11 @@ class ReplicatedLog : public StoredStateLoader {
 
   // Requests of a kReplica.
 
-  // Returns a barrier, which completes once this node has applied an entry that a primary appended
-  // after this call. Concurrent barriers share messages, and lost messages are repeated.
-  BarrierId request_barrier();
-  BarrierId get_completed_barrier() const;
+  // Concurrent barriers share messages, and survive lost messages and failovers. IDs increase
+  // across both kinds, and a barrier has the guarantee of `kind` once it is at most that kind's
+  // last completed one.
+  BarrierId request_barrier(BarrierKind kind);
+  BarrierId get_completed_barrier(BarrierKind kind) const;
 
   // Administration. Each validates and records a request that flush_output starts. Repeating a
   // request that is under way or done succeeds. Errors start with "ERR".

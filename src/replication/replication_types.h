@@ -10,6 +10,15 @@ namespace slotkv {
 using QuorumRound = Ordinal<struct QuorumRoundTag>;
 using BarrierId = Ordinal<struct BarrierIdTag>;
 
+// What a replica's state includes once a barrier completes. The second kind implies the first.
+enum class BarrierKind : uint8_t {
+  // Every entry that was committed before the barrier was requested. The replica's shard clock has
+  // reached the primary's time of that instant. Takes one round trip and no log write.
+  kReadIndex,
+  // An entry that a primary appended after the request, and with it that entry's time.
+  kLogEntry,
+};
+
 // What a node may serve.
 enum class ServingRole : uint8_t {
   kUnconfigured,  // Not a member of a shard.

@@ -25,25 +25,33 @@ void KeyReader::depend_on_marks() {
       std::max(dependency_.latest_expired, get_tables().get_latest_marked_deadline());
 }
 
+uint64_t KeyReader::count_unmarked_keys(const SlotSummary& summary) {
+  depend_on_marks();
+  depend_on_live_deadline(make_unix_time(static_cast<int64_t>(summary.deadline_bound)));
+  return summary.unmarked_key_count;
+}
+
 uint64_t KeyReader::count_keys() {
   get_tables().validate_marks(now_);
   get_tables().mark_expired_keys(now_, SIZE_MAX);
-  depend_on_marks();
-  return get_tables().get_summary_tree().get_total().unmarked_key_count;
+  return count_unmarked_keys(get_tables().get_summary_tree().get_total());
 }
 
 uint64_t KeyReader::count_keys_in_slot(Slot slot) {
   get_tables().validate_marks(now_);
   get_tables().mark_expired_keys_in_slot(now_, slot);
-  depend_on_marks();
-  return get_tables().get_summary_tree().get_summary(slot).unmarked_key_count;
+  return count_unmarked_keys(get_tables().get_summary_tree().get_summary(slot));
 }
 
 // Returns the next position, and subtracts the number of examined keys from `count`.
 uint64_t KeyReader::scan_table(const EntryTable& table, uint64_t position, size_t& count,
                                const KeyFilter& filter, std::vector<const Entry*>& entries) {
   const auto is_excluded = [&](const Entry* entry) {
-    return !check_liveness(*entry) || !matches_filter(*entry, filter);
+    if (!check_liveness(*entry) || !matches_filter(*entry, filter)) {
+      return true;
+    }
+    depend_on_live_deadline(entry->get_deadline());
+    return false;
   };
   while (position < kEndTablePosition && count > 0) {
     const auto old_size = std::ssize(entries);
@@ -102,6 +110,7 @@ const Entry* KeyReader::sample_key(const KeyFilter& filter, Random& random) {
         count_keys();
       }
     } else if (matches_filter(*entry, filter)) {
+      depend_on_live_deadline(entry->get_deadline());
       return entry;
     } else {
       ++mismatch_count;

@@ -13,7 +13,7 @@ namespace slotkv {
 // [latest_expired, earliest_live).
 struct ExpiryDependency {
   UnixTime latest_expired = UnixTime::min();
-  UnixTime earliest_live = kNoDeadline;  // Tracked by find_key only.
+  UnixTime earliest_live = kNoDeadline;  // After a count, only a lower bound.
 };
 
 // Counts the results of KeyReader::find_key.
@@ -43,7 +43,7 @@ class KeyReader {
       return nullptr;
     }
     ++lookups_.hit_count;
-    dependency_.earliest_live = std::min(dependency_.earliest_live, entry->get_deadline());
+    depend_on_live_deadline(entry->get_deadline());
     return entry;
   }
 
@@ -89,7 +89,12 @@ class KeyReader {
   friend class KeyWatch;
 
   const TableStore& get_tables() const { return keyspace_.state_.tables; }
+  void depend_on_live_deadline(UnixTime deadline) {
+    dependency_.earliest_live = std::min(dependency_.earliest_live, deadline);
+  }
   void depend_on_marks();
+  // Every expired key under `summary` must be marked.
+  uint64_t count_unmarked_keys(const SlotSummary& summary);
   uint64_t scan_table(const EntryTable& table, uint64_t position, size_t& count,
                       const KeyFilter& filter, std::vector<const Entry*>& entries);
   const Entry* sample_key_by_scan(const KeyFilter& filter, Random& random);

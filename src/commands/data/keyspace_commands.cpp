@@ -105,17 +105,19 @@ void execute_getkeysinslot(ReadContext& context, ReplyWriter& reply) {
 
 constexpr KeyPositions kNoKeys;
 constexpr CommandFlags kWide{.is_keyspace_wide = true};
-constexpr CommandFlags kFastWide{.is_fast = true, .is_keyspace_wide = true};
+constexpr CommandFlags kFullScan{.is_keyspace_wide = true, .reads_all_keys = true};
+constexpr CommandFlags kFullCount{
+    .is_fast = true, .is_keyspace_wide = true, .reads_all_keys = true};
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"cluster|countkeysinslot", 3, execute_countkeysinslot, kNoKeys, kWide,
      "Counts the live keys of a slot."},
     {"cluster|getkeysinslot", 4, execute_getkeysinslot, kNoKeys, kWide,
      "Returns live keys of a slot."},
-    {"dbsize", 1, execute_dbsize, kNoKeys, kFastWide, "Counts the node's live keys."},
+    {"dbsize", 1, execute_dbsize, kNoKeys, kFullCount, "Counts the node's live keys."},
     {"flushall", -1, execute_flushall, kNoKeys, kWide, "Deletes all keys of the shard."},
     {"flushdb", -1, execute_flushall, kNoKeys, kWide, "Same as FLUSHALL."},
-    {"keys", 2, execute_keys, kNoKeys, kWide, "Returns the node's keys that match a pattern."},
+    {"keys", 2, execute_keys, kNoKeys, kFullScan, "Returns the node's keys that match a pattern."},
     {"randomkey", -1, execute_randomkey, kNoKeys, kWide,
      "Returns a uniformly drawn key, optionally among those that match a pattern."},
     {"scan", -2, execute_scan, kNoKeys, kWide, "Iterates over the node's keys."},

@@ -118,6 +118,38 @@ TEST_F(AdvanceBarrierTest, CoversOnlyTheRequestsThatPrecedeIt) {
   }
 }
 
+class ReplicaListingTest : public ShardTest {
+ protected:
+  void SetUp() override { ASSERT_EQ(replica_client.run_command({"DBSIZE"}), "0"); }
+};
+
+TEST_F(ReplicaListingTest, IncludesAcknowledgedWritesWithoutALogEntry) {
+  ASSERT_EQ(client.run_command({"SET", key, "hold", "EX", "60"}), "OK");
+  const LogPosition last = primary.get_services().log.get_last_position();
+  EXPECT_EQ(replica_client.run_command({"DBSIZE"}), "1");
+  EXPECT_EQ(replica_client.run_command({"RANDOMKEY"}), key);
+  EXPECT_EQ(primary.get_services().log.get_last_position(), last);
+}
+
+TEST_F(ReplicaListingTest, OmitsAKeyThatExpiredAfterTheLastLogEntry) {
+  const std::vector<std::vector<std::string>> commands = {{"DBSIZE"},
+                                                          {"RANDOMKEY"},
+                                                          {"RANDOMKEY", "MATCH", "*key"},
+                                                          {"KEYS", "*"},
+                                                          {"SCAN", "0"},
+                                                          {"CLUSTER", "COUNTKEYSINSLOT", "1"},
+                                                          {"CLUSTER", "GETKEYSINSLOT", "1", "10"}};
+  for (const std::vector<std::string>& command : commands) {
+    const std::string expected_reply = replica_client.run_command(command);
+    // The lifetimes vary, so that most keys expire between two reclaim passes of the primary.
+    for (int lifetime_ms = 20; lifetime_ms < 30; ++lifetime_ms) {
+      ASSERT_EQ(client.run_command({"SET", key, "hold", "PX", std::to_string(lifetime_ms)}), "OK");
+      world.run_for(lifetime_ms * 1ms);
+      ASSERT_EQ(replica_client.run_command(command), expected_reply) << command[0];
+    }
+  }
+}
+
 class ReplicaBarrierTest : public ShardTest {
  protected:
   void SetUp() override {

@@ -101,19 +101,46 @@ TEST_F(CommitTest, QuorumRoundNeedsAReplyToALaterMessage) {
 
 TEST_F(CommitTest, BarrierAppendsOneEntryAndSurvivesLossAndFailover) {
   const LogIndex index = primary.get_log().get_commit_index();
-  const BarrierId first_barrier = replica.request_barrier();
+  const BarrierId first_barrier = replica.request_barrier(BarrierKind::kLogEntry);
   shard.run_for(3ms);
-  EXPECT_EQ(replica.get_log().get_completed_barrier(), first_barrier);
+  EXPECT_EQ(replica.get_log().get_completed_barrier(BarrierKind::kLogEntry), first_barrier);
   EXPECT_EQ(replica.get_log().get_commit_index(), index + 1);
 
   shard.isolate_node(primary);
-  const BarrierId barrier = replica.request_barrier();
+  const BarrierId barrier = replica.request_barrier(BarrierKind::kLogEntry);
   replica.stall_disk(1500ms);
   replica.pause_process(700ms);  // So the other replica is elected.
   shard.run_for(1s);
-  EXPECT_EQ(replica.get_log().get_completed_barrier(), first_barrier);
-  EXPECT_TRUE(
-      shard.run_until([&] { return replica.get_log().get_completed_barrier() == barrier; }));
+  EXPECT_EQ(replica.get_log().get_completed_barrier(BarrierKind::kLogEntry), first_barrier);
+  EXPECT_TRUE(shard.run_until(
+      [&] { return replica.get_log().get_completed_barrier(BarrierKind::kLogEntry) == barrier; }));
+}
+
+// Returns whether a kReadIndex barrier of `node` completes within `timeout`.
+bool pass_read_index_barrier(TestShard& shard, TestNode& node, Duration timeout) {
+  const BarrierId barrier = node.request_barrier(BarrierKind::kReadIndex);
+  EXPECT_NE(barrier, BarrierId{});
+  shard.run_for(timeout);
+  return node.get_log().get_completed_barrier(BarrierKind::kReadIndex) >= barrier;
+}
+
+TEST_F(CommitTest, ReadIndexBarrierNeedsNoLogWrite) {
+  ASSERT_TRUE(pass_read_index_barrier(shard, replica, 10ms));
+  const LogPosition last = primary.get_log().get_last_position();
+  primary.stall_disk(500ms);
+  EXPECT_TRUE(pass_read_index_barrier(shard, replica, 1ms));
+  EXPECT_EQ(primary.get_log().get_last_position(), last);
+}
+
+TEST_F(CommitTest, ReadIndexBarrierSurvivesTheLossOfItsRequest) {
+  ASSERT_TRUE(pass_read_index_barrier(shard, replica, 10ms));
+  shard.isolate_node(replica);
+  const BarrierId barrier = replica.request_barrier(BarrierKind::kReadIndex);
+  shard.run_for(10ms);
+  EXPECT_LT(replica.get_log().get_completed_barrier(BarrierKind::kReadIndex), barrier);
+  shard.heal_links();
+  shard.run_for(210ms);
+  EXPECT_EQ(replica.get_log().get_completed_barrier(BarrierKind::kReadIndex), barrier);
 }
 
 TEST_F(CommitTest, ReplicaStopsServingAfterTheReadTimeout) {

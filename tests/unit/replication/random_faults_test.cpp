@@ -83,9 +83,11 @@ class RandomFaultRun {
     EXPECT_TRUE(shard_.run_until([&] { return primary.get_log().get_confirmed_round() >= round; }));
     for (const MemberProgress& progress : primary.get_log().list_member_progress()) {
       TestNode& node = shard_.get_node(progress.member.address.peer_port);
-      const BarrierId barrier = node.request_barrier();
-      EXPECT_TRUE(
-          shard_.run_until([&] { return node.get_log().get_completed_barrier() >= barrier; }));
+      for (const BarrierKind kind : {BarrierKind::kReadIndex, BarrierKind::kLogEntry}) {
+        const BarrierId barrier = node.request_barrier(kind);
+        EXPECT_TRUE(shard_.run_until(
+            [&] { return node.get_log().get_completed_barrier(kind) >= barrier; }));
+      }
     }
     const uint64_t message_count = shard_.get_message_count();
     shard_.run_for(2s);
@@ -112,7 +114,8 @@ class RandomFaultRun {
       return;
     }
     if (!node.has_role(ServingRole::kPrimary)) {
-      node.request_barrier();
+      node.request_barrier(random_.draw_boolean(0.8) ? BarrierKind::kReadIndex
+                                                     : BarrierKind::kLogEntry);
     } else if (random_.draw_boolean(0.3)) {
       node.request_read();
     } else {

@@ -33,7 +33,9 @@ void SafetyChecker::record_read(size_t node_index, const ReplicatedLog& log, Quo
 }
 
 void SafetyChecker::record_barrier(size_t node_index, BarrierId barrier) {
-  processes_[node_index].barriers.push_back({barrier, last_appended_});
+  const PendingBarrier pending{barrier, get_commit_index(), last_appended_};
+  processes_[node_index].read_index_barriers.push_back(pending);
+  processes_[node_index].entry_barriers.push_back(pending);
 }
 
 void SafetyChecker::check_requests(ProcessRecord& process, const ReplicatedLog& log) {
@@ -43,13 +45,20 @@ void SafetyChecker::check_requests(ProcessRecord& process, const ReplicatedLog& 
     require_condition(!is_confirmed || !read.is_stale, "a quorum round confirmed a stale read");
     return is_confirmed || read.term != log.get_term();
   });
-  while (!process.barriers.empty() &&
-         process.barriers.front().barrier <= log.get_completed_barrier()) {
-    const LogIndex applied_index = log.get_commit_index();
+  const LogIndex applied_index = log.get_commit_index();
+  const auto has_completed = [&](const std::deque<PendingBarrier>& barriers, BarrierKind kind) {
+    return !barriers.empty() && barriers.front().barrier <= log.get_completed_barrier(kind);
+  };
+  while (has_completed(process.read_index_barriers, BarrierKind::kReadIndex)) {
+    require_condition(applied_index >= process.read_index_barriers.front().commit_index,
+                      "a barrier completed without an entry that was committed before it");
+    process.read_index_barriers.pop_front();
+  }
+  while (has_completed(process.entry_barriers, BarrierKind::kLogEntry)) {
     const Term term = history_.at(applied_index.value).term;
-    require_condition(applied_index > process.barriers.front().last_appended[term],
+    require_condition(applied_index > process.entry_barriers.front().last_appended[term],
                       "a barrier completed with an entry that preceded it");
-    process.barriers.pop_front();
+    process.entry_barriers.pop_front();
   }
 }
 

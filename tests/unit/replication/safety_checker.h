@@ -47,12 +47,16 @@ class SafetyChecker {
   };
   struct PendingBarrier {
     BarrierId barrier;
-    std::map<Term, LogIndex> last_appended;  // When it was requested.
+    // When it was requested.
+    LogIndex commit_index;
+    std::map<Term, LogIndex> last_appended;
   };
   struct ProcessRecord {
     LogIndex served_index;
     std::deque<PendingRead> reads;
-    std::deque<PendingBarrier> barriers;
+    // Each barrier is in both, since it can gain either guarantee.
+    std::deque<PendingBarrier> read_index_barriers;
+    std::deque<PendingBarrier> entry_barriers;
   };
 
   void require_condition(bool condition, std::string_view description);

@@ -207,11 +207,11 @@ QuorumRound TestNode::request_read() {
   return round;
 }
 
-BarrierId TestNode::request_barrier() {
+BarrierId TestNode::request_barrier(BarrierKind kind) {
   BarrierId barrier;
   run_iteration([&](ReplicatedLog& log) {
     if (has_role(ServingRole::kReplica)) {
-      barrier = log.request_barrier();
+      barrier = log.request_barrier(kind);
       shard_.get_checker().record_barrier(index_, barrier);
     }
   });

@@ -57,7 +57,7 @@ class TestNode final : private PeerSender, private DiskQueue {
   std::string run_request(const std::function<Status(ReplicatedLog&)>& request);
   LogPosition propose_write(size_t padding_bytes = 0);
   QuorumRound request_read();
-  BarrierId request_barrier();
+  BarrierId request_barrier(BarrierKind kind);
 
   void deliver_partial_message(const TestNode& sender);
   // An empty `message` stands for a link reset.
