@@ -208,6 +208,11 @@ Result<StepProgress> ImportJobs::commit_import(std::string_view id, uint64_t com
   const ImportJob* job = context_.jobs.imports.find_by_id(id);
   if (!job) {
     const EndedImport* ended = context_.jobs.ended_imports.find_by_id(id);
+    // Any other error would tell the source that the import was not published.
+    if (!ended && context_.jobs.may_have_evicted_commit()) {
+      return make_error("UNKNOWN import '{}' is not among the last {} committed imports",
+                        sanitize_text(id), kMaxEndedJobCount);
+    }
     if (!ended || !ended->is_committed) {
       return describe_closed_import(id);
     }

@@ -7,12 +7,16 @@ namespace {
 
 constexpr std::string_view kLastNumberRecord = "transfer/last_number";
 
-template <typename Record>
-void append_bounded(RecordTable<Record>& history, JobNumber number, Record record) {
+// Evicts the oldest record that satisfies `shares_limit`, if there are too many of them.
+template <typename Record, typename Predicate>
+void append_bounded(RecordTable<Record>& history, JobNumber number, Record record,
+                    Predicate shares_limit) {
   record.number = number;
   history.store_record(std::move(record));
-  if (history.count_records() > kMaxEndedJobCount) {
-    history.erase_record(history.get_records().front().number);
+  if (history.count_records() > kMaxEndedJobCount &&
+      std::cmp_greater(std::ranges::count_if(history.get_records(), shares_limit),
+                       kMaxEndedJobCount)) {
+    history.erase_record(history.find_record(shares_limit)->number);
   }
 }
 
@@ -41,11 +45,20 @@ JobNumber JobTable::allocate_number() {
 }
 
 void JobTable::add_to_history(EndedMigration record) {
-  append_bounded(ended_migrations, allocate_number(), std::move(record));
+  append_bounded(ended_migrations, allocate_number(), std::move(record),
+                 [](const EndedMigration&) { return true; });
 }
 
 void JobTable::add_to_history(EndedImport record) {
-  append_bounded(ended_imports, allocate_number(), std::move(record));
+  const bool is_committed = record.is_committed;
+  append_bounded(ended_imports, allocate_number(), std::move(record),
+                 [=](const EndedImport& job) { return job.is_committed == is_committed; });
+}
+
+bool JobTable::may_have_evicted_commit() const {
+  return std::cmp_greater_equal(
+      std::ranges::count_if(ended_imports.get_records(), &EndedImport::is_committed),
+      kMaxEndedJobCount);
 }
 
 const OutgoingMigration* JobTable::find_outgoing(const SlotSet& slots) const {

@@ -17,8 +17,10 @@ class JobTable {
   void reload_record(std::string_view name);
   JobNumber allocate_number();
   // Each assigns the record's number, and evicts the oldest record at kMaxEndedJobCount.
+  // Committed and aborted imports count separately, so failing sources evict no commit.
   void add_to_history(EndedMigration record);
   void add_to_history(EndedImport record);
+  bool may_have_evicted_commit() const;
 
   bool has_running_jobs() const {
     return !outgoing.is_empty() || !incoming.is_empty() || !imports.is_empty();

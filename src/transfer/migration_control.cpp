@@ -57,6 +57,7 @@ Status MigrationControl::start_migrations(std::span<const MigrationRequest> requ
     if (all_slots.overlaps(request.slots)) {
       return Error{"Slot ranges in migrations overlap"};
     }
+    SLOTKV_RETURN_IF_ERROR(source_.check_not_reserved(request.slots));
     if (!serves_all_slots(request.slots)) {
       return Error{"Slots are not served by this node."};
     }
@@ -147,6 +148,7 @@ Result<StepProgress> MigrationControl::set_slot_migrating(Slot slot, ShardId tar
     return describe_ended_migration(slot);
   }
   if (!job) {
+    SLOTKV_RETURN_IF_ERROR(source_.check_not_reserved(slots));
     if (!serves_all_slots(slots)) {
       return make_error("I'm not the owner of hash slot {}", slot.value);
     }

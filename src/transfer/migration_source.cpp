@@ -41,6 +41,15 @@ Status MigrationSource::check_can_migrate(const SlotSet& slots, size_t new_job_c
   return {};
 }
 
+Status MigrationSource::check_not_reserved(const SlotSet& slots) const {
+  for (const Slot slot : slots.list_slots()) {
+    if (context_.keyspace.get_slot_state(slot) == SlotState::kReserved) {
+      return make_error("Slot {} is reserved, and cannot migrate until it is imported", slot.value);
+    }
+  }
+  return {};
+}
+
 const OutgoingMigration& MigrationSource::create_job(SlotSet slots, ShardId target, bool is_manual,
                                                      MigrationId request_id) {
   SlotEpoch highest_epoch;
@@ -402,6 +411,10 @@ void MigrationSource::handle_message(const TransferSender& sender, const PullReq
       context_.jobs.outgoing.find_record(has_request_id) ||
       context_.jobs.ended_migrations.find_record(has_request_id)) {
     return;
+  }
+  if (const Status status = check_not_reserved(request.slots); !status && request.is_manual) {
+    return context_.messenger.send_to_primary(
+        sender.shard_id, PullRefusal{request.request_id, status.get_error().message});
   }
   if (const Status status = check_can_migrate(request.slots); !status) {
     const OutgoingMigration* conflict = context_.jobs.find_outgoing(request.slots);

@@ -17,6 +17,8 @@ class MigrationSource {
 
   // Fails, without an error code, if another job needs one of `slots` or there are too many jobs.
   Status check_can_migrate(const SlotSet& slots, size_t new_job_count = 1) const;
+  // A target serves the slots that it receives, so only an import may pull reserved ones.
+  Status check_not_reserved(const SlotSet& slots) const;
   // Creates a job in kAnnounced for owned `slots` that have passed check_can_migrate.
   const OutgoingMigration& create_job(SlotSet slots, ShardId target, bool is_manual,
                                       MigrationId request_id = {});

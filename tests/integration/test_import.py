@@ -17,6 +17,7 @@ from harness import (
     wait_until,
     write_strings,
 )
+from harness.operations import run_operation
 from harness.transfers import (
     ImportSource,
     get_import_status,
@@ -231,6 +232,35 @@ def test_reserved_slots_are_served_only_after_an_import(start_cluster):
     assert source.try_commit() == "OK"
 
     assert client.execute("GET", KEY) == "imported"
+
+
+@pytest.mark.parametrize("has_open_import", [False, True])
+def test_reserved_slot_moves_only_with_the_import_that_fills_it(start_cluster, has_open_import):
+    cluster = start_cluster(0)
+    addresses = [node.address for node in cluster.start_spare_nodes(6)]
+    run_program("slotkv", "cluster", "create", *addresses, "--reserve", "0-9")
+    cluster.discover_shards()
+    owner, target = cluster.shards
+    if has_open_import:
+        source = ImportSource(owner.wait_for_primary().connect(), SLOTS)
+
+    with pytest.raises(ReplyError, match="Slot 0 is reserved"):
+        run_setslot(target, 0, "IMPORTING", owner)
+    with pytest.raises(ReplyError, match="Slot 0 is reserved"):
+        run_setslot(owner, 0, "MIGRATING", target)
+    with pytest.raises(ReplyError, match="Slot 0 is reserved"):
+        start_migration(owner, target, SLOTS)
+    removal = run_operation(cluster, "remove-shard", owner.nodes[0].address, check=False)
+    assert "reserved" in removal.stderr
+    with pytest.raises(ReplyError, match="CLUSTERDOWN"):
+        owner.wait_for_primary().execute("GET", KEY)
+
+    if not has_open_import:
+        source = ImportSource(target.wait_for_primary().connect(), SLOTS)
+    source.apply_strings({KEY: "imported"})
+    assert source.try_commit() == "OK"
+    assert_shard_contents(owner if has_open_import else target, {KEY: "imported"})
+    wait_until_transfers_released(cluster)
 
 
 def test_silent_source_with_a_partial_request_holds_no_import_memory_after_the_job(start_cluster):

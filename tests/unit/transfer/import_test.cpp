@@ -139,6 +139,32 @@ TEST_F(ImportTest, AppliesEachSequenceNumberOnceAcrossFailover) {
   EXPECT_EQ(shard.find_string(owned_key), "abc");
 }
 
+TEST_F(ImportTest, AbortedJobsDoNotEvictCommittedJob) {
+  ASSERT_EQ(begin_import("job", 0, 0), "OK");
+  ASSERT_EQ(commit_import("job", 0), "OK");
+  for (size_t index = 0; index <= kMaxEndedJobCount; ++index) {
+    ASSERT_EQ(begin_import(std::to_string(index), 0, 0), "OK");
+    ASSERT_TRUE(shard.get_imports().abort_import(std::to_string(index)));
+    cluster.run_step();
+  }
+
+  EXPECT_EQ(shard.get_imports().list_imports().size(), kMaxEndedJobCount + 1);
+  EXPECT_EQ(commit_import("job", 0), "OK");
+  EXPECT_EQ(begin_import("job", 0, 0), "ERR import 'job' is already committed");
+}
+
+TEST_F(ImportTest, CommitOfEvictedJobHasUnknownOutcome) {
+  EXPECT_EQ(commit_import("0", 0), "ERR unknown import '0'");
+  for (size_t index = 0; index <= kMaxEndedJobCount; ++index) {
+    ASSERT_EQ(begin_import(std::to_string(index), 0, 0), "OK");
+    ASSERT_EQ(commit_import(std::to_string(index), 0), "OK");
+  }
+
+  EXPECT_EQ(commit_import("0", 0),
+            "UNKNOWN import '0' is not among the last 1000 committed imports");
+  EXPECT_EQ(commit_import("1", 0), "OK");
+}
+
 TEST_F(ImportTest, RejectsInvalidRequests) {
   EXPECT_EQ(begin_import("job", 3, 4), "ERR the slots of an import must have one current owner");
   EXPECT_EQ(begin_import("", 0, 0), "ERR the import ID must have 1 to 128 bytes, but has 0");
