@@ -31,8 +31,11 @@ def fill_memory(primary: Client, prefix: str, value_bytes: int) -> list[str]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--base-port", type=int, default=7000, help="lowest client port")
-    ports = find_free_ports(parser.parse_args().base_port, shard_count=1)
-    flags = ["--maxmemory", "256mb", "--import-budget", "16mb", "--durability", "replicated"]
+    parser.add_argument("--maxmemory", default="256mb", help="of each node")
+    options = parser.parse_args()
+    ports = find_free_ports(options.base_port, shard_count=1)
+    flags = ["--maxmemory", options.maxmemory, "--import-budget", "16mb"]
+    flags += ["--durability", "replicated"]
     with (
         tempfile.TemporaryDirectory() as directory,
         run_slotkv_cluster(SLOTKV_PROGRAM_DIRECTORY, Path(directory), ports, flags) as cluster,

@@ -139,6 +139,48 @@ def test_second_run_skips_the_slots_of_a_killed_one(
     assert_equal_contents(read_cluster_contents(cluster), expected)
 
 
+@pytest.mark.parametrize("flags", [[], ["--follow"]], ids=["snapshot", "follow"])
+def test_emptied_target_is_imported_again(cluster, source, flags):
+    source.execute("MSET", make_key(0), "first", make_key(16383), "last")
+    run_import(cluster, source.url, *flags)
+    for shard in cluster.shards:
+        shard.wait_for_primary().execute("FLUSHALL")
+
+    run_import(cluster, source.url, *flags)
+
+    assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
+
+
+def test_repeated_replace_fails_instead_of_replacing_nothing(cluster, source):
+    source.execute("SET", "key", "saved")
+    path = source.save_snapshot()
+    run_import(cluster, path, "--replace")
+    cluster.execute("SET", "key", "overwritten")
+
+    assert "no key was replaced" in run_failing_import(cluster, path, "--replace")
+
+    run_import(cluster, path, "--replace", "--restart")
+    assert cluster.execute("GET", "key") == "saved"
+
+
+def test_finished_slot_that_is_reserved_again_is_imported_again(cluster, source):
+    kept, lost = cluster.shards
+    source.execute("MSET", make_key(0), "moved", make_key(1), "kept")
+    run_import(cluster, source.url)
+    migrate_slots(kept, lost, range(1))
+    addresses = [node.address for node in cluster.start_spare_nodes(3)]
+    for node in lost.nodes:
+        node.kill()
+    run_program(
+        *("slotkv", "shard", "recreate", "--seed", kept.nodes[0].address, "--accept-data-loss"),
+        *("--shard", lost.nodes[0].address, "--reserve", 0, *addresses),
+    )
+
+    run_import(cluster, source.url)
+
+    assert cluster.execute("GET", make_key(0)) == "moved"
+
+
 def test_live_keys_win_unless_replaced(cluster, source):
     source.execute("MSET", "shared", "imported", "new", "imported")
     cluster.execute("SET", "shared", "live")

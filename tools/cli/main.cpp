@@ -351,6 +351,10 @@ class CommandLine {
         ->check(CLI::Range(int64_t{1}, kMaxSeconds).description(""))
         ->capture_default_str()
         ->needs(follow);
+    command
+        .add_flag("--merge", import_.merges_imports,
+                  "Confirm that no key of the target is an earlier copy of this source")
+        ->needs(follow);
     command.add_flag("--scan", import_.uses_scan, "Use SCAN and DUMP, which is not a snapshot")
         ->excludes(follow);
     client::add_credential_flags(command, import_.source_credentials, "--from-",

@@ -21,7 +21,8 @@ struct ImportOptions {
   bool uses_scan = false;
 
   bool follows_source = false;
-  std::string cutover_file;  // If not empty, the cut-over waits until it exists.
+  bool merges_imports = false;  // Keys of earlier imports count as the target's own.
+  std::string cutover_file;     // If not empty, the cut-over waits until it exists.
   int64_t pause_seconds = 300;
 };
 

@@ -12,6 +12,7 @@ using ReplicationOffsets = std::map<std::string, int64_t>;
 // What one earlier run has published on one target shard.
 struct FinishedSlots {
   SlotSet slots;
+  uint64_t key_count = 0;
   ReplicationOffsets drained_offsets;  // Empty without --follow.
 };
 

@@ -5,11 +5,14 @@
 #include <random>
 #include <sstream>
 
+#include "cli/rebalance/slot_usage.h"
 #include "cli/retry.h"
+#include "transfer/job_table.h"
 
 namespace slotkv::cli {
 namespace {
 
+constexpr std::string_view kJobIdPrefix = "import-";
 constexpr size_t kRandomIdLength = 16;
 
 std::string make_random_id() {
@@ -33,7 +36,7 @@ void parse_drained_offset(const std::string& job_id, ReplicationOffsets& offsets
 
 TargetCluster::TargetCluster(ClusterClient& cluster, std::string_view import_identity)
     : cluster_(cluster),
-      job_id_prefix_(format_text("import-{:016x}-",
+      job_id_prefix_(format_text("{}{:016x}-", kJobIdPrefix,
                                  XXH3_64bits(import_identity.data(), import_identity.size()))),
       run_id_(make_random_id()) {}
 
@@ -46,6 +49,18 @@ Result<std::vector<FinishedSlots>> TargetCluster::resolve_earlier_jobs(const Slo
     SLOTKV_RETURN_IF_ERROR(cluster_.refresh_map());
     for (const auto& [shard_id, shard] : cluster_.get_map().get_shards()) {
       SLOTKV_RETURN_IF_ERROR(resolve_jobs_of_shard(shard_id, slots, finished));
+    }
+    if (std::ranges::any_of(finished, [](const auto& run) { return run.key_count > 0; })) {
+      SLOTKV_ASSIGN_OR_RETURN(const SlotSet populated_slots, fetch_populated_slots());
+      starts_new_generation |= std::ranges::none_of(
+          finished, [&](const auto& run) { return run.slots.overlaps(populated_slots); });
+    }
+    // A slot is reserved again if it has moved to a shard that was then recreated.
+    for (const auto& [shard_id, shard] : cluster_.get_map().get_shards()) {
+      SLOTKV_ASSIGN_OR_RETURN(const NodeState state, cluster_.fetch_primary_state(shard_id));
+      for (FinishedSlots& run : finished) {
+        run.slots.erase_set(state.reserved_slots);
+      }
     }
     return {};
   }));
@@ -78,6 +93,7 @@ Status TargetCluster::resolve_jobs_of_shard(ShardId shard_id, const SlotSet& slo
       finished.clear();
       for (auto& [earlier_run_id, run] : runs) {
         run.slots = {};
+        run.key_count = 0;
       }
     }
     if (state == "committing" || job.get_field("source_count").integer > 0) {
@@ -87,12 +103,71 @@ Status TargetCluster::resolve_jobs_of_shard(ShardId shard_id, const SlotSet& slo
       SLOTKV_RETURN_IF_ERROR(cluster_.run_on_primary(shard_id, {"IMPORT", "ABORT", id}));
     } else if (state == "committed" && generation == generation_) {
       runs[run_id].slots.insert_set(job_slots);
+      runs[run_id].key_count += job.get_field("key_count").integer;
     }
   }
   for (auto& [run_id, run] : runs) {
     finished.push_back(std::move(run));
   }
   return {};
+}
+
+Result<SlotSet> TargetCluster::find_slots_with_imported_keys(const SlotSet& slots) {
+  const std::scoped_lock lock(mutex_);
+  SlotSet found_slots;
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster_.get_timeout(), [&]() -> Status {
+    SLOTKV_RETURN_IF_ERROR(cluster_.refresh_map());
+    SLOTKV_ASSIGN_OR_RETURN(const SlotSet imported_slots, fetch_imported_slots());
+    SLOTKV_ASSIGN_OR_RETURN(const SlotSet populated_slots, fetch_populated_slots());
+    for (const Slot slot : slots.list_slots()) {
+      if (imported_slots.contains(slot) && populated_slots.contains(slot)) {
+        found_slots.insert_slot(slot);
+      }
+    }
+    return {};
+  }));
+  return found_slots;
+}
+
+// A slot that no shard reports is moving, and counts as populated.
+Result<SlotSet> TargetCluster::fetch_populated_slots() {
+  SlotSet populated_slots{{kAllSlots}};
+  for (const auto& [shard_id, shard] : cluster_.get_map().get_shards()) {
+    SLOTKV_ASSIGN_OR_RETURN(const NodeState state, cluster_.fetch_primary_state(shard_id));
+    SLOTKV_ASSIGN_OR_RETURN(
+        const NodeCounters counters,
+        parse_slot_counters(cluster_.run_on_primary(shard_id, make_slot_counters_command())));
+    SlotSet empty_slots = state.reserved_slots;
+    for (const auto& [slot, slot_counters] : counters) {
+      if (slot_counters.key_count == 0) {
+        empty_slots.insert_slot(slot);
+      }
+    }
+    populated_slots.erase_set(empty_slots);
+  }
+  return populated_slots;
+}
+
+// Returns all slots if a job may have been evicted, or was lost with a removed shard.
+Result<SlotSet> TargetCluster::fetch_imported_slots() {
+  bool is_history_complete = cluster_.get_map().get_removed_shard_ids().empty();
+  SlotSet imported_slots;
+  for (const auto& [shard_id, shard] : cluster_.get_map().get_shards()) {
+    SLOTKV_ASSIGN_OR_RETURN(const auto jobs, cluster_.run_on_primary(shard_id, {"IMPORT", "LIST"}));
+    size_t committed_count = 0;
+    for (const client::Reply& job : jobs.elements) {
+      const std::string& id = job.get_field("id").text;
+      const std::string& state = job.get_field("state").text;
+      committed_count += state == "committed" ? 1 : 0;
+      if (id.starts_with(kJobIdPrefix) && !id.starts_with(job_id_prefix_ + run_id_) &&
+          state != "aborted" && job.get_field("key_count").integer > 0) {
+        SLOTKV_ASSIGN_OR_RETURN(const SlotSet slots, parse_slot_set(job.get_field("slots").text));
+        imported_slots.insert_set(slots);
+      }
+    }
+    is_history_complete &= committed_count < kMaxEndedJobCount;
+  }
+  return is_history_complete ? imported_slots : SlotSet{{kAllSlots}};
 }
 
 std::string TargetCluster::make_job_id(std::string_view annotation) const {

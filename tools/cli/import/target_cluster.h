@@ -15,9 +15,12 @@ class TargetCluster {
 
   // Aborts the jobs on `slots` that earlier runs have left open, waits for those that are
   // committing, and returns the slots of the committed ones. A new generation disregards all
-  // earlier jobs, also in later runs.
+  // earlier jobs, also in later runs. One also starts if their slots have been emptied since.
   Result<std::vector<FinishedSlots>> resolve_earlier_jobs(const SlotSet& slots,
                                                           bool starts_new_generation);
+  // Returns those of `slots` that have keys, unless the job histories prove that no other run of
+  // `slotkv import`, with any source and options, has published keys in them.
+  Result<SlotSet> find_slots_with_imported_keys(const SlotSet& slots);
   std::string make_job_id(std::string_view annotation = "") const;
   // The ID of an empty job that records where this run has drained a source shard.
   std::string make_offset_job_id(std::string_view replication_id, int64_t offset) const;
@@ -28,6 +31,9 @@ class TargetCluster {
   Result<client::Reply> run_on_primary(ShardId shard_id, const client::Command& command);
 
  private:
+  // These need `mutex_`.
+  Result<SlotSet> fetch_populated_slots();
+  Result<SlotSet> fetch_imported_slots();
   Status resolve_jobs_of_shard(ShardId shard_id, const SlotSet& slots,
                                std::vector<FinishedSlots>& finished);
 

@@ -92,7 +92,8 @@ Result<NodeCounters> parse_slot_counters(const Result<client::Reply>& reply) {
     };
     counters[make_slot(row.elements[0].integer)] = {
         read_metric("memory-bytes"),
-        read_metric("read-count") + kNodesPerShard * read_metric("write-count")};
+        read_metric("read-count") + kNodesPerShard * read_metric("write-count"),
+        read_metric("key-count")};
   }
   return counters;
 }

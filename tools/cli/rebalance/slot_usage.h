@@ -8,6 +8,7 @@ namespace slotkv::cli {
 struct SlotCounters {
   uint64_t memory_bytes = 0;
   uint64_t access_count = 0;
+  uint64_t key_count = 0;
 };
 
 using NodeCounters = std::map<Slot, SlotCounters>;

@@ -36,6 +36,7 @@ class Importer {
     if (options_.follows_source) {
       // Reports stale slots before the source forks or pauses. The cut-over verifies them again.
       SLOTKV_RETURN_IF_ERROR(cutover_.verify_finished_slots());
+      SLOTKV_RETURN_IF_ERROR(check_no_earlier_copy());
     }
     SLOTKV_RETURN_IF_ERROR(inspect_target());
     SLOTKV_RETURN_IF_ERROR(context_.spool.open_file(options_.spool_directory));
@@ -103,6 +104,11 @@ class Importer {
     for (const FinishedSlots& finished : finished_) {
       context_.slots.erase_set(finished.slots);
     }
+    if (context_.slots.is_empty() && options_.replaces_keys && !options_.follows_source) {
+      return Error{
+          "an earlier run has finished all slots, so no key was replaced. Add --restart to "
+          "overwrite the target's keys again"};
+    }
     if (context_.slots != options_.slots) {
       print_warning(
           "skipping {} slots that an earlier run has finished. Later writes to them on the source "
@@ -111,6 +117,24 @@ class Importer {
           options_.follows_source ? "fail this run" : "are not copied");
     }
     return {};
+  }
+
+  // A key of an earlier copy would hide the source's later write or, even with --replace, survive
+  // its deletion there. Only finished slots have the drained offsets that exclude both.
+  Status check_no_earlier_copy() {
+    if (options_.merges_imports) {
+      return {};
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const SlotSet slots,
+                            target_->find_slots_with_imported_keys(context_.slots));
+    if (slots.is_empty()) {
+      return {};
+    }
+    return make_error(
+        "{} slots of the target ({}) may hold stale keys of an earlier import. To resume that "
+        "import, repeat its options without --restart. Otherwise delete the keys of all imported "
+        "slots, or add --merge if none of them came from this source",
+        slots.count_slots(), sanitize_text(format_slot_set(slots)));
   }
 
   // A cut-over also pauses and follows the source shards whose slots are all finished.
@@ -184,6 +208,7 @@ class Importer {
     ProgressReporter progress(context_);
     if (options_.follows_source) {
       SLOTKV_RETURN_IF_ERROR(wait_for_cutover(progress));
+      SLOTKV_RETURN_IF_ERROR(check_no_earlier_copy());
       SLOTKV_RETURN_IF_ERROR(cutover_.pause_and_drain());
     }
     SLOTKV_RETURN_IF_ERROR(wait_for_loaders(progress, &SlotLoader::is_finished));
