@@ -170,8 +170,9 @@ void SlabAllocator::free_malloc_block(void* block, size_t byte_count) {
   if (freed_malloc_bytes_ >= kMaxResidentFreedBytes && byte_count >= head_bytes + kPageBytes) {
     madvise(static_cast<char*>(block) + head_bytes,
             (byte_count - head_bytes) / kPageBytes * kPageBytes, MADV_DONTNEED);
+  } else {
+    freed_malloc_bytes_ += byte_count;
   }
-  freed_malloc_bytes_ += byte_count;
   std::free(block);
 }
 

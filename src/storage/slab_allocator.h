@@ -89,7 +89,7 @@ class SlabAllocator {
 
   uint64_t allocated_bytes_ = 0;
   uint64_t fragmented_bytes_ = 0;
-  uint64_t freed_malloc_bytes_ = 0;  // Below the peak of the blocks from malloc.
+  uint64_t freed_malloc_bytes_ = 0;  // Freed with their pages resident, and not reused yet.
   std::array<SlabList, kSizeClassCount> partial_slabs_;  // Slabs with a free block.
   SlabList empty_slabs_;
   size_t empty_slab_count_ = 0;
