@@ -5,10 +5,11 @@
 
 namespace slotkv {
 
-// Returns the CRC-32C (Castagnoli) of `bytes`, using SSE4.2 if the processor has it.
-uint32_t compute_crc32c(std::string_view bytes);
+enum class CrcInstructions : uint8_t { kPortable, kSse42, kAvx512 };
 
-// The same checksum without special instructions.
-uint32_t compute_portable_crc32c(std::string_view bytes);
+// Returns the CRC-32C (Castagnoli) of `bytes`, using the best instructions up to `max_instructions`
+// that the processor has.
+uint32_t compute_crc32c(std::string_view bytes,
+                        CrcInstructions max_instructions = CrcInstructions::kAvx512);
 
 }  // namespace slotkv
