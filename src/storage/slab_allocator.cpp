@@ -8,6 +8,7 @@
 
 #include "util/byte_size.h"
 #include "util/check.h"
+#include "util/huge_page.h"
 
 namespace slotkv {
 namespace {
@@ -19,7 +20,7 @@ constexpr bool kUsesSlabs = true;
 #endif
 
 constexpr size_t kSlabBytes = 64 * kKiB;
-constexpr size_t kChunkBytes = 2 * kMiB;
+constexpr size_t kChunkBytes = kHugePageBytes;
 constexpr size_t kSlabsPerChunk = kChunkBytes / kSlabBytes;
 // A huge page is resident as a whole, which a nearly empty node should not pay for.
 constexpr size_t kSmallPageChunkCount = 2;
@@ -45,21 +46,6 @@ bool is_slab_block(size_t block_bytes) {
 
 size_t get_chunk_offset(const void* address) {
   return reinterpret_cast<uintptr_t>(address) % kChunkBytes;
-}
-
-char* map_chunk(int page_size_advice) {
-  void* mapping =
-      mmap(nullptr, 2 * kChunkBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  SLOTKV_CHECK(mapping != MAP_FAILED);
-  // Keeping the highest aligned range makes successive chunks adjacent, so the kernel merges them.
-  const size_t tail_bytes = get_chunk_offset(mapping);
-  char* address = static_cast<char*>(mapping) + kChunkBytes - tail_bytes;
-  munmap(mapping, kChunkBytes - tail_bytes);
-  if (tail_bytes != 0) {
-    munmap(address + kChunkBytes, tail_bytes);
-  }
-  madvise(address, kChunkBytes, page_size_advice);
-  return address;
 }
 
 }  // namespace
@@ -109,7 +95,7 @@ SlabAllocator::~SlabAllocator() {
     }
   }
   if (prefaulted_chunk_ != nullptr) {
-    munmap(prefaulted_chunk_, kChunkBytes);
+    unmap_huge_page_range(prefaulted_chunk_);
   }
 }
 
@@ -248,16 +234,16 @@ void SlabAllocator::release_slab(Slab& slab) {
 }
 
 void SlabAllocator::add_chunk() {
-  char* address =
-      prefaulted_chunk_ != nullptr
-          ? std::exchange(prefaulted_chunk_, nullptr)
-          : map_chunk(chunk_count_ < kSmallPageChunkCount ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
+  char* address = prefaulted_chunk_ != nullptr
+                      ? std::exchange(prefaulted_chunk_, nullptr)
+                      : map_huge_page_range(chunk_count_ < kSmallPageChunkCount ? MADV_NOHUGEPAGE
+                                                                                : MADV_HUGEPAGE);
   for (Slab& slab : (new (address) Chunk)->slabs) {
     empty_slabs_.push_slab(slab);
   }
   empty_slab_count_ += kSlabsPerChunk;
   if (++chunk_count_ >= kSmallPageChunkCount && prefault_handler_) {
-    prefaulted_chunk_ = map_chunk(MADV_HUGEPAGE);
+    prefaulted_chunk_ = map_huge_page_range(MADV_HUGEPAGE);
     prefault_handler_({prefaulted_chunk_, kChunkBytes});
   }
 }
@@ -267,7 +253,7 @@ void SlabAllocator::unmap_chunk(Chunk& chunk) {
     unlink_empty_slab(slab);
   }
   --chunk_count_;
-  munmap(&chunk, kChunkBytes);
+  unmap_huge_page_range(&chunk);
 }
 
 }  // namespace slotkv

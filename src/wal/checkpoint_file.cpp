@@ -9,8 +9,8 @@
 namespace slotkv {
 namespace {
 
-// Bounds the checkpoint data that can be queued in the device ahead of a log sync.
-constexpr uint64_t kMaxUnsyncedBytes = 2 * kMiB;
+// Bounds the checkpoint data that a log sync may have to flush from the device's cache.
+constexpr uint64_t kMaxUnsyncedBytes = 8 * kMiB;
 
 class CheckpointReader {
  public:
@@ -76,7 +76,7 @@ class CheckpointReader {
 Status CheckpointWriter::create_file() {
   SLOTKV_ASSIGN_OR_RETURN(
       file_, file_system_.open_file(format_file_name(kCheckpointFile, reference_.file_number),
-                                    {.should_create = true}));
+                                    {.should_create = true, .is_direct = true}));
   ByteBuffer header;
   append_file_header(header, kCheckpointFile);
   written_bytes_ = header.size();
@@ -108,7 +108,7 @@ Status CheckpointWriter::append_record(std::string_view body) {
 
 Status CheckpointWriter::sync_file() {
   SLOTKV_RETURN_IF_ERROR(file_->sync_data());
-  file_->drop_cache();  // Only a restart reads the file.
+  file_->drop_cache();  // For a file system without direct I/O.
   synced_bytes_ = written_bytes_;
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 
@@ -11,8 +12,10 @@
 #include <cstring>
 #include <filesystem>
 
+#include "util/byte_parts.h"
 #include "util/byte_size.h"
 #include "util/file_descriptor.h"
+#include "util/huge_page.h"
 
 namespace slotkv {
 namespace {
@@ -103,6 +106,24 @@ class PosixFile : public File {
   std::vector<iovec> vectors_;
 };
 
+constexpr size_t kBlockBytes = 4 * kKiB;
+
+// Returns the calling thread's aligned buffer for a direct write of `byte_count` bytes, which it
+// may hold only in part. The kernel pins a huge page at once and passes it to the device as one
+// segment. It is resident as a whole, so a thread gets one only with its first large write.
+std::span<char> get_direct_buffer(size_t byte_count) {
+  constexpr size_t kMaxSmallPageBytes = 256 * kKiB;
+  using Mapping = std::unique_ptr<char, void (*)(void*)>;
+  if (byte_count <= kMaxSmallPageBytes) {
+    static thread_local const Mapping kSmallPages(map_huge_page_range(MADV_NOHUGEPAGE),
+                                                  unmap_huge_page_range);
+    return {kSmallPages.get(), kMaxSmallPageBytes};
+  }
+  static thread_local const Mapping kHugePage(map_huge_page_range(MADV_HUGEPAGE),
+                                              unmap_huge_page_range);
+  return {kHugePage.get(), kHugePageBytes};
+}
+
 // Extends each write to whole blocks, as O_DIRECT requires. It keeps the last partial block, so
 // sequential writes need no read.
 class DirectFile final : public PosixFile {
@@ -110,48 +131,42 @@ class DirectFile final : public PosixFile {
   using PosixFile::PosixFile;
 
   Status write_parts_at(uint64_t offset, std::span<const std::string_view> parts) override {
-    char* buffer = buffer_->bytes.data();
     size_t filled_bytes = offset % kBlockBytes;
     uint64_t buffer_offset = offset - filled_bytes;
-    if (std::exchange(end_offset_, 0) != offset) {
-      SLOTKV_RETURN_IF_ERROR(read_at_least(buffer_offset, {buffer, kBlockBytes}, filled_bytes));
+    const std::span<char> buffer = get_direct_buffer(filled_bytes + count_part_bytes(parts));
+    if (std::exchange(end_offset_, 0) == offset) {
+      std::memcpy(buffer.data(), last_block_.data(), filled_bytes);
+    } else {
+      SLOTKV_RETURN_IF_ERROR(read_at_least(buffer_offset, buffer.first(kBlockBytes), filled_bytes));
     }
     for (std::string_view part : parts) {
       while (!part.empty()) {
-        if (filled_bytes == kBufferBytes) {
-          SLOTKV_RETURN_IF_ERROR(write_buffer(buffer_offset, filled_bytes));
+        if (filled_bytes == buffer.size()) {
+          SLOTKV_RETURN_IF_ERROR(write_blocks(buffer_offset, buffer.data(), filled_bytes));
           buffer_offset += std::exchange(filled_bytes, 0);
         }
-        const size_t byte_count = part.copy(buffer + filled_bytes, kBufferBytes - filled_bytes);
+        const size_t byte_count = part.copy(&buffer[filled_bytes], buffer.size() - filled_bytes);
         part.remove_prefix(byte_count);
         filled_bytes += byte_count;
       }
     }
-    SLOTKV_RETURN_IF_ERROR(write_buffer(buffer_offset, filled_bytes));
+    SLOTKV_RETURN_IF_ERROR(write_blocks(buffer_offset, buffer.data(), filled_bytes));
     const size_t partial_bytes = filled_bytes % kBlockBytes;
-    std::memmove(buffer, buffer + filled_bytes - partial_bytes, partial_bytes);
+    std::memcpy(last_block_.data(), buffer.data() + filled_bytes - partial_bytes, partial_bytes);
     end_offset_ = buffer_offset + filled_bytes;
     return {};
   }
 
  private:
-  static constexpr size_t kBlockBytes = 4 * kKiB;
-  static constexpr size_t kBufferBytes = 512 * kKiB;
-
-  struct alignas(kBlockBytes) AlignedBuffer {
-    std::array<char, kBufferBytes> bytes;
-  };
-
-  Status write_buffer(uint64_t offset, size_t filled_bytes) {
-    char* buffer = buffer_->bytes.data();
+  Status write_blocks(uint64_t offset, char* buffer, size_t filled_bytes) {
     const size_t padded_bytes = (filled_bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
-    std::fill(buffer + filled_bytes, buffer + padded_bytes, 0);
+    std::memset(buffer + filled_bytes, 0, padded_bytes - filled_bytes);
     const std::string_view blocks(buffer, padded_bytes);
     return PosixFile::write_parts_at(offset, {&blocks, 1});
   }
 
-  std::unique_ptr<AlignedBuffer> buffer_ = std::make_unique_for_overwrite<AlignedBuffer>();
-  uint64_t end_offset_ = 0;  // The buffer starts with the partial block that ends here.
+  std::array<char, kBlockBytes> last_block_{};  // The partial block that ends at `end_offset_`.
+  uint64_t end_offset_ = 0;
 };
 
 Status sync_directory_path(const std::filesystem::path& path) {
