@@ -1,6 +1,7 @@
 #include "wal/segment_pool.h"
 
 #include <algorithm>
+#include <bit>
 #include <tuple>
 
 #include "wal/segment_format.h"
@@ -9,10 +10,12 @@ namespace slotkv {
 namespace {
 
 constexpr const char* kTemporaryName = "log.tmp";
-constexpr uint64_t kZeroBlockBytes = 256 * kKiB;
+constexpr uint64_t kMinZeroWriteBytes = 256 * kKiB;
+// Large writes cost less CPU time, but a log write may have to wait for one.
+constexpr uint64_t kBatchesPerZeroWrite = 4;
 
-Status write_zeros(File& file, uint64_t byte_count) {
-  const std::string zeros(std::min(byte_count, kZeroBlockBytes), '\0');
+Status write_zeros(File& file, uint64_t byte_count, uint64_t write_bytes) {
+  const std::string zeros(std::min(byte_count, write_bytes), '\0');
   for (uint64_t offset = 0; offset < byte_count; offset += zeros.size()) {
     SLOTKV_RETURN_IF_ERROR(
         file.write_at(offset, std::string_view(zeros).substr(0, byte_count - offset)));
@@ -88,7 +91,7 @@ Result<std::optional<std::string>> SegmentPool::remove_released_segments() {
     if (is_prewriting() && kept_count < options_.max_recycled_segment_count) {
       SLOTKV_ASSIGN_OR_RETURN(const OpenSegment segment,
                               open_segment(name, /*should_create=*/false));
-      if (segment.capacity_bytes >= options_.max_segment_bytes) {
+      if (segment.capacity_bytes > options_.max_segment_bytes / 2) {
         ++kept_count;
         recycled_name = name;
         continue;
@@ -136,8 +139,16 @@ Result<OpenSegment> SegmentPool::create_temporary_segment() {
                           open_segment(kTemporaryName, /*should_create=*/true));
   segment.capacity_bytes =
       std::clamp(2 * last_capacity_bytes_, options_.min_segment_bytes, options_.max_segment_bytes);
-  if (is_prewriting()) {
-    SLOTKV_RETURN_IF_ERROR(write_zeros(*segment.file, segment.capacity_bytes));
+  if (!is_prewriting()) {
+    return segment;
+  }
+  if (const uint64_t batch_bytes = mean_batch_bytes_;
+      batch_bytes >= options_.min_large_batch_bytes) {
+    segment.min_batch_charge_bytes = options_.min_large_batch_bytes / 2;
+  } else {
+    SLOTKV_RETURN_IF_ERROR(write_zeros(
+        *segment.file, segment.capacity_bytes,
+        std::max(kMinZeroWriteBytes, std::bit_ceil(kBatchesPerZeroWrite * batch_bytes))));
   }
   return segment;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -17,11 +18,14 @@ struct OpenSegment {
   uint64_t salt = 0;
   uint64_t capacity_bytes = 0;  // Writes beyond it succeed, but sync more slowly.
   std::unique_ptr<File> file;
+  // The least capacity that a batch uses. It limits the slow syncs of small batches in a segment
+  // that was meant for large ones.
+  uint64_t min_batch_charge_bytes = 0;
 };
 
 // Creates, recycles and removes segment files on the bulk lane, so that a change of segment costs
-// the log lane no I/O. With Durability::kFsync every block of a segment is written in advance:
-// fdatasync then has no metadata to commit (journal/durability.md).
+// the log lane no I/O. With Durability::kFsync every block of a segment is written in advance,
+// unless batches are large: fdatasync then has no metadata to commit (journal/durability.md).
 class SegmentPool {
  public:
   SegmentPool(FileSystem& file_system, const LogOptions& options, uint64_t random_seed)
@@ -36,6 +40,7 @@ class SegmentPool {
   std::optional<OpenSegment> take_spare_segment();
   // Reports that no restart will read the segments before `number`.
   void release_segments_before(uint64_t number);
+  void set_mean_batch_bytes(uint64_t byte_count) { mean_batch_bytes_ = byte_count; }
 
   // Bulk lane. Removes released segments and prepares the spare one.
   Status maintain_segments();
@@ -54,6 +59,7 @@ class SegmentPool {
   Random random_;
   uint64_t last_number_ = 0;  // Of the newest segment, the spare one included.
   uint64_t last_capacity_bytes_ = 0;
+  std::atomic<uint64_t> mean_batch_bytes_ = 0;
 
   std::mutex mutex_;  // Guards the members below. Never held during I/O.
   std::optional<OpenSegment> spare_;

@@ -34,7 +34,7 @@ Status SegmentWriter::append_batch(std::span<const LogEntry> entries) {
     header.body_bytes += parts_.emplace_back(entry.get_encoded()).size();
   }
   if (!must_overwrite_tail_ &&
-      layout_.end.offset + kBatchHeaderBytes + header.body_bytes > segment_.capacity_bytes) {
+      count_charged_bytes() + kBatchHeaderBytes + header.body_bytes > segment_.capacity_bytes) {
     switch_to_spare_segment();
   }
   header.salt = segment_.salt;
@@ -59,11 +59,21 @@ Status SegmentWriter::append_batch(std::span<const LogEntry> entries) {
   return {};
 }
 
+uint64_t SegmentWriter::count_segment_batches() const {
+  return layout_.end.batch_count - layout_.extents.back().start.batch_count;
+}
+
+uint64_t SegmentWriter::count_charged_bytes() const {
+  return std::max(layout_.end.offset, count_segment_batches() * segment_.min_batch_charge_bytes);
+}
+
 bool SegmentWriter::take_maintenance_request() {
-  if (layout_.end.offset < maintenance_offset_) {
+  if (count_charged_bytes() < maintenance_offset_) {
     return false;
   }
-  maintenance_offset_ = layout_.end.offset + segment_.capacity_bytes / 2;
+  maintenance_offset_ = count_charged_bytes() + segment_.capacity_bytes / 2;
+  pool_.set_mean_batch_bytes((layout_.end.offset - layout_.extents.back().start.offset) /
+                             std::max<uint64_t>(count_segment_batches(), 1));
   return true;
 }
 

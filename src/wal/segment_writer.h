@@ -32,6 +32,9 @@ class SegmentWriter {
   bool take_maintenance_request();
 
  private:
+  uint64_t count_segment_batches() const;
+  // The part of the last segment's capacity that its batches have used.
+  uint64_t count_charged_bytes() const;
   void switch_to_spare_segment();
 
   SegmentPool& pool_;

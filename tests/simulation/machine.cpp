@@ -141,7 +141,8 @@ Status Machine::load_node() {
   const LogOptions options{.durability = settings_.durability,
                            .min_segment_bytes = kKiB,
                            .max_segment_bytes = 8 * kKiB,
-                           .max_recycled_segment_count = 2};
+                           .max_recycled_segment_count = 2,
+                           .min_large_batch_bytes = 400};
   process_->directory.emplace(disk_, marker_store_, options, random());
   for (LoadOutcome outcome = LoadOutcome::kQuarantined; outcome != LoadOutcome::kLoaded;) {
     process_->node.emplace(settings_, NodeIo{*this, *this, *this, *this}, read_machine_clocks(),

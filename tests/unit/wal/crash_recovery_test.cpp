@@ -14,6 +14,9 @@ class Workload {
  public:
   Workload(uint64_t seed, Durability durability) : random_(seed), disk_(random_()) {
     disk_.options.durability = durability;
+    if (seed % 2 == 0) {
+      disk_.options.min_large_batch_bytes = 200;  // Some segments are not prewritten.
+    }
   }
 
   TestDisk& get_disk() { return disk_; }

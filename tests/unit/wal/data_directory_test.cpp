@@ -150,6 +150,27 @@ TEST_F(DataDirectoryTest, CheckpointsBoundDiskUseAndRecycledSegmentsHideOldEntri
   EXPECT_THAT(loaded.contents.payloads, ElementsAre("2000"));
 }
 
+TEST_F(DataDirectoryTest, PrewritesSegmentsOnlyWhileBatchesAreSmall) {
+  options.min_segment_bytes = options.max_segment_bytes = 8000;
+  options.min_large_batch_bytes = 2000;
+  ASSERT_TRUE(restart_process());
+  const auto get_spare_bytes = [&] {
+    EXPECT_TRUE(run_request(MaintainFiles{}));
+    const uint64_t number = find_file_numbers(kSegmentFile, *file_system.list_names()).back();
+    return file_system.get_contents(format_file_name(kSegmentFile, number)).size();
+  };
+  for (uint64_t index = 1; index <= 10; ++index) {
+    ASSERT_TRUE(run_with_maintenance(make_write(index, {std::string(2000, 'x')})));
+  }
+  EXPECT_EQ(get_spare_bytes(), kSegmentHeaderBytes);
+
+  write_batches(11, 22);  // Far fewer bytes than a segment holds.
+  EXPECT_EQ(get_spare_bytes(), 8000);
+  lose_power();
+  ASSERT_TRUE(restart_process());
+  EXPECT_EQ(loaded.contents.get_last_index(), 22);
+}
+
 TEST_F(DataDirectoryTest, ProcessRestartIsVerifiedAndRebootIsNotUntilHardStateIsWritten) {
   EXPECT_EQ(restart_and_get_trust(), DiskTrust::kVerified);
   EXPECT_EQ(restart_and_get_trust(), DiskTrust::kVerified);
