@@ -41,6 +41,11 @@ void KeyspaceStateMachine::roll_back_proposals() {
   pipeline_.handle_deposition();
 }
 
+uint64_t KeyspaceStateMachine::get_state_bytes() const {
+  const MemoryUsage usage = keyspace_.get_memory_usage();
+  return usage.served_bytes + usage.staged_bytes;
+}
+
 std::unique_ptr<SnapshotSource> KeyspaceStateMachine::open_snapshot() {
   return std::make_unique<KeyspaceSnapshot>(keyspace_, config_.max_backlog_bytes);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "util/byte_size.h"
 #include "util/log.h"
 
 namespace slotkv {
@@ -45,8 +46,13 @@ void CheckpointOutput::close_file() {
   phase_ = Phase::kClosed;
 }
 
-uint64_t CheckpointOutput::count_log_bytes() const {
-  return log_.get_entries().get_end_offset(log_.get_commit().index) - active_offset_;
+uint64_t CheckpointOutput::count_weighted_log_bytes() const {
+  constexpr uint64_t kGrowthDivisor = 4;
+  const uint64_t log_bytes =
+      log_.get_entries().get_end_offset(log_.get_commit().index) - active_offset_;
+  const uint64_t growth_bytes =
+      std::min(log_bytes, subtract_saturating(log_.get_state_bytes(), active_state_bytes_));
+  return log_bytes - growth_bytes + growth_bytes / kGrowthDivisor;
 }
 
 void CheckpointOutput::handle_completion(const DiskCompletion& completion) {
@@ -56,6 +62,7 @@ void CheckpointOutput::handle_completion(const DiskCompletion& completion) {
     phase_ = Phase::kActive;
     active_index_ = metadata_.position.index;
     active_bytes_ = file_bytes_;
+    active_state_bytes_ = log_.get_state_bytes();
     active_offset_ = superseded_offset_;
   }
   if (completion.needs_maintenance) {

@@ -34,10 +34,14 @@ class CheckpointOutput {
   // These describe the active checkpoint.
   LogIndex get_active_index() const { return active_index_; }
   uint64_t get_active_bytes() const { return active_bytes_; }
-  // The size of the committed entries after it.
-  uint64_t count_log_bytes() const;
+  // The size of the committed entries after it. As many bytes as the state has grown since count
+  // only in part, because a new checkpoint would have to write them again.
+  uint64_t count_weighted_log_bytes() const;
   void record_loaded_chunk(size_t byte_count) { active_bytes_ += byte_count; }
-  void record_loaded_index(LogIndex index) { active_index_ = index; }
+  void record_loaded_index(LogIndex index) {
+    active_index_ = index;
+    active_state_bytes_ = log_.get_state_bytes();
+  }
 
   // Takes the completions of both lanes, after the DurableLogWriter.
   void handle_completion(const DiskCompletion& completion);
@@ -62,6 +66,7 @@ class CheckpointOutput {
 
   LogIndex active_index_;
   uint64_t active_bytes_ = 0;
+  uint64_t active_state_bytes_ = 0;
   uint64_t active_offset_ = 0;  // See MemoryLog::get_end_offset.
 };
 

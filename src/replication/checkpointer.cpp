@@ -31,7 +31,7 @@ bool Checkpointer::should_start() const {
     return false;
   }
   return requested_index_ > active_index ||
-         output_.count_log_bytes() >
+         output_.count_weighted_log_bytes() >
              std::max(context_.config.checkpoint_log_bytes, output_.get_active_bytes());
 }
 

@@ -66,6 +66,7 @@ class LocalLog {
   UnixTime get_state_time() const;
   CheckpointMetadata describe_state() const;
 
+  uint64_t get_state_bytes() const { return state_machine_.get_state_bytes(); }
   std::unique_ptr<SnapshotSource> open_snapshot() { return state_machine_.open_snapshot(); }
   void discard_state();
   Status apply_snapshot_chunk(std::string_view chunk);

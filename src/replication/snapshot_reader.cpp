@@ -8,6 +8,8 @@ namespace {
 // A chunk grows by the source's backlog, so that the copy advances under any write rate that the
 // destination can absorb, up to this multiple of the configured size.
 constexpr size_t kMaxChunkGrowth = 16;
+// Changes to copied keys are written again. Copying faster than they arrive bounds their share.
+constexpr size_t kCopiedBytesPerBacklogByte = 3;
 
 }  // namespace
 
@@ -25,9 +27,13 @@ void SnapshotReader::update_phase() {
 
 ByteBuffer SnapshotReader::read_chunk() {
   SLOTKV_CHECK(phase_ == Phase::kReading);
+  const size_t backlog_bytes = source_->get_backlog_bytes();
+  const size_t copied_bytes = std::max(chunk_bytes_, kCopiedBytesPerBacklogByte * backlog_bytes);
+  const size_t target_bytes =
+      std::min(backlog_bytes + copied_bytes, chunk_bytes_ * kMaxChunkGrowth);
   ByteBuffer chunk;
-  source_->read_chunk(
-      std::min(chunk_bytes_ + source_->get_backlog_bytes(), chunk_bytes_ * kMaxChunkGrowth), chunk);
+  chunk.prepare_append(target_bytes + target_bytes / 4);  // The last keys exceed the target.
+  source_->read_chunk(target_bytes, chunk);
   if (!source_->is_broken() && source_->is_caught_up()) {
     source_.reset();
     metadata_ = log_.describe_state();

@@ -37,6 +37,8 @@ class StateMachine {
   // The node has stopped being the primary. Undoes every unconfirmed proposal.
   virtual void roll_back_proposals() = 0;
 
+  // An estimate of the size of the state. It only affects when checkpoints start.
+  virtual uint64_t get_state_bytes() const = 0;
   virtual std::unique_ptr<SnapshotSource> open_snapshot() = 0;
   // Empties the state before a snapshot is received, so that a node never holds two copies.
   virtual void clear_state() = 0;

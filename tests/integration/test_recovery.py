@@ -55,6 +55,21 @@ def test_restarted_replica_catches_up(start_cluster, method):
     assert_shard_contents(shard, values)
 
 
+def test_new_keys_count_a_quarter_toward_a_checkpoint(start_cluster):
+    [shard] = start_cluster(1, {"checkpoint-log-size": "4mb"}).shards
+    primary = shard.wait_for_primary()
+    client = primary.connect()
+    for index in range(12):
+        client.execute("SET", f"blob{index}", "x" * MIB)
+    min_index = primary.get_info()["commit_index"]
+    for index in range(12, 18):
+        client.execute("SET", f"blob{index}", "x" * MIB)
+
+    wait_until(lambda: "wrote a checkpoint" in primary.read_log(), "a checkpoint is written")
+
+    assert int(primary.read_log().split("wrote a checkpoint: index=")[1].split()[0]) > min_index
+
+
 def test_checkpoints_truncate_the_log_and_preserve_types_and_deadlines(start_cluster):
     [shard] = start_cluster(1, SMALL_LOG).shards
     client = shard.wait_for_primary().connect()
