@@ -23,6 +23,7 @@ CLIENT_PROGRAM = ENVIRONMENTS / "valkey/bin/valkey-cli"
 CONNECTION_COUNT = 300
 # Pipeline depth and request count.
 LOADS = ((1, 40_000), (16, 400_000))
+KEY_ARGUMENTS = {"ecdsa": ["ec", "-pkeyopt", "ec_paramgen_curve:P-256"], "rsa": ["rsa:2048"]}
 
 
 def list_client_flags(port: int, certificate: Path | None) -> list[str]:
@@ -64,8 +65,23 @@ def read_cpu_microseconds(process_ids: list[int]) -> float:
     return sum(int(path.read_text().split()[0]) for path in paths) / 1000
 
 
+def ping_on_new_connection(
+    port: int, context: ssl.SSLContext | None, session: ssl.SSLSession | None
+) -> ssl.SSLSession | None:
+    """Tries to resume `session`, and returns the session of the new connection."""
+    connection = socket.create_connection((HOST, port))
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    if context:
+        connection = context.wrap_socket(connection, server_hostname=HOST, session=session)
+    with connection:
+        connection.sendall(b"PING\r\n")
+        if (reply := connection.recv(64)) != b"+PONG\r\n":
+            raise RuntimeError(f"unexpected reply to PING: {reply!r}")
+        return connection.session if isinstance(connection, ssl.SSLSocket) else None
+
+
 def measure_costs(process_ids: list[int], port: int, certificate: Path | None) -> Iterator[float]:
-    """Yields the CPU microseconds for one GET under each of LOADS, then for one connection."""
+    """Yields the CPU microseconds of a GET for each of LOADS, a new and a resumed connection."""
     flags = list_client_flags(port, certificate)
     run_program(CLIENT_PROGRAM, "-e", *flags, "SET", "key", "x" * 100)
     for depth, request_count in LOADS:
@@ -75,29 +91,29 @@ def measure_costs(process_ids: list[int], port: int, certificate: Path | None) -
         yield (read_cpu_microseconds(process_ids) - start) / request_count
 
     context = ssl.create_default_context(cafile=certificate) if certificate else None
-    start = read_cpu_microseconds(process_ids)
-    for _ in range(CONNECTION_COUNT):
-        plain = socket.create_connection((HOST, port))
-        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        with context.wrap_socket(plain, server_hostname=HOST) if context else plain as connection:
-            connection.sendall(b"PING\r\n")
-            connection.recv(64)
-    yield (read_cpu_microseconds(process_ids) - start) / CONNECTION_COUNT
+    for resumes_session in (False, True):
+        session = ping_on_new_connection(port, context, None)
+        start = read_cpu_microseconds(process_ids)
+        for _ in range(CONNECTION_COUNT):
+            session = ping_on_new_connection(port, context, session if resumes_session else None)
+        yield (read_cpu_microseconds(process_ids) - start) / CONNECTION_COUNT
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--base-port", type=int, default=7000)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--key-type", choices=KEY_ARGUMENTS, default="ecdsa")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         pem_path = Path(directory) / "node.pem"
         run_program(
             *("openssl", "req", "-x509", "-noenc", "-subj", "/CN=node"),
-            *("-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"),
+            *("-newkey", *KEY_ARGUMENTS[options.key_type]),
             *("-addext", f"subjectAltName=IP:{HOST}", "-out", pem_path, "-keyout", pem_path),
         )
-        print(f"{'CPU microseconds':16}{'GET':>12}{'GET, 16 deep':>14}{'connection':>14}")
+        titles = ("GET", "GET, 16 deep", "connection", "resumed")
+        print(f"{'CPU time, us':14}" + "".join(f"{title:>14}" for title in titles))
         for system in ("slotkv", "valkey", "redis") * options.repeats:
             for certificate in (None, pem_path):
                 ports = find_free_ports(options.base_port, 1)

@@ -46,6 +46,9 @@ struct NodeSettings {
   std::string cluster_secret;
   TlsFiles tls;  // With a certificate, both ports use TLS.
   bool requires_client_certificate = false;
+  // Off, because a client that offers P-384 first then costs five times as much CPU time. Turn it
+  // on where a cryptographic policy prescribes the groups (journal/tls-handshake.md).
+  bool uses_system_tls_groups = false;
   Durability durability = Durability::kFsync;
   Duration batch_interval = 1ms;  // See BatchPacer.
 

@@ -177,6 +177,8 @@ std::vector<SettingSpec> build_settings_table() {
           "PEM authorities that verify peers and clients (default for peers: the system's)"),
       define_setting<BooleanCodec>("tls-auth-clients", kStartup, FIELD(requires_client_certificate),
           "Require clients to present a certificate signed by tls-ca-cert-file"),
+      define_setting<BooleanCodec>("tls-system-groups", kStartup, FIELD(uses_system_tls_groups),
+          "Use the key exchange groups of openssl.cnf instead of preferring X25519 and P-256"),
       define_setting<PathCodec>("pid-file", kStartup, FIELD(pid_file),
           "File that holds the process ID while the server runs"),
       define_setting<PathCodec>("marker-dir", kStartup, FIELD(marker_directory),

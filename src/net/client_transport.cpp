@@ -64,7 +64,7 @@ size_t ClientTransport::send_to_client(ClientId id, std::string_view bytes) {
     connection.has_failed = true;
     return 0;
   }
-  if (*sent_bytes < bytes.size()) {
+  if (*sent_bytes < bytes.size() && !connection.stream.is_send_waiting_for_input()) {
     set_interest_flag(id, connection, EPOLLOUT, true);
   }
   return *sent_bytes;
@@ -144,6 +144,9 @@ void ClientTransport::receive_input(ClientId id, Connection& connection, size_t 
   if (connection.stream.is_tls_handshake_pending() &&
       std::exchange(has_advanced_tls_handshake_, true)) {
     return;  // The next poll reports it again.
+  }
+  if (connection.stream.is_send_waiting_for_input()) [[unlikely]] {
+    set_interest_flag(id, connection, EPOLLOUT, true);
   }
   input_.clear();
   const Result<StreamState> state = connection.stream.receive_bytes(input_, max_bytes);

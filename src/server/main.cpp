@@ -55,8 +55,10 @@ void run_server(const ServerArguments& arguments) {
   log_info("slotkv-server {} is starting: pid={} data-dir={}; descriptors allow {} clients",
            SLOTKV_VERSION, ::getpid(), settings->data_directory, resources->max_client_count);
 
+  std::jthread certificate_reloader = start_certificate_reloader(*settings, resources->tls);
   Server server(*settings, *std::move(resources));
   const Status status = server.run_until_stopped();
+  certificate_reloader = {};  // std::exit frees the global state of OpenSSL.
   if (!settings->pid_file.empty()) {
     ::unlink(settings->pid_file.c_str());
   }
@@ -78,6 +80,7 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGPIPE, SIG_IGN);  // A closed log pipe must not end the server.
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is handled like a full disk.
+  slotkv::block_hangup_signal();
   slotkv::install_stderr_log();
   slotkv::run_server(arguments);
 }

@@ -2,7 +2,7 @@
 
 #include <sys/eventfd.h>
 
-#include <csignal>
+#include "server/process.h"
 
 namespace slotkv {
 namespace {
@@ -34,19 +34,13 @@ Status MonitoringEndpoint::start_thread() {
       poller_.add_descriptor(thread_event_, {EventSource::kMonitoring}, EPOLLIN | EPOLLET));
   SLOTKV_RETURN_IF_ERROR(http_.start_listening());
 
-  // The thread starts before the server blocks SIGTERM, and must never receive it.
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  ::sigfillset(&all_signals);
-  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  thread_ = std::jthread([this](const std::stop_token& stop_token) {
+  thread_ = start_thread_with_blocked_signals([this](const std::stop_token& stop_token) {
     const std::stop_callback wake_thread(stop_token,
                                          [this] { ::eventfd_write(thread_event_.get(), 1); });
     while (!stop_token.stop_requested()) {
       run_iteration();
     }
   });
-  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   return {};
 }
 

@@ -14,6 +14,15 @@ Duration to_duration(timeval time) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_usec);
 }
 
+sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int signal_number : signal_numbers) {
+    ::sigaddset(&signals, signal_number);
+  }
+  return signals;
+}
+
 }  // namespace
 
 Result<DescriptorBudget> divide_descriptors(uint64_t descriptor_limit) {
@@ -30,10 +39,7 @@ Result<DescriptorBudget> divide_descriptors(uint64_t descriptor_limit) {
 }
 
 Result<FileDescriptor> open_termination_signals() {
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  ::sigaddset(&signals, SIGTERM);
-  ::sigaddset(&signals, SIGINT);
+  const sigset_t signals = make_signal_set({SIGTERM, SIGINT});
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   FileDescriptor descriptor(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
   if (!descriptor) {
@@ -46,6 +52,27 @@ std::string_view read_signal(const FileDescriptor& signals) {
   signalfd_siginfo information = {};
   SLOTKV_CHECK(::read(signals.get(), &information, sizeof(information)) == sizeof(information));
   return information.ssi_signo == SIGINT ? "SIGINT" : "SIGTERM";
+}
+
+void block_hangup_signal() {
+  const sigset_t signals = make_signal_set({SIGHUP});
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+void wait_for_hangup_signal() {
+  const sigset_t signals = make_signal_set({SIGHUP});
+  int signal_number = 0;
+  SLOTKV_CHECK(::sigwait(&signals, &signal_number) == 0);
+}
+
+std::jthread start_thread_with_blocked_signals(std::function<void(const std::stop_token&)> run) {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  ::sigfillset(&all_signals);
+  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  std::jthread thread(std::move(run));
+  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  return thread;
 }
 
 ProcessUsage SystemProcessMonitor::read_process_usage() {

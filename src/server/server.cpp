@@ -25,7 +25,7 @@ Server::Server(NodeSettings settings, ServerResources resources)
       directory_(*file_system_, *marker_store_, {.durability = settings_.durability},
                  generate_random_seed()),
       disk_(directory_, settings_.durability),
-      clients_(poller_, std::move(resources.client_socket), std::move(resources.client_tls),
+      clients_(poller_, std::move(resources.client_socket), std::move(resources.tls.clients),
                resources.max_client_count),
       peers_(poller_, std::move(resources.peer_socket), std::move(resources.peer_options), *this),
       metrics_socket_(std::move(resources.metrics_socket)) {}

@@ -11,22 +11,6 @@ namespace {
 // HTTP connections, their listener and poller, and two eventfds.
 constexpr size_t kMonitoringDescriptorCount = HttpServer::kMaxConnectionCount + 6;
 
-Status load_tls_contexts(const NodeSettings& settings, ServerResources& resources) {
-  if (settings.tls.certificate_file.empty()) {
-    return {};
-  }
-  SLOTKV_ASSIGN_OR_RETURN(
-      resources.client_tls,
-      TlsContext::create_for_server(settings.tls, settings.requires_client_certificate));
-  // A dialing peer proves the cluster secret instead of presenting a certificate.
-  SLOTKV_ASSIGN_OR_RETURN(
-      resources.peer_options.accepting_tls,
-      TlsContext::create_for_server(settings.tls, /*requires_client_certificate=*/false));
-  SLOTKV_ASSIGN_OR_RETURN(resources.peer_options.dialing_tls,
-                          TlsContext::create_for_client({.ca_file = settings.tls.ca_file}));
-  return {};
-}
-
 Result<FileDescriptor> bind_endpoint(const Endpoint& endpoint) {
   SLOTKV_ASSIGN_OR_RETURN(const SocketAddress address, resolve_numeric_endpoint(endpoint));
   return bind_socket(address);
@@ -45,7 +29,9 @@ Result<ServerResources> acquire_server_resources(const NodeSettings& settings) {
           .credentials = {settings.address.get_peer_endpoint(), settings.cluster_secret},
           .max_link_count = budget.max_peer_link_count}};
 
-  SLOTKV_RETURN_IF_ERROR(load_tls_contexts(settings, resources));
+  SLOTKV_ASSIGN_OR_RETURN(resources.tls, load_tls_contexts(settings));
+  resources.peer_options.accepting_tls = resources.tls.accepted_peers;
+  resources.peer_options.dialing_tls = resources.tls.dialed_peers;
   SLOTKV_ASSIGN_OR_RETURN(resources.file_system, open_posix_file_system(settings.data_directory));
   SLOTKV_ASSIGN_OR_RETURN(resources.marker_store,
                           open_marker_file(settings.marker_directory, settings.data_directory));

@@ -4,6 +4,7 @@
 
 #include "commands/node_settings.h"
 #include "net/peer_transport.h"
+#include "server/server_tls.h"
 #include "wal/file_system.h"
 #include "wal/marker_store.h"
 
@@ -15,9 +16,9 @@ struct ServerResources {
   Poller poller;
   std::unique_ptr<FileSystem> file_system;  // Locked.
   std::unique_ptr<MarkerStore> marker_store;
+  ServerTlsContexts tls;
 
   FileDescriptor client_socket;  // Bound, but not yet listening.
-  TlsContext client_tls;
   size_t max_client_count = 0;
 
   FileDescriptor peer_socket;

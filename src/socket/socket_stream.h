@@ -39,13 +39,20 @@ class SocketStream {
   void shut_down_output();
 
  private:
+  class RecordSender;
+  struct RecordSenderDeleter {
+    void operator()(RecordSender* sender) const;
+  };
+
   bool has_finished_tls_handshake() const;
   Result<StreamState> decrypt_records(std::string_view ciphertext, ByteBuffer& input);
   Result<size_t> send_records(std::string_view bytes);
-  Error describe_tls_failure(int error_code) const;
+  Error describe_tls_failure() const;
 
   FileDescriptor socket_;
   bool is_send_waiting_for_input_ = false;
+  size_t encrypted_bytes_ = 0;  // Of the caller's bytes, but not yet reported as accepted.
+  std::unique_ptr<RecordSender, RecordSenderDeleter> record_sender_;  // Only with TLS.
   TlsSession tls_session_;
 };
 

@@ -42,6 +42,8 @@ Result<FileDescriptor> create_socket(const SocketAddress& address) {
     return make_system_error("socket");
   }
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // A listener can bind the local port of an outgoing connection only if both sockets have this.
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   return socket;
 }
 
@@ -86,7 +88,6 @@ Result<FileDescriptor> start_connect(const SocketAddress& address) {
 
 Result<FileDescriptor> bind_socket(const SocketAddress& address) {
   SLOTKV_ASSIGN_OR_RETURN(FileDescriptor socket, create_socket(address));
-  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   if (::bind(socket.get(), address.get_pointer(), address.size) != 0) {
     const int error_number = errno;
     return make_system_error("cannot listen on " + format_endpoint(to_endpoint(address)),

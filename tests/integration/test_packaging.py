@@ -2,6 +2,7 @@
 
 import json
 import re
+import shlex
 import subprocess
 from pathlib import Path
 
@@ -9,9 +10,10 @@ import pytest
 
 from checker.resp import Client
 from harness import run_program, wait_until
-from harness.programs import BUILD_DIRECTORY
+from harness.programs import BUILD_DIRECTORY, REPOSITORY_ROOT, get_program
 
 DPKG_DEB = Path("/usr/bin/dpkg-deb")
+SYSTEMD_ANALYZE = Path("/usr/bin/systemd-analyze")
 
 
 @pytest.mark.parametrize("program", ["slotkv", "slotkv-server", "slotkv-bench"])
@@ -53,7 +55,22 @@ def test_packaged_unit_command_serves_with_packaged_config(tmp_path, reserve_por
     server = cleanup.enter_context(subprocess.Popen(command))
     cleanup.callback(server.kill)
     with wait_until(lambda: Client(f"127.0.0.1:{port}"), "the server listens") as client:
+        reload_command = directives["ExecReload"].replace("${MAINPID}", str(server.pid))
+        subprocess.run(shlex.split(reload_command), check=True)
         assert client.execute("PING") == "PONG"
     assert (root / "var/lib" / directives["StateDirectory"]).is_dir()
     server.terminate()
     assert server.wait(timeout=30) == 0
+
+
+@pytest.mark.skipif(not SYSTEMD_ANALYZE.exists(), reason="systemd is not installed")
+def test_systemd_verifies_the_unit(tmp_path):
+    def verify_unit(text):
+        path = tmp_path / "slotkv@7000.service"
+        path.write_text(text.replace("/usr/bin/slotkv-server", str(get_program("slotkv-server"))))
+        return run_program(SYSTEMD_ANALYZE, "verify", "--recursive-errors=no", path, check=False)
+
+    unit = (REPOSITORY_ROOT / "packaging/slotkv@.service").read_text()
+    result = verify_unit(unit)
+    assert (result.returncode, result.stderr) == (0, "")
+    assert "Unknown key" in verify_unit(unit.replace("RestartSec", "RestartSeconds")).stderr

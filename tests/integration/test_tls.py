@@ -1,7 +1,12 @@
 """TLS between clients, tools and nodes."""
 
+import re
+import shutil
+import signal
 import socket
 import ssl
+import time
+from pathlib import Path
 
 import pytest
 import redis
@@ -12,6 +17,17 @@ from harness.certificates import create_certificate
 
 def format_flags(settings):
     return [f"--{name}={value}" for name, value in settings.items()]
+
+
+def connect_with_tls(node, context, session=None):
+    connection = socket.create_connection(("127.0.0.1", node.port), timeout=30)
+    return context.wrap_socket(connection, server_hostname="127.0.0.1", session=session)
+
+
+def reload_certificates(node, expected_message):
+    count = node.read_log().count(expected_message)
+    node.send_signal(signal.SIGHUP)
+    wait_until(lambda: node.read_log().count(expected_message) > count, "the reload is logged")
 
 
 @pytest.fixture
@@ -112,3 +128,89 @@ def test_key_of_another_certificate_is_named(tls_settings, tmp_path, reserve_por
     result = run_program("slotkv-server", *format_flags(tls_settings | settings), check=False)
     assert result.returncode == 1
     assert f"{other_key}: key values mismatch" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("uses_system_groups", "expected_group"), [("no", "X25519"), ("yes", "secp384r1")]
+)
+def test_fast_group_is_preferred_but_not_required(
+    start_cluster, tls_settings, uses_system_groups, expected_group
+):
+    settings = {**tls_settings, "tls-system-groups": uses_system_groups}
+    [node] = start_cluster(0, settings).start_spare_nodes(1)
+
+    def negotiate_group(version_flag, groups):
+        flags = ["-connect", node.address, version_flag, "-groups", groups]
+        output = run_program(Path("/usr/bin/openssl"), "s_client", *flags).stdout
+        return re.search(r"Server Temp Key: (?:ECDH, )?(\w+)", output)[1]
+
+    assert negotiate_group("-tls1_3", "P-384:X25519:P-256") == expected_group
+    assert negotiate_group("-tls1_2", "P-384:X25519:P-256") == expected_group
+    assert negotiate_group("-tls1_3", "P-256:X25519") == "prime256v1"
+    assert negotiate_group("-tls1_3", "P-384") == "secp384r1"
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("authenticates_clients", ["no", "yes"])
+def test_session_resumes_unless_client_certificates_are_required(
+    start_cluster, tls_settings, authenticates_clients
+):
+    settings = {**tls_settings, "tls-auth-clients": authenticates_clients}
+    [node] = start_cluster(0, settings).start_spare_nodes(1)
+
+    for version in (ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3):
+        node.tls_context.maximum_version = version
+        session = None
+        for expected in (False, *[authenticates_clients == "no"] * 2):
+            with connect_with_tls(node, node.tls_context, session) as connection:
+                connection.sendall(b"PING\r\n")
+                assert connection.recv(64) == b"+PONG\r\n"
+                assert connection.session_reused == expected
+                session = connection.session
+
+
+@pytest.mark.sanitize
+def test_sighup_replaces_the_certificates_of_clients_and_peers(
+    start_cluster, tls_settings, tmp_path, cleanup
+):
+    cluster = start_cluster(1, tls_settings)
+    primary = cluster.shards[0].wait_for_primary()
+    replica = cluster.shards[0].get_replicas()[0]
+    old_client = cleanup.enter_context(primary.connect())
+    old_context = primary.tls_context
+    new_files = create_certificate(tmp_path, "new")
+
+    shutil.copy(new_files["tls-cert-file"], tls_settings["tls-cert-file"])
+    reload_certificates(primary, "keeping the previous TLS certificates: cannot load the")
+    assert primary.execute("PING") == "PONG"
+
+    shutil.copy(new_files["tls-key-file"], tls_settings["tls-key-file"])
+    for node in cluster.nodes:
+        reload_certificates(node, "reloaded the TLS certificates")
+        node.tls_context = ssl.create_default_context(cafile=new_files["tls-ca-cert-file"])
+    with pytest.raises(ssl.SSLCertVerificationError):
+        connect_with_tls(primary, old_context)
+    replica.restart()  # It knows only the new authority.
+    assert old_client.execute("SET", "key", "value") == "OK"
+    wait_until(lambda: replica.execute("GET", "key") == "value", "the replica has the write")
+    assert not any("verification failed" in node.read_log() for node in cluster.nodes)
+
+
+def test_sighup_is_ignored_without_tls(start_cluster):
+    [node] = start_cluster(0).start_spare_nodes(1)
+    node.send_signal(signal.SIGHUP)
+    assert node.execute("PING") == "PONG"
+
+
+def test_refusal_waits_for_the_handshake_without_polling(start_cluster, tls_settings):
+    [node] = start_cluster(0, tls_settings).start_spare_nodes(1)
+    with node.connect() as client:
+        client.execute("CONFIG", "SET", "maxclients", 1)
+        with socket.create_connection(("127.0.0.1", node.port), timeout=30) as connection:
+            start_count = client.get_info()["eventloop_cycles"]
+            time.sleep(1)
+            assert client.get_info()["eventloop_cycles"] - start_count < 1000
+
+            with node.tls_context.wrap_socket(connection, server_hostname="127.0.0.1") as stream:
+                assert stream.recv(64) == b"-ERR max number of clients reached\r\n"
+        client.execute("CONFIG", "SET", "maxclients", 100)

@@ -1,0 +1,60 @@
+#include "server/server_tls.h"
+
+#include <unistd.h>
+
+#include <csignal>
+
+#include "server/process.h"
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+void reload_certificates(const NodeSettings& settings, const ServerTlsContexts& contexts) {
+  const Result<ServerTlsContexts> loaded = load_tls_contexts(settings);
+  if (!loaded) {
+    return log_error("received SIGHUP: keeping the previous TLS certificates: {}",
+                     loaded.get_error().message);
+  }
+  contexts.clients.replace_configuration(loaded->clients);
+  contexts.accepted_peers.replace_configuration(loaded->accepted_peers);
+  contexts.dialed_peers.replace_configuration(loaded->dialed_peers);
+  log_info("received SIGHUP: reloaded the TLS certificates");
+}
+
+}  // namespace
+
+Result<ServerTlsContexts> load_tls_contexts(const NodeSettings& settings) {
+  ServerTlsContexts contexts;
+  const TlsFiles& files = settings.tls;
+  if (files.certificate_file.empty()) {
+    return contexts;
+  }
+  const TlsGroups groups =
+      settings.uses_system_tls_groups ? TlsGroups::kSystem : TlsGroups::kPreferFast;
+  SLOTKV_ASSIGN_OR_RETURN(
+      contexts.clients,
+      TlsContext::create_for_server(files, groups, settings.requires_client_certificate));
+  // A dialing peer proves the cluster secret instead of presenting a certificate.
+  SLOTKV_ASSIGN_OR_RETURN(
+      contexts.accepted_peers,
+      TlsContext::create_for_server(files, groups, /*requires_client_certificate=*/false));
+  SLOTKV_ASSIGN_OR_RETURN(contexts.dialed_peers,
+                          TlsContext::create_for_client({.ca_file = files.ca_file}, groups));
+  return contexts;
+}
+
+std::jthread start_certificate_reloader(const NodeSettings& settings,
+                                        const ServerTlsContexts& contexts) {
+  if (!contexts.clients.is_enabled()) {
+    return {};
+  }
+  return start_thread_with_blocked_signals([settings, contexts](const std::stop_token& stop_token) {
+    const std::stop_callback wake_thread(stop_token, [] { ::kill(::getpid(), SIGHUP); });
+    for (wait_for_hangup_signal(); !stop_token.stop_requested(); wait_for_hangup_signal()) {
+      reload_certificates(settings, contexts);
+    }
+  });
+}
+
+}  // namespace slotkv

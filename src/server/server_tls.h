@@ -1,0 +1,25 @@
+#pragma once
+
+#include <thread>
+
+#include "commands/node_settings.h"
+#include "socket/tls_context.h"
+
+namespace slotkv {
+
+// All three are disabled without tls-cert-file.
+struct ServerTlsContexts {
+  TlsContext clients;
+  TlsContext accepted_peers;
+  TlsContext dialed_peers;
+};
+
+Result<ServerTlsContexts> load_tls_contexts(const NodeSettings& settings);
+
+// Starts a thread that reloads the files of `settings` into `contexts` at each SIGHUP, unless TLS
+// is disabled. If any file is invalid, it logs the error and changes nothing. Every thread of the
+// process must block SIGHUP.
+std::jthread start_certificate_reloader(const NodeSettings& settings,
+                                        const ServerTlsContexts& contexts);
+
+}  // namespace slotkv
