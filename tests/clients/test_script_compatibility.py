@@ -21,6 +21,7 @@ return {err = 'CODE text'}
 return {1, {err = 'CODE nested'}, {ok = 'fine'}, {err = 1}, {ok = 1}}
 return {{double = 1.5}, {double = 1/0}, {big_number = '123'}, {map = {a = {1}}}, {set = {b = 0}}}
 return {{verbatim_string = {format = 'mkd', string = 'text'}}, {verbatim_string = {}}}
+return {{double = 0/0}, {double = -(0/0)}}
 redis.setresp(3) return {true, false}
 return {redis.error_reply('word'), redis.error_reply('CODE a b\n'), redis.error_reply('-A b')}
 return {redis.error_reply(1), redis.status_reply('PONG'), redis.status_reply()}
@@ -94,7 +95,56 @@ return {('abc'):gsub('(%w)()', function(c, i) return c .. i end, 2)}
 return ('abc'):gsub('.', {a = {}})
 return ('abc'):gsub('.', true)
 return ('a'):find(('('):rep(33))
+local t = {} for i = 0, 64 do t[i + 1] = cmsgpack.pack(2^i - 1, 2^i, -2^i, -2^i - 1) end return t
+return cmsgpack.pack(0.5, 0.1, 1e300, 1/0, -1/0, true, false, nil, type, cjson.null)
+return cmsgpack.pack({}, {{1}}, {a = {b = 1}}, {[2] = 1}, {[0] = 1}, {[1.5] = 1}, {1, nil, 3})
+local t = {} t[1] = t return cmsgpack.pack(t)
+return {cmsgpack.unpack_limit('\1\2\3', 0)}
+return {{cmsgpack.unpack_one('\1\2')}, {cmsgpack.unpack_one('\1\2', 1)}, {cmsgpack.unpack('')}}
+return {(pcall(cmsgpack.unpack_one, '\1', -1)), (pcall(cmsgpack.unpack, ('\145'):rep(1e5)))}
+return cmsgpack.unpack(('\1'):rep(9000))
+return cmsgpack.pack()
+return cmsgpack.unpack()
+cmsgpack.pack = nil
+return {struct.unpack('dLc0', struct.pack('dLc0', 1700000000000, 5, 'value'))}
+return {struct.size('!bdhic5'), struct.size('>I3x'), struct.size(''), struct.pack('>i12', -2)}
+return {{pcall(struct.size, 's')}, {pcall(struct.size, 'c0')}, {pcall(struct.size, '?')}}
+return struct.pack('I2147483648', 1)
+return struct.unpack('b', 'a', 0)
+return struct.unpack(('b'):rep(9000), ('a'):rep(9000))
 """
+
+MSGPACK_LENGTH_SCRIPT = """
+local length, array, map = tonumber(ARGV[1]), {}, {}
+for index = 1, length do array[index], map[-index] = true, false end
+local results = {}
+for _, value in ipairs({('x'):rep(length), array, map}) do
+  local packed = cmsgpack.pack(value)
+  table.insert(results, {packed:sub(1, 3), #packed, #cmsgpack.pack(cmsgpack.unpack(packed))})
+end
+return results
+"""
+# Packing each scalar again preserves fractions. The order of a table's keys is unspecified.
+MSGPACK_INPUT_SCRIPT = """
+local function describe_value(value)
+  if type(value) ~= 'table' then return cmsgpack.pack(value) end
+  local entries = {}
+  for k, v in pairs(value) do table.insert(entries, describe_value(k) .. describe_value(v)) end
+  table.sort(entries, function(a, b) return redis.sha1hex(a) < redis.sha1hex(b) end)
+  return '{' .. table.concat(entries) .. '}'
+end
+return {describe_value({pcall(cmsgpack.unpack, ARGV[1])}),
+        describe_value({pcall(cmsgpack.unpack_limit, unpack(ARGV))})}
+"""
+STRUCT_SCRIPT = """
+local is_packed, data = pcall(struct.pack, unpack(ARGV, 2))
+return {is_packed, data, cmsgpack.pack(pcall(struct.unpack, ARGV[2], data, ARGV[1]))}
+"""
+STRUCT_OPTIONS = [
+    *"bBhHlLTiIfdxcs<>!" * 3,
+    *("i1", "i3", "I5", "i7", "I12", "i33", "Bc0", "c3", "!2", "!4", "!3", " ", "z", "\0"),
+]
+STRUCT_VALUES = [0, 1, 2, -1, 2.75, -0.1, 255, -32769, 2**31, 2**53, -(2**63), 2**63, "text"]
 
 PATTERN_SCRIPT = """
 local subject, pattern, replacement, start = unpack(ARGV)
@@ -191,3 +241,32 @@ def test_random_patterns_match_valkey(assert_same_replies):
         return ["EVAL", PATTERN_SCRIPT, 0, subject, pattern, replacement, generator.randint(-9, 9)]
 
     assert_same_replies(generate_command() for _ in range(20_000))
+
+
+def test_every_msgpack_length_format_matches_valkey(shard, assert_same_replies):
+    shard.wait_for_primary().execute("CONFIG", "SET", "script-timeout-ms", 60_000)
+    lengths = [2**exponent + offset for exponent in (4, 5, 8, 16) for offset in (-1, 0)]
+
+    assert_same_replies(["EVAL", MSGPACK_LENGTH_SCRIPT, 0, length] for length in lengths)
+
+
+def test_random_msgpack_input_matches_valkey(assert_same_replies):
+    generator = random.Random(1)
+    byte_values = [*range(256), *range(0xC0, 0xE0), *b"\0\0\0\1\2\x81\x91\x92\xa1" * 30]
+
+    def generate_command():
+        data = bytes(generator.choices(byte_values, k=generator.randint(0, 14)))
+        return ["EVAL", MSGPACK_INPUT_SCRIPT, 0, data, *generator.choices(range(3), k=2)]
+
+    assert_same_replies(generate_command() for _ in range(5000))
+
+
+def test_random_struct_formats_match_valkey(assert_same_replies):
+    generator = random.Random(1)
+
+    def generate_command():
+        layout = "".join(generator.choices(STRUCT_OPTIONS, k=generator.randint(0, 6)))
+        values = generator.choices(STRUCT_VALUES, k=5)
+        return ["EVAL", STRUCT_SCRIPT, 0, generator.choice([1, 1, 1, 2, 9]), layout, *values]
+
+    assert_same_replies(generate_command() for _ in range(5000))

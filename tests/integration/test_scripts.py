@@ -57,6 +57,9 @@ UNBOUNDED_SCRIPTS = [
             "table.concat(t)",
             "math.max(unpack(t))",
             "cjson.encode(t)",
+            "cmsgpack.pack(t)",
+            "struct.pack(('s'):rep(#t), unpack(t))",
+            "struct.pack(('d'):rep(#t), unpack(t))",
             "redis.sha1hex(s)",
             "redis.pcall('RPUSH', 'list', unpack(t))",
         )
@@ -64,6 +67,8 @@ UNBOUNDED_SCRIPTS = [
     "return cjson.decode('[' .. ('[],'):rep(2e6) .. '1]')",
     SHARED_SUBTABLES + "return cjson.encode(t)",
     SHARED_SUBTABLES + "return t",
+    "local t = {} for i = 1, 9 do t[i] = t end return cmsgpack.pack(t)",
+    LARGE_STRING + r"return cmsgpack.unpack('\221\255\255\255\255' .. s)",
 ]
 
 

@@ -17,6 +17,8 @@ void push_coroutine_library(lua_State* lua);  // Needs the base library.
 void push_table_library(lua_State* lua);
 void push_string_library(lua_State* lua);
 void push_json_library(lua_State* lua);
+void push_msgpack_library(lua_State* lua);
+void push_struct_library(lua_State* lua);
 void push_server_library(lua_State* lua);
 
 // A guard for a function that scans each of any number of string arguments, which can all be the

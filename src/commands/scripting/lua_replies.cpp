@@ -1,6 +1,7 @@
 #include "commands/scripting/lua_replies.h"
 
 #include <charconv>
+#include <cmath>
 
 namespace slotkv {
 namespace {
@@ -104,7 +105,8 @@ class ValueWriter {
     } else if (push_field_of_type(lua_, "ok", LUA_TSTRING)) {
       write_line("+");
     } else if (push_field_of_type(lua_, "double", LUA_TNUMBER)) {
-      reply_.write_double(lua_tonumber(lua_, -1));
+      const double value = lua_tonumber(lua_, -1);
+      reply_.write_double(std::isnan(value) ? NAN : value);  // RESP3 has no "-nan".
     } else if (push_field_of_type(lua_, "big_number", LUA_TSTRING)) {
       reply_.is_resp3() ? write_line("(") : reply_.write_bulk_string(get_reply_line(lua_, -1));
     } else if (try_write_verbatim_string()) {
@@ -181,6 +183,9 @@ class ValueWriter {
 }  // namespace
 
 void push_reply(lua_State* lua, std::string_view& encoded) {
+  // Interning a string that exists allocates nothing, but may search a long collision chain.
+  constexpr size_t kWorkPerValue = 8 * kKiB;
+  get_runtime(lua).charge_work(lua, kWorkPerValue);
   const char type = encoded.front();
   const std::string_view text = consume_line(encoded, encoded.find('\r')).substr(1);
   if ((type == '$' || type == '*') && text == "-1") {

@@ -108,6 +108,8 @@ void open_sandbox(lua_State* lua) {
       {"os", push_os_library},
       {"bit", push_bit_library},
       {"cjson", push_json_library},
+      {"cmsgpack", push_msgpack_library},
+      {"struct", push_struct_library},
       {"server", push_server_library}};
   push_base_library(lua);
   const int globals_index = lua_gettop(lua);
