@@ -71,11 +71,11 @@ class RecordReader {
     const std::optional<ValueType> type = find_rdb_value_type(tag);
     if (!type) {
       skip_unsupported_rdb_value(input_, tag);
-      return report_unsupported(&key, describe_unsupported_rdb_tag(tag, version_));
+      return report_unsupported(&key, describe_unsupported_rdb_tag(tag));
     }
     SLOTKV_RETURN_IF_ERROR(input_.get_status());
     Status status = handler_.begin_value(key, *type);
-    const bool is_within_limits = decoder_.decode_value(tag, [&](const RdbElement& element) {
+    const RdbValueSupport support = decoder_.decode_value(tag, [&](const RdbElement& element) {
       if (status) {
         status = handler_.add_element(element);
       }
@@ -85,7 +85,10 @@ class RecordReader {
     });
     SLOTKV_RETURN_IF_ERROR(status);
     SLOTKV_RETURN_IF_ERROR(input_.get_status());
-    if (!is_within_limits) {
+    if (support == RdbValueSupport::kFieldDeadline) {
+      return report_unsupported(&key, describe_unsupported_rdb_tag(RdbTag::kRedisExpiringHash));
+    }
+    if (support == RdbValueSupport::kOversizedElement) {
       return report_unsupported(
           &key, format_text("a string or element of over {} bytes", kMaxValueBytes));
     }
@@ -94,7 +97,11 @@ class RecordReader {
   }
 
   void check_value_tag(RdbTag tag) {
-    if (!find_rdb_value_type(tag) && describe_unsupported_rdb_tag(tag, version_).empty()) {
+    const bool belongs_to_other_fork =
+        tag > RdbTag::kStream3 &&
+        (tag == RdbTag::kValkeyExpiringHash) != (version_ == kValkeyRdbVersion);
+    if (belongs_to_other_fork ||
+        (!find_rdb_value_type(tag) && describe_unsupported_rdb_tag(tag).empty())) {
       input_.mark_corrupt(format_text("unknown type or opcode {}", static_cast<int>(tag)));
     }
   }

@@ -66,11 +66,8 @@ void skip_array(RdbInput& input) {
 
 }  // namespace
 
-std::string_view describe_unsupported_rdb_tag(RdbTag tag, uint16_t version) {
+std::string_view describe_unsupported_rdb_tag(RdbTag tag) {
   using enum RdbTag;
-  if (tag > kStream3 && (tag == kValkeyExpiringHash) != (version == kValkeyRdbVersion)) {
-    return {};  // The tag belongs to the other fork.
-  }
   switch (tag) {
     case kModule:
       return "a module value";
@@ -82,7 +79,6 @@ std::string_view describe_unsupported_rdb_tag(RdbTag tag, uint16_t version) {
       return "a stream";
     case kValkeyExpiringHash:
     case kRedisExpiringHash:
-    case kRedisExpiringHashListpack:
       return "a hash with per-field TTLs";
     case kArray:
       return "an array";
@@ -109,9 +105,6 @@ void skip_unsupported_rdb_value(RdbInput& input, RdbTag tag) {
         input.skip_string();
         input.skip_string();
       });
-    case RdbTag::kRedisExpiringHashListpack:
-      input.skip_bytes(kTimestampBytes);
-      return input.skip_string();
     case RdbTag::kArray:
       return skip_array(input);
     default:

@@ -8,8 +8,8 @@
 namespace slotkv {
 
 // Returns a noun phrase, such as "a stream", for a `tag` without a ValueType. Returns an empty view
-// if `tag` is not a known encoding in RDB `version`.
-std::string_view describe_unsupported_rdb_tag(RdbTag tag, uint16_t version);
+// if `tag` is not a known encoding.
+std::string_view describe_unsupported_rdb_tag(RdbTag tag);
 
 // `tag` must have a description.
 void skip_unsupported_rdb_value(RdbInput& input, RdbTag tag);

@@ -26,6 +26,7 @@ std::optional<ValueType> find_rdb_value_type(RdbTag tag) {
     case kHash:
     case kHashZiplist:
     case kHashListpack:
+    case kRedisExpiringHashListpack:
       return ValueType::kHash;
     case kSet:
     case kSetIntset:
@@ -46,11 +47,12 @@ std::optional<ValueType> find_rdb_value_type(RdbTag tag) {
   }
 }
 
-bool RdbValueDecoder::decode_value(RdbTag tag, const RdbElementVisitor& visitor) {
+RdbValueSupport RdbValueDecoder::decode_value(RdbTag tag, const RdbElementVisitor& visitor) {
   using enum RdbTag;
   visitor_ = &visitor;
   type_ = find_rdb_value_type(tag).value();
   is_within_limits_ = true;
+  has_field_deadline_ = false;
   switch (tag) {
     case kString:
       decode_plain_element(tag);
@@ -68,6 +70,10 @@ bool RdbValueDecoder::decode_value(RdbTag tag, const RdbElementVisitor& visitor)
     case kSortedSetListpack:
       decode_container(decode_listpack);
       break;
+    case kRedisExpiringHashListpack:       // Redis keeps this encoding after the last TTL is gone.
+      input_.skip_bytes(sizeof(int64_t));  // The earliest deadline.
+      decode_container(decode_listpack, /*has_deadline_items=*/true);
+      break;
     case kListOfZiplists:
       input_.read_sequence([&] { decode_container(decode_ziplist); });
       break;
@@ -77,7 +83,10 @@ bool RdbValueDecoder::decode_value(RdbTag tag, const RdbElementVisitor& visitor)
     default:
       input_.read_sequence([&] { decode_plain_element(tag); });
   }
-  return is_within_limits_;
+  if (has_field_deadline_) {
+    return RdbValueSupport::kFieldDeadline;
+  }
+  return is_within_limits_ ? RdbValueSupport::kSupported : RdbValueSupport::kOversizedElement;
 }
 
 void RdbValueDecoder::decode_plain_element(RdbTag tag) {
@@ -121,25 +130,28 @@ void RdbValueDecoder::decode_list_node() {
   }
 }
 
-void RdbValueDecoder::decode_container(CompactDecoder decode_items) {
+void RdbValueDecoder::decode_container(CompactDecoder decode_items, bool has_deadline_items) {
   is_within_limits_ &= input_.read_string(kMaxContainerBytes, container_);
   if (!is_within_limits_ || input_.has_failed()) {
     return;
   }
   const bool has_pairs = type_ == ValueType::kHash || type_ == ValueType::kSortedSet;
+  const size_t items_per_pair = has_deadline_items ? 3 : 2;
   size_t item_count = 0;
   const bool is_valid = decode_items(container_, [&](std::string_view item) {
     if (!has_pairs) {
       visit_element({item});
-    } else if (++item_count % 2 == 1) {
+    } else if (++item_count % items_per_pair == 1) {
       text_ = item;
+    } else if (has_deadline_items && item_count % items_per_pair == 0) {
+      has_field_deadline_ |= item != "0";
     } else if (type_ == ValueType::kHash) {
       visit_element({text_, item});
     } else {
       visit_element({.text = text_, .score = parse_score(item)});
     }
   });
-  if (!is_valid || item_count % 2 == 1) {
+  if (!is_valid || item_count % items_per_pair != 0) {
     input_.mark_corrupt("malformed listpack, ziplist or intset");
   }
 }

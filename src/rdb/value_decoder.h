@@ -12,21 +12,23 @@ namespace slotkv {
 // Returns the type that `tag` encodes, if slotkv has that type.
 std::optional<ValueType> find_rdb_value_type(RdbTag tag);
 
+// Whether slotkv can store a value. If not, the decoder may have omitted elements.
+enum class RdbValueSupport : uint8_t { kSupported, kOversizedElement, kFieldDeadline };
+
 // Decodes values one element at a time, so a collection of any size takes bounded memory.
 class RdbValueDecoder {
  public:
   explicit RdbValueDecoder(RdbInput& input) : input_(input) {}
 
-  // Consumes a value whose `tag` has a ValueType. Malformed data fails the input. Returns false if
-  // elements were omitted because they exceed kMaxValueBytes.
-  [[nodiscard]] bool decode_value(RdbTag tag, const RdbElementVisitor& visitor);
+  // Consumes a value whose `tag` has a ValueType. Malformed data fails the input.
+  [[nodiscard]] RdbValueSupport decode_value(RdbTag tag, const RdbElementVisitor& visitor);
 
  private:
   using CompactDecoder = bool (*)(std::string_view, const CompactItemVisitor&);
 
   void decode_plain_element(RdbTag tag);
   void decode_list_node();
-  void decode_container(CompactDecoder decode_items);
+  void decode_container(CompactDecoder decode_items, bool has_deadline_items = false);
   double read_text_score();
   void visit_element(const RdbElement& element);
 
@@ -39,6 +41,7 @@ class RdbValueDecoder {
   const RdbElementVisitor* visitor_ = nullptr;
   ValueType type_ = ValueType::kString;
   bool is_within_limits_ = true;
+  bool has_field_deadline_ = false;
 };
 
 }  // namespace slotkv

@@ -202,6 +202,23 @@ def test_unsupported_writes_are_listed_when_skipped(
     assert list(read_cluster_contents(cluster)) == ["arriving"]
 
 
+@pytest.mark.sanitize
+def test_writes_to_a_skipped_key_create_no_partial_value(
+    cluster, start_reference, start_following, cutover_path
+):
+    source = start_reference("valkey", "--dual-channel-replication-enabled", "yes")
+    for key in ("extended", "trimmed"):
+        source.execute("HSET", key, "expiring", 1, "permanent", 2)
+        source.execute("HEXPIRE", key, 1000, "FIELDS", 1, "expiring")
+    run = start_following(cluster, source, "--skip-unsupported")
+    source.execute_all([["HSET", "extended", "added", 3], ["HDEL", "trimmed", "expiring"]])
+
+    cutover_path.touch()
+    run.wait_for_exit()
+
+    assert read_cluster_contents(cluster) == {"trimmed": read_contents(source)["trimmed"]}
+
+
 def test_following_survives_a_lost_source_link_and_a_target_failover(
     start_cluster, start_reference, start_following, cutover_path
 ):

@@ -171,6 +171,17 @@ def test_unsupported_data_stops_the_import_unless_skipped(
     assert_equal_contents(read_cluster_contents(cluster), expected)
 
 
+@pytest.mark.parametrize("name", ["redis", "valkey"])
+def test_hash_whose_field_ttls_were_removed_arrives(cluster, start_reference, name):
+    source = start_reference(name)
+    script = "HSET hash f v g 1; HEXPIRE hash 1000 FIELDS 1 f; HPERSIST hash FIELDS 1 f"
+    source.execute_all([command.split() for command in script.split(";")])
+
+    run_import(cluster, source.url)
+
+    assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
+
+
 def test_collection_with_an_oversized_element_is_skipped_whole(start_cluster, start_reference):
     cluster = start_cluster(1)
     source = start_reference("debian-redis")

@@ -33,6 +33,8 @@ std::vector<RdbSample> list_rdb_samples() {
       {"12 02 01 0161 02 09 09000000 ffff 7f01 ff", "a 127 "},
       {"14 0c 0c000000 0100 f200008004 ff", "-8388608 "},
       {"18 0000000000000000 01 01 0161 0162", "a hash with per-field TTLs"},
+      {"19 0000000000000000 0f 0f000000 0300 816102 816202 0001 ff", "a=b "},
+      {"19 0100000000000000 0f 0f000000 0300 816102 816202 0101 ff", "a hash with per-field TTLs"},
       {"1c 01 00 05 00 0161", "an array"},
   };
   for (RdbSample& sample : samples) {

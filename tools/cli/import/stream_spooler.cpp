@@ -83,7 +83,7 @@ Status StreamSpooler::handle_command(Arguments arguments) {
 
 Status StreamSpooler::handle_write(const std::string& name, Arguments arguments) {
   keys_.clear();
-  const CommandSpec* command = resolve_command(arguments, KeyHasher(0), keys_);
+  const CommandSpec* command = resolve_command(arguments, hasher_, keys_);
   if (command == nullptr || keys_.empty() ||
       !std::holds_alternative<WriteHandler>(command->handler)) {
     return handle_unknown_write(name, arguments);
@@ -159,7 +159,8 @@ Status StreamSpooler::spool_overwrite(std::string_view key,
 
 bool StreamSpooler::can_replay_on_keys() const {
   return std::ranges::all_of(keys_, [this](const SlotKey& key) {
-    return key.get_slot() == keys_[0].get_slot() && !dirty_keys_.contains(key.get_name());
+    return key.get_slot() == keys_[0].get_slot() && !dirty_keys_.contains(key.get_name()) &&
+           !skipped_key_hashes_.contains(key.get_hash());
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <set>
 
@@ -21,6 +22,10 @@ class StreamSpooler {
                 const client::ConnectionOptions& options)
       : context_(context), shard_(shard), node_(shard.endpoint, options) {}
 
+  // For a key that the snapshot has omitted. Replaying its commands would create a partial value.
+  void register_skipped_key(std::string_view key) {
+    skipped_key_hashes_.insert(hasher_.hash_bytes(key));
+  }
   Status handle_command(Arguments arguments);
   // The source must be paused, and all its commands handled.
   Status fetch_dirty_keys();
@@ -49,6 +54,8 @@ class StreamSpooler {
   std::map<std::string, bool> has_single_key_by_command_;
   std::set<std::string, std::less<>> dirty_keys_;
   size_t dirty_key_bytes_ = 0;
+  KeyHasher hasher_{0};
+  boost::unordered_flat_set<uint64_t> skipped_key_hashes_;  // A collision only makes a key dirty.
   uint64_t write_count_ = 0;
   std::vector<SlotKey> keys_;  // Of the current command.
 };

@@ -88,9 +88,14 @@ Status ValueSpooler::handle_unsupported(const RdbKey* key, std::string_view desc
   }
   SLOTKV_RETURN_IF_ERROR(context_.report_unsupported(describe_key(key->name), description));
   SLOTKV_RETURN_IF_ERROR(end_value());
+  if (key->database_index != 0 || key->name.size() > kMaxKeyBytes) {
+    return {};
+  }
+  if (handle_skipped_key_) {
+    handle_skipped_key_(key->name);
+  }
   // Neither a part of the skipped value nor an older version of it may be published.
-  const bool may_be_spooled = key->database_index == 0 && key->name.size() <= kMaxKeyBytes;
-  return may_be_spooled ? context_.spool.append_command(slot, {"DEL", key->name}) : Status{};
+  return context_.spool.append_command(slot, {"DEL", key->name});
 }
 
 void ValueSpooler::add_argument(std::string_view argument) {

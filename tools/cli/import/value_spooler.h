@@ -15,8 +15,15 @@ Status check_source_ownership(const SlotSet& source_slots, std::string_view key,
 // slots. A large collection becomes several commands.
 class ValueSpooler final : public RdbHandler {
  public:
-  ValueSpooler(ImportContext& context, const SlotSet& source_slots, DuplicateKeys duplicate_keys)
-      : context_(context), source_slots_(source_slots), duplicate_keys_(duplicate_keys) {}
+  // Receives the name of each key of database 0 whose unsupported value is omitted.
+  using SkippedKeyHandler = std::function<void(std::string_view)>;
+
+  ValueSpooler(ImportContext& context, const SlotSet& source_slots, DuplicateKeys duplicate_keys,
+               SkippedKeyHandler handle_skipped_key = {})
+      : context_(context),
+        source_slots_(source_slots),
+        duplicate_keys_(duplicate_keys),
+        handle_skipped_key_(std::move(handle_skipped_key)) {}
 
   Status begin_value(const RdbKey& key, ValueType type) override;
   Status add_element(const RdbElement& element) override;
@@ -31,6 +38,7 @@ class ValueSpooler final : public RdbHandler {
   ImportContext& context_;
   const SlotSet& source_slots_;
   DuplicateKeys duplicate_keys_;
+  SkippedKeyHandler handle_skipped_key_;
 
   // The current value.
   RdbKey key_;
