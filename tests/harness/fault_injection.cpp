@@ -5,6 +5,7 @@
 // - While D/PORT/disk_full exists, writes to files under D/PORT/data fail with ENOSPC.
 // - While D/PORT/disk_stalled exists, those writes and all syncs block.
 // - While D/PORT/sync_stalled exists, only syncs block.
+// - While D/PORT/stderr_stalled exists, a thread that logs a message blocks.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -122,6 +123,13 @@ ssize_t pwritev(int descriptor, const iovec* buffers, int count, off_t offset) {
   return admit_write(descriptor)
              ? find_original<pwritev>("pwritev")(descriptor, buffers, count, offset)
              : -1;
+}
+
+size_t fwrite(const void* data, size_t size, size_t count, FILE* file) {
+  if (file == stderr) {
+    wait_until_cleared("stderr_stalled");
+  }
+  return find_original<fwrite>("fwrite")(data, size, count, file);
 }
 
 int fallocate(int descriptor, int mode, off_t offset, off_t size) {
