@@ -3,7 +3,7 @@
 namespace slotkv {
 
 void BinaryStringBuilder::append_bytes(std::string_view bytes) {
-  std::ranges::copy(bytes, extend_string(bytes.size()));
+  bytes.copy(extend_string(bytes.size()), bytes.size());
 }
 
 void BinaryStringBuilder::append_integer(uint64_t value, size_t byte_count, std::endian order) {
