@@ -152,7 +152,7 @@ ParseResult RequestParser::parse_inline(std::string_view input, const RequestLim
   reset();
   std::string_view line = input.substr(0, line_end);
   for (size_t argument_count = 0;; ++argument_count) {
-    const size_t token_offset = line.find_first_not_of(kInlineSeparators);
+    const size_t token_offset = line.find_first_not_of(kInlineWhitespace);
     if (token_offset == std::string_view::npos) {
       return {ParseStatus::kComplete, line_end + 1};
     }

@@ -76,6 +76,11 @@ TEST(RequestParserTest, UnescapesQuotedInlineArguments) {
             (std::vector<Words>{{"SET", "a bA\n\"xZ", "it's\\n", "", "xy z"}}));
 }
 
+TEST(RequestParserTest, KeepsVerticalTabAndFormFeedInsideInlineArguments) {
+  EXPECT_EQ(parse_stream("\fECHO \va\vb 'c'\f\n").requests,
+            (std::vector<Words>{{"ECHO", "a\vb", "c\f"}}));
+}
+
 TEST(RequestParserTest, NamesTheCauseOfMalformedRequest) {
   for (const char* stream :
        {"*x\r\n", "*\r\n", "*01\r\n$1\r\n", "*+1\r\n", "*11111111111111111111111"}) {
