@@ -11,6 +11,7 @@
 #include <climits>
 #include <cstring>
 #include <filesystem>
+#include <tuple>
 
 #include "util/byte_parts.h"
 #include "util/byte_size.h"
@@ -193,6 +194,16 @@ Status create_directories_durably(const std::filesystem::path& path) {
   return sync_directory_path(parent);
 }
 
+// Another program that has created `path` may not have synced its name. Failures are ignored,
+// because an ancestor may be unreadable, or on a read-only file system without fsync.
+void sync_ancestor_directories(const std::filesystem::path& path) {
+  std::error_code ignored;
+  for (auto ancestor = std::filesystem::canonical(path, ignored); ancestor.has_relative_path();) {
+    ancestor = ancestor.parent_path();
+    std::ignore = sync_directory_path(ancestor);
+  }
+}
+
 class PosixFileSystem final : public FileSystem {
  public:
   PosixFileSystem(FileDescriptor directory, std::filesystem::path path)
@@ -274,6 +285,9 @@ Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& pa
   if (::flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
     return errno == EWOULDBLOCK ? make_error("data directory {} is locked by another process", path)
                                 : make_path_error("lock data directory", path);
+  }
+  if (std::error_code ignored; std::filesystem::is_empty(path, ignored)) {
+    sync_ancestor_directories(path);
   }
   return {std::make_unique<PosixFileSystem>(std::move(directory), path)};
 }
