@@ -5,6 +5,7 @@ import json
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -17,6 +18,7 @@ from harness.datasets import (
 )
 from harness.imports import run_failing_import, run_import
 from harness.keys import execute_in_batches
+from harness.programs import get_program
 from harness.reference_servers import REFERENCE_NAMES
 from harness.transfers import ImportSource, migrate_slots
 
@@ -112,6 +114,24 @@ def test_backup_is_consistent_under_transactions_and_migrations(cluster, load_ba
         balances.add(tuple(int(contents[account][1]) for account in accounts))
     assert len(balances) > 1
     assert set(map(sum, balances)) == {0}
+
+
+def test_backup_needs_less_memory_than_its_largest_slot(start_cluster, tmp_path):
+    cluster = start_cluster(1, {"durability": "replicated"})
+    commands = [["SET", make_key(0, index), "v" * 5000] for index in range(32_000)]
+    with cluster.shards[0].wait_for_primary().connect() as client:
+        execute_in_batches(client, commands)
+
+    run_program(
+        *(Path("/usr/bin/prlimit"), f"--data={80 * 2**20}", f"--stack={2**23}"),
+        *(get_program("slotkv"), "backup", "--seed", cluster.get_seed().address),
+        *("--dir", tmp_path, "--parallel", 1),
+    )
+
+    [file] = json.loads((tmp_path / "manifest.json").read_text())["files"]
+    assert file["key_count"] == len(commands)
+    assert {path.name for path in tmp_path.iterdir()} == {"manifest.json", file["name"]}
+    (tmp_path / file["name"]).unlink()
 
 
 def test_backup_waits_for_a_failover(cluster, load_backup, tmp_path):

@@ -370,7 +370,7 @@ class CommandLine {
         ->required();
     command
         .add_option("--parallel", backup_.parallel_shard_count,
-                    "Number of shards that are copied, and held in memory, at once")
+                    "Number of shards that are copied at once")
         ->check(CLI::Range(1, 256))
         ->capture_default_str();
   }

@@ -4,30 +4,33 @@
 #include "storage/key_reader.h"
 
 namespace slotkv::cli {
+namespace {
 
-Status ShardSnapshot::fetch_state(client::Connection& connection) {
+constexpr uint64_t kPartitionBytes = 8 * kMiB;
+constexpr uint64_t kMaxPartitionCount = 4096;
+
+}  // namespace
+
+ShardSnapshot::ShardSnapshot(uint64_t memory_bytes)
+    : spool_(std::min(memory_bytes / kPartitionBytes + 1, kMaxPartitionCount)) {}
+
+Status ShardSnapshot::fetch_state(client::Connection& connection,
+                                  const std::filesystem::path& spool_directory) {
+  spool_status_ = spool_.open_file(spool_directory);
+  SLOTKV_RETURN_IF_ERROR(spool_status_);
   SLOTKV_RETURN_IF_ERROR(connection.run_checked_command({"BACKUP", "BEGIN"}));
   while (true) {
     SLOTKV_ASSIGN_OR_RETURN(const auto chunk, connection.run_checked_command({"BACKUP", "READ"}));
     if (chunk.elements.size() != 2) {
       return Error{"the reply to BACKUP READ is malformed"};
     }
-    SLOTKV_RETURN_IF_ERROR(keyspace_.apply_effects(chunk.elements[0].text));
+    spool_status_ = spool_.append_effects(chunk.elements[0].text);
+    SLOTKV_RETURN_IF_ERROR(spool_status_);
     if (!chunk.elements[1].is_null()) {
       snapshot_time_ = make_unix_time(chunk.elements[1].integer);
       return {};
     }
   }
-}
-
-SlotSet ShardSnapshot::get_owned_slots() const {
-  SlotSet slots;
-  for (size_t index = 0; index < kSlotCount; ++index) {
-    if (keyspace_.get_slot_state(make_slot(index)) != SlotState::kAbsent) {
-      slots.insert_slot(make_slot(index));
-    }
-  }
-  return slots;
 }
 
 Status ShardSnapshot::write_rdb_file(FileSystem& directory, BackupFile& file) const {
@@ -41,18 +44,22 @@ Status ShardSnapshot::write_rdb_file(FileSystem& directory, BackupFile& file) co
                             bytes.get_view());
   };
   file.snapshot_time = snapshot_time_;
-  KeyReader reader(keyspace_, snapshot_time_);
-  for (const Slot slot : file.slots.list_slots()) {
-    std::vector<const Entry*> entries;
-    reader.scan_slot(slot, 0, SIZE_MAX, {}, entries);
-    file.key_count += entries.size();
-    for (const Entry* entry : entries) {
-      writer.append_entry(*entry);
-      if (writer.count_buffered_bytes() >= kMiB) {
-        SLOTKV_RETURN_IF_ERROR(flush_output());
+  const auto write_partition = [&](const Keyspace& partition) -> Status {
+    KeyReader reader(partition, snapshot_time_);
+    for (const Slot slot : file.slots.list_slots()) {
+      std::vector<const Entry*> entries;
+      reader.scan_slot(slot, 0, SIZE_MAX, {}, entries);
+      file.key_count += entries.size();
+      for (const Entry* entry : entries) {
+        writer.append_entry(*entry);
+        if (writer.count_buffered_bytes() >= kMiB) {
+          SLOTKV_RETURN_IF_ERROR(flush_output());
+        }
       }
     }
-  }
+    return {};
+  };
+  SLOTKV_RETURN_IF_ERROR(spool_.visit_partitions(write_partition));
   writer.finish_snapshot();
   SLOTKV_RETURN_IF_ERROR(flush_output());
   return output->sync_data();

@@ -1,53 +1,17 @@
 #include "cli/import/command_spool.h"
 
-#include <array>
-#include <cstdlib>
-
 #include "client/request.h"
-#include "util/byte_codec.h"
-#include "util/byte_size.h"
 
 namespace slotkv::cli {
-namespace {
-
-// A page ends with the offset of the next one. No page has offset zero.
-constexpr size_t kPageBytes = 4 * kKiB;
-constexpr size_t kPayloadBytes = kPageBytes - sizeof(uint64_t);
-
-Status check_page_transfer(ssize_t byte_count, std::string_view operation) {
-  if (byte_count == kPageBytes) {
-    return {};
-  }
-  const int error_number = byte_count < 0 ? errno : ENOSPC;
-  return make_system_error(format_text("{} the file in --spool-dir", operation), error_number);
-}
-
-}  // namespace
 
 Status CommandSpool::open_file(const std::filesystem::path& directory) {
-  std::string path = directory / "slotkv-import-XXXXXX";
-  file_ = FileDescriptor(::mkstemp(path.data()));
-  if (!file_ || ::unlink(path.c_str()) != 0) {
-    return make_system_error("create a file in --spool-dir " + directory.string());
-  }
-  return {};
+  return records_.open_file(directory, "--spool-dir");
 }
 
 Status CommandSpool::append_command(Slot slot, const SpooledCommand& command) {
-  std::array<char, 2 * kMaxVarintBytes> header;
-  char* header_end = store_varint(header.data(), command.argument_count);
-  header_end = store_varint(header_end, command.encoded_arguments.size());
-
-  Sequence& sequence = sequences_[slot.value];
-  const std::scoped_lock lock(sequence.mutex);
-  if (sequence.first_page_offset == 0) {
-    sequence.first_page_offset = sequence.last_page_offset = ++page_count_ * kPageBytes;
-    sequence.last_page.reserve(kPageBytes);
-  }
-  sequence.argument_count += command.argument_count;
-  sequence.argument_bytes += command.encoded_arguments.size();
-  SLOTKV_RETURN_IF_ERROR(append_bytes(sequence, {header.data(), header_end}));
-  return append_bytes(sequence, command.encoded_arguments);
+  totals_[slot.value].argument_count += command.argument_count;
+  totals_[slot.value].argument_bytes += command.encoded_arguments.size();
+  return records_.append_record(slot.value, {command.argument_count, command.encoded_arguments});
 }
 
 Status CommandSpool::append_command(Slot slot, std::span<const std::string_view> arguments) {
@@ -59,93 +23,38 @@ Status CommandSpool::append_command(Slot slot, std::span<const std::string_view>
   return append_command(slot, SpooledCommand{arguments.size(), encoded.get_view()});
 }
 
-Status CommandSpool::append_bytes(Sequence& sequence, std::string_view bytes) {
-  std::string& page = sequence.last_page;
-  while (page.size() + bytes.size() >= kPayloadBytes) {
-    const size_t byte_count = kPayloadBytes - page.size();
-    page.append(bytes, 0, byte_count).resize(kPageBytes);
-    bytes.remove_prefix(byte_count);
-    const uint64_t next_offset = ++page_count_ * kPageBytes;
-    store_fixed(&page[kPayloadBytes], next_offset);
-    const ssize_t written_bytes = ::pwrite(file_.get(), page.data(), kPageBytes,
-                                           static_cast<off_t>(sequence.last_page_offset));
-    page.resize(kPayloadBytes);
-    SLOTKV_RETURN_IF_ERROR(check_page_transfer(written_bytes, "write"));
-    sequence.last_page_offset = next_offset;
-    page.clear();
-  }
-  page.append(bytes);
-  return {};
-}
-
 void CommandSpool::clear_slot(Slot slot) {
-  Sequence& sequence = sequences_[slot.value];
-  const std::scoped_lock lock(sequence.mutex);
-  sequence.first_page_offset = sequence.last_page_offset = 0;
-  sequence.argument_count = sequence.argument_bytes = 0;
-  sequence.last_page.clear();
+  records_.clear_sequence(slot.value);
+  totals_[slot.value].argument_count = 0;
+  totals_[slot.value].argument_bytes = 0;
 }
 
 uint64_t CommandSpool::count_argument_bytes() const {
   uint64_t byte_count = 0;
-  for (const Sequence& sequence : sequences_) {
-    const std::scoped_lock lock(sequence.mutex);
-    byte_count += sequence.argument_bytes;
+  for (const SlotTotals& totals : totals_) {
+    byte_count += totals.argument_bytes;
   }
   return byte_count;
 }
 
 uint64_t CommandSpool::estimate_staged_bytes(Slot slot) const {
   constexpr uint64_t kOverheadBytesPerArgument = 16;
-  const Sequence& sequence = sequences_[slot.value];
-  const std::scoped_lock lock(sequence.mutex);
-  return sequence.argument_bytes + kOverheadBytesPerArgument * sequence.argument_count;
+  const SlotTotals& totals = totals_[slot.value];
+  return totals.argument_bytes + kOverheadBytesPerArgument * totals.argument_count;
 }
 
-Result<bool> CommandSpool::read_page(Cursor& cursor, ByteBuffer& output) const {
-  const Sequence& sequence = sequences_[cursor.slot.value];
-  const std::scoped_lock lock(sequence.mutex);
-  if (cursor.page_offset == 0) {
-    cursor.page_offset = sequence.first_page_offset;
-  }
-  if (cursor.page_offset == sequence.last_page_offset) {
-    output.append(std::string_view(sequence.last_page).substr(cursor.position));
-    cursor.position = sequence.last_page.size();
-    return true;
-  }
-  std::array<char, kPageBytes> page;
-  SLOTKV_RETURN_IF_ERROR(check_page_transfer(
-      ::pread(file_.get(), page.data(), kPageBytes, static_cast<off_t>(cursor.page_offset)),
-      "read"));
-  output.append({&page[cursor.position], &page[kPayloadBytes]});
-  cursor.page_offset = load_fixed<uint64_t>(&page[kPayloadBytes]);
-  cursor.position = 0;
-  return false;
-}
-
-SpoolReader::SpoolReader(const CommandSpool& spool, const SlotSet& slots) : spool_(spool) {
+SpoolReader::SpoolReader(const CommandSpool& spool, const SlotSet& slots)
+    : reader_(spool.records_) {
   for (const Slot slot : slots.list_slots()) {
-    cursors_.push_back({slot});
+    reader_.add_sequence(slot.value);
   }
 }
 
-// A last page ends with a whole command, so `buffer_` never mixes parts of two commands.
 Result<bool> SpoolReader::read_command(SpooledCommand& command) {
-  while (true) {
-    ByteReader reader(buffer_.get_view());
-    command = {reader.read_varint(), reader.read_sized_bytes()};
-    if (!reader.has_failed()) {
-      buffer_.consume_front(buffer_.size() - reader.get_remaining().size());
-      return true;
-    }
-    if (cursor_index_ == cursors_.size()) {
-      cursor_index_ = 0;
-      return false;
-    }
-    SLOTKV_ASSIGN_OR_RETURN(const bool is_last_page,
-                            spool_.read_page(cursors_[cursor_index_], buffer_));
-    cursor_index_ += is_last_page ? 1 : 0;
-  }
+  SpoolRecord record;
+  Result<bool> has_record = reader_.read_record(record);
+  command = {record.tag, record.bytes};
+  return has_record;
 }
 
 }  // namespace slotkv::cli

@@ -1,13 +1,8 @@
 #pragma once
 
-#include <atomic>
-#include <filesystem>
-#include <mutex>
 #include <span>
-#include <vector>
 
-#include "util/byte_buffer.h"
-#include "util/file_descriptor.h"
+#include "cli/record_spool.h"
 #include "util/slot_set.h"
 
 namespace slotkv::cli {
@@ -17,9 +12,8 @@ struct SpooledCommand {
   std::string_view encoded_arguments;  // RESP bulk strings.
 };
 
-// One append-only sequence of commands for each slot, in a temporary file that has no name. Each
-// sequence is a linked list of pages. Only its last page is in memory, so all slots together take
-// at most 64 MiB. Thread-safe.
+// One append-only sequence of commands for each slot, in a temporary file. All slots together take
+// at most 64 MiB of memory. Thread-safe.
 class CommandSpool {
  public:
   Status open_file(const std::filesystem::path& directory);
@@ -40,28 +34,13 @@ class CommandSpool {
  private:
   friend class SpoolReader;
 
-  struct Sequence {
-    mutable std::mutex mutex;
-    uint64_t first_page_offset = 0;
-    uint64_t last_page_offset = 0;
-    std::string last_page;
-    uint64_t argument_count = 0;
-    uint64_t argument_bytes = 0;
+  struct SlotTotals {
+    std::atomic<uint64_t> argument_count = 0;
+    std::atomic<uint64_t> argument_bytes = 0;
   };
 
-  struct Cursor {
-    Slot slot;
-    uint64_t page_offset = 0;  // Zero before the first page is known.
-    size_t position = 0;       // In the page.
-  };
-
-  Status append_bytes(Sequence& sequence, std::string_view bytes);
-  // Appends the rest of the cursor's page to `output`. Returns whether that was the last page.
-  Result<bool> read_page(Cursor& cursor, ByteBuffer& output) const;
-
-  FileDescriptor file_;
-  std::atomic<uint64_t> page_count_ = 0;
-  std::vector<Sequence> sequences_{kSlotCount};
+  RecordSpool records_{kSlotCount};
+  std::vector<SlotTotals> totals_{kSlotCount};
 };
 
 // Reads the commands of some slots in passes. A pass returns those appended since the last one, in
@@ -74,10 +53,7 @@ class SpoolReader {
   Result<bool> read_command(SpooledCommand& command);
 
  private:
-  const CommandSpool& spool_;
-  std::vector<CommandSpool::Cursor> cursors_;
-  size_t cursor_index_ = 0;
-  ByteBuffer buffer_;
+  RecordReader reader_;
 };
 
 }  // namespace slotkv::cli

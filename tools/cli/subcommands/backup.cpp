@@ -13,8 +13,8 @@ namespace {
 
 class BackupWriter {
  public:
-  BackupWriter(ClusterClient& cluster, FileSystem& directory, size_t thread_count)
-      : cluster_(cluster), directory_(directory), thread_count_(thread_count) {}
+  BackupWriter(ClusterClient& cluster, FileSystem& directory, const BackupOptions& options)
+      : cluster_(cluster), directory_(directory), options_(options) {}
 
   Status write_backup() {
     while (!missing_slots_.is_empty()) {
@@ -42,7 +42,7 @@ class BackupWriter {
     last_error_ =
         make_error("no shard has slots {}", sanitize_text(format_slot_set(missing_slots_)));
     std::atomic<size_t> next_index = 0;
-    for (size_t count = 0; count < thread_count_; ++count) {
+    for (size_t count = 0; count < options_.parallel_shard_count; ++count) {
       tasks_.start_task([&]() -> Status {
         for (size_t index = next_index++; index < shards.size(); index = next_index++) {
           SLOTKV_RETURN_IF_ERROR(tasks_.check_cancellation());
@@ -55,18 +55,24 @@ class BackupWriter {
     return files_.size() > previous_file_count ? Status{} : last_error_;
   }
 
-  Status fetch_snapshot(const ShardRecord& shard, ShardSnapshot& snapshot) {
+  Status fetch_snapshot(const ShardRecord& shard, std::optional<ShardSnapshot>& snapshot) {
     SLOTKV_ASSIGN_OR_RETURN(
         client::Connection connection,
         client::Connection::open(shard.get_primary().address.get_client_endpoint(),
                                  cluster_.get_connections().get_options()));
-    return snapshot.fetch_state(connection);
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply state,
+                            connection.run_checked_command({"CLUSTER", "NODESTATE"}));
+    snapshot.emplace(parse_node_state(state).memory_bytes);
+    return snapshot->fetch_state(connection, options_.output_directory);
   }
 
   // Fails only for an error of the output directory. A failed shard is left for the next round.
   Status copy_shard(const ShardRecord& shard) {
-    const auto snapshot = std::make_unique<ShardSnapshot>();
-    const Status status = fetch_snapshot(shard, *snapshot);
+    std::optional<ShardSnapshot> snapshot;
+    const Status status = fetch_snapshot(shard, snapshot);
+    if (snapshot) {
+      SLOTKV_RETURN_IF_ERROR(snapshot->get_spool_status());
+    }
 
     std::unique_lock lock(mutex_);
     if (!status) {
@@ -92,7 +98,7 @@ class BackupWriter {
 
   ClusterClient& cluster_;
   FileSystem& directory_;
-  size_t thread_count_;
+  const BackupOptions& options_;
   TaskGroup tasks_;
 
   std::mutex mutex_;  // Guards the remaining members while tasks run.
@@ -110,7 +116,7 @@ Status run_backup(ClusterClient& cluster, const BackupOptions& options) {
   if (std::ranges::count(names, kBackupManifestName) > 0) {
     return make_error("{} already holds a complete backup", options.output_directory);
   }
-  return BackupWriter(cluster, *directory, options.parallel_shard_count).write_backup();
+  return BackupWriter(cluster, *directory, options).write_backup();
 }
 
 }  // namespace slotkv::cli
