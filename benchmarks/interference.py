@@ -22,7 +22,7 @@ def run_onsale(options: argparse.Namespace, flags: Sequence[object]) -> dict[str
     with (
         tempfile.TemporaryDirectory() as directory,
         run_slotkv_cluster(
-            SLOTKV_PROGRAM_DIRECTORY, Path(directory), ports, options.server_flags
+            options.programs, Path(directory), ports, options.server_flags
         ) as cluster,
     ):
         generator = (SLOTKV_PROGRAM_DIRECTORY / "slotkv-bench", "onsale", "--json", "--threads", 4)
@@ -35,6 +35,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, help="operations/s, instead of 70%% of the closed loop")
     parser.add_argument("--duration", type=int, default=4, help="seconds of each run")
     parser.add_argument("--import-mb-per-second", type=int, default=10)
+    parser.add_argument("--programs", type=Path, default=SLOTKV_PROGRAM_DIRECTORY)
     parser.add_argument("--base-port", type=int, default=7000, help="lowest client port")
     parser.add_argument("server_flags", nargs="*", help="passed to each server, after --")
     options = parser.parse_args()

@@ -1,7 +1,9 @@
 """Measures the longest client stall during each large operation, and the transfer rates.
 
-Run it as `PYTHONPATH=tools python3 -m benchmarks.stalls`. Separate processes increment a counter
-on the primary and read it on a replica, each every 2 ms, which is too rare to slow a transfer.
+Run it as `PYTHONPATH=tools python3 -m benchmarks.stalls`. Each probe is a process that sends one
+request every 2 ms, which is too rare to slow a transfer. Together they attribute a stall: `write`
+waits for the primary's event loop and for a commit, `ping` only for that loop, and `replica` only
+for a replica's loop. `timer` is the longest overrun of a probe's sleep, which no server causes.
 """
 
 import argparse
@@ -11,6 +13,7 @@ import time
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from pathlib import Path
 
@@ -31,31 +34,59 @@ PREFIXES = [make_key(slot) for slot in range(300)]
 SLOT_RANGE = ("SLOTSRANGE", 0, len(PREFIXES) - 1)
 
 
-def probe_latency(address: str, command: str, pipe: Connection) -> None:
-    """Sends the longest latency in ms to `pipe`, once that becomes readable."""
+@dataclass(frozen=True)
+class Probe:
+    name: str
+    member_index: int  # 0 for the primary.
+    command: tuple[Argument, ...]
+    interval_seconds: float = 0.002
+
+
+PROBE_KEY = f"{PREFIXES[0]}probe"
+# The primary gets under 1,000 requests/s from these, so it does not pace its transfers.
+DEFAULT_PROBES = (
+    Probe("write", 0, ("INCR", PROBE_KEY)),
+    Probe("ping", 0, ("PING",), interval_seconds=0.003),
+    Probe("replica", 1, ("GET", PROBE_KEY)),
+)
+KEYSPACE_PROBES = (
+    Probe("DBSIZE", 0, ("DBSIZE",)),
+    Probe("RANDOMKEY", 0, ("RANDOMKEY",)),
+    Probe("SCAN", 0, ("SCAN", 0)),
+    Probe("replica DBSIZE", 1, ("DBSIZE",)),
+)
+
+
+def run_probe(address: str, probe: Probe, pipe: Connection) -> None:
+    """Sends the longest latency and sleep overrun in seconds to `pipe`, once that is readable."""
     client = Client(address)
     client.execute("READONLY")
     pipe.send(None)
-    max_seconds = 0.0
-    while not pipe.poll(0.002):
+    max_latency = max_overrun = 0.0
+    end_time = time.monotonic()
+    while not pipe.poll(probe.interval_seconds):
         start_time = time.monotonic()
-        while code := get_error_code(reply := client.try_execute(command, f"{PREFIXES[0]}probe")):
+        max_overrun = max(max_overrun, start_time - end_time - probe.interval_seconds)
+        while code := get_error_code(reply := client.try_execute(*probe.command)):
             if code not in ("MOVED", "ASK"):
-                raise BenchmarkError(f"{command} failed: {reply}")
+                raise BenchmarkError(f"the {probe.name} probe failed: {reply}")
             client = Client(str(reply).split()[-1])
-        max_seconds = max(max_seconds, time.monotonic() - start_time)
-    pipe.send(max_seconds * 1e3)
+        end_time = time.monotonic()
+        max_latency = max(max_latency, end_time - start_time)
+    pipe.send((max_latency, max_overrun))
 
 
 @contextmanager
-def measure_stalls(name: str, seed: Client, key_count: int = 0) -> Iterator[None]:
-    nodes = min(seed.execute("CLUSTER", "SLOTS"))[2:4]
+def measure_stalls(
+    name: str, seed: Client, key_count: int = 0, probes: Sequence[Probe] = DEFAULT_PROBES
+) -> Iterator[None]:
+    members = min(seed.execute("CLUSTER", "SLOTS"))[2:]
     pipes = []
-    for node, command in zip(nodes, ("INCR", "GET"), strict=True):
+    for probe in probes:
         pipe, child_pipe = multiprocessing.Pipe()
-        arguments = ("{}:{}".format(*node), command, child_pipe)
+        arguments = ("{}:{}".format(*members[probe.member_index]), probe, child_pipe)
         multiprocessing.get_context("spawn").Process(
-            target=probe_latency, args=arguments, daemon=True
+            target=run_probe, args=arguments, daemon=True
         ).start()
         child_pipe.close()
         pipe.recv()
@@ -66,9 +97,11 @@ def measure_stalls(name: str, seed: Client, key_count: int = 0) -> Iterator[None
     time.sleep(0.4)  # Includes the deferred freeing.
     for pipe in pipes:
         pipe.send(None)
-    write_ms, read_ms = (pipe.recv() for pipe in pipes)
+    latencies, overruns = zip(*(pipe.recv() for pipe in pipes), strict=True)
+    stalls = dict(zip((probe.name for probe in probes), latencies, strict=True), timer=max(overruns))
+    columns = ", ".join(f"{label} {stall * 1e3:.1f}" for label, stall in stalls.items())
     rate = f", {key_count / seconds:,.0f} keys/s" if key_count else ""
-    print(f"{name}: write {write_ms:.1f} ms, replica {read_ms:.1f} ms, {seconds:.2f} s{rate}")
+    print(f"{name}: {columns} ms; {seconds:.2f} s{rate}", flush=True)
 
 
 def generate_set_commands(
@@ -128,17 +161,24 @@ def measure_expiry(primary: Client, key_count: int) -> None:
     requests = requests.replace(placeholder, b"%d" % (deadline * 1e3))
     with measure_stalls("table growth", primary, key_count):
         run_pipeline(primary, requests, key_count)
-    with measure_stalls("expiry and DBSIZE", primary):
-        check_key_count(primary, key_count)
-        time.sleep(deadline + 0.002 - time.time())
-        wait_until(lambda: bool(primary.execute("DBSIZE") == 1), "the holds have expired")
+    check_key_count(primary, key_count)
+    with measure_stalls("expiry", primary, probes=DEFAULT_PROBES + KEYSPACE_PROBES):
+        time.sleep(deadline + 0.05 - time.time())
+        check_key_count(primary, 0)
+        wait_until(
+            lambda: int(primary.get_info()["expired_keys"]) == key_count, "the holds are reclaimed"
+        )
+
+
+def stage_import(client: Client, job_id: str, key_count: int, value_bytes: int) -> None:
+    requests = encode_import(job_id, generate_set_commands(job_id, key_count, value_bytes))
+    with measure_stalls(f"import, {value_bytes} B", client, key_count):
+        run_pipeline(client, requests, key_count + 1)
 
 
 def measure_transfers(first: Client, second: Client, key_count: int) -> None:
     for job_id in ("empty", "populated"):
-        requests = encode_import(job_id, generate_set_commands(job_id, key_count, 100))
-        with measure_stalls("import, 100 B", first, key_count):
-            run_pipeline(first, requests, key_count + 1)
+        stage_import(first, job_id, key_count, 100)
         with measure_stalls(f"commit, {job_id} slots", first):
             first.execute("IMPORT", "COMMIT", job_id, key_count)
     with measure_stalls("checkpoint", first):
@@ -147,16 +187,20 @@ def measure_transfers(first: Client, second: Client, key_count: int) -> None:
         with measure_stalls("migration", first, 2 * key_count):
             migrate_slots(source, target)
         check_key_count(target, 2 * key_count)
-    requests = encode_import("large", generate_set_commands("large", key_count // 3, 1000))
-    with measure_stalls("import, 1000 B", first, key_count // 3):
-        run_pipeline(first, requests, key_count // 3 + 1)
+    stage_import(first, "large", key_count // 3, 1000)
     with measure_stalls("rollback", first):
         first.execute("IMPORT", "ABORT", "large")
+    stage_import(second, "pulled", key_count, 100)
+    with measure_stalls("commit, pulled slots", first):
+        second.execute("IMPORT", "COMMIT", "pulled", key_count)
+    check_key_count(second, 3 * key_count)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--keys", type=int, default=1_000_000)
+    parser.add_argument("--expiry-only", action="store_true", help="skips the transfers")
+    parser.add_argument("--programs", type=Path, default=SLOTKV_PROGRAM_DIRECTORY)
     parser.add_argument("--base-port", type=int, default=7000, help="lowest client port")
     parser.add_argument("server_flags", nargs="*", help="passed to each server, after --")
     options = parser.parse_args()
@@ -164,13 +208,16 @@ def main() -> None:
     flags = ["--maxmemory", "8gb", "--import-budget", "2gb", *options.server_flags]
     with (
         tempfile.TemporaryDirectory() as directory,
-        run_slotkv_cluster(SLOTKV_PROGRAM_DIRECTORY, Path(directory), ports, flags) as cluster,
+        run_slotkv_cluster(options.programs, Path(directory), ports, flags) as cluster,
         Client(cluster.seed) as seed,
     ):
         ranges = sorted(seed.execute("CLUSTER", "SLOTS"))
         first, second = (Client("{}:{}".format(*slot_range[2])) for slot_range in ranges)
+        with measure_stalls("idle", first):
+            time.sleep(1)
         measure_expiry(first, options.keys)
-        measure_transfers(first, second, options.keys)
+        if not options.expiry_only:
+            measure_transfers(first, second, options.keys)
 
 
 if __name__ == "__main__":
