@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kReclaimInterval = 50ms;
 constexpr size_t kReclaimedKeysPerBatch = 512;
+constexpr size_t kForecastStepsPerBatch = 8192;
 constexpr size_t kMaintenanceStepsPerBatch = 2048;
 constexpr uint64_t kMinCompactionBytes = 16 * kMiB;
 // Import sources pause while this many iterations' worth of input is uncommitted, so that a
@@ -213,6 +214,8 @@ void Node::send_replies() {
   for (const ClientId source_id : parts.clients.flush_connections()) {
     parts.transfers.handle_client_closed(source_id);
   }
+  has_background_work_ |=
+      parts.keyspace.forecast_expiry(parts.log.get_shard_time(), kForecastStepsPerBatch);
   has_background_work_ |=
       parts.keyspace.run_maintenance(kMaintenanceStepsPerBatch) ||
       parts.keyspace.compact_memory(parts.get_compaction_threshold(), kMaintenanceStepsPerBatch);

@@ -5,8 +5,10 @@
 namespace slotkv {
 namespace {
 
-// The number of expired keys that sample_key draws before it marks all of them.
-constexpr size_t kMaxExpiredDrawCount = 64;
+// After this many expired keys, sample_key draws once from a forecast, or else marks all of them.
+constexpr size_t kExpiredDrawsPerRound = 64;
+// A filter that rejects this many draws from a forecast needs the marks too.
+constexpr size_t kMaxForecastDrawCount = 32;
 
 bool has_unmarked_keys(const SlotSummary& summary) { return summary.unmarked_key_count > 0; }
 
@@ -31,13 +33,30 @@ uint64_t KeyReader::count_unmarked_keys(const SlotSummary& summary) {
   return summary.unmarked_key_count;
 }
 
-uint64_t KeyReader::count_keys() {
+uint64_t KeyReader::depend_on_count(const LiveKeyCount& count) {
+  dependency_.latest_expired = std::max(dependency_.latest_expired, count.first_time);
+  depend_on_live_deadline(count.end_time);
+  return count.key_count;
+}
+
+void KeyReader::mark_all_expired_keys() {
   get_tables().validate_marks(now_);
   get_tables().mark_expired_keys(now_, SIZE_MAX);
+  depend_on_marks();
+}
+
+uint64_t KeyReader::count_keys() {
+  if (const ExpiryForecast* forecast = get_tables().find_forecast(now_)) {
+    return depend_on_count(forecast->count_live_keys(now_));
+  }
+  mark_all_expired_keys();
   return count_unmarked_keys(get_tables().get_summary_tree().get_total());
 }
 
 uint64_t KeyReader::count_keys_in_slot(Slot slot) {
+  if (const ExpiryForecast* forecast = get_tables().find_forecast(now_)) {
+    return depend_on_count(forecast->count_live_keys_in_slot(now_, slot));
+  }
   get_tables().validate_marks(now_);
   get_tables().mark_expired_keys_in_slot(now_, slot);
   return count_unmarked_keys(get_tables().get_summary_tree().get_summary(slot));
@@ -94,26 +113,41 @@ uint64_t KeyReader::scan_slot(Slot slot, uint64_t cursor, size_t count, const Ke
   return cursor < kEndTablePosition ? cursor : 0;
 }
 
+// Returns null if no key is live. Adds the number of expired keys that it draws to `expired_count`.
+const Entry* KeyReader::sample_live_entry(Random& random, size_t& expired_count) {
+  while (get_tables().get_summary_tree().get_total().unmarked_key_count > 0) {
+    if (const Entry* entry = get_tables().sample_unmarked_entry(random); check_liveness(*entry)) {
+      return entry;
+    }
+    if (++expired_count % kExpiredDrawsPerRound != 0) {
+      continue;
+    }
+    ExpiryForecast* forecast = get_tables().find_forecast(now_);
+    if (forecast != nullptr && expired_count <= kMaxForecastDrawCount * kExpiredDrawsPerRound) {
+      dependency_.latest_expired =
+          std::max(dependency_.latest_expired, forecast->count_live_keys(now_).first_time);
+      return forecast->sample_live_entry(now_, random);
+    }
+    mark_all_expired_keys();
+  }
+  return nullptr;
+}
+
 // Rejection sampling is uniform whenever it succeeds. It gives way to a scan once it has cost about
 // half as much as one.
 const Entry* KeyReader::sample_key(const KeyFilter& filter, Random& random) {
   depend_on_marks();
-  const SlotSummaryTree& summaries = get_tables().get_summary_tree();
-  const SlotSummary& total = summaries.get_total();
+  const SlotSummary& total = get_tables().get_summary_tree().get_total();
   size_t expired_count = 0;
-  size_t mismatch_count = 0;
-  while (mismatch_count * 32 < total.unmarked_key_count) {
-    const Slot slot = summaries.find_slot_by_rank(random.draw_below(total.unmarked_key_count));
-    const Entry* entry = get_tables().find_served_table(slot)->sample_unmarked_entry(random);
-    if (!check_liveness(*entry)) {
-      if (++expired_count == kMaxExpiredDrawCount) {
-        count_keys();
-      }
-    } else if (matches_filter(*entry, filter)) {
+  for (size_t mismatch_count = 0; mismatch_count * 32 < total.unmarked_key_count;
+       ++mismatch_count) {
+    const Entry* entry = sample_live_entry(random, expired_count);
+    if (entry == nullptr) {
+      return nullptr;
+    }
+    if (matches_filter(*entry, filter)) {
       depend_on_live_deadline(entry->get_deadline());
       return entry;
-    } else {
-      ++mismatch_count;
     }
   }
   return sample_key_by_scan(filter, random);

@@ -47,8 +47,8 @@ class KeyReader {
     return entry;
   }
 
-  // Both are exact. They take time proportional to the keys that have expired since the expiry
-  // index last advanced.
+  // Both are exact. Without a forecast, they take time proportional to the keys that have expired
+  // since the expiry index last advanced.
   uint64_t count_keys();
   uint64_t count_keys_in_slot(Slot slot);
 
@@ -95,8 +95,11 @@ class KeyReader {
   void depend_on_marks();
   // Every expired key under `summary` must be marked.
   uint64_t count_unmarked_keys(const SlotSummary& summary);
+  uint64_t depend_on_count(const LiveKeyCount& count);
+  void mark_all_expired_keys();
   uint64_t scan_table(const EntryTable& table, uint64_t position, size_t& count,
                       const KeyFilter& filter, std::vector<const Entry*>& entries);
+  const Entry* sample_live_entry(Random& random, size_t& expired_count);
   const Entry* sample_key_by_scan(const KeyFilter& filter, Random& random);
 
   const Keyspace& keyspace_;

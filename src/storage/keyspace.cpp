@@ -88,6 +88,13 @@ bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count) {
   return has_unmarked_keys || is_reclaimable(summaries.get_total());
 }
 
+bool Keyspace::forecast_expiry(UnixTime now, size_t max_steps) {
+  if (const std::optional<ExpiryBurst> burst = state_.burst_detector.detect_burst(now)) {
+    begin_forecast(*burst);
+  }
+  return state_.tables.advance_forecasts(now, max_steps);
+}
+
 bool Keyspace::compact_memory(uint64_t threshold_bytes, size_t max_steps) {
   constexpr size_t kStepsPerDiscardedSlab = 64;
   while (max_steps > 0 && state_.context.allocator.discard_empty_slab()) {

@@ -148,6 +148,11 @@ class Keyspace {
     // Coarse time steps give each pass enough keys to overlap their cache misses.
     return !state_.tables.mark_expired_keys(now - now.time_since_epoch() % 32ms, max_steps);
   }
+  // Predicts mass expiries after `now`, and prepares for them by about `max_steps` steps, without
+  // changing replicated state. Returns whether work remains.
+  bool forecast_expiry(UnixTime now, size_t max_steps);
+  // Makes forecast_expiry prepare for `burst`.
+  void begin_forecast(const ExpiryBurst& burst) { state_.tables.begin_forecast(burst); }
 
   // Each returns what changed, by any means including rollback and clear, since its last call.
   std::vector<Slot> take_changed_slots() { return state_.tables.take_changed_slots(); }

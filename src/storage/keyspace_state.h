@@ -5,6 +5,7 @@
 #include <string>
 
 #include "storage/compactor.h"
+#include "storage/expiry_burst_detector.h"
 #include "storage/table_store.h"
 #include "storage/undo_log.h"
 #include "storage/watch_registry.h"
@@ -15,12 +16,14 @@ using RecordMap = std::map<std::string, std::string, std::less<>>;
 
 // The parts of a Keyspace that effects change.
 struct KeyspaceState {
-  explicit KeyspaceState(uint64_t hash_seed) : context(hash_seed) {}
+  explicit KeyspaceState(uint64_t hash_seed)
+      : context(hash_seed), burst_detector(tables, hash_seed) {}
 
   StorageContext context;
   TableStore tables{context};
   UndoLog undo_log{context, tables};
   Compactor compactor{context, tables, undo_log};
+  ExpiryBurstDetector burst_detector;
   mutable WatchRegistry watches{undo_log};  // Read-only sessions add watches too.
   RecordMap records;
   std::set<std::string> changed_records;

@@ -86,6 +86,33 @@ Entry* TableStore::exchange_entry(TableId id, std::string_view key, uint64_t has
   return old_entry;
 }
 
+void TableStore::remove_from_derived_indexes(TableId id, std::string_view key, uint64_t hash) {
+  update_merges(id, [&](PreparedMerge& merge) { merge.remove_key(key, hash); });
+  adjust_forecasts(id, key, hash, -1);
+}
+
+void TableStore::add_to_derived_indexes(TableId id, std::string_view key, uint64_t hash) {
+  update_merges(id, [&](PreparedMerge& merge) { merge.index_key(key, hash); });
+  adjust_forecasts(id, key, hash, 1);
+}
+
+void TableStore::adjust_forecasts(TableId id, std::string_view key, uint64_t hash, int delta) {
+  if (id.staging_id) {
+    return;
+  }
+  for (ExpiryForecast& forecast : forecasts_) {
+    forecast.adjust_key(id.slot, key, hash, delta);
+  }
+}
+
+void TableStore::set_served_table(Slot slot, EntryTable* table) {
+  served_tables_[slot.value] = table;
+  update_summary(slot);
+  for (ExpiryForecast& forecast : forecasts_) {
+    forecast.reset_slot(slot);
+  }
+}
+
 void TableStore::attach_table(TableId id, EntryTable* table) {
   SLOTKV_CHECK(find_table(id) == nullptr);
   if (table == nullptr) {
@@ -99,8 +126,7 @@ void TableStore::attach_table(TableId id, EntryTable* table) {
     staged_tables_.resize(kSlotCount);
     staged_tables_[id.slot.value].emplace(id.staging_id, table);
   } else {
-    served_tables_[id.slot.value] = table;
-    update_summary(id.slot);
+    set_served_table(id.slot, table);
   }
 }
 
@@ -114,8 +140,7 @@ EntryTable* TableStore::detach_table(TableId id) {
   if (id.staging_id) {
     staged_tables_[id.slot.value].erase(id.staging_id);
   } else {
-    served_tables_[id.slot.value] = nullptr;
-    update_summary(id.slot);
+    set_served_table(id.slot, nullptr);
   }
   return table;
 }
@@ -216,6 +241,38 @@ void TableStore::mark_expired_keys_in_slot(UnixTime now, Slot slot) const {
     ExpiryMarkPass pass{.now = now};
     mark_slot(slot, pass);
   }
+}
+
+const Entry* TableStore::sample_unmarked_entry(Random& random) const {
+  const uint64_t rank = random.draw_below(summary_tree_.get_total().unmarked_key_count);
+  return find_served_table(summary_tree_.find_slot_by_rank(rank))->sample_unmarked_entry(random);
+}
+
+void TableStore::begin_forecast(const ExpiryBurst& burst) {
+  forecasts_.emplace_back(context_.hasher, served_tables_, burst);
+}
+
+bool TableStore::advance_forecasts(UnixTime now, size_t max_step_count) {
+  forecasts_.remove_if(
+      [now](const ExpiryForecast& forecast) { return forecast.get_burst().last_time < now; });
+  return !std::ranges::all_of(forecasts_, [max_step_count](ExpiryForecast& forecast) {
+    return forecast.index_next_keys(max_step_count);
+  });
+}
+
+ExpiryForecast* TableStore::find_forecast(UnixTime now) const {
+  constexpr uint64_t kMaxUnindexedKeyCount = 131'072;  // About 2 ms of work.
+  if (!is_bound_due(summary_tree_.get_total().deadline_bound, now)) {
+    return nullptr;
+  }
+  for (ExpiryForecast& forecast : forecasts_) {
+    if (forecast.get_burst().first_time <= now && now <= forecast.get_burst().last_time &&
+        served_counters_.key_count - forecast.count_indexed_keys() <= kMaxUnindexedKeyCount) {
+      forecast.index_next_keys(SIZE_MAX);
+      return &forecast;
+    }
+  }
+  return nullptr;
 }
 
 void TableStore::clear_marks() const {

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <array>
+#include <list>
 #include <map>
 #include <ranges>
 #include <vector>
 
+#include "storage/expiry_forecast.h"
 #include "storage/prepared_merge.h"
 #include "storage/slot_status.h"
 #include "storage/slot_summary_tree.h"
@@ -22,8 +24,8 @@ struct TableId {
 // derived from them. A table exists only while it holds keys. Records neither effects nor undo
 // records.
 //
-// Expiry marks cache the result of the expiry predicate and are not part of the replicated state,
-// so the functions that change them are const.
+// Expiry marks and forecasts cache the result of the expiry predicate and are not part of the
+// replicated state, so the functions that change them are const.
 class TableStore {
  public:
   explicit TableStore(StorageContext& context) : context_(context) {}
@@ -67,12 +69,13 @@ class TableStore {
     }
     const KeyCounters old_counters = table->get_counters();
     const SlotSummary old_summary = summarize_table(*table);
-    if (!prepared_merges_.empty()) [[unlikely]] {
-      update_merges(id, [&](PreparedMerge& merge) { merge.remove_key(key, hash); });
+    const bool has_derived_indexes = !prepared_merges_.empty() || !forecasts_.empty();
+    if (has_derived_indexes) [[unlikely]] {
+      remove_from_derived_indexes(id, key, hash);
     }
     modify(*table);
-    if (!prepared_merges_.empty()) [[unlikely]] {
-      update_merges(id, [&](PreparedMerge& merge) { merge.index_key(key, hash); });
+    if (has_derived_indexes) [[unlikely]] {
+      add_to_derived_indexes(id, key, hash);
     }
     update_counters(id.staging_id, old_counters, table->get_counters());
     if (table->count_entries() == 0) [[unlikely]] {
@@ -107,6 +110,15 @@ class TableStore {
   void mark_expired_keys_in_slot(UnixTime now, Slot slot) const;
   // At or after the deadline of every marked key.
   UnixTime get_latest_marked_deadline() const { return latest_marked_deadline_; }
+  // Draws uniformly among the served keys. There must be an unmarked one.
+  const Entry* sample_unmarked_entry(Random& random) const;
+
+  void begin_forecast(const ExpiryBurst& burst);
+  // Discards the forecasts that end before `now`, and builds the others by about `max_step_count`
+  // steps. Returns whether work remains.
+  bool advance_forecasts(UnixTime now, size_t max_step_count);
+  // Returns a complete forecast for `now`, or null if there is none or no unmarked key is due.
+  ExpiryForecast* find_forecast(UnixTime now) const;
 
  private:
   static SlotSummary summarize_table(const EntryTable& table) {
@@ -115,6 +127,11 @@ class TableStore {
   }
 
   EntryTable* find_staged_table(TableId id) const;
+  // Prepared merges and forecasts follow each change of a key.
+  void remove_from_derived_indexes(TableId id, std::string_view key, uint64_t hash);
+  void add_to_derived_indexes(TableId id, std::string_view key, uint64_t hash);
+  void adjust_forecasts(TableId id, std::string_view key, uint64_t hash, int delta);
+  void set_served_table(Slot slot, EntryTable* table);
   using MergeMap = std::map<TableId, PreparedMerge>;
   // Returns the prepared merges of which the table `id` is an input.
   std::ranges::subrange<MergeMap::iterator> find_merges(TableId id);
@@ -146,6 +163,7 @@ class TableStore {
   KeyCounters served_counters_;
   mutable SlotSummaryTree summary_tree_;
   mutable UnixTime latest_marked_deadline_ = UnixTime::min();
+  mutable std::list<ExpiryForecast> forecasts_;
 
   std::vector<std::map<StagingId, EntryTable*>> staged_tables_;  // By slot. Empty until first used.
   std::map<StagingId, KeyCounters> staging_counters_;

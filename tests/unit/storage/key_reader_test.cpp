@@ -141,5 +141,32 @@ TEST_F(KeyReaderTest, SamplesUniformlyAmongRareMatches) {
   EXPECT_EQ(writer.sample_key({.pattern = "order:*"}, random), nullptr);
 }
 
+TEST_F(KeyReaderTest, SamplesUniformlyFromAForecastAsTimeMovesBothWays) {
+  write_keys("{a}expired", 20000, kStartTime + 1ms);
+  write_keys("{b}deleted", 5000);
+  write_keys("{a}live", 20);
+  write_keys("{b}live", 10, kStartTime + 2ms);
+  write_keys("{b}early", 40, kStartTime + 1ms);
+  keyspace.begin_forecast({kStartTime, kStartTime + 1s});
+  ASSERT_FALSE(keyspace.forecast_expiry(kStartTime, SIZE_MAX));
+  for (size_t index = 0; index < 5000; ++index) {  // Merges segments that the forecast has indexed.
+    writer.delete_key(make_key(format_text("{{b}}deleted{}", index)));
+  }
+  for (const Milliseconds elapsed : {2ms, 1ms, 2ms}) {
+    expect_uniform_samples(make_reader(elapsed), {});
+  }
+  expect_uniform_samples(make_reader(1ms), {.pattern = "{b}*"});
+  EXPECT_EQ(make_reader(1ms).sample_key({.pattern = "*expired*"}, random), nullptr);
+}
+
+TEST_F(KeyReaderTest, EmptySampleFromAForecastDependsOnTheLastDeadline) {
+  write_keys("{a}hold", 5000, kStartTime + 1ms);
+  write_keys("{a}last", 1, kStartTime + 5ms);
+  keyspace.begin_forecast({kStartTime, kStartTime + 1s});
+  KeyReader reader = make_reader(9ms);
+  EXPECT_EQ(reader.sample_key({}, random), nullptr);
+  EXPECT_EQ(reader.get_expiry_dependency().latest_expired, kStartTime + 5ms);
+}
+
 }  // namespace
 }  // namespace slotkv

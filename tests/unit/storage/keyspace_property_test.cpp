@@ -150,8 +150,12 @@ class ReplicatedKeyspaceRun {
     KeyspaceModel model;
   };
 
-  // Neither compaction nor a preparation, however far it has come, may change any result.
+  // No compaction, forecast or preparation, however far it has come, may change any result.
   void run_background_work(Keyspace& keyspace) {
+    if (random_.draw_boolean(0.01)) {
+      keyspace.begin_forecast({model_.now, model_.now + Milliseconds(random_.draw_below(200))});
+    }
+    keyspace.forecast_expiry(model_.now, random_.draw_below(3));
     keyspace.compact_memory(/*threshold_bytes=*/0, random_.draw_below(1000));
     size_t step_count = random_.draw_below(shape_.keys_per_slot + 2);
     keyspace.prepare_publication(workload_.draw_staging_id(),
