@@ -136,10 +136,11 @@ class Keyspace {
   // whether work may remain.
   bool compact_memory(uint64_t threshold_bytes, size_t max_steps);
   // Performs about `step_count` steps of a later publish_staged_slot in advance, without changing
-  // replicated state, and subtracts them. Returns whether none remains.
-  bool prepare_publication(StagingId staging_id, Slot slot, MergePolicy policy,
+  // replicated state, and subtracts them. Returns whether none remains. A nonzero `base_id` names
+  // the staging area that will be published into the empty slot first.
+  bool prepare_publication(StagingId staging_id, Slot slot, StagingId base_id, MergePolicy policy,
                            size_t& step_count) {
-    return state_.tables.prepare_merge({slot, staging_id}, policy, step_count);
+    return state_.tables.prepare_merge({slot, staging_id}, base_id, policy, step_count);
   }
   // Advances the expiry index toward `now` by about `max_steps` steps, without changing replicated
   // state, so that KeyReader::count_keys need not catch up. For replicas: reclaim_expired_keys

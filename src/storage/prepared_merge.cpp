@@ -12,14 +12,14 @@ PreparedMerge::~PreparedMerge() {
 
 bool PreparedMerge::index_next_keys(size_t& step_count) {
   std::vector<const Entry*> entries;
-  while (std::min(served_position_, staged_position_) < kEndTablePosition) {
+  while (std::min(base_position_, staged_position_) < kEndTablePosition) {
     if (step_count == 0) {
       return false;
     }
     // Advancing both cursors together keeps the current segments of all tables in the cache.
-    const bool is_served_next = served_position_ <= staged_position_;
-    uint64_t& position = is_served_next ? served_position_ : staged_position_;
-    const EntryTable& table = is_served_next ? served_ : staged_;
+    const bool is_base_next = base_position_ <= staged_position_;
+    uint64_t& position = is_base_next ? base_position_ : staged_position_;
+    const EntryTable& table = is_base_next ? *base_ : staged_;
     entries.clear();
     position = table.scan_entries(position, step_count, MarkedEntries::kInclude, entries);
     for (const Entry* entry : entries) {
@@ -39,7 +39,7 @@ void PreparedMerge::remove_key(std::string_view key, uint64_t hash) {
 }
 
 void PreparedMerge::index_key(std::string_view key, uint64_t hash, UnixTime now) {
-  Entry* served = served_.find_entry(key, hash);
+  Entry* served = base_ == nullptr ? nullptr : base_->find_entry(key, hash);
   Entry* staged = staged_.find_entry(key, hash);
   if (staged != nullptr &&
       (served == nullptr || policy_ == MergePolicy::kReplaceLiveKeys || served->is_expired(now))) {
@@ -66,7 +66,7 @@ MergedTables PreparedMerge::take_tables(UnixTime now) {
   index_next_keys(step_count);
   if (tables_.rejected_staged != nullptr) {
     std::vector<const Entry*> marked_entries;
-    served_.collect_marked_entries(SIZE_MAX, marked_entries);
+    base_->collect_marked_entries(SIZE_MAX, marked_entries);
     for (const Entry* entry : marked_entries) {
       const uint64_t hash = context_.hasher.hash_bytes(entry->get_key());
       if (tables_.rejected_staged->erase_entry(entry->get_key(), hash) != nullptr) {

@@ -19,16 +19,28 @@ struct MergedTables {
 // Builds the result of publishing a staged table incrementally, while both inputs keep changing.
 // It only indexes the inputs' entries, so it is no part of the replicated state and can be
 // discarded at any time. Must not outlive its inputs.
+//
+// The *base* is the table that will be served at the publication. With a nonzero `base_id`, it is
+// still in that staging area, and may not exist yet.
 class PreparedMerge {
  public:
-  PreparedMerge(StorageContext& context, const EntryTable& served, const EntryTable& staged,
-                MergePolicy policy)
-      : context_(context), served_(served), staged_(staged), policy_(policy) {}
+  PreparedMerge(StorageContext& context, StagingId base_id, const EntryTable* base,
+                const EntryTable& staged, MergePolicy policy)
+      : context_(context),
+        base_id_(base_id),
+        base_(base),
+        staged_(staged),
+        policy_(policy),
+        base_position_(base == nullptr ? kEndTablePosition : 0) {}
   PreparedMerge(const PreparedMerge&) = delete;
   PreparedMerge& operator=(const PreparedMerge&) = delete;
   ~PreparedMerge();
 
   MergePolicy get_policy() const { return policy_; }
+  StagingId get_base_id() const { return base_id_; }
+  // `base` must still be empty.
+  void handle_base_created(const EntryTable& base) { base_ = &base; }
+  void handle_base_published() { base_id_ = {}; }
 
   // Indexes about `step_count` further keys and subtracts their number. Returns whether all keys
   // are indexed.
@@ -46,11 +58,12 @@ class PreparedMerge {
   void put_entry(EntryTable*& table, Entry* entry, uint64_t hash);
 
   StorageContext& context_;
-  const EntryTable& served_;
+  StagingId base_id_;
+  const EntryTable* base_;
   const EntryTable& staged_;
   MergePolicy policy_;
   MergedTables tables_;
-  uint64_t served_position_ = 0;
+  uint64_t base_position_;
   uint64_t staged_position_ = 0;
 };
 

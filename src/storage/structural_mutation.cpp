@@ -67,21 +67,22 @@ class TableMerge {
         now_(effect.time) {}
 
   void merge_tables() {
+    if (state_.tables.find_table(source_id_) == nullptr) {
+      return state_.tables.serve_staged_table(target_id_);
+    }
     EntryTable* source = state_.tables.detach_table(source_id_);
     EntryTable* target = state_.tables.detach_table(target_id_);
-    if (source != nullptr) {
-      if (source->count_entries() > target->count_entries()) {
-        std::swap(source, target);
-        std::swap(source_id_, target_id_);
-      }
-      source_entries_.reserve(source->count_entries());
-      for (size_t index = 0; source->drain_segment(source_entries_);) {
-        for (; index < source_entries_.size(); ++index) {
-          merge_entry(source_entries_[index], *target);
-        }
-      }
-      state_.context.allocator.destroy_object(source);
+    if (source->count_entries() > target->count_entries()) {
+      std::swap(source, target);
+      std::swap(source_id_, target_id_);
     }
+    source_entries_.reserve(source->count_entries());
+    for (size_t index = 0; source->drain_segment(source_entries_);) {
+      for (; index < source_entries_.size(); ++index) {
+        merge_entry(source_entries_[index], *target);
+      }
+    }
+    state_.context.allocator.destroy_object(source);
     state_.tables.attach_table({target_id_.slot}, target);
   }
 

@@ -5,6 +5,14 @@
 #include "util/check.h"
 
 namespace slotkv {
+namespace {
+
+// Both tables must be of one slot.
+bool is_merge_input(TableId id, TableId staged_id, const PreparedMerge& merge) {
+  return id == staged_id || id.staging_id == merge.get_base_id();
+}
+
+}  // namespace
 
 void TableStore::set_slot_status(Slot slot, const SlotStatus& status) {
   --slot_counts_[static_cast<size_t>(statuses_[slot.value].state)];
@@ -118,15 +126,24 @@ void TableStore::attach_table(TableId id, EntryTable* table) {
   if (table == nullptr) {
     return;
   }
-  if (table->count_marked_entries() > 0) {
-    table->clear_marks();  // validate_marks has not covered the table while it was detached.
+  if (table->count_entries() == 0) {
+    update_merges(id, [table](PreparedMerge& merge) { merge.handle_base_created(*table); });
+  } else {
+    discard_merges(id);
   }
-  update_counters(id.staging_id, {}, table->get_counters());
+  link_table(id, *table);
+}
+
+void TableStore::link_table(TableId id, EntryTable& table) {
+  if (table.count_marked_entries() > 0) {
+    table.clear_marks();  // validate_marks has not covered the table while it was detached.
+  }
+  update_counters(id.staging_id, {}, table.get_counters());
   if (id.staging_id) {
     staged_tables_.resize(kSlotCount);
-    staged_tables_[id.slot.value].emplace(id.staging_id, table);
+    staged_tables_[id.slot.value].emplace(id.staging_id, &table);
   } else {
-    set_served_table(id.slot, table);
+    set_served_table(id.slot, &table);
   }
 }
 
@@ -145,53 +162,81 @@ EntryTable* TableStore::detach_table(TableId id) {
   return table;
 }
 
-std::ranges::subrange<TableStore::MergeMap::iterator> TableStore::find_merges(TableId id) {
-  const TableId last_id{id.slot, id.staging_id ? id.staging_id : StagingId{UINT64_MAX}};
-  return {prepared_merges_.lower_bound(id), prepared_merges_.upper_bound(last_id)};
+void TableStore::serve_staged_table(TableId id) {
+  SLOTKV_CHECK(find_served_table(id.slot) == nullptr);
+  for (auto& [staged_id, merge] : find_merges(id.slot)) {
+    if (merge.get_base_id() == id.staging_id) {
+      merge.handle_base_published();
+    }
+  }
+  link_table({id.slot}, *detach_table(id));
 }
 
-void TableStore::update_merges(TableId id, const std::function<void(PreparedMerge&)>& update) {
+std::ranges::subrange<TableStore::MergeMap::iterator> TableStore::find_merges(Slot slot) {
+  return {prepared_merges_.lower_bound({slot}),
+          prepared_merges_.upper_bound({slot, StagingId{UINT64_MAX}})};
+}
+
+template <typename Function>
+void TableStore::change_merges(const Function& change) {
   const uint64_t old_bytes = context_.allocator.get_allocated_bytes();
-  for (auto& [staged_id, merge] : find_merges(id)) {
-    update(merge);
-  }
+  change();
   prepared_merge_bytes_ += context_.allocator.get_allocated_bytes() - old_bytes;
 }
 
-void TableStore::discard_merges(TableId id) {
-  const uint64_t old_bytes = context_.allocator.get_allocated_bytes();
-  const auto merges = find_merges(id);
-  prepared_merges_.erase(merges.begin(), merges.end());
-  prepared_merge_bytes_ -= old_bytes - context_.allocator.get_allocated_bytes();
+void TableStore::update_merges(TableId id, const std::function<void(PreparedMerge&)>& update) {
+  change_merges([&] {
+    for (auto& [staged_id, merge] : find_merges(id.slot)) {
+      if (is_merge_input(id, staged_id, merge)) {
+        update(merge);
+      }
+    }
+  });
 }
 
-bool TableStore::prepare_merge(TableId id, MergePolicy policy, size_t& step_count) {
-  const EntryTable* served = find_served_table(id.slot);
+void TableStore::discard_merges(TableId id) {
+  change_merges([&] {
+    const auto merges = find_merges(id.slot);
+    for (auto merge = merges.begin(); merge != merges.end();) {
+      merge = is_merge_input(id, merge->first, merge->second) ? prepared_merges_.erase(merge)
+                                                              : std::next(merge);
+    }
+  });
+}
+
+bool TableStore::prepare_merge(TableId id, StagingId base_id, MergePolicy policy,
+                               size_t& step_count) {
+  SLOTKV_CHECK(base_id != id.staging_id);
+  const EntryTable* base = find_table({id.slot, base_id});
   const EntryTable* staged = find_staged_table(id);
   bool is_complete = true;
-  if (served != nullptr && staged != nullptr) {
-    prepared_merges_.try_emplace(id, context_, *served, *staged, policy);
-    update_merges(id,
-                  [&](PreparedMerge& merge) { is_complete = merge.index_next_keys(step_count); });
+  if (staged != nullptr && (base != nullptr || base_id)) {
+    change_merges([&] {
+      if (const auto merge = prepared_merges_.find(id);
+          merge != prepared_merges_.end() && merge->second.get_base_id() != base_id) {
+        prepared_merges_.erase(merge);
+      }
+      is_complete = prepared_merges_.try_emplace(id, context_, base_id, base, *staged, policy)
+                        .first->second.index_next_keys(step_count);
+    });
   }
   return is_complete;
 }
 
 std::optional<MergedTables> TableStore::take_merged_tables(TableId id, MergePolicy policy,
                                                            UnixTime now) {
-  std::optional<MergedTables> tables;
-  update_merges(id, [&](PreparedMerge& merge) {
-    if (merge.get_policy() == policy) {
-      mark_expired_keys_in_slot(now, id.slot);
-      tables = merge.take_tables(now);
-    }
-  });
-  if (tables) {
-    for (const EntryTable* table : tables->list_tables()) {
-      prepared_merge_bytes_ -= table != nullptr ? table->measure_index_bytes() : 0;
-    }
-    discard_merges(id);
+  const auto merge = prepared_merges_.find(id);
+  if (merge == prepared_merges_.end() || merge->second.get_base_id() ||
+      merge->second.get_policy() != policy) {
+    return std::nullopt;
   }
+  mark_expired_keys_in_slot(now, id.slot);
+  MergedTables tables;
+  change_merges([&] { tables = merge->second.take_tables(now); });
+  for (const EntryTable* table : tables.list_tables()) {
+    prepared_merge_bytes_ -= table != nullptr ? table->measure_index_bytes() : 0;
+  }
+  discard_merges(id);
   return tables;
 }
 

@@ -90,10 +90,12 @@ class TableStore {
   // Both transfer ownership. Null stands for an absent table.
   void attach_table(TableId id, EntryTable* table);
   EntryTable* detach_table(TableId id);
+  // Moves the staged table `id` into its empty slot, and keeps the merges whose base it is.
+  void serve_staged_table(TableId id);
 
-  // Advances the merge of the staged table `id` with the served one. See
+  // Advances the merge of the staged table `id` with its slot's table in `base_id`. See
   // PreparedMerge::index_next_keys. Detaching either table discards the merge.
-  bool prepare_merge(TableId id, MergePolicy policy, size_t& step_count);
+  bool prepare_merge(TableId id, StagingId base_id, MergePolicy policy, size_t& step_count);
   // Completes that merge, if it was started. The caller must then replace both of its inputs.
   std::optional<MergedTables> take_merged_tables(TableId id, MergePolicy policy, UnixTime now);
   uint64_t get_prepared_merge_bytes() const { return prepared_merge_bytes_; }
@@ -131,10 +133,14 @@ class TableStore {
   void remove_from_derived_indexes(TableId id, std::string_view key, uint64_t hash);
   void add_to_derived_indexes(TableId id, std::string_view key, uint64_t hash);
   void adjust_forecasts(TableId id, std::string_view key, uint64_t hash, int delta);
+  void link_table(TableId id, EntryTable& table);
   void set_served_table(Slot slot, EntryTable* table);
   using MergeMap = std::map<TableId, PreparedMerge>;
-  // Returns the prepared merges of which the table `id` is an input.
-  std::ranges::subrange<MergeMap::iterator> find_merges(TableId id);
+  std::ranges::subrange<MergeMap::iterator> find_merges(Slot slot);
+  // Calls `change`, and charges what it allocates or frees to the prepared merges.
+  template <typename Function>
+  void change_merges(const Function& change);
+  // Both apply to the prepared merges of which the table `id` is an input.
   void update_merges(TableId id, const std::function<void(PreparedMerge&)>& update);
   void discard_merges(TableId id);
   void update_counters(StagingId staging_id, const KeyCounters& removed, const KeyCounters& added) {

@@ -157,8 +157,9 @@ Status MigrationTarget::check_offer(const MigrationOffer& offer) const {
   return context_.check_accepts_slots();
 }
 
-void MigrationTarget::admit_queued_jobs() {
+StepProgress MigrationTarget::admit_queued_jobs() {
   TransferBudget& budget = context_.budget;
+  StepProgress progress = StepProgress::kDone;
   bool is_blocked = false;
   bool has_running_job = false;
   context_.jobs.incoming.visit_records([&](const IncomingMigration& job) {
@@ -170,6 +171,11 @@ void MigrationTarget::admit_queued_jobs() {
     if (const Status status = check_capacity(job); !status) {
       return abort_job(job,
                        "the slots do not fit on the target shard: " + status.get_error().message);
+    }
+    if (preparer_.delays_migration(job)) {
+      progress = StepProgress::kPending;
+      is_blocked = true;
+      return;
     }
     // A job does without its full margin only if waiting for older ones would not provide it.
     const uint64_t preferred_bytes = add_growth_margin(job.offered_bytes);
@@ -184,6 +190,7 @@ void MigrationTarget::admit_queued_jobs() {
       context_.messenger.send_to_primary(job.peer_shard_id, make_progress(context_, job));
     }
   });
+  return progress;
 }
 
 Status MigrationTarget::check_capacity(const IncomingMigration& job) const {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "transfer/publication_preparer.h"
 #include "transfer/retry_timer.h"
 
 namespace slotkv {
@@ -11,7 +12,8 @@ namespace slotkv {
 // Only a primary uses it.
 class MigrationTarget {
  public:
-  explicit MigrationTarget(TransferContext& context) : context_(context) {}
+  MigrationTarget(TransferContext& context, PublicationPreparer& preparer)
+      : context_(context), preparer_(preparer) {}
 
   // Asks `source` for `slots`, which no incoming migration may include. With an `import_number`,
   // that import ends together with the migration. Without one, the migration is manual.
@@ -23,8 +25,9 @@ class MigrationTarget {
   // Forgets all volatile state, when the node's role or term changes.
   void reset_sessions() { sessions_.clear(); }
   void run_timers();
-  // Starts queued migrations, oldest first, while the budget has space for them.
-  void admit_queued_jobs();
+  // Starts queued migrations, oldest first, while the budget has space for them. Returns kPending
+  // if one of them waits for a preparation instead.
+  StepProgress admit_queued_jobs();
 
   void handle_message(const TransferSender& sender, const MigrationOffer& offer);
   void handle_message(const TransferSender& sender, const MigrationData& data);
@@ -58,6 +61,7 @@ class MigrationTarget {
   void end_job(const IncomingMigration& job, const MigrationDecision& decision);
 
   TransferContext& context_;
+  PublicationPreparer& preparer_;
   std::map<JobNumber, Session> sessions_;
 };
 

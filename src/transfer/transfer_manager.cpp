@@ -29,9 +29,9 @@ void visit_moves(const JobTable& jobs, Visitor visitor) {
 struct TransferManager::Components {
   TransferContext context;
   MigrationSource source{context};
-  MigrationTarget target{context};
-  MigrationControl control{context, source, target};
   PublicationPreparer preparer{context};
+  MigrationTarget target{context, preparer};
+  MigrationControl control{context, source, target};
   ImportJobs imports{context, target, preparer};
 };
 
@@ -62,7 +62,7 @@ void TransferManager::handle_record_change(std::string_view name) {
 }
 
 void TransferManager::begin_batch(const TransferEnvironment& environment) {
-  auto& [context, source, target, control, preparer, imports] = *components_;
+  auto& [context, source, preparer, target, control, imports] = *components_;
   if (environment.primary_term != context.environment.primary_term) {
     source.reset_sessions();
     target.reset_sessions();
@@ -82,7 +82,7 @@ void TransferManager::begin_batch(const TransferEnvironment& environment) {
 void TransferManager::finish_client_batch() { components_->imports.record_progress(); }
 
 void TransferManager::run_jobs() {
-  auto& [context, source, target, control, preparer, imports] = *components_;
+  auto& [context, source, preparer, target, control, imports] = *components_;
   const auto has_work = [](const TransferContext& state) {
     return state.jobs.has_running_jobs() || state.messenger.has_queued_messages();
   };
@@ -98,10 +98,12 @@ void TransferManager::run_jobs() {
   process_messages();
   source.run_timers();
   target.run_timers();
-  target.admit_queued_jobs();
+  const StepProgress admission = target.admit_queued_jobs();
   imports.run_timers();
   context.budget.recompute_reservations();
-  imports.resolve_budget_deadlock();
+  if (admission == StepProgress::kDone) {
+    imports.resolve_budget_deadlock();
+  }
   if (context.keyspace.get_memory_usage().dropped_staged_bytes > 0) {
     // A job may be waiting for the memory that is being freed.
     context.request_wakeup(context.environment.now + kCapacityPollInterval);

@@ -22,7 +22,7 @@ class ExpiryForecastTest : public testing::Test {
     for (int index = 0; index < key_count; ++index) {
       const std::string key = format_text("{}{}", prefix, index);
       const UnixTime time = deadline + spread * index / key_count;
-      apply_key_effect(state, {.kind = EffectKind::kSetString, .time = time, .key = key},
+      apply_key_effect(state, {.kind = EffectKind::kSetString, .key = key, .time = time},
                        state.context.hasher.make_key(key));
     }
   }

@@ -158,8 +158,10 @@ class ReplicatedKeyspaceRun {
     keyspace.forecast_expiry(model_.now, random_.draw_below(3));
     keyspace.compact_memory(/*threshold_bytes=*/0, random_.draw_below(1000));
     size_t step_count = random_.draw_below(shape_.keys_per_slot + 2);
-    keyspace.prepare_publication(workload_.draw_staging_id(),
-                                 RandomWorkload::get_slot(random_.draw_below(3)),
+    const StagingId staging_id = workload_.draw_staging_id();
+    const StagingId base_id = workload_.draw_staging_id();
+    keyspace.prepare_publication(staging_id, RandomWorkload::get_slot(random_.draw_below(3)),
+                                 base_id == staging_id ? StagingId{} : base_id,
                                  static_cast<MergePolicy>(random_.draw_below(2)), step_count);
   }
 

@@ -236,5 +236,34 @@ TEST_F(CompactionTest, RemovesFragmentationAfterScatteredDeletions) {
   EXPECT_EQ(keyspace.compute_digest(), digest);
 }
 
+TEST_F(KeyspaceTest, PreparedMergeFollowsItsBaseFromStagingIntoTheSlot) {
+  constexpr StagingId kBaseId{7};
+  constexpr MergePolicy kPolicy = MergePolicy::kKeepLiveKeys;
+  const Slot slot = compute_slot("a");
+  staging_writer.set_string(make_key("{a}both"), "imported", kNoDeadline);
+  staging_writer.set_string(make_key("{a}expired"), "imported", kNoDeadline);
+  size_t step_count = SIZE_MAX;
+  ASSERT_TRUE(keyspace.prepare_publication(kTestStagingId, slot, kBaseId, kPolicy, step_count));
+  KeyWriter base_writer(keyspace, kStartTime, kBaseId);
+  base_writer.set_string(make_key("{a}both"), "pulled", kNoDeadline);
+  base_writer.set_string(make_key("{a}expired"), "pulled", kStartTime + 1ms);
+  base_writer.set_string(make_key("{a}only"), "pulled", kNoDeadline);
+  commit_batch(keyspace);
+  const uint64_t old_digest = keyspace.compute_digest();
+  const uint64_t merge_bytes = keyspace.get_memory_usage().dropped_served_bytes;
+  ASSERT_GT(merge_bytes, 0);
+
+  keyspace.publish_staged_slot(kBaseId, slot, kPolicy, kStartTime + 1ms);
+  EXPECT_EQ(keyspace.get_memory_usage().dropped_served_bytes, merge_bytes);
+  keyspace.publish_staged_slot(kTestStagingId, slot, kPolicy, kStartTime + 1ms);
+  KeyReader reader = make_reader(1ms);
+  EXPECT_EQ(reader.count_keys(), 3);
+  EXPECT_EQ(reader.find_key(make_key("{a}both"))->get_string(), "pulled");
+  EXPECT_EQ(reader.find_key(make_key("{a}expired"))->get_string(), "imported");
+
+  keyspace.roll_back_batches();
+  EXPECT_EQ(keyspace.compute_digest(), old_digest);
+}
+
 }  // namespace
 }  // namespace slotkv

@@ -90,6 +90,38 @@ TEST_F(ImportTest, LargeMergeIsPreparedOnEachMemberAndStaysAtomicThroughFailover
   EXPECT_EQ(shard.get_keyspace().compute_digest(), shard.get_replica_keyspace().compute_digest());
 }
 
+TEST_F(ImportTest, MergeWithPulledSlotsIsPreparedOnEachMemberBeforeEachCopy) {
+  cluster.config.max_unprepared_key_count = 100;
+  cluster.config.prepared_keys_per_iteration = 10;
+  for (size_t index = 250; index < 750; ++index) {
+    other.set_string(make_key(4, format_text("job{}", index)), "live");
+  }
+  ASSERT_EQ(begin_import("job", 4, 5), "OK");
+  ASSERT_EQ(stage_values("job", 4, 500), 500);
+  ASSERT_EQ(describe_result(shard.get_imports().commit_import("job", 500)), "OK");
+  const uint64_t import_bytes = shard.get_keyspace().get_memory_usage().staged_bytes;
+  const auto has_copied_keys = [&] {
+    return shard.get_keyspace().get_memory_usage().staged_bytes > import_bytes;
+  };
+  for (const bool should_fail_over : {true, false}) {
+    ASSERT_TRUE(cluster.run_until(has_copied_keys));
+    for (const Keyspace* keyspace : {&shard.get_keyspace(), &shard.get_replica_keyspace()}) {
+      EXPECT_GT(keyspace->get_memory_usage().dropped_served_bytes, 500 * sizeof(void*));
+    }
+    if (should_fail_over) {
+      other.fail_over();
+      ASSERT_TRUE(cluster.run_until(std::not_fn(has_copied_keys)));
+    }
+  }
+
+  ASSERT_EQ(commit_import("job", 500), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(shard.get_keyspace().get_served_counters().key_count, 750);
+  EXPECT_EQ(shard.find_string(make_key(4, "job249")), std::string(1000, 'v'));
+  EXPECT_EQ(shard.find_string(make_key(4, "job250")), "live");
+  EXPECT_EQ(shard.get_keyspace().compute_digest(), shard.get_replica_keyspace().compute_digest());
+}
+
 TEST_F(ImportTest, PublishesKeysOnlyAtCommitWithExactCount) {
   ASSERT_EQ(begin_import("job", 0, 1), "OK");
   ASSERT_EQ(apply_append("job", 1, owned_key, "value"), "OK");
