@@ -14,8 +14,10 @@ std::string encode_message(const ClusterMap& map, GossipMessage::Body body) {
   return encode_value(GossipMessage{map.get_cluster_id(), std::move(body)});
 }
 
-std::string encode_root_digest(const ClusterMap& map) {
-  return encode_message(map, GossipMessage::RootDigest{map.get_digest().get_root()});
+void append_changes(const MapDelta& changes, MapDelta& output) {
+  std::ranges::copy(changes.shards, std::back_inserter(output.shards));
+  std::ranges::copy(changes.removed_shard_ids, std::back_inserter(output.removed_shard_ids));
+  std::ranges::copy(changes.assignments, std::back_inserter(output.assignments));
 }
 
 std::vector<BucketDigest> list_digests(const ClusterMap& map, const MapBucketSet& buckets) {
@@ -108,18 +110,19 @@ void Gossip::flush_output(NodeId local_node_id, MonotonicTime now) {
     // The first map is almost entirely known to the neighbors, so digests replace its push.
     has_started_ = true;
     map_.take_changes();
-    send_to_neighbors(encode_root_digest(map_));
-    digest_count_ = random_();
+    for (const Neighbor& neighbor : neighbors_) {
+      send_root_digest(neighbor);
+    }
+    push_count_ = digest_count_ = random_();
     next_digest_time_ = now + Duration(1 + random_.draw_below(kGossipDigestInterval.count()));
   }
-  if (map_.has_changes() && now >= next_push_time_) {
-    send_to_neighbors(encode_message(map_, map_.take_changes()));
+  if (has_unsent_changes() && now >= next_push_time_) {
+    push_changes(now);
     next_push_time_ = now + kGossipPushInterval;
   }
   if (now >= next_digest_time_) {
     if (!neighbors_.empty()) {
-      peers_.send_message(neighbors_[digest_count_++ % neighbors_.size()], PeerChannel::kGossip,
-                          encode_root_digest(map_));
+      send_root_digest(neighbors_[digest_count_++ % neighbors_.size()]);
     }
     next_digest_time_ = now + kGossipDigestInterval;
   }
@@ -129,21 +132,52 @@ MonotonicTime Gossip::get_next_wakeup() const {
   if (!map_.get_cluster_id()) {
     return MonotonicTime::max();
   }
-  return map_.has_changes() ? std::min(next_push_time_, next_digest_time_) : next_digest_time_;
+  return has_unsent_changes() ? std::min(next_push_time_, next_digest_time_) : next_digest_time_;
 }
 
 void Gossip::update_neighbors(NodeId local_node_id) {
-  if (local_node_id != local_node_id_ || map_.get_membership_version() != membership_version_) {
-    local_node_id_ = local_node_id;
-    membership_version_ = map_.get_membership_version();
-    neighbors_ = select_neighbors(map_, local_node_id);
+  if (local_node_id == local_node_id_ && map_.get_membership_version() == membership_version_) {
+    return;
+  }
+  local_node_id_ = local_node_id;
+  membership_version_ = map_.get_membership_version();
+  push_to_neighbors(stale_neighbor_count_);
+  neighbors_.clear();
+  for (Endpoint& endpoint : select_neighbors(map_, local_node_id)) {
+    neighbors_.push_back({.endpoint = std::move(endpoint)});
   }
 }
 
-void Gossip::send_to_neighbors(std::string_view message) {
-  for (const Endpoint& neighbor : neighbors_) {
-    peers_.send_message(neighbor, PeerChannel::kGossip, message);
+void Gossip::push_changes(MonotonicTime now) {
+  bool is_urgent = false;
+  if (map_.has_changes()) {
+    const MapDelta changes = map_.take_changes();
+    is_urgent = !changes.shards.empty() || !changes.removed_shard_ids.empty();
+    for (Neighbor& neighbor : neighbors_) {
+      append_changes(changes, neighbor.unsent_changes);
+    }
+    stale_neighbor_count_ = neighbors_.size();
   }
+  const MonotonicTime refill_time =
+      std::max(burst_refill_time_, now) +
+      kGossipPushInterval * static_cast<int64_t>(stale_neighbor_count_);
+  burst_refill_time_ = std::min(refill_time, now + kGossipBurstPeriod);
+  push_to_neighbors(is_urgent || burst_refill_time_ == refill_time ? stale_neighbor_count_ : 1);
+}
+
+void Gossip::push_to_neighbors(size_t neighbor_count) {
+  stale_neighbor_count_ -= neighbor_count;
+  for (size_t count = 0; count < neighbor_count; ++count) {
+    Neighbor& neighbor = neighbors_[push_count_++ % neighbors_.size()];
+    peers_.send_message(neighbor.endpoint, PeerChannel::kGossip,
+                        encode_message(map_, std::exchange(neighbor.unsent_changes, {})));
+  }
+}
+
+void Gossip::send_root_digest(const Neighbor& neighbor) {
+  peers_.send_message(
+      neighbor.endpoint, PeerChannel::kGossip,
+      encode_message(map_, GossipMessage::RootDigest{map_.get_digest().get_root()}));
 }
 
 }  // namespace slotkv

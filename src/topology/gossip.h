@@ -12,6 +12,9 @@ namespace slotkv {
 
 // The minimum time between two pushes of one node. A change after a quiet period is pushed at once.
 inline constexpr Duration kGossipPushInterval = 20ms;
+// A node pushes slot assignments in one message per kGossipPushInterval on average, and can save up
+// the messages of this period for a burst.
+inline constexpr Duration kGossipBurstPeriod = 1s;
 // A node sends one digest per interval, to each of its neighbors in turn.
 inline constexpr Duration kGossipDigestInterval = 500ms;
 
@@ -22,6 +25,10 @@ inline constexpr Duration kGossipDigestInterval = 500ms;
 // 1, 2, 4, ..., so each node has ceil(log2 N) outgoing and as many incoming links. A node forwards
 // each record that is new to it to all its neighbors. No failure detector is needed: a push misses
 // a node only if all its incoming links fail, and digests repair that.
+//
+// The rate of handoffs grows with the cluster. A node that has used up its burst therefore pushes
+// to one neighbor per interval, in turn, so that its message rate is independent of N. A change of
+// a shard record always goes to all neighbors, since the former primary may be unable to redirect.
 class Gossip {
  public:
   Gossip(ClusterMap& map, PeerSender& peers, uint64_t random_seed)
@@ -36,20 +43,32 @@ class Gossip {
   MonotonicTime get_next_wakeup() const;
 
  private:
+  struct Neighbor {
+    Endpoint endpoint;
+    MapDelta unsent_changes;  // Those of at most one interval for each neighbor.
+  };
+
   void update_neighbors(NodeId local_node_id);
-  void send_to_neighbors(std::string_view message);
+  bool has_unsent_changes() const { return map_.has_changes() || stale_neighbor_count_ > 0; }
+  void push_changes(MonotonicTime now);
+  void push_to_neighbors(size_t neighbor_count);
+  void send_root_digest(const Neighbor& neighbor);
 
   ClusterMap& map_;
   PeerSender& peers_;
   Random random_;
 
-  std::vector<Endpoint> neighbors_;
+  std::vector<Neighbor> neighbors_;
   // The inputs from which neighbors_ was computed.
   NodeId local_node_id_;
   uint64_t membership_version_ = 0;
 
   bool has_started_ = false;
   uint64_t digest_count_ = 0;
+  // Pushes visit the neighbors in turn. The next stale_neighbor_count_ have unsent changes.
+  uint64_t push_count_ = 0;
+  size_t stale_neighbor_count_ = 0;
+  MonotonicTime burst_refill_time_;  // From then on, a whole burst is available.
   MonotonicTime next_push_time_;
   MonotonicTime next_digest_time_;
 };

@@ -40,6 +40,14 @@ class GossipSimulationTest : public testing::TestWithParam<int64_t> {
                   .c_str());
   }
 
+  void run_continuous_handoffs(Duration duration) {
+    constexpr Duration kHandoffInterval = 5ms;
+    for (Duration elapsed{}; elapsed < duration; elapsed += kHandoffInterval) {
+      network.publish_handoff(draw_node_index(), draw_slot());
+      network.run_for(kHandoffInterval);
+    }
+  }
+
   Slot draw_slot() { return make_slot(network.get_random().draw_below(kSlotCount)); }
   size_t draw_node_index() { return network.get_random().draw_below(node_count); }
 
@@ -72,15 +80,18 @@ TEST_P(GossipSimulationTest, Spreads300SimultaneousHandoffs) {
   expect_convergence_within(250ms);
 }
 
-TEST_P(GossipSimulationTest, BoundsMessageRateDuringContinuousHandoffs) {
-  for (int count = 0; count < 500; ++count) {
-    network.publish_handoff(draw_node_index(), draw_slot());
-    network.run_for(1ms);
-  }
-  const uint64_t push_count = 500ms / kGossipPushInterval * std::bit_width(node_count - 1);
-  const uint64_t repair_message_count = 4;
-  EXPECT_LE(network.take_traffic().message_count, (push_count + repair_message_count) * node_count);
-  expect_convergence_within(250ms);
+TEST_P(GossipSimulationTest, MessageRateDuringContinuousHandoffsIsIndependentOfTheNodeCount) {
+  run_continuous_handoffs(1s);
+  network.take_traffic();
+  run_continuous_handoffs(1s);
+  const GossipTraffic traffic = network.take_traffic();
+  std::puts(format_text("per node and second: message_count={} byte_count={}",
+                        traffic.message_count / node_count, traffic.byte_count / node_count)
+                .c_str());
+  const uint64_t push_count = 1s / kGossipPushInterval;
+  const uint64_t repair_message_count = 4 * (1s / kGossipDigestInterval);
+  EXPECT_LE(traffic.message_count, (push_count + repair_message_count) * node_count);
+  expect_convergence_within(node_count <= 360 ? 250ms : 1s);
 }
 
 TEST_P(GossipSimulationTest, SpreadsFailoversOfOneThirdOfThePrimaries) {
@@ -138,9 +149,39 @@ TEST_P(GossipSimulationTest, ConvergesWhenHalfOfTheMessagesAreLost) {
   expect_convergence_within(60s);
 }
 
-struct DiscardingSender : PeerSender {
-  void send_parts(const Endpoint&, PeerChannel, std::span<const std::string_view>) override {}
+struct CountingSender : PeerSender {
+  void send_parts(const Endpoint&, PeerChannel, std::span<const std::string_view> parts) override {
+    if (std::holds_alternative<MapDelta>(decode_value<GossipMessage>(parts[0]).value().body)) {
+      ++push_count;
+    }
+  }
+
+  int push_count = 0;
 };
+
+TEST(GossipTest, AfterABurstPushesHandoffsToOneNeighborButFailoversToAll) {
+  ClusterMap map = GossipNetwork(/*shard_count=*/8, /*random_seed=*/1).get_expected_map();
+  ShardRecord shard = map.get_shards().begin()->second;
+  CountingSender sender;
+  Gossip gossip(map, sender, /*random_seed=*/1);
+  MonotonicTime now;
+  const auto count_next_pushes = [&] {
+    now += kGossipPushInterval;
+    gossip.flush_output(shard.primary_id, now);
+    return std::exchange(sender.push_count, 0);
+  };
+  ASSERT_EQ(count_next_pushes(), 0);
+  for (uint64_t index = 0; index < 20; ++index) {
+    map.merge_assignment({Slot{0}, Slot{0}}, {SlotEpoch{2 + index}, shard.id});
+    EXPECT_EQ(count_next_pushes(), index < 12 ? 5 : 1) << "index=" << index;
+  }
+  for (const int expected_count : {1, 1, 1, 1, 0}) {
+    EXPECT_EQ(count_next_pushes(), expected_count);
+  }
+  ++shard.term;
+  map.merge_shard(shard);
+  EXPECT_EQ(count_next_pushes(), 5);
+}
 
 std::string encode_removal(ClusterId cluster_id) {
   return encode_value(GossipMessage{cluster_id, MapDelta{.removed_shard_ids = {ShardId{5}}}});
@@ -148,7 +189,7 @@ std::string encode_removal(ClusterId cluster_id) {
 
 TEST(GossipTest, DropsForeignAndMalformedMessages) {
   ClusterMap map;
-  DiscardingSender sender;
+  CountingSender sender;
   Gossip gossip(map, sender, /*random_seed=*/1);
   gossip.handle_message({}, encode_removal(ClusterId{}));
   EXPECT_EQ(gossip.get_next_wakeup(), MonotonicTime::max());
