@@ -11,7 +11,10 @@ namespace {
 constexpr std::string_view kMapRecordName = "topology/map";
 
 constexpr Duration kPublishInterval = 10ms;
-constexpr Duration kStoreInterval = 2s;
+constexpr Duration kMinStoreInterval = 2s;
+// Both the map's size and its rate of change grow with the cluster. Only the list of nodes must be
+// stored promptly, since a restarted node gets everything else from them.
+constexpr Duration kStoreIntervalPerByte = 1ms;
 
 std::string encode_initial_effects(const ClusterMap& map, ShardId shard_id,
                                    const SlotSet& reserved_slots) {
@@ -114,12 +117,17 @@ void TopologyPublisher::publish_retirement() {
 }
 
 void TopologyPublisher::store_map(MonotonicTime now) {
-  if (cluster_map_.get_version() == stored_map_version_ || now < next_store_time_) {
+  const bool has_same_members =
+      cluster_map_.get_membership_version() == stored_map_.membership_version;
+  const Duration interval = std::max(
+      kMinStoreInterval, kStoreIntervalPerByte * (has_same_members ? stored_map_.byte_count : 0));
+  if (cluster_map_.get_version() == stored_map_.version || now < stored_map_.time + interval) {
     return;
   }
-  stored_map_version_ = cluster_map_.get_version();
-  next_store_time_ = now + kStoreInterval;
-  keyspace_.set_record(kMapRecordName, cluster_map_.encode_map());
+  const std::string encoded_map = cluster_map_.encode_map();
+  stored_map_ = {cluster_map_.get_version(), cluster_map_.get_membership_version(),
+                 std::ssize(encoded_map), now};
+  keyspace_.set_record(kMapRecordName, encoded_map);
 }
 
 }  // namespace slotkv

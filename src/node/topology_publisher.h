@@ -26,6 +26,14 @@ class TopologyPublisher {
   void publish_changes(MonotonicTime now);
 
  private:
+  // The map that this node last wrote to the log.
+  struct StoredMap {
+    uint64_t version = 0;
+    uint64_t membership_version = 0;
+    int64_t byte_count = 0;
+    MonotonicTime time = MonotonicTime::min();
+  };
+
   void publish_members();
   void publish_retirement();
   void store_map(MonotonicTime now);
@@ -36,8 +44,7 @@ class TopologyPublisher {
 
   ShardRecord published_record_;
   MonotonicTime next_publish_time_;
-  uint64_t stored_map_version_ = 0;
-  MonotonicTime next_store_time_;
+  StoredMap stored_map_;
 };
 
 }  // namespace slotkv
