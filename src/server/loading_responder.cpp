@@ -1,5 +1,7 @@
 #include "server/loading_responder.h"
 
+#include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "server/interruptible_sleep.h"
@@ -9,7 +11,11 @@ namespace {
 
 // The clients of a shorter load wait in the listen queue and see no error.
 constexpr Duration kStartDelay = 100ms;
-constexpr Duration kStopPollInterval = 5ms;
+constexpr Duration kPollInterval = 5ms;
+constexpr Duration kPausePerConnection = 5ms;
+constexpr Duration kMaxPause = 1s;
+// A connection with this many unsent bytes is not read.
+constexpr size_t kMaxUnsentBytes = 4 * kKiB;
 constexpr std::string_view kLoadingReply = "-CLUSTERDOWN The node is loading its data\r\n";
 // Small, because no client has authenticated. A larger request is answered and disconnected.
 constexpr RequestLimits kRequestLimits{.max_argument_count = 1024,
@@ -21,41 +27,65 @@ constexpr RequestLimits kRequestLimits{.max_argument_count = 1024,
 
 void LoadingResponder::run_until_stopped(const std::stop_token& stop_token) {
   sleep_unless_stopped(stop_token, kStartDelay);
+  MonotonicTime next_round_time;
   while (!stop_token.stop_requested()) {
-    const std::span<const PollEvent> events = poller_.wait_for_events(kStopPollInterval);
-    clients_.handle_events(events, read_monotonic_clock(), *this);
+    const std::span<const PollEvent> events = poller_.wait_for_events(kPollInterval);
+    const MonotonicTime now = read_monotonic_clock();
+    clients_.handle_events(events, now, *this);
+    if (now >= next_round_time) {
+      next_round_time = now + std::min(kPausePerConnection * send_replies(), kMaxPause);
+    }
   }
+  send_replies();
   while (!connections_.empty()) {
     close_connection(connections_.begin()->first);
   }
 }
 
 void LoadingResponder::handle_client_input(ClientId id, std::string_view bytes) {
-  auto& [input, parser] = connections_.at(id);
+  auto& [input, parser, replies, has_input_ended] = connections_.at(id);
   input.append(bytes);
-  ByteBuffer replies;
-  bool is_invalid = false;
-  for (std::vector<std::string_view> arguments; !input.empty() && !is_invalid; arguments.clear()) {
+  for (std::vector<std::string_view> arguments; !input.empty() && !has_input_ended;
+       arguments.clear()) {
     parser.release_arguments();
     const ParseResult result = parser.parse_request(input.get_view(), kRequestLimits, arguments);
     if (result.status == ParseStatus::kIncomplete) {
       break;
     }
-    is_invalid = result.status == ParseStatus::kInvalid;
-    if (is_invalid || !arguments.empty()) {
+    has_input_ended = result.status == ParseStatus::kInvalid;
+    if (has_input_ended || !arguments.empty()) {
       replies.append(kLoadingReply);
+      waiting_client_ids_.insert(id);
     }
     input.consume_front(result.request_bytes);
   }
-  const size_t sent_bytes = replies.empty() ? 0 : clients_.send_to_client(id, replies.get_view());
-  if (is_invalid || sent_bytes < replies.size()) {
-    close_connection(id);
+  clients_.set_client_reading(id, !has_input_ended && replies.size() < kMaxUnsentBytes);
+}
+
+void LoadingResponder::handle_client_end_of_input(ClientId id) {
+  connections_.at(id).has_input_ended = true;
+  waiting_client_ids_.insert(id);
+}
+
+int64_t LoadingResponder::send_replies() {
+  const std::set<ClientId> client_ids = std::exchange(waiting_client_ids_, {});
+  for (const ClientId id : client_ids) {
+    Connection& connection = connections_.at(id);
+    const ByteBuffer replies = std::exchange(connection.replies, {});
+    const size_t sent_bytes = replies.empty() ? 0 : clients_.send_to_client(id, replies.get_view());
+    if (connection.has_input_ended || sent_bytes < replies.size()) {
+      close_connection(id);
+    } else {
+      clients_.set_client_reading(id, true);
+    }
   }
+  return std::ssize(client_ids);
 }
 
 void LoadingResponder::close_connection(ClientId id) {
   clients_.close_client(id);
   connections_.erase(id);
+  waiting_client_ids_.erase(id);
 }
 
 }  // namespace slotkv

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <stop_token>
 
 #include "net/client_transport.h"
@@ -12,6 +13,9 @@ namespace slotkv {
 //
 // Its connections are closed rather than passed on to the node: a client whose AUTH or MULTI was
 // refused must not have the rest of its pipeline executed.
+//
+// Many clients retry or reconnect as soon as they are refused, which takes CPU time from the load.
+// So replies are sent in rounds, and the pause after a round grows with its number of connections.
 class LoadingResponder final : private ClientReceiver {
  public:
   // `clients` is listening.
@@ -24,6 +28,8 @@ class LoadingResponder final : private ClientReceiver {
   struct Connection {
     ByteBuffer input;
     RequestParser parser;
+    ByteBuffer replies;
+    bool has_input_ended = false;  // Or was invalid. The connection closes after its replies.
   };
 
   void handle_client_connected(ClientId id, std::string /*remote_address*/) override {
@@ -31,13 +37,16 @@ class LoadingResponder final : private ClientReceiver {
   }
   void handle_client_input(ClientId id, std::string_view bytes) override;
   void handle_client_writable(ClientId /*id*/) override {}
-  void handle_client_end_of_input(ClientId id) override { close_connection(id); }
+  void handle_client_end_of_input(ClientId id) override;
   void handle_client_error(ClientId id) override { close_connection(id); }
+  // Returns the number of connections that were answered or closed.
+  int64_t send_replies();
   void close_connection(ClientId id);
 
   Poller& poller_;
   ClientTransport& clients_;
   std::map<ClientId, Connection> connections_;
+  std::set<ClientId> waiting_client_ids_;  // For the next round.
 };
 
 }  // namespace slotkv

@@ -48,6 +48,28 @@ TEST_F(LoadingResponderTest, AnswersEachRequestOnceAndClosesWhenStopped) {
   EXPECT_EQ(receive_bytes(1), "");
 }
 
+TEST_F(LoadingResponderTest, PausesBetweenTheRepliesToARetryingClient) {
+  constexpr int kRetryCount = 40;
+  const MonotonicTime start_time = read_monotonic_clock();
+  for (int count = 0; count <= kRetryCount; ++count) {
+    send_bytes("PING\r\n");
+    ASSERT_EQ(receive_bytes(kLoadingReply.size()), kLoadingReply);
+  }
+  EXPECT_GE(read_monotonic_clock() - start_time, kRetryCount * 5ms);
+}
+
+TEST_F(LoadingResponderTest, AnswersALongPipelineBeforeClosingAHalfClosedConnection) {
+  std::string requests;
+  std::string expected_replies;
+  for (int count = 0; count < 200; ++count) {
+    requests += "PING\r\n";
+    expected_replies += kLoadingReply;
+  }
+  send_bytes(requests);
+  ASSERT_EQ(::shutdown(client.get(), SHUT_WR), 0);
+  EXPECT_EQ(receive_bytes(expected_replies.size() + 1), expected_replies);
+}
+
 TEST_F(LoadingResponderTest, AnswersAnOversizedRequestAndCloses) {
   send_bytes("*1\r\n$1000000\r\n");
   EXPECT_EQ(receive_bytes(kKiB), kLoadingReply);
