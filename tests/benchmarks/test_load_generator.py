@@ -79,10 +79,13 @@ def test_exits_with_1_when_the_audit_cannot_reach_the_cluster(start_cluster, sta
         stop_onsale(onsale)
 
 
-def test_merges_the_reports_of_two_processes(start_cluster, start_onsale, tmp_path):
+@pytest.mark.parametrize("partition_count", [1, 2])
+def test_merges_the_reports_of_two_processes(
+    start_cluster, start_onsale, tmp_path, partition_count
+):
     cluster = start_cluster(1)
     flags = [*SMALL_LOAD, "--slots=0-9", "--duration=1", "--process-count=2"]
-    flags.append(f"--start-at={time.time() + 5}")
+    flags += [f"--partitions={partition_count}", f"--start-at={time.time() + 5}"]
     runs = [start_onsale(cluster, *flags, f"--process-index={index}") for index in range(2)]
     reports = [run.wait_for_report() for run in runs]
     paths = [tmp_path / "0.json", tmp_path / "1.json"]

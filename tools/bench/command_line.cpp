@@ -110,7 +110,7 @@ void add_client_options(CLI::App& command, OnsaleConfig& config) {
                      "Open loop: how often due operations are sent\n"
                      "(default: 500 if multiplexed, 100 if pooled)");
   group.add_duration("--suspect-timeout-ms", client.suspect_timeout, 1ms, 1ms,
-                     "Silence before the client probes for a new primary");
+                     "Least silence before the client probes for a new primary");
   group.add_duration("--reply-timeout-ms", client.reply_timeout, 1ms, 1ms,
                      "Silence before the client closes a connection");
   group.add_duration("--operation-timeout-ms", client.operation_timeout, 1ms, 1ms,
@@ -131,7 +131,7 @@ void add_workload_options(CLI::App& command, OnsaleConfig& config) {
                    "Preloaded keys (default: 500000 per shard)");
   group.add_flag("--skip-preload", config.skips_preload,
                  "Use the keys of an earlier run with the same --keys,\n"
-                 "--slots, --process-count and value sizes");
+                 "--slots, --process-count, --partitions and value sizes");
   group.add_number("--carts", workload.cart_count, 1, 100'000'000, "Carts per thread");
   group.add_number("--min-value-bytes", workload.min_value_bytes, kNumberDigits, kMaxValueBytes,
                    "Lower end of the log-uniform value sizes");
@@ -190,6 +190,9 @@ void add_process_options(CLI::App& command, OnsaleConfig& config) {
                    "Processes in the run, all with the same options");
   group.add_number("--process-index", config.workload.process_index, 0, KeyScope::kShared,
                    "This process; process 0 measures server CPU time");
+  group.add_number(
+      "--partitions", config.workload.partition_count, 1, kSlotCount,
+      "Groups of processes, each of which sends all\ntraffic for its own range of slots");
   group.add_flag("--skip-server-cpu", config.skips_server_cpu,
                  "Do not poll every node for its CPU time");
   group.add_parsed("--start-at", "UNIX_SECONDS", config.start_time, parse_start_time,
@@ -211,6 +214,14 @@ Status validate_config(const OnsaleConfig& config) {
   }
   if (workload.process_count * workload.thread_count > KeyScope::kShared) {
     return make_error("--process-count times --threads exceeds {}", KeyScope::kShared);
+  }
+  if (workload.process_count % workload.partition_count != 0) {
+    return make_error("--process-count {} is not a multiple of --partitions {}",
+                      workload.process_count, workload.partition_count);
+  }
+  if (workload.partition_count > workload.slots.count_slots()) {
+    return make_error("--partitions {} exceeds the {} slots of --slots", workload.partition_count,
+                      workload.slots.count_slots());
   }
   if (workload.process_count > 1 && !config.start_time) {
     return Error{"--process-count needs --start-at"};

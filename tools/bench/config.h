@@ -54,6 +54,11 @@ struct WorkloadConfig {
   uint32_t process_index = 0;
   uint32_t process_count = 1;
   uint32_t thread_count = 2;
+  // Consecutive processes form a partition, which sends all traffic for one part of `slots`.
+  uint32_t partition_count = 1;
+
+  uint32_t count_processes_per_partition() const { return process_count / partition_count; }
+  uint32_t get_partition_index() const { return process_index / count_processes_per_partition(); }
 };
 
 struct ClientConfig {

@@ -105,9 +105,10 @@ class OnsaleRun {
       workers_.emplace_back(config, index, topology_);
     }
     const std::vector<TransferRange> ranges = plan_transfers(map, workload.slots, config.transfers);
-    for (size_t index = workload.process_index; index < ranges.size();
-         index += workload.process_count) {
-      transfers_.emplace_back(config, schedule_, topology_, ranges[index]);
+    for (size_t index = 0; index < ranges.size(); ++index) {
+      if (index * workload.process_count / ranges.size() == workload.process_index) {
+        transfers_.emplace_back(config, schedule_, topology_, ranges[index]);
+      }
     }
   }
 

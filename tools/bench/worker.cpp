@@ -91,7 +91,7 @@ void Worker::run_open_loop(ClusterClient& client) {
     while (get_next_arrival() < due_time &&
            client.count_active_operations() < config_.load.concurrency) {
       client.submit_operation(workload_.prepare_load_operation(get_next_arrival()));
-      arrivals.advance_arrival();
+      arrivals.advance_arrival(workload_.get_rate_factor());
     }
   }
   const Duration backlog = std::max(due_time - get_next_arrival(), Duration::zero());
@@ -134,6 +134,9 @@ void Worker::record_measurement(const Operation& operation, Outcome outcome, Mon
   const Duration latency = now - operation.scheduled_at;
   interval_.operation_latency.record_latency(latency);
   if (operation.kind == OperationKind::kCheckout) {
+    if (latency > interval_.checkout_latency.get_maximum()) {
+      interval_.longest_checkout = describe_attempts(operation);
+    }
     interval_.checkout_latency.record_latency(latency);
   }
   if (outcome == Outcome::kCompleted && now < schedule_->end.load()) {
@@ -141,6 +144,14 @@ void Worker::record_measurement(const Operation& operation, Outcome outcome, Mon
     statistics_[Metric::kReads] += operation.is_write() ? 0 : 1;
     statistics_[Metric::kReplicaReads] += operation.is_linearizable() ? 0 : 1;
   }
+}
+
+std::string Worker::describe_attempts(const Operation& operation) const {
+  const NodeIndex primary = routing_.get_members(routing_.get_slot_shard(operation.slot)).front();
+  return format_text("process={} slot={} primary={} retry_count={} last_attempt_after_ms={}",
+                     config_.workload.process_index, operation.slot.value,
+                     format_endpoint(routing_.get_endpoint(primary)), operation.retry_count,
+                     (operation.sent_at - operation.scheduled_at) / 1ms);
 }
 
 void Worker::advance_interval(MonotonicTime now) {

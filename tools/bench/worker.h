@@ -36,6 +36,7 @@ class Worker final : private OperationHandler {
   void run_open_loop(ClusterClient& client);
   void run_closed_loop(ClusterClient& client);
   void record_measurement(const Operation& operation, Outcome outcome, MonotonicTime now);
+  std::string describe_attempts(const Operation& operation) const;
   void advance_interval(MonotonicTime now);
   void publish_interval();
 

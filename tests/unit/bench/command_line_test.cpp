@@ -42,6 +42,7 @@ TEST(CommandLineTest, NamesTheCauseOfEachRejection) {
   EXPECT_THAT(get_error("--mix=buy=1"), HasSubstr("'buy=1' is not NAME=WEIGHT"));
   EXPECT_THAT(get_error("--profile=x"), HasSubstr("'x' is not one of multiplexed|pooled"));
   EXPECT_EQ(get_error("--process-count=2"), "--process-count needs --start-at");
+  EXPECT_EQ(get_error("--partitions=2"), "--process-count 1 is not a multiple of --partitions 2");
   EXPECT_EQ(get_error("--min-value-bytes=300"),
             "--min-value-bytes 300 exceeds --max-value-bytes 256");
 }

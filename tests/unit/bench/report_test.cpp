@@ -18,6 +18,7 @@ Report make_report(uint32_t process_index, Duration checkout_latency, uint64_t c
                 .process_indexes = {process_index},
                 .timeline = {{.operation_count = 3000}}};
   report.timeline[0].checkout_latency.record_latency(checkout_latency, checkout_count);
+  report.timeline[0].longest_checkout = format_text("process={}", process_index);
   report.statistics[Metric::kServerUserCpuUs] = process_index == 0 ? 500'000 : 0;
   return report;
 }
@@ -48,6 +49,7 @@ TEST(ReportTest, MergeAddsCountsAndRecomputesPercentiles) {
   EXPECT_THAT(text, HasSubstr("3,000 operations/s, 50 checkouts/s"));
   EXPECT_THAT(text, HasSubstr("12,000 operations per server CPU-second"));
   EXPECT_THAT(text, HasSubstr("p50 0.10 ms, p99 80.00 ms"));
+  EXPECT_EQ(report.timeline[0].longest_checkout, "process=1");
 }
 
 TEST(ReportTest, MergeRejectsRepeatedProcessesAndOtherRuns) {

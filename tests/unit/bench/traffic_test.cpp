@@ -42,6 +42,33 @@ TEST(SectionSamplerTest, FollowsZipfAndMovesTheHotSpot) {
   EXPECT_EQ(busiest_sections.size(), 2);
 }
 
+TEST(SectionSamplerTest, PartitionsTogetherHaveTheUnpartitionedDistribution) {
+  SCOPED_TRACE(testing::Message() << "seed " << kSeed);
+  const auto count_draws_by_slot = [](uint32_t partition_count, Duration elapsed) {
+    Random random(kSeed);
+    std::array<int, 20> counts{};
+    for (uint32_t index = 0; index < partition_count; ++index) {
+      SectionSampler sampler({.slots = *parse_slot_set("0-19"),
+                              .process_index = index,
+                              .process_count = partition_count,
+                              .partition_count = partition_count});
+      sampler.set_elapsed_time(elapsed);
+      for (ArrivalSchedule arrivals(1e6 / partition_count, 1, random());
+           arrivals.get_next_arrival() < 1s; arrivals.advance_arrival(sampler.get_rate_factor())) {
+        ++counts.at(sampler.get_slot(sampler.draw_section(random)).value);
+      }
+    }
+    return counts;
+  };
+  for (const Duration elapsed : {0s, 2s, 4s}) {
+    const auto expected_counts = count_draws_by_slot(1, elapsed);
+    const auto counts = count_draws_by_slot(3, elapsed);
+    for (size_t slot = 0; slot < counts.size(); ++slot) {
+      EXPECT_NEAR(counts[slot], expected_counts[slot], 0.05 * expected_counts[slot]);
+    }
+  }
+}
+
 TEST(KeyNameTest, KeyHashesToItsSlot) {
   for (size_t index = 0; index < kSlotCount; ++index) {
     ASSERT_EQ(compute_slot(make_key("hold", make_slot(index), {1, 2}, 3)), make_slot(index));

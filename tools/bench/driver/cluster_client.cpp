@@ -5,6 +5,8 @@
 namespace slotkv::bench {
 namespace {
 
+constexpr int kReplyTimeSmoothing = 64;
+
 // A workload outlives its clients, so identifiers are unique within the process.
 uint32_t allocate_connection_id() {
   static std::atomic<uint32_t> last_id = 0;
@@ -163,6 +165,7 @@ void ClusterClient::receive_replies(PipelinedConnection& connection) {
   if (!connection.is_open()) {
     return;  // An earlier event of this iteration closed it.
   }
+  mean_reply_time_ += (connection.measure_silence(now_) - mean_reply_time_) / kReplyTimeSmoothing;
   if (!connection.receive_input()) {
     return close_connection(connection);
   }
@@ -181,8 +184,10 @@ void ClusterClient::receive_replies(PipelinedConnection& connection) {
     handle_attempt(*attempt, node);
   }
   if (const std::string& error = connection.get_protocol_error(); !error.empty()) {
-    statistics_.record_error(
-        format_text("{}: {}", format_endpoint(routing_.get_endpoint(node)), error));
+    if (!connection.is_node_unavailable()) {
+      statistics_.record_error(
+          format_text("{}: {}", format_endpoint(routing_.get_endpoint(node)), error));
+    }
     return close_connection(connection);
   }
   assign_waiting_operations(pool);

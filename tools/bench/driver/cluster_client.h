@@ -26,6 +26,7 @@ namespace slotkv::bench {
 // When a primary fails or falls silent, the client queues that shard's operations and probes all
 // its members every few milliseconds with one small write each. The member that accepts is the new
 // primary. A failover thus needs no slot map, and the retry traffic does not grow with the load.
+// The client backs off from an outage that lasts longer than an election.
 class ClusterClient {
  public:
   ClusterClient(ClientConfig config, RoutingTable& routing, TopologyWatcher& topology,
@@ -50,6 +51,7 @@ class ClusterClient {
 
   struct NodeState {
     std::array<ConnectionPool, kRouteCount> pools;
+    MonotonicTime suspected_since;  // The start of the latest series of suspicions.
     MonotonicTime suspected_until;
     bool is_probe_active = false;
     Operation probe;
@@ -103,6 +105,7 @@ class ClusterClient {
   MonotonicTime now_ = read_monotonic_clock();
   // Timeouts use a time before the last poll, so a pause of this thread is not blamed on a server.
   MonotonicTime polled_at_;
+  Duration mean_reply_time_{};  // A moving average over all connections.
   MonotonicTime next_retry_at_;
   MonotonicTime next_health_check_at_;
   std::shared_ptr<const client::SlotMap> applied_map_;

@@ -8,14 +8,17 @@ namespace {
 constexpr uint32_t kMaxImmediateRetries = 3;
 constexpr Duration kRetryInterval = 2ms;
 constexpr Duration kHealthCheckInterval = 10ms;
-constexpr Duration kSuspicionDuration = 100ms;
-constexpr Duration kMinProbeInterval = 2ms;
-constexpr Duration kMaxProbeInterval = 100ms;
-// Probing adds at most 1/kProbeBackoffDivisor to a long outage.
-constexpr int kProbeBackoffDivisor = 128;
+constexpr Duration kMinSuspicionDuration = 100ms;
+// When all replies are slow, probes would only add to the load that delays them.
+constexpr int kReplyTimesBeforeSuspicion = 8;
 
-bool is_unavailable_error(std::string_view code) {
-  return code == "CLUSTERDOWN" || code == "LOADING" || code == "MASTERDOWN" || code == "READONLY";
+// Adds at most 1/128 to an outage that an election ends, and at most 1/8 to a longer one.
+Duration compute_backoff(Duration outage) {
+  constexpr Duration kMinBackoff = 2ms;
+  constexpr Duration kMaxBackoff = 500ms;
+  constexpr Duration kMaxElectionTime = 1s;
+  return std::clamp(std::max(outage / 128, (outage - kMaxElectionTime) / 8), kMinBackoff,
+                    kMaxBackoff);
 }
 
 }  // namespace
@@ -41,7 +44,7 @@ bool ClusterClient::handle_routing_error(Operation& operation, std::string_view 
       operation.route = Route::kPrimary;
       return true;
     }
-  } else if (is_unavailable_error(code)) {
+  } else if (is_unavailable_error(error)) {
     suspect_node(node);
   } else {
     return code == "TRYAGAIN";
@@ -105,7 +108,12 @@ void ClusterClient::close_connection(PipelinedConnection& connection) {
 }
 
 void ClusterClient::suspect_node(NodeIndex node) {
-  get_node_state(node).suspected_until = now_ + kSuspicionDuration;
+  NodeState& state = get_node_state(node);
+  if (now_ > state.suspected_until + kMinSuspicionDuration) {
+    state.suspected_since = now_;
+  }
+  state.suspected_until =
+      now_ + std::max(kMinSuspicionDuration, compute_backoff(now_ - state.suspected_since));
   if (routing_.is_primary(node)) {
     start_search(routing_.get_node_shard(node));
   }
@@ -143,8 +151,7 @@ void ClusterClient::send_due_probes() {
       OperationQueue waiting = end_search(shard);
       return redispatch_operations(waiting);
     }
-    search.next_probe_at = now_ + std::clamp((now_ - search.started_at) / kProbeBackoffDivisor,
-                                             kMinProbeInterval, kMaxProbeInterval);
+    search.next_probe_at = now_ + compute_backoff(now_ - search.started_at);
     for (const NodeIndex member : routing_.get_members(shard)) {
       NodeState& node = get_node_state(member);
       if (!std::exchange(node.is_probe_active, true)) {
@@ -189,6 +196,8 @@ void ClusterClient::run_timers() {
 }
 
 void ClusterClient::check_silent_connections() {
+  const Duration suspect_timeout =
+      std::max(config_.suspect_timeout, kReplyTimesBeforeSuspicion * mean_reply_time_);
   // Closing a connection reroutes its operations, which may append to `connections_`.
   size_t checked_count = 0;
   while (checked_count < connections_.size()) {
@@ -201,10 +210,10 @@ void ClusterClient::check_silent_connections() {
       const bool has_same_role = connection.get_route() == Route::kPrimary
                                      ? routing_.is_primary(node)
                                      : routing_.is_member(node);
-      if (has_same_role) {
-        suspect_node(node);
-      } else {
+      if (!has_same_role) {
         close_connection(connection);
+      } else if (silence > suspect_timeout) {
+        suspect_node(node);
       }
     }
   }

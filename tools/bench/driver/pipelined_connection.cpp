@@ -9,6 +9,11 @@
 
 namespace slotkv::bench {
 
+bool is_unavailable_error(std::string_view error) {
+  const std::string_view code = client::get_error_code(error);
+  return code == "CLUSTERDOWN" || code == "LOADING" || code == "MASTERDOWN" || code == "READONLY";
+}
+
 void PipelinedConnection::attach_socket(SocketStream socket, uint32_t connection_id) {
   state_.socket = std::move(socket);
   state_.history = {connection_id};
@@ -139,6 +144,7 @@ std::optional<PipelinedConnection::FinishedAttempt> PipelinedConnection::take_fi
     }
     const bool is_handshake = state_.handshake_reply_count > 0;
     if (state_.outstanding_reply_count == 0 || (is_handshake && reply->is_error())) {
+      state_.is_node_unavailable = is_handshake && is_unavailable_error(reply->get_text());
       reject_reply(*reply);
       break;
     }

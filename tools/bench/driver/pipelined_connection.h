@@ -12,6 +12,9 @@
 
 namespace slotkv::bench {
 
+// Returns whether `error` is the reply of a node that cannot serve at present.
+bool is_unavailable_error(std::string_view error);
+
 // A non-blocking connection that sends operations in batches and matches replies to them. The
 // object outlives its sockets: operations can be added while it is closed.
 //
@@ -55,6 +58,8 @@ class PipelinedConnection : public QueueHook {
   std::optional<FinishedAttempt> take_finished_attempt();
   // Describes input after which the connection must be closed. Empty if there was none.
   const std::string& get_protocol_error() const { return state_.protocol_error; }
+  // Whether that input was an unavailable node's refusal of the handshake.
+  bool is_node_unavailable() const { return state_.is_node_unavailable; }
 
   bool is_flush_scheduled = false;  // Maintained by the owner.
 
@@ -75,6 +80,7 @@ class PipelinedConnection : public QueueHook {
     bool has_sent = false;
     bool has_received = false;
     bool has_attempt_error = false;
+    bool is_node_unavailable = false;
     std::string attempt_error;
     std::string protocol_error;
 

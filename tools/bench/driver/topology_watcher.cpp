@@ -5,8 +5,17 @@
 namespace slotkv::bench {
 namespace {
 
-constexpr Duration kMinRefreshInterval = 100ms;
-constexpr Duration kMaxRefreshInterval = 1s;
+constexpr int kMaxRefreshesPerInterval = 10;
+
+Duration compute_refresh_interval(const client::SlotMap& map) {
+  constexpr Duration kMinInterval = 1s;
+  constexpr Duration kIntervalPerRange = 20ms;
+  Duration interval{};
+  for (const client::MappedShard& shard : map.get_shards()) {
+    interval += kIntervalPerRange * std::ssize(shard.slots.ranges);
+  }
+  return std::max(interval, kMinInterval);
+}
 
 }  // namespace
 
@@ -34,8 +43,10 @@ void TopologyWatcher::request_refresh() {
 void TopologyWatcher::run_refresh_loop(const std::stop_token& stop_token) {
   while (true) {
     std::unique_lock lock(mutex_);
-    condition_.wait_for(lock, stop_token, kMinRefreshInterval, [] { return false; });
-    condition_.wait_for(lock, stop_token, kMaxRefreshInterval - kMinRefreshInterval,
+    const Duration interval = compute_refresh_interval(*map_);
+    const Duration min_interval = interval / kMaxRefreshesPerInterval;
+    condition_.wait_for(lock, stop_token, min_interval, [] { return false; });
+    condition_.wait_for(lock, stop_token, interval - min_interval,
                         [this] { return is_refresh_requested_; });
     if (stop_token.stop_requested()) {
       return;

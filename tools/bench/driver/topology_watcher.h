@@ -14,7 +14,8 @@
 namespace slotkv::bench {
 
 // Keeps one slot map current for a whole process, on a background thread. It sends CLUSTER SLOTS
-// once a second, and at most ten times a second however many threads ask. Thread-safe.
+// once a second, or less often for a large map, so that the cost does not grow with the cluster. It
+// does so at most ten times as often however many threads ask. Thread-safe.
 class TopologyWatcher {
  public:
   TopologyWatcher(client::SlotMap initial_map, client::ConnectionOptions options,

@@ -58,6 +58,7 @@ Json encode_interval(const RunDescription& run, size_t index, const Interval& in
   object["end_seconds"] = compute_interval_end(run, index);
   object["redirects"] = interval.redirect_count;
   object["violation_count"] = interval.violation_count;
+  object["longest_checkout"] = interval.longest_checkout;
   object["operation_histogram_us"] = interval.operation_latency.list_buckets();
   object["checkout_histogram_us"] = interval.checkout_latency.list_buckets();
   return object;
@@ -68,7 +69,8 @@ Interval decode_interval(const Json& object) {
           .redirect_count = object.at("redirects"),
           .violation_count = object.at("violation_count"),
           .operation_latency = decode_histogram(object.at("operation_histogram_us")),
-          .checkout_latency = decode_histogram(object.at("checkout_histogram_us"))};
+          .checkout_latency = decode_histogram(object.at("checkout_histogram_us")),
+          .longest_checkout = object.value("longest_checkout", "")};
 }
 
 Report decode_report(const Json& object) {

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <mutex>
+#include <string>
 #include <vector>
 
 #include "bench/report/latency_histogram.h"
@@ -18,8 +19,12 @@ struct Interval {
   uint64_t violation_count = 0;
   LatencyHistogram operation_latency;
   LatencyHistogram checkout_latency;
+  std::string longest_checkout;  // Its destination and its attempts.
 
   void merge_from(const Interval& other) {
+    if (other.checkout_latency.get_maximum() > checkout_latency.get_maximum()) {
+      longest_checkout = other.longest_checkout;
+    }
     operation_count += other.operation_count;
     redirect_count += other.redirect_count;
     violation_count += other.violation_count;

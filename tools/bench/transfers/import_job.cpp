@@ -81,7 +81,8 @@ Result<client::Reply> ImportJob::send_batch(Source& source,
     (*connection)->queue_command(command);
   }
   while (true) {
-    Result<client::Reply> reply = reject_transient_error((*connection)->read_reply());
+    Result<client::Reply> reply =
+        source.connection.reject_transient_error((*connection)->read_reply());
     if (--reply_count == 0 || !check_success(reply)) {
       return reply;
     }

@@ -12,6 +12,14 @@ bool is_transient_error(const client::Reply& reply) {
   return std::ranges::any_of(kCodes, [&](auto code) { return reply.has_error_code(code); });
 }
 
+// Such a redirect follows from a migration, and is no sign of a failover.
+bool is_redirect_to_known_primary(const Error& error, const client::SlotMap& map) {
+  const std::optional<client::Redirect> redirect = client::parse_redirect(error.message);
+  return redirect && std::ranges::any_of(map.get_shards(), [&](const client::MappedShard& shard) {
+           return shard.primary.endpoint == redirect->endpoint;
+         });
+}
+
 }  // namespace
 
 Result<client::MappedNode> PrimaryConnection::find_primary() const {
@@ -40,16 +48,15 @@ Result<client::Connection*> PrimaryConnection::connect_to_primary() {
 Result<client::Reply> PrimaryConnection::run_command(const client::Command& command) {
   const Result<client::Connection*> connection = connect_to_primary();
   SLOTKV_RETURN_IF_ERROR(connection);
-  Result<client::Reply> reply = reject_transient_error((*connection)->run_command(command));
-  if (!reply && !client::parse_redirect(reply.get_error().message)) {
-    topology_.request_refresh();
-  }
-  return reply;
+  return reject_transient_error((*connection)->run_command(command));
 }
 
-Result<client::Reply> reject_transient_error(Result<client::Reply> reply) {
+Result<client::Reply> PrimaryConnection::reject_transient_error(Result<client::Reply> reply) {
   if (reply && is_transient_error(*reply)) {
-    return Error{reply->text};
+    reply = Error{reply->text};
+  }
+  if (!reply && !is_redirect_to_known_primary(reply.get_error(), *topology_.get_map())) {
+    topology_.request_refresh();
   }
   return reply;
 }

@@ -7,9 +7,6 @@
 
 namespace slotkv::bench {
 
-// Turns a redirect, UNKNOWN or another error reply that calls for a retry into a failed Result.
-Result<client::Reply> reject_transient_error(Result<client::Reply> reply);
-
 // A blocking connection to the primary of the shard that owns slot `anchor`. It connects on demand,
 // and reconnects when the slot map names another primary.
 class PrimaryConnection {
@@ -28,6 +25,9 @@ class PrimaryConnection {
 
   // Fails if reject_transient_error does.
   Result<client::Reply> run_command(const client::Command& command);
+  // Turns a redirect, UNKNOWN or another error reply that calls for a retry into a failed Result.
+  // Requests a new slot map if the primary may have changed.
+  Result<client::Reply> reject_transient_error(Result<client::Reply> reply);
 
  private:
   TopologyWatcher& topology_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 
 #include "util/byte_size.h"
 
@@ -131,7 +132,9 @@ Status TransferDriver::run_import() {
                 range_.import_connection_count);
   SLOTKV_RETURN_IF_ERROR(job.begin_job());
 
-  const double ending = context_.random.draw_fraction();
+  // Steps of the golden ratio spread the endings evenly. With independent draws, a range of a few
+  // jobs could abort so many that its import does not finish.
+  const double ending = last_ending_ = std::fmod(last_ending_ + std::numbers::phi, 1.0);
   Status status = stream_keys(job, *key_count);
   check_visibility(job.get_keys());
   if (status && ending >= config.import_abandon_share + config.import_abort_share) {

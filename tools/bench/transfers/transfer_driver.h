@@ -52,6 +52,7 @@ class TransferDriver {
   MonotonicTime migration_restart_at_;
   std::string last_migration_reply_;
   double import_bytes_per_second_;
+  double last_ending_ = context_.random.draw_fraction();  // Selects abandon, abort or commit.
   uint32_t offered_key_count_ = 0;
   std::vector<ImportedKeys> import_jobs_;
 };

@@ -16,9 +16,9 @@ size_t divide_rounding_up(size_t dividend, size_t divisor) {
 CatalogModel::CatalogModel(WorkloadContext& context, uint32_t thread_index)
     : context_(context),
       thread_index_(thread_index),
-      keys_per_section_(
-          divide_rounding_up(context.config.catalog_key_count,
-                             context.sections.count_sections() * context.config.process_count)) {}
+      keys_per_section_(divide_rounding_up(
+          context.config.catalog_key_count,
+          context.config.slots.count_slots() * context.config.count_processes_per_partition())) {}
 
 bool CatalogModel::prepare_preload(Operation& operation) {
   if (!select_thread_key(operation, preloaded_count_)) {
@@ -50,7 +50,8 @@ void CatalogModel::prepare_read(Operation& operation) {
 
 void CatalogModel::select_key(Operation& operation, SectionIndex section, size_t index) const {
   operation.slot = context_.sections.get_slot(section);
-  operation.index = index * context_.config.process_count + context_.config.process_index;
+  const uint32_t process_count = context_.config.count_processes_per_partition();
+  operation.index = index * process_count + context_.config.process_index % process_count;
 }
 
 size_t CatalogModel::encode_request(const Operation& operation, ByteBuffer& output) {

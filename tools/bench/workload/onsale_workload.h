@@ -27,6 +27,7 @@ class OnsaleWorkload {
 
   void set_start_time(MonotonicTime start_time) { context_.start_time = start_time; }
   uint64_t draw_seed() { return context_.random(); }
+  double get_rate_factor() const { return context_.sections.get_rate_factor(); }
   void add_import_jobs(std::span<const ImportedKeys> jobs, uint32_t value_bytes) {
     imports_.add_jobs(jobs, value_bytes);
   }

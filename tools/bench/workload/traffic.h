@@ -15,6 +15,9 @@ using SectionIndex = uint16_t;
 
 // Draws sections from a Zipf distribution whose ranking changes periodically. Equal configurations
 // give equal rankings, so all workers agree on the hot spots.
+//
+// A sampler has only the sections of its process's partition, but ranks them among all sections. So
+// the traffic of all partitions together does not depend on their number.
 class SectionSampler {
  public:
   explicit SectionSampler(const WorkloadConfig& config);
@@ -24,19 +27,30 @@ class SectionSampler {
   Slot get_slot(SectionIndex section) const { return slots_[section]; }
 
   void set_elapsed_time(Duration elapsed);
+  // Returns the partition's present traffic, divided by the mean of all partitions.
+  double get_rate_factor() const { return rate_factor_; }
   SectionIndex draw_section(Random& random) const { return get_ranked_section(ranks_(random)); }
-  // Rank 0 is the busiest section. Requires rank < count_sections().
+  // Rank 0 is the partition's busiest section. Requires rank < count_sections().
   SectionIndex get_ranked_section(size_t rank) const {
     const size_t index = rank + rank_offset_;
     return ranking_[index < ranking_.size() ? index : index - ranking_.size()];
   }
 
  private:
+  void begin_period(int64_t period_index);
+
+  const Duration hot_spot_period_;
+  std::vector<double> weights_;  // By rank among all sections. Their sum is the partition count.
   std::vector<Slot> slots_;
+  // All sections form a cycle, and each period ranks them from another starting position. These
+  // are the partition's sections in the order of that cycle, and their positions in it.
   std::vector<SectionIndex> ranking_;
-  boost::random::discrete_distribution<uint32_t, float> ranks_;
-  Duration hot_spot_period_;
+  std::vector<size_t> positions_;
+
+  int64_t period_index_ = 0;
   size_t rank_offset_ = 0;
+  boost::random::discrete_distribution<uint32_t, float> ranks_;
+  double rate_factor_ = 0;
 };
 
 // Permutes [0, count), so that a sequential pass over keys loads all shards at once.
@@ -52,7 +66,8 @@ class ArrivalSchedule {
 
   // Returns the time of the next arrival, relative to the start of the schedule.
   Duration get_next_arrival() const { return Duration(static_cast<int64_t>(next_arrival_us_)); }
-  void advance_arrival();
+  // `rate_factor` multiplies the rate until the next arrival.
+  void advance_arrival(double rate_factor = 1);
 
  private:
   Random random_;
