@@ -15,7 +15,7 @@ ScoredMember decode_member(CollectionElement element) {
   return {element.name, decode_score(element.value)};
 }
 
-// Visits a range of a sorted set or list until `visitor` returns false.
+// Visits a range of a packed collection or a large sorted set until `visitor` returns false.
 template <typename Visitor>
 void visit_range(const Entry& entry, size_t first_index, size_t count, VisitOrder order,
                  const Visitor& visitor) {
@@ -71,11 +71,11 @@ void prefetch_members(const Entry* collection, std::span<const ScoredMember> gro
   if (collection == nullptr || !collection->is_large()) {
     return;
   }
-  boost::container::static_vector<std::string_view, kMemberGroupSize> names;
+  boost::container::static_vector<CollectionElement, kMemberGroupSize> elements;
   for (const ScoredMember& member : group) {
-    names.push_back(member.name);
+    elements.push_back({member.name, {}});
   }
-  collection->get_large_collection().prefetch_elements(names);
+  collection->get_large_collection().prefetch_elements(elements);
 }
 
 size_t HashView::count_fields() const { return count_collection_elements(*entry_); }
@@ -190,11 +190,20 @@ ScoredMember SortedSetView::sample_member(Random& random) const {
 size_t ListView::count_items() const { return count_collection_elements(*entry_); }
 
 std::string_view ListView::get_item(size_t index) const {
-  return get_element_at(*entry_, index).name;
+  std::string_view result;
+  visit_items(index, 1, VisitOrder::kAscending, [&](std::string_view item) {
+    result = item;
+    return false;
+  });
+  return result;
 }
 
 void ListView::visit_items(size_t first_index, size_t count, VisitOrder order,
                            const std::function<bool(std::string_view)>& visitor) const {
+  if (entry_->is_large()) {
+    return entry_->get_large_collection().get_items().visit_items(first_index, count, order,
+                                                                  visitor);
+  }
   visit_range(*entry_, first_index, count, order,
               [&](CollectionElement element) { return visitor(element.name); });
 }

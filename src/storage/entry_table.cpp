@@ -38,6 +38,12 @@ EntryTable::~EntryTable() {
   }
 }
 
+void EntryTable::reserve_entries(size_t count) {
+  if (depth_ == 0 && TableSegment::should_split(count)) {
+    rebuild_segment(0, count);
+  }
+}
+
 Entry* EntryTable::put_entry(Entry* entry, uint64_t hash) {
   counters_ += measure_entry(*entry);
   deadline_bound_ = std::min(deadline_bound_, make_deadline_bound(entry->get_deadline()));
@@ -76,7 +82,7 @@ Entry* EntryTable::erase_entry(std::string_view key, uint64_t hash) {
 }
 
 // Resizes the segment at `position` to fit its entries, merging or splitting it as needed.
-void EntryTable::rebuild_segment(uint64_t position) {
+void EntryTable::rebuild_segment(uint64_t position, size_t reserved_count) {
   std::vector<RehashItem> items;
   const unsigned old_depth = get_segment(position).get_depth();
   extract_items(get_segment(position), items);
@@ -92,7 +98,7 @@ void EntryTable::rebuild_segment(uint64_t position) {
   for (RehashItem& item : items) {
     item.hash = context_.hasher.hash_bytes(item.entry->get_key());
   }
-  build_segments(get_first_position(position, depth), depth, items);
+  build_segments(get_first_position(position, depth), depth, items, reserved_count);
 
   const auto has_full_depth = [this](const TableSegment& segment) {
     return segment.get_depth() == depth_;
@@ -119,14 +125,15 @@ void EntryTable::extract_items(TableSegment& segment, std::vector<RehashItem>& i
 }
 
 void EntryTable::build_segments(uint64_t first_position, unsigned depth,
-                                std::span<RehashItem> items) {
-  if (depth < kMaxDepth && TableSegment::should_split(items.size())) {
+                                std::span<RehashItem> items, size_t reserved_count) {
+  const size_t entry_count = std::max(items.size(), reserved_count);
+  if (depth < kMaxDepth && TableSegment::should_split(entry_count)) {
     const uint64_t middle_position = first_position + get_segment_width(depth + 1);
     const auto middle = std::partition(items.begin(), items.end(), [&](const RehashItem& item) {
       return get_table_position(item.hash) < middle_position;
     });
-    build_segments(first_position, depth + 1, {items.begin(), middle});
-    build_segments(middle_position, depth + 1, {middle, items.end()});
+    build_segments(first_position, depth + 1, {items.begin(), middle}, reserved_count / 2);
+    build_segments(middle_position, depth + 1, {middle, items.end()}, reserved_count / 2);
     return;
   }
   if (depth > depth_) {
@@ -134,7 +141,7 @@ void EntryTable::build_segments(uint64_t first_position, unsigned depth,
   }
   TableSegment* segment = &directory_[first_position >> (32 - depth_)];
   std::fill_n(segment, size_t{1} << (depth_ - depth), TableSegment(depth));
-  *segment = TableSegment(context_.allocator, depth, items.size());
+  *segment = TableSegment(context_.allocator, depth, entry_count);
   counters_.memory_bytes += segment->get_memory_bytes();
   for (const RehashItem& item : items) {
     segment->insert_entry(item.entry, item.hash, item.is_marked);

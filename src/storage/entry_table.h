@@ -65,6 +65,8 @@ class EntryTable {
     return get_segment(get_table_position(hash)).get_overflow_bucket(hash);
   }
 
+  // Makes room for `count` entries in a table that still has one segment.
+  void reserve_entries(size_t count);
   // Each returns the entry that had the key, or null.
   Entry* put_entry(Entry* entry, uint64_t hash);
   Entry* erase_entry(std::string_view key, uint64_t hash);
@@ -132,9 +134,10 @@ class EntryTable {
     return directory_[index >> unused_bit_count << unused_bit_count];
   }
 
-  void rebuild_segment(uint64_t position);
+  void rebuild_segment(uint64_t position, size_t reserved_count = 0);
   void extract_items(TableSegment& segment, std::vector<RehashItem>& items);
-  void build_segments(uint64_t first_position, unsigned depth, std::span<RehashItem> items);
+  void build_segments(uint64_t first_position, unsigned depth, std::span<RehashItem> items,
+                      size_t reserved_count);
   void resize_directory(unsigned new_depth);
 
   TableSegment* directory_ = &only_segment_;

@@ -14,12 +14,19 @@ void GarbageQueue::push_garbage(EntryTable* table) {
   tables_.push_back(table);
 }
 
+void GarbageQueue::push_garbage(ItemNode* subtree) {
+  memory_bytes_ += subtree->get_memory_bytes();
+  item_subtrees_.push_back(subtree);
+}
+
 size_t GarbageQueue::free_garbage(size_t max_step_count) {
   constexpr size_t kMaxIdleCapacity = 16384;
   const uint64_t old_allocated_bytes = context_.allocator.get_allocated_bytes();
   size_t step_count = 0;
   while (step_count < max_step_count) {
-    if (!entries_.empty()) {
+    if (!item_subtrees_.empty()) {
+      step_count += free_last_item_node();
+    } else if (!entries_.empty()) {
       step_count += free_last_entry();
     } else if (!tables_.empty()) {
       drain_last_table();
@@ -38,13 +45,30 @@ size_t GarbageQueue::free_garbage(size_t max_step_count) {
 size_t GarbageQueue::free_last_entry() {
   Entry* entry = entries_.back();
   if (entry->is_large() && entry->get_type() != ValueType::kString) {
-    if (const size_t step_count = entry->get_large_collection().drain_elements(entries_)) {
+    LargeCollection& collection = entry->get_large_collection();
+    if (ItemTree& items = collection.get_items(); items.count_items() > 0) {
+      item_subtrees_.push_back(items.extract_items(0, items.count_items()));
+    }
+    if (const size_t step_count = collection.drain_elements(entries_)) {
       return step_count;
     }
   }
   entries_.pop_back();
   Entry::destroy_entry(context_, entry);
   return 1;
+}
+
+size_t GarbageQueue::free_last_item_node() {
+  ItemNode* node = item_subtrees_.back();
+  const size_t item_count = node->items.count_items();
+  item_subtrees_.pop_back();
+  for (ItemNode* child : {node->left, node->right}) {
+    if (child != nullptr) {
+      item_subtrees_.push_back(child);
+    }
+  }
+  ItemNode::destroy_node(context_.allocator, node);
+  return item_count;
 }
 
 void GarbageQueue::drain_last_table() {

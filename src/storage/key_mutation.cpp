@@ -1,3 +1,5 @@
+#include <boost/container/static_vector.hpp>
+
 #include "storage/large_collection.h"
 #include "storage/large_string.h"
 #include "storage/mutation.h"
@@ -15,6 +17,20 @@ struct EntryLocation {
   TableId id;
   uint64_t hash;
   Entry* entry;
+};
+
+// One of the two elements may be null.
+struct ElementExchange {
+  Entry* old_element = nullptr;
+  Entry* new_element = nullptr;
+
+  void revert_exchange(Entry& entry, UndoLog& undo_log, StagingId origin) const {
+    const Entry* element = new_element != nullptr ? new_element : old_element;
+    entry.get_large_collection().exchange_element(element->get_key(), old_element);
+    if (new_element != nullptr) {
+      undo_log.discard_object(origin, new_element);
+    }
+  }
 };
 
 // Unlinks `source` and links `target`, which shares its large value.
@@ -46,6 +62,27 @@ class KeyMutation {
       default:
         return apply_partial_effect();
     }
+  }
+
+  // The effect is the first of `run`. Applies a prefix of the run, if the key holds a large
+  // collection that this does not empty, and returns its length.
+  size_t apply_large_run(const ElementRun& run) {
+    entry_ = state_.tables.find_entry(effect_.staging_id, key_);
+    if (!is_large() || entry_->get_type() != effect_.type) {
+      return 0;
+    }
+    const size_t element_count = count_collection_elements(*entry_);
+    if (effect_.kind == EffectKind::kSetElement) {
+      return exchange_large_elements(run.elements, run.reserved_count);
+    }
+    if (effect_.kind == EffectKind::kDeleteElement) {
+      return run.elements.size() < element_count ? exchange_large_elements(run.elements, 0) : 0;
+    }
+    if (effect_.index > element_count) {
+      return 0;
+    }
+    insert_large_items(run.elements);
+    return run.elements.size();
   }
 
  private:
@@ -124,7 +161,7 @@ class KeyMutation {
       LargeCollection& collection = entry->get_large_collection();
       for (const CollectionElement element : get_packed_collection()) {
         if (effect_.type == ValueType::kList) {
-          collection.insert_item(collection.count_elements(), create_element(element));
+          collection.get_items().insert_item(collection.count_elements(), element.name);
         } else {
           collection.exchange_element(element.name, create_element(element));
         }
@@ -177,8 +214,8 @@ class KeyMutation {
     const size_t new_size = std::max(old_size, offset + effect_.value.size());
     if (new_size <= kMaxCopiedStringBytes) {
       std::array<char, kMaxCopiedStringBytes> buffer{};
-      std::ranges::copy(entry_->get_string(), buffer.data());
-      std::ranges::copy(effect_.value, buffer.data() + offset);
+      entry_->get_string().copy(buffer.data(), old_size);
+      effect_.value.copy(buffer.data() + offset, effect_.value.size());
       return replace_entry(Entry::create_string(state_.context, effect_.key,
                                                 {buffer.data(), new_size}, get_deadline()));
     }
@@ -201,19 +238,47 @@ class KeyMutation {
     Entry* old_element = nullptr;
     modify_in_place([&](Entry& entry) {
       old_element = entry.get_large_collection().exchange_element(effect_.name, new_element);
-      return [&undo_log = state_.undo_log, origin = effect_.staging_id, old_element,
-              new_element](Entry& changed) {
-        const Entry* element = new_element != nullptr ? new_element : old_element;
-        changed.get_large_collection().exchange_element(element->get_key(), old_element);
-        if (new_element != nullptr) {
-          undo_log.discard_object(origin, new_element);
-        }
+      return [&undo_log = state_.undo_log, origin = effect_.staging_id,
+              exchange = ElementExchange{old_element, new_element}](Entry& changed) {
+        exchange.revert_exchange(changed, undo_log, origin);
       };
     });
     if (old_element != nullptr) {
       state_.undo_log.retire_object(effect_.staging_id, old_element);
     }
     return old_element != nullptr;
+  }
+
+  // Sets or deletes `elements` with one undo action. Stops at a deletion of an absent element, and
+  // returns the number of changes.
+  size_t exchange_large_elements(std::span<const CollectionElement> elements,
+                                 size_t reserved_count) {
+    boost::container::static_vector<ElementExchange, kMaxElementRunLength> exchanges;
+    modify_in_place([&](Entry& entry) {
+      LargeCollection& collection = entry.get_large_collection();
+      collection.reserve_elements(reserved_count);
+      collection.prefetch_elements(elements);
+      for (const CollectionElement& element : elements) {
+        Entry* new_element =
+            effect_.kind == EffectKind::kSetElement ? create_element(element) : nullptr;
+        Entry* old_element = collection.exchange_element(element.name, new_element);
+        if (old_element == nullptr && new_element == nullptr) {
+          break;
+        }
+        exchanges.push_back({old_element, new_element});
+      }
+      return [&undo_log = state_.undo_log, origin = effect_.staging_id, exchanges](Entry& changed) {
+        for (size_t count = exchanges.size(); count > 0; --count) {
+          exchanges[count - 1].revert_exchange(changed, undo_log, origin);
+        }
+      };
+    });
+    for (const ElementExchange& exchange : exchanges) {
+      if (exchange.old_element != nullptr) {
+        state_.undo_log.retire_object(effect_.staging_id, exchange.old_element);
+      }
+    }
+    return exchanges.size();
   }
 
   MutationOutcome set_element() {
@@ -262,10 +327,17 @@ class KeyMutation {
         return kApplied;
       }
     }
+    const CollectionElement item{effect_.name, {}};
+    return insert_large_items({&item, 1});
+  }
+
+  MutationOutcome insert_large_items(std::span<const CollectionElement> items) {
     return modify_in_place([&](Entry& entry) {
-      entry.get_large_collection().insert_item(index, create_element({effect_.name, {}}));
-      return [&undo_log = state_.undo_log, origin = effect_.staging_id, index](Entry& changed) {
-        undo_log.discard_object(origin, changed.get_large_collection().erase_item(index));
+      entry.get_large_collection().get_items().insert_items(effect_.index, items);
+      return [&undo_log = state_.undo_log, origin = effect_.staging_id, index = effect_.index,
+              count = items.size()](Entry& changed) {
+        undo_log.discard_object(
+            origin, changed.get_large_collection().get_items().extract_items(index, count));
       };
     });
   }
@@ -284,18 +356,17 @@ class KeyMutation {
       splice_packed_collection(first, first.skip_elements(effect_.count), std::nullopt);
       return kApplied;
     }
-    return modify_in_place([&](Entry& entry) {
-      std::vector<Entry*> items(effect_.count);
-      for (Entry*& item : items) {
-        item = entry.get_large_collection().erase_item(index);
-        state_.undo_log.retire_object(effect_.staging_id, item);
-      }
-      return [index, items = std::move(items)](Entry& changed) {
-        for (size_t offset = 0; offset < items.size(); ++offset) {
-          changed.get_large_collection().insert_item(index + offset, items[offset]);
-        }
+    ItemNode* subtree = nullptr;
+    modify_in_place([&](Entry& entry) {
+      subtree = entry.get_large_collection().get_items().extract_items(index, effect_.count);
+      return [index, subtree](Entry& changed) {
+        changed.get_large_collection().get_items().insert_subtree(index, subtree);
       };
     });
+    if (subtree != nullptr) {
+      state_.undo_log.retire_object(effect_.staging_id, subtree);
+    }
+    return kApplied;
   }
 
   MutationOutcome rename_key() {
@@ -345,6 +416,24 @@ MutationOutcome apply_key_effect(KeyspaceState& state, const Effect& effect, con
     state.watches.signal_key(key);
   }
   return outcome;
+}
+
+bool apply_element_run(KeyspaceState& state, const ElementRun& run, const SlotKey& key) {
+  for (size_t offset = 0; offset < run.elements.size();) {
+    const ElementRun remainder{run.get_effect(offset), run.elements.subspan(offset),
+                               run.reserved_count};
+    if (const size_t count = KeyMutation(state, remainder.effect, key).apply_large_run(remainder)) {
+      offset += count;
+      if (!run.effect.staging_id) {
+        state.watches.signal_key(key);
+      }
+    } else if (apply_key_effect(state, remainder.effect, key) == kInapplicable) {
+      return false;
+    } else {
+      ++offset;
+    }
+  }
+  return true;
 }
 
 }  // namespace slotkv

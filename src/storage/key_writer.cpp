@@ -1,58 +1,70 @@
 #include "storage/key_writer.h"
 
+#include <boost/container/static_vector.hpp>
+
+#include "storage/large_collection.h"
+#include "storage/mutation.h"
 #include "storage/packed_collection.h"
 
 namespace slotkv {
 
-// Replaces a key with a collection that it creates element by element. Once the entry is large,
-// the elements need no undo records, because a rollback discards the entry as a whole.
-class KeyWriter::CollectionBuilder {
+// Executes one kind of effect for many elements of a key, an ElementRun at a time. The bytes of an
+// element must stay valid until the final flush_elements.
+class KeyWriter::ElementWriter {
  public:
-  CollectionBuilder(KeyWriter& writer, const SlotKey& key, ValueType type)
-      : writer_(writer), undo_log_(writer.keyspace_.state_.undo_log), key_(key), type_(type) {
-    if (writer_.find_stored_entry(key_) != nullptr) {
-      writer_.execute_effect(key_, {.kind = EffectKind::kDeleteKey});
-    }
-  }
-  CollectionBuilder(const CollectionBuilder&) = delete;
-  CollectionBuilder& operator=(const CollectionBuilder&) = delete;
-  ~CollectionBuilder() { undo_log_.set_recording(true); }
+  ElementWriter(KeyWriter& writer, const SlotKey& key, EffectKind kind, ValueType type,
+                size_t reserved_count)
+      : writer_(writer),
+        key_(key),
+        run_{.effect = {.kind = kind,
+                        .type = type,
+                        .staging_id = writer.get_staging_id(),
+                        .key = key.get_name()},
+             .reserved_count = reserved_count} {}
 
-  void append_element(CollectionElement element) {
-    const bool is_list = type_ == ValueType::kList;
-    writer_.execute_effect(key_,
-                           {.kind = is_list ? EffectKind::kInsertListItem : EffectKind::kSetElement,
-                            .type = type_,
-                            .name = element.name,
-                            .value = element.value,
-                            .index = is_list ? item_count_++ : 0});
-    if (large_entry_ != nullptr) {
-      return;
-    }
-    if (const Entry* entry = writer_.find_stored_entry(key_); entry->is_large()) {
-      large_entry_ = entry;
-      undo_log_.set_recording(false);
+  void add_element(CollectionElement element) {
+    elements_.push_back(element);
+    if (elements_.size() == kMaxElementRunLength) {
+      flush_elements();
     }
   }
 
-  void append_members(std::span<const ScoredMember> members) {
-    visit_member_groups(members, [this](std::span<const ScoredMember> group) {
-      prefetch_members(large_entry_, group);
-      for (const ScoredMember& member : group) {
-        const EncodedScore score(member.score);
-        append_element(
-            {member.name, type_ == ValueType::kSet ? std::string_view() : score.get_view()});
+  void add_member(ScoredMember member) {
+    prefetch_line(member.name.data());
+    const bool has_score = run_.effect.type == ValueType::kSortedSet;
+    add_element({member.name,
+                 has_score ? scores_.emplace_back(member.score).get_view() : std::string_view()});
+  }
+
+  void write_members(std::span<const ScoredMember> members) {
+    for (const ScoredMember& member : members) {
+      add_member(member);
+    }
+    flush_elements();
+  }
+
+  void flush_elements() {
+    run_.elements = {elements_.data(), elements_.size()};
+    Keyspace& keyspace = writer_.keyspace_;
+    SLOTKV_CHECK(run_.effect.staging_id ||
+                 keyspace.get_slot_state(key_.get_slot()) == SlotState::kStable);
+    for (size_t offset = 0; offset < elements_.size(); ++offset) {
+      if (!writer_.unit_start_ || !keyspace.exceeds_effect_limit(*writer_.unit_start_)) {
+        encode_effect(run_.get_effect(offset), keyspace.open_effects_);
       }
-    });
+    }
+    SLOTKV_CHECK(apply_element_run(keyspace.state_, run_, key_));
+    run_.effect.index += elements_.size();
+    elements_.clear();
+    scores_.clear();
   }
 
  private:
   KeyWriter& writer_;
-  UndoLog& undo_log_;
   const SlotKey& key_;
-  ValueType type_;
-  size_t item_count_ = 0;
-  const Entry* large_entry_ = nullptr;
+  ElementRun run_;
+  boost::container::static_vector<CollectionElement, kMaxElementRunLength> elements_;
+  boost::container::static_vector<EncodedScore, kMaxElementRunLength> scores_;
 };
 
 bool KeyWriter::execute_effect(const SlotKey& key, Effect&& effect) {
@@ -65,6 +77,12 @@ bool KeyWriter::execute_effect(const SlotKey& key, Effect&& effect) {
 void KeyWriter::delete_expired_key(const SlotKey& key) {
   const Entry* entry = find_stored_entry(key);
   if (entry != nullptr && !check_liveness(*entry)) {
+    execute_effect(key, {.kind = EffectKind::kDeleteKey});
+  }
+}
+
+void KeyWriter::delete_stored_key(const SlotKey& key) {
+  if (find_stored_entry(key) != nullptr) {
     execute_effect(key, {.kind = EffectKind::kDeleteKey});
   }
 }
@@ -109,23 +127,25 @@ void KeyWriter::copy_key(const SlotKey& source, const SlotKey& destination) {
 }
 
 void KeyWriter::copy_large_collection(const Entry& source, const SlotKey& destination) {
-  CollectionBuilder builder(*this, destination, source.get_type());
-  if (source.get_type() == ValueType::kList) {
-    const ListView list = source.get_list();
-    list.visit_items(0, list.count_items(), VisitOrder::kAscending, [&](std::string_view item) {
-      builder.append_element({item, {}});
+  delete_stored_key(destination);
+  const ValueType type = source.get_type();
+  const size_t count = count_collection_elements(source);
+  const EffectKind kind =
+      type == ValueType::kList ? EffectKind::kInsertListItem : EffectKind::kSetElement;
+  ElementWriter elements(*this, destination, kind, type, count);
+  if (type == ValueType::kList) {
+    source.get_list().visit_items(0, count, VisitOrder::kAscending, [&](std::string_view item) {
+      elements.add_element({item, {}});
       return true;
     });
-  } else if (source.get_type() == ValueType::kSortedSet) {
-    const SortedSetView sorted_set = source.get_sorted_set();
-    std::vector<ScoredMember> members;
-    members.reserve(sorted_set.count_members());
-    sorted_set.visit_members(0, sorted_set.count_members(), VisitOrder::kAscending,
-                             [&](ScoredMember member) { members.push_back(member); });
-    builder.append_members(members);
+  } else if (type == ValueType::kSortedSet) {
+    source.get_sorted_set().visit_members(
+        0, count, VisitOrder::kAscending,
+        [&](ScoredMember member) { elements.add_member(member); });
   } else {
-    HashView(source).visit_fields([&](HashField field) { builder.append_element(field); });
+    HashView(source).visit_fields([&](HashField field) { elements.add_element(field); });
   }
+  elements.flush_elements();
 }
 
 void KeyWriter::rename_key(const SlotKey& source, const SlotKey& destination) {
@@ -211,7 +231,13 @@ bool KeyWriter::delete_sorted_set_member(const SlotKey& key, std::string_view na
 
 void KeyWriter::set_members(const SlotKey& key, ValueType type,
                             std::span<const ScoredMember> members) {
-  CollectionBuilder(*this, key, type).append_members(members);
+  delete_stored_key(key);
+  ElementWriter(*this, key, EffectKind::kSetElement, type, members.size()).write_members(members);
+}
+
+void KeyWriter::delete_members(const SlotKey& key, ValueType type,
+                               std::span<const ScoredMember> members) {
+  ElementWriter(*this, key, EffectKind::kDeleteElement, type, 0).write_members(members);
 }
 
 void KeyWriter::insert_list_item(const SlotKey& key, size_t index, std::string_view item) {

@@ -59,6 +59,8 @@ class KeyWriter : public KeyReader {
   // Replaces the key with a persistent set or sorted set, or deletes it if `members` is empty.
   // The names must not point into the key's entry. A sorted set is built fastest in rank order.
   void set_members(const SlotKey& key, ValueType type, std::span<const ScoredMember> members);
+  // Deletes distinct, existing members of a live set or sorted set, under the same rule for names.
+  void delete_members(const SlotKey& key, ValueType type, std::span<const ScoredMember> members);
 
   // The key must be a live list, or not live, which creates a list. `index` is at most its length.
   void insert_list_item(const SlotKey& key, size_t index, std::string_view item);
@@ -70,11 +72,12 @@ class KeyWriter : public KeyReader {
   void delete_all_keys();
 
  private:
-  class CollectionBuilder;
+  class ElementWriter;
 
   // Returns whether the effect added an element.
   bool execute_effect(const SlotKey& key, Effect&& effect);
   void delete_expired_key(const SlotKey& key);
+  void delete_stored_key(const SlotKey& key);
   void copy_large_collection(const Entry& source, const SlotKey& destination);
   bool set_element(const SlotKey& key, ValueType type, CollectionElement element);
   bool delete_element(const SlotKey& key, ValueType type, std::string_view name);

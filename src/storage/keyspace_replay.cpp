@@ -10,11 +10,41 @@ namespace {
 
 // About as many cache misses as a core can have in flight.
 constexpr size_t kWindowSize = 32;
+static_assert(kWindowSize <= kMaxElementRunLength);
 
 struct DecodedEffect {
   Effect effect;
   std::optional<SlotKey> key;
 };
+
+// Returns whether `effect` can follow `previous` in an ElementRun.
+bool continues_run(const Effect& previous, const Effect& effect) {
+  const bool has_next_element =
+      effect.kind == EffectKind::kSetElement || effect.kind == EffectKind::kDeleteElement ||
+      (effect.kind == EffectKind::kInsertListItem && effect.index == previous.index + 1);
+  return has_next_element && effect.kind == previous.kind && effect.type == previous.type &&
+         effect.staging_id == previous.staging_id && effect.key == previous.key;
+}
+
+// Applies the first effect of `window` and those that form a run with it. Returns their number, or
+// zero if one is inapplicable.
+size_t apply_leading_effects(KeyspaceState& state, std::span<const DecodedEffect> window) {
+  const auto& [effect, key] = window.front();
+  size_t count = 1;
+  while (count < window.size() && continues_run(window[count - 1].effect, window[count].effect)) {
+    ++count;
+  }
+  if (count == 1 || !key) [[likely]] {
+    const MutationOutcome outcome =
+        key ? apply_key_effect(state, effect, *key) : apply_structural_effect(state, effect);
+    return outcome == MutationOutcome::kInapplicable ? 0 : 1;
+  }
+  boost::container::static_vector<CollectionElement, kWindowSize> elements;
+  for (const DecodedEffect& decoded : window.first(count)) {
+    elements.push_back({decoded.effect.name, decoded.effect.value});
+  }
+  return apply_element_run(state, {effect, {elements.data(), count}}, *key) ? count : 0;
+}
 
 // Calls `apply_window` with each run of up to kWindowSize effects, until it fails.
 template <typename Function>
@@ -57,15 +87,15 @@ Status Keyspace::apply_effects(std::string_view effects) {
   SLOTKV_CHECK(state_.undo_log.count_sealed_batches() == 0 && open_effects_.empty());
   const auto apply_window = [this](std::span<DecodedEffect> window) -> Status {
     prefetch_keys(replay_prefetcher_, window);
-    for (const auto& [effect, key] : window) {
-      const MutationOutcome outcome =
-          key ? apply_key_effect(state_, effect, *key) : apply_structural_effect(state_, effect);
-      if (outcome == MutationOutcome::kInapplicable) {
-        return make_inapplicable_error(effect);
+    for (std::span remainder = window; !remainder.empty();) {
+      const size_t count = apply_leading_effects(state_, remainder);
+      if (count == 0) {
+        return make_inapplicable_error(remainder.front().effect);
       }
-      if (!streams_.empty()) {
+      for (const auto& [effect, key] : remainder.first(streams_.empty() ? 0 : count)) {
         forward_effect(effect, key);
       }
+      remainder = remainder.subspan(count);
     }
     // Frees faster than it allocates, so a snapshot that replaces the state does not double memory.
     state_.undo_log.free_garbage(2 * window.size());

@@ -6,19 +6,19 @@ namespace slotkv {
 
 size_t LargeCollection::get_memory_bytes() const {
   return sizeof(LargeCollection) - sizeof(EntryTable) + table_.get_memory_bytes() +
-         sequence_.get_node_bytes() + list_item_bytes_;
+         sequence_.get_node_bytes() + items_.get_memory_bytes();
 }
 
 const Entry* LargeCollection::find_element(std::string_view name) const {
   return table_.find_entry(name, hasher_.hash_bytes(name));
 }
 
-void LargeCollection::prefetch_elements(std::span<const std::string_view> names) const {
-  for (const std::string_view name : names) {
-    prefetch_line(&table_.get_home_bucket(hasher_.hash_bytes(name)));
+void LargeCollection::prefetch_elements(std::span<const CollectionElement> elements) const {
+  for (const CollectionElement& element : elements) {
+    prefetch_line(&table_.get_home_bucket(hasher_.hash_bytes(element.name)));
   }
-  for (const std::string_view name : names) {
-    const uint64_t hash = hasher_.hash_bytes(name);
+  for (const CollectionElement& element : elements) {
+    const uint64_t hash = hasher_.hash_bytes(element.name);
     table_.get_home_bucket(hash).prefetch_match(hash);
   }
 }
@@ -43,17 +43,6 @@ size_t LargeCollection::find_rank(CollectionElement element) const {
       [&](const Entry* other) { return is_ranked_before(other->get_element(), element); });
 }
 
-void LargeCollection::insert_item(size_t index, Entry* item) {
-  sequence_.insert_entry(index, item);
-  list_item_bytes_ += item->get_memory_bytes();
-}
-
-Entry* LargeCollection::erase_item(size_t index) {
-  Entry* item = sequence_.erase_entry(index);
-  list_item_bytes_ -= item->get_memory_bytes();
-  return item;
-}
-
 size_t LargeCollection::drain_elements(std::vector<Entry*>& elements) {
   constexpr size_t kMaxEraseCount = 64;
   const size_t erase_count = std::min(sequence_.count_entries(), kMaxEraseCount);
@@ -61,30 +50,22 @@ size_t LargeCollection::drain_elements(std::vector<Entry*>& elements) {
     return table_.drain_segment(elements) ? 1 : 0;
   }
   for (size_t step = 0; step < erase_count; ++step) {
-    Entry* element = sequence_.erase_entry(0);
-    if (type_ == ValueType::kList) {
-      prefetch_entry_key(elements.emplace_back(element));
-    }
+    sequence_.erase_entry(0);
   }
   return erase_count;
 }
 
 bool LargeCollection::is_consistent() const {
   size_t index = 0;
-  size_t list_item_bytes = 0;
   bool is_ordered = true;
   sequence_.visit_entries(0, sequence_.count_entries(), VisitOrder::kAscending,
                           [&](const Entry& element) {
-                            if (type_ == ValueType::kList) {
-                              list_item_bytes += element.get_memory_bytes();
-                            } else {
-                              is_ordered = find_element(element.get_key()) == &element &&
-                                           find_rank(element.get_element()) == index++;
-                            }
+                            is_ordered = find_element(element.get_key()) == &element &&
+                                         find_rank(element.get_element()) == index++;
                             return is_ordered;
                           });
-  return is_ordered && table_.is_consistent() && list_item_bytes == list_item_bytes_ &&
-         count_elements() > 0 && (type_ != ValueType::kSortedSet || index == count_elements());
+  return is_ordered && table_.is_consistent() && items_.is_consistent() && count_elements() > 0 &&
+         (type_ != ValueType::kSortedSet || index == count_elements());
 }
 
 size_t count_collection_elements(const Entry& entry) {

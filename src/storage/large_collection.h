@@ -2,19 +2,23 @@
 
 #include "storage/entry_sequence.h"
 #include "storage/entry_table.h"
+#include "storage/item_tree.h"
 
 namespace slotkv {
 
-// A collection that exceeds the packed encoding. Each element is a string entry. Hashes and sets
-// keep them in a table, lists in a sequence, and sorted sets in both. Functions that remove an
-// element return it, and the caller frees it.
+// A collection that exceeds the packed encoding. A list is an ItemTree. Otherwise each element is a
+// string entry in a table, and a sorted set also keeps its elements in a sequence.
 class LargeCollection {
  public:
   LargeCollection(StorageContext& context, ValueType type)
-      : table_(context), sequence_(context.allocator), hasher_(context.hasher), type_(type) {}
+      : table_(context),
+        sequence_(context.allocator),
+        items_(context.allocator),
+        hasher_(context.hasher),
+        type_(type) {}
 
   size_t count_elements() const {
-    return type_ == ValueType::kList ? sequence_.count_entries() : table_.count_entries();
+    return type_ == ValueType::kList ? items_.count_items() : table_.count_entries();
   }
   size_t get_memory_bytes() const;
   const EntryTable& get_table() const { return table_; }
@@ -22,20 +26,23 @@ class LargeCollection {
 
   // For hashes, sets and sorted sets.
   const Entry* find_element(std::string_view name) const;
-  // Starts loading what find_element will read for each of `names`.
-  void prefetch_elements(std::span<const std::string_view> names) const;
-  // Makes `element`, which may be null, the element called `name`. Returns the old one, or null.
+  // Starts loading what find_element will read for the name of each of `elements`.
+  void prefetch_elements(std::span<const CollectionElement> elements) const;
+  // Makes `element`, which may be null, the element called `name`. Returns the old one, which the
+  // caller frees, or null.
   Entry* exchange_element(std::string_view name, Entry* element);
+  void reserve_elements(size_t count) { table_.reserve_entries(count); }
 
   // For sorted sets. Returns the number of members ranked before `element`.
   size_t find_rank(CollectionElement element) const;
 
   // For lists.
-  void insert_item(size_t index, Entry* item);
-  Entry* erase_item(size_t index);
+  ItemTree& get_items() { return items_; }
+  const ItemTree& get_items() const { return items_; }
 
   // Frees a bounded part of the structure and moves its elements to `elements`. Returns the amount
-  // of work, or zero if nothing was left. Only this function and destruction may follow.
+  // of work, or zero if nothing was left. Only this function and destruction may follow. The
+  // items of a list must have been extracted.
   size_t drain_elements(std::vector<Entry*>& elements);
 
   // Returns whether a recount agrees with the counters, and the table with the sequence.
@@ -44,8 +51,8 @@ class LargeCollection {
  private:
   EntryTable table_;
   EntrySequence sequence_;
+  ItemTree items_;
   KeyHasher hasher_;
-  size_t list_item_bytes_ = 0;
   ValueType type_;
 };
 

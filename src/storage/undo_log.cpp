@@ -1,5 +1,6 @@
 #include "storage/undo_log.h"
 
+#include "storage/item_tree.h"
 #include "util/check.h"
 
 namespace slotkv {

@@ -34,8 +34,8 @@ class UndoLog {
       open_batch_.emplace_back(std::in_place_type<Action>, std::forward<Function>(undo));
     }
   }
-  // Takes an Entry or EntryTable that was removed from `origin`. A rollback leaves it to the
-  // mutation's action to relink it.
+  // Takes an Entry, EntryTable or ItemNode that was removed from `origin`. A rollback leaves it to
+  // the mutation's action to relink it.
   template <typename Object>
   void retire_object(StagingId origin, Object* object) {
     if (is_recording_) {
@@ -84,7 +84,7 @@ class UndoLog {
     size_t byte_count;
   };
   using Record = std::variant<EntryExchange, Action, RetiredObject<Entry>,
-                              RetiredObject<EntryTable>, RetiredIndex>;
+                              RetiredObject<EntryTable>, RetiredObject<ItemNode>, RetiredIndex>;
   using Batch = std::vector<Record>;
 
   struct DroppedData {

@@ -6,6 +6,7 @@
 #include "commands/data/family_support.h"
 #include "commands/data/sampling.h"
 #include "commands/data/scan_options.h"
+#include "commands/data/set_algebra.h"
 
 namespace slotkv {
 namespace {
@@ -99,10 +100,11 @@ void execute_spop(WriteContext& context, ReplyWriter& reply) {
   const std::vector<std::string_view> names = sample_members(entry, {count}, context.random);
   reply.write_set_header(names.size());
   write_names(names, reply);
-  // The first deletion invalidates the views.
-  for (const std::string& name : std::vector<std::string>(names.begin(), names.end())) {
-    context.writer.delete_set_member(context.keys[0], name);
-  }
+  std::vector<ScoredMember> members(names.size());
+  std::ranges::transform(names, members.begin(),
+                         [](std::string_view name) { return ScoredMember{name}; });
+  const ByteBuffer copied_names = copy_member_names(members);
+  context.writer.delete_members(context.keys[0], ValueType::kSet, members);
 }
 
 // SRANDMEMBER key [count]

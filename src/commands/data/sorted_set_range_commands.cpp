@@ -105,12 +105,7 @@ void delete_selection(KeyWriter& writer, const SlotKey& key, const Selection& se
   members.reserve(selection.ranks.count);
   selection.visit_members([&](ScoredMember member) { members.push_back(member); });
   const ByteBuffer names = copy_member_names(members);
-  visit_member_groups(members, [&](std::span<const ScoredMember> group) {
-    prefetch_members(writer.find_key(key), group);
-    for (const ScoredMember& member : group) {
-      writer.delete_sorted_set_member(key, member.name);
-    }
-  });
+  writer.delete_members(key, ValueType::kSortedSet, members);
 }
 
 // ZRANGE key start stop [BYSCORE | BYLEX] [REV] [LIMIT offset count] [WITHSCORES]

@@ -143,6 +143,22 @@ TEST_F(CommitTest, ReadIndexBarrierSurvivesTheLossOfItsRequest) {
   EXPECT_EQ(replica.get_log().get_completed_barrier(BarrierKind::kReadIndex), barrier);
 }
 
+TEST_F(CommitTest, DeposedPrimaryGivesALearnerNoReadIndex) {
+  const Member learner = shard.list_first_nodes(4).back();
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::add_learner, learner.id, learner.address), "OK");
+  ASSERT_TRUE(wait_until_converged());
+  ASSERT_TRUE(pass_read_index_barrier(shard, spare, 10ms));
+  shard.set_message_filter([&](const TestNode& sender, const TestNode& recipient, auto&&...) {
+    const auto is_in_minority = [&](const TestNode& node) {
+      return &node == &primary || &node == &spare;
+    };
+    return is_in_minority(sender) == is_in_minority(recipient);
+  });
+  shard.wait_for_primary(initial_term);
+  ASSERT_TRUE(primary.has_role(ServingRole::kPrimary));
+  EXPECT_FALSE(pass_read_index_barrier(shard, spare, 50ms));
+}
+
 TEST_F(CommitTest, ReplicaStopsServingAfterTheReadTimeout) {
   shard.isolate_node(replica);
   shard.run_for(4800ms);
