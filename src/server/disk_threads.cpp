@@ -2,6 +2,8 @@
 
 #include <sys/eventfd.h>
 
+#include "server/time_slice.h"
+
 namespace slotkv {
 namespace {
 
@@ -42,7 +44,12 @@ Status DiskThreads::start_threads(Poller& poller) {
       poller.add_descriptor(wakeup_event_, {EventSource::kDisk}, EPOLLIN | EPOLLET));
   for (const DiskLane kind : {DiskLane::kLog, DiskLane::kBulk}) {
     Lane& lane = lanes_[static_cast<size_t>(kind)];
-    lane.thread = std::thread([this, &lane] { run_lane(lane); });
+    lane.thread = std::thread([this, kind, &lane] {
+      if (kind == DiskLane::kLog) {
+        request_time_slice(kLogThreadTimeSlice);
+      }
+      run_lane(lane);
+    });
     ::pthread_setname_np(lane.thread.native_handle(),
                          kind == DiskLane::kLog ? "slotkv-log" : "slotkv-bulk");
   }

@@ -1,5 +1,7 @@
 #include "server/loop_runner.h"
 
+#include "server/time_slice.h"
+
 namespace slotkv {
 namespace {
 
@@ -21,6 +23,7 @@ void LoopRunner::run_until_finished() {
 }
 
 void LoopRunner::run_loop_thread() {
+  request_time_slice(kEventLoopTimeSlice);
   std::unique_lock lock(iteration_mutex_);
   while (!is_finished_ && run_iteration_()) {
     if (const std::optional<DiskRequest> write = disk_.take_inline_write()) {
