@@ -24,7 +24,9 @@ class CheckpointWriter {
       : file_system_(file_system), reference_{.file_number = file_number} {}
 
   uint64_t get_file_number() const { return reference_.file_number; }
+  uint64_t get_written_bytes() const { return written_bytes_; }
 
+  // An existing file is overwritten, and keeps whatever follows the last record.
   Status create_file();
   Status append_chunk(std::string_view chunk);
   // Makes the file and its name durable.

@@ -15,6 +15,7 @@ Status CheckpointStore::open_store(const std::optional<CheckpointReference>& act
 Status CheckpointStore::begin_checkpoint() {
   writer_.emplace(file_system_, next_file_number_++);
   SLOTKV_RETURN_IF_ERROR(abort_on_error(remove_unused_files()));
+  SLOTKV_RETURN_IF_ERROR(abort_on_error(reuse_spare_file(writer_->get_file_number())));
   return abort_on_error(writer_->create_file());
 }
 
@@ -32,6 +33,7 @@ Status CheckpointStore::finish_checkpoint(const CheckpointMetadata& metadata) {
   if (!reference) {
     return abort_on_error(reference.get_error());
   }
+  max_spare_bytes_ = 2 * writer_->get_written_bytes();
   writer_.reset();
   writer_error_ = {"the checkpoint is already finished"};
   return {};
@@ -43,7 +45,7 @@ Status CheckpointStore::abort_checkpoint() {
   return remove_unused_files();
 }
 
-Status CheckpointStore::remove_unused_files() {
+Result<std::vector<uint64_t>> CheckpointStore::list_unused_numbers() {
   std::set<uint64_t> used_numbers;
   {
     const std::scoped_lock lock(mutex_);
@@ -56,12 +58,45 @@ Status CheckpointStore::remove_unused_files() {
     used_numbers.insert(writer_->get_file_number());
   }
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_.list_names());
-  for (const uint64_t number : find_file_numbers(kCheckpointFile, names)) {
-    if (!used_numbers.contains(number)) {
-      SLOTKV_RETURN_IF_ERROR(file_system_.remove_file(format_file_name(kCheckpointFile, number)));
+  std::vector<uint64_t> numbers = find_file_numbers(kCheckpointFile, names);
+  std::erase_if(numbers, [&](uint64_t number) { return used_numbers.contains(number); });
+  return numbers;
+}
+
+Result<bool> CheckpointStore::is_worth_reusing(const std::string& name) {
+  if (max_spare_bytes_ == 0) {
+    return false;
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const std::unique_ptr<File> file, file_system_.open_file(name, {}));
+  SLOTKV_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->get_size());
+  return file_bytes <= max_spare_bytes_;
+}
+
+Status CheckpointStore::remove_unused_files() {
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, list_unused_numbers());
+  for (const uint64_t number : numbers) {
+    const std::string name = format_file_name(kCheckpointFile, number);
+    SLOTKV_ASSIGN_OR_RETURN(const bool is_reusable, is_worth_reusing(name));
+    if (number != numbers.front() || !is_reusable) {
+      SLOTKV_RETURN_IF_ERROR(file_system_.remove_file(name));
     }
   }
   return {};
+}
+
+// The next maintenance repeats a failed removal.
+void CheckpointStore::remove_spare_file() {
+  max_spare_bytes_ = 0;
+  std::ignore = remove_unused_files();
+}
+
+Status CheckpointStore::reuse_spare_file(uint64_t new_number) {
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, list_unused_numbers());
+  if (numbers.empty()) {
+    return {};
+  }
+  return file_system_.rename_file(format_file_name(kCheckpointFile, numbers.front()),
+                                  format_file_name(kCheckpointFile, new_number));
 }
 
 Result<CheckpointReference> CheckpointStore::pin_finished_checkpoint() {
@@ -84,6 +119,7 @@ void CheckpointStore::unpin_other_checkpoints(const std::optional<CheckpointRefe
 Status CheckpointStore::abort_on_error(Status status) {
   if (!status) {
     // This frees space for the log on a full disk. The next maintenance repeats a failed removal.
+    max_spare_bytes_ = 0;
     std::ignore = abort_checkpoint();
     writer_error_ = status.get_error();
   }

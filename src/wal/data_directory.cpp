@@ -211,7 +211,11 @@ Status DataDirectory::run_request(const FinishCheckpoint& request) {
 
 Status DataDirectory::run_request(const MaintainFiles& /*request*/) {
   SLOTKV_RETURN_IF_ERROR(checkpoint_store_.remove_unused_files());
-  return segment_pool_.maintain_segments();
+  Status status = segment_pool_.maintain_segments();
+  if (!status) {
+    checkpoint_store_.remove_spare_file();
+  }
+  return status;
 }
 
 Status DataDirectory::flush_state() {

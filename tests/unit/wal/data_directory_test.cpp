@@ -37,8 +37,9 @@ class DataDirectoryTest : public testing::Test, public TestDisk {
     }
   }
 
-  void activate_checkpoint(uint64_t index) {
-    ASSERT_TRUE(write_checkpoint(index, {"first", "", "third"}));
+  void activate_checkpoint(uint64_t index,
+                           const std::vector<std::string>& chunks = {"first", "", "third"}) {
+    ASSERT_TRUE(write_checkpoint(index, chunks));
     ASSERT_TRUE(run_with_maintenance(ActivateCheckpoint{}));
   }
 
@@ -138,6 +139,33 @@ TEST_F(DataDirectoryTest, FullDiskFailsWholeCheckpointButNotVotesOrPrewrittenLog
   file_system.get_faults() = {};
   EXPECT_FALSE(run_request(FinishCheckpoint{}));
   EXPECT_FALSE(run_request(ActivateCheckpoint{}));
+}
+
+TEST_F(DataDirectoryTest, CheckpointOverwritesALongerSupersededOne) {
+  write_batches(1, 3);
+  activate_checkpoint(1, {"old", std::string(100, 'x')});
+  activate_checkpoint(2, {"old", std::string(100, 'y')});
+  const size_t file_bytes = file_system.get_contents(format_file_name(kCheckpointFile, 1)).size();
+  activate_checkpoint(3, {"new"});
+
+  EXPECT_EQ(file_system.get_contents(format_file_name(kCheckpointFile, 3)).size(), file_bytes);
+  // The second file is over twice as large as the new checkpoint.
+  EXPECT_THAT(find_file_numbers(kCheckpointFile, file_system.list_paths()), ElementsAre(3));
+  lose_power();
+  ASSERT_TRUE(restart_process());
+  EXPECT_THAT(loaded.contents.checkpoint_chunks, ElementsAre("new"));
+}
+
+TEST_F(DataDirectoryTest, FullDiskRemovesTheSupersededCheckpoint) {
+  write_batches(1, 2);
+  activate_checkpoint(1);
+  activate_checkpoint(2);
+  ASSERT_TRUE(run_request(make_write(3, {std::string(options.max_segment_bytes, 'x')})));
+  ASSERT_THAT(find_file_numbers(kCheckpointFile, file_system.list_paths()), ElementsAre(1, 2));
+
+  file_system.get_faults().is_full = true;
+  EXPECT_FALSE(run_request(MaintainFiles{}));
+  EXPECT_THAT(find_file_numbers(kCheckpointFile, file_system.list_paths()), ElementsAre(2));
 }
 
 TEST_F(DataDirectoryTest, CheckpointsBoundDiskUseAndRecycledSegmentsHideOldEntries) {
