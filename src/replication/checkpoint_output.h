@@ -16,6 +16,7 @@ class CheckpointOutput {
 
   Phase get_phase() const { return phase_; }
   uint64_t get_appended_count() const { return appended_count_; }
+  uint64_t get_appended_bytes() const { return file_bytes_; }
   uint64_t get_written_count() const { return written_count_; }
   // Bulk requests in flight, including those of closed files.
   size_t count_pending_requests() const { return pending_.size(); }

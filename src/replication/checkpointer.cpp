@@ -9,6 +9,10 @@ namespace {
 
 constexpr size_t kMaxInflightChunks = 4;
 constexpr Duration kRetryInterval = 1s;
+// Bounds the log that grows during a checkpoint: below this ratio, the copy runs without pauses.
+constexpr uint64_t kMinCopiedBytesPerLogByte = 4;
+// A chunk can also have waited for other requests of its lane.
+constexpr Duration kMaxPause = 20ms;
 
 }  // namespace
 
@@ -24,25 +28,48 @@ void Checkpointer::close_checkpoint() {
   reader_.reset();
 }
 
-bool Checkpointer::should_start() const {
+bool Checkpointer::poll_start() {
   const LogIndex active_index = output_.get_active_index();
   if (!context_.log.has_state() || context_.now < retry_time_ ||
       context_.log.get_commit().index <= active_index) {
     return false;
   }
+  const std::vector<Member>& members = context_.log.get_committed_membership().members;
+  const auto member = std::ranges::find(members, context_.get_node_id(), &Member::id);
   return requested_index_ > active_index ||
-         output_.count_weighted_log_bytes() >
-             std::max(context_.config.checkpoint_log_bytes, output_.get_active_bytes());
+         schedule_.poll_start({.shard_time = context_.clock.get_time(),
+                               .member_index = static_cast<size_t>(member - members.begin()),
+                               .member_count = std::max<size_t>(members.size(), 1),
+                               .state_bytes = context_.log.get_state_bytes(),
+                               .log_bytes = output_.count_weighted_log_bytes(),
+                               .max_log_bytes = std::max(context_.config.checkpoint_log_bytes,
+                                                         output_.get_active_bytes())});
 }
 
-bool Checkpointer::can_read_chunk() const {
-  return reader_ && reader_->get_phase() == SnapshotReader::Phase::kReading &&
-         output_.count_pending_requests() < kMaxInflightChunks;
+uint64_t Checkpointer::get_log_offset() const {
+  return context_.log.get_entries().get_end_offset(context_.log.get_commit().index);
+}
+
+MonotonicTime Checkpointer::get_next_chunk_time() const {
+  if (!reader_ || reader_->get_phase() != SnapshotReader::Phase::kReading ||
+      output_.count_pending_requests() >= kMaxInflightChunks) {
+    return MonotonicTime::max();
+  }
+  if (output_.get_appended_bytes() <
+      kMinCopiedBytesPerLogByte * (get_log_offset() - start_log_offset_)) {
+    return context_.now;
+  }
+  return chunk_start_time_ ? MonotonicTime::max() : pause_end_time_;
 }
 
 void Checkpointer::advance_copy() {
   reader_->update_phase();
-  if (can_read_chunk()) {
+  if (chunk_start_time_ && output_.count_pending_requests() == 0) {
+    pause_end_time_ = context_.now + std::min(context_.now - *chunk_start_time_, kMaxPause);
+    chunk_start_time_.reset();
+  }
+  if (context_.now >= get_next_chunk_time()) {
+    chunk_start_time_ = context_.now;
     output_.append_chunk(reader_->read_chunk());
   }
   if (reader_->get_phase() == SnapshotReader::Phase::kComplete) {
@@ -52,11 +79,12 @@ void Checkpointer::advance_copy() {
 
 void Checkpointer::flush_output() {
   if (!reader_) {
-    if (!should_start()) {
+    if (!poll_start()) {
       return;
     }
     reader_.emplace(context_.log, context_.config.snapshot_chunk_bytes);
     output_.begin_file();
+    start_log_offset_ = get_log_offset();
   }
   if (output_.get_phase() == CheckpointOutput::Phase::kWriting) {
     advance_copy();
@@ -70,10 +98,6 @@ void Checkpointer::flush_output() {
     retry_time_ = context_.now + kRetryInterval;
     close_checkpoint();
   }
-}
-
-MonotonicTime Checkpointer::get_next_wakeup() const {
-  return can_read_chunk() ? context_.now : MonotonicTime::max();
 }
 
 }  // namespace slotkv

@@ -3,12 +3,14 @@
 #include <optional>
 
 #include "replication/checkpoint_output.h"
+#include "replication/checkpoint_schedule.h"
 #include "replication/replication_context.h"
 #include "replication/snapshot_reader.h"
 
 namespace slotkv {
 
 // Decides when to checkpoint the local state, and copies it to disk one chunk per iteration.
+// While the copy is well ahead of the log, it leaves the disk idle half of the time.
 class Checkpointer {
  public:
   Checkpointer(ReplicationContext& context, CheckpointOutput& output)
@@ -19,17 +21,22 @@ class Checkpointer {
   bool try_cancel();
 
   void flush_output();
-  MonotonicTime get_next_wakeup() const;
+  MonotonicTime get_next_wakeup() const { return get_next_chunk_time(); }
 
  private:
-  bool should_start() const;
-  bool can_read_chunk() const;
+  bool poll_start();
+  uint64_t get_log_offset() const;
+  MonotonicTime get_next_chunk_time() const;
   void advance_copy();
   void close_checkpoint();
 
   ReplicationContext& context_;
   CheckpointOutput& output_;
   std::optional<SnapshotReader> reader_;  // Present while this object uses `output_`.
+  CheckpointSchedule schedule_;
+  uint64_t start_log_offset_ = 0;
+  std::optional<MonotonicTime> chunk_start_time_;  // Of the last chunk, until it is written.
+  MonotonicTime pause_end_time_;
   LogIndex requested_index_;
   MonotonicTime retry_time_ = MonotonicTime::min();
 };

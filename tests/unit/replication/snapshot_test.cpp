@@ -113,5 +113,22 @@ TEST_F(SnapshotTest, LoadingAppliesOnlyTheEntriesKnownToBeCommitted) {
   EXPECT_EQ(primary.get_log().get_last_position(), position);
 }
 
+TEST_F(SnapshotTest, CheckpointPausesOnlyWhileItIsAheadOfTheLog) {
+  const auto measure_checkpoint = [this](size_t written_bytes) {
+    shard.commit_writes(1);
+    const LogIndex old_index = primary.get_log().get_checkpoint_index();
+    const MonotonicTime start_time = shard.get_time();
+    primary.run_iteration(&ReplicatedLog::request_checkpoint);
+    if (written_bytes > 0) {
+      primary.propose_write(written_bytes);
+    }
+    EXPECT_TRUE(
+        shard.run_until([&] { return primary.get_log().get_checkpoint_index() > old_index; }));
+    return shard.get_time() - start_time;
+  };
+  const Duration paced_duration = measure_checkpoint(0);
+  EXPECT_GT(paced_duration, 2 * measure_checkpoint(1000));
+}
+
 }  // namespace
 }  // namespace slotkv
