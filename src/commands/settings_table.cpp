@@ -276,7 +276,8 @@ std::vector<SettingSpec> build_settings_table() {
           "A node that computes this long for one command or transaction counts as silent"),
       define_setting<DurationCodec>("disk-stall-timeout-ms", kStartup,
           FIELD(replication.disk_stall_timeout),
-          "A primary whose log write takes this long hands over leadership"),
+          "A log write that takes this long marks the disk unhealthy. A primary whose disk lags "
+          "behind the replicas' for half of it hands over leadership"),
       define_setting<MessageSizeCodec>("max-uncommitted-size", kStartup,
           FIELD(replication.max_uncommitted_bytes),
           "Uncommitted log at which a primary pauses writers"),

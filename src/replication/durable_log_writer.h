@@ -31,6 +31,7 @@ class DurableLogWriter {
   void request_activation(ActivateCheckpoint request, LogIndex required_index);
   bool has_pending_activation() const { return activation_.has_value(); }
 
+  bool has_failed_write() const { return write_retry_time_.has_value(); }
   // False after a failed log write, and while a request has taken `stall_timeout` or longer.
   bool is_healthy(MonotonicTime now, Duration stall_timeout) const;
   const DurationHistogram& get_write_durations() const { return write_durations_; }

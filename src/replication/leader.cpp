@@ -10,6 +10,7 @@ namespace {
 
 // Longer than one disk_stall_timeout, so that a handover is tried first.
 constexpr int kMaxCommitStallTimeouts = 3;
+constexpr int kLagLatenciesPerStallTimeout = 20;
 
 NodeId get_member_id(const AppendStream& stream) { return stream.get_peer().id; }
 
@@ -18,7 +19,8 @@ NodeId get_member_id(const AppendStream& stream) { return stream.get_peer().id; 
 RaftLeader::RaftLeader(ReplicationContext& context)
     : context_(context),
       heartbeat_time_(context.now + context.config.heartbeat_interval),
-      first_index_(context.log.get_last().index + 1) {
+      first_index_(context.log.get_last().index + 1),
+      disk_lag_(context.config.disk_stall_timeout / kLagLatenciesPerStallTimeout) {
   context_.clock.advance_to(context_.log.get_last_time());
   update_streams();
   update_trim_index();
@@ -88,11 +90,14 @@ bool RaftLeader::is_commit_stalled() const {
                  std::max(context_.config.disk_stall_timeout, context_.config.election_timeout);
 }
 
-bool RaftLeader::is_behind_quorum() const {
-  return has_quorum(context_.log, [&](NodeId id) {
-    return id != context_.get_node_id() &&
-           get_stream(id).get_match_index() > context_.log.get_writer().get_durable_index();
+LogIndex RaftLeader::compute_remote_quorum_index() const {
+  return compute_quorum_value(context_.log, [&](NodeId id) {
+    return id == context_.get_node_id() ? LogIndex{} : get_stream(id).get_match_index();
   });
+}
+
+bool RaftLeader::is_behind_quorum() const {
+  return compute_remote_quorum_index() > context_.log.get_writer().get_durable_index();
 }
 
 bool RaftLeader::is_member_serving(NodeId id) const {
@@ -272,14 +277,28 @@ Status RaftLeader::request_handover(NodeId successor_id) {
   return {};
 }
 
+void RaftLeader::measure_disk_lag() {
+  disk_lag_.record_progress(context_.now,
+                            {.last_index = context_.log.get_last().index,
+                             .durable_index = context_.log.get_writer().get_durable_index(),
+                             .quorum_index = compute_remote_quorum_index()});
+}
+
+bool RaftLeader::is_disk_impaired() const {
+  const std::optional<MonotonicTime> lag_start_time = disk_lag_.get_lag_start_time();
+  return context_.log.get_writer().has_failed_write() ||
+         (lag_start_time &&
+          context_.now - *lag_start_time >= context_.config.disk_stall_timeout / 2);
+}
+
 // The successor must have written what this node could not. Otherwise its disk is no better.
 void RaftLeader::check_disk_health() {
-  if (handover_ || context_.is_disk_healthy()) {
+  if (handover_ || !is_disk_impaired()) {
     return;
   }
   const AppendStream* best = find_best_successor();
   if (best != nullptr && best->get_match_index() > context_.log.get_writer().get_durable_index()) {
-    log_warning("the log write has failed or stalled");
+    log_warning("the log writes fail, or lag behind those of the replicas");
     requested_successor_id_ = get_member_id(*best);
   }
 }
@@ -303,7 +322,7 @@ void RaftLeader::advance_handover() {
   const bool is_drained =
       context_.log.get_commit().index == last_index && confirmed_round_ == context_.last_round;
   if (!handover_->is_successor_ready && stream->get_match_index() == last_index &&
-      (is_drained || !context_.is_disk_healthy())) {
+      (is_drained || is_disk_impaired())) {
     handover_->is_successor_ready = true;
     stream->request_heartbeat();
   }
@@ -338,9 +357,13 @@ void RaftLeader::run_timers() {
   if (!is_established_) {
     try_establish();
   }
+  measure_disk_lag();
   if (context_.now >= heartbeat_time_) {
     heartbeat_time_ = context_.now + context_.config.heartbeat_interval;
     update_streams();
+    if (is_serving() && disk_lag_.get_lag_start_time()) {
+      append_empty_entry();  // An idle shard has no other entry that could end the lag.
+    }
     std::ranges::for_each(streams_, &AppendStream::request_heartbeat);
     if (is_established_) {
       context_.clock.steer_to_median(is_sole_voter());
@@ -404,6 +427,7 @@ void RaftLeader::flush_output() {
   if (is_serving()) {
     append_required_entries();
   }
+  measure_disk_lag();
   advance_handover();
   select_eager_streams();
   for (AppendStream& stream : streams_) {

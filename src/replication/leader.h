@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "replication/append_stream.h"
+#include "replication/disk_lag_monitor.h"
 #include "replication/replication_context.h"
 
 namespace slotkv {
@@ -71,6 +72,11 @@ class RaftLeader {
   void append_required_entries();
   bool can_succeed(const AppendStream& stream) const;
   const AppendStream* find_best_successor() const;
+  // Returns the last index that is durable on a quorum without this node.
+  LogIndex compute_remote_quorum_index() const;
+  void measure_disk_lag();
+  // Whether another member would commit faster, because this node's log writes fail or lag.
+  bool is_disk_impaired() const;
   void check_disk_health();
   void select_eager_streams();
   void advance_handover();
@@ -90,6 +96,7 @@ class RaftLeader {
   std::optional<std::vector<Member>> requested_members_;
   NodeId requested_successor_id_;
   std::optional<Handover> handover_;
+  DiskLagMonitor disk_lag_;
 };
 
 }  // namespace slotkv

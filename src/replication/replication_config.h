@@ -13,7 +13,8 @@ struct ReplicationConfig {
   Duration election_timeout = 450ms;
   // A replica stops serving reads after this long without contact with a primary.
   Duration replica_read_timeout = 5s;
-  // A primary whose log write takes this long hands over leadership.
+  // A disk is unhealthy while a log write takes this long. A primary hands over leadership once its
+  // disk has lagged behind the replicas' for half of this time.
   Duration disk_stall_timeout = 1s;
   // How long a new commit index waits for a message to carry it before it is sent alone.
   Duration commit_notification_delay = 2ms;

@@ -21,7 +21,8 @@ TEST_F(CommitTest, WaitsForThePrimaryDisk) {
   shard.run_for(299ms);
   EXPECT_EQ(shard.get_checker().get_commit_index(), index - 1);
   shard.run_for(5ms);
-  EXPECT_EQ(primary.get_log().get_commit_index(), index);
+  // Each heartbeat during the stall has added an entry that measures the disks.
+  EXPECT_EQ(primary.get_log().get_commit_index(), index + 3);
 }
 
 TEST_F(CommitTest, GroupsTheEntriesThatArriveDuringAWrite) {

@@ -132,7 +132,7 @@ TEST_F(ElectionTest, PrimaryResumesIfTheSuccessorIsSilent) {
 TEST_F(ElectionTest, PrimaryWithAStalledDiskHandsOver) {
   primary.stall_disk(5s);
   const LogIndex index = primary.propose_write().index;
-  shard.run_for(1200ms);
+  shard.run_for(700ms);
   ASSERT_THAT(shard.find_primary(), testing::AnyOf(&replica, &other_replica));
   EXPECT_GT(shard.find_primary()->get_log().get_commit_index(), index);
 }
@@ -174,6 +174,55 @@ TEST_F(ElectionTest, ShortStallOfEveryDiskChangesNoTerm) {
   }
   shard.commit_writes(1);
   shard.run_for(1s);
+  EXPECT_EQ(primary.get_log().get_term(), initial_term);
+}
+
+class SlowDiskTest : public ShardFixture {
+ protected:
+  void propose_writes(Duration duration, Duration interval = 5ms) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += interval) {
+      primary.propose_write();
+      shard.run_for(interval);
+    }
+  }
+};
+
+TEST_F(SlowDiskTest, PrimaryHandsOverAlthoughNoWriteReachesTheTimeout) {
+  primary.set_disk_latency(200ms);
+  propose_writes(600ms);
+  EXPECT_THAT(shard.find_primary(), testing::AnyOf(&replica, &other_replica));
+}
+
+TEST_F(SlowDiskTest, EquallySlowDisksChangeNoTerm) {
+  for (const Duration latency : {60ms, 400ms, 900ms}) {
+    shard.get_options().disk_latency = latency;
+    propose_writes(30s, 20ms);
+    propose_writes(120s, 2s);
+  }
+  EXPECT_EQ(primary.get_log().get_term(), initial_term);
+}
+
+TEST_F(SlowDiskTest, OccasionalSlowWritesChangeNoTerm) {
+  for (const Duration interval : {5ms, 1000ms, 5ms, 1000ms}) {
+    primary.stall_disk(300ms);
+    propose_writes(1s, interval);
+  }
+  EXPECT_EQ(primary.get_log().get_term(), initial_term);
+}
+
+TEST_F(SlowDiskTest, SharedStallThatReachesThePrimaryFirstChangesNoTerm) {
+  primary.stall_disk(2s);
+  propose_writes(10ms);
+  replica.stall_disk(2s);
+  other_replica.stall_disk(2s);
+  shard.run_for(4s);
+  EXPECT_EQ(primary.get_log().get_term(), initial_term);
+}
+
+TEST_F(SlowDiskTest, PrimaryStaysIfEveryQuorumNeedsItsDisk) {
+  replica.kill_process();
+  primary.set_disk_latency(200ms);
+  propose_writes(5s);
   EXPECT_EQ(primary.get_log().get_term(), initial_term);
 }
 

@@ -98,7 +98,7 @@ void TestNode::submit_request(DiskRequest request) {
   std::deque<PendingRequest>& queue = process_->lanes[static_cast<size_t>(lane)];
   SLOTKV_CHECK(queue.size() < (lane == DiskLane::kLog ? 1 : 64));
   log_write_count_ += std::holds_alternative<WriteLog>(request) ? 1 : 0;
-  const Duration latency = shard_.get_options().disk_latency;
+  const Duration latency = disk_latency_.value_or(shard_.get_options().disk_latency);
   queue.push_back(
       {shard_.get_time() + latency / 2 + shard_.draw_duration(latency), std::move(request)});
 }

@@ -48,6 +48,8 @@ class TestNode final : private PeerSender, private DiskQueue {
   void wipe_disk() { restore_disk(MemoryFileSystem(index_)); }
   // No request completes for `duration`.
   void stall_disk(Duration duration);
+  // Overrides TestShardOptions::disk_latency.
+  void set_disk_latency(Duration latency) { disk_latency_ = latency; }
   void set_wall_clock_offset(Milliseconds offset) { wall_clock_offset_ = offset; }
 
   // Runs one loop iteration now, with `make_requests` between run_timers and flush_output.
@@ -97,6 +99,7 @@ class TestNode final : private PeerSender, private DiskQueue {
   MemoryFileSystem disk_;
   MemoryMarkerStore marker_;
   MonotonicTime stall_end_time_;
+  std::optional<Duration> disk_latency_;
   Milliseconds wall_clock_offset_{};
   uint64_t iteration_count_ = 0;
   uint64_t log_write_count_ = 0;
