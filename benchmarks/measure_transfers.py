@@ -1,100 +1,122 @@
-"""Measures import and migration rates, and the write stall of a handoff.
+"""Measures import and migration rates beside the sequential write limit of the disk.
 
-Needs an empty cluster of at least two shards, such as that of `slotkv local start --shards 2`, and
-tools/ in PYTHONPATH. Imports keys into the first slots, moves those to another shard and back, and
-deletes the keys.
+Run it as `PYTHONPATH=tools python3 -m benchmarks.measure_transfers`. The three nodes of a shard
+share one disk, so an import can reach at most a third of that limit.
 """
 
 import argparse
-import itertools
-import sys
+import mmap
+import os
+import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
 
-from checker.resp import Client, convert_to_dict, encode_command, get_error_code
-from checker.slots import make_key
-from checker.transfer_worker import TERMINAL_MIGRATION_STATES
+from benchmarks import stalls
+from benchmarks.clusters import (
+    NODES_PER_SHARD,
+    SLOTKV_PROGRAM_DIRECTORY,
+    BenchmarkError,
+    LocalCluster,
+    find_free_ports,
+    run_script,
+    run_slotkv_cluster,
+)
+from checker.resp import Client
 
-OK_REPLY = b"+OK\r\n"
-
-
-def print_rate(name: str, options: argparse.Namespace, seconds: float, details: str) -> None:
-    key_rate = options.keys / seconds
-    megabyte_rate = key_rate * options.value_bytes / 1e6
-    print(f"{name}: {key_rate:,.0f} keys/s, {megabyte_rate:.0f} MB/s of values, {details}")
-
-
-def measure_import(primary: Client, prefixes: list[str], options: argparse.Namespace) -> None:
-    job_id = f"{time.time_ns():x}"
-    value = b"v" * options.value_bytes
-    requests = b"".join(
-        encode_command(["IMPORT", "APPLY", job_id, "s", number, "SET", f"{prefix}{number}", value])
-        for number, prefix in zip(range(1, options.keys + 1), itertools.cycle(prefixes))
-    )
-    primary.execute("IMPORT", "BEGIN", job_id, "SLOTSRANGE", 0, len(prefixes) - 1)
-    start_time = time.monotonic()
-    with ThreadPoolExecutor(1) as executor, primary.socket.makefile("rb") as replies:
-        executor.submit(primary.socket.sendall, requests)
-        if replies.read(len(OK_REPLY) * options.keys) != OK_REPLY * options.keys:
-            sys.exit("IMPORT APPLY failed: do --keys values fit in the import budget?")
-    commit_time = time.monotonic()
-    primary.execute("IMPORT", "COMMIT", job_id, options.keys)
-    end_time = time.monotonic()
-    print_rate(
-        "import",
-        options,
-        end_time - start_time,
-        f"COMMIT took {(end_time - commit_time) * 1e3:.1f} ms",
-    )
+DISK_WRITE_BYTES = 8 * 2**20
+DISK_FILE_BYTES = 512 * 2**20
 
 
-def measure_migration(
-    source: Client, target: Client, prefixes: list[str], options: argparse.Namespace
-) -> None:
-    """Increments a counter in a moving slot until the target serves it."""
-    counter_key = f"{prefixes[0]}counter"
-    count = source.execute("INCR", counter_key)
-    target_id = target.execute("CLUSTER", "MYID")
-    start_time = time.monotonic()
-    source.execute("CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", 0, len(prefixes) - 1, "NODE", target_id)
-    client = source
-    while client is source:
-        write_time = time.monotonic()
-        while get_error_code(reply := client.try_execute("INCR", counter_key)) in ("MOVED", "ASK"):
-            client = target if client is source else source
-        end_time = time.monotonic()
-        count += 1
-        if reply != count:
-            sys.exit(f"INCR returned {reply}, expected {count}")
-        if count % 1000 == 0:
-            job = convert_to_dict(source.execute("CLUSTER", "GETSLOTMIGRATIONS")[0])
-            if job["state"] in TERMINAL_MIGRATION_STATES - {"success"}:
-                sys.exit(f"the migration failed: {job['message']}")
-    if (key_count := target.execute("DBSIZE")) != options.keys + 1:
-        sys.exit(f"the target has {key_count} keys, expected {options.keys + 1}")
-    details = f"the write at the handoff took {(end_time - write_time) * 1e3:.1f} ms"
-    print_rate("migration", options, end_time - start_time, details)
+def write_synced_file(path: Path) -> None:
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DIRECT | os.O_DSYNC)
+    with open(descriptor, "wb", buffering=0) as file, mmap.mmap(-1, DISK_WRITE_BYTES) as block:
+        block.write(b"v" * DISK_WRITE_BYTES)
+        while file.tell() < DISK_FILE_BYTES:
+            file.write(block)
+
+
+def measure_disk_rate(directory: Path) -> float:
+    """Returns the bytes/s of one synced writer for each node, in the faster of two passes."""
+    paths = [directory / f"disk-{index}" for index in range(NODES_PER_SHARD)]
+    rates = []
+    for name in ("appending", "overwriting"):
+        start_time = time.monotonic()
+        with ThreadPoolExecutor(len(paths)) as executor:
+            list(executor.map(write_synced_file, paths))
+        rates.append(len(paths) * DISK_FILE_BYTES / (time.monotonic() - start_time))
+        print(f"disk, {name}: {rates[-1] / 1e6:,.0f} MB/s")
+    return max(rates)
+
+
+@dataclass(frozen=True)
+class RateMeter:
+    cluster: LocalCluster
+    disk_rate: float
+
+    def count_written_bytes(self) -> int:
+        return sum(
+            int(Path(f"/proc/{process_id}/io").read_text().split("wchar:")[1].split()[0])
+            for process_id in self.cluster.process_ids
+        )
+
+    @contextmanager
+    def measure_rate(self, name: str, key_count: int, value_bytes: int) -> Iterator[None]:
+        start_bytes, start_time = self.count_written_bytes(), time.monotonic()
+        yield
+        key_rate = key_count / (time.monotonic() - start_time)
+        byte_rate = key_rate * value_bytes
+        node_bytes = (self.count_written_bytes() - start_bytes) / NODES_PER_SHARD
+        print(
+            f"{name}, {value_bytes} B: {key_rate:,.0f} keys/s, {byte_rate / 1e6:.0f} MB/s, "
+            f"{NODES_PER_SHARD * byte_rate / self.disk_rate:.0%} of the disk limit, "
+            f"{node_bytes / key_count:,.0f} B written per key and node",
+            flush=True,
+        )
+
+    def import_keys(self, primary: Client, job_id: str, key_count: int, value_bytes: int) -> None:
+        commands = stalls.generate_set_commands(job_id, key_count, value_bytes)
+        requests = stalls.encode_import(job_id, commands)
+        with self.measure_rate(f"import, {job_id}", key_count, value_bytes):
+            stalls.run_pipeline(primary, requests, key_count + 1)
+            primary.execute("WAIT", NODES_PER_SHARD - 1, 0)
+
+
+def measure_transfers(meter: RateMeter, first: Client, second: Client, key_count: int) -> None:
+    for job_id in ("empty", "populated"):
+        meter.import_keys(first, job_id, key_count, 100)
+        first.execute("IMPORT", "COMMIT", job_id, key_count)
+    for source, target in ((first, second), (second, first)):
+        with meter.measure_rate("migration", 2 * key_count, 100):
+            stalls.migrate_slots(source, target)
+    meter.import_keys(first, "large", key_count, 1000)
+    first.execute("IMPORT", "COMMIT", "large", key_count)
+    if (stored_count := first.execute("DBSIZE")) != 3 * key_count:
+        raise BenchmarkError(f"the shard has {stored_count} keys, expected {3 * key_count}")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", required=True, metavar="HOST:PORT")
-    parser.add_argument("--keys", type=int, default=2_000_000)
-    parser.add_argument("--value-bytes", type=int, default=100)
-    parser.add_argument("--slots", type=int, default=300)
+    parser.add_argument("--keys", type=int, default=1_000_000, help="keys of each import")
+    parser.add_argument("--base-port", type=int, default=7000, help="lowest client port")
+    parser.add_argument("--programs", type=Path, default=SLOTKV_PROGRAM_DIRECTORY)
+    parser.add_argument("server_flags", nargs="*", help="passed to each server, after --")
     options = parser.parse_args()
-
-    with Client(options.seed) as seed:
-        ranges = sorted(seed.execute("CLUSTER", "SLOTS"))
-    first, second = (Client("{}:{}".format(*slot_range[2])) for slot_range in ranges[:2])
-    if first.execute("DBSIZE") or second.execute("DBSIZE"):
-        sys.exit("the cluster must be empty")
-    prefixes = [make_key(slot) for slot in range(options.slots)]
-    measure_import(first, prefixes, options)
-    measure_migration(first, second, prefixes, options)
-    measure_migration(second, first, prefixes, options)
-    first.execute("FLUSHALL")
+    ports = find_free_ports(options.base_port, shard_count=2)
+    flags = ["--maxmemory", "8gb", "--import-budget", "2gb", *options.server_flags]
+    with tempfile.TemporaryDirectory() as directory:
+        disk_rate = measure_disk_rate(Path(directory))
+        with (
+            run_slotkv_cluster(options.programs, Path(directory, "nodes"), ports, flags) as cluster,
+            Client(cluster.seed) as seed,
+        ):
+            ranges = sorted(seed.execute("CLUSTER", "SLOTS"))
+            first, second = (Client("{}:{}".format(*row[2]), timeout=120) for row in ranges)
+            measure_transfers(RateMeter(cluster, disk_rate), first, second, options.keys)
 
 
 if __name__ == "__main__":
-    main()
+    run_script(main)

@@ -1,5 +1,7 @@
 #include "node/request_scheduler.h"
 
+#include "transfer/import_jobs.h"
+
 namespace slotkv {
 namespace {
 
@@ -84,6 +86,21 @@ void RequestScheduler::prefetch_keys(const Request& request) {
   for (const SlotKey& key : request.keys) {
     prefetch_line(&node_.statistics.slots[key.get_slot().value]);
     prefetcher_.add_key(key, request.command->is_write());
+  }
+  if (request.command == import_apply_command_) [[unlikely]] {
+    prefetch_imported_key(request.arguments);
+  }
+}
+
+// IMPORT APPLY id source sequence command [key ...]. For the few commands whose first argument is
+// no key, the prefetch is merely useless.
+void RequestScheduler::prefetch_imported_key(Arguments arguments) {
+  constexpr size_t kIdIndex = 2;
+  constexpr size_t kKeyIndex = 6;
+  if (arguments.size() > kKeyIndex && arguments[kKeyIndex].size() <= kMaxKeyBytes) {
+    prefetcher_.add_key(node_.keyspace.get_hasher().make_key(arguments[kKeyIndex]),
+                        /*is_write=*/true,
+                        node_.transfers.get_imports().find_staging_id(arguments[kIdIndex]));
   }
 }
 

@@ -34,6 +34,7 @@ class RequestScheduler {
   // Returns whether the connection has no further complete request.
   bool parse_requests(ClientConnection& connection);
   void prefetch_keys(const Request& request);
+  void prefetch_imported_key(Arguments arguments);
   void run_window();
   void run_request(ClientConnection& connection, const Request& request, size_t request_bytes);
   ExecutionResult attempt_request(ClientConnection& connection, const Request& request,
@@ -49,6 +50,7 @@ class RequestScheduler {
   CommitPipeline& pipeline_;
   uint64_t client_request_count_ = 0;
 
+  const CommandSpec* import_apply_command_ = find_command("import|apply");
   KeyPrefetcher prefetcher_ = node_.keyspace.make_prefetcher();
   RequestList window_requests_;
   std::vector<WindowItem> window_items_;  // Parallel to window_requests_.

@@ -272,6 +272,11 @@ std::vector<ImportSummary> ImportJobs::list_imports() const {
   return summaries;
 }
 
+StagingId ImportJobs::find_staging_id(std::string_view id) const {
+  const ImportJob* job = context_.jobs.imports.find_by_id(id);
+  return job ? get_staging_id(job->number) : StagingId{};
+}
+
 ImportSummary ImportJobs::summarize_job(const ImportJob& job) const {
   const auto session = sessions_.find(job.number);
   const uint64_t unrecorded_count =

@@ -50,6 +50,8 @@ class ImportJobs {
   Result<ImportSummary> describe_import(std::string_view id) const;
   // Running imports, then ended ones, each newest first.
   std::vector<ImportSummary> list_imports() const;
+  // Returns zero unless the import is running.
+  StagingId find_staging_id(std::string_view id) const;
   const SourceConnections& get_connections() const { return connections_; }
 
   void handle_client_closed(ClientId client_id) { connections_.remove_client(client_id); }
