@@ -2,30 +2,38 @@
 
 #include <sys/mman.h>
 
-#include <utility>
-
 namespace slotkv {
 
-void MemoryPrefaulter::start_thread() {
-  thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) {
-      const std::span<char> range = wait_for_request(stop_token);
-      // After a failure, the event loop takes the page faults itself.
-      ::madvise(range.data(), range.size(), MADV_POPULATE_WRITE);
-    }
-  });
+void MemoryPrefaulter::start_threads() {
+  for (std::jthread& thread : threads_) {
+    thread = std::jthread([this](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) {
+        const std::span<char> range = wait_for_request(stop_token);
+        // After a failure, the event loop takes the page faults itself.
+        ::madvise(range.data(), range.size(), MADV_POPULATE_WRITE);
+      }
+    });
+  }
 }
 
 void MemoryPrefaulter::request_prefault(std::span<char> range) {
+  constexpr size_t kMaxRequestCount = 4;
   const std::lock_guard lock(mutex_);
-  requested_range_ = range;
+  if (requested_ranges_.size() == kMaxRequestCount) {
+    requested_ranges_.pop_front();
+  }
+  requested_ranges_.push_back(range);
   request_condition_.notify_one();
 }
 
 std::span<char> MemoryPrefaulter::wait_for_request(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  request_condition_.wait(lock, stop_token, [this] { return !requested_range_.empty(); });
-  return std::exchange(requested_range_, {});
+  if (!request_condition_.wait(lock, stop_token, [this] { return !requested_ranges_.empty(); })) {
+    return {};
+  }
+  const std::span<char> range = requested_ranges_.front();
+  requested_ranges_.pop_front();
+  return range;
 }
 
 }  // namespace slotkv

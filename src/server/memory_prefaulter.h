@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <condition_variable>
+#include <deque>
 #include <mutex>
 #include <span>
 #include <thread>
@@ -8,12 +10,12 @@
 namespace slotkv {
 
 // Takes the page faults of memory that the event loop will use soon. In a virtual machine, the
-// first access to a huge page can take milliseconds.
+// first access to a huge page can take milliseconds, so one thread cannot keep up with an import.
 class MemoryPrefaulter {
  public:
-  void start_thread();
-  // Replaces a request that has not started. `range` may be used or unmapped at any time, because
-  // only the kernel accesses it.
+  void start_threads();
+  // Drops the oldest request if too many have not started. `range` may be used or unmapped at any
+  // time, because only the kernel accesses it.
   void request_prefault(std::span<char> range);
 
  private:
@@ -22,8 +24,8 @@ class MemoryPrefaulter {
 
   std::mutex mutex_;
   std::condition_variable_any request_condition_;
-  std::span<char> requested_range_;
-  std::jthread thread_;
+  std::deque<std::span<char>> requested_ranges_;
+  std::array<std::jthread, 3> threads_;
 };
 
 }  // namespace slotkv

@@ -71,7 +71,7 @@ Status Server::start_serving() {
   SLOTKV_ASSIGN_OR_RETURN(signals_, open_termination_signals());
   SLOTKV_RETURN_IF_ERROR(poller_.add_descriptor(signals_, {EventSource::kSignal}, EPOLLIN));
   SLOTKV_RETURN_IF_ERROR(disk_.start_threads(poller_));
-  prefaulter_.start_thread();
+  prefaulter_.start_threads();
   watchdog_.start_thread(settings_.replication.heartbeat_interval, settings_.busy_timeout,
                          [this] { peers_.send_busy_signals(); });
   SLOTKV_RETURN_IF_ERROR(peers_.start_listening());

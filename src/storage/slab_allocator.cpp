@@ -94,8 +94,8 @@ SlabAllocator::~SlabAllocator() {
       unmap_chunk(Chunk::find_owner(slabs->head));
     }
   }
-  if (prefaulted_chunk_ != nullptr) {
-    unmap_huge_page_range(prefaulted_chunk_);
+  if (!reserved_range_.empty()) {
+    munmap(reserved_range_.data(), reserved_range_.size());
   }
 }
 
@@ -233,18 +233,39 @@ void SlabAllocator::release_slab(Slab& slab) {
   }
 }
 
+// mmap waits for the prefaults in progress, so one call maps many chunks.
+void SlabAllocator::reserve_chunks() {
+  constexpr size_t kMaxReservedChunkCount = 64;
+  if (reserved_range_.empty()) {
+    const size_t byte_count =
+        std::clamp<size_t>(chunk_count_, 1, kMaxReservedChunkCount) * kChunkBytes;
+    const int advice = chunk_count_ < kSmallPageChunkCount ? MADV_NOHUGEPAGE : MADV_HUGEPAGE;
+    reserved_range_ = {map_aligned_pages(byte_count, advice), byte_count};
+  }
+}
+
+void SlabAllocator::request_prefaults() {
+  constexpr size_t kChunksPerPrefaultedChunk = 24;
+  constexpr size_t kMaxPrefaultedChunkCount = 4;
+  reserve_chunks();
+  const size_t chunk_count =
+      std::clamp<size_t>(chunk_count_ / kChunksPerPrefaultedChunk, 1, kMaxPrefaultedChunkCount);
+  for (; prefaulted_bytes_ < std::min(chunk_count * kChunkBytes, reserved_range_.size());
+       prefaulted_bytes_ += kChunkBytes) {
+    prefault_handler_(reserved_range_.subspan(prefaulted_bytes_, kChunkBytes));
+  }
+}
+
 void SlabAllocator::add_chunk() {
-  char* address = prefaulted_chunk_ != nullptr
-                      ? std::exchange(prefaulted_chunk_, nullptr)
-                      : map_huge_page_range(chunk_count_ < kSmallPageChunkCount ? MADV_NOHUGEPAGE
-                                                                                : MADV_HUGEPAGE);
+  reserve_chunks();
+  char* address = std::exchange(reserved_range_, reserved_range_.subspan(kChunkBytes)).data();
+  prefaulted_bytes_ = subtract_saturating(prefaulted_bytes_, kChunkBytes);
   for (Slab& slab : (new (address) Chunk)->slabs) {
     empty_slabs_.push_slab(slab);
   }
   empty_slab_count_ += kSlabsPerChunk;
   if (++chunk_count_ >= kSmallPageChunkCount && prefault_handler_) {
-    prefaulted_chunk_ = map_huge_page_range(MADV_HUGEPAGE);
-    prefault_handler_({prefaulted_chunk_, kChunkBytes});
+    request_prefaults();
   }
 }
 
@@ -253,7 +274,7 @@ void SlabAllocator::unmap_chunk(Chunk& chunk) {
     unlink_empty_slab(slab);
   }
   --chunk_count_;
-  unmap_huge_page_range(&chunk);
+  munmap(&chunk, kChunkBytes);
 }
 
 }  // namespace slotkv

@@ -84,6 +84,8 @@ class SlabAllocator {
   Slab& acquire_slab(size_t block_bytes);
   void release_slab(Slab& slab);
   void unlink_empty_slab(Slab& slab);
+  void reserve_chunks();
+  void request_prefaults();
   void add_chunk();
   void unmap_chunk(Chunk& chunk);
 
@@ -96,7 +98,8 @@ class SlabAllocator {
   SlabList discarded_slabs_;  // Empty and not resident. Not part of empty_slab_count_.
   size_t chunk_count_ = 0;
   PrefaultHandler prefault_handler_;
-  char* prefaulted_chunk_ = nullptr;  // Mapped for the next add_chunk.
+  std::span<char> reserved_range_;  // Mapped for the next chunks.
+  size_t prefaulted_bytes_ = 0;     // Its prefix that the handler has received.
 };
 
 }  // namespace slotkv

@@ -8,9 +8,8 @@ namespace slotkv {
 
 inline constexpr size_t kHugePageBytes = 2 * kMiB;
 
-// Maps kHugePageBytes of zeros, aligned to their size. `page_size_advice` is MADV_HUGEPAGE or
-// MADV_NOHUGEPAGE. Aborts if the system is out of memory.
-char* map_huge_page_range(int page_size_advice);
-void unmap_huge_page_range(void* address);
+// Maps `byte_count` zeros, a multiple of kHugePageBytes, at an address that is one too.
+// `page_size_advice` is MADV_HUGEPAGE or MADV_NOHUGEPAGE. Aborts if the system is out of memory.
+char* map_aligned_pages(size_t byte_count, int page_size_advice);
 
 }  // namespace slotkv

@@ -114,15 +114,15 @@ constexpr size_t kBlockBytes = 4 * kKiB;
 // segment. It is resident as a whole, so a thread gets one only with its first large write.
 std::span<char> get_direct_buffer(size_t byte_count) {
   constexpr size_t kMaxSmallPageBytes = 256 * kKiB;
-  using Mapping = std::unique_ptr<char, void (*)(void*)>;
+  using Mapping =
+      std::unique_ptr<char, decltype([](char* address) { ::munmap(address, kHugePageBytes); })>;
   if (byte_count <= kMaxSmallPageBytes) {
-    static thread_local const Mapping kSmallPages(map_huge_page_range(MADV_NOHUGEPAGE),
-                                                  unmap_huge_page_range);
-    return {kSmallPages.get(), kMaxSmallPageBytes};
+    static thread_local const Mapping small_pages(
+        map_aligned_pages(kHugePageBytes, MADV_NOHUGEPAGE));
+    return {small_pages.get(), kMaxSmallPageBytes};
   }
-  static thread_local const Mapping kHugePage(map_huge_page_range(MADV_HUGEPAGE),
-                                              unmap_huge_page_range);
-  return {kHugePage.get(), kHugePageBytes};
+  static thread_local const Mapping huge_page(map_aligned_pages(kHugePageBytes, MADV_HUGEPAGE));
+  return {huge_page.get(), kHugePageBytes};
 }
 
 // Extends each write to whole blocks, as O_DIRECT requires. It keeps the last partial block, so
