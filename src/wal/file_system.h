@@ -26,6 +26,8 @@ class File {
   // After a failure, unsynced writes may stay readable and yet never reach the disk, even if a
   // later sync succeeds. They must be written again.
   virtual Status sync_data() = 0;
+  // Writes and syncs `bytes` at offset 0, without waiting for the rest of the file.
+  virtual Status write_header_durably(std::string_view bytes) = 0;
   // Evicts the clean pages, so that reads return what the disk holds.
   virtual void drop_cache() = 0;
 
@@ -39,6 +41,9 @@ struct OpenOptions {
   // Writes bypass the page cache where possible, and may zero the rest of their last block. The
   // file cannot be read.
   bool is_direct = false;
+  // Writes may zero the rest of their last block, so that overwriting an uncached block needs no
+  // read.
+  bool is_sequential = false;
 };
 
 // The files of one data directory. The two disk lanes call it concurrently, for different files.

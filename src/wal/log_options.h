@@ -12,7 +12,8 @@ struct LogOptions {
   // Each segment is twice as large as its predecessor, so a node without data uses little disk.
   uint64_t min_segment_bytes = 256 * kKiB;
   uint64_t max_segment_bytes = 32 * kMiB;
-  // Superseded segments of more than half the maximum size that are kept for reuse.
+  // Superseded segments of more than half the maximum size that are kept for reuse, besides as many
+  // as the last checkpoint has released.
   size_t max_recycled_segment_count = 16;
   // From this mean size of batches on, a new segment is not prewritten: the zeros would cost more
   // than the metadata commits that they save (journal/large-values.md).

@@ -23,6 +23,11 @@ namespace {
 
 constexpr mode_t kFileMode = 0600;
 constexpr mode_t kDirectoryMode = 0700;
+constexpr size_t kBlockBytes = 4 * kKiB;
+
+uint64_t round_up_to_block(uint64_t offset) {
+  return (offset + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+}
 
 Error make_path_error(std::string_view action, std::string_view path, int error_number = errno) {
   return make_system_error(format_text("cannot {} {}", action, path), error_number);
@@ -52,9 +57,9 @@ class PosixFile : public File {
     }
     for (std::span<iovec> remaining = vectors_; !remaining.empty();) {
       const ssize_t byte_count =
-          ::pwritev(descriptor_.get(), remaining.data(),
-                    static_cast<int>(std::min<size_t>(remaining.size(), IOV_MAX)),
-                    static_cast<off_t>(offset));
+          ::pwritev2(descriptor_.get(), remaining.data(),
+                     static_cast<int>(std::min<size_t>(remaining.size(), IOV_MAX)),
+                     static_cast<off_t>(offset), write_flags_);
       if (byte_count < 0) {
         return make_path_error("write", path_);
       }
@@ -69,6 +74,13 @@ class PosixFile : public File {
       return make_path_error("sync", path_);
     }
     return {};
+  }
+
+  Status write_header_durably(std::string_view bytes) override {
+    write_flags_ = RWF_DSYNC;
+    Status status = write_at(0, bytes);
+    write_flags_ = 0;
+    return status;
   }
 
   void drop_cache() override { ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
@@ -105,9 +117,28 @@ class PosixFile : public File {
   FileDescriptor descriptor_;
   std::string path_;
   std::vector<iovec> vectors_;
+  int write_flags_ = 0;
 };
 
-constexpr size_t kBlockBytes = 4 * kKiB;
+// The first write to a block covers all of it. Otherwise the kernel would read an evicted block.
+class SequentialFile final : public PosixFile {
+ public:
+  using PosixFile::PosixFile;
+
+  Status write_parts_at(uint64_t offset, std::span<const std::string_view> parts) override {
+    static constexpr std::array<char, kBlockBytes> kZeros{};
+    const uint64_t end_offset = offset + count_part_bytes(parts);
+    if (end_offset <= round_up_to_block(offset)) {
+      return PosixFile::write_parts_at(offset, parts);
+    }
+    padded_parts_.assign(parts.begin(), parts.end());
+    padded_parts_.emplace_back(kZeros.data(), round_up_to_block(end_offset) - end_offset);
+    return PosixFile::write_parts_at(offset, padded_parts_);
+  }
+
+ private:
+  std::vector<std::string_view> padded_parts_;
+};
 
 // Returns the calling thread's aligned buffer for a direct write of `byte_count` bytes, which it
 // may hold only in part. The kernel pins a huge page at once and passes it to the device as one
@@ -160,7 +191,7 @@ class DirectFile final : public PosixFile {
 
  private:
   Status write_blocks(uint64_t offset, char* buffer, size_t filled_bytes) {
-    const size_t padded_bytes = (filled_bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+    const size_t padded_bytes = round_up_to_block(filled_bytes);
     std::memset(buffer + filled_bytes, 0, padded_bytes - filled_bytes);
     const std::string_view blocks(buffer, padded_bytes);
     return PosixFile::write_parts_at(offset, {&blocks, 1});
@@ -232,6 +263,9 @@ class PosixFileSystem final : public FileSystem {
     // File systems without direct I/O refuse the flag.
     if (options.is_direct && ::fcntl(descriptor.get(), F_SETFL, O_DIRECT) == 0) {
       return {std::make_unique<DirectFile>(std::move(descriptor), path_ / name)};
+    }
+    if (options.is_sequential) {
+      return {std::make_unique<SequentialFile>(std::move(descriptor), path_ / name)};
     }
     return {std::make_unique<PosixFile>(std::move(descriptor), path_ / name)};
   }

@@ -20,7 +20,7 @@ Status write_zeros(File& file, uint64_t byte_count, uint64_t write_bytes) {
     SLOTKV_RETURN_IF_ERROR(
         file.write_at(offset, std::string_view(zeros).substr(0, byte_count - offset)));
   }
-  return {};
+  return file.sync_data();
 }
 
 }  // namespace
@@ -53,6 +53,9 @@ std::optional<OpenSegment> SegmentPool::take_spare_segment() {
 
 void SegmentPool::release_segments_before(uint64_t number) {
   const std::scoped_lock lock(mutex_);
+  if (first_used_number_ != 0 && number > first_used_number_) {
+    last_released_count_ = number - first_used_number_;
+  }
   first_used_number_ = number;
 }
 
@@ -80,15 +83,17 @@ Result<std::vector<uint64_t>> SegmentPool::list_segment_numbers() {
 
 Result<std::optional<std::string>> SegmentPool::remove_released_segments() {
   SLOTKV_ASSIGN_OR_RETURN(std::vector<uint64_t> numbers, list_segment_numbers());
+  size_t max_kept_count = options_.max_recycled_segment_count;
   {
     const std::scoped_lock lock(mutex_);
+    max_kept_count += last_released_count_;
     std::erase_if(numbers, [&](uint64_t number) { return number >= first_used_number_; });
   }
   std::optional<std::string> recycled_name;
   size_t kept_count = 0;
   for (const uint64_t number : numbers) {
     const std::string name = format_file_name(kSegmentFile, number);
-    if (is_prewriting() && kept_count < options_.max_recycled_segment_count) {
+    if (kept_count < max_kept_count) {
       SLOTKV_ASSIGN_OR_RETURN(const OpenSegment segment,
                               open_segment(name, /*should_create=*/false));
       if (segment.capacity_bytes > options_.max_segment_bytes / 2) {
@@ -103,9 +108,10 @@ Result<std::optional<std::string>> SegmentPool::remove_released_segments() {
 }
 
 Result<OpenSegment> SegmentPool::open_segment(const std::string& name, bool should_create) {
-  SLOTKV_ASSIGN_OR_RETURN(
-      std::unique_ptr<File> file,
-      file_system_.open_file(name, {.should_create = should_create, .is_direct = is_prewriting()}));
+  SLOTKV_ASSIGN_OR_RETURN(std::unique_ptr<File> file,
+                          file_system_.open_file(name, {.should_create = should_create,
+                                                        .is_direct = is_prewriting(),
+                                                        .is_sequential = true}));
   SLOTKV_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->get_size());
   return OpenSegment{.capacity_bytes = std::min(file_bytes, options_.max_segment_bytes),
                      .file = std::move(file)};
@@ -119,8 +125,7 @@ Result<OpenSegment> SegmentPool::prepare_next_segment(
   segment.number = last_number_ + 1;
   segment.salt = random_() | 1;  // A nonzero first byte lets a search skip zeros quickly.
   const ByteBuffer header = encode_segment_header(segment.number, segment.salt);
-  SLOTKV_RETURN_IF_ERROR(segment.file->write_at(0, header.get_view()));
-  SLOTKV_RETURN_IF_ERROR(segment.file->sync_data());
+  SLOTKV_RETURN_IF_ERROR(segment.file->write_header_durably(header.get_view()));
 
   const std::string name = format_file_name(kSegmentFile, segment.number);
   SLOTKV_RETURN_IF_ERROR(file_system_.rename_file(recycled_name.value_or(kTemporaryName), name));

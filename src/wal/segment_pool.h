@@ -64,6 +64,7 @@ class SegmentPool {
   std::mutex mutex_;  // Guards the members below. Never held during I/O.
   std::optional<OpenSegment> spare_;
   uint64_t first_used_number_ = 0;
+  uint64_t last_released_count_ = 0;
 };
 
 }  // namespace slotkv

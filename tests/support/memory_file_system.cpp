@@ -57,6 +57,18 @@ class MemoryFileSystem::MemoryFile final : public File {
     return status;
   }
 
+  Status write_header_durably(std::string_view bytes) override {
+    SLOTKV_RETURN_IF_ERROR(write_at(0, bytes));
+    Inode& inode = get_inode();
+    const size_t max_durable_bytes = std::max(inode.durable.size(), bytes.size());
+    inode.dirty_ranges.pop_back();
+    std::vector<ByteRange> other_ranges = std::exchange(inode.dirty_ranges, {{0, bytes.size()}});
+    Status status = sync_data();
+    inode.durable.resize(std::min(inode.durable.size(), max_durable_bytes));
+    inode.dirty_ranges.insert(inode.dirty_ranges.end(), other_ranges.begin(), other_ranges.end());
+    return status;
+  }
+
   void drop_cache() override {
     if (Inode& inode = get_inode(); inode.dirty_ranges.empty()) {
       inode.cached = inode.durable;

@@ -34,18 +34,18 @@ TEST(PosixFileSystemTest, MovesFileToNewSubdirectory) {
   EXPECT_EQ(std::filesystem::file_size(directory.get_path() + "/saved/file"), 8);
 }
 
-class PosixWriteTest : public testing::TestWithParam<bool> {};
+class PosixWriteTest : public testing::TestWithParam<OpenOptions> {};
 
 TEST_P(PosixWriteTest, KeepsBytesBeforeUnalignedAppendsAndRewrites) {
   constexpr uint64_t kSeed = 1;
-  constexpr auto kSizes = std::to_array<size_t>({0, 1, 4095, 4096, 4097, 512 * kKiB});
+  constexpr auto kSizes = std::to_array<size_t>({0, 1, 4095, 4096, 4097, 512 * kKiB, 2 * kMiB});
   Random random(kSeed);
   const TemporaryDirectory directory;
   const std::unique_ptr<FileSystem> file_system = *open_posix_file_system(directory.get_path());
-  const std::unique_ptr<File> file =
-      *file_system->open_file("file", {.should_create = true, .is_direct = GetParam()});
+  const std::unique_ptr<File> file = *file_system->open_file("file", GetParam());
 
-  std::string expected;
+  std::string expected = "header";
+  ASSERT_TRUE(file->write_header_durably(expected));
   for (char step = 1; step < 40; ++step) {
     if (random.draw_boolean(0.3)) {
       expected.resize(random.draw_below(expected.size()));
@@ -64,7 +64,11 @@ TEST_P(PosixWriteTest, KeepsBytesBeforeUnalignedAppendsAndRewrites) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(BufferedAndDirect, PosixWriteTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Modes, PosixWriteTest,
+                         testing::Values(OpenOptions{.should_create = true},
+                                         OpenOptions{.should_create = true, .is_direct = true},
+                                         OpenOptions{.should_create = true,
+                                                     .is_sequential = true}));
 
 TEST(MarkerFileTest, SurvivesReopeningUnderAnotherPathOfSameDirectory) {
   const TemporaryDirectory markers;
