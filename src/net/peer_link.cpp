@@ -1,8 +1,10 @@
 #include "net/peer_link.h"
 
 #include <algorithm>
+#include <vector>
 
 #include "socket/tcp_socket.h"
+#include "util/byte_parts.h"
 
 namespace slotkv {
 namespace {
@@ -13,6 +15,8 @@ constexpr Milliseconds kAcknowledgementTimeout = 2s;
 constexpr std::chrono::seconds kKeepaliveTime = 15s;
 constexpr size_t kMaxReceiveBytes = kMiB;
 constexpr size_t kMaxMovedBytes = 64 * kKiB;
+// Smaller messages are collected, so that they share a system call.
+constexpr size_t kMinUncopiedBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -43,6 +47,31 @@ Status PeerLink::receive_input() {
     receive_bytes_ = std::min(4 * receive_bytes_, kMaxReceiveBytes);
   }
   return {};
+}
+
+bool PeerLink::send_message(std::span<const std::string_view> parts) {
+  ByteBuffer& output = session_.get_output();
+  const size_t message_bytes = count_part_bytes(parts);
+  if (message_bytes < kMinUncopiedBytes || is_socket_full_) {
+    return enqueue_frame(output, parts);
+  }
+  if (!begin_frame(output, message_bytes)) {
+    return false;
+  }
+  std::vector<std::string_view> unsent_parts = {output.get_view()};
+  unsent_parts.insert(unsent_parts.end(), parts.begin(), parts.end());
+  size_t sent_bytes = stream_.try_send_parts(unsent_parts);
+  const auto take_sent_bytes = [&sent_bytes](size_t max_bytes) {
+    const size_t byte_count = std::min(sent_bytes, max_bytes);
+    sent_bytes -= byte_count;
+    return byte_count;
+  };
+  output.consume_front(take_sent_bytes(output.size()));
+  output.prepare_append(message_bytes - sent_bytes);
+  for (const std::string_view part : parts) {
+    output.append(part.substr(take_sent_bytes(part.size())));
+  }
+  return true;
 }
 
 Status PeerLink::send_output() {

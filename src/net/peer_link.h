@@ -24,6 +24,9 @@ class PeerLink {
   void set_peer_busy(bool is_busy);
   // Appends a bounded number of bytes to the session's input. The end of the stream is an error.
   Status receive_input();
+  // Requires a complete handshake. Like enqueue_frame, but a large message is copied only as far as
+  // the socket does not accept it at once.
+  bool send_message(std::span<const std::string_view> parts);
   // Sends as much of the session's output as the socket accepts. Once the socket is full, it does
   // nothing until mark_writable.
   Status send_output();

@@ -1,6 +1,7 @@
 #include "net/peer_session.h"
 
 #include "util/byte_codec.h"
+#include "util/byte_parts.h"
 
 namespace slotkv {
 namespace {
@@ -10,16 +11,20 @@ constexpr size_t kMaxQueuedBytes = 64 * kMiB;
 
 }  // namespace
 
-bool enqueue_frame(ByteBuffer& queue, std::span<const std::string_view> parts) {
-  size_t message_bytes = 0;
-  for (const std::string_view part : parts) {
-    message_bytes += part.size();
-  }
+bool begin_frame(ByteBuffer& queue, size_t message_bytes) {
   if (message_bytes > kMaxPeerMessageBytes || queue.size() >= kMaxQueuedBytes) {
     return false;
   }
-  queue.prepare_append(sizeof(uint32_t) + message_bytes);
   append_fixed(queue, static_cast<uint32_t>(message_bytes));
+  return true;
+}
+
+bool enqueue_frame(ByteBuffer& queue, std::span<const std::string_view> parts) {
+  const size_t message_bytes = count_part_bytes(parts);
+  if (!begin_frame(queue, message_bytes)) {
+    return false;
+  }
+  queue.prepare_append(message_bytes);
   for (const std::string_view part : parts) {
     queue.append(part);
   }

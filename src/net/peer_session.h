@@ -12,6 +12,8 @@ namespace slotkv {
 // Appends the concatenation of `parts` as one frame: a 32-bit size and the message. Drops a message
 // that exceeds kMaxPeerMessageBytes or finds `queue` full, and then returns false.
 bool enqueue_frame(ByteBuffer& queue, std::span<const std::string_view> parts);
+// Appends only the size. If it returns true, the caller must append the message.
+bool begin_frame(ByteBuffer& queue, size_t message_bytes);
 
 // The byte streams of one peer connection: the handshake, then framed messages. Performs no I/O.
 class PeerSession {

@@ -60,14 +60,16 @@ void PeerTransport::send_parts(const Endpoint& recipient, PeerChannel channel,
                                std::span<const std::string_view> parts) {
   const std::lock_guard lock(mutex_);
   Route& route = get_route(recipient, channel);
-  ByteBuffer* queue = &route.backlog;
+  const ByteBuffer* queue = &route.backlog;
+  const bool is_connected = route.link != nullptr && route.link->link.get_handshake().is_complete();
   if (route.link == nullptr) {
     schedule_timers(route.dial_time);
-  } else if (route.link->link.get_handshake().is_complete()) {
+  } else if (is_connected) {
     queue = &route.link->link.get_session().get_output();
     schedule_flush(*route.link);
   }
-  if (!enqueue_frame(*queue, parts)) {
+  if (!(is_connected ? route.link->link.send_message(parts)
+                     : enqueue_frame(route.backlog, parts))) {
     warnings_.write_warning(now_, format_text("dropping messages to peer {}: queued_bytes={}",
                                               format_endpoint(recipient), queue->size()));
   }

@@ -4,6 +4,9 @@
 #include <openssl/ssl.h>
 #include <sys/socket.h>
 
+#include <climits>
+#include <vector>
+
 #include "util/byte_size.h"
 
 namespace slotkv {
@@ -110,6 +113,18 @@ Result<size_t> SocketStream::send_bytes(std::string_view bytes) {
     return send_records(bytes);
   }
   return send_to_socket(socket_.get(), bytes);
+}
+
+size_t SocketStream::try_send_parts(std::span<const std::string_view> parts) {
+  if (tls_session_) {
+    return 0;
+  }
+  std::vector<iovec> vectors;
+  for (const std::string_view part : parts.first(std::min<size_t>(parts.size(), IOV_MAX))) {
+    vectors.push_back({const_cast<char*>(part.data()), part.size()});
+  }
+  const msghdr message = {.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  return std::max<ssize_t>(::sendmsg(socket_.get(), &message, MSG_NOSIGNAL), 0);
 }
 
 void SocketStream::shut_down_output() {

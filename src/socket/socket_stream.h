@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "socket/tls_context.h"
@@ -32,6 +33,9 @@ class SocketStream {
 
   // Returns how many bytes were accepted. The next call must start with the remaining ones.
   Result<size_t> send_bytes(std::string_view bytes);
+  // Sends a prefix of the concatenation of `parts` with at most one system call, and returns its
+  // size. That is zero with TLS and after an error, which the next send_bytes reports.
+  size_t try_send_parts(std::span<const std::string_view> parts);
   // True if sending can continue only after receive_bytes, rather than when the socket is writable.
   bool is_send_waiting_for_input() const { return is_send_waiting_for_input_; }
 

@@ -109,6 +109,25 @@ TEST_F(PeerTransportTest, DeliversQueuedMessagesInOrderAndRepliesOnSameLink) {
   EXPECT_EQ(first.transport.count_links(), 1);
 }
 
+TEST_F(PeerTransportTest, KeepsOrderWhenSocketAcceptsPartOfLargeMessage) {
+  ASSERT_TRUE(deliver_message(first, second, "connected"));
+  std::vector<std::string> expected = {"connected"};
+  for (const size_t part_count : {1, 3, 70, 2000}) {  // The last exceeds IOV_MAX.
+    for (const size_t message_bytes : {100 * kKiB, 6 * kMiB}) {
+      first.send_to(second, expected.emplace_back("queued"));
+      std::vector<std::string> parts;
+      std::string& message = expected.emplace_back();
+      for (size_t index = 0; index < part_count; ++index) {
+        message += parts.emplace_back(message_bytes / part_count, static_cast<char>(index));
+      }
+      first.transport.send_parts(second.endpoint, kChannel,
+                                 std::vector<std::string_view>(parts.begin(), parts.end()));
+    }
+    ASSERT_TRUE(deliver_message(first, second, expected.emplace_back(std::to_string(part_count))));
+  }
+  EXPECT_TRUE(second.messages == expected);
+}
+
 TEST_F(PeerTransportTest, DeliversBusySignalAsNoMessage) {
   ASSERT_TRUE(deliver_message(first, second, "before"));
   first.transport.send_busy_signals();
