@@ -98,7 +98,9 @@ def measure_stalls(
     for pipe in pipes:
         pipe.send(None)
     latencies, overruns = zip(*(pipe.recv() for pipe in pipes), strict=True)
-    stalls = dict(zip((probe.name for probe in probes), latencies, strict=True), timer=max(overruns))
+    stalls = dict(
+        zip((probe.name for probe in probes), latencies, strict=True), timer=max(overruns)
+    )
     columns = ", ".join(f"{label} {stall * 1e3:.1f}" for label, stall in stalls.items())
     rate = f", {key_count / seconds:,.0f} keys/s" if key_count else ""
     print(f"{name}: {columns} ms; {seconds:.2f} s{rate}", flush=True)

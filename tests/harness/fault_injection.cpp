@@ -4,6 +4,7 @@
 // - Outgoing connections go to the proxies of network.py, at 127.1.(PORT / 256).(PORT % 256).
 // - While D/PORT/disk_full exists, writes to files under D/PORT/data fail with ENOSPC.
 // - While D/PORT/disk_stalled exists, those writes and all syncs block.
+// - While D/PORT/disk_slow exists, each of those writes takes 400 ms.
 // - While D/PORT/sync_stalled exists, only syncs block.
 // - While D/PORT/stderr_stalled exists, a thread that logs a message blocks.
 
@@ -27,6 +28,7 @@ using PathBuffer = std::array<char, PATH_MAX>;
 
 constexpr uint32_t kProxyNetwork = 0x7F010000;  // 127.1.0.0
 constexpr useconds_t kPollIntervalMicroseconds = 2000;
+constexpr useconds_t kSlowWriteMicroseconds = 400'000;
 
 std::string_view node_directory;  // Points into argv. Empty if the process is not a server.
 uint16_t node_port = 0;
@@ -70,6 +72,9 @@ void wait_until_cleared(const char* fault_name) {
 
 // Returns false, with errno set, if a write to `descriptor` must fail.
 bool admit_write(int descriptor) {
+  if (is_fault_active("disk_slow") && is_data_file(descriptor)) {
+    usleep(kSlowWriteMicroseconds);
+  }
   if ((!is_fault_active("disk_stalled") && !is_fault_active("disk_full")) ||
       !is_data_file(descriptor)) {
     return true;

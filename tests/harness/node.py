@@ -20,7 +20,7 @@ EXIT_TIMEOUT_SECONDS = 30
 CRASH_REPORT_PATTERNS = ("Sanitizer", "runtime error:", "invariant violated")
 
 # The names of the control files that fault_injection.cpp looks for.
-DiskFault = Literal["disk_full", "disk_stalled", "sync_stalled", "stderr_stalled"]
+DiskFault = Literal["disk_full", "disk_slow", "disk_stalled", "sync_stalled", "stderr_stalled"]
 
 
 class Node:

@@ -2,7 +2,14 @@
 
 import pytest
 
-from harness import assert_shard_contents, get_error_code, has_reply, make_strings, write_strings
+from harness import (
+    assert_shard_contents,
+    get_error_code,
+    has_reply,
+    make_strings,
+    wait_until,
+    write_strings,
+)
 
 
 def test_write_is_not_acknowledged_until_a_replica_holds_it(shard):
@@ -124,3 +131,23 @@ def test_requests_are_answered_while_no_quorum_can_write(
 
     assert cluster.execute("SET", "seat", "sold") == "OK"
     assert_shard_contents(shard, {"seat": "sold"})
+
+
+@pytest.mark.parametrize("durability", ["fsync", "replicated"])
+def test_primary_with_a_slow_disk_hands_over_and_loses_no_write(start_cluster, durability):
+    settings = {"disk-stall-timeout-ms": 2000, "durability": durability}
+    [shard] = start_cluster(1, settings, fault_injection=True).shards
+    primary = shard.wait_for_primary()
+    client = primary.connect()
+    replies = []
+
+    def is_redirected():
+        replies.append(client.try_execute("INCR", "sold"))
+        return get_error_code(replies[-1]) == "MOVED"
+
+    primary.set_disk_fault("disk_slow")
+    wait_until(is_redirected, "the primary has handed over")
+    primary.clear_disk_fault("disk_slow")
+
+    assert replies[:-1] == list(range(1, len(replies)))
+    assert_shard_contents(shard, {"sold": str(len(replies) - 1)})
