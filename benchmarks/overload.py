@@ -1,8 +1,8 @@
-"""Offers one shard more than its capacity, with tools/ in PYTHONPATH.
+"""Offers one shard twice its peak rate, with tools/ in PYTHONPATH.
 
-The offered rates are multiples of the closed-loop rate. The generator sends every request that its
-connections accept, so only the servers' backpressure bounds their memory. All reads go to the
-primary, because replicas that keep up with theirs would hide its loss.
+The peak is the best closed-loop rate of a client profile. Under overload the generator sends every
+request that its connections accept, so only the servers' backpressure bounds their memory. All
+reads go to the primary, because replicas that keep up with theirs would hide its loss.
 """
 
 import argparse
@@ -31,8 +31,9 @@ MAX_CONCURRENCY = 1 << 24
 INDEPENDENT_MIX = (
     "read-catalog=135,read-hold=0,read-order=0,hold=67,renew=0,release=0,write-cart=0,checkout=0"
 )
-# Profile, connections, and operations in progress in the closed loop, over all generator threads.
-CLIENTS = (("multiplexed", 16, 32_000), ("multiplexed", 256, 32_000), ("pooled", 4096, 4096))
+# Both are totals over the generator's threads.
+CONNECTION_COUNTS = {"multiplexed": (16, 256), "pooled": (256, 4096)}
+MULTIPLEXED_CONCURRENCY = 32_000
 
 
 @dataclass(frozen=True)
@@ -77,28 +78,30 @@ def run_onsale(options: argparse.Namespace, system: System, *flags: object) -> O
     )
 
 
-def measure_overload(
-    options: argparse.Namespace, system: System, clients: tuple[str, int, int]
-) -> None:
-    profile, connection_count, concurrency = clients
-    thread_count = len(options.generator_cores)
-    flags = ("--profile", profile, "--connections", max(1, connection_count // thread_count))
-    print(f"{system.name}, {profile}, {connection_count} connections")
-    closed_loop = run_onsale(options, system, *flags, "--concurrency", concurrency // thread_count)
-    print_outcome("closed", closed_loop)
-    for factor in options.factors:
-        rate = round(factor * closed_loop.operations_per_second)
-        load_flags = ("--rate", rate, "--concurrency", MAX_CONCURRENCY)
-        print_outcome(str(rate // 1000), run_onsale(options, system, *flags, *load_flags))
+def measure_overload(options: argparse.Namespace, system: System, profile: str) -> None:
+    def run_clients(connection_count: int, rate: int) -> Outcome:
+        thread_count = len(options.generator_cores)
+        concurrency = connection_count if profile == "pooled" else MULTIPLEXED_CONCURRENCY
+        return run_onsale(
+            options,
+            system,
+            *("--profile", profile, "--rate", rate),
+            *("--connections", max(1, connection_count // thread_count)),
+            *("--concurrency", MAX_CONCURRENCY if rate else concurrency // thread_count),
+        )
 
-
-def print_outcome(offered_rate: str, outcome: Outcome) -> None:
-    print(
-        f"{offered_rate:>7} {outcome.operations_per_second / 1000:6.0f}"
-        f" {outcome.failed_count:6} {outcome.election_count:9}"
-        f" {outcome.max_client_buffer_bytes >> 20:7} {outcome.max_overhead_bytes >> 20:8}",
-        flush=True,
-    )
+    connection_counts = CONNECTION_COUNTS[profile]
+    peak = max(run_clients(count, rate=0).operations_per_second for count in connection_counts)
+    for connection_count in connection_counts:
+        outcome = run_clients(connection_count, rate=round(2 * peak))
+        print(
+            f"{system.name}, {connection_count} {profile} connections: peak {peak:,.0f}/s,"
+            f" served {outcome.operations_per_second / peak:.0%},"
+            f" {outcome.failed_count} failed, {outcome.election_count} elections,"
+            f" client buffers {outcome.max_client_buffer_bytes >> 20} MiB,"
+            f" RSS without keys {outcome.max_overhead_bytes >> 20} MiB",
+            flush=True,
+        )
 
 
 def main() -> None:
@@ -108,21 +111,16 @@ def main() -> None:
     add_system_options(parser)
     parser.set_defaults(systems=["slotkv-fsync"])
     parser.add_argument("--duration", type=int, default=8, help="seconds of each measurement")
-    parser.add_argument(
-        "--factors", nargs="+", type=float, default=[1, 2, 3], help="of the closed-loop rate"
-    )
     options = parser.parse_args()
     assign_cores(options, NODES_PER_SHARD)
     options.output_directory.mkdir(parents=True, exist_ok=True)
     systems = select_systems(options)
     if any(system.peer for system in systems):
         parser.error("--systems must select only builds of slotkv")
-    print("Rates in thousands per second. Client buffers and RSS without keys in MiB.")
-    print("offered served failed elections buffers overhead")
     for _ in range(options.runs):
-        for clients in CLIENTS:
+        for profile in CONNECTION_COUNTS:
             for system in systems:
-                measure_overload(options, system, clients)
+                measure_overload(options, system, profile)
 
 
 if __name__ == "__main__":
