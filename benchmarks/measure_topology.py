@@ -4,6 +4,7 @@ Run it with PYTHONPATH=tools. docs/topology.md has the results.
 """
 
 import argparse
+import asyncio
 import os
 import re
 import signal
@@ -11,7 +12,9 @@ import statistics
 import tempfile
 import time
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
+from itertools import pairwise
+from multiprocessing import Process
 from pathlib import Path
 
 from benchmarks.clusters import (
@@ -32,6 +35,7 @@ from checker.slots import make_key
 IDLE_SECONDS = 5
 CHANGE_COUNT = 10
 CONVERGENCE_TIMEOUT_SECONDS = 30
+REFRESHING_CLIENT_COUNT = 500
 
 
 def parse_options() -> argparse.Namespace:
@@ -137,6 +141,39 @@ def fragment_slots(observer: Client, clients: dict[int, Client]) -> None:
     )
 
 
+async def refresh_concurrently(port: int) -> None:
+    """Many clients send CLUSTER SLOTS to one node at once."""
+
+    async def read_map(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer):
+            writer.write(b"CLUSTER SLOTS\r\nQUIT\r\n")
+            tail = b""
+            while chunk := await reader.read(1 << 16):
+                tail = (tail + chunk)[-5:]
+            if tail != b"+OK\r\n":
+                raise BenchmarkError("the node closed a connection during CLUSTER SLOTS")
+
+    streams = [await asyncio.open_connection(HOST, port) for _ in range(REFRESHING_CLIENT_COUNT)]
+    await asyncio.gather(*(read_map(*stream) for stream in streams))
+
+
+def measure_concurrent_refresh(observer: Client) -> None:
+    port = int(observer.address.rpartition(":")[2])
+    process = Process(target=lambda: asyncio.run(refresh_concurrently(port)))
+    process.start()
+    reply_times = [time.monotonic()]
+    while process.is_alive():
+        observer.execute("PING")
+        reply_times.append(time.monotonic())
+    if process.exitcode != 0:
+        raise BenchmarkError("a client did not receive the whole CLUSTER SLOTS reply")
+    longest_seconds = max(end - start for start, end in pairwise(reply_times))
+    print(
+        f"  {REFRESHING_CLIENT_COUNT} clients at once: {reply_times[-1] - reply_times[0]:.2f} s;"
+        f" another client waits at most {longest_seconds * 1000:.0f} ms"
+    )
+
+
 def measure_slots_reply(observer: Client, process_id: int) -> None:
     def read_output_bytes() -> int:
         return int(
@@ -148,11 +185,13 @@ def measure_slots_reply(observer: Client, process_id: int) -> None:
     start_bytes, start_seconds = read_output_bytes(), read_cpu_seconds(process_id)
     for _ in range(call_count):
         observer.execute("CLUSTER", "SLOTS")
+    reply_bytes = (read_output_bytes() - start_bytes) // call_count
     print(
         f"CLUSTER SLOTS with {range_count} ranges:"
-        f" {(read_output_bytes() - start_bytes) / call_count / 1000:.0f} KB and"
+        f" {reply_bytes / 1000:.0f} KB and"
         f" {(read_cpu_seconds(process_id) - start_seconds) / call_count * 1000:.3f} ms of CPU"
     )
+    measure_concurrent_refresh(observer)
 
 
 def run_measurements(options: argparse.Namespace) -> None:

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "commands/cluster/map_reply_pacer.h"
 #include "commands/command_table.h"
 #include "commands/node_settings.h"
 #include "commands/node_statistics.h"
@@ -67,6 +68,7 @@ struct NodeServices {
   NodeControl& control;
   ClockReading now;
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
+  MapReplyPacer map_reply_pacer;
   ScriptEngine scripts;
   SlowLog slow_log;
   std::weak_ptr<BackupStream> backup;  // Owned by the session that reads it.

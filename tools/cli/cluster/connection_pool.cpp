@@ -4,17 +4,18 @@
 #include <atomic>
 #include <thread>
 
+#include "socket/tcp_socket.h"
+
 namespace slotkv::cli {
 namespace {
 
-// Together these stay below the usual limit of 1,024 file descriptors.
-constexpr size_t kMaxIdleConnectionCount = 512;
 constexpr size_t kMaxThreadCount = 64;
 
 }  // namespace
 
 ConnectionPool::ConnectionPool(client::Credentials credentials)
-    : options_{.credentials = std::move(credentials), .reply_timeout = 3s} {}
+    : options_{.credentials = std::move(credentials), .reply_timeout = 3s},
+      max_idle_connection_count_(raise_descriptor_limit() / 2) {}
 
 Result<client::Reply> ConnectionPool::run_command(const Endpoint& endpoint,
                                                   const client::Command& command) {
@@ -50,7 +51,7 @@ Result<client::Connection> ConnectionPool::acquire_connection(const Endpoint& en
 
 void ConnectionPool::release_connection(client::Connection connection) {
   const std::scoped_lock lock(mutex_);
-  if (connection.is_open() && idle_connections_.size() < kMaxIdleConnectionCount) {
+  if (connection.is_open() && idle_connections_.size() < max_idle_connection_count_) {
     Endpoint endpoint = connection.get_endpoint();
     idle_connections_.emplace(std::move(endpoint), std::move(connection));
   }

@@ -27,6 +27,7 @@ class ConnectionPool {
   void release_connection(client::Connection connection);
 
   client::ConnectionOptions options_;
+  size_t max_idle_connection_count_;
   std::mutex mutex_;
   std::map<Endpoint, client::Connection> idle_connections_;
 };
