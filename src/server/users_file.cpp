@@ -36,7 +36,11 @@ Result<UserCredential> parse_credential(const ConfigLine& line) {
     return make_error("expected 'name = role password'");
   }
   SLOTKV_ASSIGN_OR_RETURN(const UserRole* role, parse_role(line.value.substr(0, role_size)));
-  return UserCredential{line.name, role, line.value.substr(password_offset)};
+  std::string password = line.value.substr(password_offset);
+  if (password.front() == password.back() && (password.back() == '"' || password.back() == '\'')) {
+    return make_error("quotes must enclose both the role and the password, or be left out");
+  }
+  return UserCredential{line.name, role, std::move(password)};
 }
 
 Status add_credential(const ConfigLine& line, std::vector<UserCredential>& credentials) {

@@ -180,6 +180,7 @@ def test_tools_work_with_only_a_users_file(
         ("ops = admin s3cr3t\nops = monitor other", "users:2: an earlier line"),
         ("ops = admin s3cr3t\nshop = application s3cr3t", "users:2: a user with the role admin"),
         ("shop = application s3cr3t", "has no user with the role admin"),
+        ('ops = admin "s3cr3t"', "users:1: quotes must enclose both"),
         ("", "has no user with the role admin"),
     ],
 )
