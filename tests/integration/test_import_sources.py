@@ -248,3 +248,19 @@ def test_resharding_source_is_refused(start_cluster, start_source_cluster):
     servers[0].execute("CLUSTER", "SETSLOT", 42, "MIGRATING", servers[1].execute("CLUSTER", "MYID"))
 
     assert "the source is moving slot 42" in run_failing_import(start_cluster(1), servers[1].url)
+
+
+def test_implicit_scan_fails_if_the_source_accepts_writes(cluster, start_reference, start_import):
+    source = start_reference("debian-redis")
+    source.execute("DEBUG", "POPULATE", 100_000)
+    url = prepare_source(source, "scan")
+
+    for flags, expected_status in (([], 1), (["--scan"], 0)):
+        assert read_cluster_contents(cluster) == {}
+        run = start_import(cluster, url, *flags)
+        with source.connect() as client:
+            while run.process.poll() is None:
+                client.execute("INCR", "counter")
+
+        output = run.wait_for_exit(expected_status)
+        assert ("writes while it was scanned" in output) == (expected_status == 1)

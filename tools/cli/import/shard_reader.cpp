@@ -74,7 +74,23 @@ Status ShardReader::scan_keyspace(std::string_view reason) {
       "reading {} with SCAN and DUMP ({}). This is not a snapshot: concurrent writes may be "
       "missed, and transactions may arrive in part",
       format_endpoint(shard_.endpoint), reason);
-  return KeyFetcher(context_, node_, shard_.slots).scan_keyspace();
+  SLOTKV_ASSIGN_OR_RETURN(const std::string initial_counters, fetch_write_counters());
+  SLOTKV_RETURN_IF_ERROR(KeyFetcher(context_, node_, shard_.slots).scan_keyspace());
+  SLOTKV_ASSIGN_OR_RETURN(const std::string final_counters, fetch_write_counters());
+  if (!context_.options.uses_scan &&
+      (final_counters != initial_counters || final_counters.empty())) {
+    return Error{
+        "the source may have accepted writes while it was scanned. Allow PSYNC, stop its writers, "
+        "or add --scan to accept a copy that is not a snapshot"};
+  }
+  return {};
+}
+
+Result<std::string> ShardReader::fetch_write_counters() {
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_command({"INFO"}));
+  const auto change_count = client::find_info_field(info.text, "rdb_changes_since_last_save");
+  const auto save_time = client::find_info_field(info.text, "rdb_last_save_time");
+  return change_count && save_time ? format_text("{} {}", *change_count, *save_time) : "";
 }
 
 Status ShardReader::check_topology() {

@@ -48,6 +48,8 @@ class ShardReader {
   Result<std::pair<std::string, int64_t>> fetch_replication_offset();
   Status try_spool_snapshot();
   Status scan_keyspace(std::string_view reason);
+  // Returns a text that every write changes, or an empty one if the source reports no counters.
+  Result<std::string> fetch_write_counters();
   Status check_topology();
   Status check_follow_support();
   Result<client::Reply> run_command(const client::Command& command);
