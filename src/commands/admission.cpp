@@ -141,7 +141,7 @@ Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
   if (state.role == ServingRole::kUnconfigured) [[unlikely]] {
     return refuse_request(kSlotNotServedError);
   }
-  if (state.is_shard_removed && (!needs.keys.empty() || needs.is_keyspace_wide)) [[unlikely]] {
+  if (state.is_removed && (!needs.keys.empty() || needs.is_keyspace_wide)) [[unlikely]] {
     const std::optional<Slot> slot = get_first_slot(needs.keys);
     return slot ? redirect_to_shard(state, "MOVED", *slot,
                                     state.cluster_map.get_assignment(*slot).owner)
@@ -149,6 +149,9 @@ Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
   }
   if (state.role == ServingRole::kUnavailable) [[unlikely]] {
     return admit_while_unavailable(state, needs, progress);
+  }
+  if (state.is_membership_check_pending) [[unlikely]] {
+    return {WaitReason::kLog};
   }
 
   std::optional<Slot> migrating_slot;

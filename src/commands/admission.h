@@ -64,8 +64,9 @@ struct AdmissionState {
   const TransferManager& transfers;
   ServingRole role = ServingRole::kUnconfigured;
   ShardId shard_id;
-  // The cluster has retired or replaced the shard, whatever the shard's own log says.
-  bool is_shard_removed = false;
+  // The cluster has removed the shard or this member of it, whatever this node's log says.
+  bool is_removed = false;
+  bool is_membership_check_pending = false;     // `is_removed` may be out of date after a restart.
   const NodeAddress* remote_primary = nullptr;  // Null if it is unknown or is this node.
   bool has_proposal_capacity = false;
   bool has_single_voter = false;
@@ -93,7 +94,7 @@ enum class WaitReason : uint8_t {
   kRouting,           // A change of role, slot state or cluster map.
   kReadIndexBarrier,  // A barrier of that kind, which is requested now.
   kLogEntryBarrier,
-  kLog,      // Log capacity, or memory that a commit frees.
+  kLog,      // Log capacity, memory that a commit frees, or the end of the membership check.
   kHandler,  // A ServerHandler has asked for a retry.
   kOutput,   // Room for the reply.
 };

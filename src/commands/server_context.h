@@ -67,6 +67,7 @@ struct NodeServices {
   TransferManager& transfers;
   NodeControl& control;
   ClockReading now;
+  bool is_membership_check_pending = false;
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
   MapReplyPacer map_reply_pacer;
   ScriptEngine scripts;

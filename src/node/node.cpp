@@ -6,7 +6,9 @@
 #include "node/keyspace_state_machine.h"
 #include "node/request_scheduler.h"
 #include "node/topology_publisher.h"
+#include "replication/recovery.h"
 #include "topology/gossip.h"
+#include "topology/membership_check.h"
 #include "util/log.h"
 
 namespace slotkv {
@@ -40,6 +42,7 @@ struct Node::Components final : NodeControl {
         log(settings.replication, settings.address, state_machine, io.peers, io.disk, now,
             random()),
         gossip(cluster_map, io.peers, random()),
+        membership_check(cluster_map, io.peers),
         transfers(settings.transfer, keyspace, cluster_map, pipeline, random()),
         services{settings, statistics, keyspace, log, cluster_map, transfers, *this, now} {}
 
@@ -68,6 +71,16 @@ struct Node::Components final : NodeControl {
       }
     }
     return facts;
+  }
+  void run_membership_check() {
+    const MonotonicTime now = services.now.monotonic;
+    has_stored_shard &= static_cast<bool>(log.get_shard_id());
+    if (has_stored_shard) {
+      membership_check.start_check(log.get_shard_id(), log.get_node_id(),
+                                   now + settings.unavailable_timeout);
+    }
+    membership_check.run_timers(now);
+    services.is_membership_check_pending = membership_check.is_pending();
   }
   bool is_primary() const { return executor.get_admission_state().role == ServingRole::kPrimary; }
   // A pass visits every key, so it waits for a proportional gain unless memory is short.
@@ -98,12 +111,14 @@ struct Node::Components final : NodeControl {
   Keyspace keyspace;
   ClusterMap cluster_map;
   size_t queued_transaction_bytes = 0;
+  bool has_stored_shard = true;  // Until a batch finds the node outside any shard.
   MonotonicTime last_source_grant_time;
   ClientTable clients;
   CommitPipeline pipeline;
   KeyspaceStateMachine state_machine{settings.replication, keyspace, pipeline};
   ReplicatedLog log;
   Gossip gossip;
+  MembershipCheck membership_check;
   TransferManager transfers;
   TopologyPublisher topology{keyspace, log, cluster_map};
   NodeServices services;
@@ -151,7 +166,8 @@ void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
     case PeerChannel::kSnapshot:
       return parts_->log.handle_message(sender, message);
     case PeerChannel::kGossip:
-      return parts_->gossip.handle_message(sender, message);
+      parts_->gossip.handle_message(sender, message);
+      return parts_->membership_check.handle_message(sender, message);
     case PeerChannel::kTransfer:
       return parts_->transfers.handle_message(sender, message);
   }
@@ -187,9 +203,13 @@ void Node::run_batch() {
   parts.statistics.sample_call_count(now);
   parts.log.run_timers();
   adopt_state_changes();
+  parts.run_membership_check();
   begin_batch();
   parts.pipeline.resolve_batches(parts.log, parts.executor.get_admission_state(), now);
   parts.topology.publish_changes(now);
+  if (parts.log.get_term().value >= kForcedTermIncrement && parts.is_primary()) [[unlikely]] {
+    parts.transfers.restore_lost_handoffs();
+  }
   parts.wait_list.wake_connections();
 
   parts.scheduler.run_requests();
@@ -311,8 +331,9 @@ MonotonicTime Node::get_next_wakeup() const {
     return parts.services.now.monotonic;
   }
   return std::min({parts.log.get_next_wakeup(), parts.gossip.get_next_wakeup(),
-                   parts.transfers.get_next_wakeup(), parts.clients.get_next_wakeup(),
-                   parts.wait_list.get_next_wakeup(), parts.pipeline.get_next_wakeup(),
+                   parts.membership_check.get_next_wakeup(), parts.transfers.get_next_wakeup(),
+                   parts.clients.get_next_wakeup(), parts.wait_list.get_next_wakeup(),
+                   parts.pipeline.get_next_wakeup(),
                    shutdown_deadline_.value_or(MonotonicTime::max())});
 }
 

@@ -16,6 +16,15 @@ bool is_unsolicited(const ReplicationMessage& message) {
   return has_body<AppendRequest, VoteRequest, ProbeRequest>(message);
 }
 
+// The members that a forced recovery has removed are a quorum of their own membership. If a reply
+// told them the present term, they would elect a leader above it and overwrite the recovered log.
+bool is_from_discarded_member(const ReplicationContext& context,
+                              const ReplicationMessage& message) {
+  return message.header.term + kForcedTermIncrement / 2 < context.get_term() &&
+         has_body<AppendRequest, VoteRequest>(message) &&
+         context.log.find_member(message.header.sender_id) == nullptr;
+}
+
 }  // namespace
 
 // A node that is addressed under another ID than its own has lost its disk, unless the sender has
@@ -60,7 +69,7 @@ void RaftNode::handle_message(const Endpoint& sender, ReplicationMessage& messag
   if (!is_configured_ && is_unsolicited(message)) {
     adopt_identity(message);
   }
-  if (!is_addressed_to_this_node(message)) {
+  if (!is_addressed_to_this_node(message) || is_from_discarded_member(context_, message)) {
     return;
   }
   const Delivery delivery{sender, message};

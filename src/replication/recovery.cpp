@@ -15,8 +15,6 @@ constexpr std::string_view kUnverifiedState = "unverified";
 constexpr size_t kMaxContacts = 4 * kMaxShardMembers;
 // A report expires after this many election timeouts, so a dead node's log stops being the floor.
 constexpr int kReportLifetimeTimeouts = 4;
-// A forced recovery skips this many terms, so that it reuses none that an absent voter has seen.
-constexpr uint64_t kForcedTermIncrement = 1 << 20;
 
 }  // namespace
 

@@ -9,6 +9,9 @@
 
 namespace slotkv {
 
+// A forced recovery skips this many terms, so that it reuses none that an absent voter has seen.
+inline constexpr uint64_t kForcedTermIncrement = 1 << 20;
+
 // The restart protocol of a node that does not trust its disk. It probes the other voters for a
 // floor, and then gets the log from the leader or, if there is none, fetches it from a peer.
 // Without a floor the node takes no part in Raft. With one it follows a leader but does not vote.

@@ -72,6 +72,12 @@ const ShardRecord* ClusterMap::find_shard_of_node(NodeId id) const {
   return nullptr;
 }
 
+bool ClusterMap::is_member_removed(ShardId shard_id, NodeId node_id, uint64_t term) const {
+  const ShardRecord* shard = find_shard(shard_id);
+  return shard == nullptr ? is_shard_removed(shard_id)
+                          : shard->term > term && shard->find_node(node_id) == nullptr;
+}
+
 void ClusterMap::merge_assignment(SlotRange slots, SlotAssignment assignment) {
   // Most calls repeat known facts, and must not pay for splitting runs.
   if (std::all_of(&runs_[find_run_index(slots.first)], &runs_[find_run_index(slots.last)] + 1,

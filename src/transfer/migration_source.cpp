@@ -109,6 +109,44 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
   replace_session(job);
 }
 
+void MigrationSource::restore_lost_handoffs() {
+  const std::pair inputs{context_.environment.primary_term, context_.cluster_map.get_version()};
+  if (std::exchange(restored_term_and_map_version_, inputs) == inputs) {
+    return;
+  }
+  SlotSet restored_slots;
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    const Slot slot = make_slot(index);
+    const SlotStatus& status = context_.keyspace.get_slot_status(slot);
+    if (status.state != SlotState::kAbsent &&
+        context_.cluster_map.get_assignment(slot).epoch > status.epoch) {
+      restored_slots.insert_slot(slot);
+    }
+  }
+  for (const Slot slot : restored_slots.list_slots()) {
+    restore_lost_handoff(slot, context_.cluster_map.get_assignment(slot));
+  }
+  if (!restored_slots.is_empty()) {
+    log_warning("restored the handoff of slots {}, which a forced recovery had lost",
+                format_slot_set(restored_slots));
+  }
+}
+
+void MigrationSource::restore_lost_handoff(Slot slot, SlotAssignment assignment) {
+  if (const OutgoingMigration* job = context_.jobs.find_outgoing({{{slot, slot}}})) {
+    // The target of the lost decision may still be prepared, and would drop the keys on an abort.
+    if (assignment == SlotAssignment{job->epoch, job->peer_shard_id}) {
+      set_state(*job, SourceState::kFrozen);
+      decide_job(*job, MigrationOutcome::kSuccess, {});
+    } else {
+      decide_job(*job, MigrationOutcome::kFailed, "a forced recovery has lost its outcome");
+    }
+  }
+  const bool has_returned = assignment.owner == context_.environment.shard_id;
+  const SlotState state = has_returned ? SlotState::kStable : SlotState::kAbsent;
+  context_.keyspace.set_slot_status(slot, {state, assignment.epoch, assignment.owner});
+}
+
 uint64_t MigrationSource::get_pending_bytes(const OutgoingMigration& job) const {
   const auto position = sessions_.find(job.number);
   if (position == sessions_.end() || !position->second.stream) {

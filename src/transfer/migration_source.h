@@ -28,6 +28,8 @@ class MigrationSource {
   void allow_handoff(const OutgoingMigration& job);
   // Hands the slots off or resumes serving them. `job` must be undecided.
   void decide_job(const OutgoingMigration& job, MigrationOutcome outcome, std::string reason);
+  // See TransferManager.
+  void restore_lost_handoffs();
 
   // The data that is read or forwarded, but not acknowledged.
   uint64_t get_pending_bytes(const OutgoingMigration& job) const;
@@ -62,6 +64,7 @@ class MigrationSource {
   // Restarts the copy if an earlier primary was running it.
   Session& get_session(const OutgoingMigration& job);
   Session& replace_session(const OutgoingMigration& job);
+  void restore_lost_handoff(Slot slot, SlotAssignment assignment);
   void set_state(const OutgoingMigration& job, SourceState state);
   void change_slot_states(const SlotSet& slots, SlotState from, SlotState to);
 
@@ -79,6 +82,7 @@ class MigrationSource {
 
   TransferContext& context_;
   std::map<JobNumber, Session> sessions_;
+  std::pair<uint64_t, uint64_t> restored_term_and_map_version_;
 };
 
 }  // namespace slotkv

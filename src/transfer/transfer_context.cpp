@@ -43,7 +43,9 @@ ShardId TransferContext::find_common_owner(const SlotSet& slots) const {
 }
 
 Status TransferContext::check_accepts_slots() const {
-  if (keyspace.get_records().contains(kRetiredRecordName)) {
+  if (keyspace.get_records().contains(kRetiredRecordName) ||
+      cluster_map.is_member_removed(environment.shard_id, environment.node_id,
+                                    environment.primary_term)) {
     return Error{"the target shard is being removed from the cluster"};
   }
   return {};

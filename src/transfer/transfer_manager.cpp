@@ -79,6 +79,8 @@ void TransferManager::begin_batch(const TransferEnvironment& environment) {
   }
 }
 
+void TransferManager::restore_lost_handoffs() { components_->source.restore_lost_handoffs(); }
+
 void TransferManager::finish_client_batch() { components_->imports.record_progress(); }
 
 void TransferManager::run_jobs() {

@@ -64,6 +64,9 @@ class TransferManager {
   // Starts each batch, on every node, after the record changes were reported. Changes no replicated
   // state.
   void begin_batch(const TransferEnvironment& environment);
+  // Precedes the client requests on a primary whose log may lack committed entries. Gives up the
+  // slots for which the cluster map has a later owner than the log.
+  void restore_lost_handoffs();
   // Follows the last client request of each batch, before the batch is sealed. Records the progress
   // of the imports that the batch has advanced.
   void finish_client_batch();

@@ -151,6 +151,11 @@ class CommandLine {
         ->type_name("SLOTS");
   }
 
+  void add_fenced_flag(CLI::App& command) {
+    command.add_flag("--fenced", is_fenced_,
+                     "Confirm that the hosts of unreachable members are powered off or destroyed");
+  }
+
   void add_planning_options(CLI::App& command) {
     add_parsed_list(command, "--keep-together", rebalance_.groups, parse_slot_set,
                     "Slots that must share a shard, such as 0-99,512. May be repeated")
@@ -292,21 +297,23 @@ class CommandLine {
   void define_recover(CLI::App& parent) {
     CLI::App& command = add_node_command(
         parent, "recover", "Restart a shard from its reachable members. This can lose writes", 120s,
-        [this](auto& cluster) { return run_recover(cluster, endpoint_); });
+        [this](auto& cluster) { return run_recover(cluster, endpoint_, is_fenced_); });
     add_endpoint_option(command, "--node", endpoint_, "A member that still has its data");
+    add_fenced_flag(command);
   }
 
   void define_recreate(CLI::App& parent) {
     CLI::App& command = add_seeded_command(
         parent, "recreate", "Replace a shard that has lost all its disks with an empty one", 60s,
         [this](auto& cluster) {
-          return run_recreate(cluster, selector_, new_endpoints_, reserved_slots_);
+          return run_recreate(cluster, selector_, new_endpoints_, reserved_slots_, is_fenced_);
         });
     command.add_option("--shard", selector_, "The lost shard")->type_name("ID")->required();
     command.add_flag("--accept-data-loss")
-        ->description("Confirm that none of its nodes can return")
+        ->description("Confirm that all of its keys are given up")
         ->disable_flag_override()
         ->required();
+    add_fenced_flag(command);
     add_new_nodes_option(command);
     add_reserve_option(command);
   }
@@ -393,6 +400,7 @@ class CommandLine {
   ReplaceNodeOptions replacement_;
   SlotSet reserved_slots_;
   bool is_json_ = false;
+  bool is_fenced_ = false;
   RebalanceOptions rebalance_;
   std::string metric_name_ = "slots";
   int64_t sample_seconds_ = rebalance_.sample_duration / 1s;

@@ -120,14 +120,31 @@ std::vector<std::string> find_problems(const ClusterSnapshot& snapshot) {
   return problems;
 }
 
-Status check_silent_members_stopped(const ClusterSnapshot& snapshot, const ShardRecord& shard) {
+Status check_silent_members_stopped(const ClusterSnapshot& snapshot, const ShardRecord& shard,
+                                    size_t max_unreachable_count) {
+  const std::string refusal = make_system_error("connect", ECONNREFUSED).message;
+  std::string unreachable_members;
+  size_t unreachable_count = 0;
   for (const NodeRecord& node : shard.nodes) {
     const Result<NodeState>& state = snapshot.states.at(node.id);
-    if (!state && client::Connection::open(node.address.get_client_endpoint())) {
+    if (state) {
+      continue;
+    }
+    const auto connection = client::Connection::open(node.address.get_client_endpoint());
+    if (connection) {
       return make_error(
           "{} is running and may hold acknowledged writes; wait until it answers, or stop it ({})",
           format_address(node.address), state.get_error().message);
     }
+    if (!connection.get_error().message.ends_with(refusal)) {
+      unreachable_members += (unreachable_count++ > 0 ? "; " : "") + connection.get_error().message;
+    }
+  }
+  if (unreachable_count > max_unreachable_count) {
+    return make_error(
+        "unreachable members may still be serving behind a partition ({}). Power off or destroy "
+        "their hosts, then add --fenced",
+        unreachable_members);
   }
   return {};
 }

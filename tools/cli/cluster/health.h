@@ -25,7 +25,9 @@ std::vector<std::string> find_problems(const ClusterSnapshot& snapshot);
 
 // Fails if a member accepts connections but has not reported its state, as a process does that is
 // loading or paused. Such a member may hold acknowledged writes, so a repair must not discard it.
-Status check_silent_members_stopped(const ClusterSnapshot& snapshot, const ShardRecord& shard);
+// Also fails if over `max_unreachable_count` members neither accept nor refuse connections.
+Status check_silent_members_stopped(const ClusterSnapshot& snapshot, const ShardRecord& shard,
+                                    size_t max_unreachable_count);
 
 // Counts the shards that have several voters on one host, and so lose their quorum with it.
 size_t count_colocated_shards(const ClusterMap& map);

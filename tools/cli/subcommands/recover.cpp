@@ -6,23 +6,28 @@
 namespace slotkv::cli {
 namespace {
 
-Status check_other_members(ClusterClient& cluster, const Endpoint& endpoint, ShardId shard_id) {
+Status check_other_members(ClusterClient& cluster, const Endpoint& endpoint, ShardId shard_id,
+                           bool is_fenced) {
   SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(endpoint));
   const ShardRecord* shard = cluster.get_map().find_shard(shard_id);
-  return shard != nullptr ? check_silent_members_stopped(fetch_snapshot(cluster), *shard)
-                          : Status{};
+  if (shard == nullptr) {
+    return {};
+  }
+  const size_t minority_count = std::ranges::count_if(shard->nodes, &NodeRecord::is_voter) / 2;
+  return check_silent_members_stopped(fetch_snapshot(cluster), *shard,
+                                      is_fenced ? SIZE_MAX : minority_count);
 }
 
 }  // namespace
 
-Status run_recover(ClusterClient& cluster, const Endpoint& endpoint) {
+Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fenced) {
   SLOTKV_ASSIGN_OR_RETURN(const NodeState initial_state, cluster.fetch_node_state(endpoint));
   if (initial_state.is_serving() && initial_state.has_primary) {
     print_line("Shard {} has a primary and needs no recovery.",
                abbreviate_id(initial_state.shard_id));
     return {};
   }
-  SLOTKV_RETURN_IF_ERROR(check_other_members(cluster, endpoint, initial_state.shard_id));
+  SLOTKV_RETURN_IF_ERROR(check_other_members(cluster, endpoint, initial_state.shard_id, is_fenced));
   SLOTKV_RETURN_IF_ERROR(cluster.get_connections().run_command(endpoint, {"CLUSTER", "RECOVER"}));
   SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
     SLOTKV_ASSIGN_OR_RETURN(const NodeState state, cluster.fetch_node_state(endpoint));

@@ -13,7 +13,8 @@
 namespace slotkv::cli {
 namespace {
 
-Status check_no_surviving_member(const ClusterSnapshot& snapshot, const ShardRecord& lost_shard) {
+Status check_no_surviving_member(const ClusterSnapshot& snapshot, const ShardRecord& lost_shard,
+                                 bool is_fenced) {
   for (const NodeRecord& node : lost_shard.nodes) {
     if (const NodeState* state = snapshot.find_state(node.id);
         state != nullptr && state->shard_id == lost_shard.id) {
@@ -21,7 +22,7 @@ Status check_no_surviving_member(const ClusterSnapshot& snapshot, const ShardRec
                         format_address(node.address), abbreviate_id(lost_shard.id));
     }
   }
-  return check_silent_members_stopped(snapshot, lost_shard);
+  return check_silent_members_stopped(snapshot, lost_shard, is_fenced ? SIZE_MAX : 0);
 }
 
 // A handoff from the lost shard is known at least to its target, so every primary must answer.
@@ -46,9 +47,10 @@ ClusterMap substitute_shard(ClusterMap map, ShardId lost_id, const ShardRecord& 
 
 Result<ShardId> create_substitute(ClusterClient& cluster, ShardId lost_id,
                                   const std::vector<NodeState>& nodes,
-                                  const SlotSet& reserved_slots) {
+                                  const SlotSet& reserved_slots, bool is_fenced) {
   const ClusterSnapshot snapshot = fetch_snapshot(cluster);
-  SLOTKV_RETURN_IF_ERROR(check_no_surviving_member(snapshot, *snapshot.map.find_shard(lost_id)));
+  SLOTKV_RETURN_IF_ERROR(
+      check_no_surviving_member(snapshot, *snapshot.map.find_shard(lost_id), is_fenced));
   SLOTKV_RETURN_IF_ERROR(fetch_maps_of_other_shards(cluster, snapshot.map, lost_id));
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeRecord> records, make_node_records(nodes));
   Random random = make_id_generator();
@@ -61,7 +63,8 @@ Result<ShardId> create_substitute(ClusterClient& cluster, ShardId lost_id,
 }  // namespace
 
 Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
-                    const std::vector<Endpoint>& endpoints, const SlotSet& reserved_slots) {
+                    const std::vector<Endpoint>& endpoints, const SlotSet& reserved_slots,
+                    bool is_fenced) {
   if (endpoints.size() != kNodesPerShard) {
     return make_error("new_node_count={}, expected {}", endpoints.size(), kNodesPerShard);
   }
@@ -70,7 +73,8 @@ Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
                           fetch_distinct_nodes(cluster, endpoints));
   ShardId new_id = nodes.front().shard_id;
   if (!cluster.get_map().is_shard_removed(lost_id)) {
-    SLOTKV_ASSIGN_OR_RETURN(new_id, create_substitute(cluster, lost_id, nodes, reserved_slots));
+    SLOTKV_ASSIGN_OR_RETURN(new_id,
+                            create_substitute(cluster, lost_id, nodes, reserved_slots, is_fenced));
   } else if (!new_id) {
     return make_error("shard {} is already removed", abbreviate_id(lost_id));
   }

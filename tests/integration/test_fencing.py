@@ -1,0 +1,113 @@
+"""Nodes that `slotkv shard recover` or `recreate` discards never serve beside their successors."""
+
+import socket
+import time
+
+import pytest
+
+from harness import get_error_code, make_key, make_redirect, run_program, wait_until
+from harness.operations import get_node_state
+from harness.ports import HOST
+from harness.transfers import run_setslot, set_slot_migrating
+
+KEY = make_key(16383)
+
+
+def kill_nodes_for_repair(cluster, repair):
+    """Returns the killed nodes of the last shard, and the arguments that discard them."""
+    shard = cluster.shards[-1]
+    primary = shard.wait_for_primary()
+    lost_nodes = shard.get_replicas() if repair == "recover" else shard.nodes
+    for node in lost_nodes:
+        node.kill()
+    if repair == "recover":
+        wait_until(lambda: not get_node_state(primary)["has_primary"], "the quorum is lost")
+        return lost_nodes, ["shard", "recover", "--node", primary.address]
+    return lost_nodes, [
+        *("shard", "recreate", "--seed", cluster.get_seed().address, "--accept-data-loss"),
+        *("--shard", primary.address, *(node.address for node in cluster.start_spare_nodes(3))),
+    ]
+
+
+@pytest.mark.parametrize("repair", ["recover", "recreate"])
+def test_repair_refuses_unreachable_members_unless_they_are_fenced(cluster, cleanup, repair):
+    lost_nodes, arguments = kill_nodes_for_repair(cluster, repair)
+    for node in lost_nodes:
+        # A listener with a full accept queue drops connection attempts, as a partition does.
+        cleanup.enter_context(socket.create_server((HOST, node.port), backlog=0))
+        cleanup.enter_context(socket.create_connection((HOST, node.port)))
+
+    assert "may still be serving" in run_program("slotkv", *arguments, check=False).stderr
+
+    run_program("slotkv", *arguments, "--fenced")
+    assert cluster.execute("GET", KEY) is None
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize(
+    ("repair", "shard_count"), [("recover", 1), ("recover", 2), ("recreate", 2)]
+)
+def test_discarded_quorum_acknowledges_nothing_after_a_restart(start_cluster, repair, shard_count):
+    cluster = start_cluster(shard_count, {"unavailable-timeout-ms": 10_000}, fault_injection=True)
+    cluster.execute("SET", KEY, "old")
+    cluster.wait_until_replicated()
+    lost_nodes, arguments = kill_nodes_for_repair(cluster, repair)
+    run_program("slotkv", *arguments)
+    kept_nodes = [node for node in cluster.nodes if node not in lost_nodes]
+    [successor] = [
+        node
+        for node in kept_nodes
+        if get_node_state(node)["role"] == "primary"
+        if get_node_state(node)["owned_slots"].endswith("16383")
+    ]
+    term = get_node_state(successor)["term"]
+
+    # The discarded nodes elect a primary before they hear from any other node.
+    cluster.network.cut_links(kept_nodes, lost_nodes)
+    for node in lost_nodes:
+        node.update_config({"election-timeout-ms": 450})
+        node.start()
+    [old_primary] = wait_until(
+        lambda: [node for node in lost_nodes if get_node_state(node)["role"] == "primary"],
+        "the discarded nodes have a primary",
+    )
+    with old_primary.connect() as client:
+        client.send_commands([["SET", KEY, "lost"]])
+        time.sleep(0.3)
+        cluster.network.heal_links()
+        # The tombstone can arrive before the new owner of the slot is known.
+        assert get_error_code(client.read_reply()) in ("MOVED", "CLUSTERDOWN")
+
+        time.sleep(2)
+        assert client.try_execute("GET", KEY) == make_redirect(KEY, successor)
+        assert "removed" in str(
+            client.try_execute("IMPORT", "BEGIN", "job", "SLOTSRANGE", 16383, 16383)
+        )
+    assert get_node_state(successor)["term"] == term
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("knows_job", [False, True])
+def test_recovered_shard_gives_up_a_slot_whose_handoff_it_lost(cluster, knows_job):
+    target, source = cluster.shards
+    cluster.execute("SET", KEY, "old")
+    if knows_job:
+        set_slot_migrating(source, target, 16383)
+    source.wait_until_replicated()
+    survivor = source.get_replicas()[0]
+    survivor.kill()
+    if not knows_job:
+        set_slot_migrating(source, target, 16383)
+    run_setslot(source, 16383, "NODE", target)
+    cluster.execute("SET", KEY, "new")
+    for node in source.nodes:
+        if node is not survivor:
+            node.kill()
+    survivor.start()
+
+    run_program("slotkv", "shard", "recover", "--node", survivor.address)
+
+    with survivor.connect() as client:
+        assert client.try_execute("GET", KEY) == make_redirect(KEY, target.wait_for_primary())
+        assert client.execute("DBSIZE") == 0
+    assert cluster.execute("GET", KEY) == "new"
