@@ -60,7 +60,7 @@ size_t GarbageQueue::free_last_entry() {
 
 size_t GarbageQueue::free_last_item_node() {
   ItemNode* node = item_subtrees_.back();
-  const size_t item_count = node->items.count_items();
+  const size_t item_count = node->block.count_items();
   item_subtrees_.pop_back();
   for (ItemNode* child : {node->left, node->right}) {
     if (child != nullptr) {

@@ -8,7 +8,7 @@
 namespace slotkv {
 namespace {
 
-// Each change copies a block. A single item may exceed the size limit.
+// A change in the middle of a block copies it. A single item may exceed the size limit.
 constexpr size_t kMaxBlockBytes = 2048;
 constexpr size_t kMaxBlockItemCount = 128;
 // A block that shrinks below this fraction of both limits is merged with its neighbors.
@@ -24,28 +24,36 @@ int get_height(const ItemNode* node) { return node == nullptr ? 0 : node->height
 size_t get_item_count(const ItemNode* node) { return node == nullptr ? 0 : node->item_count; }
 size_t get_subtree_bytes(const ItemNode* node) { return node == nullptr ? 0 : node->memory_bytes; }
 
-size_t get_block_bytes(ItemRange items) {
-  return SlabAllocator::get_block_bytes(items.get_encoded_bytes());
-}
-
 bool can_share_block(ItemRange first, ItemRange second) {
   return first.get_encoded_bytes() + second.get_encoded_bytes() <= kMaxBlockBytes &&
          first.count_items() + second.count_items() <= kMaxBlockItemCount;
 }
 
-void free_item_block(SlabAllocator& allocator, ItemRange items) {
-  if (items.count_items() > 0) {
-    allocator.free_block(const_cast<char*>(items.get_bytes().data()), items.get_encoded_bytes());
+// A block that grows at one end gets room for more items like `items`, up to half of its size.
+void insert_into_block(SlabAllocator& allocator, ItemBlock& block, size_t index, ItemRange items, bool is_at_list_end) {
+  if ((index == 0 && block.try_prepend_items(items)) ||
+      (index == block.count_items() && block.try_append_items(items))) {
+    return;
   }
+  const ItemRange old_items = block.get_items();
+  const size_t byte_count = old_items.get_encoded_bytes() + items.get_encoded_bytes();
+  const size_t item_count = old_items.count_items() + items.count_items();
+  const size_t spare_bytes = is_at_list_end ? std::min(byte_count / 2, kMaxBlockBytes - byte_count) : 0;
+  const size_t repeat_count = std::min(spare_bytes / items.get_encoded_bytes(),
+                                       (kMaxBlockItemCount - item_count) / items.count_items());
+  block.assign_items(allocator, {old_items.get_prefix(index), items, old_items.get_suffix(index)},
+                     {.byte_count = repeat_count * items.get_bytes().size(),
+                      .item_count = repeat_count * items.count_items(),
+                      .is_at_front = index == 0});
 }
 
 ItemNode* update_counters(ItemNode* node) {
   node->height = 1 + std::max(get_height(node->left), get_height(node->right));
   node->item_count =
-      get_item_count(node->left) + node->items.count_items() + get_item_count(node->right);
+      get_item_count(node->left) + node->block.count_items() + get_item_count(node->right);
   node->memory_bytes = get_subtree_bytes(node->left) + get_subtree_bytes(node->right) +
                        SlabAllocator::get_block_bytes(sizeof(ItemNode)) +
-                       get_block_bytes(node->items);
+                       node->block.get_memory_bytes();
   return node;
 }
 
@@ -102,6 +110,13 @@ ItemNode* unlink_end_node(ItemNode*& subtree, Child side) {
 // Returns the node that holds `index`, or the last node for the end index, and the index within
 // that node. Calls `visit_ancestor` for each node above it.
 std::pair<ItemNode*, size_t> find_node(ItemNode* node, size_t index, const auto& visit_ancestor) {
+  if (index == 0 || index + 1 >= node->item_count) {  // The ends of a queue need no counters.
+    const size_t remaining_count = node->item_count - index;
+    for (const Child side = index == 0 ? kLeft : kRight; node->*side != nullptr; node = node->*side) {
+      visit_ancestor(*node);
+    }
+    return {node, index == 0 ? 0 : node->block.count_items() - remaining_count};
+  }
   while (true) {
     const size_t first_index = get_item_count(node->left);
     const size_t end_index = node->item_count - get_item_count(node->right);
@@ -124,7 +139,7 @@ bool is_subtree_consistent(const ItemNode* node) {
   }
   ItemNode expected = *node;
   update_counters(&expected);
-  return node->items.count_items() > 0 && node->item_count == expected.item_count &&
+  return node->block.count_items() > 0 && node->item_count == expected.item_count &&
          node->memory_bytes == expected.memory_bytes && node->height == expected.height &&
          std::abs(get_height(node->left) - get_height(node->right)) <= 1 &&
          is_subtree_consistent(node->left) && is_subtree_consistent(node->right);
@@ -133,7 +148,7 @@ bool is_subtree_consistent(const ItemNode* node) {
 }  // namespace
 
 void ItemNode::destroy_node(SlabAllocator& allocator, ItemNode* node) {
-  free_item_block(allocator, node->items);
+  node->block.free_storage(allocator);
   allocator.destroy_object(node);
 }
 
@@ -147,7 +162,7 @@ void ItemTree::visit_items(size_t first_index, size_t count, VisitOrder order,
   while (count > 0) {
     const auto [node, index] =
         find_node(root_, is_ascending ? end_index - count : first_index + count - 1);
-    const ItemRange items = node->items;
+    const ItemRange items = node->block.get_items();
     const size_t step_count =
         std::min(count, is_ascending ? items.count_items() - index : index + 1);
     for (size_t step = 0; step < step_count; ++step) {
@@ -161,37 +176,18 @@ void ItemTree::visit_items(size_t first_index, size_t count, VisitOrder order,
 
 ItemNode* ItemTree::create_node(ItemRange items) {
   auto* node = allocator_.create_object<ItemNode>();
-  replace_block(*node, {items});
+  node->block.assign_items(allocator_, {items});
   return update_counters(node);
 }
 
-void ItemTree::replace_block(ItemNode& node, std::initializer_list<ItemRange> parts) {
-  size_t byte_count = 0;
-  size_t item_count = 0;
-  for (const ItemRange& part : parts) {
-    byte_count += part.get_bytes().size();
-    item_count += part.count_items();
-  }
-  char* const block = static_cast<char*>(
-      allocator_.allocate_block(byte_count + item_count * sizeof(ItemRange::Offset)));
-  char* offsets = block + byte_count;
-  size_t first_offset = 0;
-  for (const ItemRange& part : parts) {
-    offsets = part.store_offsets(offsets, first_offset);
-    first_offset += part.get_bytes().copy(block + first_offset, byte_count);
-  }
-  free_item_block(allocator_, node.items);
-  node.items = {{block, byte_count}, block + byte_count, item_count};
-}
-
-void ItemTree::replace_linked_block(ItemNode& node, size_t index,
-                                    std::initializer_list<ItemRange> parts) {
-  const ItemRange old_items = node.items;
-  replace_block(node, parts);
+template <typename Function>
+void ItemTree::modify_block(ItemNode& node, size_t index, const Function& modify) {
+  const size_t old_count = node.block.count_items();
+  const size_t old_bytes = node.block.get_memory_bytes();
+  modify(node.block);
   // Both differences wrap around if the block has shrunk.
-  const size_t added_count = node.items.count_items() - old_items.count_items();
-  const size_t added_bytes = get_block_bytes(node.items) - get_block_bytes(old_items);
-  const auto add_differences = [&](ItemNode& subtree) {
+  const auto add_differences = [added_count = node.block.count_items() - old_count,
+                                added_bytes = node.block.get_memory_bytes() - old_bytes](ItemNode& subtree) {
     subtree.item_count += added_count;
     subtree.memory_bytes += added_bytes;
   };
@@ -201,14 +197,23 @@ void ItemTree::replace_linked_block(ItemNode& node, size_t index,
 
 void ItemTree::insert_range(size_t index, ItemRange items) {
   SLOTKV_CHECK(index <= count_items());
-  if (root_ != nullptr) {
-    const auto [node, block_index] = find_node(root_, index);
-    if (const ItemRange block = node->items; can_share_block(block, items)) {
-      return replace_linked_block(
-          *node, index, {block.get_prefix(block_index), items, block.get_suffix(block_index)});
-    }
+  if (root_ == nullptr) {
+    root_ = create_node(items);
+    return;
+  }
+  const bool is_at_end = index == 0 || index == count_items();
+  const auto [neighbor, block_index] = find_node(root_, index);
+  const ItemRange old_items = neighbor->block.get_items();
+  if (can_share_block(old_items, items)) {
+    return modify_block(*neighbor, index, [&](ItemBlock& block) {
+      insert_into_block(allocator_, block, block_index, items, is_at_end);
+    });
   }
   ItemNode* node = create_node(items);
+  // The full block no longer needs its spare capacity.
+  if (neighbor->block.get_memory_bytes() > SlabAllocator::get_block_bytes(old_items.get_encoded_bytes())) {
+    modify_block(*neighbor, index, [&](ItemBlock& block) { block.assign_items(allocator_, {old_items}); });
+  }
   if (index == 0) {
     root_ = join_subtrees(nullptr, node, root_);
   } else if (index == count_items()) {
@@ -247,17 +252,25 @@ ItemNode* ItemTree::extract_items(size_t index, size_t count) {
     return nullptr;
   }
   const auto [node, first_index] = find_node(root_, index);
-  const ItemRange block = node->items;
-  if (const size_t end_index = first_index + count;
-      end_index <= block.count_items() && count < block.count_items()) {
-    const ItemRange items = block.get_subrange(first_index, end_index);
+  const ItemRange old_items = node->block.get_items();
+  const size_t old_count = old_items.count_items();
+  if (const size_t end_index = first_index + count; end_index <= old_count && count < old_count) {
+    const ItemRange items = old_items.get_subrange(first_index, end_index);
     const bool leaves_small_block =
-        block.count_items() - count < kMaxBlockItemCount / kSmallBlockDivisor &&
-        block.get_encoded_bytes() - items.get_encoded_bytes() < kMaxBlockBytes / kSmallBlockDivisor;
-    if (!leaves_small_block || index == 0 || index + count == count_items()) {
+        old_count - count < kMaxBlockItemCount / kSmallBlockDivisor &&
+        old_items.get_encoded_bytes() - items.get_encoded_bytes() < kMaxBlockBytes / kSmallBlockDivisor;
+    const bool is_suffix = index + count == count_items();
+    if (index == 0 || is_suffix || !leaves_small_block) {
       ItemNode* extracted = create_node(items);
-      replace_linked_block(*node, index,
-                           {block.get_prefix(first_index), block.get_suffix(end_index)});
+      modify_block(*node, index, [&](ItemBlock& block) {
+        if (index == 0) {
+          block.keep_subrange(end_index, old_count);
+        } else if (is_suffix) {
+          block.keep_subrange(0, first_index);
+        } else {
+          block.assign_items(allocator_, {old_items.get_prefix(first_index), old_items.get_suffix(end_index)});
+        }
+      });
       return extracted;
     }
   }
@@ -283,7 +296,7 @@ std::pair<ItemNode*, ItemNode*> ItemTree::split_subtree(ItemNode* subtree, size_
   ItemNode* const left = subtree->left;
   ItemNode* const right = subtree->right;
   const size_t first_index = get_item_count(left);
-  const size_t end_index = first_index + subtree->items.count_items();
+  const size_t end_index = first_index + subtree->block.count_items();
   if (index <= first_index) {
     const auto [before, after] = split_subtree(left, index);
     return {before, join_subtrees(after, subtree, right)};
@@ -292,8 +305,8 @@ std::pair<ItemNode*, ItemNode*> ItemTree::split_subtree(ItemNode* subtree, size_
     const auto [before, after] = split_subtree(right, index - end_index);
     return {join_subtrees(left, subtree, before), after};
   }
-  ItemNode* suffix = create_node(subtree->items.get_suffix(index - first_index));
-  replace_block(*subtree, {subtree->items.get_prefix(index - first_index)});
+  ItemNode* suffix = create_node(subtree->block.get_items().get_suffix(index - first_index));
+  subtree->block.assign_items(allocator_, {subtree->block.get_items().get_prefix(index - first_index)});
   return {join_subtrees(left, subtree, nullptr), join_subtrees(nullptr, suffix, right)};
 }
 
@@ -308,8 +321,8 @@ ItemNode* ItemTree::concatenate_subtrees(ItemNode* left, ItemNode* right) {
                          unlink_end_node(right, kLeft), unlink_end_node(right, kLeft)}) {
     if (merged == nullptr) {
       merged = node;
-    } else if (node != nullptr && can_share_block(merged->items, node->items)) {
-      replace_block(*merged, {merged->items, node->items});
+    } else if (node != nullptr && can_share_block(merged->block.get_items(), node->block.get_items())) {
+      merged->block.assign_items(allocator_, {merged->block.get_items(), node->block.get_items()});
       ItemNode::destroy_node(allocator_, node);
     } else if (node != nullptr) {
       left = join_subtrees(left, std::exchange(merged, node), nullptr);

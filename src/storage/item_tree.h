@@ -1,13 +1,11 @@
 #pragma once
 
 #include <functional>
-#include <initializer_list>
 #include <span>
 #include <utility>
 
 #include "storage/collection_view.h"
-#include "storage/item_range.h"
-#include "storage/slab_allocator.h"
+#include "storage/item_block.h"
 
 namespace slotkv {
 
@@ -17,7 +15,7 @@ struct ItemNode {
   ItemNode* right = nullptr;
   size_t item_count = 0;    // Of the subtree.
   size_t memory_bytes = 0;  // Of the subtree.
-  ItemRange items;          // Not empty. The node owns their block, which never changes.
+  [[no_unique_address]] ItemBlock block;  // Not empty. `height` occupies its tail padding.
   int height = 0;
 
   size_t get_memory_bytes() const { return memory_bytes; }
@@ -55,10 +53,9 @@ class ItemTree {
 
  private:
   ItemNode* create_node(ItemRange items);
-  // Gives `node` a new block with the concatenation of `parts`, which may point into its old one.
-  void replace_block(ItemNode& node, std::initializer_list<ItemRange> parts);
-  // The same for the linked `node` that holds `index`. Also updates the counters above it.
-  void replace_linked_block(ItemNode& node, size_t index, std::initializer_list<ItemRange> parts);
+  // Calls `modify` with the block of `node`, which holds `index`, and updates the counters.
+  template <typename Function>
+  void modify_block(ItemNode& node, size_t index, const Function& modify);
   void insert_range(size_t index, ItemRange items);
 
   // Returns the subtrees with the items before `index` and from it on.
