@@ -50,6 +50,13 @@ class ReplyWriter {
     char* body = encode_header(begin, '$', static_cast<int64_t>(bytes.size()));
     output_.commit_append(encode_line(body, bytes) - begin);
   }
+  // Allocates at once for about `count` bulk strings of `byte_count` bytes in all. Growing a large
+  // reply by doubling takes twice the page faults.
+  void reserve_bulk_strings(size_t count, size_t byte_count) {
+    constexpr size_t kTypicalFramingBytes = 9;
+    output_.prepare_append(
+        std::min(byte_count + count * kTypicalFramingBytes + kMaxHeaderBytes, max_output_size_));
+  }
   // Writes the decimal digits of `value` as a bulk string, as cursors are sent.
   void write_bulk_unsigned(uint64_t value);
   // Writes a bulk string, or null.

@@ -56,7 +56,12 @@ class TableBucket {
   void set_entry(size_t cell, Entry* entry, uint64_t hash) {
     bytes_[cell] = static_cast<char>(make_tag(hash));
     const auto address = std::bit_cast<uintptr_t>(entry);
-    const uint64_t extra_line_count = (address % kLineBytes + entry->get_size() - 1) / kLineBytes;
+    // memcmp waits for the cache lines of a whole vector, even if the key is shorter.
+    constexpr size_t kVectorBytes = 32;
+    const size_t read_bytes =
+        std::max(entry->get_size(),
+                 std::bit_cast<uintptr_t>(entry->get_key().data()) - address + kVectorBytes);
+    const uint64_t extra_line_count = (address % kLineBytes + read_bytes - 1) / kLineBytes;
     store_field(kAddressesOffset + cell * kFieldBytes,
                 address | std::min(extra_line_count, kExtraLineMask));
   }

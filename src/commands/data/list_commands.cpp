@@ -21,7 +21,16 @@ size_t count_items(const Entry* entry) {
 }
 
 void write_items(const ListView& list, IndexRange range, VisitOrder order, ReplyWriter& reply) {
+  constexpr size_t kMinReservedItemCount = 10'000;
   reply.write_array_header(range.count);
+  if (range.count >= kMinReservedItemCount) {
+    size_t byte_count = 0;
+    list.visit_items(range.first, range.count, order, [&byte_count](std::string_view item) {
+      byte_count += item.size();
+      return true;
+    });
+    reply.reserve_bulk_strings(range.count, byte_count);
+  }
   list.visit_items(range.first, range.count, order, [&reply](std::string_view item) {
     reply.write_bulk_string(item);
     return true;

@@ -11,6 +11,9 @@ namespace {
 
 using MemberVisitor = std::function<void(ScoredMember)>;
 
+// Up to this many operands, lookups in their tables cost less than building a map of the members.
+constexpr size_t kMaxLookupUnionOperandCount = 4;
+
 bool is_plain_set(const Entry& entry) { return entry.get_type() == ValueType::kSet; }
 
 size_t count_members(const SetOperand& operand) {
@@ -150,6 +153,19 @@ std::vector<ScoredMember> compute_difference(std::span<const SetOperand> operand
   });
 }
 
+// Takes each member from the last operand that has it, with that operand's score.
+std::vector<ScoredMember> compute_union_by_lookup(std::span<const SetOperand> operands) {
+  std::vector<ScoredMember> members;
+  for (; operands.size() > 1; operands = operands.subspan(1)) {
+    const std::vector<ScoredMember> difference = compute_difference(operands);
+    members.insert(members.end(), difference.begin(), difference.end());
+  }
+  members.reserve(members.size() + count_members(operands.front()));
+  scan_members(operands.front(), 0, SIZE_MAX,
+               [&](ScoredMember member) { members.push_back(member); });
+  return members;
+}
+
 }  // namespace
 
 std::vector<ScoredMember> evaluate_expression(SetExpression expression, const KeyReader& reader) {
@@ -158,6 +174,10 @@ std::vector<ScoredMember> evaluate_expression(SetExpression expression, const Ke
   }
   // Valkey adds scores in this order too, so sums are rounded alike.
   sort_by_size(expression.operands);
+  if (expression.operation == SetOperation::kUnion && !expression.needs_scores &&
+      expression.operands.size() <= kMaxLookupUnionOperandCount) {
+    return compute_union_by_lookup(expression.operands);
+  }
   return expression.operation == SetOperation::kUnion
              ? compute_union(expression, reader.get_keyspace().get_hasher())
              : compute_intersection(expression);
@@ -172,11 +192,22 @@ void sort_by_rank(std::span<ScoredMember> members) {
   }
 }
 
+size_t count_name_bytes(std::span<const ScoredMember> members) {
+  size_t byte_count = 0;
+  for (const ScoredMember& member : members) {
+    byte_count += member.name.size();
+  }
+  return byte_count;
+}
+
 ByteBuffer copy_member_names(std::span<ScoredMember> members) {
   ByteBuffer names;
-  for (const ScoredMember& member : members) {
-    names.append(member.name);
-  }
+  names.prepare_append(count_name_bytes(members));
+  visit_member_groups(members, [&names](std::span<const ScoredMember> group) {
+    for (const ScoredMember& member : group) {
+      names.append(member.name);
+    }
+  });
   std::string_view remaining_names = names.get_view();
   for (ScoredMember& member : members) {
     member.name = remaining_names.substr(0, member.name.size());

@@ -22,12 +22,14 @@ struct SetExpression {
   std::vector<SetOperand> operands;  // Not empty.
   ScoreAggregate aggregate = ScoreAggregate::kSum;
   size_t max_member_count = SIZE_MAX;  // For an intersection.
+  bool needs_scores = true;
 };
 
 // Returns the members in no particular order. Their names point into the operands.
 std::vector<ScoredMember> evaluate_expression(SetExpression expression, const KeyReader& reader);
 
 void sort_by_rank(std::span<ScoredMember> members);
+size_t count_name_bytes(std::span<const ScoredMember> members);
 // Makes the names point into the result, so that they survive mutations of the keyspace.
 [[nodiscard]] ByteBuffer copy_member_names(std::span<ScoredMember> members);
 

@@ -14,6 +14,7 @@ Result<std::vector<ScoredMember>> combine_sets(KeyReader& reader, std::span<cons
     SLOTKV_ASSIGN_OR_RETURN(const Entry* entry, find_typed_key(reader, key, ValueType::kSet));
     expression.operands.push_back({entry});
   }
+  expression.needs_scores = false;
   return evaluate_expression(std::move(expression), reader);
 }
 
@@ -23,9 +24,12 @@ void execute_combine(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const std::vector<ScoredMember> members,
                          combine_sets(context.reader, context.keys, {kOperation}), reply);
   reply.write_set_header(members.size());
-  for (const ScoredMember& member : members) {
-    reply.write_bulk_string(member.name);
-  }
+  reply.reserve_bulk_strings(members.size(), count_name_bytes(members));
+  visit_member_groups(members, [&reply](std::span<const ScoredMember> group) {
+    for (const ScoredMember& member : group) {
+      reply.write_bulk_string(member.name);
+    }
+  });
 }
 
 // SUNIONSTORE, SINTERSTORE and SDIFFSTORE: destination key [key ...]
