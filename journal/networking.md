@@ -41,8 +41,8 @@ input for up to 5 s.
 ## TLS
 
 OpenSSL reads from a memory buffer that one `recv` fills, and every complete record is decrypted at
-once. Letting it read the socket would hide buffered data from epoll. It writes to the socket itself,
-so no ciphertext is left in the process when a connection closes. Without TLS the cost is a null check.
+once. Letting it read the socket would hide buffered data from epoll. Its records go straight to the
+socket, and a reply counts as sent only once the socket has its whole record. Without TLS the cost is a null check.
 
 At 50,000 operations/s of the multiplexed on-sale on one shard, three alternating runs of 3 s gave
 47,000 to 67,000 operations per CPU-second without TLS and 55,000 to 56,000 with it. The cost is below
@@ -52,6 +52,7 @@ The pooled profile showed a problem: a handshake took 2.6 to 3.8 ms of CPU time,
 up to 256 of them. A static OpenSSL without assembly was the first suspect, wrongly. The machine's
 OpenSSL configuration prefers P-384, for which OpenSSL 3.0 has only generic code. Any client can choose
 that curve, so an iteration now advances one client's and one peer's handshake.
+[tls-handshake.md](tls-handshake.md) describes how most clients are steered away from it.
 
 | 500 simultaneous handshakes, three alternating runs | Slowest PING on an open connection |
 |---|---|

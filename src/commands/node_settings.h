@@ -46,7 +46,7 @@ struct NodeSettings {
   std::string cluster_secret;
   TlsFiles tls;  // With a certificate, both ports use TLS.
   bool requires_client_certificate = false;
-  // Off, because a client that offers P-384 first then costs five times as much CPU time. Turn it
+  // Off, because a client that offers P-384 first then costs four times as much CPU time. Turn it
   // on where a cryptographic policy prescribes the groups (journal/tls-handshake.md).
   bool uses_system_tls_groups = false;
   Durability durability = Durability::kFsync;

@@ -5,10 +5,13 @@
 
 #include <span>
 
+#include "util/clock.h"
 #include "util/file_descriptor.h"
 
 namespace slotkv {
 namespace {
+
+constexpr Duration kSessionLifetime = 2h;
 
 // Returns the body of an extension of the ClientHello, or nothing if it is absent.
 std::span<const uint8_t> find_hello_extension(SSL* session, unsigned type) {
@@ -78,6 +81,7 @@ Result<TlsContext> TlsContext::create_for_server(const TlsFiles& files, TlsGroup
   }
   // Sessions resume from tickets, which only the clients store.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_timeout(context, kSessionLifetime / 1s);
   SSL_CTX_set_num_tickets(context, requires_client_certificate ? 0 : 1);
   if (requires_client_certificate) {
     // Resumption verifies no certificate, so a chain of tickets would outlast an expired one.
@@ -135,7 +139,8 @@ Result<TlsContext> TlsContext::create_context(const TlsFiles& files, TlsGroups g
     return make_tls_error("cannot select the TLS groups");
   }
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION);
-  SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
+                                SSL_MODE_RELEASE_BUFFERS);
   SLOTKV_RETURN_IF_ERROR(load_files(context, files));
   return result;
 }
