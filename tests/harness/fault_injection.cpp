@@ -124,10 +124,16 @@ ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
                                  : -1;
 }
 
-ssize_t pwritev(int descriptor, const iovec* buffers, int count, off_t offset) {
-  return admit_write(descriptor)
-             ? find_original<pwritev>("pwritev")(descriptor, buffers, count, offset)
-             : -1;
+ssize_t pwritev2(int descriptor, const iovec* buffers, int count, off_t offset, int flags) {
+  if (!admit_write(descriptor)) {
+    return -1;
+  }
+  const ssize_t result =
+      find_original<pwritev2>("pwritev2")(descriptor, buffers, count, offset, flags);
+  if (result >= 0 && (flags & RWF_DSYNC) != 0) {
+    wait_until_sync_allowed();
+  }
+  return result;
 }
 
 size_t fwrite(const void* data, size_t size, size_t count, FILE* file) {
