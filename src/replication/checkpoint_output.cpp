@@ -46,6 +46,10 @@ void CheckpointOutput::close_file() {
   phase_ = Phase::kClosed;
 }
 
+void CheckpointOutput::remove_unused_files() {
+  submit_request(RequestKind::kIgnored, MaintainFiles{.removes_unused_files = true});
+}
+
 uint64_t CheckpointOutput::count_weighted_log_bytes() const {
   constexpr uint64_t kGrowthDivisor = 4;
   const uint64_t log_bytes =

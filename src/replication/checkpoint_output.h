@@ -31,6 +31,7 @@ class CheckpointOutput {
   bool can_close() const { return phase_ != Phase::kSyncing && phase_ != Phase::kActivating; }
   // Deletes the file unless it is active.
   void close_file();
+  void remove_unused_files();
 
   // These describe the active checkpoint.
   LogIndex get_active_index() const { return active_index_; }

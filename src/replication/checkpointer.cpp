@@ -77,10 +77,23 @@ void Checkpointer::advance_copy() {
   }
 }
 
+void Checkpointer::remove_unused_files_if_idle() {
+  constexpr uint64_t kIdleLogDivisor = 16;
+  if (context_.now - idle_check_time_ < context_.config.unused_file_timeout) {
+    return;
+  }
+  idle_check_time_ = context_.now;
+  const uint64_t old_offset = std::exchange(idle_check_log_offset_, get_log_offset());
+  if (output_.get_active_index() != LogIndex{} && output_.count_pending_requests() == 0 &&
+      get_log_offset() - old_offset < context_.config.checkpoint_log_bytes / kIdleLogDivisor) {
+    output_.remove_unused_files();
+  }
+}
+
 void Checkpointer::flush_output() {
   if (!reader_) {
     if (!poll_start()) {
-      return;
+      return remove_unused_files_if_idle();
     }
     reader_.emplace(context_.log, context_.config.snapshot_chunk_bytes);
     output_.begin_file();

@@ -29,6 +29,7 @@ class Checkpointer {
   MonotonicTime get_next_chunk_time() const;
   void advance_copy();
   void close_checkpoint();
+  void remove_unused_files_if_idle();
 
   ReplicationContext& context_;
   CheckpointOutput& output_;
@@ -39,6 +40,8 @@ class Checkpointer {
   MonotonicTime pause_end_time_;
   LogIndex requested_index_;
   MonotonicTime retry_time_ = MonotonicTime::min();
+  MonotonicTime idle_check_time_ = context_.now;
+  uint64_t idle_check_log_offset_ = 0;
 };
 
 }  // namespace slotkv

@@ -32,6 +32,8 @@ struct ReplicationConfig {
   // A checkpoint starts once the log exceeds both this size and that of the last checkpoint.
   size_t checkpoint_log_bytes = 256 * kMiB;
   size_t snapshot_chunk_bytes = 256 * kKiB;
+  // Files that were kept for reuse are removed after this long with hardly any writes.
+  Duration unused_file_timeout = 300s;
 };
 
 }  // namespace slotkv

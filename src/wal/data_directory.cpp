@@ -202,6 +202,7 @@ Status DataDirectory::run_request(const AppendCheckpoint& request) {
 }
 
 Status DataDirectory::run_request(const AbortCheckpoint& /*request*/) {
+  segment_pool_.keep_fewer_segments();  // The disk may be full.
   return checkpoint_store_.abort_checkpoint();
 }
 
@@ -209,9 +210,12 @@ Status DataDirectory::run_request(const FinishCheckpoint& request) {
   return checkpoint_store_.finish_checkpoint(request.metadata);
 }
 
-Status DataDirectory::run_request(const MaintainFiles& /*request*/) {
+Status DataDirectory::run_request(const MaintainFiles& request) {
+  if (request.removes_unused_files) {
+    checkpoint_store_.remove_spare_file();
+  }
   SLOTKV_RETURN_IF_ERROR(checkpoint_store_.remove_unused_files());
-  Status status = segment_pool_.maintain_segments();
+  Status status = segment_pool_.maintain_segments(/*should_recycle=*/!request.removes_unused_files);
   if (!status) {
     checkpoint_store_.remove_spare_file();
   }

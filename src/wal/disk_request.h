@@ -66,7 +66,9 @@ struct ActivateCheckpoint {
 };
 // Deletes or recycles the files that the active checkpoint supersedes, and prepares the next log
 // segment, so that the log lane does neither.
-struct MaintainFiles {};
+struct MaintainFiles {
+  bool removes_unused_files = false;  // Including those that were kept for reuse.
+};
 
 using DiskRequest = std::variant<WriteLog, ActivateCheckpoint, BeginCheckpoint, AppendCheckpoint,
                                  AbortCheckpoint, FinishCheckpoint, MaintainFiles>;

@@ -59,9 +59,18 @@ void SegmentPool::release_segments_before(uint64_t number) {
   first_used_number_ = number;
 }
 
-Status SegmentPool::maintain_segments() {
+void SegmentPool::keep_fewer_segments() {
+  {
+    const std::scoped_lock lock(mutex_);
+    last_released_count_ = 0;
+  }
+  // The next maintenance repeats a failed removal.
+  std::ignore = remove_released_segments(/*should_recycle=*/true);
+}
+
+Status SegmentPool::maintain_segments(bool should_recycle) {
   SLOTKV_ASSIGN_OR_RETURN(const std::optional<std::string> recycled_name,
-                          remove_released_segments());
+                          remove_released_segments(should_recycle));
   if (const std::scoped_lock lock(mutex_); spare_) {
     return {};
   }
@@ -81,7 +90,7 @@ Result<std::vector<uint64_t>> SegmentPool::list_segment_numbers() {
   return find_file_numbers(kSegmentFile, names);
 }
 
-Result<std::optional<std::string>> SegmentPool::remove_released_segments() {
+Result<std::optional<std::string>> SegmentPool::remove_released_segments(bool should_recycle) {
   SLOTKV_ASSIGN_OR_RETURN(std::vector<uint64_t> numbers, list_segment_numbers());
   size_t max_kept_count = options_.max_recycled_segment_count;
   {
@@ -93,7 +102,7 @@ Result<std::optional<std::string>> SegmentPool::remove_released_segments() {
   size_t kept_count = 0;
   for (const uint64_t number : numbers) {
     const std::string name = format_file_name(kSegmentFile, number);
-    if (kept_count < max_kept_count) {
+    if (should_recycle && kept_count < max_kept_count) {
       SLOTKV_ASSIGN_OR_RETURN(const OpenSegment segment,
                               open_segment(name, /*should_create=*/false));
       if (segment.capacity_bytes > options_.max_segment_bytes / 2) {

@@ -43,13 +43,15 @@ class SegmentPool {
   void set_mean_batch_bytes(uint64_t byte_count) { mean_batch_bytes_ = byte_count; }
 
   // Bulk lane. Removes released segments and prepares the spare one.
-  Status maintain_segments();
+  Status maintain_segments(bool should_recycle);
+  // Keeps only max_recycled_segment_count released segments until the next release.
+  void keep_fewer_segments();
 
  private:
   bool is_prewriting() const { return options_.durability == Durability::kFsync; }
   Result<std::vector<uint64_t>> list_segment_numbers();
   // Returns the name of a released segment that was kept for reuse, if there is one.
-  Result<std::optional<std::string>> remove_released_segments();
+  Result<std::optional<std::string>> remove_released_segments(bool should_recycle);
   Result<OpenSegment> open_segment(const std::string& name, bool should_create);
   Result<OpenSegment> prepare_next_segment(const std::optional<std::string>& recycled_name);
   Result<OpenSegment> create_temporary_segment();

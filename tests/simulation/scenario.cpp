@@ -44,6 +44,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   settings.durability = random.draw_boolean(0.2) ? Durability::kReplicated : Durability::kFsync;
   settings.replication.max_uncommitted_bytes = draw_size(2 * kKiB, 8);
   settings.replication.max_backlog_bytes = draw_size(8 * kKiB, 6);
+  settings.replication.unused_file_timeout = 2s;
   settings.replication.checkpoint_log_bytes = draw_size(8 * kKiB, 6);
   settings.replication.snapshot_chunk_bytes = draw_size(256, 6);
   settings.transfer.max_bytes_per_iteration = draw_size(256, 6);

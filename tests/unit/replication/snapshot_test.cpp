@@ -89,6 +89,16 @@ TEST_F(SnapshotTest, CheckpointsBoundTheDiskUse) {
   EXPECT_GT(primary.get_log().get_checkpoint_index(), LogIndex{5800});
 }
 
+TEST_F(SnapshotTest, IdleNodeRemovesTheFilesThatItKeptForReuse) {
+  const auto count_files = [this](std::string_view prefix) {
+    return std::ranges::count_if(primary.get_disk().list_paths(), [&](const std::string& path) { return path.starts_with(prefix); });
+  };
+  shard.commit_writes(1000);
+  EXPECT_EQ(count_files("checkpoint-"), 2);
+  shard.run_for(601s);
+  EXPECT_EQ(count_files("checkpoint-"), 1);
+}
+
 TEST_F(SnapshotTest, CheckpointOfARolledBackWriteIsNeverActivated) {
   shard.isolate_node(primary);
   primary.propose_write();

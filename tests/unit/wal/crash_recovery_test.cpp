@@ -70,7 +70,7 @@ class Workload {
       if (choice < 6) {
         write_entries();
       } else if (choice < 9) {
-        std::ignore = disk_.run_request(MaintainFiles{});
+        std::ignore = disk_.run_request(MaintainFiles{random_.draw_boolean(0.1)});
       } else {
         activate_checkpoint(/*discards_log=*/random_.draw_boolean(0.3));
       }

@@ -178,6 +178,24 @@ TEST_F(DataDirectoryTest, CheckpointsBoundDiskUseAndRecycledSegmentsHideOldEntri
   EXPECT_THAT(loaded.contents.payloads, ElementsAre("2000"));
 }
 
+TEST_F(DataDirectoryTest, KeepsReleasedSegmentsUntilAbortedCheckpointOrRemovalRequest) {
+  options.durability = Durability::kReplicated;
+  options.min_segment_bytes = options.max_segment_bytes;
+  ASSERT_TRUE(restart_process());
+  const auto count_segments = [&] {
+    return find_file_numbers(kSegmentFile, *file_system.list_names()).size();
+  };
+  write_batches(1, 100);
+  activate_checkpoint(100);
+  EXPECT_GE(count_segments(), 9);
+
+  constexpr size_t kUsedCount = 2;  // The last segment and its successor.
+  ASSERT_TRUE(run_request(AbortCheckpoint{}));
+  EXPECT_EQ(count_segments(), kUsedCount + options.max_recycled_segment_count);
+  ASSERT_TRUE(run_request(MaintainFiles{.removes_unused_files = true}));
+  EXPECT_EQ(count_segments(), kUsedCount);
+}
+
 TEST_F(DataDirectoryTest, PrewritesSegmentsOnlyWhileBatchesAreSmall) {
   options.min_segment_bytes = options.max_segment_bytes = 8000;
   options.min_large_batch_bytes = 2000;
