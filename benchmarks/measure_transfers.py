@@ -83,19 +83,22 @@ class RateMeter:
         with self.measure_rate(f"import, {job_id}", key_count, value_bytes):
             stalls.run_pipeline(primary, requests, key_count + 1)
             primary.execute("WAIT", NODES_PER_SHARD - 1, 0)
+        primary.execute("IMPORT", "COMMIT", job_id, key_count)
 
 
-def measure_transfers(meter: RateMeter, first: Client, second: Client, key_count: int) -> None:
+def measure_large_values(meter: RateMeter, primaries: list[Client], key_count: int) -> None:
+    meter.import_keys(primaries[0], "large", key_count, 1000)
+
+
+def measure_small_values(meter: RateMeter, primaries: list[Client], key_count: int) -> None:
+    first, second = primaries
     for job_id in ("empty", "populated"):
         meter.import_keys(first, job_id, key_count, 100)
-        first.execute("IMPORT", "COMMIT", job_id, key_count)
     for source, target in ((first, second), (second, first)):
         with meter.measure_rate("migration", 2 * key_count, 100):
             stalls.migrate_slots(source, target)
-    meter.import_keys(first, "large", key_count, 1000)
-    first.execute("IMPORT", "COMMIT", "large", key_count)
-    if (stored_count := first.execute("DBSIZE")) != 3 * key_count:
-        raise BenchmarkError(f"the shard has {stored_count} keys, expected {3 * key_count}")
+    if (stored_count := first.execute("DBSIZE")) != 2 * key_count:
+        raise BenchmarkError(f"the shard has {stored_count} keys, expected {2 * key_count}")
 
 
 def main() -> None:
@@ -105,17 +108,19 @@ def main() -> None:
     parser.add_argument("--programs", type=Path, default=SLOTKV_PROGRAM_DIRECTORY)
     parser.add_argument("server_flags", nargs="*", help="passed to each server, after --")
     options = parser.parse_args()
-    ports = find_free_ports(options.base_port, shard_count=2)
     flags = ["--maxmemory", "8gb", "--import-budget", "2gb", *options.server_flags]
     with tempfile.TemporaryDirectory() as directory:
         disk_rate = measure_disk_rate(Path(directory))
-        with (
-            run_slotkv_cluster(options.programs, Path(directory, "nodes"), ports, flags) as cluster,
-            Client(cluster.seed) as seed,
-        ):
-            ranges = sorted(seed.execute("CLUSTER", "SLOTS"))
-            first, second = (Client("{}:{}".format(*row[2]), timeout=120) for row in ranges)
-            measure_transfers(RateMeter(cluster, disk_rate), first, second, options.keys)
+        for measure_values in (measure_large_values, measure_small_values):
+            data_directory = Path(directory, measure_values.__name__)
+            ports = find_free_ports(options.base_port, shard_count=2)
+            with (
+                run_slotkv_cluster(options.programs, data_directory, ports, flags) as cluster,
+                Client(cluster.seed) as seed,
+            ):
+                ranges = sorted(seed.execute("CLUSTER", "SLOTS"))
+                primaries = [Client("{}:{}".format(*row[2]), timeout=120) for row in ranges]
+                measure_values(RateMeter(cluster, disk_rate), primaries, options.keys)
 
 
 if __name__ == "__main__":

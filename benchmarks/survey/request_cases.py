@@ -62,6 +62,7 @@ def survey_values(shard: Shard) -> Iterator[Sample]:
     yield from shard.measure_load(Load("GET 16 B", f"GET {KEY}"))
     for size_kb, count, depth in (
         (1, 160_000, 16),
+        (4, 80_000, 8),
         (16, 24_000, 4),
         (128, 4000, 1),
         (1024, 600, 1),
