@@ -11,6 +11,7 @@ constexpr int kMaxTimeoutMultiplier = 8;
 constexpr Duration kMaxConfirmedClockLag = 100ms;
 // Beyond this size, the cost of a message is negligible beside that of its bytes.
 constexpr size_t kMaxCoalescedBytes = 128 * kKiB;
+constexpr int kMaxCoalescedIntervalCount = 4;
 
 }  // namespace
 
@@ -70,11 +71,15 @@ bool AppendStream::handle_reply(IncarnationId incarnation, const AppendReply& re
         std::clamp(context_.reading.monotonic - *reply.send_time, {}, get_timeout());
     smoothed_round_trip_ += (sample - smoothed_round_trip_) / kRoundTripSmoothing;
   }
+  if (reply.round > acknowledged_round_ || reply.match_index > match_index_) {
+    wait_start_time_.reset();
+  }
   acknowledged_round_ = std::max(acknowledged_round_, reply.round);
   match_index_ = std::max(match_index_, reply.match_index);
   resume_index_ = std::max(resume_index_, match_index_);
   window_index_ = std::max(window_index_, reply.match_index);
   sent_index_ = std::max(sent_index_, window_index_);
+  update_wait_start_time();
   if (reply.barrier > barrier_) {
     barrier_ = reply.barrier;
     barrier_index_ = last_index + 1;
@@ -143,6 +148,12 @@ bool AppendStream::needs_round() const {
           context_.log.get_committed_membership().has_voter(peer_.id));
 }
 
+void AppendStream::update_wait_start_time() {
+  if (!wait_start_time_ && (match_index_ < sent_index_ || acknowledged_round_ < sent_round_)) {
+    wait_start_time_ = context_.now;
+  }
+}
+
 MonotonicTime AppendStream::schedule_commit_notification() {
   const LogIndex commit_index = std::min(context_.log.get_commit().index, sent_index_);
   if (commit_index <= sent_commit_index_ || !is_replicating()) {
@@ -164,7 +175,10 @@ MonotonicTime AppendStream::compute_send_time() {
       is_eager_ || is_barrier_waiting() ||
       (has_entries && entries.count_bytes(sent_index_, entries.get_last().index) >=
                           std::min(kMaxCoalescedBytes, context_.config.max_append_bytes));
-  return is_urgent ? context_.now : last_send_time_ + context_.config.coalescing_interval;
+  const Duration interval = context_.config.coalescing_interval;
+  return is_urgent ? context_.now
+                   : std::clamp(hedge_time_, last_send_time_ + interval,
+                                last_send_time_ + kMaxCoalescedIntervalCount * interval);
 }
 
 void AppendStream::flush_output(bool is_established, bool should_campaign) {
@@ -210,6 +224,7 @@ void AppendStream::send_request(bool is_established, bool should_campaign) {
   commit_notification_time_ = MonotonicTime::max();
   last_send_time_ = context_.now;
   needs_heartbeat_ = false;
+  update_wait_start_time();
 }
 
 MonotonicTime AppendStream::get_next_wakeup() const {

@@ -42,8 +42,14 @@ class AppendStream {
   void handle_incarnation(IncarnationId incarnation);
   void handle_disconnect();
   void record_contact() { last_reply_time_ = context_.now; }
-  // A stream that is not eager coalesces entries and rounds for coalescing_interval.
-  void set_eager(bool is_eager) { is_eager_ = is_eager; }
+  // Since when the member has owed an acknowledgement without giving one. Absent if it owes none.
+  std::optional<MonotonicTime> get_wait_start_time() const { return wait_start_time_; }
+  // A stream that is not eager coalesces entries and rounds for several coalescing intervals, and
+  // from `hedge_time` on for one.
+  void set_eager(bool is_eager, MonotonicTime hedge_time) {
+    is_eager_ = is_eager;
+    hedge_time_ = hedge_time;
+  }
   void request_heartbeat() { needs_heartbeat_ = true; }
 
   // Sends at most one AppendRequest.
@@ -58,6 +64,7 @@ class AppendStream {
   MonotonicTime compute_send_time();
   void send_request(bool is_established, bool should_campaign);
   bool needs_round() const;
+  void update_wait_start_time();
   bool is_barrier_waiting() const {
     return std::max(barrier_index_, read_index_) > sent_commit_index_;
   }
@@ -83,6 +90,8 @@ class AppendStream {
   bool has_common_position_ = true;  // Presumed until a rejection shows otherwise.
   MonotonicTime last_send_time_;
   MonotonicTime next_send_time_;
+  MonotonicTime hedge_time_;
+  std::optional<MonotonicTime> wait_start_time_;
   bool is_eager_ = true;
   bool is_clock_confirmed_ = false;
   bool is_disconnected_ = false;

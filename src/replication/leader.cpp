@@ -406,16 +406,24 @@ void RaftLeader::update_trim_index() {
   }
 }
 
-// The fastest voters that form a quorum with this node get every message at once.
-void RaftLeader::select_eager_streams() {
+// The fastest voters that form a quorum with this node get every message at once. The others are
+// not needed unless one of those keeps this node waiting for coalescing_interval.
+void RaftLeader::flush_streams() {
   const Membership& membership = context_.log.get_committed_membership();
   const bool needs_every_member = !is_serving() || context_.log.has_pending_membership();
   size_t missing_count = membership.count_voters() / 2;
+  MonotonicTime hedge_time = MonotonicTime::max();
   for (AppendStream& stream : streams_) {
     const bool is_in_quorum =
         missing_count > 0 && stream.is_replicating() && membership.has_voter(get_member_id(stream));
     missing_count -= is_in_quorum ? 1 : 0;
-    stream.set_eager(is_in_quorum || needs_every_member);
+    stream.set_eager(is_in_quorum || needs_every_member,
+                     missing_count == 0 ? hedge_time : context_.now);
+    stream.flush_output(is_established_, handover_ && handover_->is_successor_ready &&
+                                             handover_->successor_id == get_member_id(stream));
+    if (const auto start_time = stream.get_wait_start_time(); is_in_quorum && start_time) {
+      hedge_time = std::min(hedge_time, *start_time + context_.config.coalescing_interval);
+    }
   }
 }
 
@@ -429,11 +437,7 @@ void RaftLeader::flush_output() {
   }
   measure_disk_lag();
   advance_handover();
-  select_eager_streams();
-  for (AppendStream& stream : streams_) {
-    stream.flush_output(is_established_, handover_ && handover_->is_successor_ready &&
-                                             handover_->successor_id == get_member_id(stream));
-  }
+  flush_streams();
   update_trim_index();
 }
 

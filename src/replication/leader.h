@@ -78,7 +78,7 @@ class RaftLeader {
   // Whether another member would commit faster, because this node's log writes fail or lag.
   bool is_disk_impaired() const;
   void check_disk_health();
-  void select_eager_streams();
+  void flush_streams();
   void advance_handover();
 
   ReplicationContext& context_;

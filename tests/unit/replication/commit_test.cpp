@@ -53,7 +53,7 @@ TEST_F(CommitTest, FrequentRoundsAreCoalescedForTheReplicaOutsideTheQuorum) {
     shard.run_for(200us);
     ASSERT_EQ(primary.get_log().get_confirmed_round(), round);
   }
-  EXPECT_LE(shard.get_message_count() - message_count, 2 * (100 + 21));
+  EXPECT_LE(shard.get_message_count() - message_count, 2 * (100 + 6));
 }
 
 TEST_F(CommitTest, PauseOfEitherReplicaDelaysARoundByAtMostTheCoalescingInterval) {
