@@ -5,6 +5,7 @@
 
 #include "commands/admission.h"
 #include "commands/session.h"
+#include "node/lockstep_detector.h"
 #include "protocol/request_parser.h"
 #include "util/byte_buffer.h"
 #include "util/byte_charge.h"
@@ -59,6 +60,7 @@ struct ClientConnection {
   bool has_ended_input = false;
   bool is_aborted = false;  // Its replies are discarded.
   bool is_closed = false;
+  LockstepDetector lockstep;
   MonotonicTime last_input_time;
   MonotonicTime last_send_time;
   std::optional<MonotonicTime> unauthenticated_since;

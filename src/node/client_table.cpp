@@ -81,6 +81,9 @@ void ClientTable::receive_input(ClientId id, std::string_view bytes) {
   }
   connection.input.append(bytes);
   connection.last_input_time = now_;
+  statistics_.lockstep_request_count += connection.lockstep.record_input(
+      connection.held_replies.empty() &&
+      now_ - connection.last_send_time < 2 * settings_.batch_interval);
   if (!connection.schedule_hook.is_linked()) {
     ready_.push_back(connection);
   }

@@ -166,7 +166,7 @@ void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
     case PeerChannel::kSnapshot:
       return parts_->log.handle_message(sender, message);
     case PeerChannel::kGossip:
-      parts_->gossip.handle_message(sender, message);
+      parts_->gossip.handle_message(sender, message, parts_->services.now.monotonic);
       return parts_->membership_check.handle_message(sender, message);
     case PeerChannel::kTransfer:
       return parts_->transfers.handle_message(sender, message);
@@ -335,6 +335,10 @@ MonotonicTime Node::get_next_wakeup() const {
                    parts.clients.get_next_wakeup(), parts.wait_list.get_next_wakeup(),
                    parts.pipeline.get_next_wakeup(),
                    shutdown_deadline_.value_or(MonotonicTime::max())});
+}
+
+Duration Node::get_gossip_time(MonotonicTime now) const {
+  return parts_->gossip.get_clock().get_time(now);
 }
 
 void Node::begin_shutdown() {

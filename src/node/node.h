@@ -56,6 +56,8 @@ class Node final : public ClientReceiver {
   // The latest time for the next iteration if no input arrives.
   MonotonicTime get_next_wakeup() const;
 
+  Duration get_gossip_time(MonotonicTime now) const;
+
   // Starts an orderly stop: a primary hands over leadership, and held replies are resolved.
   void begin_shutdown();
   // Becomes true within a bounded time after begin_shutdown.

@@ -144,6 +144,7 @@ void RequestScheduler::run_request(ClientConnection& connection, const Request& 
     return;
   }
   ++node_.statistics.request_count;
+  connection.lockstep.record_request();
   WaitList::finish_request(connection, end_offset, result.is_refused);
   connection.input.consume_front(request_bytes);
   connection.input_offset = end_offset;

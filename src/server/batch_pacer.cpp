@@ -23,24 +23,24 @@ constexpr uint64_t kFullBatchBytes = 128 * kKiB;
 
 }  // namespace
 
-void BatchPacer::record_batch(ClockReading now, uint64_t request_count, uint64_t input_bytes,
-                              Duration interval) {
+void BatchPacer::record_batch(const BatchSummary& batch, Duration interval) {
   interval_ = interval;
-  const Duration elapsed = now.monotonic - std::exchange(last_batch_time_, now.monotonic);
-  const Duration wall_time = now.wall.time_since_epoch();
-  if (wall_time / kPeriod != period_index_) {
-    begin_period(wall_time / kPeriod);
+  const Duration elapsed = batch.start_time - std::exchange(last_batch_time_, batch.start_time);
+  period_request_count_ += batch.request_count;
+  period_lockstep_count_ += batch.lockstep_request_count;
+  if (batch.gossip_time / kPeriod > period_index_) {
+    begin_period(batch.gossip_time / kPeriod);
   } else if (phase_ == Phase::kPacing) {
-    check_request_rate(elapsed, request_count);
+    check_request_rate(elapsed, batch.request_count);
   } else if (phase_ == Phase::kProbing) {
-    probe_request_count_ += request_count;
+    probe_request_count_ += batch.request_count;
     ++probe_batch_count_;
-    if (wall_time % kPeriod >= kProbeDuration) {
+    if (batch.gossip_time % kPeriod >= kProbeDuration) {
       finish_probe();
     }
   }
-  const bool should_delay = phase_ == Phase::kPacing && input_bytes < kFullBatchBytes;
-  next_batch_time_ = should_delay ? now.monotonic + interval_ : now.monotonic;
+  const bool should_delay = phase_ == Phase::kPacing && batch.input_bytes < kFullBatchBytes;
+  next_batch_time_ = should_delay ? batch.start_time + interval_ : batch.start_time;
 }
 
 void BatchPacer::begin_period(int64_t period_index) {
@@ -50,6 +50,8 @@ void BatchPacer::begin_period(int64_t period_index) {
     failure_count_ = 0;
   }
   period_index_ = period_index;
+  is_in_lockstep_ =
+      2 * std::exchange(period_lockstep_count_, 0) > std::exchange(period_request_count_, 0);
   previous_probe_request_count_ = std::exchange(probe_request_count_, 0);
   probe_batch_count_ = 0;
 }
@@ -59,9 +61,10 @@ void BatchPacer::finish_probe() {
   const bool can_merge_batches = probe_batch_count_ * interval_ > kProbeDuration;
   const bool is_rate_steady = probe_request_count_ <= 4 * previous_probe_request_count_;
   const bool is_attempt_due = period_index_ % (1 << std::max(failure_count_ - 1, 0)) == 0;
-  phase_ = has_concurrency && can_merge_batches && is_rate_steady && is_attempt_due
-               ? Phase::kPacing
-               : Phase::kSuspended;
+  phase_ =
+      has_concurrency && can_merge_batches && is_rate_steady && is_attempt_due && !is_in_lockstep_
+          ? Phase::kPacing
+          : Phase::kSuspended;
   missing_request_count_ = 0;
 }
 

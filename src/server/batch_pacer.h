@@ -6,18 +6,26 @@
 
 namespace slotkv {
 
+struct BatchSummary {
+  MonotonicTime start_time;
+  Duration gossip_time{};  // At `start_time`.
+  uint64_t request_count = 0;
+  uint64_t lockstep_request_count = 0;
+  uint64_t input_bytes = 0;
+};
+
 // Decides when the event loop reads clients again. Starting batches an interval apart lets more
 // requests share each wake-up, peer message and log write.
 //
-// A delay also lowers the throughput of clients that send only after a reply. So each period begins
+// A delay also lowers the throughput of clients that send only after a reply. So there is none
+// while most requests come from connections in lockstep. For other closed loops, each period begins
 // with a short probe, which measures the request rate without delays, and pacing stops as soon as
-// the rate falls below that. Periods follow the wall clock, because a probe would show nothing
+// the rate falls below that. Periods follow the GossipClock, because a probe would show nothing
 // while other nodes delay the same clients. See journal/batch-pacing.md.
 class BatchPacer {
  public:
-  // Reports a non-empty batch that began at `now`. An `interval` of zero disables pacing.
-  void record_batch(ClockReading now, uint64_t request_count, uint64_t input_bytes,
-                    Duration interval);
+  // Reports a non-empty batch. An `interval` of zero disables pacing.
+  void record_batch(const BatchSummary& batch, Duration interval);
 
   // Returns how long clients should still wait. The end of an interval is not worth another sleep.
   Duration get_delay(MonotonicTime now) const {
@@ -36,6 +44,10 @@ class BatchPacer {
   MonotonicTime next_batch_time_;
   Phase phase_ = Phase::kSuspended;
   int64_t period_index_ = 0;
+
+  uint64_t period_request_count_ = 0;
+  uint64_t period_lockstep_count_ = 0;
+  bool is_in_lockstep_ = false;  // As of the previous period.
 
   uint64_t probe_request_count_ = 0;
   uint64_t previous_probe_request_count_ = 0;

@@ -1,12 +1,23 @@
 #include "server/memory_prefaulter.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
+
+#include <tuple>
 
 namespace slotkv {
+namespace {
+
+// Leaves three quarters of a shared core to the event loop. A much lower priority could starve a
+// thread while it holds the lock of the address space.
+constexpr int kNiceIncrement = 5;
+
+}  // namespace
 
 void MemoryPrefaulter::start_threads() {
   for (std::jthread& thread : threads_) {
     thread = std::jthread([this](const std::stop_token& stop_token) {
+      std::ignore = ::nice(kNiceIncrement);  // On Linux, this affects only the calling thread.
       while (!stop_token.stop_requested()) {
         const std::span<char> range = wait_for_request(stop_token);
         // After a failure, the event loop takes the page faults itself.

@@ -87,6 +87,7 @@ bool Server::run_iteration() {
   const NodeServices& services = node_->get_services();
   const NodeStatistics& statistics = services.statistics;
   const uint64_t old_request_count = statistics.request_count;
+  const uint64_t old_lockstep_count = statistics.lockstep_request_count;
   const uint64_t old_input_bytes = statistics.input_bytes;
   const std::span<const PollEvent> events = wait_for_events();
   const ClockReading now = read_clocks();
@@ -114,8 +115,13 @@ bool Server::run_iteration() {
   watchdog_.end_iteration();
 
   if (statistics.request_count > old_request_count) {  // CONFIG RESETSTAT lowers it.
-    pacer_.record_batch(now, statistics.request_count - old_request_count,
-                        statistics.input_bytes - old_input_bytes, services.settings.batch_interval);
+    pacer_.record_batch(
+        {.start_time = now.monotonic,
+         .gossip_time = node_->get_gossip_time(now.monotonic),
+         .request_count = statistics.request_count - old_request_count,
+         .lockstep_request_count = statistics.lockstep_request_count - old_lockstep_count,
+         .input_bytes = statistics.input_bytes - old_input_bytes},
+        services.settings.batch_interval);
   }
   return signal_count_ == 0 || (signal_count_ == 1 && !node_->is_shutdown_complete());
 }

@@ -89,13 +89,21 @@ std::vector<Endpoint> select_neighbors(const ClusterMap& map, NodeId local_node_
 
 }  // namespace
 
-void Gossip::handle_message(const Endpoint& sender, std::string_view message) {
+void Gossip::handle_message(const Endpoint& sender, std::string_view message, MonotonicTime now) {
   const std::optional<GossipMessage> decoded = decode_value<GossipMessage>(message);
   if (!decoded || !map_.get_cluster_id() || decoded->cluster_id != map_.get_cluster_id()) {
     return;
   }
-  Reply reply =
-      std::visit([&](const auto& body) { return handle_body(map_, body); }, decoded->body);
+  Reply reply = std::visit(
+      [&]<typename Body>(const Body& body) -> Reply {
+        if constexpr (std::is_same_v<Body, GossipMessage::ClockReport>) {
+          clock_.merge_time(body.time, now);
+          return std::nullopt;
+        } else {
+          return handle_body(map_, body);
+        }
+      },
+      decoded->body);
   if (reply) {
     peers_.send_message(sender, PeerChannel::kGossip, encode_message(map_, std::move(*reply)));
   }
@@ -111,7 +119,7 @@ void Gossip::flush_output(NodeId local_node_id, MonotonicTime now) {
     has_started_ = true;
     map_.take_changes();
     for (const Neighbor& neighbor : neighbors_) {
-      send_root_digest(neighbor);
+      send_digest_and_time(neighbor, now);
     }
     push_count_ = digest_count_ = random_();
     next_digest_time_ = now + Duration(1 + random_.draw_below(kGossipDigestInterval.count()));
@@ -122,7 +130,7 @@ void Gossip::flush_output(NodeId local_node_id, MonotonicTime now) {
   }
   if (now >= next_digest_time_) {
     if (!neighbors_.empty()) {
-      send_root_digest(neighbors_[digest_count_++ % neighbors_.size()]);
+      send_digest_and_time(neighbors_[digest_count_++ % neighbors_.size()], now);
     }
     next_digest_time_ = now + kGossipDigestInterval;
   }
@@ -174,10 +182,12 @@ void Gossip::push_to_neighbors(size_t neighbor_count) {
   }
 }
 
-void Gossip::send_root_digest(const Neighbor& neighbor) {
+void Gossip::send_digest_and_time(const Neighbor& neighbor, MonotonicTime now) {
   peers_.send_message(
       neighbor.endpoint, PeerChannel::kGossip,
       encode_message(map_, GossipMessage::RootDigest{map_.get_digest().get_root()}));
+  peers_.send_message(neighbor.endpoint, PeerChannel::kGossip,
+                      encode_message(map_, GossipMessage::ClockReport{clock_.get_time(now)}));
 }
 
 }  // namespace slotkv

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "topology/cluster_map.h"
+#include "topology/gossip_clock.h"
 #include "util/clock.h"
 #include "util/peer_sender.h"
 #include "util/random.h"
@@ -36,11 +37,12 @@ class Gossip {
 
   // Takes a message of PeerChannel::kGossip, and may send a reply. Drops a malformed or foreign
   // one, and every message while the map has no cluster ID.
-  void handle_message(const Endpoint& sender, std::string_view message);
+  void handle_message(const Endpoint& sender, std::string_view message, MonotonicTime now);
   // Sends the changes and digests that are due. Returns at once if there are none.
   void flush_output(NodeId local_node_id, MonotonicTime now);
   // May be in the past. MonotonicTime::max() while the map has no cluster ID.
   MonotonicTime get_next_wakeup() const;
+  const GossipClock& get_clock() const { return clock_; }
 
  private:
   struct Neighbor {
@@ -52,11 +54,12 @@ class Gossip {
   bool has_unsent_changes() const { return map_.has_changes() || stale_neighbor_count_ > 0; }
   void push_changes(MonotonicTime now);
   void push_to_neighbors(size_t neighbor_count);
-  void send_root_digest(const Neighbor& neighbor);
+  void send_digest_and_time(const Neighbor& neighbor, MonotonicTime now);
 
   ClusterMap& map_;
   PeerSender& peers_;
   Random random_;
+  GossipClock clock_;
 
   std::vector<Neighbor> neighbors_;
   // The inputs from which neighbors_ was computed.

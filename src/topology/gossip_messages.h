@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "topology/map_digest.h"
+#include "util/clock.h"
 
 namespace slotkv {
 
@@ -33,7 +34,13 @@ struct GossipMessage {
     std::vector<BucketDigest> digests;
     MapDelta records;
   };
-  using Body = std::variant<MapDelta, RootDigest, BucketDigests, BucketContents>;
+  // The sender's GossipClock. It accompanies each RootDigest.
+  struct ClockReport {
+    Duration time{};
+
+    bool is_valid() const { return time >= Duration::zero() && time < Duration::max() / 4; }
+  };
+  using Body = std::variant<MapDelta, RootDigest, BucketDigests, BucketContents, ClockReport>;
 
   ClusterId cluster_id;
   Body body;

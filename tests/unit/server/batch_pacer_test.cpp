@@ -21,8 +21,12 @@ class BatchPacerTest : public testing::Test {
       const Duration elapsed = std::max(kRoundTrip, pacer_.get_delay(now_));
       now_ += elapsed;
       if (const uint64_t request_count = count_requests(elapsed); request_count > 0) {
-        pacer_.record_batch({now_, make_unix_time(now_.time_since_epoch() / 1ms)}, request_count,
-                            request_count * request_bytes_, interval_);
+        pacer_.record_batch({.start_time = now_,
+                             .gossip_time = now_.time_since_epoch(),
+                             .request_count = request_count,
+                             .lockstep_request_count = request_count * lockstep_percent_ / 100,
+                             .input_bytes = request_count * request_bytes_},
+                            interval_);
         ++batch_count;
       }
     }
@@ -46,6 +50,7 @@ class BatchPacerTest : public testing::Test {
 
   void set_interval(Duration interval) { interval_ = interval; }
   void set_request_bytes(uint64_t request_bytes) { request_bytes_ = request_bytes; }
+  void set_lockstep_percent(uint64_t percent) { lockstep_percent_ = percent; }
 
  private:
   BatchPacer pacer_;
@@ -53,6 +58,7 @@ class BatchPacerTest : public testing::Test {
   Random random_{1};
   Duration interval_ = 1ms;
   uint64_t request_bytes_ = 100;
+  uint64_t lockstep_percent_ = 0;
 };
 
 TEST_F(BatchPacerTest, NeverDelaysOneSequentialClient) {
@@ -69,6 +75,13 @@ TEST_F(BatchPacerTest, FollowsChangesBetweenOpenAndClosedLoops) {
   EXPECT_LT(run_open_loop(), 16'000);  // 9,500 paced batches, and 4,700 in the probes.
   EXPECT_GT(run_closed_loop(8), kUnpacedBatchCount * 98 / 100);
   EXPECT_LT(run_open_loop(), 24'000);
+}
+
+TEST_F(BatchPacerTest, NeverDelaysAMajorityOfRequestsInLockstep) {
+  set_lockstep_percent(60);
+  EXPECT_EQ(run_closed_loop(50), kUnpacedBatchCount);
+  set_lockstep_percent(40);
+  EXPECT_LT(run_open_loop(), 18'000);
 }
 
 TEST_F(BatchPacerTest, DoesNotDelayAfterLargeBatches) {

@@ -14,7 +14,7 @@ GossipNetwork::GossipNetwork(size_t shard_count, uint64_t random_seed) : random_
   }
   for (SimulatedNode& node : nodes_) {
     node.map = expected_map_;
-    node.gossip.flush_output(node.id, now_);
+    node.gossip.flush_output(node.id, now_ + node.clock_offset);
   }
   run_for(kGossipDigestInterval);
   take_traffic();
@@ -62,6 +62,15 @@ std::optional<Duration> GossipNetwork::run_until_converged(Duration timeout) {
   return std::nullopt;
 }
 
+Duration GossipNetwork::measure_clock_spread() const {
+  std::vector<Duration> times;
+  times.reserve(nodes_.size());
+  for (const SimulatedNode& node : nodes_) {
+    times.push_back(node.gossip.get_clock().get_time(now_ + node.clock_offset));
+  }
+  return std::ranges::max(times) - std::ranges::min(times);
+}
+
 size_t GossipNetwork::count_max_links() const {
   size_t link_count = 0;
   for (const SimulatedNode& node : nodes_) {
@@ -102,13 +111,14 @@ void GossipNetwork::run_step() {
   if (const auto arrivals = messages_by_arrival_.extract(now_)) {
     for (const Message& message : arrivals.mapped()) {
       if (SimulatedNode& node = nodes_[message.recipient_index]; node.is_running) {
-        node.gossip.handle_message({.port = message.sender_index}, message.bytes);
+        node.gossip.handle_message({.port = message.sender_index}, message.bytes,
+                                   now_ + node.clock_offset);
       }
     }
   }
   for (SimulatedNode& node : nodes_) {
-    if (node.is_running && node.gossip.get_next_wakeup() <= now_) {
-      node.gossip.flush_output(node.id, now_);
+    if (node.is_running && node.gossip.get_next_wakeup() <= now_ + node.clock_offset) {
+      node.gossip.flush_output(node.id, now_ + node.clock_offset);
     }
   }
 }

@@ -37,6 +37,7 @@ class GossipNetwork {
 
   void stop_node(size_t node_index) { nodes_[node_index].is_running = false; }
   void set_partition(size_t node_index, int partition) { nodes_[node_index].partition = partition; }
+  void advance_clock(size_t node_index, Duration step) { nodes_[node_index].clock_offset += step; }
   void set_loss_probability(double probability) { loss_probability_ = probability; }
 
   void run_for(Duration duration);
@@ -47,6 +48,8 @@ class GossipNetwork {
   GossipTraffic take_traffic() { return std::exchange(traffic_, {}); }
   // The largest number of distinct recipients of one node.
   size_t count_max_links() const;
+  // The largest difference between two nodes' GossipClock.
+  Duration measure_clock_spread() const;
 
  private:
   struct SimulatedNode : PeerSender {
@@ -60,6 +63,7 @@ class GossipNetwork {
     NodeId id;
     bool is_running = true;
     int partition = 0;
+    Duration clock_offset{};
     std::set<uint16_t> recipients;
     ClusterMap map;
     Gossip gossip;

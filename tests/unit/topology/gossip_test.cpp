@@ -59,12 +59,29 @@ class GossipSimulationTest : public testing::TestWithParam<int64_t> {
 INSTANTIATE_TEST_SUITE_P(Shards, GossipSimulationTest, testing::ValuesIn(list_shard_counts()),
                          testing::PrintToStringParamName());
 
-TEST_P(GossipSimulationTest, IdleNodeSendsTwoDigestsPerSecondOverLogarithmicLinks) {
+TEST_P(GossipSimulationTest, IdleNodeSendsTwoDigestsAndTimesPerSecondOverLogarithmicLinks) {
   network.run_for(10s);
   const GossipTraffic traffic = network.take_traffic();
-  EXPECT_EQ(traffic.message_count, 20 * node_count);
+  EXPECT_EQ(traffic.message_count, 40 * node_count);
   EXPECT_LE(traffic.byte_count, 21 * traffic.message_count);
   EXPECT_EQ(network.count_max_links(), std::bit_width(node_count - 1));
+}
+
+TEST_P(GossipSimulationTest, UnrelatedClocksConvergeAndStayCloseDespiteDrift) {
+  for (size_t index = 0; index < node_count; ++index) {
+    network.advance_clock(index, Duration(network.get_random().draw_below(100h / 1us)));
+  }
+  network.run_for(10s);
+  Duration max_spread{};
+  for (int second = 0; second < 60; ++second) {
+    for (size_t index = 0; index < node_count; index += 2) {
+      network.advance_clock(index, 100us);
+    }
+    network.run_for(1s);
+    max_spread = std::max(max_spread, network.measure_clock_spread());
+  }
+  std::puts(format_text("seed={} max_spread_us={}", seed, max_spread / 1us).c_str());
+  EXPECT_LE(max_spread, 4 * 2ms);  // A message takes up to 2 ms.
 }
 
 TEST_P(GossipSimulationTest, SpreadsOneFailover) {
@@ -90,7 +107,9 @@ TEST_P(GossipSimulationTest, MessageRateDuringContinuousHandoffsIsIndependentOfT
                 .c_str());
   const uint64_t push_count = 1s / kGossipPushInterval;
   const uint64_t repair_message_count = 4 * (1s / kGossipDigestInterval);
-  EXPECT_LE(traffic.message_count, (push_count + repair_message_count) * node_count);
+  const uint64_t clock_report_count = 1s / kGossipDigestInterval;
+  EXPECT_LE(traffic.message_count,
+            (push_count + repair_message_count + clock_report_count) * node_count);
   expect_convergence_within(node_count <= 360 ? 250ms : 1s);
 }
 
@@ -191,18 +210,21 @@ TEST(GossipTest, DropsForeignAndMalformedMessages) {
   ClusterMap map;
   CountingSender sender;
   Gossip gossip(map, sender, /*random_seed=*/1);
-  gossip.handle_message({}, encode_removal(ClusterId{}));
+  gossip.handle_message({}, encode_removal(ClusterId{}), {});
   EXPECT_EQ(gossip.get_next_wakeup(), MonotonicTime::max());
 
   map.set_cluster_id(ClusterId{1});
   const uint64_t version = map.get_version();
-  gossip.handle_message({}, encode_removal(ClusterId{2}));
-  gossip.handle_message({}, encode_removal(ClusterId{1}) + "x");
+  gossip.handle_message({}, encode_removal(ClusterId{2}), {});
+  gossip.handle_message({}, encode_removal(ClusterId{1}) + "x", {});
   const MapDelta without_primary{.shards = {{.id = ShardId{5}, .primary_id = NodeId{6}}}};
-  gossip.handle_message({}, encode_value(GossipMessage{ClusterId{1}, without_primary}));
+  gossip.handle_message({}, encode_value(GossipMessage{ClusterId{1}, without_primary}), {});
+  const GossipMessage::ClockReport overflowing_report{Duration::max()};
+  gossip.handle_message({}, encode_value(GossipMessage{ClusterId{1}, overflowing_report}), {});
+  EXPECT_EQ(gossip.get_clock().get_time({}), 0us);
   EXPECT_EQ(map.get_version(), version);
 
-  gossip.handle_message({}, encode_removal(ClusterId{1}));
+  gossip.handle_message({}, encode_removal(ClusterId{1}), {});
   EXPECT_TRUE(map.is_shard_removed(ShardId{5}));
 }
 
