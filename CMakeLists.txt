@@ -10,6 +10,7 @@ option(SLOTKV_FUZZ "Instrument for libFuzzer and build slotkv-fuzz (needs Clang)
 
 include(cmake/compiler_options.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 
 # Each layer depends only on the layers before it.

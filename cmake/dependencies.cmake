@@ -20,8 +20,7 @@ find_path(LUA_INCLUDE_DIRECTORY lua-cjson.h PATH_SUFFIXES lua5.1 REQUIRED)
 target_include_directories(lua_archives SYSTEM INTERFACE ${LUA_INCLUDE_DIRECTORY})
 
 add_library(header_libraries INTERFACE)
-target_compile_definitions(header_libraries INTERFACE FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL
-                                                      XXH_INLINE_ALL)
+target_compile_definitions(header_libraries INTERFACE SPDLOG_FMT_EXTERNAL XXH_INLINE_ALL)
 target_link_libraries(header_libraries INTERFACE Boost::headers Threads::Threads)
 
 if(SLOTKV_BUILD_TESTS)

@@ -1,13 +1,28 @@
 # Defines the library slotkv_<name> from the sources of the current directory, except main.cpp.
-# The remaining arguments are its dependencies.
+# The remaining arguments are its dependencies. With UNITY, the sources of each directory form one
+# translation unit, so their file-local names must differ.
 function(slotkv_add_library name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.h CMakeLists.txt)
+  cmake_parse_arguments(PARSE_ARGV 1 ARG UNITY "" "")
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
-  add_library(slotkv_${name} STATIC ${sources})
-  set_target_properties(slotkv_${name} PROPERTIES LINKER_LANGUAGE CXX)
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH include_root)
+  add_library(slotkv_${name} STATIC ${sources})
   target_include_directories(slotkv_${name} PUBLIC ${include_root})
-  target_link_libraries(slotkv_${name} PUBLIC ${ARGN})
+  target_link_libraries(slotkv_${name} PUBLIC ${ARG_UNPARSED_ARGUMENTS})
+  target_precompile_headers(slotkv_${name} REUSE_FROM precompiled_headers)
+  add_dependencies(slotkv_${name} precompiled_headers_checksum)
+  set_target_properties(slotkv_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF
+                                                  UNITY_BUILD ${ARG_UNITY} UNITY_BUILD_MODE GROUP)
+  foreach(source ${sources})
+    cmake_path(GET source PARENT_PATH directory)
+    cmake_path(GET directory FILENAME group)
+    set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${group})
+  endforeach()
+
+  # Never built. It gives clang-tidy and clangd one command for each source, without GCC's
+  # precompiled header, so they also report a missing #include.
+  add_library(slotkv_${name}_analysis OBJECT EXCLUDE_FROM_ALL ${sources})
+  target_link_libraries(slotkv_${name}_analysis PUBLIC slotkv_${name} ${ARG_UNPARSED_ARGUMENTS})
 endfunction()
 
 # Defines the program bin/<name> from main.cpp. The remaining arguments are its dependencies.

@@ -1,2 +1,2 @@
-slotkv_add_library(commands slotkv_protocol slotkv_rdb slotkv_replication slotkv_transfer)
-target_link_libraries(slotkv_commands PRIVATE lua_archives)
+slotkv_add_library(commands slotkv_protocol slotkv_rdb slotkv_replication slotkv_transfer
+                   PRIVATE lua_archives)

@@ -5,5 +5,6 @@ if(SLOTKV_FUZZ)
   target_link_options(slotkv-fuzz PRIVATE -fsanitize=fuzzer)
 else()
   # Keeps the entry point compiled and linted in builds without libFuzzer.
-  target_sources(slotkv_fuzz PRIVATE main.cpp)
+  add_library(fuzz_main OBJECT main.cpp)
+  target_link_libraries(fuzz_main PRIVATE slotkv_fuzz)
 endif()

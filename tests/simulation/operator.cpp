@@ -1,5 +1,7 @@
 #include "simulation/operator.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "transfer/transfer_manager.h"
