@@ -1,0 +1,1 @@
+slotkv_add_program(slotkv-echo-bench slotkv_net)
