@@ -1,6 +1,8 @@
 #include "transfer/import_jobs.h"
 
 #include "transfer/import_records.h"
+#include "transfer/import_supervisor.h"
+#include "util/slot_filter.h"
 
 namespace slotkv {
 namespace {
@@ -41,17 +43,6 @@ Status check_command_count(std::string_view id, uint64_t applied_count, uint64_t
   return {};
 }
 
-template <typename Predicate>
-SlotSet filter_slots(const SlotSet& slots, Predicate predicate) {
-  SlotSet selected;
-  for (const Slot slot : slots.list_slots()) {
-    if (predicate(slot)) {
-      selected.insert_slot(slot);
-    }
-  }
-  return selected;
-}
-
 ImportSummary summarize_ended_job(const EndedImport& job) {
   return {.id = job.id,
           .state = job.is_committed ? "committed" : "aborted",
@@ -80,7 +71,7 @@ Status ImportJobs::begin_import(ClientId client_id, std::string_view id, SlotSet
     return make_error("ERR import '{}' is already open with other slots or options",
                       sanitize_text(id));
   }
-  register_source(client_id, *job);
+  sessions_.register_source(client_id, *job);
   return {};
 }
 
@@ -109,10 +100,8 @@ Status ImportJobs::check_space_for_job() const {
     return make_error("a shard runs at most {} imports", kMaxRunningJobCount);
   }
   // A new job must not take the space that an older one waits for.
-  uint64_t requested_bytes = kMinInitialBytes;
-  for (const Session& session : std::views::values(sessions_)) {
-    requested_bytes = std::max(requested_bytes, session.refused_bytes);
-  }
+  const uint64_t requested_bytes =
+      std::max(kMinInitialBytes, sessions_.compute_max_refused_bytes());
   SLOTKV_RETURN_IF_ERROR(context_.budget.check_staging_space(requested_bytes));
   return context_.budget.check_serving_headroom(kMinInitialBytes);
 }
@@ -123,8 +112,8 @@ Status ImportJobs::apply_command(ClientId client_id, const ImportCommand& comman
     return describe_closed_import(command.job_id);
   }
   SLOTKV_RETURN_IF_ERROR(check_name("source name", command.source_name));
-  Session& session = register_source(client_id, *job);
-  BatchProgress& batch = session.batch;
+  ImportSession& session = sessions_.register_source(client_id, *job);
+  ImportSession::BatchProgress& batch = session.batch;
   const auto position = batch.sequences.find(command.source_name);
   const uint64_t last_sequence =
       position != batch.sequences.end()
@@ -162,7 +151,7 @@ Status ImportJobs::apply_command(ClientId client_id, const ImportCommand& comman
   return {};
 }
 
-Status ImportJobs::stage_command(const ImportJob& job, Session& session,
+Status ImportJobs::stage_command(const ImportJob& job, ImportSession& session,
                                  const ImportCommand& command, uint64_t record_bytes) {
   Keyspace& keyspace = context_.keyspace;
   const TransferBudget& budget = context_.budget;
@@ -219,9 +208,9 @@ Result<StepProgress> ImportJobs::commit_import(std::string_view id, uint64_t com
     SLOTKV_RETURN_IF_ERROR(check_command_count(id, ended->command_count, command_count));
     return StepProgress::kDone;
   }
-  Session& session = get_session(*job);
+  ImportSession& session = sessions_.get_session(*job);
   SLOTKV_RETURN_IF_ERROR(
-      check_command_count(id, job->command_count + session.batch.command_count, command_count));
+      check_command_count(id, sessions_.count_applied_commands(*job), command_count));
   if (!job->is_committing) {
     const uint64_t staged_bytes = get_staged_bytes(context_.keyspace, job->number);
     SLOTKV_RETURN_IF_ERROR(add_full_code(context_.budget.check_serving_headroom(staged_bytes)));
@@ -240,14 +229,12 @@ Status ImportJobs::abort_import(std::string_view id) {
     const EndedImport* ended = context_.jobs.ended_imports.find_by_id(id);
     return ended && !ended->is_committed ? Status{} : describe_closed_import(id);
   }
-  if (const IncomingMigration* pull = find_pull(*job);
-      pull && pull->state == TargetState::kPrepared) {
+  if (!supervisor_.can_roll_back(*job)) {
     return make_error("ERR import '{}' is committing and can no longer be aborted",
                       sanitize_text(id));
   }
-  record_job_progress(*job, get_session(*job));
-  roll_back_job(*job, "aborted by IMPORT ABORT");
-  remove_ended_sessions();
+  sessions_.record_job_progress(*job);
+  supervisor_.roll_back_job(*job, "aborted by IMPORT ABORT");
   return {};
 }
 
@@ -278,14 +265,11 @@ StagingId ImportJobs::find_staging_id(std::string_view id) const {
 }
 
 ImportSummary ImportJobs::summarize_job(const ImportJob& job) const {
-  const auto session = sessions_.find(job.number);
-  const uint64_t unrecorded_count =
-      session == sessions_.end() ? 0 : session->second.batch.command_count;
   return {.id = job.id,
           .state = job.is_committing ? "committing" : "open",
-          .command_count = job.command_count + unrecorded_count,
+          .command_count = sessions_.count_applied_commands(job),
           .keys = context_.keyspace.get_staging_counters(get_staging_id(job.number)),
-          .source_count = connections_.count_sources(job.number),
+          .source_count = sessions_.get_connections().count_sources(job.number),
           .slots = job.slots};
 }
 
@@ -300,166 +284,6 @@ Error ImportJobs::describe_closed_import(std::string_view id) const {
   }
   return job->is_committed ? make_error("ERR import '{}' is already committed", name)
                            : make_error("ERR import '{}' was aborted: {}", name, job->reason);
-}
-
-ImportJobs::Session& ImportJobs::get_session(const ImportJob& job) {
-  const auto [position, is_new] = sessions_.try_emplace(job.number);
-  if (is_new) {
-    position->second.last_progress_time = context_.environment.now;
-  }
-  return position->second;
-}
-
-ImportJobs::Session& ImportJobs::register_source(ClientId client_id, const ImportJob& job) {
-  connections_.add_source(client_id, job.number);
-  Session& session = get_session(job);
-  session.grace_deadline.reset();
-  return session;
-}
-
-void ImportJobs::reset_sessions() {
-  sessions_.clear();
-  connections_ = {};
-}
-
-void ImportJobs::remove_ended_sessions() {
-  for (auto position = sessions_.begin(); position != sessions_.end();) {
-    if (context_.jobs.imports.find_by_number(position->first)) {
-      ++position;
-    } else {
-      connections_.remove_job(position->first);
-      position = sessions_.erase(position);
-    }
-  }
-}
-
-void ImportJobs::record_progress() {
-  remove_ended_sessions();
-  for (auto& [number, session] : sessions_) {
-    if (session.batch.command_count > 0) {
-      record_job_progress(*context_.jobs.imports.find_by_number(number), session);
-    }
-  }
-}
-
-void ImportJobs::record_job_progress(const ImportJob& job, Session& session) {
-  const BatchProgress batch = std::exchange(session.batch, {});
-  for (const auto& [source_name, sequence] : batch.sequences) {
-    write_source_sequence(context_.keyspace, job.number, source_name, sequence);
-  }
-  context_.jobs.imports.modify_record(job, [&](ImportJob& record) {
-    record.command_count += batch.command_count;
-    record.source_name_count += batch.new_source_name_count;
-  });
-}
-
-void ImportJobs::run_timers() {
-  context_.jobs.imports.visit_records([this](const ImportJob& job) {
-    if (job.is_committing) {
-      advance_commit(job);
-    } else {
-      check_leases(job);
-    }
-  });
-  remove_ended_sessions();
-}
-
-void ImportJobs::check_leases(const ImportJob& job) {
-  const TransferConfig& config = context_.config;
-  Session& session = get_session(job);
-  if (!session.grace_deadline && connections_.count_sources(job.number) == 0) {
-    session.grace_deadline = context_.environment.now + config.import_grace;
-  }
-  if (session.grace_deadline && context_.poll_deadline(*session.grace_deadline)) {
-    roll_back_job(job, format_text("no source was connected for {} ms", config.import_grace / 1ms));
-  } else if (context_.poll_deadline(session.last_progress_time + config.import_idle_timeout)) {
-    roll_back_job(
-        job, format_text("no command was applied for {} ms", config.import_idle_timeout / 1ms));
-  }
-}
-
-void ImportJobs::advance_commit(const ImportJob& job) {
-  if (const IncomingMigration* migration = context_.jobs.find_incoming(job.slots)) {
-    // A manual migration can wait for its operator indefinitely.
-    Session& session = get_session(job);
-    const Duration timeout = context_.config.import_idle_timeout;
-    if (!migration->is_manual) {
-      session.last_progress_time = context_.environment.now;
-    } else if (context_.poll_deadline(session.last_progress_time + timeout)) {
-      roll_back_job(job, format_text("a manual migration of its slots did not end within {} ms",
-                                     timeout / 1ms));
-    }
-    return;
-  }
-  SlotSet foreign_slots = filter_slots(job.slots, [this](Slot slot) {
-    return context_.keyspace.get_slot_status(slot).state == SlotState::kAbsent;
-  });
-  if (foreign_slots.is_empty()) {
-    if (preparer_.is_ready(job)) {
-      publish_import(context_, job);
-      context_.request_wakeup(context_.environment.now);  // Another import may have waited.
-    }
-    return;
-  }
-  const ShardId owner = context_.find_common_owner(foreign_slots);
-  if (!owner) {
-    return roll_back_job(job, "its slots no longer have one owner");
-  }
-  target_.request_slots(std::move(foreign_slots), owner, job.number);
-  context_.request_wakeup(context_.environment.now);
-}
-
-void ImportJobs::resolve_budget_deadlock() {
-  const JobTable& jobs = context_.jobs;
-  if (context_.keyspace.get_memory_usage().dropped_staged_bytes > 0 ||
-      jobs.incoming.find_record(std::mem_fn(&IncomingMigration::is_in_progress))) {
-    return;  // Space is about to become available.
-  }
-  const ImportJob* youngest = nullptr;
-  size_t blocked_count = 0;
-  for (const ImportJob& job : jobs.imports.get_records()) {
-    if (is_blocked_by_budget(job)) {
-      youngest = &job;
-      ++blocked_count;
-    }
-  }
-  if (!youngest) {
-    return;
-  }
-  // A queued migration holds no memory, so rolling one back would not help.
-  const bool blocks_older_migration = jobs.incoming.find_record([&](const IncomingMigration& job) {
-    return job.state == TargetState::kQueued && job.number < youngest->number;
-  });
-  const bool blocks_own_slots = youngest->is_committing && jobs.imports.count_records() == 1;
-  if (blocked_count > 1 || blocks_older_migration || blocks_own_slots) {
-    roll_back_job(
-        *youngest,
-        format_text("an older import or a migration needs its share of import_budget_bytes={}",
-                    context_.environment.memory_limits.import_budget_bytes));
-    remove_ended_sessions();
-    context_.request_wakeup(context_.environment.now);
-  }
-}
-
-bool ImportJobs::is_blocked_by_budget(const ImportJob& job) {
-  if (job.is_committing) {
-    const IncomingMigration* migration = context_.jobs.find_incoming(job.slots);
-    return migration && migration->state == TargetState::kQueued;
-  }
-  return get_session(job).refused_bytes > context_.budget.get_available_bytes();
-}
-
-void ImportJobs::roll_back_job(const ImportJob& job, const std::string& reason) {
-  if (const IncomingMigration* pull = find_pull(job)) {
-    target_.abort_job(*pull, reason);
-  } else {
-    roll_back_import(context_, job, reason);
-  }
-}
-
-const IncomingMigration* ImportJobs::find_pull(const ImportJob& job) const {
-  return context_.jobs.incoming.find_record(
-      [&](const IncomingMigration& migration) { return migration.import_number == job.number; });
 }
 
 }  // namespace slotkv

@@ -2,6 +2,7 @@
 
 #include "storage/entry.h"
 #include "util/log.h"
+#include "util/slot_filter.h"
 
 namespace slotkv {
 namespace {
@@ -114,15 +115,11 @@ void MigrationSource::restore_lost_handoffs() {
   if (std::exchange(restored_term_and_map_version_, inputs) == inputs) {
     return;
   }
-  SlotSet restored_slots;
-  for (size_t index = 0; index < kSlotCount; ++index) {
-    const Slot slot = make_slot(index);
+  const SlotSet restored_slots = filter_all_slots([this](Slot slot) {
     const SlotStatus& status = context_.keyspace.get_slot_status(slot);
-    if (status.state != SlotState::kAbsent &&
-        context_.cluster_map.get_assignment(slot).epoch > status.epoch) {
-      restored_slots.insert_slot(slot);
-    }
-  }
+    return status.state != SlotState::kAbsent &&
+           context_.cluster_map.get_assignment(slot).epoch > status.epoch;
+  });
   for (const Slot slot : restored_slots.list_slots()) {
     restore_lost_handoff(slot, context_.cluster_map.get_assignment(slot));
   }

@@ -1,6 +1,7 @@
 #include "transfer/transfer_manager.h"
 
 #include "transfer/import_jobs.h"
+#include "transfer/import_supervisor.h"
 #include "transfer/migration_control.h"
 
 namespace slotkv {
@@ -32,7 +33,9 @@ struct TransferManager::Components {
   PublicationPreparer preparer{context};
   MigrationTarget target{context, preparer};
   MigrationControl control{context, source, target};
-  ImportJobs imports{context, target, preparer};
+  ImportSessions import_sessions{context};
+  ImportSupervisor supervisor{context, import_sessions, target, preparer};
+  ImportJobs imports{context, import_sessions, supervisor};
 };
 
 TransferManager::TransferManager(const TransferConfig& config, Keyspace& keyspace,
@@ -52,7 +55,7 @@ void TransferManager::handle_message(const Endpoint& sender, std::string_view me
 
 void TransferManager::handle_client_closed(ClientId client_id) {
   if (is_import_source(client_id)) {
-    components_->imports.handle_client_closed(client_id);
+    components_->import_sessions.handle_client_closed(client_id);
     components_->context.request_wakeup(components_->context.environment.now);
   }
 }
@@ -62,11 +65,12 @@ void TransferManager::handle_record_change(std::string_view name) {
 }
 
 void TransferManager::begin_batch(const TransferEnvironment& environment) {
-  auto& [context, source, preparer, target, control, imports] = *components_;
+  auto& [context, source, preparer, target, control, import_sessions, supervisor, imports] =
+      *components_;
   if (environment.primary_term != context.environment.primary_term) {
     source.reset_sessions();
     target.reset_sessions();
-    imports.reset_sessions();
+    import_sessions.reset_sessions();
     context.messenger.release_buffers();
     context.request_wakeup(environment.now);
   }
@@ -81,10 +85,11 @@ void TransferManager::begin_batch(const TransferEnvironment& environment) {
 
 void TransferManager::restore_lost_handoffs() { components_->source.restore_lost_handoffs(); }
 
-void TransferManager::finish_client_batch() { components_->imports.record_progress(); }
+void TransferManager::finish_client_batch() { components_->import_sessions.record_progress(); }
 
 void TransferManager::run_jobs() {
-  auto& [context, source, preparer, target, control, imports] = *components_;
+  auto& [context, source, preparer, target, control, import_sessions, supervisor, imports] =
+      *components_;
   const auto has_work = [](const TransferContext& state) {
     return state.jobs.has_running_jobs() || state.messenger.has_queued_messages();
   };
@@ -101,10 +106,10 @@ void TransferManager::run_jobs() {
   source.run_timers();
   target.run_timers();
   const StepProgress admission = target.admit_queued_jobs();
-  imports.run_timers();
+  supervisor.run_timers();
   context.budget.recompute_reservations();
   if (admission == StepProgress::kDone) {
-    imports.resolve_budget_deadlock();
+    supervisor.resolve_budget_deadlock();
   }
   if (context.keyspace.get_memory_usage().dropped_staged_bytes > 0) {
     // A job may be waiting for the memory that is being freed.
@@ -156,7 +161,7 @@ std::optional<SlotMove> TransferManager::find_move(Slot slot) const {
 }
 
 bool TransferManager::is_import_source(ClientId client_id) const {
-  return components_->imports.get_connections().contains_client(client_id);
+  return components_->import_sessions.get_connections().contains_client(client_id);
 }
 
 uint64_t TransferManager::get_max_source_buffer_bytes() const {
@@ -198,7 +203,7 @@ ImportGauges TransferManager::get_import_gauges() const {
   const uint64_t buffer_bytes =
       std::min(source_bytes + queued_bytes, context.budget.get_buffer_limit());
   return {.import_jobs = jobs.imports.count_records(),
-          .import_sources = components_->imports.get_connections().count_clients(),
+          .import_sources = components_->import_sessions.get_connections().count_clients(),
           .importing_slots = importing_slots.count_slots(),
           .migrating_slots = migrating_slot_count,
           .import_memory_bytes = context.budget.get_allocated_bytes() + buffer_bytes,

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "util/slot_filter.h"
+
 namespace slotkv {
 namespace {
 
@@ -32,13 +34,7 @@ void SlotSet::insert_set(const SlotSet& other) {
 }
 
 void SlotSet::erase_set(const SlotSet& other) {
-  SlotSet difference;
-  for (const Slot slot : list_slots()) {
-    if (!other.contains(slot)) {
-      difference.insert_slot(slot);
-    }
-  }
-  *this = std::move(difference);
+  *this = filter_slots(*this, [&](Slot slot) { return !other.contains(slot); });
 }
 
 bool SlotSet::is_valid() const {

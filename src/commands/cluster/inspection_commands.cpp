@@ -7,6 +7,7 @@
 #include "commands/reply_fields.h"
 #include "replication/replicated_log.h"
 #include "transfer/transfer_manager.h"
+#include "util/slot_filter.h"
 
 namespace slotkv {
 namespace {
@@ -26,13 +27,8 @@ std::string_view get_role_name(ServingRole role) {
 }
 
 std::string format_slots_if(const Keyspace& keyspace, bool (*predicate)(SlotState)) {
-  SlotSet slots;
-  for (size_t index = 0; index < kSlotCount; ++index) {
-    if (predicate(keyspace.get_slot_status(make_slot(index)).state)) {
-      slots.insert_slot(make_slot(index));
-    }
-  }
-  return format_slot_set(slots);
+  return format_slot_set(
+      filter_all_slots([&](Slot slot) { return predicate(keyspace.get_slot_state(slot)); }));
 }
 
 bool is_owned(SlotState state) { return state != SlotState::kAbsent; }

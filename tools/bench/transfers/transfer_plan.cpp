@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "util/slot_filter.h"
+
 namespace slotkv::bench {
 namespace {
 
@@ -14,12 +16,9 @@ Slot get_anchor(const client::MappedShard& shard) { return shard.slots.ranges.ba
 // Returns the shard's longest run of workload slots, without its anchor.
 std::optional<SlotRange> find_movable_slots(const client::MappedShard& shard,
                                             const SlotSet& workload_slots) {
-  SlotSet movable;
-  for (const Slot slot : shard.slots.list_slots()) {
-    if (slot != get_anchor(shard) && workload_slots.contains(slot)) {
-      movable.insert_slot(slot);
-    }
-  }
+  const SlotSet movable = filter_slots(shard.slots, [&](Slot slot) {
+    return slot != get_anchor(shard) && workload_slots.contains(slot);
+  });
   if (movable.is_empty()) {
     return std::nullopt;
   }

@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "util/slot_filter.h"
+
 namespace slotkv::cli {
 
 // Applies the effects of one partition, with the structural effects at their original positions.
@@ -80,13 +82,7 @@ Status EffectSpool::append_effect(const Effect& effect, std::string_view bytes) 
 }
 
 SlotSet EffectSpool::get_owned_slots() const {
-  SlotSet slots;
-  for (size_t index = 0; index < kSlotCount; ++index) {
-    if (is_slot_owned_[index]) {
-      slots.insert_slot(make_slot(index));
-    }
-  }
-  return slots;
+  return filter_all_slots([this](Slot slot) { return is_slot_owned_[slot.value]; });
 }
 
 Status EffectSpool::visit_partitions(const PartitionVisitor& visitor) const {

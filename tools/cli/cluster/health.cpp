@@ -5,6 +5,7 @@
 
 #include "cli/console.h"
 #include "cli/retry.h"
+#include "util/slot_filter.h"
 
 namespace slotkv::cli {
 namespace {
@@ -12,12 +13,8 @@ namespace {
 using Problems = std::vector<std::string>;
 
 void check_slot_coverage(const ClusterMap& map, Problems& problems) {
-  SlotSet unowned_slots;
-  for (size_t index = 0; index < kSlotCount; ++index) {
-    if (map.find_shard(map.get_assignment(make_slot(index)).owner) == nullptr) {
-      unowned_slots.insert_slot(make_slot(index));
-    }
-  }
+  const SlotSet unowned_slots = filter_all_slots(
+      [&](Slot slot) { return map.find_shard(map.get_assignment(slot).owner) == nullptr; });
   if (!unowned_slots.is_empty()) {
     problems.push_back(format_text("slots {} have no owner", format_slot_set(unowned_slots)));
   }

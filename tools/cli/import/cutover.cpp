@@ -1,6 +1,7 @@
 #include "cli/import/cutover.h"
 
 #include "cli/console.h"
+#include "util/slot_filter.h"
 
 namespace slotkv::cli {
 
@@ -30,11 +31,7 @@ Status Cutover::verify_finished_slots() {
       }
       if (const Status status = reader.verify_no_writes_since(finished.drained_offsets); !status) {
         cause = reader.add_endpoint(status).get_error().message;
-        for (const Slot slot : finished.slots.list_slots()) {
-          if (reader.get_shard().slots.contains(slot)) {
-            stale_slots.insert_slot(slot);
-          }
-        }
+        stale_slots.insert_set(intersect_slots(finished.slots, reader.get_shard().slots));
       }
     }
   }

@@ -8,6 +8,7 @@
 #include "cli/rebalance/slot_usage.h"
 #include "cli/retry.h"
 #include "transfer/job_table.h"
+#include "util/slot_filter.h"
 
 namespace slotkv::cli {
 namespace {
@@ -119,11 +120,7 @@ Result<SlotSet> TargetCluster::find_slots_with_imported_keys(const SlotSet& slot
     SLOTKV_RETURN_IF_ERROR(cluster_.refresh_map());
     SLOTKV_ASSIGN_OR_RETURN(const SlotSet imported_slots, fetch_imported_slots());
     SLOTKV_ASSIGN_OR_RETURN(const SlotSet populated_slots, fetch_populated_slots());
-    for (const Slot slot : slots.list_slots()) {
-      if (imported_slots.contains(slot) && populated_slots.contains(slot)) {
-        found_slots.insert_slot(slot);
-      }
-    }
+    found_slots = intersect_slots(slots, intersect_slots(imported_slots, populated_slots));
     return {};
   }));
   return found_slots;

@@ -1,0 +1,124 @@
+#include "transfer/import_supervisor.h"
+
+#include <functional>
+
+#include "transfer/import_records.h"
+#include "util/slot_filter.h"
+
+namespace slotkv {
+
+void ImportSupervisor::run_timers() {
+  context_.jobs.imports.visit_records([this](const ImportJob& job) {
+    if (job.is_committing) {
+      advance_commit(job);
+    } else {
+      check_leases(job);
+    }
+  });
+  sessions_.remove_ended_sessions();
+}
+
+void ImportSupervisor::check_leases(const ImportJob& job) {
+  const TransferConfig& config = context_.config;
+  ImportSession& session = sessions_.get_session(job);
+  if (!session.grace_deadline && sessions_.get_connections().count_sources(job.number) == 0) {
+    session.grace_deadline = context_.environment.now + config.import_grace;
+  }
+  if (session.grace_deadline && context_.poll_deadline(*session.grace_deadline)) {
+    roll_back_job(job, format_text("no source was connected for {} ms", config.import_grace / 1ms));
+  } else if (context_.poll_deadline(session.last_progress_time + config.import_idle_timeout)) {
+    roll_back_job(
+        job, format_text("no command was applied for {} ms", config.import_idle_timeout / 1ms));
+  }
+}
+
+void ImportSupervisor::advance_commit(const ImportJob& job) {
+  if (const IncomingMigration* migration = context_.jobs.find_incoming(job.slots)) {
+    // A manual migration can wait for its operator indefinitely.
+    ImportSession& session = sessions_.get_session(job);
+    const Duration timeout = context_.config.import_idle_timeout;
+    if (!migration->is_manual) {
+      session.last_progress_time = context_.environment.now;
+    } else if (context_.poll_deadline(session.last_progress_time + timeout)) {
+      roll_back_job(job, format_text("a manual migration of its slots did not end within {} ms",
+                                     timeout / 1ms));
+    }
+    return;
+  }
+  SlotSet foreign_slots = filter_slots(job.slots, [this](Slot slot) {
+    return context_.keyspace.get_slot_status(slot).state == SlotState::kAbsent;
+  });
+  if (foreign_slots.is_empty()) {
+    if (preparer_.is_ready(job)) {
+      publish_import(context_, job);
+      context_.request_wakeup(context_.environment.now);  // Another import may have waited.
+    }
+    return;
+  }
+  const ShardId owner = context_.find_common_owner(foreign_slots);
+  if (!owner) {
+    return roll_back_job(job, "its slots no longer have one owner");
+  }
+  target_.request_slots(std::move(foreign_slots), owner, job.number);
+  context_.request_wakeup(context_.environment.now);
+}
+
+void ImportSupervisor::resolve_budget_deadlock() {
+  const JobTable& jobs = context_.jobs;
+  if (context_.keyspace.get_memory_usage().dropped_staged_bytes > 0 ||
+      jobs.incoming.find_record(std::mem_fn(&IncomingMigration::is_in_progress))) {
+    return;  // Space is about to become available.
+  }
+  const ImportJob* youngest = nullptr;
+  size_t blocked_count = 0;
+  for (const ImportJob& job : jobs.imports.get_records()) {
+    if (is_blocked_by_budget(job)) {
+      youngest = &job;
+      ++blocked_count;
+    }
+  }
+  if (!youngest) {
+    return;
+  }
+  // A queued migration holds no memory, so rolling one back would not help.
+  const bool blocks_older_migration = jobs.incoming.find_record([&](const IncomingMigration& job) {
+    return job.state == TargetState::kQueued && job.number < youngest->number;
+  });
+  const bool blocks_own_slots = youngest->is_committing && jobs.imports.count_records() == 1;
+  if (blocked_count > 1 || blocks_older_migration || blocks_own_slots) {
+    roll_back_job(
+        *youngest,
+        format_text("an older import or a migration needs its share of import_budget_bytes={}",
+                    context_.environment.memory_limits.import_budget_bytes));
+    context_.request_wakeup(context_.environment.now);
+  }
+}
+
+bool ImportSupervisor::is_blocked_by_budget(const ImportJob& job) {
+  if (job.is_committing) {
+    const IncomingMigration* migration = context_.jobs.find_incoming(job.slots);
+    return migration && migration->state == TargetState::kQueued;
+  }
+  return sessions_.get_session(job).refused_bytes > context_.budget.get_available_bytes();
+}
+
+bool ImportSupervisor::can_roll_back(const ImportJob& job) const {
+  const IncomingMigration* pull = find_pull(job);
+  return !pull || pull->state != TargetState::kPrepared;
+}
+
+void ImportSupervisor::roll_back_job(const ImportJob& job, const std::string& reason) {
+  if (const IncomingMigration* pull = find_pull(job)) {
+    target_.abort_job(*pull, reason);
+  } else {
+    roll_back_import(context_, job, reason);
+  }
+  sessions_.remove_ended_sessions();
+}
+
+const IncomingMigration* ImportSupervisor::find_pull(const ImportJob& job) const {
+  return context_.jobs.incoming.find_record(
+      [&](const IncomingMigration& migration) { return migration.import_number == job.number; });
+}
+
+}  // namespace slotkv
