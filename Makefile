@@ -57,7 +57,7 @@ bench: build ## Compare with Valkey and Redis (needs micromamba)
 
 survey: build ## Time every kind of request beside Valkey and Redis (needs micromamba)
 	scripts/create_environments.sh valkey redis
-	PYTHONPATH=tools python3 -m benchmarks.survey $(SURVEY_FLAGS)
+	python3 -m benchmarks.survey $(SURVEY_FLAGS)
 
 lint: packages-build packages-lint ## Check format, lint rules and types
 	cmake --preset release

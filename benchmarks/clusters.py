@@ -11,6 +11,8 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from checker.resp import Client, ReplyError
+
 HOST = "127.0.0.1"
 NODES_PER_SHARD = 3
 PEER_PORT_OFFSET = 10000
@@ -32,11 +34,33 @@ class LocalCluster:
     def seed(self) -> str:
         return f"{HOST}:{self.ports[0]}"
 
+    def get_process_id(self, port: int) -> int:
+        return self.process_ids[self.ports.index(port)]
+
+    def wait_for_primaries(self) -> list[int]:
+        """Returns the ports of the primaries, once there are as many as shards."""
+        ports: list[int] = []
+
+        def poll_primaries() -> bool:
+            ports[:] = filter(_is_primary, self.ports)
+            return len(ports) == len(self.ports) // NODES_PER_SHARD
+
+        wait_until(poll_primaries, "each shard has one primary")
+        return ports
+
     def pin_nodes(self, cores: Sequence[int]) -> None:
         """Restricts all threads of each node to one of `cores`, in rotation."""
         for index, process_id in enumerate(self.process_ids):
             for thread in Path(f"/proc/{process_id}/task").iterdir():
                 os.sched_setaffinity(int(thread.name), {cores[index % len(cores)]})
+
+
+def _is_primary(port: int) -> bool:
+    try:
+        with Client(f"{HOST}:{port}", timeout=120) as client:
+            return bool(client.get_info("replication")["role"] == "master")
+    except (ConnectionError, ReplyError):  # The node is stopped or loading.
+        return False
 
 
 def run_script(main: Callable[[], None]) -> None:

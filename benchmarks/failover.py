@@ -4,7 +4,6 @@ import argparse
 import json
 import os
 import signal
-import socket
 import statistics
 import subprocess
 import tempfile
@@ -22,15 +21,6 @@ from benchmarks.clusters import (
 )
 
 
-def find_primary_process(cluster: LocalCluster) -> int:
-    for port, process_id in zip(cluster.ports, cluster.process_ids, strict=True):
-        with socket.create_connection((HOST, port)) as connection:
-            connection.sendall(b"INFO replication\r\nQUIT\r\n")
-            if b"role:master" in connection.makefile("rb").read():
-                return process_id
-    raise BenchmarkError("the shard has no primary")
-
-
 def measure_stall_ms(cluster: LocalCluster, fault: signal.Signals, rate: int) -> float:
     """Sends `fault` to the primary during a checked on-sale of `rate` operations/s."""
     command = [
@@ -45,7 +35,7 @@ def measure_stall_ms(cluster: LocalCluster, fault: signal.Signals, rate: int) ->
         if not any("Starting the on-sale" in line for line in generator.stderr):
             raise BenchmarkError(f"'{' '.join(command)}' exited before the on-sale")
         time.sleep(1.5)
-        process_id = find_primary_process(cluster)
+        process_id = cluster.get_process_id(cluster.wait_for_primaries()[0])
         os.kill(process_id, fault)
         try:
             report, progress = generator.communicate()

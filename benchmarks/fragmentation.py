@@ -1,4 +1,4 @@
-"""Measures the RSS of a full node whose value size changes, with tools/ in PYTHONPATH.
+"""Measures the RSS of a full node whose value size changes.
 
 Each phase writes values of one size until the node is full, and then deletes 90% of them.
 """
@@ -8,6 +8,7 @@ import tempfile
 from pathlib import Path
 
 from benchmarks.clusters import (
+    HOST,
     SLOTKV_PROGRAM_DIRECTORY,
     find_free_ports,
     run_script,
@@ -39,16 +40,12 @@ def main() -> None:
     with (
         tempfile.TemporaryDirectory() as directory,
         run_slotkv_cluster(SLOTKV_PROGRAM_DIRECTORY, Path(directory), ports, flags) as cluster,
-        Client(cluster.seed) as seed,
-        Client("{}:{}".format(*seed.execute("CLUSTER", "SLOTS")[0][2])) as primary,
+        Client(f"{HOST}:{cluster.wait_for_primaries()[0]}") as primary,
     ):
         for value_bytes in (500, 1500, 20_000, 3000):
             keys = fill_memory(primary, f"{{{value_bytes}}}", value_bytes)
-            info = primary.execute("INFO", "memory")
-            used_mib, resident_mib = (
-                int(info.split(f"{name}:")[1].split()[0]) >> 20
-                for name in ("used_memory", "used_memory_rss")
-            )
+            info = primary.get_info("memory")
+            used_mib, resident_mib = info["used_memory"] >> 20, info["used_memory_rss"] >> 20
             print(f"{value_bytes} B: used {used_mib} MiB, RSS {resident_mib} MiB")
             del keys[::10]
             for index in range(0, len(keys), 5000):

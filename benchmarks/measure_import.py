@@ -1,6 +1,6 @@
 """Measures `slotkv import` from a Redis or Valkey server, and `slotkv backup`.
 
-Needs an empty cluster, an empty standalone source that allows DEBUG, and tools/ in PYTHONPATH.
+Needs an empty cluster, and an empty standalone source that allows DEBUG.
 Deletes the keys of both at the end.
 """
 

@@ -1,12 +1,11 @@
 """Measures a large local cluster: start time, idle cost, map convergence and CLUSTER SLOTS.
 
-Run it with PYTHONPATH=tools. docs/topology.md has the results.
+docs/topology.md has the results.
 """
 
 import argparse
 import asyncio
 import os
-import re
 import signal
 import statistics
 import tempfile
@@ -176,9 +175,7 @@ def measure_concurrent_refresh(observer: Client) -> None:
 
 def measure_slots_reply(observer: Client, process_id: int) -> None:
     def read_output_bytes() -> int:
-        return int(
-            re.findall(r"total_net_output_bytes:(\d+)", observer.execute("INFO", "stats"))[0]
-        )
+        return int(observer.get_info("stats")["total_net_output_bytes"])
 
     range_count = len(observer.execute("CLUSTER", "SLOTS"))
     call_count = 10 * SLOT_COUNT // range_count

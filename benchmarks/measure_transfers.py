@@ -1,6 +1,6 @@
 """Measures import and migration rates beside the sequential write limit of the disk.
 
-Run it as `PYTHONPATH=tools python3 -m benchmarks.measure_transfers`. The three nodes of a shard
+Run it as `python3 -m benchmarks.measure_transfers`. The three nodes of a shard
 share one disk, so an import can reach at most a third of that limit.
 """
 

@@ -1,7 +1,7 @@
 """Starts and measures a cluster that spans several machines.
 
-Each subcommand acts on the machine that runs it, or connects to the nodes as a client. Run it with
-PYTHONPATH=tools. docs/scale.md has the procedure and the results.
+Each subcommand acts on the machine that runs it, or connects to the nodes as a client.
+docs/scale.md has the procedure and the results.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""Offers one shard twice its peak rate, with tools/ in PYTHONPATH.
+"""Offers one shard twice its peak rate.
 
 The peak is the best closed-loop rate of a client profile. Under overload the generator sends every
 request that its connections accept, so only the servers' backpressure bounds their memory. All

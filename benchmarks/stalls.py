@@ -1,6 +1,6 @@
 """Measures the longest client stall during each large operation, and the transfer rates.
 
-Run it as `PYTHONPATH=tools python3 -m benchmarks.stalls`. Each probe is a process that sends one
+Run it as `python3 -m benchmarks.stalls`. Each probe is a process that sends one
 request every 2 ms, which is too rare to slow a transfer. Together they attribute a stall: `write`
 waits for the primary's event loop and for a commit, `ping` only for that loop, and `replica` only
 for a replica's loop. `timer` is the longest overrun of a probe's sleep, which no server causes.
@@ -142,7 +142,7 @@ def migrate_slots(source: Client, target: Client) -> None:
 
 def write_checkpoint(client: Client) -> None:
     def get_checkpoint_index() -> int:
-        return int(client.execute("INFO").split("checkpoint_index:")[1].split()[0])
+        return int(client.get_info()["checkpoint_index"])
 
     old_index = get_checkpoint_index()
     client.execute("BGSAVE")

@@ -7,7 +7,6 @@ and restarted. Unknown options go to `slotkv-bench onsale`.
 import argparse
 import os
 import signal
-import socket
 import subprocess
 import tempfile
 from contextlib import ExitStack
@@ -15,7 +14,6 @@ from pathlib import Path
 
 from benchmarks.clusters import (
     BUILD_DIRECTORY,
-    HOST,
     SLOTKV_PROGRAM_DIRECTORY,
     BenchmarkError,
     LocalCluster,
@@ -43,20 +41,12 @@ def print_step(text: str) -> None:
     print(f"==> {text}", flush=True)
 
 
-def is_primary(port: int) -> bool:
-    with socket.create_connection((HOST, port), timeout=10) as connection:
-        connection.sendall(b"INFO replication\r\nQUIT\r\n")
-        return b"role:master" in connection.makefile("rb").read()
-
-
 def kill_primary(cluster: LocalCluster) -> int:
     """Returns the port of the killed node."""
-    for port, process_id in zip(cluster.ports, cluster.process_ids, strict=True):
-        if is_primary(port):
-            os.kill(process_id, signal.SIGKILL)
-            print_step(f"Killed the primary on port {port} with SIGKILL")
-            return port
-    raise BenchmarkError("the cluster has no primary")
+    port = cluster.wait_for_primaries()[0]
+    os.kill(cluster.get_process_id(port), signal.SIGKILL)
+    print_step(f"Killed the primary on port {port} with SIGKILL")
+    return port
 
 
 def restart_node(programs: Path, node_directory: Path) -> subprocess.Popen[bytes]:

@@ -22,7 +22,7 @@ def read_resident_bytes(process_id: int) -> int:
 
 def survey_connections(shard: Shard) -> Iterator[Sample]:
     port = shard.find_primary()
-    process_id = shard.get_process_id(port)
+    process_id = shard.cluster.get_process_id(port)
     start_bytes = read_resident_bytes(process_id)
     with ExitStack() as clients:
         for _ in range(CONNECTION_COUNT):
@@ -58,7 +58,7 @@ def measure_restart(shard: Shard, case: str, keeps_data: bool) -> Iterator[Sampl
     """Kills a replica and starts it again. A peer that keeps its data has just saved it."""
     port = shard.find_replica()
     key_count = execute_command(shard.find_primary(), "DBSIZE")
-    process_id = shard.get_process_id(port)
+    process_id = shard.cluster.get_process_id(port)
     command = Path(f"/proc/{process_id}/cmdline").read_text().rstrip("\0").split("\0")
     cores = ",".join(map(str, os.sched_getaffinity(process_id)))
     working_directory = Path(f"/proc/{process_id}/cwd").resolve()
@@ -93,13 +93,13 @@ def measure_catch_up(shard: Shard) -> Sample:
     primary, port = shard.find_primary(), shard.find_replica()
     with Client(f"{HOST}:{port}", timeout=120) as client:
         client.execute("READONLY")
-        os.kill(shard.get_process_id(port), signal.SIGSTOP)
+        os.kill(shard.cluster.get_process_id(port), signal.SIGSTOP)
         try:
             flags = f"-r {shard.key_count} -n 1000000 -c 4 -P 250 -d 16 SET {KEY} __data__"
             shard.run_generator(primary, flags)
             execute_command(primary, "SET marker last")
         finally:
-            os.kill(shard.get_process_id(port), signal.SIGCONT)
+            os.kill(shard.cluster.get_process_id(port), signal.SIGCONT)
         return measure_until(
             "Catch-up after a million missed writes",
             time.monotonic(),

@@ -10,7 +10,7 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-from benchmarks.clusters import HOST, BenchmarkError, LocalCluster, run_program, wait_until
+from benchmarks.clusters import HOST, BenchmarkError, LocalCluster, run_program
 from checker.resp import Client, Reply, ReplyError
 
 RANDOM = "__rand_int__"  # valkey-benchmark replaces it with 12 digits.
@@ -64,22 +64,11 @@ class Shard:
     generator: list[str]  # The command line that starts valkey-benchmark.
     cleanup: ExitStack  # Ends restarted nodes before the cluster stops.
 
-    def list_primaries(self) -> list[int]:
-        return [
-            port
-            for port in self.cluster.ports
-            if "role:master" in str(execute_command(port, "INFO replication"))
-        ]
-
     def find_primary(self) -> int:
-        wait_until(lambda: len(self.list_primaries()) == 1, "the shard has one primary")
-        return self.list_primaries()[0]
+        return self.cluster.wait_for_primaries()[0]
 
     def find_replica(self) -> int:
         return max(set(self.cluster.ports) - {self.find_primary()})
-
-    def get_process_id(self, port: int) -> int:
-        return self.cluster.process_ids[self.cluster.ports.index(port)]
 
     def read_cpu_seconds(self) -> float:
         """Returns the user and kernel time of all threads of all nodes."""
