@@ -93,13 +93,24 @@ TEST_F(ReplyReleaseTest, PrimaryDoesNotWaitForReplicasThatStopToo) {
   EXPECT_TRUE(world.run_until([&] { return !primary.is_running(); }, 300ms));
 }
 
-TEST_F(ReplyReleaseTest, StoppingPrimaryTriesAnotherSuccessor) {
+// The parameter selects the replica that fails. One of the two is the primary's first choice.
+class FailedSuccessorTest : public ShardTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(FailedSuccessorTest, StoppingPrimaryTriesAnotherSuccessor) {
+  Machine& failed_replica = GetParam() ? replica : other_replica;
+  Machine& survivor = GetParam() ? other_replica : replica;
   world.run_for(200ms);
-  replica.lose_power();
+  const uint64_t old_term = survivor.get_services().log.get_last_position().term.value;
+
+  failed_replica.lose_power();
   primary.stop_process();
-  EXPECT_TRUE(world.run_until(
-      [&] { return other_replica.has_role(ServingRole::kPrimary) || !primary.is_running(); }, 1s));
+
+  ASSERT_TRUE(world.run_until([&] { return !primary.is_running(); }, 1s));
+  // Only the winner of an election appends in a new term, and it needed the primary's vote.
+  EXPECT_EQ(survivor.get_services().log.get_last_position().term.value, old_term + 1);
 }
+
+INSTANTIATE_TEST_SUITE_P(EitherReplica, FailedSuccessorTest, testing::Bool());
 
 using AdvanceBarrierTest = ShardTest;
 
