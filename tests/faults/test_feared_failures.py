@@ -28,11 +28,17 @@ REPLICA_READ_FLAGS = [
 ]
 
 
+# The second case offers over 50,000 checkouts/s. The first offers less, because its recorder also
+# sends KEYS and RANDOMKEY MATCH, which block a node while they visit millions of keys.
+@pytest.mark.parametrize(
+    ("scan_only", "full_rate"), [(False, 400_000), (True, 540_000)], ids=["keys", "peak_rate"]
+)
 def test_multi_slot_transactions_revive_no_hold_while_300_slots_move(
-    start_fault_cluster, start_load, choose_size
+    start_fault_cluster, start_load, choose_size, scan_only, full_rate
 ):
     cluster = start_fault_cluster({})
-    load = start_load(cluster, *CHECKOUT_FLAGS, rate=choose_size(short=5000, full=400_000))
+    rate = choose_size(short=5000, full=full_rate)
+    load = start_load(cluster, *CHECKOUT_FLAGS, rate=rate, scan_only=scan_only)
 
     time.sleep(choose_size(short=5, full=30))
 
