@@ -101,6 +101,7 @@ struct NodeStatistics {
 struct ProcessUsage {
   int64_t process_id = 0;
   uint64_t resident_bytes = 0;
+  uint64_t heap_bytes = 0;   // Allocated with malloc and not yet freed. Zero without jemalloc.
   Duration user_cpu_time{};  // Of all threads.
   Duration system_cpu_time{};
 };
