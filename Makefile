@@ -5,11 +5,12 @@ JOBS ?= $(shell nproc)
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 2) / 3 )))
 PYTEST = /usr/bin/python3 -m pytest -n $(TEST_JOBS) $(PYTEST_FLAGS)
 FUZZ_SECONDS ?= 60
+SOAK_MINUTES ?= 60
 PROGRAMS = slotkv-server slotkv slotkv-bench
 
 .DEFAULT_GOAL := build
 .NOTPARALLEL:
-.PHONY: build build-tests package run test sanitize models faults fuzz bench survey
+.PHONY: build build-tests package run test sanitize models faults soak fuzz bench survey
 .PHONY: seeded-bugs lint format docs clean help
 
 build: packages-build build/release/build.ninja ## Build the programs into build/release/bin
@@ -45,6 +46,10 @@ seeded-bugs: packages-build packages-test ## Show that the simulator detects eac
 faults: TEST_JOBS = 1
 faults: build-tests ## Run every fault scenario at full size under checked load
 	$(PYTEST) tests/faults --full-size -v -rP
+
+soak: build packages-test ## Check for SOAK_MINUTES that memory and disk use stay flat under load
+	/usr/bin/python3 -u -m pytest tests/soak/test_soak.py -s --soak-minutes $(SOAK_MINUTES) \
+	    --basetemp build/soak
 
 fuzz: packages-build packages-fuzz build/fuzz/build.ninja ## Fuzz each parser for FUZZ_SECONDS
 	cmake --build build/fuzz -j $(JOBS) --target slotkv-fuzz

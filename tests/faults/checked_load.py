@@ -80,6 +80,12 @@ class CheckedLoad:
 
     def finish(self, additional_errors: frozenset[str] = frozenset()) -> LoadResult:
         """Stops the load and checks its replies and the final state. All faults must have ended."""
+        result = self.check_replies(additional_errors)
+        audit_cluster(self._cluster)
+        return result
+
+    def check_replies(self, additional_errors: frozenset[str] = frozenset()) -> LoadResult:
+        """Like finish, but without audit_cluster."""
         self._cluster.wait_until_replicated()
         self._recorder.send_signal(signal.SIGINT)
         self._onsale.process.send_signal(signal.SIGINT)
@@ -100,7 +106,6 @@ class CheckedLoad:
         onsale_report = self._onsale.wait_for_report()
         print(_summarize_onsale(onsale_report))
         wait_until_transfers_released(self._cluster)
-        _audit_cluster(self._cluster)
         self._history_path.unlink()
         return LoadResult(onsale_report["totals"], history)
 
@@ -116,7 +121,8 @@ def _summarize_onsale(report: dict[str, Any]) -> str:
     return "on-sale: " + ", ".join(f"{name}={value:.0f}" for name, value in figures.items())
 
 
-def _audit_cluster(cluster: Cluster) -> None:
+def audit_cluster(cluster: Cluster) -> None:
+    """Checks slot owners and counters, and that each shard's copies are equal."""
     owned_slots = sorted(slot for shard in cluster.shards for slot in shard.get_slots())
     assert owned_slots == list(range(SLOT_COUNT)), "a slot does not have exactly one owner"
     for shard in cluster.shards:

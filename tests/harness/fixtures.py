@@ -23,6 +23,12 @@ def pytest_addoption(parser: pytest.Parser) -> None:
         action="store_true",
         help="run the fault scenarios at their full load and duration",
     )
+    parser.addoption(
+        "--soak-minutes",
+        type=float,
+        default=0,
+        help="run the soak at its full load for this long, instead of its short version",
+    )
 
 
 def pytest_configure() -> None:

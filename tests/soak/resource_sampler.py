@@ -1,0 +1,86 @@
+"""Samples the memory, descriptors and files of every node."""
+
+import contextlib
+import json
+import os
+import threading
+import time
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import TextIO
+
+from harness import Node, ReplyError
+
+
+@dataclass(frozen=True)
+class Sample:
+    port: int
+    pid: int
+    round_index: int
+    # True between two rounds, when the cluster holds the same keys and slots as after every round.
+    is_settled: bool
+    elapsed_seconds: float
+    values: dict[str, int]
+
+
+class ResourceSampler:
+    """Appends each sample to `samples`, and as a JSON line to `output_file`. Thread-safe."""
+
+    def __init__(self, nodes: list[Node], output_file: TextIO) -> None:
+        self.samples: list[Sample] = []
+        self._nodes = nodes
+        self._output_file = output_file
+        self._round_index = 0
+        self._start_time = time.monotonic()
+        self._lock = threading.Lock()
+
+    def sample_under_load(self) -> None:
+        """Skips the nodes that are stopped or loading."""
+        for node in self._nodes:
+            with contextlib.suppress(OSError, ReplyError):
+                self._sample_node(node, is_settled=False)
+
+    def finish_round(self) -> list[Sample]:
+        """Takes and returns the settled sample of each node."""
+        samples = [self._sample_node(node, is_settled=True) for node in self._nodes]
+        self._round_index += 1
+        return samples
+
+    def _sample_node(self, node: Node, is_settled: bool) -> Sample:
+        values = _read_resource_usage(node)
+        with self._lock:
+            elapsed_seconds = round(time.monotonic() - self._start_time, 3)
+            sample = Sample(
+                node.port, node.pid, self._round_index, is_settled, elapsed_seconds, values
+            )
+            self.samples.append(sample)
+            print(json.dumps(asdict(sample)), file=self._output_file, flush=True)
+        return sample
+
+
+def _read_resource_usage(node: Node) -> dict[str, int]:
+    memory = node.get_info("memory")
+    # The Lua heap grows to 8 MiB and is then discarded. That would hide a smaller leak.
+    lua_bytes = memory["used_memory_lua"]
+    process_directory = Path(f"/proc/{node.pid}")
+    file_sizes = _list_file_sizes(node.data_directory)
+    return {
+        "rss_bytes": memory["used_memory_rss"],
+        "used_memory_bytes": memory["used_memory"] - lua_bytes,
+        "heap_bytes": memory["allocator_allocated"] - lua_bytes,
+        "lua_bytes": lua_bytes,
+        "dataset_bytes": memory["used_memory_dataset"],
+        "descriptor_count": len(os.listdir(process_directory / "fd")),
+        "thread_count": len(os.listdir(process_directory / "task")),
+        "data_directory_bytes": sum(file_sizes),
+        "data_file_count": len(file_sizes),
+        "log_file_bytes": node.log_path.stat().st_size,
+    }
+
+
+def _list_file_sizes(directory: Path) -> list[int]:
+    sizes = []
+    for path in directory.rglob("*"):
+        with contextlib.suppress(FileNotFoundError):  # The server renames and removes files.
+            sizes.append(path.stat().st_size)
+    return sizes
