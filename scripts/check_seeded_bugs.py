@@ -89,6 +89,18 @@ SEEDED_BUGS = (
         "false",
     ),
     SeededBug(
+        "replica-scan-ignores-deadlines",
+        "src/storage/key_reader.cpp",
+        "    depend_on_live_deadline(entry->get_deadline());\n    return false;",
+        "    return false;",
+    ),
+    SeededBug(
+        "read-index-without-quorum",
+        "src/replication/leader.cpp",
+        " || !has_quorum(context_.log, is_in_term)",
+        "",
+    ),
+    SeededBug(
         "leaked-import-staging",
         "src/transfer/import_records.cpp",
         "context.keyspace.drop_staging(get_staging_id(job.number));",
@@ -120,6 +132,7 @@ def build_checks() -> Path:
             "--target",
             "slotkv-simulate",
             "node_test",
+            "replication_test",
             "-j",
             str(len(os.sched_getaffinity(0))),
         ],
@@ -145,6 +158,7 @@ def find_first_violation(bug: SeededBug, seed_count: int) -> str | None:
     for command, line_prefix in (
         (["bin/slotkv-simulate", "--count", str(seed_count), "--max-failures", "1"], ""),
         (["tests/bin/node_test"], "[  FAILED  ]"),
+        (["tests/bin/replication_test"], "[  FAILED  ]"),
     ):
         result = subprocess.run(
             command,

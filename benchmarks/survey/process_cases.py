@@ -108,6 +108,6 @@ def measure_catch_up(shard: Shard) -> Sample:
 
 
 def survey_restarts(shard: Shard) -> Iterator[Sample]:
-    yield measure_catch_up(shard)
     yield from measure_restart(shard, "Restart", keeps_data=True)
     yield from measure_restart(shard, "Restart with an empty disk", keeps_data=False)
+    yield measure_catch_up(shard)

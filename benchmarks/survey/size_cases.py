@@ -84,16 +84,20 @@ def wait_until_idle(shard: Shard) -> None:
 
 
 def survey_keyspace(shard: Shard) -> Iterator[Sample]:
+    """Each linear command is the first use of its pattern. 50 keys start with "rare:"."""
+    shard.run_sequentially(f"SET rare:{RANDOM} __data__", 50)
     for role, port in (("Primary", shard.find_primary()), ("Replica", shard.find_replica())):
         counts = {"DBSIZE": 96_000, "RANDOMKEY": 96_000, "SCAN 0 COUNT 100": 4800}
-        linear_commands = ["KEYS absent*", "KEYS *absent*", "SCAN 0 COUNT 100000"]
+        linear_commands = ["KEYS rare:*", "KEYS *rare*", "SCAN 0 COUNT 100000"]
         if not shard.is_peer:
             counts["RANDOMKEY MATCH *00"] = 4800
+            counts["RANDOMKEY MATCH rare:*"] = 96_000
             linear_commands.append("RANDOMKEY MATCH absent*")
-        for command, count in counts.items():
-            yield from shard.measure_load(Load(f"{role}: `{command}`", command, count=count), port)
         for command in linear_commands:
             yield measure_command(f"{role}: `{command}`", port, command)
+        yield measure_command(f"{role}: `KEYS rare:*` again", port, "KEYS rare:*")
+        for command, count in counts.items():
+            yield from shard.measure_load(Load(f"{role}: `{command}`", command, count=count), port)
 
 
 def survey_expiry(shard: Shard) -> Iterator[Sample]:

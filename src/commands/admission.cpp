@@ -126,7 +126,7 @@ Admission admit_write(const AdmissionState& state, const RequestNeeds& needs) {
 Admission admit_replica_listing(const AdmissionState& state, const RequestNeeds& needs,
                                 const RequestProgress& progress) {
   const bool needs_log_entry = needs.reads_all_keys && !progress.passed_barrier &&
-                               state.keyspace.get_next_reclaim_time() <= state.present_estimate;
+                               state.keyspace.may_expire_keys_by(state.present_estimate);
   return admit_after_barrier(needs_log_entry ? BarrierKind::kLogEntry : BarrierKind::kReadIndex,
                              state, needs, progress);
 }

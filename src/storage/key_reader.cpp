@@ -9,6 +9,10 @@ namespace {
 constexpr size_t kExpiredDrawsPerRound = 64;
 // A filter that rejects this many draws from a forecast needs the marks too.
 constexpr size_t kMaxForecastDrawCount = 32;
+// Rejection sampling falls back to a scan after kMinDrawCount draws and one for each kKeysPerDraw
+// keys. With too many matches for an index, that has a probability below e^-16.
+constexpr size_t kMinDrawCount = 64;
+constexpr size_t kKeysPerDraw = PatternIndexCache::kMaxEntryCount / 16;
 
 bool has_unmarked_keys(const SlotSummary& summary) { return summary.unmarked_key_count > 0; }
 
@@ -133,40 +137,88 @@ const Entry* KeyReader::sample_live_entry(Random& random, size_t& expired_count)
   return nullptr;
 }
 
-// Rejection sampling is uniform whenever it succeeds. It gives way to a scan once it has cost about
-// half as much as one.
-const Entry* KeyReader::sample_key(const KeyFilter& filter, Random& random) {
+void KeyReader::visit_matching_keys(const KeyFilter& filter,
+                                    const PatternIndexCache::Visitor& visitor) {
   depend_on_marks();
-  const SlotSummary& total = get_tables().get_summary_tree().get_total();
-  size_t expired_count = 0;
-  for (size_t mismatch_count = 0; mismatch_count * 32 < total.unmarked_key_count;
-       ++mismatch_count) {
-    const Entry* entry = sample_live_entry(random, expired_count);
-    if (entry == nullptr) {
-      return nullptr;
-    }
-    if (matches_filter(*entry, filter)) {
-      depend_on_live_deadline(entry->get_deadline());
-      return entry;
-    }
+  const TableStore& tables = get_tables();
+  const uint64_t key_count = tables.get_served_counters().key_count;
+  // Building an index also reads the marked keys, which a plain scan skips.
+  const bool has_few_marks =
+      2 * tables.get_summary_tree().get_total().unmarked_key_count > key_count;
+  if (filter.pattern &&
+      (has_few_marks || tables.get_pattern_indexes().has_index(*filter.pattern))) {
+    return tables.get_pattern_indexes().visit_matches(
+        *filter.pattern, key_count, [&](const Entry& entry) {
+          if (check_liveness(entry) && matches_filter(entry, {.type = filter.type})) {
+            depend_on_live_deadline(entry.get_deadline());
+            visitor(entry);
+          }
+        });
   }
-  return sample_key_by_scan(filter, random);
-}
-
-const Entry* KeyReader::sample_key_by_scan(const KeyFilter& filter, Random& random) {
   constexpr size_t kScanCount = 4096;
-  const Entry* sample = nullptr;
   std::vector<const Entry*> entries;
-  uint64_t match_count = 0;
   uint64_t cursor = 0;
   do {
     entries.clear();
     cursor = scan_keys(cursor, kScanCount, filter, entries);
-    match_count += entries.size();
-    if (const uint64_t index = random.draw_below(match_count); index < entries.size()) {
-      sample = entries[index];
+    for (const Entry* entry : entries) {
+      visitor(*entry);
     }
   } while (cursor != 0);
+}
+
+std::vector<const Entry*> KeyReader::list_keys(std::string_view pattern) {
+  std::vector<const Entry*> entries;
+  visit_matching_keys({.pattern = pattern}, [&](const Entry& entry) { entries.push_back(&entry); });
+  return entries;
+}
+
+const Entry* KeyReader::sample_key(const KeyFilter& filter, Random& random) {
+  const bool has_index =
+      filter.pattern && get_tables().get_pattern_indexes().has_index(*filter.pattern);
+  const Entry* entry =
+      has_index ? sample_key_from_index(filter, random) : sample_key_by_rejection(filter, random);
+  if (entry == nullptr) {
+    return sample_key_by_scan(filter, random);
+  }
+  depend_on_live_deadline(entry->get_deadline());
+  return entry;
+}
+
+const Entry* KeyReader::sample_key_from_index(const KeyFilter& filter, Random& random) {
+  for (size_t draw_count = 0; draw_count < kMinDrawCount; ++draw_count) {
+    const Entry* entry = get_tables().get_pattern_indexes().sample_match(
+        *filter.pattern, get_tables().get_served_counters().key_count, random);
+    if (entry == nullptr ||
+        (check_liveness(*entry) && matches_filter(*entry, {.type = filter.type}))) {
+      return entry;
+    }
+  }
+  return nullptr;
+}
+
+const Entry* KeyReader::sample_key_by_rejection(const KeyFilter& filter, Random& random) {
+  depend_on_marks();
+  const SlotSummary& total = get_tables().get_summary_tree().get_total();
+  size_t expired_count = 0;
+  for (size_t draw_count = 0; draw_count < kMinDrawCount + total.unmarked_key_count / kKeysPerDraw;
+       ++draw_count) {
+    const Entry* entry = sample_live_entry(random, expired_count);
+    if (entry == nullptr || matches_filter(*entry, filter)) {
+      return entry;
+    }
+  }
+  return nullptr;
+}
+
+const Entry* KeyReader::sample_key_by_scan(const KeyFilter& filter, Random& random) {
+  const Entry* sample = nullptr;
+  uint64_t match_count = 0;
+  visit_matching_keys(filter, [&](const Entry& entry) {
+    if (random.draw_below(++match_count) == 0) {
+      sample = &entry;
+    }
+  });
   return sample;
 }
 

@@ -60,6 +60,9 @@ class KeyReader {
   uint64_t scan_slot(Slot slot, uint64_t cursor, size_t count, const KeyFilter& filter,
                      std::vector<const Entry*>& entries);
 
+  // Returns every live key that matches. This and sample_key scan all keys only if the pattern has
+  // no index yet (pattern_index.h).
+  std::vector<const Entry*> list_keys(std::string_view pattern);
   // Samples uniformly among the matching live keys. Returns null only if there is none.
   const Entry* sample_key(const KeyFilter& filter, Random& random);
 
@@ -100,6 +103,10 @@ class KeyReader {
   uint64_t scan_table(const EntryTable& table, uint64_t position, size_t& count,
                       const KeyFilter& filter, std::vector<const Entry*>& entries);
   const Entry* sample_live_entry(Random& random, size_t& expired_count);
+  void visit_matching_keys(const KeyFilter& filter, const PatternIndexCache::Visitor& visitor);
+  // The first two are uniform whenever they succeed, and may return null although a key matches.
+  const Entry* sample_key_from_index(const KeyFilter& filter, Random& random);
+  const Entry* sample_key_by_rejection(const KeyFilter& filter, Random& random);
   const Entry* sample_key_by_scan(const KeyFilter& filter, Random& random);
 
   const Keyspace& keyspace_;

@@ -91,6 +91,9 @@ Entry* TableStore::exchange_entry(TableId id, std::string_view key, uint64_t has
   modify_table(id, key, hash, [&](EntryTable& table) {
     old_entry = entry != nullptr ? table.put_entry(entry, hash) : table.erase_entry(key, hash);
   });
+  if (!pattern_indexes_.is_empty() && !id.staging_id) [[unlikely]] {
+    pattern_indexes_.replace_entry(id.slot, key, old_entry, entry);
+  }
   return old_entry;
 }
 
@@ -114,6 +117,12 @@ void TableStore::adjust_forecasts(TableId id, std::string_view key, uint64_t has
 }
 
 void TableStore::set_served_table(Slot slot, EntryTable* table) {
+  const auto has_keys = [](const EntryTable* other) {
+    return other != nullptr && other->count_entries() > 0;
+  };
+  if (has_keys(find_served_table(slot)) || has_keys(table)) {
+    pattern_indexes_.reset_slot(slot);
+  }
   served_tables_[slot.value] = table;
   update_summary(slot);
   for (ExpiryForecast& forecast : forecasts_) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "storage/expiry_forecast.h"
+#include "storage/pattern_index.h"
 #include "storage/prepared_merge.h"
 #include "storage/slot_status.h"
 #include "storage/slot_summary_tree.h"
@@ -59,7 +60,7 @@ class TableStore {
   SlotSummary summarize_slot(Slot slot) const;
 
   // Calls `modify` with the table, which is created before and destroyed after the call as needed.
-  // It may change only `key`.
+  // It may change only `key`, and only exchange_entry may add, replace or remove an entry.
   template <typename Function>
   void modify_table(TableId id, std::string_view key, uint64_t hash, const Function& modify) {
     EntryTable* table = find_table(id);
@@ -122,6 +123,8 @@ class TableStore {
   // Returns a complete forecast for `now`, or null if there is none or no unmarked key is due.
   ExpiryForecast* find_forecast(UnixTime now) const;
 
+  PatternIndexCache& get_pattern_indexes() const { return pattern_indexes_; }
+
  private:
   static SlotSummary summarize_table(const EntryTable& table) {
     return {table.count_unmarked_entries(), table.count_marked_entries(),
@@ -170,6 +173,7 @@ class TableStore {
   mutable SlotSummaryTree summary_tree_;
   mutable UnixTime latest_marked_deadline_ = UnixTime::min();
   mutable std::list<ExpiryForecast> forecasts_;
+  mutable PatternIndexCache pattern_indexes_{served_tables_};
 
   std::vector<std::map<StagingId, EntryTable*>> staged_tables_;  // By slot. Empty until first used.
   std::map<StagingId, KeyCounters> staging_counters_;

@@ -34,8 +34,7 @@ void execute_scan(ReadContext& context, ReplyWriter& reply) {
 void execute_keys(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const std::string_view pattern, parse_pattern(context.arguments[1]),
                          reply);
-  std::vector<const Entry*> entries;
-  context.reader.scan_keys(0, SIZE_MAX, {.pattern = pattern}, entries);
+  const std::vector<const Entry*> entries = context.reader.list_keys(pattern);
   reply.write_array_header(entries.size());
   write_key_names(entries, reply);
 }

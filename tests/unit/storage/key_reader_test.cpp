@@ -141,6 +141,21 @@ TEST_F(KeyReaderTest, SamplesUniformlyAmongRareMatches) {
   EXPECT_EQ(writer.sample_key({.pattern = "order:*"}, random), nullptr);
 }
 
+TEST_F(KeyReaderTest, PatternIndexServesEveryInstant) {
+  write_keys("cart:", 9000);
+  write_keys("hold:short", 600, kStartTime + 1ms);
+  write_keys("hold:long", 12, kStartTime + 9ms);
+  ASSERT_EQ(make_reader(1ms).count_keys(), 9012);
+  ASSERT_EQ(make_reader(1ms).list_keys("hold:*").size(), 12);
+  expect_uniform_samples(make_reader(1ms), {.pattern = "hold:*"});
+  EXPECT_EQ(make_reader().list_keys("hold:*").size(), 612);
+
+  KeyReader reader = make_reader(5ms);
+  EXPECT_EQ(reader.list_keys("hold:*").size(), 12);
+  EXPECT_EQ(reader.get_expiry_dependency().latest_expired, kStartTime + 1ms);
+  EXPECT_EQ(reader.get_expiry_dependency().earliest_live, kStartTime + 9ms);
+}
+
 TEST_F(KeyReaderTest, SamplesUniformlyFromAForecastAsTimeMovesBothWays) {
   write_keys("{a}expired", 20000, kStartTime + 1ms);
   write_keys("{b}deleted", 5000);

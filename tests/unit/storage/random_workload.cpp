@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "util/glob.h"
+
 namespace slotkv {
 
 RandomWorkload::RandomWorkload(const WorkloadShape& shape, Keyspace& keyspace, KeyspaceModel& model,
@@ -61,6 +63,8 @@ void RandomWorkload::run_operation() {
   } else if (random_.draw_boolean(0.02)) {
     EXPECT_EQ(KeyReader(keyspace_, model_.now).count_keys(),
               std::distance(model_.values.begin(), model_.values.lower_bound({StagingId{1}, ""})));
+  } else if (random_.draw_boolean(0.02)) {
+    check_pattern_queries();
   } else if (const auto key =
                  draw_writable_key(random_.draw_boolean(0.3) ? draw_staging_id() : StagingId{})) {
     run_key_operation(*key);
@@ -69,6 +73,30 @@ void RandomWorkload::run_operation() {
       model_.values.erase(item);
     }
   }
+}
+
+// The patterns repeat, so their indexes must follow every kind of change and its rollback.
+void RandomWorkload::check_pattern_queries() {
+  constexpr auto kPatterns =
+      std::to_array<std::string_view>({"*", "{1}*", "*1", "\\{[02]}?", "{0}2"});
+  const std::string_view pattern = kPatterns[random_.draw_below(kPatterns.size())];
+  std::vector<std::string_view> expected_keys;
+  for (const auto& [key, value] : model_.values) {
+    if (!key.staging_id && matches_glob(pattern, key.name)) {
+      expected_keys.push_back(key.name);
+    }
+  }
+  KeyReader reader(keyspace_, model_.now);
+  const Entry* sample = reader.sample_key({.pattern = pattern}, random_);
+  EXPECT_TRUE(sample == nullptr ? expected_keys.empty()
+                                : std::ranges::binary_search(expected_keys, sample->get_key()))
+      << pattern;
+  std::vector<std::string_view> keys;
+  for (const Entry* entry : reader.list_keys(pattern)) {
+    keys.push_back(entry->get_key());
+  }
+  std::ranges::sort(keys);
+  EXPECT_EQ(keys, expected_keys) << pattern;
 }
 
 void RandomWorkload::run_key_operation(const ModelKey& key) {

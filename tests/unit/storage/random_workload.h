@@ -37,6 +37,7 @@ class RandomWorkload {
   std::string draw_element_name();
   std::optional<ModelKey> draw_writable_key(StagingId staging_id);
 
+  void check_pattern_queries();
   void run_key_operation(const ModelKey& key);
   void move_or_copy_key(KeyWriter& writer, const ModelKey& source);
   void modify_value(KeyWriter& writer, const ModelKey& key, ModelValue value);
