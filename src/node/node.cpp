@@ -22,6 +22,8 @@ constexpr uint64_t kMinCompactionBytes = 16 * kMiB;
 // Import sources pause while this many iterations' worth of input is uncommitted, so that a
 // client's write never queues behind more.
 constexpr size_t kMaxUncommittedSourceIterations = 8;
+// On a node with few other requests, the import continues during a slow log sync.
+constexpr size_t kMaxUnpacedSourceIterations = 32;
 // Keeps the uncommitted writes of other clients from starving a paced import.
 constexpr Duration kMaxPacedSourcePause = 2ms;
 constexpr Duration kShutdownTimeout = 2s;
@@ -100,8 +102,11 @@ struct Node::Components final : NodeControl {
         services.now.monotonic - last_source_grant_time < kMaxPacedSourcePause
             ? transfers.get_iteration_bytes()
             : settings.transfer.max_bytes_per_iteration;
+    const bool is_paced =
+        transfers.get_iteration_bytes() < settings.transfer.max_bytes_per_iteration;
     return pipeline.get_unresolved_entry_bytes() <
-           kMaxUncommittedSourceIterations * iteration_bytes;
+           (is_paced ? kMaxUncommittedSourceIterations : kMaxUnpacedSourceIterations) *
+               iteration_bytes;
   }
 
   NodeSettings settings;

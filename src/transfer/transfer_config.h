@@ -18,7 +18,7 @@ struct TransferConfig {
   // with twice the time.
   Duration freeze_timeout = 250ms;
   // The migration data that one target has not acknowledged yet.
-  size_t max_window_bytes = 2 * kMiB;
+  size_t max_window_bytes = 4 * kMiB;
   // The migration data, and the import input, that one loop iteration processes.
   size_t max_bytes_per_iteration = 256 * kKiB;
   // An import whose publication would move more keys between tables is prepared in the background.

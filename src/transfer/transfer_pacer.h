@@ -27,21 +27,22 @@ class TransferPacer {
 
   bool is_busy() const { return is_busy_; }
   size_t get_iteration_bytes(bool is_peer_busy = false) const {
-    return scale_limit(config_.max_bytes_per_iteration, is_peer_busy);
+    return scale_limit(config_.max_bytes_per_iteration, kIterationDivisor, is_peer_busy);
   }
   size_t get_window_bytes(bool is_peer_busy) const {
-    return scale_limit(config_.max_window_bytes, is_peer_busy);
+    return scale_limit(config_.max_window_bytes, kWindowDivisor, is_peer_busy);
   }
 
  private:
   static constexpr Duration kInterval = 100ms;
   static constexpr uint64_t kMinBusyRequestCount = 100;
-  static constexpr size_t kBusyDivisor = 16;
+  static constexpr size_t kIterationDivisor = 16;
+  static constexpr size_t kWindowDivisor = 32;
   static constexpr size_t kMinScaledBytes = 16 * kKiB;
 
-  size_t scale_limit(size_t byte_count, bool is_peer_busy) const {
+  size_t scale_limit(size_t byte_count, size_t divisor, bool is_peer_busy) const {
     return is_busy_ || is_peer_busy
-               ? std::min(byte_count, std::max(byte_count / kBusyDivisor, kMinScaledBytes))
+               ? std::min(byte_count, std::max(byte_count / divisor, kMinScaledBytes))
                : byte_count;
   }
 
