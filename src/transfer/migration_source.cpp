@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kMaxBacklogBytes = 2 * kMaxValueBytes;
 constexpr uint64_t kMaxAttemptCount = 16;
-// One full chunk of backlog restores the whole default window.
+// One full chunk of backlog restores half of the default window.
 constexpr size_t kWindowBytesPerBacklogByte = 8;
 constexpr unsigned kMaxFreezeTimeoutDoublings = 6;
 

@@ -1,55 +1,44 @@
 #pragma once
 
-#include <algorithm>
-
 #include "transfer/transfer_config.h"
 
 namespace slotkv {
 
 // Reduces the transfer data that client requests can queue behind, in the event loop and in the
-// log, while the node serves more than 1,000 of them per second.
+// log, while the node serves more than 1,000 of them per second, and further above 200,000.
 class TransferPacer {
  public:
   explicit TransferPacer(const TransferConfig& config) : config_(config) {}
 
   // `request_count` is the running total of the requests of connections that are no import source.
-  void measure_load(MonotonicTime now, uint64_t request_count) {
-    if (request_count - interval_start_count_ >= kMinBusyRequestCount) {
-      is_busy_ = now < interval_end_;
-    } else if (now >= interval_end_) {
-      is_busy_ = false;
-    } else {
-      return;
-    }
-    interval_start_count_ = request_count;
-    interval_end_ = now + kInterval;
-  }
+  void measure_load(MonotonicTime now, uint64_t request_count);
 
-  bool is_busy() const { return is_busy_; }
-  size_t get_iteration_bytes(bool is_peer_busy = false) const {
-    return scale_limit(config_.max_bytes_per_iteration, kIterationDivisor, is_peer_busy);
-  }
-  size_t get_window_bytes(bool is_peer_busy) const {
-    return scale_limit(config_.max_window_bytes, kWindowDivisor, is_peer_busy);
-  }
+  bool is_busy() const { return busy_threshold_.is_exceeded(); }
+  size_t get_iteration_bytes(bool is_peer_busy = false) const;
+  size_t get_window_bytes(bool is_peer_busy) const;
 
  private:
-  static constexpr Duration kInterval = 100ms;
-  static constexpr uint64_t kMinBusyRequestCount = 100;
-  static constexpr size_t kIterationDivisor = 16;
-  static constexpr size_t kWindowDivisor = 32;
-  static constexpr size_t kMinScaledBytes = 16 * kKiB;
+  // Reacts to a higher rate as soon as one interval's requests have arrived, and to a lower one at
+  // the end of an interval.
+  class RateThreshold {
+   public:
+    explicit RateThreshold(uint64_t requests_per_second);
 
-  size_t scale_limit(size_t byte_count, size_t divisor, bool is_peer_busy) const {
-    return is_busy_ || is_peer_busy
-               ? std::min(byte_count, std::max(byte_count / divisor, kMinScaledBytes))
-               : byte_count;
-  }
+    void measure_rate(MonotonicTime now, uint64_t request_count);
+    bool is_exceeded() const { return is_exceeded_; }
+
+   private:
+    uint64_t requests_per_interval_;
+    MonotonicTime interval_end_;
+    uint64_t interval_start_count_ = 0;
+    bool is_exceeded_ = false;
+  };
+
+  size_t scale_limit(size_t byte_count, size_t divisor, bool is_peer_busy) const;
 
   const TransferConfig& config_;
-  MonotonicTime interval_end_;
-  uint64_t interval_start_count_ = 0;
-  bool is_busy_ = false;
+  RateThreshold busy_threshold_{1000};
+  RateThreshold peak_threshold_{200'000};
 };
 
 }  // namespace slotkv
