@@ -30,8 +30,9 @@ void Checkpointer::close_checkpoint() {
 
 bool Checkpointer::poll_start() {
   const LogIndex active_index = output_.get_active_index();
-  if (!context_.log.has_state() || context_.now < retry_time_ ||
-      context_.log.get_commit().index <= active_index) {
+  // A shard's first entry precedes its first membership, without which no checkpoint is valid.
+  if (!context_.log.has_state() || context_.log.get_committed_membership().members.empty() ||
+      context_.now < retry_time_ || context_.log.get_commit().index <= active_index) {
     return false;
   }
   const std::vector<Member>& members = context_.log.get_committed_membership().members;

@@ -43,6 +43,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   NodeSettings& settings = options.settings;
   settings.durability = random.draw_boolean(0.2) ? Durability::kReplicated : Durability::kFsync;
   settings.replication.max_uncommitted_bytes = draw_size(2 * kKiB, 8);
+  settings.replication.max_inflight_bytes = settings.replication.max_uncommitted_bytes / 4;
   settings.replication.max_backlog_bytes = draw_size(8 * kKiB, 6);
   settings.replication.unused_file_timeout = 2s;
   settings.replication.checkpoint_log_bytes = draw_size(8 * kKiB, 6);
