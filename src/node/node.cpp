@@ -26,6 +26,8 @@ constexpr size_t kMaxUncommittedSourceIterations = 8;
 constexpr size_t kMaxUnpacedSourceIterations = 32;
 // Keeps the uncommitted writes of other clients from starving a paced import.
 constexpr Duration kMaxPacedSourcePause = 2ms;
+// While a member lags, import sources are read once in this interval.
+constexpr Duration kLaggingSourceInterval = 40ms;
 constexpr Duration kShutdownTimeout = 2s;
 
 }  // namespace
@@ -98,10 +100,13 @@ struct Node::Components final : NodeControl {
     return kMinCompactionBytes + std::min(served_bytes / 4, free_bytes);
   }
   bool accepts_source_input() const {
-    const size_t iteration_bytes =
-        services.now.monotonic - last_source_grant_time < kMaxPacedSourcePause
-            ? transfers.get_iteration_bytes()
-            : settings.transfer.max_bytes_per_iteration;
+    const Duration pause = services.now.monotonic - last_source_grant_time;
+    if (pause < kLaggingSourceInterval && log.has_lagging_member()) [[unlikely]] {
+      return false;
+    }
+    const size_t iteration_bytes = pause < kMaxPacedSourcePause
+                                       ? transfers.get_iteration_bytes()
+                                       : settings.transfer.max_bytes_per_iteration;
     const bool is_paced =
         transfers.get_iteration_bytes() < settings.transfer.max_bytes_per_iteration;
     return pipeline.get_unresolved_entry_bytes() <
@@ -285,6 +290,7 @@ void Node::begin_batch() {
                                .node_id = log.get_node_id(),
                                .primary_term = is_primary ? log.get_term().value : 0,
                                .has_proposal_capacity = can_run_transfers,
+                               .has_lagging_member = log.has_lagging_member(),
                                .memory_limits = log.get_shard_memory_limits(),
                                .source_buffer_bytes = parts.clients.get_source_buffer_bytes(),
                                .client_request_count = parts.scheduler.count_client_requests()});

@@ -31,6 +31,15 @@ Duration AppendStream::get_timeout() const {
                     config.election_timeout, kMaxTimeoutMultiplier * config.election_timeout);
 }
 
+bool AppendStream::is_lagging() const {
+  const MemoryLog& entries = context_.log.get_entries();
+  const LogIndex commit_index = context_.log.get_commit().index;
+  return window_index_ >= entries.get_base().index && window_index_ < commit_index &&
+         entries.count_bytes(window_index_, commit_index) >
+             2 * context_.config.max_inflight_bytes &&
+         is_replicating() && last_reply_ && last_reply_->is_disk_healthy;
+}
+
 void AppendStream::handle_incarnation(IncarnationId incarnation) {
   needs_heartbeat_ = true;
   if (incarnation == peer_.incarnation) {

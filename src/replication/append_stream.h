@@ -26,6 +26,8 @@ class AppendStream {
   bool is_responsive() const { return !is_disconnected_ && get_silence() < get_timeout(); }
   bool is_serving() const { return is_responsive() && last_reply_ && last_reply_->is_serving; }
   bool is_replicating() const { return has_common_position_ && is_responsive(); }
+  // Whether the member is writing entries, but is more than two windows behind the commit index.
+  bool is_lagging() const;
   bool is_sending_snapshot() const { return snapshot_.has_value(); }
   // The member needs the entries after this index.
   LogIndex get_resume_index() const { return resume_index_; }

@@ -100,6 +100,10 @@ bool RaftLeader::is_behind_quorum() const {
   return compute_remote_quorum_index() > context_.log.get_writer().get_durable_index();
 }
 
+bool RaftLeader::has_lagging_member() const {
+  return std::ranges::any_of(streams_, &AppendStream::is_lagging);
+}
+
 bool RaftLeader::is_member_serving(NodeId id) const {
   return id == context_.get_node_id() ||
          (context_.log.find_member(id) != nullptr && get_stream(id).is_serving());

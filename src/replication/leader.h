@@ -28,6 +28,7 @@ class RaftLeader {
   bool is_commit_stalled() const;
   // Whether a quorum of other members has written entries that this node has not.
   bool is_behind_quorum() const;
+  bool has_lagging_member() const;
 
   QuorumRound request_round();
   QuorumRound get_confirmed_round() const { return confirmed_round_; }

@@ -96,6 +96,11 @@ bool ReplicatedLog::has_proposal_capacity() const {
          context_->config.max_uncommitted_bytes;
 }
 
+bool ReplicatedLog::has_lagging_member() const {
+  const RaftLeader* leader = node_->find_leader();
+  return leader != nullptr && leader->has_lagging_member();
+}
+
 LogPosition ReplicatedLog::propose_effects(std::string_view effects) {
   SLOTKV_CHECK(get_serving_role() == ServingRole::kPrimary);
   context_->log.append_proposal(context_->make_effects_entry(effects));

@@ -64,6 +64,9 @@ class ReplicatedLog : public StoredStateLoader {
 
   // False at max_uncommitted_bytes. The caller then stops executing writes.
   bool has_proposal_capacity() const;
+  // Whether a working member is far behind. Bulk writes should then slow down: if the faster
+  // replica fails, commits wait until this one has caught up.
+  bool has_lagging_member() const;
   // Whether a forced recovery has left one voter, so that an entry commits with only one copy.
   bool has_single_voter() const { return get_committed_membership().count_voters() == 1; }
   // Appends effects that the state already includes, with the time get_shard_time.

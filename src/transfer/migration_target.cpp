@@ -19,7 +19,7 @@ MigrationProgress make_progress(const TransferContext& context, const IncomingMi
           job.requested_step,
           job.chunk_count,
           has_missing_chunks,
-          context.pacer.is_busy()};
+          context.pacer.is_busy() || context.environment.has_lagging_member};
 }
 
 bool is_import_request(const IncomingMigration& job) {
@@ -227,7 +227,13 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
     }
   }
   renew_lease(*job);
-  context_.messenger.send_to_primary(sender.shard_id, make_progress(context_, *job));
+  // The source's repeated offers are still answered, so the copy slows down but never stops.
+  const bool is_delayed =
+      context_.environment.has_lagging_member && job->state != TargetState::kPrepared;
+  get_session(*job).is_acknowledgement_delayed = is_delayed;
+  if (!is_delayed) {
+    context_.messenger.send_to_primary(sender.shard_id, make_progress(context_, *job));
+  }
 }
 
 Result<StepProgress> MigrationTarget::stage_chunk(const IncomingMigration& job,
@@ -321,6 +327,10 @@ void MigrationTarget::run_job_timers(const IncomingMigration& job) {
   const Duration timeout = context_.config.migration_timeout;
   if (is_leased(job) && context_.poll_deadline(session.last_contact_time + timeout)) {
     return abort_job(job, format_text("the source shard did not respond for {} ms", timeout / 1ms));
+  }
+  if (!context_.environment.has_lagging_member &&
+      std::exchange(session.is_acknowledgement_delayed, false)) {
+    context_.messenger.send_to_primary(job.peer_shard_id, make_progress(context_, job));
   }
   if (!session.retry_timer.poll_timer(context_)) {
     return;

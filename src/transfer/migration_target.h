@@ -38,6 +38,7 @@ class MigrationTarget {
   struct Session {
     MonotonicTime last_contact_time;
     TransferRetryTimer retry_timer;
+    bool is_acknowledgement_delayed = false;
     std::optional<UnixTime> handoff_time;  // Present once the source has handed the slots off.
   };
 
