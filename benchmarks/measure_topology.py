@@ -35,6 +35,7 @@ IDLE_SECONDS = 5
 CHANGE_COUNT = 10
 CONVERGENCE_TIMEOUT_SECONDS = 30
 REFRESHING_CLIENT_COUNT = 500
+HANDOFFS_PER_SECOND = 100
 
 
 def parse_options() -> argparse.Namespace:
@@ -126,6 +127,24 @@ def measure_changes(cluster: LocalCluster, clients: dict[int, Client]) -> None:
     print_summary("SIGKILL until all nodes redirect correctly (ms)", failover_times)
 
 
+def measure_handoff_cost(cluster: LocalCluster, clients: dict[int, Client]) -> None:
+    """Moves empty slots to the previous shard, at the rate of a much larger cluster."""
+    ranges = clients[cluster.ports[0]].execute("CLUSTER", "SLOTS")
+    start_time, start_seconds = time.monotonic(), sum(map(read_cpu_seconds, cluster.process_ids))
+    for index in range(HANDOFFS_PER_SECOND * IDLE_SECONDS):
+        time.sleep(max(start_time + index / HANDOFFS_PER_SECOND - time.monotonic(), 0))
+        offset, range_index = divmod(index, len(ranges))
+        source, target = (clients[ranges[range_index - step][2][1]] for step in (0, 1))
+        slot = ranges[range_index][0] + offset
+        migrate_slots(source, target, range(slot, slot + 1))
+    seconds = time.monotonic() - start_time
+    cpu_seconds = sum(map(read_cpu_seconds, cluster.process_ids)) - start_seconds
+    print(
+        f"CPU of a node at {HANDOFFS_PER_SECOND * IDLE_SECONDS / seconds:.0f} handoffs/s"
+        f" (% of a core): {cpu_seconds / seconds / len(cluster.ports) * 100:.2f}"
+    )
+
+
 def fragment_slots(observer: Client, clients: dict[int, Client]) -> None:
     """Moves every second slot of each range to the owner of the previous range."""
     ranges = [row for row in observer.execute("CLUSTER", "SLOTS") if row[1] - row[0] >= 2]
@@ -206,6 +225,8 @@ def run_measurements(options: argparse.Namespace) -> None:
         clients = {port: stack.enter_context(Client(f"{HOST}:{port}")) for port in ports}
         observer = clients[ports[0]]
         measure_slots_reply(observer, cluster.process_ids[0])
+        measure_handoff_cost(cluster, clients)
+        time.sleep(IDLE_SECONDS)
         measure_changes(cluster, clients)
         fragment_slots(observer, clients)
         measure_slots_reply(observer, cluster.process_ids[0])
