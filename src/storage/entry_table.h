@@ -61,6 +61,9 @@ class EntryTable {
   const TableBucket& get_home_bucket(uint64_t hash) const {
     return get_segment(get_table_position(hash)).get_home_bucket(hash);
   }
+  void prefetch_group_bound(uint64_t hash) const {
+    get_segment(get_table_position(hash)).prefetch_group_bound(hash);
+  }
   const TableBucket& get_overflow_bucket(uint64_t hash) const {
     return get_segment(get_table_position(hash)).get_overflow_bucket(hash);
   }

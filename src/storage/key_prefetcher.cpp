@@ -10,6 +10,9 @@ void KeyPrefetcher::finish_keys() {
   for (Lookup& lookup : lookups) {
     lookup.bucket = &lookup.table->get_home_bucket(lookup.hash);
     prefetch_line(lookup.bucket);
+    if (lookup.is_write) {
+      lookup.table->prefetch_group_bound(lookup.hash);
+    }
   }
   size_t overflow_count = 0;
   for (const Lookup& lookup : lookups) {
@@ -38,6 +41,7 @@ std::span<KeyPrefetcher::Lookup> KeyPrefetcher::prefetch_tables() {
       tables_.get_summary_tree().prefetch_path(lookup.slot);
     }
     lookups_[kept_count].hash = lookup.hash;
+    lookups_[kept_count].is_write = lookup.is_write;
     lookups_[kept_count++].table = table;
   }
   return std::span(lookups_).first(kept_count);

@@ -54,7 +54,9 @@ Status decode_in_windows(std::string_view effects, const KeyHasher& hasher,
   for (ByteReader reader(effects); !reader.is_at_end(); window.clear()) {
     while (window.size() < kWindowSize && !reader.is_at_end()) {
       const size_t offset = effects.size() - reader.get_remaining().size();
-      auto& [effect, key] = window.emplace_back();
+      // Value initialization would first clear the element, with a slow string instruction.
+      window.resize(window.size() + 1, boost::container::default_init);
+      auto& [effect, key] = window.back();
       if (!decode_effect(reader, effect)) {
         return make_error("malformed effect at offset {} of {} bytes", offset, effects.size());
       }

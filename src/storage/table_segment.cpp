@@ -131,13 +131,11 @@ std::span<TableBucket> TableSegment::get_group(size_t group) const {
 }
 
 DeadlineBound TableSegment::get_group_bound(size_t group) const {
-  return count_groups() == 1 ? deadline_bound_
-                             : reinterpret_cast<DeadlineBound*>(buckets_ + bucket_count_)[group];
+  return count_groups() == 1 ? deadline_bound_ : get_group_bounds()[group];
 }
 
 void TableSegment::set_group_bound(size_t group, DeadlineBound bound) {
-  (count_groups() == 1 ? deadline_bound_
-                       : reinterpret_cast<DeadlineBound*>(buckets_ + bucket_count_)[group]) = bound;
+  (count_groups() == 1 ? deadline_bound_ : get_group_bounds()[group]) = bound;
 }
 
 void TableSegment::lower_bounds(TableBucket& bucket, UnixTime deadline) {

@@ -66,6 +66,13 @@ class TableSegment {
   const TableBucket& get_overflow_bucket(uint64_t hash) const {
     return buckets_[get_next_index(get_home_index(get_table_position(hash)))];
   }
+  // Starts loading the group bound that a write with a deadline may lower.
+  void prefetch_group_bound(uint64_t hash) const {
+    if (count_groups() > 1 && deadline_bound_ != kMaxDeadlineBound) {
+      prefetch_line(get_group_bounds() +
+                    get_home_index(get_table_position(hash)) / kGroupBucketCount);
+    }
+  }
   Cell find_cell(std::string_view key, uint64_t hash) const {
     const size_t home_index = get_home_index(get_table_position(hash));
     size_t index = home_index;
@@ -123,6 +130,9 @@ class TableSegment {
     return (bucket_count_ + kGroupBucketCount - 1) / kGroupBucketCount;
   }
   std::span<TableBucket> get_group(size_t group) const;
+  DeadlineBound* get_group_bounds() const {
+    return reinterpret_cast<DeadlineBound*>(buckets_ + bucket_count_);
+  }
   DeadlineBound get_group_bound(size_t group) const;
   void set_group_bound(size_t group, DeadlineBound bound);
 
