@@ -11,6 +11,9 @@ constexpr size_t kGuaranteedQueueBytes = 16 * kKiB;
 // A write that starts below the memory limit is rolled back if it ends this far above it.
 constexpr size_t kMaxMemoryOvershootBytes = 2 * kMiB;
 
+// A size-bounded command runs untimed up to this fraction of the bytes of a fast one.
+constexpr size_t kUntimedBytesDivisor = 16;
+
 ReplyWriter make_reply_writer(Attempt& attempt) {
   return {attempt.output, attempt.session.resp_version,
           attempt.output.size() + attempt.max_reply_bytes};
@@ -80,6 +83,12 @@ template <typename Call>
     --statistics.skip_count;
     return run_call();
   }
+  return time_call(statistics, run_call);
+}
+
+template <typename Call>
+[[gnu::noinline, gnu::cold]] bool Executor::time_call(CommandStatistics& statistics,
+                                                      Call run_call) {
   const Duration start_time = node_.control.read_batch_duration();
   if (run_call()) {
     return true;
@@ -111,9 +120,7 @@ ExecutionResult Executor::execute_request(const Request& request, Attempt& attem
     ++node_.statistics.unknown_outcome_count;
     return refuse_before_admission(request, attempt, Error{std::string(kUnknownOutcomeError)});
   }
-  Unit unit{request,
-            {.keys = request.keys, .allows_replica_reads = session.allows_replica_reads},
-            command.flags.reads_replicated_state};
+  Unit unit{request, {.keys = request.keys, .allows_replica_reads = session.allows_replica_reads}};
   unit.needs.add_command(command);
   return execute_unit(unit, attempt);
 }
@@ -263,8 +270,12 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   } else if (run_handler(unit.request, unit, attempt, reply)) {
     return {WaitReason::kHandler};
   }
-  if (!unit.request.command->flags.is_fast ||
-      attempt.request_bytes + attempt.output.size() - reply_offset > max_untimed_bytes_) {
+  const CommandFlags flags = unit.request.command->flags;
+  const size_t max_untimed_bytes = flags.is_fast ? max_untimed_bytes_
+                                   : flags.is_size_bounded
+                                       ? max_untimed_bytes_ / kUntimedBytesDivisor
+                                       : 0;
+  if (attempt.request_bytes + attempt.output.size() - reply_offset > max_untimed_bytes) {
     log_unit_if_slow(unit, attempt.session);
   }
 

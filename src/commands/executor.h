@@ -70,9 +70,15 @@ class Executor {
  private:
   // The commands that run atomically: one request, or the queue of an EXEC.
   struct Unit {
+    // Aggregate initialization would first clear the whole object, with a slow string instruction.
+    Unit(const Request& unit_request, const RequestNeeds& initial_needs)
+        : request(unit_request),
+          needs(initial_needs),
+          reads_replicated_state(request.command->flags.reads_replicated_state) {}
+
     const Request& request;
-    RequestNeeds needs;                   // The commands of a script are added as they run.
-    bool reads_replicated_state = false;  // Besides what `needs` says.
+    RequestNeeds needs;           // The commands of a script are added as they run.
+    bool reads_replicated_state;  // Besides what `needs` says.
     bool is_exec = false;
     Savepoint savepoint;
     Admission outcome;  // Unless it is granted at the end, the unit is rolled back.
@@ -104,6 +110,8 @@ class Executor {
   // Calls `run_call`, which returns whether it must be retried, and times it if a sample is due.
   template <typename Call>
   bool sample_call(CommandStatistics& statistics, Call run_call);
+  template <typename Call>
+  bool time_call(CommandStatistics& statistics, Call run_call);
   void log_unit_if_slow(const Unit& unit, const Session& session);
 
   KeyReader& get_reader() { return writer_ ? *writer_ : *reader_; }

@@ -60,6 +60,8 @@ inline constexpr KeyPositions kCountedKeys{.first = 2, .count_index = 1};
 
 inline constexpr CommandFlags kSlow{};
 inline constexpr CommandFlags kFast{.is_fast = true};
+inline constexpr CommandFlags kBounded{.is_size_bounded = true};
+inline constexpr CommandFlags kBoundedGrowing{.is_size_bounded = true, .grows_memory = true};
 inline constexpr CommandFlags kSlowGrowing{.grows_memory = true};
 inline constexpr CommandFlags kFastGrowing{.is_fast = true, .grows_memory = true};
 

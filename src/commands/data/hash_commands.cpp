@@ -233,7 +233,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"hdel", -3, execute_hdel, kOneKey, kFast, "Deletes fields."},
     {"hexists", 3, execute_hexists, kOneKey, kFast, "Returns whether a field exists."},
     {"hget", 3, execute_hget, kOneKey, kFast, "Returns the value of a field."},
-    {"hgetall", 2, execute_hgetall, kOneKey, kSlow, "Returns all fields and values."},
+    {"hgetall", 2, execute_hgetall, kOneKey, kBounded, "Returns all fields and values."},
     {"hgetdel", -5, execute_hgetdel, kOneKey, kFast, "Returns and deletes fields."},
     {"hincrby", 4, execute_hincrby, kOneKey, kFastGrowing, "Adds to an integer field."},
     {"hincrbyfloat", 4, execute_hincrbyfloat, kOneKey, kFastGrowing,

@@ -99,7 +99,7 @@ constexpr KeyPositions kSubcommandKey{.first = 2, .last = 2};
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"copy", -3, execute_copy, kTwoKeys, kSlowGrowing, "Copies a key with its deadline."},
-    {"del", -2, execute_del, kAllKeys, kSlow, "Deletes keys."},
+    {"del", -2, execute_del, kAllKeys, kBounded, "Deletes keys."},
     {"exists", -2, execute_exists, kAllKeys, kFast, "Counts the given keys that exist."},
     {"memory|usage", -3, execute_memory_usage, kSubcommandKey, kSlow,
      "Returns the bytes that a key occupies."},
