@@ -38,6 +38,13 @@ bool consume_token(std::string_view pattern, size_t& index, char byte) {
   return token == '?' || token == byte;
 }
 
+// Returns the first index from `index` on at which the token that starts with `token` may match, or
+// text.size().
+size_t find_candidate(char token, std::string_view text, size_t index) {
+  const bool is_literal = token != '?' && token != '[' && token != '\\';
+  return is_literal ? std::min(text.find(token, index), text.size()) : index;
+}
+
 }  // namespace
 
 bool matches_glob(std::string_view pattern, std::string_view text) {
@@ -60,7 +67,7 @@ bool matches_glob(std::string_view pattern, std::string_view text) {
       return false;
     } else {
       pattern_index = retry_pattern_index;
-      text_index = ++retry_text_index;
+      text_index = retry_text_index = find_candidate(pattern[pattern_index], text, retry_text_index + 1);
     }
   }
   return pattern.find_first_not_of('*', pattern_index) == std::string_view::npos;

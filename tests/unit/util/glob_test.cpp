@@ -34,6 +34,14 @@ TEST(GlobTest, TreatsEscapedWildcardsAsLiterals) {
   EXPECT_FALSE(matches_glob("a\\*", "ab"));
 }
 
+TEST(GlobTest, BacktracksToEveryKindOfTokenAfterAStar) {
+  EXPECT_TRUE(matches_glob("**ab*", "aaxaab"));
+  EXPECT_TRUE(matches_glob("*?b", "aab"));
+  EXPECT_TRUE(matches_glob("*[b]", "aab"));
+  EXPECT_TRUE(matches_glob("*\\b", "aab"));
+  EXPECT_FALSE(matches_glob("*b*", "aaa"));
+}
+
 TEST(GlobTest, TerminatesOnPatternWithManyStars) {
   std::string pattern;
   for (int index = 0; index < 200; ++index) {
