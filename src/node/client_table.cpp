@@ -2,17 +2,10 @@
 
 #include <algorithm>
 
-#include "util/log.h"
-
 namespace slotkv {
 namespace {
 
 constexpr Duration kSourceCheckInterval = 100ms;
-constexpr Duration kPressureCheckInterval = 20ms;
-// Under memory pressure, a connection that transfers nothing for this long is closed.
-constexpr Duration kStallTimeout = 2s;
-// A connection that waits for a barrier reads this far ahead, so that the next one covers more.
-constexpr size_t kMaxBarrierBacklogBytes = kMiB;
 // The capacity that all empty buffers of one kind may keep together.
 constexpr size_t kRetainedBufferBytes = 8 * kMiB;
 
@@ -48,10 +41,10 @@ void ClientTable::open_connection(ClientId id, std::string remote_address) {
   connection.session.remote_address = std::move(remote_address);
   connection.session.reset_user(settings_.credentials);
   connection.session.connect_time = connection.session.last_request_time = now_;
-  track_authentication(connection);
+  unauthenticated_.update_connection(connection, now_);
   const bool is_below_client_limit = ++open_count_ <= settings_.clients.max_client_count;
   if (is_below_client_limit &&
-      unauthenticated_.size() <= settings_.clients.max_unauthenticated_count) {
+      unauthenticated_.count_connections() <= settings_.clients.max_unauthenticated_count) {
     ++statistics_.accepted_connection_count;
     return;
   }
@@ -142,14 +135,14 @@ void ClientTable::grant_source_input(size_t byte_count) {
   source_quota_bytes_ = std::min(source_quota_bytes_ + granted_bytes, granted_bytes);
   // Each resumed source is expected to deliver up to one small buffer.
   for (int64_t remaining = source_quota_bytes_; remaining > 0 && !throttled_.empty();
-       remaining -= static_cast<int64_t>(kSmallBufferBytes)) {
+       remaining -= static_cast<int64_t>(ClientMemoryLimiter::kSmallBufferBytes)) {
     schedule_update(throttled_.front());
     throttled_.pop_front();
   }
 }
 
 void ClientTable::release_former_sources(const TransferManager& transfers) {
-  if (source_bytes_ == 0 || now_ < next_source_check_) {
+  if (memory_.get_source_bytes() == 0 || now_ < next_source_check_) {
     return;
   }
   next_source_check_ = now_ + kSourceCheckInterval;
@@ -163,34 +156,22 @@ void ClientTable::release_former_sources(const TransferManager& transfers) {
 }
 
 std::vector<ClientId> ClientTable::flush_connections() {
-  if (next_pressure_check_ && *next_pressure_check_ <= now_) {
-    next_pressure_check_.reset();
-    relieve_input_pressure();
-    relieve_output_pressure();
-  }
-  while (get_authentication_deadline() <= now_) {
-    evict_unauthenticated(get_connection(unauthenticated_.begin()->second));
+  memory_.run_pressure_check();
+  while (unauthenticated_.get_first_deadline() <= now_) {
+    evict_unauthenticated(get_connection(unauthenticated_.get_first_client_id()));
   }
   std::vector<ClientId> closed_sources;
   update_connections(closed_sources);
-  while (has_source_pressure() != next_source_selection_.has_value() ||
-         source_bytes_ > max_source_bytes_ ||
-         next_source_selection_.value_or(MonotonicTime::max()) <= now_) {
-    relieve_source_pressure();
+  while (memory_.needs_source_selection()) {
+    memory_.relieve_source_pressure();
     update_connections(closed_sources);
   }
-  if (input_bytes_ > settings_.clients.max_input_bytes) {
-    next_pressure_check_ = now_;
-  } else if (has_input_pressure() || has_output_pressure()) {
-    schedule_pressure_check();
-  }
+  memory_.schedule_pressure_check();
   return closed_sources;
 }
 
 MonotonicTime ClientTable::get_next_wakeup() const {
-  return ready_.empty() ? std::min({next_pressure_check_.value_or(MonotonicTime::max()),
-                                    next_source_selection_.value_or(MonotonicTime::max()),
-                                    get_authentication_deadline()})
+  return ready_.empty() ? std::min(memory_.get_next_wakeup(), unauthenticated_.get_first_deadline())
                         : now_;
 }
 
@@ -207,7 +188,7 @@ std::vector<ClientSummary> ClientTable::list_clients() const {
 }
 
 ClientTotals ClientTable::get_totals() const {
-  return {.client_count = open_count_, .buffer_bytes = input_bytes_ + output_bytes_};
+  return {.client_count = open_count_, .buffer_bytes = memory_.get_total_bytes()};
 }
 
 ClientConnection& ClientTable::get_connection(ClientId id) {
@@ -241,18 +222,15 @@ void ClientTable::update_connection(ClientConnection& connection,
         !connection.is_aborted) {
       return evict_unauthenticated(connection);  // It schedules another update.
     }
-    track_authentication(connection);
+    unauthenticated_.update_connection(connection, now_);
   }
   update_buffers(connection);
-  if (connection.is_preferred_source && connection.source_charge.get_bytes() == 0) {
-    connection.is_preferred_source = false;
-    next_source_selection_ = now_;
-  }
+  memory_.update_source_preference(connection);
 
   if (!connection.is_closed && (connection.is_aborted || is_finished(connection))) {
     connection.is_closed = true;
     --open_count_;
-    track_authentication(connection);
+    unauthenticated_.update_connection(connection, now_);
     io_.close_client(id);
     if (connection.is_import_source) {
       closed_sources.push_back(id);
@@ -264,10 +242,7 @@ void ClientTable::update_connection(ClientConnection& connection,
     }
     return;
   }
-  if (has_input_pressure()) {
-    schedule_pressure_check();
-  }
-  if (should_read(connection) != connection.is_reading) {
+  if (memory_.should_read(connection) != connection.is_reading) {
     connection.is_reading = !connection.is_reading;
     connection.last_input_time = now_;
     io_.set_client_reading(id, connection.is_reading);
@@ -292,10 +267,7 @@ void ClientTable::send_output(ClientConnection& connection) {
 }
 
 void ClientTable::update_buffers(ClientConnection& connection) {
-  charge_output(connection);
-  connection.input_charge.set_bytes(input_bytes_, connection.input.size());
-  connection.source_charge.set_bytes(source_bytes_,
-                                     connection.is_import_source ? connection.input.size() : 0);
+  memory_.update_charges(connection);
   for (ByteBuffer* buffer : {&connection.input, &connection.held_replies, &connection.output}) {
     if (buffer->capacity() * connections_.size() > kRetainedBufferBytes &&
         std::max(buffer->size(), buffer == &connection.input ? estimate_request_bytes(connection)
@@ -305,150 +277,17 @@ void ClientTable::update_buffers(ClientConnection& connection) {
   }
 }
 
-bool ClientTable::should_read(const ClientConnection& connection) const {
-  if (connection.has_ended_input || connection.throttle_hook.is_linked()) {
-    return false;
-  }
-  if (connection.is_import_source && next_source_selection_ && !connection.is_preferred_source) {
-    return false;
-  }
-  const bool has_backlog = connection.schedule_hook.is_linked();
-  if (connection.input.size() < kSmallBufferBytes) {
-    return !(has_backlog && connection.is_import_source);
-  }
-  if (has_input_pressure()) {
-    return connection.session.id == preferred_reader_id_ && !has_backlog;
-  }
-  if (is_barrier_wait(connection.wait.reason) &&
-      connection.input.size() < kMaxBarrierBacklogBytes) {
-    return true;
-  }
-  // Many clients write a whole pipeline before they read, and would deadlock if both directions
-  // paused.
-  return !has_backlog || connection.is_socket_full;
-}
-
-void ClientTable::track_authentication(ClientConnection& connection) {
-  const bool is_pending =
-      !connection.session.is_authenticated() && !connection.is_aborted && !connection.is_closed;
-  std::optional<MonotonicTime>& since = connection.unauthenticated_since;
-  if (is_pending && !since) {
-    since = now_;
-    unauthenticated_.emplace(now_, connection.session.id);
-  } else if (!is_pending && since) {
-    unauthenticated_.erase({*since, connection.session.id});
-    since.reset();
-  }
-}
-
-MonotonicTime ClientTable::get_authentication_deadline() const {
-  return unauthenticated_.empty()
-             ? MonotonicTime::max()
-             : unauthenticated_.begin()->first + settings_.clients.authentication_timeout;
-}
-
 void ClientTable::evict_unauthenticated(ClientConnection& connection) {
   ++statistics_.evicted_connection_count;
   abort_connection(connection.session.id);
-  track_authentication(connection);
+  unauthenticated_.update_connection(connection, now_);
 }
 
-void ClientTable::schedule_pressure_check() {
-  next_pressure_check_ = next_pressure_check_.value_or(now_ + kPressureCheckInterval);
-}
-
-std::vector<ClientConnection*> ClientTable::list_largest_first(
-    ByteCharge ClientConnection::* charge) {
-  std::vector<ClientConnection*> connections;
-  for (const auto& [id, connection] : connections_) {
-    if (!connection->is_aborted && (connection.get()->*charge).get_bytes() > 0) {
-      connections.push_back(connection.get());
-    }
-  }
-  std::ranges::sort(connections, std::greater(), [&](const ClientConnection* connection) {
-    return std::pair((connection->*charge).get_bytes(), connection->session.id);
-  });
-  return connections;
-}
-
-void ClientTable::relieve_input_pressure() {
-  preferred_reader_id_ = {};
-  bool is_large_request_waiting = false;
-  for (ClientConnection* connection : list_largest_first(&ClientConnection::input_charge)) {
-    const bool is_sender_stalled =
-        connection->is_reading && now_ - connection->last_input_time >= kStallTimeout;
-    const bool is_stalled = connection->input.size() >= kSmallBufferBytes &&
-                            (is_sender_stalled || is_receiver_stalled(*connection));
-    if (input_bytes_ > settings_.clients.max_input_bytes || (has_input_pressure() && is_stalled)) {
-      evict_connection(*connection, "input");
-    } else if (!preferred_reader_id_ && !connection->schedule_hook.is_linked()) {
-      preferred_reader_id_ = connection->session.id;
-    }
-    is_large_request_waiting |= connection->wait.reason == WaitReason::kLog &&
-                                connection->input.size() >= kSmallBufferBytes;
-    schedule_update(*connection);
-  }
-  // Further requests would queue behind it until they reach the limit and are evicted.
-  if (is_large_request_waiting) {
-    preferred_reader_id_ = {};
-  }
-}
-
-void ClientTable::relieve_output_pressure() {
-  for (ClientConnection* connection : list_largest_first(&ClientConnection::output_charge)) {
-    if ((output_bytes_ > settings_.clients.max_output_bytes && connection->is_socket_full) ||
-        (has_output_pressure() && is_receiver_stalled(*connection))) {
-      evict_connection(*connection, "output");
-    }
-  }
-}
-
-// Prefers the source with the largest partial request, and the next one while that sends nothing.
-void ClientTable::relieve_source_pressure() {
-  for (const auto& [id, connection] : connections_) {
-    connection->is_preferred_source = false;
-    if (connection->is_import_source) {
-      schedule_update(*connection);
-    }
-  }
-  bool has_active_source = false;
-  for (ClientConnection* connection : list_largest_first(&ClientConnection::source_charge)) {
-    if (!has_source_pressure()) {
-      break;
-    }
-    const Duration idle_time =
-        connection->is_reading ? now_ - connection->last_input_time : Duration{};
-    if (source_bytes_ > max_source_bytes_ || idle_time >= kStallTimeout ||
-        is_receiver_stalled(*connection)) {
-      evict_connection(*connection, "import");
-    } else if (!has_active_source && !connection->schedule_hook.is_linked()) {
-      connection->is_preferred_source = true;
-      connection->throttle_hook.unlink();
-      has_active_source = idle_time < kPressureCheckInterval;
-    }
-  }
-  next_source_selection_ =
-      has_source_pressure() ? std::optional(now_ + kPressureCheckInterval) : std::nullopt;
-}
-
-bool ClientTable::is_receiver_stalled(const ClientConnection& connection) const {
-  return connection.is_socket_full && now_ - connection.last_send_time >= kStallTimeout;
-}
-
-void ClientTable::evict_connection(ClientConnection& connection, std::string_view buffer_kind) {
-  log_warning(
-      "closing client {} at {} to bound the node's {} buffers: input_bytes={} output_bytes={}",
-      connection.session.id.value, connection.session.remote_address, buffer_kind,
-      connection.input.size(), connection.output_charge.get_bytes());
+void ClientTable::evict_connection(ClientConnection& connection, std::string_view error) {
   ++statistics_.evicted_connection_count;
   // An error can only answer the next request, and only if that has not started to run.
   if (connection.output_charge.get_bytes() == 0 && !connection.wait.retry_term) {
-    close_with_error(connection,
-                     connection.is_import_source && has_source_pressure()
-                         ? format_text("IMPORTFULL buffered requests exceed max_source_bytes={}",
-                                       max_source_bytes_)
-                         : format_text("ERR buffered requests exceed max-input-memory={}",
-                                       settings_.clients.max_input_bytes));
+    close_with_error(connection, error);
   } else {
     abort_connection(connection.session.id);
     connection.output = {};

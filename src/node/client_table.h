@@ -1,27 +1,24 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "commands/server_context.h"
-#include "node/client_connection.h"
+#include "node/authentication_deadlines.h"
+#include "node/client_memory_limiter.h"
 #include "node/node_io.h"
 
 namespace slotkv {
 
-// Owns the client connections, moves their bytes, and bounds their buffers.
-//
-// Input and output each have a node-wide limit. From half of it, large requests and replies wait,
-// small ones proceed, and connections that make no progress are closed. At the limit, the largest
-// user is closed. The input of import sources has a further limit, which works in the same way.
-class ClientTable {
+// Owns the client connections and moves their bytes.
+class ClientTable final : private ClientMemoryLimiter::Handler {
  public:
   ClientTable(const NodeSettings& settings, NodeStatistics& statistics, ClientIo& io);
 
-  void set_time(MonotonicTime now) { now_ = now; }
+  void set_time(MonotonicTime now) {
+    now_ = now;
+    memory_.set_time(now);
+  }
 
   // Events of the sockets. See Node.
   void open_connection(ClientId id, std::string remote_address);
@@ -44,22 +41,14 @@ class ClientTable {
     ready_.push_back(connection);
   }
 
-  // Returns the size of the largest reply that `connection` may produce now, possibly zero.
+  // See ClientMemoryLimiter.
   size_t get_reply_allowance(const ClientConnection& connection) const {
-    const size_t half_limit = settings_.clients.max_output_bytes / 2;
-    const size_t own_bytes = connection.output_charge.get_bytes();
-    if (output_bytes_ < half_limit) [[likely]] {
-      return own_bytes < kMaxPipelinedReplyBytes ? half_limit : 0;
-    }
-    return own_bytes < kSmallBufferBytes ? std::min(kSmallBufferBytes, half_limit) : 0;
+    return memory_.get_reply_allowance(connection);
   }
+  void charge_output(ClientConnection& connection) { memory_.charge_output(connection); }
 
-  void charge_output(ClientConnection& connection) {
-    connection.output_charge.set_bytes(output_bytes_,
-                                       connection.output.size() + connection.held_replies.size());
-  }
   // Includes `connection`, whose buffers or state have changed, in the next flush.
-  void schedule_update(ClientConnection& connection) {
+  void schedule_update(ClientConnection& connection) override {
     if (!connection.update_hook.is_linked()) {
       updated_.push_back(connection);
     }
@@ -74,11 +63,9 @@ class ClientTable {
   void grant_source_input(size_t byte_count);
   // Stops charging the import budget for the buffered input of connections whose jobs have ended.
   void release_former_sources(const TransferManager& transfers);
-  void set_max_source_bytes(size_t byte_count) {
-    max_source_bytes_ = std::max(byte_count, kMinSourceLimitBytes);
-  }
+  void set_max_source_bytes(size_t byte_count) { memory_.set_max_source_bytes(byte_count); }
   bool has_throttled_sources() const { return !throttled_.empty(); }
-  size_t get_source_buffer_bytes() const { return source_bytes_; }
+  size_t get_source_buffer_bytes() const { return memory_.get_source_bytes(); }
 
   // Sends output, applies backpressure and closes finished connections. Returns the IDs of the
   // import sources that it closed.
@@ -89,35 +76,13 @@ class ClientTable {
   ClientTotals get_totals() const;
 
  private:
-  static constexpr size_t kSmallBufferBytes = 64 * kKiB;
-  static constexpr size_t kMaxPipelinedReplyBytes = 4 * kMiB;
-  // Half of this exceeds what one loop iteration reads, so pausing at half keeps the limit.
-  static constexpr size_t kMinSourceLimitBytes = 2 * kMiB;
-
   ClientConnection& get_connection(ClientId id);
-  bool has_input_pressure() const { return input_bytes_ >= settings_.clients.max_input_bytes / 2; }
-  bool has_source_pressure() const { return source_bytes_ >= max_source_bytes_ / 2; }
-  bool has_output_pressure() const {
-    return output_bytes_ >= settings_.clients.max_output_bytes / 2;
-  }
-
   void update_connections(std::vector<ClientId>& closed_sources);
   void update_connection(ClientConnection& connection, std::vector<ClientId>& closed_sources);
   void send_output(ClientConnection& connection);
   void update_buffers(ClientConnection& connection);
-  bool should_read(const ClientConnection& connection) const;
-
-  void track_authentication(ClientConnection& connection);
-  MonotonicTime get_authentication_deadline() const;
   void evict_unauthenticated(ClientConnection& connection);
-
-  void schedule_pressure_check();
-  std::vector<ClientConnection*> list_largest_first(ByteCharge ClientConnection::* charge);
-  bool is_receiver_stalled(const ClientConnection& connection) const;
-  void relieve_input_pressure();
-  void relieve_output_pressure();
-  void relieve_source_pressure();
-  void evict_connection(ClientConnection& connection, std::string_view buffer_kind);
+  void evict_connection(ClientConnection& connection, std::string_view error) override;
 
   const NodeSettings& settings_;
   NodeStatistics& statistics_;
@@ -125,26 +90,15 @@ class ClientTable {
   MonotonicTime now_;
 
   size_t open_count_ = 0;
-  size_t input_bytes_ = 0;
-  size_t output_bytes_ = 0;
-  size_t source_bytes_ = 0;
-  size_t max_source_bytes_ = kMinSourceLimitBytes;
-  // Present while only the preferred sources read.
-  std::optional<MonotonicTime> next_source_selection_;
   int64_t source_quota_bytes_ = 0;
   MonotonicTime next_source_check_;
-
-  // Under input pressure, the one connection that may continue to receive a large request.
-  ClientId preferred_reader_id_;
-  std::optional<MonotonicTime> next_pressure_check_;
-
-  // The open connections that have yet to authenticate, by their `unauthenticated_since`.
-  std::set<std::pair<MonotonicTime, ClientId>> unauthenticated_;
 
   ScheduleList ready_;
   ConnectionList<&ClientConnection::update_hook> updated_;
   ConnectionList<&ClientConnection::throttle_hook> throttled_;
-  boost::unordered_flat_map<ClientId, std::unique_ptr<ClientConnection>> connections_;
+  ClientMemoryLimiter memory_{settings_.clients, connections_, *this};
+  AuthenticationDeadlines unauthenticated_{settings_.clients};
+  ClientConnectionMap connections_;  // Their charges refer to `memory_`.
 };
 
 }  // namespace slotkv
