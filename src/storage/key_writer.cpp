@@ -45,23 +45,7 @@ class KeyWriter::ElementWriter {
 
   void flush_elements() {
     run_.elements = {elements_.data(), elements_.size()};
-    Keyspace& keyspace = writer_.keyspace_;
-    SLOTKV_CHECK(run_.effect.staging_id ||
-                 keyspace.get_slot_state(key_.get_slot()) == SlotState::kStable);
-    const size_t old_effect_bytes = keyspace.open_effects_.size();
-    for (size_t offset = 0; offset < elements_.size(); ++offset) {
-      if (!writer_.unit_start_ || !keyspace.exceeds_effect_limit(*writer_.unit_start_)) {
-        encode_effect(run_.get_effect(offset), keyspace.open_effects_);
-      }
-    }
-    // Growing by doubling would take twice the page faults. Untouched capacity is not resident.
-    if (run_.effect.index == 0 && run_.reserved_count > kMaxElementRunLength) {
-      const size_t run_bytes = keyspace.open_effects_.size() - old_effect_bytes;
-      const size_t expected_bytes = run_bytes * (run_.reserved_count / kMaxElementRunLength);
-      keyspace.open_effects_.prepare_append(
-          std::min(expected_bytes + expected_bytes / 4, kMaxUnitEffectBytes));
-    }
-    SLOTKV_CHECK(apply_element_run(keyspace.state_, run_, key_));
+    writer_.keyspace_.execute_element_run(run_, key_, writer_.unit_start_);
     run_.effect.index += elements_.size();
     elements_.clear();
     scores_.clear();

@@ -18,6 +18,8 @@
 
 namespace slotkv {
 
+struct ElementRun;
+
 // Allocated bytes, including table and allocator overhead.
 struct MemoryUsage {
   uint64_t served_bytes = 0;
@@ -176,11 +178,15 @@ class Keyspace {
   friend class KeyWriter;
   friend class SlotStream;
 
-  // Each adds `effect` to the open batch and applies it. The first returns whether that added an
-  // element. For `unit_start`, see KeyWriter::begin_unit.
+  // Each adds its effects to the open batch and applies them. The first returns whether that added
+  // an element. For `unit_start`, see KeyWriter::begin_unit.
   bool execute_key_effect(const Effect& effect, const SlotKey& key,
                           const std::optional<Savepoint>& unit_start = std::nullopt);
+  void execute_element_run(const ElementRun& run, const SlotKey& key,
+                           const std::optional<Savepoint>& unit_start);
   void execute_structural_effect(const Effect& effect);
+  inline void record_key_effect(const Effect& effect, Slot slot,
+                                const std::optional<Savepoint>& unit_start);
 
   Status stage_effect(const SlotSet& slots, const Effect& effect,
                       const std::optional<SlotKey>& key);
