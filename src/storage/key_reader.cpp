@@ -179,7 +179,9 @@ const Entry* KeyReader::sample_key(const KeyFilter& filter, Random& random) {
   const Entry* entry =
       has_index ? sample_key_from_index(filter, random) : sample_key_by_rejection(filter, random);
   if (entry == nullptr) {
-    return sample_key_by_scan(filter, random);
+    // A scan would visit every key that has just expired.
+    const bool is_empty = get_tables().find_forecast(now_) != nullptr && count_keys() == 0;
+    return is_empty ? nullptr : sample_key_by_scan(filter, random);
   }
   depend_on_live_deadline(entry->get_deadline());
   return entry;
