@@ -17,12 +17,13 @@ from functools import partial
 from pathlib import Path
 from queue import Queue
 
-from benchmarks.clusters import NODES_PER_SHARD, find_free_ports, run_script
+from benchmarks.clusters import NODES_PER_SHARD, BenchmarkError, find_free_ports, run_script
 from benchmarks.options import add_system_options, assign_cores, select_systems
 from benchmarks.survey import process_cases, request_cases, size_cases
 from benchmarks.survey.report import Results, format_results, format_summary
 from benchmarks.survey.shard import KEY, Sample, Shard
 from benchmarks.systems import System
+from checker.resp import ReplyError
 
 # In the order in which they run: the first four see only the preloaded keys.
 GROUPS = {
@@ -114,11 +115,18 @@ def survey_system(
 
 def collect_samples(
     options: argparse.Namespace, free_resources: Queue[ShardResources], run: Run
-) -> list[Sample]:
-    """Runs in a worker process, so that the other shards' clients do not delay its timers."""
+) -> tuple[list[Sample], str | None]:
+    """Returns the samples, and the error that ended the run early, if any.
+
+    Runs in a worker process, so that the other shards' clients do not delay its timers.
+    """
     resources = free_resources.get()
+    samples: list[Sample] = []
     try:
-        return list(survey_system(options, run, resources))
+        samples.extend(survey_system(options, run, resources))
+        return samples, None
+    except (BenchmarkError, OSError, ReplyError) as error:
+        return samples, f"{run.system.name} at {run.million_keys} million keys: {error}"
     finally:
         free_resources.put(resources)
 
@@ -132,13 +140,15 @@ def main() -> None:
     # The longest runs start first.
     results: dict[int, Results] = {size: {} for size in sorted(options.million_keys, reverse=True)}
     runs = [Run(system, size) for size in results for system in systems * options.runs]
+    errors: list[str] = []
     partitions = partition_resources(options)
     with multiprocessing.Manager() as manager, multiprocessing.Pool(len(partitions)) as pool:
         free_resources = manager.Queue()
         for resources in partitions:
             free_resources.put(resources)
-        sample_lists = pool.imap(partial(collect_samples, options, free_resources), runs)
-        for run, samples in zip(runs, sample_lists, strict=True):
+        outcomes = pool.imap(partial(collect_samples, options, free_resources), runs)
+        for run, (samples, error) in zip(runs, outcomes, strict=True):
+            errors += [error] if error else []
             table = results[run.million_keys]
             for sample in samples:
                 values = table.setdefault((sample.case, sample.unit), {})
@@ -153,6 +163,8 @@ def main() -> None:
     )
     (options.output_directory / "survey-summary.md").write_text(summary)
     print(f"\n{summary}")
+    if errors:
+        raise BenchmarkError("these runs are incomplete:\n" + "\n".join(errors))
 
 
 if __name__ == "__main__":

@@ -100,16 +100,24 @@ def survey_keyspace(shard: Shard) -> Iterator[Sample]:
             yield from shard.measure_load(Load(f"{role}: `{command}`", command, count=count), port)
 
 
+def schedule_mass_expiry(shard: Shard) -> float:
+    """Gives 90% of the keys one deadline, which is still ahead, and returns it as a Unix time."""
+    expiring_count = shard.key_count * 9 // 10
+    expected_seconds = 9 * shard.run_sequentially(f"EXPIRE {KEY} 3600", expiring_count // 9)
+    for _ in range(3):
+        deadline = time.time() + 1.6 * expected_seconds + 1
+        command = f"SET {KEY} __data__ PXAT {round(1000 * deadline)}"
+        expected_seconds = shard.run_sequentially(command, expiring_count)
+        if time.time() < deadline:
+            return deadline
+    raise BenchmarkError("the keys expired before all of them had their deadline")
+
+
 def survey_expiry(shard: Shard) -> Iterator[Sample]:
     """Lets 90% of the keys expire at one instant. The peers' DBSIZE still counts them."""
-    expiring_count = shard.key_count * 9 // 10
-    trial_seconds = shard.run_sequentially(f"EXPIRE {KEY} 3600", expiring_count // 9)
-    deadline = time.time() + 15 * trial_seconds + 1
-    shard.run_sequentially(f"PEXPIREAT {KEY} {round(1000 * deadline)}", expiring_count)
+    deadline = schedule_mass_expiry(shard)
     ports = {"Replica": shard.find_replica(), "Primary": shard.find_primary()}
-    if time.time() > deadline:
-        raise BenchmarkError("the keys expired before all of them had their deadline")
-    time.sleep(deadline + 0.002 - time.time())
+    time.sleep(max(0, deadline + 0.002 - time.time()))
     own_commands = [] if shard.is_peer else ["RANDOMKEY MATCH *00"]
     for command in ("SCAN 0 COUNT 100", "RANDOMKEY", *own_commands, "DBSIZE"):
         for role, port in ports.items():
