@@ -22,13 +22,44 @@ docs/performance-survey.md. All changes were measured together; each row names t
 `SDIFF` did not gain (177-202 and 157-198 ms). A quarter of a set's `COPY` is probing, because
 elements that arrive in hash order crowd one end of a growing segment.
 
+### List blocks and element runs
+
+A second round, against the result of the first. It includes unrelated changes to the log writer and to
+malloc's settings, which halved `SMEMBERS` (74-90 to 33-42 ms) with no change on its path. So up to that
+factor of a row's gain may be theirs.
+
+| Case | Change | Old | New |
+|---|---|---|---|
+| `LTRIM` of half, ms | Blocks in an AVL tree that splits and joins | 55-98 | 0.38-0.52 |
+| A list of 19-byte items, MB | The same | 50.2 | 21.8 |
+| `LMOVE`, CPU µs | The same: a loss | 3.0-3.2 | 3.4-3.8 |
+| `LRANGE` of all, ms | The same, and one allocation for the reply | 56-75 | 24-31 |
+| `SINTERCARD`, ms | Prefetch what `memcmp` reads | 136-145 | 59-79 |
+| `SUNION`, ms | The same, and lookups instead of a map | 383-453 | 82-122 |
+| `SUNIONSTORE`, ms | The same, and runs of 32 elements | 889-1,278 | 301-495 |
+| `COPY` of a hash, ms | Runs, and a table of the final size | 971-986 | 374-581 |
+| `COPY` of a list, ms | Runs and blocks | 448-580 | 229-293 |
+| `ZREMRANGEBYRANK`, ms | Runs | 438-540 | 163-215 |
+| `HSET`, CPU µs | Runs on the replicas | 3.7-4.1 | 2.4-3.3 |
+
+- Half of `SINTERCARD` was a cache miss in `memcmp`, on entries that had been prefetched. `memcmp` loads a
+  masked 32-byte vector, and waits for the next cache line even if the key ends before it. Prefetching that
+  line alone took 157-182 ms to 72-107.
+- Blocks were first immutable, so each push or pop copied up to 2 KiB. `LMOVE` cost 3.1 µs against 1.9 in one
+  run. Spare capacity at the ends recovered most of that. What remains is probably the deeper tree and the copy
+  of a popped item for rollback.
+- A flat array of blocks would make the ends cheaper, but `LREM` quadratic. It was not built.
+- Blocks and runs alone did nothing for a list's `COPY` (423 against 304 ms, one run). Most of its time is page
+  faults and copies for about 35 MB of effects. Only a new effect kind that names the source would match the
+  peers' 7 ms. A replica of the previous version could not apply it, which is too much for a rare command.
+
 ## Barriers
 
 100 replica reads, one of them `DBSIZE`, in a pipeline of 10,000 took 59-60 µs, against 37-55
 without a barrier. Reading up to 1 MiB ahead during the wait, and requesting the next barrier on
 waking, made that 46-47 µs. With a just-expired key instead: 56-62 and 43-52 µs. With default
 durability on a loaded machine no gain was visible (111-145 and 95-120 µs). A pipeline of 100 still
-waits for one commit each time.
+waited for one commit each time, until the [read index](read-index.md).
 
 ## Large values: no demonstrated gain
 
