@@ -29,6 +29,11 @@ def fill_memory(primary: Client, prefix: str, value_bytes: int) -> list[str]:
         keys += batch
 
 
+def read_resident_bytes(address: str) -> int:
+    with Client(address) as client:
+        return int(client.get_info("memory")["used_memory_rss"])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--base-port", type=int, default=7000, help="lowest client port")
@@ -42,11 +47,12 @@ def main() -> None:
         run_slotkv_cluster(SLOTKV_PROGRAM_DIRECTORY, Path(directory), ports, flags) as cluster,
         Client(f"{HOST}:{cluster.wait_for_primaries()[0]}") as primary,
     ):
+        addresses = ["{}:{}".format(*node) for node in seed.execute("CLUSTER", "SLOTS")[0][2:]]
         for value_bytes in (500, 1500, 20_000, 3000):
             keys = fill_memory(primary, f"{{{value_bytes}}}", value_bytes)
-            info = primary.get_info("memory")
-            used_mib, resident_mib = info["used_memory"] >> 20, info["used_memory_rss"] >> 20
-            print(f"{value_bytes} B: used {used_mib} MiB, RSS {resident_mib} MiB")
+            used_mib = int(primary.get_info("memory")["used_memory"]) >> 20
+            resident_mib = [read_resident_bytes(address) >> 20 for address in addresses]
+            print(f"{value_bytes} B: used {used_mib} MiB, RSS of the nodes {resident_mib} MiB")
             del keys[::10]
             for index in range(0, len(keys), 5000):
                 primary.execute("DEL", *keys[index : index + 5000])

@@ -8,11 +8,10 @@
 #include "server/stderr_log.h"
 #include "util/log.h"
 
-// jemalloc's options. They remove a page of padding from each large value, and return freed pages
-// to the kernel on an idle node too. Only ranges of 64 MiB or more are returned at once, so that
-// buffers for large values reuse their pages.
+// jemalloc's options. They return freed pages to the kernel on an idle node too. Only ranges of
+// 64 MiB or more are returned at once, so that buffers for large values reuse their pages.
 extern "C" const char* const malloc_conf =
-    "cache_oblivious:false,background_thread:true,oversize_threshold:67108864";  // NOLINT(readability-identifier-naming)
+    "background_thread:true,oversize_threshold:67108864";  // NOLINT(readability-identifier-naming)
 
 namespace slotkv {
 namespace {

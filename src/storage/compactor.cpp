@@ -1,5 +1,7 @@
 #include "storage/compactor.h"
 
+#include "storage/large_string.h"
+
 namespace slotkv {
 namespace {
 
@@ -11,7 +13,7 @@ constexpr uint64_t kMinProgressBytes = 4 * kMiB;
 }  // namespace
 
 bool Compactor::compact_entries(uint64_t threshold_bytes, size_t max_step_count) {
-  const uint64_t fragmented_bytes = context_.allocator.get_fragmented_bytes();
+  const uint64_t fragmented_bytes = context_.allocator.get_free_block_bytes();
   unmovable_bytes_ = std::min(unmovable_bytes_, fragmented_bytes);
   if (undo_log_.get_dropped_served_bytes() > kMaxDroppedBytes) {
     return false;
@@ -38,7 +40,7 @@ bool Compactor::compact_entries(uint64_t threshold_bytes, size_t max_step_count)
   }
   if (slot_index_ == kSlotCount &&
       max_fragmented_bytes_ - min_fragmented_bytes_ < kMinProgressBytes) {
-    unmovable_bytes_ = std::min(min_fragmented_bytes_, context_.allocator.get_fragmented_bytes());
+    unmovable_bytes_ = std::min(min_fragmented_bytes_, context_.allocator.get_free_block_bytes());
   }
   return true;
 }
@@ -54,6 +56,9 @@ size_t Compactor::compact_next_segment(TableId id, EntryTable& table) {
       const uint64_t hash = context_.hasher.hash_bytes(copy->get_key());
       Entry* original = tables_.exchange_entry(id, copy->get_key(), hash, copy);
       undo_log_.record_relocation(id, hash, original, copy);
+    } else if (entry->is_large() && entry->get_type() == ValueType::kString) {
+      const uint64_t hash = context_.hasher.hash_bytes(entry->get_key());
+      table.find_entry(entry->get_key(), hash)->get_large_string().compact_buffer();
     }
   }
   return entries_.size();

@@ -6,9 +6,10 @@
 
 namespace slotkv {
 
-// Moves inline entries out of partly used slabs, so that those become empty and serve any size
-// class. One pass over the served tables leaves each slab full or empty, unless it holds a staged
-// key or a part of a large value, which never move. Changes no replicated state.
+// Moves inline entries and string buffers out of partly used slabs, so that those become empty and
+// serve any size class. One pass over the served tables leaves each slab full or empty, unless it
+// holds a staged key or another part of a large value, which never move. Changes no replicated
+// state.
 class Compactor {
  public:
   Compactor(StorageContext& context, TableStore& tables, UndoLog& undo_log)
@@ -17,8 +18,10 @@ class Compactor {
   // Examines about `max_step_count` keys. Starts a pass once fragmentation exceeds
   // get_unmovable_bytes by `threshold_bytes`. Returns whether work may remain.
   bool compact_entries(uint64_t threshold_bytes, size_t max_step_count);
-  // The fragmented bytes that a whole pass has failed to reduce.
-  uint64_t get_unmovable_bytes() const { return unmovable_bytes_; }
+  // The free blocks that a whole pass has failed to remove, and the tails of slabs.
+  uint64_t get_unmovable_bytes() const {
+    return unmovable_bytes_ + context_.allocator.get_slab_tail_bytes();
+  }
 
  private:
   // Returns the number of examined keys.

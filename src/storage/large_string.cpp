@@ -36,6 +36,14 @@ void LargeString::truncate_to(size_t new_size) {
   }
 }
 
+void LargeString::compact_buffer() {
+  if (data_ != nullptr && capacity_ <= SlabAllocator::kMaxSlabBlockBytes &&
+      allocator_.should_relocate(data_, capacity_)) {
+    LargeString previous(allocator_);
+    reallocate_buffer(capacity_, previous);
+  }
+}
+
 void LargeString::reallocate_buffer(size_t new_capacity, LargeString& previous) {
   previous.capacity_ = std::exchange(capacity_, new_capacity);
   previous.data_ = std::exchange(data_, static_cast<char*>(allocator_.allocate_block(capacity_)));

@@ -23,6 +23,8 @@ class LargeString {
   void write_range(size_t offset, std::string_view bytes);
   // Releases capacity that write_range would not have reserved for `new_size`.
   void truncate_to(size_t new_size);
+  // Moves the buffer if that helps to empty a slab.
+  void compact_buffer();
 
  private:
   // Moves the contents to a new buffer and the old buffer to the empty string `previous`.

@@ -103,18 +103,20 @@ void* SlabAllocator::allocate_block(size_t byte_count) {
   SLOTKV_CHECK(byte_count > 0);
   const size_t block_bytes = get_block_bytes(byte_count);
   allocated_bytes_ += block_bytes;
-  if (!is_slab_block(block_bytes)) {
-    freed_malloc_bytes_ = subtract_saturating(freed_malloc_bytes_, byte_count);
+  if (!kUsesSlabs) {
     void* block = std::malloc(byte_count);
     SLOTKV_CHECK(block != nullptr);
     return block;
+  }
+  if (!is_slab_block(block_bytes)) {
+    return page_allocator_.allocate_block(block_bytes);
   }
   SlabList& partial_slabs = partial_slabs_[get_size_class(block_bytes)];
   if (partial_slabs.head == nullptr) [[unlikely]] {
     partial_slabs.push_slab(acquire_slab(block_bytes));
   }
   Slab& slab = *partial_slabs.head;
-  fragmented_bytes_ -= block_bytes;
+  free_block_bytes_ -= block_bytes;
   if (++slab.used_block_count == slab.block_count) {
     partial_slabs.remove_slab(slab);
   }
@@ -133,33 +135,25 @@ void* SlabAllocator::allocate_block(size_t byte_count) {
 void SlabAllocator::free_block(void* block, size_t byte_count) {
   const size_t block_bytes = get_block_bytes(byte_count);
   allocated_bytes_ -= block_bytes;
+  if (!kUsesSlabs) {
+    return std::free(block);
+  }
   if (!is_slab_block(block_bytes)) {
-    return free_malloc_block(block, byte_count);
+    return page_allocator_.free_block(block, block_bytes);
   }
   SlabList& partial_slabs = partial_slabs_[get_size_class(block_bytes)];
   Slab& slab = Chunk::find_owner(block).slabs[get_chunk_offset(block) / kSlabBytes];
   slab.free_blocks = new (block) FreeBlock{slab.free_blocks};
-  fragmented_bytes_ += block_bytes;
+  free_block_bytes_ += block_bytes;
   if (slab.used_block_count == slab.block_count) {
     partial_slabs.push_slab(slab);
   }
   if (--slab.used_block_count == 0) [[unlikely]] {
     partial_slabs.remove_slab(slab);
-    fragmented_bytes_ -= slab.block_count * block_bytes;
+    free_block_bytes_ -= slab.block_count * block_bytes;
+    slab_tail_bytes_ -= kSlabBytes - slab.block_count * block_bytes;
     release_slab(slab);
   }
-}
-
-// malloc keeps freed pages resident for seconds, during which slabs cannot use them.
-void SlabAllocator::free_malloc_block(void* block, size_t byte_count) {
-  const size_t head_bytes = -reinterpret_cast<uintptr_t>(block) % kPageBytes;
-  if (freed_malloc_bytes_ >= kMaxResidentFreedBytes && byte_count >= head_bytes + kPageBytes) {
-    madvise(static_cast<char*>(block) + head_bytes,
-            (byte_count - head_bytes) / kPageBytes * kPageBytes, MADV_DONTNEED);
-  } else {
-    freed_malloc_bytes_ += byte_count;
-  }
-  std::free(block);
 }
 
 bool SlabAllocator::should_relocate(const void* block, size_t byte_count) const {
@@ -216,7 +210,8 @@ SlabAllocator::Slab& SlabAllocator::acquire_slab(size_t block_bytes) {
   slab.free_blocks = nullptr;
   slab.unused_offset = slab_index == 0 ? sizeof(Chunk) : slab_index * kSlabBytes;
   slab.block_count = ((slab_index + 1) * kSlabBytes - slab.unused_offset) / block_bytes;
-  fragmented_bytes_ += slab.block_count * block_bytes;
+  free_block_bytes_ += slab.block_count * block_bytes;
+  slab_tail_bytes_ += kSlabBytes - slab.block_count * block_bytes;
   if (chunk.is_slab_discarded[slab_index] && chunk.is_slab_discarded.reset(slab_index).none()) {
     madvise(&chunk, kChunkBytes, MADV_HUGEPAGE);
   }

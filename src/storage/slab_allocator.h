@@ -9,13 +9,15 @@
 #include <span>
 #include <utility>
 
+#include "storage/page_allocator.h"
+
 namespace slotkv {
 
 // Receives untouched memory that will be used soon, so that another thread can take its page
 // faults.
 using PrefaultHandler = std::function<void(std::span<char>)>;
 
-// Allocates blocks of up to kMaxSlabBlockBytes from 64 KiB slabs, and larger ones with malloc.
+// Allocates blocks of up to kMaxSlabBlockBytes from 64 KiB slabs, and larger ones as whole pages.
 // Size classes are 8 bytes apart up to 256 bytes, then eight to each doubling. A slab block whose
 // size class is a multiple of 64 is aligned to a cache line.
 //
@@ -24,7 +26,7 @@ using PrefaultHandler = std::function<void(std::span<char>)>;
 // The sanitizer build uses malloc for every block.
 class SlabAllocator {
  public:
-  static constexpr size_t kMaxSlabBlockBytes = 8192;
+  static constexpr size_t kMaxSlabBlockBytes = 10'240;
 
   SlabAllocator() = default;
   SlabAllocator(const SlabAllocator&) = delete;
@@ -38,7 +40,10 @@ class SlabAllocator {
   static constexpr size_t get_block_bytes(size_t byte_count) {
     size_t step = 8;
     if (byte_count > 256) {
-      step = byte_count > kMaxSlabBlockBytes ? 2048 : std::bit_floor(byte_count - 1) / 8;
+      step = std::bit_floor(byte_count - 1) / 8;
+      if (byte_count > kMaxSlabBlockBytes && step < 4096) {
+        step = 4096;
+      }
     }
     return (byte_count + step - 1) & ~(step - 1);
   }
@@ -61,7 +66,10 @@ class SlabAllocator {
   uint64_t get_allocated_bytes() const { return allocated_bytes_; }
   size_t count_chunks() const { return chunk_count_; }
   // The free blocks of partly used slabs, which serve only their own size class.
-  uint64_t get_fragmented_bytes() const { return fragmented_bytes_; }
+  uint64_t get_free_block_bytes() const { return free_block_bytes_; }
+  // The remainders of used slabs that are too small for a block.
+  uint64_t get_slab_tail_bytes() const { return slab_tail_bytes_; }
+  uint64_t get_fragmented_bytes() const { return free_block_bytes_ + slab_tail_bytes_; }
   // Returns whether replacing `block` with a new allocation helps to empty a partly used slab.
   bool should_relocate(const void* block, size_t byte_count) const;
   // Returns the pages of one surplus empty slab to the kernel, or false if there is none.
@@ -78,9 +86,8 @@ class SlabAllocator {
     void remove_slab(Slab& slab);
   };
 
-  static constexpr size_t kSizeClassCount = 72;
+  static constexpr size_t kSizeClassCount = 74;
 
-  void free_malloc_block(void* block, size_t byte_count);
   Slab& acquire_slab(size_t block_bytes);
   void release_slab(Slab& slab);
   void unlink_empty_slab(Slab& slab);
@@ -90,8 +97,8 @@ class SlabAllocator {
   void unmap_chunk(Chunk& chunk);
 
   uint64_t allocated_bytes_ = 0;
-  uint64_t fragmented_bytes_ = 0;
-  uint64_t freed_malloc_bytes_ = 0;  // Freed with their pages resident, and not reused yet.
+  uint64_t free_block_bytes_ = 0;
+  uint64_t slab_tail_bytes_ = 0;
   std::array<SlabList, kSizeClassCount> partial_slabs_;  // Slabs with a free block.
   SlabList empty_slabs_;
   size_t empty_slab_count_ = 0;
@@ -100,6 +107,7 @@ class SlabAllocator {
   PrefaultHandler prefault_handler_;
   std::span<char> reserved_range_;  // Mapped for the next chunks.
   size_t prefaulted_bytes_ = 0;     // Its prefix that the handler has received.
+  PageAllocator page_allocator_;
 };
 
 }  // namespace slotkv
