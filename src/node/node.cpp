@@ -7,6 +7,7 @@
 #include "node/request_scheduler.h"
 #include "node/topology_publisher.h"
 #include "replication/recovery.h"
+#include "storage/expiry_reclaimer.h"
 #include "topology/gossip.h"
 #include "topology/membership_check.h"
 #include "util/log.h"
@@ -14,8 +15,7 @@
 namespace slotkv {
 namespace {
 
-constexpr Duration kReclaimInterval = 50ms;
-constexpr size_t kReclaimedKeysPerBatch = 512;
+constexpr size_t kMarkStepsPerBatch = 512;
 constexpr size_t kForecastStepsPerBatch = 8192;
 constexpr size_t kMaintenanceStepsPerBatch = 2048;
 constexpr uint64_t kMinCompactionBytes = 16 * kMiB;
@@ -119,6 +119,7 @@ struct Node::Components final : NodeControl {
   Random random;
   NodeStatistics statistics;
   Keyspace keyspace;
+  ExpiryReclaimer reclaimer{keyspace};
   ClusterMap cluster_map;
   size_t queued_transaction_bytes = 0;
   bool has_stored_shard = true;  // Until a batch finds the node outside any shard.
@@ -299,26 +300,16 @@ void Node::begin_batch() {
   has_background_work_ = false;
 }
 
-// Expired keys are already invisible, so their deletion is collected into few log entries.
 void Node::reclaim_expired_keys() {
   Components& parts = *parts_;
-  const MonotonicTime now = parts.services.now.monotonic;
-  if (!parts.is_primary()) {
-    has_background_work_ =
-        parts.keyspace.mark_expired_keys(parts.log.get_state_time(), kReclaimedKeysPerBatch);
+  if (parts.is_primary() && parts.log.has_proposal_capacity()) {
+    parts.statistics.expired_key_count +=
+        parts.reclaimer.reclaim_keys(parts.services.now.monotonic, parts.log.get_shard_time());
     return;
   }
-  if (now < next_reclaim_time_ || !parts.log.has_proposal_capacity()) {
-    return;
-  }
-  const uint64_t old_key_count = parts.keyspace.get_served_counters().key_count;
-  if (parts.keyspace.reclaim_expired_keys(parts.log.get_shard_time(), kReclaimedKeysPerBatch)) {
-    has_background_work_ = true;
-  } else {
-    next_reclaim_time_ = now + kReclaimInterval;
-  }
-  parts.statistics.expired_key_count +=
-      old_key_count - parts.keyspace.get_served_counters().key_count;
+  parts.reclaimer.suspend_steps();
+  has_background_work_ =
+      parts.keyspace.mark_expired_keys(parts.log.get_state_time(), kMarkStepsPerBatch);
 }
 
 void Node::seal_batch() {
@@ -344,7 +335,7 @@ MonotonicTime Node::get_next_wakeup() const {
   return std::min({parts.log.get_next_wakeup(), parts.gossip.get_next_wakeup(),
                    parts.membership_check.get_next_wakeup(), parts.transfers.get_next_wakeup(),
                    parts.clients.get_next_wakeup(), parts.wait_list.get_next_wakeup(),
-                   parts.pipeline.get_next_wakeup(),
+                   parts.pipeline.get_next_wakeup(), parts.reclaimer.get_next_wakeup(),
                    shutdown_deadline_.value_or(MonotonicTime::max())});
 }
 

@@ -76,7 +76,6 @@ class Node final : public ClientReceiver {
   void hand_over_if_stopping();
 
   std::unique_ptr<Components> parts_;
-  MonotonicTime next_reclaim_time_;
   Term last_primary_term_;
   bool has_background_work_ = false;
   std::optional<MonotonicTime> shutdown_deadline_;
