@@ -63,6 +63,8 @@ waited for one commit each time, until the [read index](read-index.md).
 
 ## Large values: no demonstrated gain
 
+[large-values.md](large-values.md) continues this.
+
 The guess was that user-space copies dominate. They do not: two thirds of a primary's time for a
 1 MB `SET` is in the kernel, in sockets and the page cache. Reserving the announced request size,
 ending a batch after a large request, stopping a peer read at the end of a large frame and a

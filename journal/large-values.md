@@ -1,0 +1,78 @@
+# The cost per byte
+
+A `SET` of 16 KB to 1 MB cost two to four times the CPU time of Redis with `WAIT 1`, and an earlier
+attempt ([survey.md](survey.md)) had gained nothing. Unless stated, figures are from pinned cores of a
+loaded AMD EPYC virtual machine with ext4 on one shared virtio disk.
+
+## Passes over a value
+
+| Stage | Primary | Each replica |
+|---|---|---|
+| Receive | Kernel copy, then a copy into the connection's buffer | Kernel copy |
+| Execute or apply | Copies into the effects and into the entry. Undo keeps a pointer | Copy into the entry |
+| Log entry | Copy and checksum | Checksum and copy |
+| Send | Two kernel copies. Two more, into the links' queues, were removed | |
+| Log write | Copy into the aligned buffer or the page cache. It reuses the entry's checksum | The same |
+| Checkpoint | Two copies and a checksum, for up to as many bytes as were logged | The same |
+
+A `GET` copies the value into the held reply, which becomes the output buffer by a swap.
+
+## Roofline
+
+Single runs of small loops, in CPU µs for 1 MiB:
+
+| Operation | µs |
+|---|---|
+| Copy within the cache; to or from memory | 11; 37-42 |
+| CRC-32C with SSE4.2; with AVX-512 | 47; 21 |
+| Synced 2 MiB appends: buffered; direct; direct from a huge page | 577; 231; 89 |
+| Synced overwrites from a huge page: 256 KiB; 2 MiB | 253; 48 |
+| Unsynced 100 KB writes: a new file and its removal; a cached file again | 690-740; 150-170 |
+
+Redis needed 2,000 to 2,900 µs for a 1 MiB `SET`, most of it in three loopback transfers, which slotkv
+needs too. Three synced logs add at least 330 µs, and three checkpoints of a third of that volume 150.
+So the roofline is about 1.2 times the cost of Redis, which stores nothing.
+
+## Each change
+
+CPU µs of three nodes for one `SET`, with default durability, about 60 MB of data and 600 to 800 MB
+written. Each row adds one change. Medians (ranges) of three alternating runs; the last two columns are
+medians for 1 MB, and "Written" is disk bytes per value byte.
+
+| Build | 16 KB | 1 MB | Page faults | Written |
+|---|---|---|---|---|
+| Before | 120 (113-123) | 8,504 (8,051-8,775) | 403,000 | 1.81 |
+| `memcpy` for log entries | 94 (89-109) | 7,202 (6,981-7,613) | 413,000 | 1.79 |
+| Discarded blocks no longer count as resident | 103 (92-124) | 7,901 (6,358-7,935) | 498,000 | 1.84 |
+| AVX-512 checksum | 106 (105-107) | 6,926 (6,849-7,057) | 411,000 | 1.84 |
+| Direct checkpoints; large writes from a huge page | 88 (87-100) | 6,173 (4,637-6,717) | 423,000 | 1.74 |
+| No zeros for large batches | 85 (84-102) | 5,381 (5,136-5,970) | 216,000 | 1.32 |
+| Fewer and smaller checkpoints | 81 (78-119) | 4,760 (4,447-4,853) | 200,000 | 1.29 |
+| Parallel prefaults; more recycled segments | 77 (76-81) | 4,662 (4,609-5,229) | 231,000 | 1.32 |
+| `sendmsg` instead of a queued copy | 82 (76-83) | 4,616 (4,499-4,749) | 255,000 | 1.32 |
+| jemalloc's `oversize_threshold` at 64 MiB | 79 (79-86) | 3,820 (3,752-4,149) | 101,000 | 1.35 |
+
+- **The largest single cost was a byte loop.** GCC 12 does not turn `std::ranges::copy` from a
+  `string_view` into `memcpy`. It took 6 to 14% of the shard's time, under the name of the function
+  that also calls the checksum.
+- **Three changes show no gain beyond the noise:** the count of discarded blocks, the checksum and
+  `sendmsg`. They remove work by construction and were kept. Debian has no static ISA-L, so the
+  checksum is 35 lines of intrinsics.
+- **Zeros.** A synced 256 KiB append ran at 146 MB/s and an overwrite at 870; at 2 MiB it was 1,386
+  against 2,398, which no longer pays for writing twice. Hence the threshold of 512 KiB. Batches grow by
+  themselves when the disk is the limit. A segment without zeros is left after 128 batches, so that
+  small batches soon get a prewritten one again. `fallocate` saved no CPU time there.
+- **Checkpoints** contain every change to a key that they have passed. The copy advanced 256 KiB per
+  iteration however large the iteration was. It now copies three bytes for each forwarded one.
+- **Recycling with `--durability replicated`** lowered a 1 MB `SET` from 7,601 µs (6,648-7,806) to 5,046
+  (4,404-5,072), and left 16 KB at 78 to 79. Syncing a whole recycled file would write obsolete data,
+  so only its header is synced, with `RWF_DSYNC`.
+
+## Tried without gain
+
+- jemalloc's `thp:always` removed most remaining page faults and no CPU time (one run).
+- Sixteen 1 MB requests that arrive in 32 KiB shares all complete at once, outside the cache. Letting one
+  finish first (`experiments/extra-client-reads.patch`) gave 4,227 µs (3,546-4,541) against 3,937
+  (3,906-4,040).
+- Replies that refer to the stored value were not built. The copy is 12 to 18% of a large `GET`, much
+  of it cache misses that the kernel's copy would take instead, and values are modified in place.
