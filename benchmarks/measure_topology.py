@@ -46,6 +46,7 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument("--shards", type=int, default=120, help="number of shards, at least 2")
     parser.add_argument("--base-port", type=int, default=7000, help="lowest port to use")
+    parser.add_argument("--programs", type=Path, default=SLOTKV_PROGRAM_DIRECTORY, help="directory")
     return parser.parse_args()
 
 
@@ -217,9 +218,7 @@ def run_measurements(options: argparse.Namespace) -> None:
             stack.enter_context(tempfile.TemporaryDirectory(prefix="slotkv-topology-"))
         )
         start_time = time.monotonic()
-        cluster = stack.enter_context(
-            run_slotkv_cluster(SLOTKV_PROGRAM_DIRECTORY, directory, ports)
-        )
+        cluster = stack.enter_context(run_slotkv_cluster(options.programs, directory, ports))
         print(f"Started {len(ports)} nodes in {time.monotonic() - start_time:.1f} s")
         measure_idle_cost(cluster, directory)
         clients = {port: stack.enter_context(Client(f"{HOST}:{port}")) for port in ports}
