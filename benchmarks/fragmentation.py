@@ -47,7 +47,7 @@ def main() -> None:
         run_slotkv_cluster(SLOTKV_PROGRAM_DIRECTORY, Path(directory), ports, flags) as cluster,
         Client(f"{HOST}:{cluster.wait_for_primaries()[0]}") as primary,
     ):
-        addresses = ["{}:{}".format(*node) for node in seed.execute("CLUSTER", "SLOTS")[0][2:]]
+        addresses = ["{}:{}".format(*node) for node in primary.execute("CLUSTER", "SLOTS")[0][2:]]
         for value_bytes in (500, 1500, 20_000, 3000):
             keys = fill_memory(primary, f"{{{value_bytes}}}", value_bytes)
             used_mib = int(primary.get_info("memory")["used_memory"]) >> 20
