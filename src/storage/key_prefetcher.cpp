@@ -21,6 +21,9 @@ void KeyPrefetcher::finish_keys() {
       if (lookup.bucket->has_overflow()) {
         lookups[overflow_count++] = lookup;
       }
+    } else if (lookup.is_write) {
+      SlabAllocator::prefetch_slab_header(
+          lookup.bucket->get_entry(*lookup.bucket->match_hash(lookup.hash)));
     }
   }
   for (const Lookup& lookup : lookups.first(overflow_count)) {

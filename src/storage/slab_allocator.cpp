@@ -122,14 +122,21 @@ void* SlabAllocator::allocate_block(size_t byte_count) {
   }
   // Both paths start loading the memory of the next allocation.
   if (slab.free_blocks != nullptr) {
-    __builtin_prefetch(slab.free_blocks->next);
-    return std::exchange(slab.free_blocks, slab.free_blocks->next);
+    FreeBlock* block = std::exchange(slab.free_blocks, slab.free_blocks->next);
+    // Prefetching a null pointer would walk the page tables each time.
+    __builtin_prefetch(block->next != nullptr ? block->next : block);
+    return block;
   }
   char* block = reinterpret_cast<char*>(&Chunk::find_owner(&slab)) + slab.unused_offset;
   slab.unused_offset += block_bytes;
   __builtin_prefetch(block + block_bytes);
   __builtin_prefetch(block + 2 * block_bytes - 1);
   return block;
+}
+
+void SlabAllocator::prefetch_slab_header(const void* block) {
+  const size_t offset = get_chunk_offset(block);
+  __builtin_prefetch(static_cast<const char*>(block) - offset + offset / kSlabBytes * sizeof(Slab));
 }
 
 void SlabAllocator::free_block(void* block, size_t byte_count) {

@@ -51,6 +51,8 @@ class SlabAllocator {
   // `byte_count` is positive, and equal in both calls. Aborts if the system is out of memory.
   void* allocate_block(size_t byte_count);
   void free_block(void* block, size_t byte_count);
+  // Starts loading the slab header that freeing `block` will change. Any address is valid.
+  static void prefetch_slab_header(const void* block);
 
   template <typename Object, typename... Arguments>
   Object* create_object(Arguments&&... arguments) {

@@ -119,6 +119,7 @@ void UndoLog::confirm_oldest_batch() {
     const auto* exchange = std::get_if<EntryExchange>(&upcoming);
     if (exchange != nullptr && exchange->old_entry != nullptr) {
       prefetch_line(exchange->old_entry);
+      SlabAllocator::prefetch_slab_header(exchange->old_entry);
     }
     std::visit([this](const auto& record) { this->confirm_record(record); }, batch[index]);
   }
