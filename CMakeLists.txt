@@ -3,8 +3,8 @@ project(slotkv VERSION 0.1.0 LANGUAGES CXX)
 
 option(SLOTKV_BUILD_TESTS "Build the tests and microbenchmarks" ON)
 option(SLOTKV_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
-# Raises multiplexed capacity by about 5%. Off because every link then recompiles its program. Turn it
-# on for production builds. See journal/request-path-alternatives.md.
+# Saves about 1% of the server's CPU time. Off because every link then recompiles its program. Turn it
+# on only for a build without tests. See journal/request-path-alternatives.md.
 option(SLOTKV_LTO "Build with link-time optimization" OFF)
 option(SLOTKV_FUZZ "Instrument for libFuzzer and build slotkv-fuzz (needs Clang)" OFF)
 

@@ -71,7 +71,7 @@ TEST_P(GossipSimulationTest, UnrelatedClocksConvergeAndStayCloseDespiteDrift) {
   for (size_t index = 0; index < node_count; ++index) {
     network.advance_clock(index, Duration(network.get_random().draw_below(100h / 1us)));
   }
-  network.run_for(10s);
+  network.run_for(4 * std::bit_width(node_count) * kGossipDigestInterval);
   Duration max_spread{};
   for (int second = 0; second < 60; ++second) {
     for (size_t index = 0; index < node_count; index += 2) {
