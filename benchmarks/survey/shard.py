@@ -10,7 +10,7 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-from benchmarks.clusters import HOST, BenchmarkError, LocalCluster, run_program
+from benchmarks.clusters import HOST, BenchmarkError, LocalCluster, run_program, wait_until
 from checker.resp import Client, Reply, ReplyError
 
 RANDOM = "__rand_int__"  # valkey-benchmark replaces it with 12 digits.
@@ -85,6 +85,16 @@ class Shard:
         for port in self.cluster.ports:
             execute_command(port, "DBSIZE")
 
+    def wait_until_idle(self) -> None:
+        """Lets a checkpoint end, so that it counts toward the case that caused it."""
+
+        def is_idle() -> bool:
+            start_cpu_seconds = self.read_cpu_seconds()
+            time.sleep(0.05)
+            return self.read_cpu_seconds() - start_cpu_seconds < 0.002
+
+        wait_until(is_idle, "the nodes are idle")
+
     def run_generator(self, port: int, flags: str) -> dict[str, str]:
         """Returns the CSV row of valkey-benchmark, which fails at the first error reply."""
         output = run_program(*self.generator, "-p", port, "--csv", *flags.split())
@@ -106,17 +116,25 @@ class Shard:
         request_count = count_commands(sequence) * load.count // load.depth
         flags = f"-c {load.connection_count} -r {load.random_range or self.key_count}"
         flags += f" -d {load.value_bytes} -- {sequence}"
-        for sample in self.measure_requests(load.name, flags, request_count, port):
+        is_bulk = load.is_write and load.value_bytes >= 1024
+        for sample in self.measure_requests(load.name, flags, request_count, port, is_bulk):
             yield Sample(sample.case, sample.unit, sample.value * request_count / load.count)
 
     def measure_requests(
-        self, case: str, flags: str, request_count: int, port: int | None = None
+        self,
+        case: str,
+        flags: str,
+        request_count: int,
+        port: int | None = None,
+        is_bulk: bool = False,
     ) -> Iterator[Sample]:
         """Yields the elapsed time and the CPU time of all nodes for each request."""
         port = port or self.find_primary()
         start_cpu_seconds = self.read_cpu_seconds()
         row = self.run_generator(port, f"-n {request_count} {flags}")
         self.wait_for_replicas()
+        if is_bulk:
+            self.wait_until_idle()
         cpu_seconds = self.read_cpu_seconds() - start_cpu_seconds
         yield Sample(case, "µs", 1e6 / float(row["rps"]))
         yield Sample(case, "CPU µs", 1e6 * cpu_seconds / request_count)
