@@ -14,12 +14,6 @@ std::string encode_message(const ClusterMap& map, GossipMessage::Body body) {
   return encode_value(GossipMessage{map.get_cluster_id(), std::move(body)});
 }
 
-void append_changes(const MapDelta& changes, MapDelta& output) {
-  std::ranges::copy(changes.shards, std::back_inserter(output.shards));
-  std::ranges::copy(changes.removed_shard_ids, std::back_inserter(output.removed_shard_ids));
-  std::ranges::copy(changes.assignments, std::back_inserter(output.assignments));
-}
-
 std::vector<BucketDigest> list_digests(const ClusterMap& map, const MapBucketSet& buckets) {
   std::vector<BucketDigest> digests;
   for (size_t index = 0; index < kMapBucketCount; ++index) {
@@ -149,7 +143,7 @@ void Gossip::update_neighbors(NodeId local_node_id) {
   }
   local_node_id_ = local_node_id;
   membership_version_ = map_.get_membership_version();
-  push_to_neighbors(stale_neighbor_count_);
+  push_to_neighbors(stale_neighbor_count_, {});
   neighbors_.clear();
   for (Endpoint& endpoint : select_neighbors(map_, local_node_id)) {
     neighbors_.push_back({.endpoint = std::move(endpoint)});
@@ -157,28 +151,33 @@ void Gossip::update_neighbors(NodeId local_node_id) {
 }
 
 void Gossip::push_changes(MonotonicTime now) {
-  bool is_urgent = false;
   if (map_.has_changes()) {
-    const MapDelta changes = map_.take_changes();
-    is_urgent = !changes.shards.empty() || !changes.removed_shard_ids.empty();
-    for (Neighbor& neighbor : neighbors_) {
-      append_changes(changes, neighbor.unsent_changes);
-    }
     stale_neighbor_count_ = neighbors_.size();
+  }
+  MapDelta changes = map_.take_changes();
+  for (Neighbor& neighbor : neighbors_) {
+    std::ranges::copy(changes.assignments, std::back_inserter(neighbor.unsent_assignments));
   }
   const MonotonicTime refill_time =
       std::max(burst_refill_time_, now) +
       kGossipPushInterval * static_cast<int64_t>(stale_neighbor_count_);
   burst_refill_time_ = std::min(refill_time, now + kGossipBurstPeriod);
-  push_to_neighbors(is_urgent || burst_refill_time_ == refill_time ? stale_neighbor_count_ : 1);
+  const bool reaches_all = burst_refill_time_ == refill_time || !changes.shards.empty() ||
+                           !changes.removed_shard_ids.empty();
+  push_to_neighbors(reaches_all ? stale_neighbor_count_ : 1, std::move(changes));
 }
 
-void Gossip::push_to_neighbors(size_t neighbor_count) {
+void Gossip::push_to_neighbors(size_t neighbor_count, MapDelta changes) {
   stale_neighbor_count_ -= neighbor_count;
+  std::string message;
   for (size_t count = 0; count < neighbor_count; ++count) {
     Neighbor& neighbor = neighbors_[push_count_++ % neighbors_.size()];
-    peers_.send_message(neighbor.endpoint, PeerChannel::kGossip,
-                        encode_message(map_, std::exchange(neighbor.unsent_changes, {})));
+    // The first neighbor has waited longest, so it lacks every assignment that the others lack.
+    changes.assignments = std::exchange(neighbor.unsent_assignments, {});
+    if (count == 0) {
+      message = encode_message(map_, changes);
+    }
+    peers_.send_message(neighbor.endpoint, PeerChannel::kGossip, message);
   }
 }
 

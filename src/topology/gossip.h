@@ -47,13 +47,14 @@ class Gossip {
  private:
   struct Neighbor {
     Endpoint endpoint;
-    MapDelta unsent_changes;  // Those of at most one interval for each neighbor.
+    std::vector<AssignedRange> unsent_assignments;  // Of at most one interval for each neighbor.
   };
 
   void update_neighbors(NodeId local_node_id);
   bool has_unsent_changes() const { return map_.has_changes() || stale_neighbor_count_ > 0; }
   void push_changes(MonotonicTime now);
-  void push_to_neighbors(size_t neighbor_count);
+  // Sends the next neighbors their unsent assignments and the shard records of `changes`.
+  void push_to_neighbors(size_t neighbor_count, MapDelta changes);
   void send_digest_and_time(const Neighbor& neighbor, MonotonicTime now);
 
   ClusterMap& map_;
