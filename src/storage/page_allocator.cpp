@@ -3,6 +3,8 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "util/byte_size.h"
 #include "util/check.h"
 
@@ -31,6 +33,7 @@ PageAllocator::~PageAllocator() {
 
 void* PageAllocator::allocate_block(size_t block_bytes) {
   FreeBlocks& blocks = free_blocks_[block_bytes];
+  blocks.last_allocation_number = ++allocation_count_;
   if (!blocks.resident.empty()) {
     resident_free_bytes_ -= block_bytes;
   } else if (blocks.discarded.empty()) {
@@ -63,17 +66,14 @@ void PageAllocator::map_blocks(size_t block_bytes, FreeBlocks& blocks) {
   }
 }
 
-// Takes the block sizes in turn, so that one that is no longer used loses its resident blocks.
+// Takes the block size that was allocated least recently.
 void PageAllocator::discard_resident_block() {
-  auto position = free_blocks_.upper_bound(last_discarded_block_bytes_);
-  while (position == free_blocks_.end() || position->second.resident.empty()) {
-    position = position == free_blocks_.end() ? free_blocks_.begin() : std::next(position);
-  }
-  auto& [block_bytes, blocks] = *position;
+  auto& [block_bytes, blocks] = *std::ranges::min_element(free_blocks_, {}, [](const auto& item) {
+    return std::pair(item.second.resident.empty(), item.second.last_allocation_number);
+  });
   discard_whole_pages(blocks.discarded.emplace_back(blocks.resident.back()), block_bytes);
   blocks.resident.pop_back();
   resident_free_bytes_ -= block_bytes;
-  last_discarded_block_bytes_ = block_bytes;
 }
 
 }  // namespace slotkv

@@ -29,6 +29,7 @@ class PageAllocator {
   struct FreeBlocks {
     std::vector<char*> resident;
     std::vector<char*> discarded;
+    size_t last_allocation_number = 0;
   };
 
   void map_blocks(size_t block_bytes, FreeBlocks& blocks);
@@ -36,7 +37,7 @@ class PageAllocator {
 
   std::map<size_t, FreeBlocks> free_blocks_;  // By block size.
   size_t resident_free_bytes_ = 0;
-  size_t last_discarded_block_bytes_ = 0;
+  size_t allocation_count_ = 0;
   std::vector<std::span<char>> mappings_;
 };
 
