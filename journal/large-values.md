@@ -76,3 +76,45 @@ medians for 1 MB, and "Written" is disk bytes per value byte.
   (3,906-4,040).
 - Replies that refer to the stored value were not built. The copy is 12 to 18% of a large `GET`, much
   of it cache misses that the kernel's copy would take instead, and values are modified in place.
+
+## Small values
+
+The first and last build of the table above, by the same method:
+
+| `SET` | Before | After | Before, `replicated` | After, `replicated` |
+|---|---|---|---|---|
+| 64 B | 2.6 (2.5-2.8) | 2.6 (2.4-2.6) | 1.8 (1.7-1.9) | 1.8 (1.7-1.9) |
+| 1 KB | 12.0 (11.5-12.6) | 10.9 (10.9-11.0) | 10.1 (9.9-10.3) | 7.7 (7.5-8.1) |
+| 4 KB | 29 (28-31) | 23 (21-25) | 28 (27-30) | 18 (18-20) |
+
+At 1 KB with default durability, a third of the remaining time is context switches and wake-ups.
+
+## Imports and migrations
+
+`benchmarks/measure_transfers.py` on an idle machine, three alternating runs. Its disk wrote 1.8 to
+2.2 GB/s with three synced writers. The new build also has that period's other changes.
+
+| Transfer | Before | After | With `extra-client-reads.patch` |
+|---|---|---|---|
+| Import, 1,000 B, MB/s | 257 (189-278) | 334 (320-344) | 341 (310-371) |
+| Its three copies, as a share of the disk limit | 40% (26-43) | 52% (48-57) | 59% (50-64) |
+| Its bytes written per key and node | 2,670 | 1,991 | 1,748 |
+| Import, 100 B, empty slots, 1,000 keys/s | 808 (780-825) | 798 (759-862) | 917 (848-956) |
+| The same, populated slots | 827 (768-829) | 832 (696-868) | 780 (734-881) |
+| Migration, 100 B, 1,000 keys/s | 1,633 (1,611-1,770) | 2,127 (2,017-2,298) | 1,933 (1,827-2,047) |
+| Migration back, immediately afterwards | 1,416 (1,386-1,494) | 1,561 (1,557-1,701) | 1,744 (1,624-1,829) |
+
+The patch does not touch migrations, so its last two rows show the noise. It was not adopted.
+
+- **Populated slots do not slow an import.** The 539,000 keys/s of [flat-tails.md](flat-tails.md) did
+  not recur in the old build, with this benchmark.
+- **Prefetching** the key of `IMPORT APPLY` took `find_cell` from 13% of the primary's time to under 4%,
+  and single runs on the loaded machine from 710-725,000 to 879-975,000 keys/s. The idle machine does
+  not show that gain, for an unknown reason. The primary's loop is 98% busy, and no function exceeds 6%.
+- **Windows.** With 2 MiB in flight, the receiving loop was 47 to 88% busy. With 8 MiB and larger
+  batches, two runs each on the loaded machine went from 179-223 to 270-283 MB/s for the import, and from
+  0.8-1.4 to 1.3-1.9 million keys/s for migrations. Imports got 8 MiB. Migrations got 4 MiB, because
+  one job's sealed chunk can queue behind the window of another.
+- **First-touch page faults** took 36 to 45% of the primary's CPU time in the large import: about 5 ms
+  for each huge page in this virtual machine. Three prefault threads and fewer `mmap` calls cut the share
+  of faults outside those threads from 11% to 1%. One run each gave 177 and 202 MB/s.
