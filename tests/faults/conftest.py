@@ -28,9 +28,7 @@ def start_fault_cluster(start_cluster):
 def start_load(start_onsale, choose_size, cleanup, tmp_path):
     """Starts a CheckedLoad. The on-sale runs at `rate` operations per second."""
 
-    def start(
-        cluster, *onsale_flags, rate=None, recorder_rate=None, transfers=True, scan_only=False
-    ):
+    def start(cluster, *onsale_flags, rate=None, recorder_rate=None, transfers=True):
         rate = rate or choose_size(short=3000, full=50_000)
         onsale = start_onsale(
             cluster,
@@ -47,7 +45,6 @@ def start_load(start_onsale, choose_size, cleanup, tmp_path):
         onsale.wait_until_started()
         recorder_flags = ["--rate", recorder_rate or choose_size(short=1000, full=3000)]
         recorder_flags += ["--transfers"] if transfers else []
-        recorder_flags += ["--scan-only"] if scan_only else []
         load = CheckedLoad(cluster, onsale, tmp_path, *recorder_flags)
         cleanup.callback(load.close)
         load.wait_until_started()

@@ -12,7 +12,8 @@ from harness.transfers import wait_until_transfers_released
 pytestmark = pytest.mark.timeout(MAX_DURATION_SECONDS)
 
 MIB = 2**20
-# One operation in ten is a checkout, since a checkout without holds becomes a hold.
+# One operation in ten is a checkout, since a checkout without holds becomes a hold. So 540,000
+# operations/s are over 50,000 checkouts/s.
 CHECKOUT_FLAGS = [
     "--mix=checkout=10,hold=38,renew=8,release=1,read-hold=15,read-order=4,sample=4,"
     "read-catalog=0,read-cart=0,read-counter=0,write-cart=0,increment=0",
@@ -28,17 +29,11 @@ REPLICA_READ_FLAGS = [
 ]
 
 
-# The second case offers over 50,000 checkouts/s. The first offers less, because its recorder also
-# sends KEYS and RANDOMKEY MATCH, which block a node while they visit millions of keys.
-@pytest.mark.parametrize(
-    ("scan_only", "full_rate"), [(False, 400_000), (True, 540_000)], ids=["keys", "peak_rate"]
-)
 def test_multi_slot_transactions_revive_no_hold_while_300_slots_move(
-    start_fault_cluster, start_load, choose_size, scan_only, full_rate
+    start_fault_cluster, start_load, choose_size
 ):
     cluster = start_fault_cluster({})
-    rate = choose_size(short=5000, full=full_rate)
-    load = start_load(cluster, *CHECKOUT_FLAGS, rate=rate, scan_only=scan_only)
+    load = start_load(cluster, *CHECKOUT_FLAGS, rate=choose_size(short=5000, full=540_000))
 
     time.sleep(choose_size(short=5, full=30))
 

@@ -103,7 +103,7 @@ class SoakRun:
     def _serve_onsale(self, round_index: int) -> None:
         with closing(self._start_onsale(round_index)) as onsale:
             onsale.wait_until_started()
-            recorder_flags = ("--rate", 500, "--transfers", "--scan-only")
+            recorder_flags = ("--rate", 500, "--transfers")
             load = CheckedLoad(self._cluster, onsale, self._output_directory, *recorder_flags)
             with closing(load):
                 load.wait_until_started()
