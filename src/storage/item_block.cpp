@@ -2,7 +2,8 @@
 
 namespace slotkv {
 
-void ItemBlock::assign_items(SlabAllocator& allocator, std::initializer_list<ItemRange> parts, SpareCapacity spare) {
+void ItemBlock::assign_items(SlabAllocator& allocator, std::initializer_list<ItemRange> parts,
+                             SpareCapacity spare) {
   size_t byte_count = spare.byte_count;
   size_t item_count = spare.item_count;
   for (const ItemRange& part : parts) {
@@ -13,7 +14,8 @@ void ItemBlock::assign_items(SlabAllocator& allocator, std::initializer_list<Ite
   block.capacity_ = byte_count + item_count * sizeof(Offset);
   block.storage_ = static_cast<char*>(allocator.allocate_block(block.capacity_));
   block.bytes_position_ = spare.is_at_front ? spare.byte_count : 0;
-  block.offsets_position_ = byte_count + (spare.is_at_front ? spare.item_count * sizeof(Offset) : 0);
+  block.offsets_position_ =
+      byte_count + (spare.is_at_front ? spare.item_count * sizeof(Offset) : 0);
   for (const ItemRange& part : parts) {
     block.append_items(part);
   }

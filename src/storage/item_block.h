@@ -48,9 +48,12 @@ class ItemRange {
   }
 
  private:
-  Offset load_offset(size_t index) const { return load_fixed<Offset>(offsets_ + index * sizeof(Offset)); }
+  Offset load_offset(size_t index) const {
+    return load_fixed<Offset>(offsets_ + index * sizeof(Offset));
+  }
   size_t get_start(size_t index) const {
-    return index == item_count_ ? byte_count_ : static_cast<Offset>(load_offset(index) - load_offset(0));
+    return index == item_count_ ? byte_count_
+                                : static_cast<Offset>(load_offset(index) - load_offset(0));
   }
 
   const char* bytes_ = nullptr;
@@ -76,7 +79,8 @@ class ItemBlock {
   size_t get_memory_bytes() const { return SlabAllocator::get_block_bytes(capacity_); }
 
   // Moves to a new allocation with the concatenation of `parts`, which may point into the old one.
-  void assign_items(SlabAllocator& allocator, std::initializer_list<ItemRange> parts, SpareCapacity spare = {});
+  void assign_items(SlabAllocator& allocator, std::initializer_list<ItemRange> parts,
+                    SpareCapacity spare = {});
   void free_storage(SlabAllocator& allocator);
 
   // None of these moves a stored item. The first two fail if the unused space is too small.

@@ -30,7 +30,8 @@ bool can_share_block(ItemRange first, ItemRange second) {
 }
 
 // A block that grows at one end gets room for more items like `items`, up to half of its size.
-void insert_into_block(SlabAllocator& allocator, ItemBlock& block, size_t index, ItemRange items, bool is_at_list_end) {
+void insert_into_block(SlabAllocator& allocator, ItemBlock& block, size_t index, ItemRange items,
+                       bool is_at_list_end) {
   if ((index == 0 && block.try_prepend_items(items)) ||
       (index == block.count_items() && block.try_append_items(items))) {
     return;
@@ -38,7 +39,8 @@ void insert_into_block(SlabAllocator& allocator, ItemBlock& block, size_t index,
   const ItemRange old_items = block.get_items();
   const size_t byte_count = old_items.get_encoded_bytes() + items.get_encoded_bytes();
   const size_t item_count = old_items.count_items() + items.count_items();
-  const size_t spare_bytes = is_at_list_end ? std::min(byte_count / 2, kMaxBlockBytes - byte_count) : 0;
+  const size_t spare_bytes =
+      is_at_list_end ? std::min(byte_count / 2, kMaxBlockBytes - byte_count) : 0;
   const size_t repeat_count = std::min(spare_bytes / items.get_encoded_bytes(),
                                        (kMaxBlockItemCount - item_count) / items.count_items());
   block.assign_items(allocator, {old_items.get_prefix(index), items, old_items.get_suffix(index)},
@@ -112,7 +114,8 @@ ItemNode* unlink_end_node(ItemNode*& subtree, Child side) {
 std::pair<ItemNode*, size_t> find_node(ItemNode* node, size_t index, const auto& visit_ancestor) {
   if (index == 0 || index + 1 >= node->item_count) {  // The ends of a queue need no counters.
     const size_t remaining_count = node->item_count - index;
-    for (const Child side = index == 0 ? kLeft : kRight; node->*side != nullptr; node = node->*side) {
+    for (const Child side = index == 0 ? kLeft : kRight; node->*side != nullptr;
+         node = node->*side) {
       visit_ancestor(*node);
     }
     return {node, index == 0 ? 0 : node->block.count_items() - remaining_count};
@@ -187,7 +190,8 @@ void ItemTree::modify_block(ItemNode& node, size_t index, const Function& modify
   modify(node.block);
   // Both differences wrap around if the block has shrunk.
   const auto add_differences = [added_count = node.block.count_items() - old_count,
-                                added_bytes = node.block.get_memory_bytes() - old_bytes](ItemNode& subtree) {
+                                added_bytes =
+                                    node.block.get_memory_bytes() - old_bytes](ItemNode& subtree) {
     subtree.item_count += added_count;
     subtree.memory_bytes += added_bytes;
   };
@@ -211,8 +215,10 @@ void ItemTree::insert_range(size_t index, ItemRange items) {
   }
   ItemNode* node = create_node(items);
   // The full block no longer needs its spare capacity.
-  if (neighbor->block.get_memory_bytes() > SlabAllocator::get_block_bytes(old_items.get_encoded_bytes())) {
-    modify_block(*neighbor, index, [&](ItemBlock& block) { block.assign_items(allocator_, {old_items}); });
+  if (neighbor->block.get_memory_bytes() >
+      SlabAllocator::get_block_bytes(old_items.get_encoded_bytes())) {
+    modify_block(*neighbor, index,
+                 [&](ItemBlock& block) { block.assign_items(allocator_, {old_items}); });
   }
   if (index == 0) {
     root_ = join_subtrees(nullptr, node, root_);
@@ -256,9 +262,9 @@ ItemNode* ItemTree::extract_items(size_t index, size_t count) {
   const size_t old_count = old_items.count_items();
   if (const size_t end_index = first_index + count; end_index <= old_count && count < old_count) {
     const ItemRange items = old_items.get_subrange(first_index, end_index);
-    const bool leaves_small_block =
-        old_count - count < kMaxBlockItemCount / kSmallBlockDivisor &&
-        old_items.get_encoded_bytes() - items.get_encoded_bytes() < kMaxBlockBytes / kSmallBlockDivisor;
+    const bool leaves_small_block = old_count - count < kMaxBlockItemCount / kSmallBlockDivisor &&
+                                    old_items.get_encoded_bytes() - items.get_encoded_bytes() <
+                                        kMaxBlockBytes / kSmallBlockDivisor;
     const bool is_suffix = index + count == count_items();
     if (index == 0 || is_suffix || !leaves_small_block) {
       ItemNode* extracted = create_node(items);
@@ -268,7 +274,8 @@ ItemNode* ItemTree::extract_items(size_t index, size_t count) {
         } else if (is_suffix) {
           block.keep_subrange(0, first_index);
         } else {
-          block.assign_items(allocator_, {old_items.get_prefix(first_index), old_items.get_suffix(end_index)});
+          block.assign_items(allocator_,
+                             {old_items.get_prefix(first_index), old_items.get_suffix(end_index)});
         }
       });
       return extracted;
@@ -306,7 +313,8 @@ std::pair<ItemNode*, ItemNode*> ItemTree::split_subtree(ItemNode* subtree, size_
     return {join_subtrees(left, subtree, before), after};
   }
   ItemNode* suffix = create_node(subtree->block.get_items().get_suffix(index - first_index));
-  subtree->block.assign_items(allocator_, {subtree->block.get_items().get_prefix(index - first_index)});
+  subtree->block.assign_items(allocator_,
+                              {subtree->block.get_items().get_prefix(index - first_index)});
   return {join_subtrees(left, subtree, nullptr), join_subtrees(nullptr, suffix, right)};
 }
 
@@ -321,7 +329,8 @@ ItemNode* ItemTree::concatenate_subtrees(ItemNode* left, ItemNode* right) {
                          unlink_end_node(right, kLeft), unlink_end_node(right, kLeft)}) {
     if (merged == nullptr) {
       merged = node;
-    } else if (node != nullptr && can_share_block(merged->block.get_items(), node->block.get_items())) {
+    } else if (node != nullptr &&
+               can_share_block(merged->block.get_items(), node->block.get_items())) {
       merged->block.assign_items(allocator_, {merged->block.get_items(), node->block.get_items()});
       ItemNode::destroy_node(allocator_, node);
     } else if (node != nullptr) {

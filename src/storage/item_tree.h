@@ -13,8 +13,8 @@ namespace slotkv {
 struct ItemNode {
   ItemNode* left = nullptr;
   ItemNode* right = nullptr;
-  size_t item_count = 0;    // Of the subtree.
-  size_t memory_bytes = 0;  // Of the subtree.
+  size_t item_count = 0;                  // Of the subtree.
+  size_t memory_bytes = 0;                // Of the subtree.
   [[no_unique_address]] ItemBlock block;  // Not empty. `height` occupies its tail padding.
   int height = 0;
 

@@ -67,7 +67,8 @@ bool matches_glob(std::string_view pattern, std::string_view text) {
       return false;
     } else {
       pattern_index = retry_pattern_index;
-      text_index = retry_text_index = find_candidate(pattern[pattern_index], text, retry_text_index + 1);
+      text_index = retry_text_index =
+          find_candidate(pattern[pattern_index], text, retry_text_index + 1);
     }
   }
   return pattern.find_first_not_of('*', pattern_index) == std::string_view::npos;

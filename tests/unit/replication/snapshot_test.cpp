@@ -91,7 +91,8 @@ TEST_F(SnapshotTest, CheckpointsBoundTheDiskUse) {
 
 TEST_F(SnapshotTest, IdleNodeRemovesTheFilesThatItKeptForReuse) {
   const auto count_files = [this](std::string_view prefix) {
-    return std::ranges::count_if(primary.get_disk().list_paths(), [&](const std::string& path) { return path.starts_with(prefix); });
+    return std::ranges::count_if(primary.get_disk().list_paths(),
+                                 [&](const std::string& path) { return path.starts_with(prefix); });
   };
   shard.commit_writes(1000);
   EXPECT_EQ(count_files("checkpoint-"), 2);

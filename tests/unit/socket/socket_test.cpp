@@ -35,7 +35,8 @@ class TlsStreamTest : public testing::Test {
     const std::string path = directory.get_path() + "/node.pem";
     const std::string command = format_text(
         "openssl req -x509 -newkey ed25519 -noenc -subj /CN=node "
-        "-addext subjectAltName=IP:127.0.0.1 -out {0} -keyout {0} 2>/dev/null", path);
+        "-addext subjectAltName=IP:127.0.0.1 -out {0} -keyout {0} 2>/dev/null",
+        path);
     ASSERT_EQ(std::system(command.c_str()), 0);
     const TlsFiles files{.certificate_file = path, .key_file = path, .ca_file = path};
     std::array<int, 2> sockets{};
@@ -43,7 +44,8 @@ class TlsStreamTest : public testing::Test {
     TlsSession session = TlsContext::create_for_client(files)->create_client_session("127.0.0.1");
     client_session = session.get();
     client = SocketStream(FileDescriptor(sockets[0]), std::move(session));
-    const TlsContext server_context = *TlsContext::create_for_server(files, TlsGroups::kPreferFast, /*requires_client_certificate=*/false);
+    const TlsContext server_context = *TlsContext::create_for_server(
+        files, TlsGroups::kPreferFast, /*requires_client_certificate=*/false);
     server = SocketStream(FileDescriptor(sockets[1]), server_context.create_server_session());
 
     while (*client.send_bytes("hello") == 0) {
