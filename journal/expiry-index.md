@@ -56,3 +56,37 @@ slots level by level, and prefetches all due entries of a segment. Three alterna
 
 Replicas advance their index too. Deletions do not raise a bound, so a replica that only applied
 effects would walk every key at its first `DBSIZE` or after its promotion.
+
+## Forecasting a mass expiry
+
+Marking costs 13 to 15 ms per million keys, and the first `DBSIZE` had to wait for all of it. These were
+rejected by reasoning:
+
+- Parking the request until the marks catch up. It runs inside checkouts on multiplexed connections.
+- An upper deadline bound for each segment. One cart with a later deadline defeats it.
+- A permanent histogram. Every write would pay for a rare event.
+- Marking before the deadline. Every reader of marks would need a second case.
+
+Relative lifetimes expire no faster than they were written, which marking outruns. Only shared absolute
+deadlines are a problem, and those are known in advance. So one sampled key in 16,384 predicts the burst,
+and a temporary histogram answers counts. Its bins are kept for ranges of table positions, which survive
+resizing, and also give `RANDOMKEY` its weights. Without a forecast a write tests one more condition.
+
+That left the replica, whose `DBSIZE` still took 29 ms (27-32) at a million keys. The primary deleted keys
+faster than the replica applied the deletions. At a million deletions per second it takes 6.7 ms (6.6-6.7),
+and on the primary 6.7 ms (6.1-6.7). These are three runs on an idle VM.
+
+Longest latency in ms when 10 million keys expire at once, in single runs on 8 cores of a busy machine
+(`python3 -m benchmarks.stalls --keys 10000000 --expiry-only`):
+
+| | `PING` | `DBSIZE` | `RANDOMKEY` | `SCAN` | Replica `DBSIZE` |
+|---|---|---|---|---|---|
+| Before, shared disk | 150 | 236 | 236 | 248 | 337 |
+| After, shared disk | 6 | 34 | 34 | 34 | 171 |
+| After, tmpfs | 8 | 10 | 7 | 7 | 13 |
+
+On the shared disk a plain write waited 37 ms too, behind syncs of up to 26 ms. The replica's 171 ms is
+unexplained: the longest loop iteration was 46 ms, and a profiled run with 8.5 million keys showed 34 ms and
+no iteration over 15 ms.
+
+Keys that expire during an outage, or arrive already expired, have no forecast.

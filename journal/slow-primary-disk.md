@@ -1,0 +1,31 @@
+# A slow disk on the primary
+
+## Problem
+
+A commit needs the primary's own disk. With that disk limited to 20 operations/s, checkouts stalled for
+3.1 s, because the primary handed over only once a single write had taken a second. The same rule could
+move leadership between equally slow disks, whenever a replica happened to be ahead.
+
+## Options
+
+A lower fixed timeout makes the second fault more frequent. Committing on the two replicas alone would hide
+the disk, but changes the commit rule on which the restart protocol was verified. Neither was built.
+
+The primary now times entries to its own disk and to a quorum of the others, and hands over after 500 ms
+in which the first is over 50 ms and four times the second. Old samples can mislead: a shared disk may stall
+just after the replicas' writes, and an idle shard never replaces one slow sample. So each heartbeat
+appends an empty entry while the lag lasts.
+
+With one replica down there is no handover for lag, because every quorum needs the slow disk anyway.
+
+## Result
+
+Longest checkout stall in ms at 20,000 operations/s, with the faults of `tests/harness/fault_injection.cpp`
+active for 3.2 s. Median (range) of three alternating runs.
+
+| The primary's writes | Before | After |
+|---|---|---|
+| Take 400 ms each | 1,624 (1,613-2,323), and no handover | 601 (600-623) |
+| Block | 1,027 (1,021-1,027) | 599 (578-650) |
+
+The throttled block device of the original run was not tested again.
