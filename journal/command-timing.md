@@ -38,3 +38,21 @@ CPU time per operation, a median of 1.8%.
 
 The goal was no measurable cost, so this is a small miss. Most of it is bookkeeping in `run_handler` and
 `execute_unit` rather than clock reads.
+
+## Simultaneous runs
+
+Reading the clock after each `SET` took 3.5% of the user time of pipelined writes. `SET`, `MSET`, `DEL` and
+`HGETALL` now skip it while request and reply are within 1 KiB, and the timed path is out of line.
+
+`python3 -m benchmarks.paired` serves 400,000 operations/s on two shards at once, and exchanges their cores
+every round. CPU time per operation of the full server over that of the other build, in three sets of four
+pairs:
+
+| Other build | Median of each set |
+|---|---|
+| The same | 0.999, 1.002, 1.013 |
+| Without timing, the slow log, hit and failure counters, and the permission check | 1.005, 1.019, 1.001 |
+| Linked without Lua | 0.987, 1.017, 0.997 |
+
+Neither is distinguishable from the first row. The counters' instructions remain, so their cost is not
+zero: it is below what this method resolves, about 1.5%.

@@ -33,5 +33,9 @@ four shards measured at once on separate cores and one disk. All figures are tho
 - **Releasing clean reads early** frees pooled connections sooner: 17% more closed-loop capacity and
   0.4 ms less p99, but no more operations per CPU-second, since replicas answer twice. A safe version
   needs a second release rule for every kind of write, so replies still wait for their whole batch.
-- **Link-time optimization** gains 5% of multiplexed capacity. It is the CMake option `SLOTKV_LTO`.
+- **Link-time optimization** gained 5% of multiplexed capacity here. Simultaneous runs
+  (`benchmarks.paired`) did not confirm that: CPU time per operation was 0.994, 0.983 and 1.011 of the
+  default's, and 0.988 under pipelined `SET`. The profile consists of cache misses and system calls, not
+  of function calls. Linking the server took 38 s on 16 busy cores, and each test program would repeat
+  much of that. Releases do not use it. It remains the CMake option `SLOTKV_LTO`.
 - **Huge pages for the whole heap** were inconclusive, and their memory cost was not measured.

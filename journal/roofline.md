@@ -33,3 +33,31 @@ At 60,000 pooled operations/s without syncs it took 22 µs against 14.
 The user profile is flat apart from the prefetch stages. Rehashing growing tables has 2 to 3%, and
 zeroing new memory up to 5%. The primary limits the peak rate, and spends about four fifths of its time
 in user code there. Checkpoints did not occur in these short runs, and their cost was not measured.
+
+## Where the rest goes
+
+Shares of all three nodes' samples at default durability:
+
+| Part | Multiplexed, 600,000/s | Pooled, 20,000/s |
+|---|---|---|
+| User code of the loop | 51% | 15% |
+| `send`, about half of it waking the receiver | 18% | 50% |
+| Log thread | 12% | 19% |
+| `recv` and `epoll` | 7% | 12% |
+| Zeroing new memory | 8% | 1% |
+
+The pooled load makes 23,600 sends, 23,500 receives, 10,100 polls and 2,500 syncs a second. 21,400 requests
+arrive, so few of the sends and receives are peer messages, and only
+[the slower replica's](second-replica.md#hedging-by-timeout) could be saved.
+
+Attributing user time to single instructions found these. CPU time after over before, median (range) of
+simultaneous pairs. The changes in one row were not measured separately.
+
+| Change | On-sale, 400,000/s | Pipelined `SET` of a million keys |
+|---|---|---|
+| No clock read after small writes; no `rep stos` to clear each `Unit` and decoded effect; prefetched group deadline bounds | 0.975 (0.955-1.020) | 0.99 (0.93-1.02); user time 0.94 |
+| Prefetched slab headers; no prefetch of a null free list | 1.007 (0.988-1.027) | 0.97 (0.90-0.99) |
+
+The largest remaining user costs are the prefetch stages (about 10%) and rehashing growing tables (about
+6%). Doubling a table instead of growing it by half would reduce the second, but was not tried, because
+memory per hold is at its target.

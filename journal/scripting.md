@@ -66,5 +66,6 @@ interpreter loop 3.4%, key lookups 3.2%, and clock readings 2.9%.
 
 Closed-loop on-sale on one shard, `replicated`, five alternating 5 s runs on an idle VM. Thousand
 operations per server CPU-second: 533 (482-554) at 155ab99e, and 500 (481-540) at e739371f, which added
-scripts. The ranges overlap, but the second was lower in all five pairs, by a median of 1.4%. The cause
-has not been profiled.
+scripts. The ranges overlap, but the second was lower in all five pairs, by a median of 1.4%. That does
+not repeat in [simultaneous runs](command-timing.md#simultaneous-runs) against a server linked without
+Lua, and no sample of two on-sale profiles lies in scripting code.

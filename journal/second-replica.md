@@ -36,3 +36,22 @@ Pacing already limits both replicas to about one message per millisecond.
 
 3 ms gains another 5 to 19% in the medians. The default stays at 1 ms, because a stall of the fast
 replica would otherwise take most of the latency limit.
+
+## Hedging by timeout
+
+The interval and the hedge need not be equal. The slower replica now gets one message per four intervals,
+and everything at once when the faster one has acknowledged nothing for one interval. A stall of the
+faster one still delays a commit by at most one interval, but a slow sync is no longer hidden as early.
+Reads on the slower replica lag by up to 4 ms.
+
+CPU time per operation at default durability, over that with `--replica-coalescing-us 200`, where every
+paced batch goes to both replicas. Median (range) of four simultaneous pairs:
+
+| Load, operations/s | Ratio |
+|---|---|
+| multiplexed, 200,000, shared disk | 0.89 (0.85-0.94) |
+| pooled, 20,000, shared disk | 0.96 (0.91-1.01) |
+| pooled, 20,000, tmpfs | 0.97 (0.86-1.00) |
+
+Where an acknowledgement takes over 1 ms, the hedge fires for most batches and the gain shrinks. On the
+shared disk, the replicas' log writes fell only from 1,600 to 1,100 a second.

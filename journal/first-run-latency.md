@@ -1,0 +1,32 @@
+# Tail latency on a fresh machine
+
+One multiplexed `fsync` run in six had a checkout p99 of 5.6 to 7.4 ms at 280,000 to 370,000
+operations/s. It was the first on its VM. We suspected first writes to disk blocks, segment prewriting,
+checkpoints and page faults.
+
+One profile had 7.5% of its samples in zeroing huge pages on the prefault thread, and a later one had
+0.1%. The hypervisor backs guest memory at its first use. Populating one huge page takes 7 ms then, and
+0.1 ms if an earlier process has used it. The benchmark confines each node to one core, where the event
+loop waited for the prefault thread.
+
+A test program woke one thread every 0.5 ms while another populated 40 such pages on the same core:
+
+| Option | Longest wait, ms | Verdict |
+|---|---|---|
+| None | 6.8 | |
+| Prefault at nice 19 | 6.7 | A weight alone gives no wake-up preemption |
+| Prefault with `SCHED_IDLE` | 0.7 | Other processes could starve it while it holds the address space's lock |
+| Small pages in 64 KiB steps | 0.3 (its pages were already backed) | A server without huge pages needs 10% (6-20) more user time |
+| A 0.4 ms time slice for the waking thread, and prefault at nice 5 | 0.4 | Chosen |
+
+The loop asks for a slice of 0.6 ms and the log thread for 0.2 ms. Kernels before 6.12 ignore that, and
+were not measured.
+
+To repeat a first run, another process first takes all the memory that is already backed. Checkout p99 in
+ms, from three alternating runs on an idle VM:
+
+| Memory | Operations/s | Before | Time slices alone |
+|---|---|---|---|
+| Used before (two runs before, three after) | 300,000 | 2.5-2.7 | 2.5-2.6 |
+| Never used | 300,000 | 5.8, 6.1, 7.1, 3.1, 5.4, 6.6 | 3.7, 3.7, 4.0, 4.5, 3.5, 2.9 |
+| Never used | 600,000 | 9.5, 10.5, 9.6 | 10.5, 8.5, 3.2 |
