@@ -17,8 +17,8 @@ CPU-seconds for a sample of the sources, one run each. Single files vary by 20% 
 | Variant | 16 sources | 19 other sources |
 |---|---|---|
 | Before | 32.8 | 49.8 |
-| fmt compiled once | 26.9 | |
-| Also a precompiled header of 14 common headers | 18.9 | 31.4 |
+| fmt compiled once | 25.7 | |
+| Also a precompiled header of 14 common headers | 18.8 | 31.4 |
 | With 9 more headers in it, including xxhash and Boost.PFR | | 31.2 |
 | Also `<filesystem>`, `<thread>` and Boost's containers | | 31.8 |
 | Also without GCC's garbage collection (`ggc-min-heapsize`) | | 30.9 |
@@ -42,6 +42,9 @@ server's sources compile separately, with the same options as before.
 |---|---|---|
 | Before | 984 | 127 s |
 | After | 415 | 62 s |
+| Later, with 335 sources and the machine's other cores overloaded | 507 | 73 s |
+
+Each row is one run. The second stopped before the link of `slotkv-bench`, on the warning below.
 
 ## What broke
 

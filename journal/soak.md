@@ -25,7 +25,7 @@ The failure was a single step in the second after a restart, of three files. The
 back half of it, and the five other directories' peaks moved by at most 6 MB. Released segments are
 kept for reuse, so a peak records the worst moment so far and says little about a trend. The check now
 compares medians, allowing three segments instead of 48 MiB, and limits the peak in absolute terms.
-One leaked checkpoint in each cycle would add over 300 MB between the windows of an hour.
+One leaked checkpoint in each cycle would add about 300 MB between the windows of an hour.
 
 Two other findings of run 1 changed the metrics:
 
