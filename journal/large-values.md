@@ -77,9 +77,35 @@ medians for 1 MB, and "Written" is disk bytes per value byte.
 - Replies that refer to the stored value were not built. The copy is 12 to 18% of a large `GET`, much
   of it cache misses that the kernel's copy would take instead, and values are modified in place.
 
+## Result
+
+The survey's `values` group on an idle machine, three alternating runs, default durability, CPU µs. The
+new build also has that period's other changes. The shard holds up to 500 MB and each case is short, so
+checkpoints and first-touch page faults weigh more than in the table above.
+
+| Case | Before | After | Better peer |
+|---|---|---|---|
+| SET 1 KB | 14 (12-14) | 9.8 (9.5-12) | 14 (12-17) |
+| GET 1 KB | 2.7 (2.4-2.8) | 2.3 (1.9-2.6) | 2.6 (1.8-2.8) |
+| SET 4 KB | 43 (35-48) | 30 (27-35) | 26 (24-28) |
+| GET 4 KB | 5.4 (5.2-5.9) | 5.6 (4.6-7) | 4.8 (3.4-5.1) |
+| SET 16 KB | 169 (146-173) | 110 (85-128) | 68 (65-90) |
+| GET 16 KB | 16 (13-18) | 13 (13-17) | 8.4 (7.5-9.1) |
+| SET 128 KB | 1,286 (994-1,330) | 769 (632-798) | 315 (304-386) |
+| GET 128 KB | 103 (71-120) | 143 (81-148) | 64 (56-65) |
+| SET 1024 KB | 10,688 (10,058-11,756) | 6,529 (5,668-6,936) | 2,491 (2,292-2,738) |
+| GET 1024 KB | 611 (533-636) | 538 (445-553) | 315 (311-378) |
+
+Writes of 128 KB and more remain at about twice the roofline. In the last profile of a 1 MB `SET`, the
+event loop's own copies took 16%. Reads did not gain.
+
+The bounded page allocator for large values brought page faults back, because it discarded free blocks
+of each size in turn. Discarding the least recently used size first took a 1 MB `SET` from 5,121 µs
+(4,914-5,149) to 4,622 (4,566-4,885), and its page faults from 296,000 to 160,000.
+
 ## Small values
 
-The first and last build of the table above, by the same method:
+The first and last build of [Each change](#each-change), by the same method:
 
 | `SET` | Before | After | Before, `replicated` | After, `replicated` |
 |---|---|---|---|---|
