@@ -53,8 +53,8 @@ bool ShardClock::is_fresh(const Sample& sample) const {
 
 // A sample was taken at an unknown instant of its round trip, so the samples only bound the median.
 // Within the bounds this takes the value nearest to a plausible local wall clock, or else to the
-// shard time, so that delayed messages cause no correction. Of two middle clocks the earlier one
-// counts.
+// shard time, so that delayed messages cause no correction. Either of two middle clocks may be the
+// wrong one, so every time between them is a median.
 ShardClock::Median ShardClock::compute_median() const {
   const Duration local_time = reading_.wall.time_since_epoch();
   std::vector<Duration> lower_bounds{local_time};
@@ -82,7 +82,9 @@ ShardClock::Median ShardClock::compute_median() const {
   const auto agreeing_count = std::ranges::count_if(lower_bounds, [&](Duration time) {
     return std::chrono::abs(time - median) <= kAgreementTolerance;
   });
-  return {median, lower_bounds.size(), agreeing_count >= 2};
+  const bool has_two_middles = lower_bounds.size() % 2 == 0;
+  const Duration latest = has_two_middles ? std::max(median, upper_bounds[middle + 1]) : median;
+  return {std::clamp(time_, median, latest), lower_bounds.size(), agreeing_count >= 2};
 }
 
 bool ShardClock::try_synchronize(bool is_sole_voter) {

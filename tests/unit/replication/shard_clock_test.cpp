@@ -43,6 +43,27 @@ TEST_F(ShardClockTest, TwoDisagreeingWallClocksDoNotSteer) {
   }
 }
 
+TEST_F(ShardClockTest, OneSkewedWallClockOfTwoHasNoEffect) {
+  other_replica.kill_process();
+  for (TestNode* node : {&primary, &replica}) {
+    for (const Milliseconds offset : {-40ms, -400ms, 400ms, 0ms}) {
+      node->set_wall_clock_offset(offset);
+      shard.run_for(10s);
+      EXPECT_NEAR(measure_error_ms(primary), 0, 3) << "offset_ms=" << offset.count();
+    }
+  }
+}
+
+TEST_F(ShardClockTest, FollowsTheNearerOfTwoWallClocks) {
+  other_replica.kill_process();
+  for (const Milliseconds offset : {-100ms, 100ms}) {
+    primary.set_wall_clock_offset(2 * offset);
+    replica.set_wall_clock_offset(offset);
+    shard.run_for(10s);
+    EXPECT_NEAR(measure_error_ms(primary), offset.count(), 3);
+  }
+}
+
 TEST_F(ShardClockTest, StepsOverAnOutageBeforeServing) {
   for (const Milliseconds offset : {0h, 1h, -1h}) {
     for (size_t index = 0; index < 3; ++index) {
