@@ -2,7 +2,7 @@
 
 One wrong wall clock must neither expire holds early nor keep them alive. The primary's own wall clock fails
 that at once, and a purely monotonic clock ignores outages. So the shard time is monotonic and steered toward
-the median of the members' wall clocks. The first version was wrong in four ways.
+the median of the members' wall clocks. The first version was wrong in several ways.
 
 | Wrong guess | Evidence | Now |
 |---|---|---|
@@ -11,6 +11,8 @@ the median of the members' wall clocks. The first version was wrong in four ways
 | A sample is the member's clock at its receipt | At 400,000 operations/s with three correct clocks, a hold was read 26 ms after its deadline: both replies had queued, so both replicas looked slow | A sample is an interval as long as its round trip, and nothing is corrected within it |
 | A sample is fresh when it has just been read | In 2 of 51,000 seeds a new leader was paused, and then set its clock from two old replies that agreed | A sample expires 500 ms after its request |
 | A local clock outside a sample's interval is wrong | In 1 of about 10,000 whole-cluster seeds, a reply was delayed by 290 ms and a hold then outlived its deadline. A leader whose clock is a few milliseconds ahead of the interval took its other end | A local clock within 50 ms of the interval selects its nearest point |
+| Of two clocks that agree within 500 ms, the earlier one is as good as a median | On machines without time synchronization, the history checker found holds 26 to 52 ms late while a member was down. That was first blamed on the machines. In a unit test, one clock that was 400 ms slow delayed the shard by 399 ms | No correction while the shard time lies between the two |
+| The later of its wall clock and the last report is a safe estimate for a replica | In 1 of 3,000 seeds, a restarted replica got a delayed heartbeat of a dead primary. Its wall clock then stepped back, and it returned an expired hold | Until its clock is confirmed, a replica takes a barrier for every key with a deadline |
 
 Waiting costs availability only if two nodes restart, the third is down, and a clock is wrong, or if all three
 wall clocks differ by more than 500 ms when the shard starts. A cold start also needs round trips below 500 ms.

@@ -55,7 +55,9 @@ void Executor::begin_batch() {
 
   shard_time_ = log.get_shard_time();
   state_time_ = log.get_state_time();
-  admission_state_.present_estimate = std::max(shard_time_, node_.now.wall);
+  // An unconfirmed shard clock leaves only the wall clock, which may be the one wrong clock.
+  admission_state_.present_estimate =
+      log.is_shard_time_confirmed() ? std::max(shard_time_, node_.now.wall) : kNoDeadline - 1ms;
 
   const Duration threshold(node_.settings.slow_log_threshold_us);
   const bool logs_fast_units = threshold >= Duration{} && threshold < kMaxFastUnitDuration;

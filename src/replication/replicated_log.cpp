@@ -203,6 +203,8 @@ void ReplicatedLog::advance_shard_time(UnixTime time) { context_->clock.advance_
 
 UnixTime ReplicatedLog::get_shard_time() const { return context_->clock.get_time(); }
 
+bool ReplicatedLog::is_shard_time_confirmed() const { return context_->clock.is_synchronized(); }
+
 UnixTime ReplicatedLog::get_state_time() const { return context_->log.get_state_time(); }
 
 }  // namespace slotkv
