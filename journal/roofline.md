@@ -61,3 +61,14 @@ simultaneous pairs. The changes in one row were not measured separately.
 The largest remaining user costs are the prefetch stages (about 10%) and rehashing growing tables (about
 6%). Doubling a table instead of growing it by half would reduce the second, but was not tried, because
 memory per hold is at its target.
+
+All changes from ac7e95e to 9662713, those of the log's write path included, at default durability:
+
+| Load | CPU time, after over before |
+|---|---|
+| Multiplexed, 400,000/s, four sets | 0.92, 0.90, 0.94, 0.90 |
+| Pooled, 20,000/s | 0.94 (0.89-1.01) |
+| Pipelined `SET` | 0.80 (0.74-0.85) |
+
+In the first multiplexed set, at a load average near 100, the new build's median checkout took 61 ms against
+3.5 ms. The other three had equal medians. We suspect the shared disk.
