@@ -30,3 +30,7 @@ ms, from three alternating runs on an idle VM:
 | Used before (two runs before, three after) | 300,000 | 2.5-2.7 | 2.5-2.6 |
 | Never used | 300,000 | 5.8, 6.1, 7.1, 3.1, 5.4, 6.6 | 3.7, 3.7, 4.0, 4.5, 3.5, 2.9 |
 | Never used | 600,000 | 9.5, 10.5, 9.6 | 10.5, 8.5, 3.2 |
+
+At 600,000 the loop needs more than half of the core, so we then gave the prefault threads nice 5. That was
+measured only on a machine with a load average of 100: p99 was 10, 8 and 27 ms with both changes, against 17,
+16 and 22 with neither. Whether a fresh machine meets the latency limit at that rate is not established.
