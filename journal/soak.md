@@ -20,6 +20,7 @@ Each lasted 25 minutes, on cores that other work kept overloaded.
 |---|---|---|---|---|---|
 | 1 | 56 million | 2,495 | 11 | 0 | Failed: one data directory's peak rose from 338 to 462 MB |
 | 2 | 58 million | 2,870 | 12 | 0 | Passed |
+| 3, with `KEYS` in the recorder | 61 million | 3,291 | 12 | 0 | Passed |
 
 The failure was a single step in the second after a restart, of three files. The next checkpoint took
 back half of it, and the five other directories' peaks moved by at most 6 MB. Released segments are
