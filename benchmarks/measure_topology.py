@@ -115,7 +115,8 @@ def migrate_slots(source: Client, target: Client, slots: range) -> None:
 def measure_changes(cluster: LocalCluster, clients: dict[int, Client]) -> None:
     first_primary = clients[cluster.ports[0]]
     handoff_times, failover_times = [], []
-    for first, last, owner, *_ in first_primary.execute("CLUSTER", "SLOTS")[1 : CHANGE_COUNT + 1]:
+    # The first two ranges belong to the last shard and to the first one.
+    for first, last, owner, *_ in first_primary.execute("CLUSTER", "SLOTS")[2 : CHANGE_COUNT + 2]:
         source = clients.pop(owner[1])
         make_key(first)  # Fills the table of hash tags outside the measurement.
         migrate_slots(source, first_primary, range(first, first + 1))
