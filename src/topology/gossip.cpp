@@ -159,12 +159,14 @@ void Gossip::push_changes(MonotonicTime now) {
     std::ranges::copy(changes.assignments, std::back_inserter(neighbor.unsent_assignments));
   }
   const MonotonicTime refill_time =
-      std::max(burst_refill_time_, now) +
-      kGossipPushInterval * static_cast<int64_t>(stale_neighbor_count_);
+      std::max(burst_refill_time_, now) + kGossipPushInterval *
+                                              static_cast<int64_t>(stale_neighbor_count_) /
+                                              kGossipMessagesPerInterval;
   burst_refill_time_ = std::min(refill_time, now + kGossipBurstPeriod);
   const bool reaches_all = burst_refill_time_ == refill_time || !changes.shards.empty() ||
                            !changes.removed_shard_ids.empty();
-  push_to_neighbors(reaches_all ? stale_neighbor_count_ : 1, std::move(changes));
+  const size_t max_count = reaches_all ? neighbors_.size() : kGossipMessagesPerInterval;
+  push_to_neighbors(std::min(stale_neighbor_count_, max_count), std::move(changes));
 }
 
 void Gossip::push_to_neighbors(size_t neighbor_count, MapDelta changes) {

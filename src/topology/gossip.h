@@ -13,8 +13,9 @@ namespace slotkv {
 
 // The minimum time between two pushes of one node. A change after a quiet period is pushed at once.
 inline constexpr Duration kGossipPushInterval = 20ms;
-// A node pushes slot assignments in one message per kGossipPushInterval on average, and can save up
-// the messages of this period for a burst.
+// A node pushes slot assignments in this many messages per kGossipPushInterval on average, and can
+// save up the messages of kGossipBurstPeriod.
+inline constexpr int kGossipMessagesPerInterval = 2;
 inline constexpr Duration kGossipBurstPeriod = 1s;
 // A node sends one digest per interval, to each of its neighbors in turn.
 inline constexpr Duration kGossipDigestInterval = 500ms;
@@ -28,7 +29,7 @@ inline constexpr Duration kGossipDigestInterval = 500ms;
 // a node only if all its incoming links fail, and digests repair that.
 //
 // The rate of handoffs grows with the cluster. A node that has used up its burst therefore pushes
-// to one neighbor per interval, in turn, so that its message rate is independent of N. A change of
+// to two neighbors per interval, in turn, so that its message rate is independent of N. A change of
 // a shard record always goes to all neighbors, since the former primary may be unable to redirect.
 class Gossip {
  public:

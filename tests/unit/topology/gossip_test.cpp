@@ -41,7 +41,7 @@ class GossipSimulationTest : public testing::TestWithParam<int64_t> {
   }
 
   void run_continuous_handoffs(Duration duration) {
-    constexpr Duration kHandoffInterval = 5ms;
+    constexpr Duration kHandoffInterval = 1ms;
     for (Duration elapsed{}; elapsed < duration; elapsed += kHandoffInterval) {
       network.publish_handoff(draw_node_index(), draw_slot());
       network.run_for(kHandoffInterval);
@@ -105,12 +105,12 @@ TEST_P(GossipSimulationTest, MessageRateDuringContinuousHandoffsIsIndependentOfT
   std::puts(format_text("per node and second: message_count={} byte_count={}",
                         traffic.message_count / node_count, traffic.byte_count / node_count)
                 .c_str());
-  const uint64_t push_count = 1s / kGossipPushInterval;
+  const uint64_t push_count = 1s / kGossipPushInterval * kGossipMessagesPerInterval;
   const uint64_t repair_message_count = 4 * (1s / kGossipDigestInterval);
   const uint64_t clock_report_count = 1s / kGossipDigestInterval;
   EXPECT_LE(traffic.message_count,
             (push_count + repair_message_count + clock_report_count) * node_count);
-  expect_convergence_within(node_count <= 360 ? 250ms : 1s);
+  expect_convergence_within(250ms);
 }
 
 TEST_P(GossipSimulationTest, SpreadsFailoversOfOneThirdOfThePrimaries) {
@@ -178,7 +178,7 @@ struct CountingSender : PeerSender {
   int push_count = 0;
 };
 
-TEST(GossipTest, AfterABurstPushesHandoffsToOneNeighborButFailoversToAll) {
+TEST(GossipTest, AfterABurstPushesHandoffsToTwoNeighborsButFailoversToAll) {
   ClusterMap map = GossipNetwork(/*shard_count=*/8, /*random_seed=*/1).get_expected_map();
   ShardRecord shard = map.get_shards().begin()->second;
   CountingSender sender;
@@ -190,11 +190,11 @@ TEST(GossipTest, AfterABurstPushesHandoffsToOneNeighborButFailoversToAll) {
     return std::exchange(sender.push_count, 0);
   };
   ASSERT_EQ(count_next_pushes(), 0);
-  for (uint64_t index = 0; index < 20; ++index) {
+  for (uint64_t index = 0; index < 40; ++index) {
     map.merge_assignment({Slot{0}, Slot{0}}, {SlotEpoch{2 + index}, shard.id});
-    EXPECT_EQ(count_next_pushes(), index < 12 ? 5 : 1) << "index=" << index;
+    EXPECT_EQ(count_next_pushes(), index < 32 ? 5 : 2) << "index=" << index;
   }
-  for (const int expected_count : {1, 1, 1, 1, 0}) {
+  for (const int expected_count : {2, 1, 0}) {
     EXPECT_EQ(count_next_pushes(), expected_count);
   }
   ++shard.term;
