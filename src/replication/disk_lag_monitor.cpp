@@ -1,11 +1,15 @@
 #include "replication/disk_lag_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace slotkv {
 namespace {
 
 constexpr int kMinLatencyRatio = 4;
+// On a congested disk that the members share, any one write can take many times as long as another.
+// So the replicas count with their slowest entry of about this period.
+constexpr Duration kPeakPeriod = 5s;
 
 }  // namespace
 
@@ -27,7 +31,13 @@ void DiskLagMonitor::record_progress(MonotonicTime now, const Progress& progress
       local_probe_.measure_latency(now, progress.last_index, progress.durable_index);
   const Duration quorum_latency =
       quorum_probe_.measure_latency(now, progress.last_index, progress.quorum_index);
-  if (local_latency < std::max(min_latency_, kMinLatencyRatio * quorum_latency)) {
+  if (now >= period_end_time_) {
+    period_end_time_ = now + kPeakPeriod;
+    previous_quorum_peak_ = std::exchange(quorum_peak_, {});
+  }
+  quorum_peak_ = std::max(quorum_peak_, quorum_latency);
+  const Duration recent_peak = std::max(quorum_peak_, previous_quorum_peak_);
+  if (local_latency < std::max(min_latency_, kMinLatencyRatio * recent_peak)) {
     lag_start_time_.reset();
   } else if (!lag_start_time_) {
     lag_start_time_ = now;

@@ -8,7 +8,8 @@
 namespace slotkv {
 
 // Detects that a leader's disk delays its commits: entries take several times as long to become
-// durable there as on a quorum of the other members. Equally slow disks never count as lag.
+// durable there as any recent entry on a quorum of the other members. Equally slow disks never
+// count as lag.
 class DiskLagMonitor {
  public:
   struct Progress {
@@ -40,6 +41,9 @@ class DiskLagMonitor {
   Duration min_latency_;
   LatencyProbe local_probe_;
   LatencyProbe quorum_probe_;
+  Duration quorum_peak_{};  // Of the period that ends at period_end_time_.
+  Duration previous_quorum_peak_{};
+  MonotonicTime period_end_time_;
   std::optional<MonotonicTime> lag_start_time_;
 };
 

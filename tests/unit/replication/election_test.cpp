@@ -219,6 +219,18 @@ TEST_F(SlowDiskTest, SharedStallThatReachesThePrimaryFirstChangesNoTerm) {
   EXPECT_EQ(primary.get_log().get_term(), initial_term);
 }
 
+TEST_F(SlowDiskTest, StallsThatReachEachMemberInTurnChangeNoTermUntilOnlyThePrimaryStalls) {
+  for (TestNode* node : {&replica, &primary, &other_replica, &primary}) {
+    node->stall_disk(node == &primary ? 1200ms : 400ms);
+    propose_writes(2s);
+    ASSERT_EQ(primary.get_log().get_term(), initial_term);
+  }
+  propose_writes(10s);
+  primary.stall_disk(1200ms);
+  propose_writes(600ms);
+  EXPECT_THAT(shard.find_primary(), testing::AnyOf(&replica, &other_replica));
+}
+
 TEST_F(SlowDiskTest, PrimaryStaysIfEveryQuorumNeedsItsDisk) {
   replica.kill_process();
   primary.set_disk_latency(200ms);
