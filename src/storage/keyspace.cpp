@@ -124,12 +124,6 @@ bool Keyspace::compact_memory(uint64_t threshold_bytes, size_t max_steps) {
   return max_steps == 0 || state_.compactor.compact_entries(threshold_bytes, max_steps);
 }
 
-UnixTime Keyspace::get_next_reclaim_time() const {
-  const SlotSummary& total = state_.tables.get_summary_tree().get_total();
-  const DeadlineBound bound = total.reclaimable_key_count > 0 ? 0 : total.deadline_bound;
-  return bound == kMaxDeadlineBound ? kNoDeadline : make_unix_time(static_cast<int64_t>(bound));
-}
-
 void Keyspace::roll_back_to(const Savepoint& savepoint) {
   SLOTKV_CHECK(savepoint.effect_bytes <= open_effects_.size());
   state_.undo_log.roll_back_open_batch(savepoint.undo_count);

@@ -100,9 +100,6 @@ class Keyspace {
   void delete_record(std::string_view name);
   // Deletes up to `max_key_count` expired keys of stable slots. Returns whether more may be due.
   bool reclaim_expired_keys(UnixTime now, size_t max_key_count);
-  // Returns a time at or before the next one at which reclaim_expired_keys has work, or
-  // kNoDeadline.
-  UnixTime get_next_reclaim_time() const;
   // Returns whether a served key that is not known to be expired may be expired at `time`.
   bool may_expire_keys_by(UnixTime time) const {
     return is_bound_due(state_.tables.get_summary_tree().get_total().deadline_bound, time);

@@ -14,7 +14,8 @@ TEST_F(KeyspaceTest, ReclaimsExpiredKeysInBoundedSlicesThatReplicate) {
   write_keys("{a}", 3000, kStartTime + 5ms);
   write_keys("hold:", 3000, kStartTime + 5ms);
   write_keys("cart:", 10, kStartTime + 6ms);
-  EXPECT_EQ(keyspace.get_next_reclaim_time(), kStartTime + 5ms);
+  EXPECT_FALSE(keyspace.may_expire_keys_by(kStartTime + 4ms));
+  EXPECT_TRUE(keyspace.may_expire_keys_by(kStartTime + 5ms));
   EXPECT_FALSE(keyspace.reclaim_expired_keys(kStartTime + 4ms, 100));
   ASSERT_EQ(keyspace.get_served_counters().key_count, 6010);
 
@@ -25,7 +26,8 @@ TEST_F(KeyspaceTest, ReclaimsExpiredKeysInBoundedSlicesThatReplicate) {
     ASSERT_TRUE(is_ok(replica.apply_effects(commit_batch(keyspace))));
   }
   EXPECT_EQ(replica.get_served_counters().key_count, 10);
-  EXPECT_EQ(keyspace.get_next_reclaim_time(), kStartTime + 6ms);
+  EXPECT_FALSE(keyspace.may_expire_keys_by(kStartTime + 5ms));
+  EXPECT_TRUE(keyspace.may_expire_keys_by(kStartTime + 6ms));
 }
 
 TEST_F(KeyspaceTest, StopsRecordingEffectsOfAUnitThatExceedsTheLimit) {
@@ -47,7 +49,7 @@ TEST_F(KeyspaceTest, DefersReclaimingWhileSlotMigrates) {
   write_keys("{a}", 5, kStartTime);
   keyspace.set_slot_status(compute_slot("a"), kMigratingStatus);
   EXPECT_FALSE(keyspace.reclaim_expired_keys(kStartTime, 100));
-  EXPECT_EQ(keyspace.get_next_reclaim_time(), kNoDeadline);
+  EXPECT_FALSE(keyspace.may_expire_keys_by(kNoDeadline));
   EXPECT_EQ(keyspace.get_served_counters().key_count, 5);
 
   keyspace.set_slot_status(compute_slot("a"), kStableStatus);
