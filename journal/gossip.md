@@ -47,6 +47,40 @@ Bytes hardly change (53 to 56 KB for the 300 handoffs), but each message wakes a
 serves clients. 20 ms caps a node at 600 pushes per second and leaves a factor of three to the target.
 A single change is never delayed, because the interval starts with a push.
 
+## A message rate that does not grow with the cluster
+
+600 pushes per second are still too many for a small machine, and the rate of handoffs grows with the
+cluster. A broadcast tree would send each record once, but loses a subtree at every dead node, and six
+nodes publish each handoff. It was not built. Instead, a node that has used up a burst pushes to its
+neighbors in turn. At 1,000 handoffs per second:
+
+| Neighbors per 20 ms | Messages per node and second at 3,000 nodes | Converged after, 360 nodes (four seeds) | 3,000 nodes |
+|---|---|---|---|
+| All | About 600 | Not recorded | 68 ms |
+| Two | 109 | 147 to 164 ms | 228 ms |
+| One | 59 | 265 to 288 ms | 349 ms |
+
+With one neighbor, 360 real nodes on eight cores used 1.26 to 1.32% of a core each at 100 handoffs per second.
+With all, they used 2.00 to 2.06%, which saturated the cores at 46 to 63 handoffs per second (three
+alternating runs). That includes a second change: every primary used to write the whole map to its log every
+2 s while anything moved. At 120 one-core machines and about 33 handoffs per second, the two changes made no
+measurable difference to throughput.
+
+## Many clients request the map
+
+A fragmented `CLUSTER SLOTS` reply has 4 MB. Caching it had removed the encoding, but not the copy and the
+send. 500 clients sent it to one node at once, on a busy machine:
+
+| Rule | Longest wait of another client | All 500 answered |
+|---|---|---|
+| None | 2.7 to 5.5 s | 4.9 to 6.3 s |
+| Pause for three times the handler's time | 0.7 to 1.4 s | 4.4 to 6.6 s |
+| At most 200 µs of such replies per batch | 0.06 to 1.8 s | 2.5 to 4.1 s |
+| **Pause for as long as the whole iteration took** | 53 and 82 ms | 11.3 and 11.6 s |
+
+The second rule overlooked that sending costs more than the handler. The third failed because one slow reply
+already ends a batch, so the next request got a new quota and the queue stayed in order.
+
 ## The map
 
 A table of 16,384 assignments takes 256 KB per copy. Runs of equal assignments take 24 KB at 1,000
