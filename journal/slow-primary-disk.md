@@ -29,3 +29,11 @@ active for 3.2 s. Median (range) of three alternating runs.
 | Block | 1,027 (1,021-1,027) | 599 (578-650) |
 
 The throttled block device of the original run was not tested again.
+
+## A congested shared disk
+
+The first rule compared with the replicas' latest entry. With 360 nodes on one saturated disk, any single write
+can take many times as long as its neighbors, and runs had 6 to 79 term changes. The replicas now count with
+their slowest entry of the last 5 to 10 s. In one run of 25 s each, with 6 million keys, the first rule logged two
+lag handovers, one of which completed, and the second none. The price: for up to 10 s after a replica's stall or
+outage, a primary with a blocked disk may leave only by the 3 s commit timeout.

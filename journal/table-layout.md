@@ -63,8 +63,19 @@ creating 100,000 strings of 4 KB with 16 requests in flight (closed loop):
 
 A first trial that wrote only 60 MB showed no clear difference. The cost is 2 MiB per node.
 
-## Open
+## Resident memory of carts
 
-- Slab metadata sits at the start of each 2 MiB chunk, and freeing a block misses the cache on it.
-  That is 2 to 4% of the profiles.
-- Nothing compacts partly used slabs.
+The storage benchmark gave 136 bytes per cart, but a real node needs 142 to 148 for 500,000 carts over all
+slots, against a target of 140. The entry takes 120 and the 16,384 small tables 15. The rest is 2.6 MB of
+free blocks and the chunks that are resident before use. Three alternating runs, in bytes per cart:
+
+| Attempt | Primary | Replicas | Cost |
+|---|---|---|---|
+| None | 141.7-143.0 | 145.8-148.0 | |
+| No prefault below a heap of 128 MiB | 138.1-138.6 | 141.6-142.3 | The faults of the table above return |
+| No huge pages below that size either | 135.5-136.3 | 139.3-140.2 | Faults on the event loop, and TLB misses |
+| Compaction from 1 MiB of free blocks | 138.5-138.8 | 142.1-143.3 | A pass over all keys for each MiB or so |
+
+The first and the last are in `experiments/small-heap-rss.patch`. None is applied: each saves 2 to 3 MB per node
+and adds work while a hot shard grows, which was not timed. In one run each, 1 and 2 million carts took 140.5-141.9
+and 139.6-140.5 bytes.
