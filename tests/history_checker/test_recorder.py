@@ -11,6 +11,7 @@ from checker.report import CheckOptions, check_history
 from checker.scripts import ROLLBACK_ERROR_CODE, ScriptForm
 from harness import REPOSITORY_ROOT, get_error_code
 from harness.certificates import create_certificate
+from harness.transfers import set_slot_migrating
 
 
 def run_recorder(cluster, history_path, *flags):
@@ -50,6 +51,19 @@ def test_recorder_sends_scripts_over_tls_with_a_password(start_cluster, tmp_path
             operation.outcome = "refused"
     violations = check_history(history, CheckOptions()).violations
     assert "refused_write_applied" in {violation.kind for violation in violations}
+
+
+def test_recorder_does_not_wait_for_migrations_of_other_slots(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    set_slot_migrating(*cluster.shards, 5000)
+    history_path = tmp_path / "history.jsonl"
+
+    result = run_recorder(cluster, history_path, "--duration=3", "--transfers")
+
+    assert (result.returncode, result.stderr) == (0, "")
+    report = check_history(read_history([history_path]), CheckOptions())
+    assert report.violations == []
+    assert report.coverage["slot_moves"] > 0
 
 
 def test_recorder_reports_an_untrusted_or_missing_certificate(start_cluster, tmp_path):

@@ -43,12 +43,19 @@ class TransferWorker:
         for source_slot, target_slot in itertools.cycle([ANCHOR_SLOTS, ANCHOR_SLOTS[::-1]]):
             if stop_event.wait(generator.uniform(0, 2 * TRANSFER_INTERVAL_SECONDS)):
                 return
-            self._run_transfer(source_slot, target_slot, generator)
+            move = SlotMove(time.time(), 0, MOVING_SLOTS[0], MOVING_SLOTS[-1], target_shard_id="")
+            try:
+                self._run_transfer(move, source_slot, target_slot, generator)
+            finally:
+                # The slots may have moved even if the transfer timed out.
+                move.end_time = time.time()
+                self._writer.write_record(move)
 
-    def _run_transfer(self, source_slot: int, target_slot: int, generator: random.Random) -> None:
+    def _run_transfer(
+        self, move: SlotMove, source_slot: int, target_slot: int, generator: random.Random
+    ) -> None:
         """Runs a migration, an import, or an import into migrating slots, until it has ended."""
         method = generator.choice(["migration", "import", "both"])
-        move = SlotMove(time.time(), 0, MOVING_SLOTS[0], MOVING_SLOTS[-1], target_shard_id="")
         operation = None if method == "migration" else self._create_import(generator)
         with contextlib.suppress(OSError, ReplyError), self._connect(target_slot) as target:
             move.target_shard_id = target.execute("CLUSTER", "MYSHARDID")
@@ -65,8 +72,6 @@ class TransferWorker:
             operation.end_time = time.time()
             self._writer.write_record(operation)
         self._retry_until(lambda: all(map(self._are_migrations_finished, ANCHOR_SLOTS)))
-        move.end_time = time.time()
-        self._writer.write_record(move)
 
     def _create_import(self, generator: random.Random) -> Operation:
         job_id = next(self._job_ids)
@@ -107,9 +112,14 @@ class TransferWorker:
         return operation.outcome != "unknown"
 
     def _are_migrations_finished(self, anchor_slot: int) -> bool:
+        """Ignores the migrations of other slots, which another program may start continuously."""
         with self._connect(anchor_slot) as client:
             jobs = client.execute("CLUSTER", "GETSLOTMIGRATIONS")
-        return all(convert_to_dict(job)["state"] in TERMINAL_MIGRATION_STATES for job in jobs)
+        return all(
+            job["state"] in TERMINAL_MIGRATION_STATES
+            for job in map(convert_to_dict, jobs)
+            if job["slot_ranges"] == f"{MOVING_SLOTS[0]}-{MOVING_SLOTS[-1]}"
+        )
 
     def _connect(self, anchor_slot: int) -> Client:
         """Connects to a node that proves to be the primary of `anchor_slot` by serving a read."""
