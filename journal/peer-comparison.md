@@ -63,5 +63,44 @@ The first full comparison ran four clusters at once, on separate cores and one d
 The multiplexed ranges were wide, because one stall of about 15 ms fails a 1 s step. With one cluster at
 a time on an idle VM and 2 s steps, the median rate of multiplexed `slotkv-fsync` was 2.3 times as high,
 while those of the peers without a disk moved by about 5% or less. The VM, the step and the disk load
-changed together, so their shares are unknown. [performance.md](../docs/performance.md) has those
-figures. `baseline` and the peers with `appendfsync always` were not measured again.
+changed together, so their shares are unknown. Those figures, from six
+multiplexed and three pooled runs, were published with commit `ac7e95e`:
+
+| Profile | System | Thousand operations per server CPU-second | At thousand operations/s | Closed loop: per CPU-second | Closed loop: per second |
+|---|---|---|---|---|---|
+| multiplexed | slotkv-fsync | 429 (182-486) | 772 (255-821) | 273 (246-287) | 633 (598-691) |
+| multiplexed | slotkv-replicated | 500 (459-565) | 799 (629-1,003) | 425 (373-492) | 1,081 (953-1,330) |
+| multiplexed | valkey-replicated | 98 (84-110) | 207 (165-252) | 141 (121-150) | 348 (293-383) |
+| multiplexed | redis-replicated | 101 (84-125) | 222 (181-287) | 142 (126-151) | 361 (316-387) |
+| pooled | slotkv-fsync | 45 (42-56) | 71 (66-101) | 69 (63-70) | 158 (141-167) |
+| pooled | slotkv-replicated | 62 (59-73) | 102 (92-121) | 73 (72-83) | 167 (167-185) |
+| pooled | valkey-replicated | 28 (25-31) | 59 (50-69) | 44 (43-44) | 107 (95-109) |
+| pooled | redis-replicated | 28 (25-33) | 63 (54-75) | 44 (44-55) | 108 (95-135) |
+
+Thousand operations per server CPU-second of that period's build at low rates, with the nodes sharing six
+cores of a machine that also ran builds:
+
+| Load | slotkv-fsync | slotkv-replicated | redis-replicated | valkey-replicated |
+|---|---|---|---|---|
+| multiplexed, 50,000/s | 40 (37-42) | 68 (68-71) | 31 (30-33) | 35 (33-35) |
+| multiplexed, 200,000/s | 135 (131-138) | 187 (184-194) | 90 (90-90) | 95 (95-96) |
+| pooled, 20,000/s | 14 (14-15) | 23 (21-23) | 14 (14-16) | 15 (15-16) |
+
+## The release measurement
+
+The full comparison of `91b178b` was disturbed, although the host made the VM's CPUs wait for under
+3 s in 16 minutes. Steal time therefore does not show whether a host is quiet. The spread of the peers'
+closed-loop rates does. [performance.md](../docs/performance.md) has every run.
+
+The repeat on another VM used `1e49513`, which has the same request path, and alternated it with
+`ac7e95e`. Default durability, median (range) of three runs:
+
+| Profile | System | Thousand operations per server CPU-second | At thousand operations/s | Closed loop: per CPU-second | Closed loop: per second |
+|---|---|---|---|---|---|
+| multiplexed | `ac7e95e` | 476 (319-492) | 918 (447-919) | 286 (280-290) | 730 (684-746) |
+| multiplexed | `1e49513` | 344 (338-400) | 523 (477-572) | 295 (281-295) | 722 (696-792) |
+| pooled | `ac7e95e` | 52 (44-54) | 88 (74-97) | 65 (63-75) | 160 (154-182) |
+| pooled | `1e49513` | 51 (49-53) | 87 (80-96) | 69 (68-72) | 167 (158-170) |
+
+The multiplexed peak has probably regressed. The closed loop and the CPU time at equal rates are
+unchanged, but p99 exceeds the limit at a lower rate.
