@@ -149,7 +149,8 @@ def measure_handoff_cost(cluster: LocalCluster, clients: dict[int, Client]) -> N
 
 def fragment_slots(observer: Client, clients: dict[int, Client]) -> None:
     """Moves every second slot of each range to the owner of the previous range."""
-    ranges = [row for row in observer.execute("CLUSTER", "SLOTS") if row[1] - row[0] >= 2]
+    # The first range has the same owner as the last one.
+    ranges = [row for row in observer.execute("CLUSTER", "SLOTS")[1:] if row[1] - row[0] >= 2]
     moved_count = 0
     for index, (first, last, owner, *_) in enumerate(ranges):
         slots = range(first + 1, last, 2)
