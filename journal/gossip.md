@@ -57,8 +57,11 @@ neighbors in turn. At 1,000 handoffs per second:
 | Neighbors per 20 ms | Messages per node and second at 3,000 nodes | Converged after, 360 nodes (four seeds) | 3,000 nodes |
 |---|---|---|---|
 | All | About 600 | Not recorded | 68 ms |
-| Two | 109 | 147 to 164 ms | 228 ms |
+| **Two** | 109 | 147 to 165 ms | 208 to 228 ms |
 | One | 59 | 265 to 288 ms | 349 ms |
+
+The first version used one neighbor, and its test had been relaxed to 200 handoffs per second, which hid that
+it missed 250 ms. Two neighbors pass at the original rate and limit.
 
 With one neighbor, 360 real nodes on eight cores used 1.26 to 1.32% of a core each at 100 handoffs per second.
 With all, they used 2.00 to 2.06%, which saturated the cores at 46 to 63 handoffs per second (three
