@@ -36,4 +36,5 @@ The first rule compared with the replicas' latest entry. With 360 nodes on one s
 can take many times as long as its neighbors, and runs had 6 to 79 term changes. The replicas now count with
 their slowest entry of the last 5 to 10 s. In one run of 25 s each, with 6 million keys, the first rule logged two
 lag handovers, one of which completed, and the second none. The price: for up to 10 s after a replica's stall or
-outage, a primary with a blocked disk may leave only by the 3 s commit timeout.
+outage, a primary with a blocked disk may leave only by the 3 s commit timeout. The full-size scenario that
+stalls one member's disk after another had a longest checkout of 3.5 s, probably for that reason.
