@@ -34,3 +34,20 @@ ms, from three alternating runs on an idle VM:
 At 600,000 the loop needs more than half of the core, so we then gave the prefault threads nice 5. That was
 measured only on a machine with a load average of 100: p99 was 10, 8 and 27 ms with both changes, against 17,
 16 and 22 with neither. Whether a fresh machine meets the latency limit at that rate is not established.
+
+## Each change by itself
+
+On a shared VM that returns free memory to its host, every run is a first run. Checkout p99 in ms at 450,000
+operations/s and default durability, in four alternating rounds. Other nodes disturbed the end of the last round.
+
+| Build | p99 |
+|---|---|
+| `ac7e95e` | 8.8, 13.1, 13.6, 11.7 |
+| `1e49513` | 4.9, 7.8, 6.9, 7.2 |
+| Without the time slices | 12.9, 12.5, 11.1, 244 |
+| Prefault threads at normal priority | 12.4, 14.7, 12.7, 10.4 |
+| The second replica at most 1 ms behind | 4.2, 10.1, 6.9, 6.3 |
+| No checkpoints | 13.3, 7.1, 7.0, 471 |
+
+So both scheduler changes are needed there. This does not explain the
+[lower peak](peer-comparison.md#the-release-measurement) on a VM that keeps its memory.

@@ -134,3 +134,15 @@ fix and synchronized clocks.
 On an idle machine, 360 nodes saturated their one disk, and three runs had 79, 6 and 79 elections. Handovers for
 a lagging disk were then disabled on a congested disk, and two runs had 2 each. An earlier run on a busy machine
 had none, at 584,000 operations/s.
+
+To see why a primary falls silent, a temporary patch made the watchdog log the event loop's kernel stack. One run
+of 360 nodes on 20 cores and tmpfs had no election, but iterations of up to 474 ms, and 107 samples:
+
+| Samples | State | Busy signal |
+|---|---|---|
+| 59 | An iteration over 200 ms that still got 2% of a core | Sent |
+| 26 | Such an iteration in `mmap`, `munmap` or `madvise`, probably waiting for a preempted prefault thread | Not sent |
+| 9 | Such an iteration that was runnable but starved | Not sent |
+| 13 | The watchdog itself did not run for 300 to 458 ms | Late |
+
+Not built: counting a runnable loop as busy, and mapping address space ahead on the prefault thread.
