@@ -103,4 +103,14 @@ The repeat on another VM used `1e49513`, which has the same request path, and al
 | pooled | `1e49513` | 51 (49-53) | 87 (80-96) | 69 (68-72) | 167 (158-170) |
 
 The multiplexed peak has probably regressed. The closed loop and the CPU time at equal rates are
-unchanged, but p99 exceeds the limit at a lower rate.
+unchanged, but p99 exceeds the limit at a lower rate. A third VM repeated that, and tried two suspects:
+
+| Multiplexed, default durability | Thousand operations per server CPU-second | At thousand operations/s |
+|---|---|---|
+| `1e49513` | 414 (344-460) | 617 (469-741) |
+| `ac7e95e` | 452 (414-474) | 846 (705-848) |
+| `1e49513` with `--replica-coalescing-us 200` | 460 (354-469) | 832 (633-912) |
+| `1e49513` without its [short time slices](first-run-latency.md) | 504 (383-573) | 816 (681-1,075) |
+
+Either change recovers the median, but all ranges overlap, so these runs do not isolate the cause. On both
+VMs the unchanged `1e49513` ran first in each round, and its lowest rate was the VM's first run.
