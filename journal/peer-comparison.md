@@ -114,3 +114,15 @@ unchanged, but p99 exceeds the limit at a lower rate. A third VM repeated that, 
 
 Either change recovers the median, but all ranges overlap, so these runs do not isolate the cause. On both
 VMs the unchanged `1e49513` ran first in each round, and its lowest rate was the VM's first run.
+
+A last series on another quiet VM rotated the order of the builds, and cleared both suspects. Median (range) of
+six multiplexed runs at default durability:
+
+| Build | Thousand operations per server CPU-second | At thousand operations/s |
+|---|---|---|
+| `1e49513` | 466 (389-516) | 701 (633-1,020) |
+| With `8ceccd0`, the hedge by timeout, reverted | 396 (364-450) | 686 (598-796) |
+| Without the time slices | 446 (387-539) | 691 (620-865) |
+
+So nothing was reverted, and running first may explain part of the earlier gap. That series included neither
+`ac7e95e` nor a peer, so a smaller regression is still possible.
