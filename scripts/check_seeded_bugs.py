@@ -66,7 +66,7 @@ SEEDED_BUGS = (
     ),
     SeededBug(
         "missed-transaction-undo",
-        "src/commands/executor.cpp",
+        "src/execution/executor.cpp",
         "keyspace_.roll_back_to(unit.savepoint);",
         "",
     ),
@@ -78,13 +78,13 @@ SEEDED_BUGS = (
     ),
     SeededBug(
         "replica-read-without-barrier",
-        "src/commands/executor.cpp",
+        "src/execution/executor.cpp",
         "std::max(log.estimate_primary_time().value_or(kNoDeadline - 1ms), node_.now.wall)",
         "log.estimate_primary_time() ? state_time_ : kNoDeadline - 1ms",
     ),
     SeededBug(
         "replica-scan-without-barrier",
-        "src/commands/admission.cpp",
+        "src/execution/admission.cpp",
         "is_replica && needs.is_keyspace_wide",
         "false",
     ),
@@ -114,7 +114,7 @@ SEEDED_BUGS = (
     ),
     SeededBug(
         "stream-drops-later-writes",
-        "src/storage/slot_stream.cpp",
+        "src/storage/effects/slot_stream.cpp",
         "    forward_key_effect(effect, *key);",
         "",
     ),

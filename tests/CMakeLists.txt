@@ -9,7 +9,7 @@ foreach(directory ${unit_directories})
   cmake_path(GET directory FILENAME name)
   slotkv_add_test(${name} ${directory} slotkv_${name} slotkv_support)
 endforeach()
-target_link_libraries(commands_test PRIVATE lua_archives)
+target_link_libraries(scripting_test PRIVATE lua_archives)
 target_link_libraries(node_test PRIVATE slotkv_simulation)
 
 file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/data/format_v1.tar.xz

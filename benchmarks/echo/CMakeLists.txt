@@ -1,1 +1,1 @@
-slotkv_add_program(slotkv-echo-bench slotkv_net)
+slotkv_add_program(slotkv-echo-bench slotkv_runtime)

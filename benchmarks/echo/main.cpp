@@ -7,7 +7,7 @@
 #include <cstdio>
 #include <vector>
 
-#include "net/listener.h"
+#include "runtime/network/listener.h"
 #include "util/random.h"
 
 namespace slotkv {

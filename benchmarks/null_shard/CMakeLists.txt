@@ -1,1 +1,1 @@
-slotkv_add_program(slotkv-null-shard-bench slotkv_net)
+slotkv_add_program(slotkv-null-shard-bench slotkv_runtime)

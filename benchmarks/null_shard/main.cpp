@@ -9,8 +9,8 @@
 #include <cstdio>
 #include <thread>
 
-#include "net/poller.h"
-#include "socket/tcp_socket.h"
+#include "runtime/poller.h"
+#include "runtime/socket/tcp_socket.h"
 #include "util/byte_size.h"
 #include "util/random.h"
 #include "wal/posix_file_system.h"

@@ -6,7 +6,7 @@
 #include <fstream>
 #include <iostream>
 
-#include "storage/slot_stream.h"
+#include "storage/effects/slot_stream.h"
 
 namespace slotkv::storage_bench {
 namespace {

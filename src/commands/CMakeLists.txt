@@ -1,2 +1,1 @@
-slotkv_add_library(commands slotkv_protocol slotkv_rdb slotkv_replication slotkv_transfer
-                   PRIVATE lua_archives)
+slotkv_add_library(commands slotkv_config slotkv_metrics slotkv_protocol slotkv_rdb)

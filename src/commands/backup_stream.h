@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "storage/slot_stream.h"
+#include "storage/effects/slot_stream.h"
 
 namespace slotkv {
 

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <variant>
 
-#include "commands/users.h"
+#include "config/users.h"
 #include "util/result.h"
 
 namespace slotkv {

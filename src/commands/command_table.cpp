@@ -7,7 +7,7 @@
 #include "commands/command_families.h"
 #include "commands/command_name_index.h"
 #include "commands/server_context.h"
-#include "storage/entry.h"
+#include "storage/table/entry.h"
 
 namespace slotkv {
 namespace {

@@ -6,11 +6,12 @@
 
 #include "commands/cluster/map_reply_pacer.h"
 #include "commands/command_table.h"
-#include "commands/node_settings.h"
-#include "commands/node_statistics.h"
-#include "commands/scripting/script_engine.h"
+#include "commands/scripts/script_engine.h"
 #include "commands/session.h"
 #include "commands/slow_log.h"
+#include "config/node_settings.h"
+#include "metrics/node_statistics.h"
+#include "util/process_monitor.h"
 #include "util/slot_set.h"
 
 namespace slotkv {
@@ -65,12 +66,12 @@ struct NodeServices {
   ReplicatedLog& log;
   ClusterMap& cluster_map;
   TransferManager& transfers;
+  ScriptEngine& scripts;
   NodeControl& control;
   ClockReading now;
   bool is_membership_check_pending = false;
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
   MapReplyPacer map_reply_pacer;
-  ScriptEngine scripts;
   SlowLog slow_log;
   std::weak_ptr<BackupStream> backup;  // Owned by the session that reads it.
 };

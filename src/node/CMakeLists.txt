@@ -1,1 +1,1 @@
-slotkv_add_library(node slotkv_commands)
+slotkv_add_library(node slotkv_clients slotkv_scripting)

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "commands/executor.h"
-#include "node/client_table.h"
+#include "clients/client_table.h"
+#include "execution/executor.h"
 
 namespace slotkv {
 

@@ -1,6 +1,6 @@
 #include "node/keyspace_state_machine.h"
 
-#include "storage/slot_stream.h"
+#include "storage/effects/slot_stream.h"
 
 namespace slotkv {
 namespace {

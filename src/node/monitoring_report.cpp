@@ -2,7 +2,7 @@
 
 #include "commands/server/node_role.h"
 #include "commands/server_context.h"
-#include "node/prometheus_text.h"
+#include "metrics/prometheus_text.h"
 #include "storage/keyspace.h"
 #include "transfer/transfer_manager.h"
 

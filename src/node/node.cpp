@@ -7,7 +7,8 @@
 #include "node/request_scheduler.h"
 #include "node/topology_publisher.h"
 #include "replication/recovery.h"
-#include "storage/expiry_reclaimer.h"
+#include "scripting/interpreter_factory.h"
+#include "storage/expiry/expiry_reclaimer.h"
 #include "topology/gossip.h"
 #include "topology/membership_check.h"
 #include "util/log.h"
@@ -48,7 +49,8 @@ struct Node::Components final : NodeControl {
         gossip(cluster_map, io.peers, random()),
         membership_check(cluster_map, io.peers),
         transfers(settings.transfer, keyspace, cluster_map, pipeline, random()),
-        services{settings, statistics, keyspace, log, cluster_map, transfers, *this, now} {}
+        services{settings, statistics, keyspace, log, cluster_map, transfers, scripts, *this, now} {
+  }
 
   std::vector<ClientSummary> list_clients() const override { return clients.list_clients(); }
   ClientTotals get_client_totals() const override {
@@ -132,6 +134,7 @@ struct Node::Components final : NodeControl {
   MembershipCheck membership_check;
   TransferManager transfers;
   TopologyPublisher topology{keyspace, log, cluster_map};
+  ScriptEngine scripts{create_lua_interpreter};
   NodeServices services;
   Executor executor{services, keyspace, queued_transaction_bytes, random()};
   WaitList wait_list{services, clients};

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "commands/node_settings.h"
+#include "config/node_settings.h"
 #include "node/node_io.h"
 #include "wal/stored_state.h"
 

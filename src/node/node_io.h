@@ -1,62 +1,12 @@
 #pragma once
 
-#include <string>
-#include <string_view>
-
-#include "commands/node_statistics.h"
-#include "storage/slab_allocator.h"
-#include "util/byte_size.h"
-#include "util/identifiers.h"
+#include "storage/allocator/slab_allocator.h"
+#include "util/client_io.h"
 #include "util/peer_sender.h"
+#include "util/process_monitor.h"
 #include "wal/disk_request.h"
 
 namespace slotkv {
-
-// The most bytes that one iteration may receive through ClientReceiver::prepare_client_input.
-inline constexpr size_t kMaxInPlaceInputBytes = 2 * kMiB;
-
-// The events of client connections.
-class ClientReceiver {
- public:
-  virtual ~ClientReceiver() = default;
-
-  // `id` must be nonzero and never used before.
-  virtual void handle_client_connected(ClientId id, std::string remote_address) = 0;
-  // Returns room for the rest of a large request, or nothing. It is valid until the next event.
-  virtual std::span<char> prepare_client_input(ClientId /*id*/) { return {}; }
-  // Copies `bytes`, unless they are a prefix of the result of prepare_client_input.
-  virtual void handle_client_input(ClientId id, std::string_view bytes) = 0;
-  virtual void handle_client_writable(ClientId id) = 0;
-  // The client will send nothing more. Its complete requests are still answered.
-  virtual void handle_client_end_of_input(ClientId id) = 0;
-  // The connection is broken. ClientIo::close_client follows within this iteration.
-  virtual void handle_client_error(ClientId id) = 0;
-};
-
-// A node's outputs. The server implements them with sockets and threads, and the simulator with
-// queues. None of them blocks or calls back into the node.
-class ClientIo {
- public:
-  virtual ~ClientIo() = default;
-
-  // Returns how many bytes were accepted. After a short count, Node::handle_client_writable or
-  // Node::handle_client_error follows.
-  virtual size_t send_to_client(ClientId id, std::string_view bytes) = 0;
-  // The same for the concatenation of `parts`. Not for TLS connections.
-  virtual size_t send_parts_to_client(ClientId id, std::span<const std::string_view> parts) = 0;
-  // Backpressure. Reading is enabled for a new connection.
-  virtual void set_client_reading(ClientId id, bool is_enabled) = 0;
-  // Called exactly once for each connection. No input for `id` may follow.
-  virtual void close_client(ClientId id) = 0;
-};
-
-class ProcessMonitor {
- public:
-  virtual ~ProcessMonitor() = default;
-  virtual ProcessUsage read_process_usage() = 0;
-  // For measuring and bounding work within an iteration. No reply depends on it otherwise.
-  virtual MonotonicTime read_time() = 0;
-};
 
 struct NodeIo {
   ClientIo& clients;

@@ -2,10 +2,10 @@
 
 #include <vector>
 
-#include "commands/executor.h"
-#include "node/client_table.h"
+#include "clients/client_table.h"
+#include "clients/wait_list.h"
+#include "execution/executor.h"
 #include "node/commit_pipeline.h"
-#include "node/wait_list.h"
 
 namespace slotkv {
 

@@ -2,7 +2,7 @@
 
 #include "rdb/rdb_format.h"
 #include "rdb/rdb_input.h"
-#include "storage/entry.h"
+#include "storage/table/entry.h"
 
 namespace slotkv {
 

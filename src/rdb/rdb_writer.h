@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/entry.h"
+#include "storage/table/entry.h"
 #include "util/byte_buffer.h"
 
 namespace slotkv {

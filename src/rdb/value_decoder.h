@@ -5,7 +5,7 @@
 #include "rdb/compact_encodings.h"
 #include "rdb/rdb_format.h"
 #include "rdb/rdb_input.h"
-#include "storage/entry.h"
+#include "storage/table/entry.h"
 
 namespace slotkv {
 

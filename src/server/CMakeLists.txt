@@ -1,4 +1,4 @@
-slotkv_add_library(server slotkv_net)
+slotkv_add_library(server slotkv_node slotkv_runtime)
 
 slotkv_add_program(slotkv-server slotkv_server)
 if(NOT SLOTKV_SANITIZE)

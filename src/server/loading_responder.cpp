@@ -4,7 +4,7 @@
 #include <utility>
 #include <vector>
 
-#include "server/interruptible_sleep.h"
+#include "runtime/interruptible_sleep.h"
 
 namespace slotkv {
 namespace {

@@ -4,8 +4,8 @@
 #include <set>
 #include <stop_token>
 
-#include "net/client_transport.h"
 #include "protocol/request_parser.h"
+#include "runtime/network/client_transport.h"
 
 namespace slotkv {
 

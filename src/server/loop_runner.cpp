@@ -1,6 +1,6 @@
 #include "server/loop_runner.h"
 
-#include "server/time_slice.h"
+#include "runtime/time_slice.h"
 
 namespace slotkv {
 namespace {

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "server/disk_threads.h"
+#include "runtime/disk_threads.h"
 
 namespace slotkv {
 

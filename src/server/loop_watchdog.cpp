@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/interruptible_sleep.h"
+#include "runtime/time_slice.h"
 #include "server/contention_monitor.h"
-#include "server/interruptible_sleep.h"
-#include "server/time_slice.h"
 #include "util/check.h"
 
 namespace slotkv {

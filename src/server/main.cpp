@@ -2,10 +2,10 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "commands/settings_table.h"
+#include "config/settings_table.h"
+#include "runtime/stderr_log.h"
 #include "server/server.h"
 #include "server/startup_settings.h"
-#include "server/stderr_log.h"
 #include "util/log.h"
 
 // jemalloc's options. They return freed pages to the kernel on an idle node too. Only ranges of

@@ -2,7 +2,7 @@
 
 #include <sys/eventfd.h>
 
-#include "server/process.h"
+#include "runtime/process.h"
 
 namespace slotkv {
 namespace {

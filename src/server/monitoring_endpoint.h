@@ -4,8 +4,8 @@
 #include <mutex>
 #include <thread>
 
-#include "net/http_server.h"
 #include "node/monitoring_report.h"
+#include "runtime/network/http_server.h"
 
 namespace slotkv {
 

@@ -2,18 +2,18 @@
 
 #include <optional>
 
-#include "net/client_transport.h"
-#include "net/peer_transport.h"
-#include "net/warning_throttle.h"
 #include "node/node.h"
+#include "runtime/disk_threads.h"
+#include "runtime/memory_prefaulter.h"
+#include "runtime/network/client_transport.h"
+#include "runtime/network/peer_transport.h"
+#include "runtime/process.h"
 #include "server/batch_pacer.h"
-#include "server/disk_threads.h"
 #include "server/loop_runner.h"
 #include "server/loop_watchdog.h"
-#include "server/memory_prefaulter.h"
 #include "server/monitoring_endpoint.h"
-#include "server/process.h"
 #include "server/server_resources.h"
+#include "util/warning_throttle.h"
 
 namespace slotkv {
 

@@ -1,8 +1,8 @@
 #include "server/server_resources.h"
 
-#include "net/http_server.h"
-#include "server/process.h"
-#include "socket/tcp_socket.h"
+#include "runtime/network/http_server.h"
+#include "runtime/process.h"
+#include "runtime/socket/tcp_socket.h"
 #include "wal/posix_file_system.h"
 
 namespace slotkv {

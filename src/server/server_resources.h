@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "commands/node_settings.h"
-#include "net/peer_transport.h"
+#include "config/node_settings.h"
+#include "runtime/network/peer_transport.h"
 #include "server/server_tls.h"
 #include "wal/file_system.h"
 #include "wal/marker_store.h"

@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "server/process.h"
+#include "runtime/process.h"
 #include "util/log.h"
 
 namespace slotkv {

@@ -2,8 +2,8 @@
 
 #include <thread>
 
-#include "commands/node_settings.h"
-#include "socket/tls_context.h"
+#include "config/node_settings.h"
+#include "runtime/socket/tls_context.h"
 
 namespace slotkv {
 

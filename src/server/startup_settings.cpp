@@ -1,8 +1,8 @@
 #include "server/startup_settings.h"
 
-#include "commands/settings_table.h"
+#include "config/settings_table.h"
+#include "runtime/socket/tcp_socket.h"
 #include "server/users_file.h"
-#include "socket/tcp_socket.h"
 #include "util/config_file.h"
 #include "util/text_file.h"
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "commands/node_settings.h"
+#include "config/node_settings.h"
 
 namespace slotkv {
 

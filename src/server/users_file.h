@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "commands/users.h"
+#include "config/users.h"
 #include "util/result.h"
 
 namespace slotkv {

@@ -4,8 +4,8 @@
 #include <string_view>
 #include <vector>
 
-#include "storage/entry.h"
 #include "storage/keyspace.h"
+#include "storage/table/entry.h"
 
 namespace slotkv {
 

@@ -2,9 +2,9 @@
 
 #include <boost/container/static_vector.hpp>
 
-#include "storage/large_collection.h"
-#include "storage/mutation.h"
-#include "storage/packed_collection.h"
+#include "storage/collections/large_collection.h"
+#include "storage/collections/packed_collection.h"
+#include "storage/effects/mutation.h"
 
 namespace slotkv {
 

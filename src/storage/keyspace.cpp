@@ -1,7 +1,7 @@
 #include "storage/keyspace.h"
 
-#include "storage/mutation.h"
-#include "storage/slot_stream.h"
+#include "storage/effects/mutation.h"
+#include "storage/effects/slot_stream.h"
 
 namespace slotkv {
 

@@ -6,11 +6,11 @@
 #include <string_view>
 #include <vector>
 
-#include "storage/effect.h"
-#include "storage/key_prefetcher.h"
+#include "storage/effects/effect.h"
 #include "storage/keyspace_state.h"
 #include "storage/slot_key.h"
 #include "storage/slot_status.h"
+#include "storage/table/key_prefetcher.h"
 #include "util/byte_size.h"
 #include "util/clock.h"
 #include "util/result.h"

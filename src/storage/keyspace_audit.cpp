@@ -1,8 +1,8 @@
 // The functions of Keyspace that examine all of its data.
 
+#include "storage/collections/large_collection.h"
+#include "storage/collections/packed_collection.h"
 #include "storage/keyspace.h"
-#include "storage/large_collection.h"
-#include "storage/packed_collection.h"
 
 namespace slotkv {
 namespace {

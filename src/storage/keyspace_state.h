@@ -4,10 +4,10 @@
 #include <set>
 #include <string>
 
-#include "storage/compactor.h"
-#include "storage/expiry_burst_detector.h"
-#include "storage/table_store.h"
-#include "storage/undo_log.h"
+#include "storage/allocator/compactor.h"
+#include "storage/effects/undo_log.h"
+#include "storage/expiry/expiry_burst_detector.h"
+#include "storage/table/table_store.h"
 #include "storage/watch_registry.h"
 
 namespace slotkv {

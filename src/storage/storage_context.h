@@ -1,7 +1,7 @@
 #pragma once
 
-#include "storage/dense_block_pool.h"
-#include "storage/slab_allocator.h"
+#include "storage/allocator/dense_block_pool.h"
+#include "storage/allocator/slab_allocator.h"
 #include "storage/slot_key.h"
 
 namespace slotkv {

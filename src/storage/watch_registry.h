@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "storage/undo_log.h"
+#include "storage/effects/undo_log.h"
 
 namespace slotkv {
 

@@ -1,6 +1,6 @@
 #include "transfer/migration_source.h"
 
-#include "storage/entry.h"
+#include "storage/table/entry.h"
 #include "util/log.h"
 #include "util/slot_filter.h"
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "storage/slot_stream.h"
+#include "storage/effects/slot_stream.h"
 #include "transfer/chunk_window.h"
 #include "transfer/retry_timer.h"
 

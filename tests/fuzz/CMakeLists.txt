@@ -1,4 +1,4 @@
-slotkv_add_library(fuzz slotkv_net slotkv_simulation slotkv_support)
+slotkv_add_library(fuzz slotkv_runtime slotkv_simulation slotkv_support)
 
 if(SLOTKV_FUZZ)
   slotkv_add_program(slotkv-fuzz slotkv_fuzz)

@@ -4,8 +4,8 @@
 #include <tuple>
 
 #include "fuzz/fuzz_target.h"
+#include "storage/effects/slot_stream.h"
 #include "storage/key_writer.h"
-#include "storage/slot_stream.h"
 
 namespace slotkv::fuzz {
 namespace {

@@ -1,7 +1,7 @@
 // The input is the byte stream of a dialing peer: its handshake, then frames.
 
 #include "fuzz/fuzz_target.h"
-#include "net/peer_session.h"
+#include "runtime/network/peer_session.h"
 
 namespace slotkv::fuzz {
 namespace {

@@ -1,1 +1,1 @@
-slotkv_add_library(client UNITY slotkv_socket)
+slotkv_add_library(client UNITY slotkv_runtime)

@@ -2,7 +2,7 @@
 
 #include <poll.h>
 
-#include "socket/tcp_socket.h"
+#include "runtime/socket/tcp_socket.h"
 #include "util/byte_size.h"
 
 namespace slotkv::client {

@@ -7,7 +7,7 @@
 #include "client/credentials.h"
 #include "client/reply.h"
 #include "client/request.h"
-#include "socket/socket_stream.h"
+#include "runtime/socket/socket_stream.h"
 #include "util/byte_buffer.h"
 #include "util/clock.h"
 #include "util/endpoint.h"

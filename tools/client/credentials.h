@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "socket/tls_context.h"
+#include "runtime/socket/tls_context.h"
 
 namespace slotkv::client {
 

@@ -8,7 +8,7 @@
 #include "commands/command_context.h"
 #include "commands/command_errors.h"
 #include "commands/command_families.h"
-#include "storage/large_string.h"
+#include "storage/collections/large_string.h"
 
 namespace slotkv {
 

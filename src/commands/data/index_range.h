@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "storage/collection_view.h"
+#include "storage/collections/collection_view.h"
 
 namespace slotkv {
 

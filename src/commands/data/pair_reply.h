@@ -6,7 +6,7 @@
 #include <span>
 
 #include "protocol/reply_writer.h"
-#include "storage/collection_view.h"
+#include "storage/collections/collection_view.h"
 
 namespace slotkv {
 

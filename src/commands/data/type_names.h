@@ -4,7 +4,7 @@
 #include <optional>
 #include <string_view>
 
-#include "storage/entry.h"
+#include "storage/table/entry.h"
 #include "util/text.h"
 
 namespace slotkv {

@@ -8,7 +8,7 @@
 #include "commands/command_families.h"
 #include "commands/server/server_flags.h"
 #include "commands/server_context.h"
-#include "commands/settings_table.h"
+#include "config/settings_table.h"
 #include "util/glob.h"
 
 namespace slotkv {

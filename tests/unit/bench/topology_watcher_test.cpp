@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "socket/tcp_socket.h"
+#include "runtime/socket/tcp_socket.h"
 #include "unit/bench/slot_map_builder.h"
 
 namespace slotkv::bench {

@@ -1,6 +1,6 @@
 #include "cli/backup/effect_spool.h"
 
-#include "storage/slot_stream.h"
+#include "storage/effects/slot_stream.h"
 #include "unit/storage/storage_test_support.h"
 #include "util/random.h"
 

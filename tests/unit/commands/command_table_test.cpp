@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "storage/entry.h"
+#include "storage/table/entry.h"
 
 namespace slotkv {
 namespace {

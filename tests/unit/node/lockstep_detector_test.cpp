@@ -1,4 +1,4 @@
-#include "node/lockstep_detector.h"
+#include "clients/lockstep_detector.h"
 
 #include <gtest/gtest.h>
 

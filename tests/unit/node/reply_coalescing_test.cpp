@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "node/client_table.h"
+#include "clients/client_table.h"
 #include "util/byte_parts.h"
 
 namespace slotkv {

@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "storage/entry_sequence.h"
-#include "storage/entry_table.h"
+#include "storage/collections/entry_sequence.h"
+#include "storage/table/entry_table.h"
 
 namespace slotkv {
 namespace {

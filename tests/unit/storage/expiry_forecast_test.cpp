@@ -1,5 +1,5 @@
-#include "storage/expiry_burst_detector.h"
-#include "storage/mutation.h"
+#include "storage/effects/mutation.h"
+#include "storage/expiry/expiry_burst_detector.h"
 #include "unit/storage/storage_test_support.h"
 
 namespace slotkv {

@@ -1,4 +1,4 @@
-#include "storage/expiry_reclaimer.h"
+#include "storage/expiry/expiry_reclaimer.h"
 
 #include "unit/storage/storage_test_support.h"
 

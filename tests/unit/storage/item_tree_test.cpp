@@ -1,4 +1,4 @@
-#include "storage/item_tree.h"
+#include "storage/collections/item_tree.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/garbage_queue.h"
+#include "storage/allocator/garbage_queue.h"
 
 namespace slotkv {
 namespace {

@@ -1,6 +1,6 @@
 #include <deque>
 
-#include "storage/slot_stream.h"
+#include "storage/effects/slot_stream.h"
 #include "unit/storage/random_workload.h"
 #include "unit/storage/storage_test_support.h"
 

@@ -1,8 +1,8 @@
-#include "storage/pattern_index.h"
+#include "storage/table/pattern_index.h"
 
 #include <gtest/gtest.h>
 
-#include "storage/garbage_queue.h"
+#include "storage/allocator/garbage_queue.h"
 #include "util/text.h"
 
 namespace slotkv {

@@ -1,4 +1,4 @@
-#include "storage/slot_stream.h"
+#include "storage/effects/slot_stream.h"
 
 #include "unit/storage/storage_test_support.h"
 

@@ -15,7 +15,7 @@
 #include "bench/driver/topology_watcher.h"
 #include "bench/operation.h"
 #include "bench/report/statistics.h"
-#include "socket/tcp_socket.h"
+#include "runtime/socket/tcp_socket.h"
 #include "util/random.h"
 
 namespace slotkv::bench {

@@ -8,7 +8,7 @@
 #include "bench/config.h"
 #include "bench/driver/routing_table.h"
 #include "bench/operation.h"
-#include "socket/socket_stream.h"
+#include "runtime/socket/socket_stream.h"
 
 namespace slotkv::bench {
 

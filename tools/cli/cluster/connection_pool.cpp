@@ -4,7 +4,7 @@
 #include <atomic>
 #include <thread>
 
-#include "socket/tcp_socket.h"
+#include "runtime/socket/tcp_socket.h"
 
 namespace slotkv::cli {
 namespace {

@@ -9,7 +9,7 @@
 #include "cli/import/source_url.h"
 #include "cli/subcommands/subcommands.h"
 #include "client/stop_signal.h"
-#include "socket/tcp_socket.h"
+#include "runtime/socket/tcp_socket.h"
 
 namespace slotkv::cli {
 namespace {

@@ -1,0 +1,1 @@
+slotkv_add_library(clients slotkv_execution)

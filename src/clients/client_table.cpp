@@ -1,0 +1,354 @@
+#include "clients/client_table.h"
+
+#include <algorithm>
+
+#include "util/byte_parts.h"
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kSourceCheckInterval = 100ms;
+// The capacity that all empty buffers of one kind may keep together.
+constexpr size_t kRetainedBufferBytes = 8 * kMiB;
+
+// Whether the connection has nothing left to execute or to send.
+bool is_finished(const ClientConnection& connection) {
+  const bool accepts_requests =
+      !connection.session.is_closing &&
+      (!connection.has_ended_input || connection.schedule_hook.is_linked());
+  return !accepts_requests && connection.held_replies.empty() && connection.output.empty();
+}
+
+// The held replies lose their shared values too, so the connection must be aborted.
+void discard_output(ClientConnection& connection) {
+  connection.output = {};
+  connection.shared_values = {};
+}
+
+// Whether the output should share a send with the replies of the connection's next turns. Only a
+// ready connection qualifies, so its next turn repeats this check. See journal/overload.md.
+bool should_coalesce_replies(const ClientConnection& connection, MonotonicTime now) {
+  constexpr size_t kMaxCoalescedBytes = 16 * kKiB;
+  constexpr Duration kMaxSendInterval = 100ms;
+  return connection.input.size() >= ClientMemoryLimiter::kSmallBufferBytes &&
+         connection.schedule_hook.is_linked() && connection.wait.reason == WaitReason::kNone &&
+         connection.output.size() < kMaxCoalescedBytes && connection.shared_values.empty() &&
+         now - connection.last_send_time < kMaxSendInterval;
+}
+
+// Reserving this saves the copies of a doubling buffer. A client must send a share of what it
+// announces, so that headers alone reserve little.
+size_t estimate_request_bytes(const ClientConnection& connection) {
+  constexpr size_t kMaxGrowthFactor = 32;
+  constexpr size_t kTrailingOptionBytes = 256;
+  const size_t announced_bytes = connection.parser.get_announced_bytes();
+  return announced_bytes == 0 ? 0
+                              : std::min(announced_bytes + kTrailingOptionBytes,
+                                         kMaxGrowthFactor * connection.input.size());
+}
+
+// Returns the room after the buffered input that the incomplete request is expected to fill.
+std::span<char> reserve_input(ClientConnection& connection) {
+  const size_t missing_bytes =
+      subtract_saturating(estimate_request_bytes(connection), connection.input.size());
+  return {connection.input.prepare_append(missing_bytes), missing_bytes};
+}
+
+}  // namespace
+
+ClientTable::ClientTable(const NodeSettings& settings, NodeStatistics& statistics, ClientIo& io)
+    : settings_(settings), statistics_(statistics), io_(io) {}
+
+void ClientTable::open_connection(ClientId id, std::string remote_address) {
+  const auto [position, is_new] = connections_.emplace(id, std::make_unique<ClientConnection>());
+  SLOTKV_CHECK(is_new);
+  ClientConnection& connection = *position->second;
+  connection.session.id = id;
+  connection.session.remote_address = std::move(remote_address);
+  connection.session.reset_user(settings_.credentials);
+  connection.session.connect_time = connection.session.last_request_time = now_;
+  unauthenticated_.update_connection(connection, now_);
+  const bool is_below_client_limit = ++open_count_ <= settings_.clients.max_client_count;
+  if (is_below_client_limit &&
+      unauthenticated_.count_connections() <= settings_.clients.max_unauthenticated_count) {
+    ++statistics_.accepted_connection_count;
+    return;
+  }
+  ++statistics_.rejected_connection_count;
+  close_with_error(connection, is_below_client_limit
+                                   ? "ERR max number of unauthenticated clients reached"
+                                   : "ERR max number of clients reached");
+}
+
+void ClientTable::close_with_error(ClientConnection& connection, std::string_view error) {
+  SLOTKV_CHECK(connection.held_replies.empty());
+  statistics_.errors.record_error(error);
+  ReplyWriter(connection.output, connection.session.resp_version).write_error(error);
+  connection.session.is_closing = true;
+  schedule_update(connection);
+}
+
+std::span<char> ClientTable::prepare_input(ClientId id) {
+  ClientConnection& connection = get_connection(id);
+  const bool is_limited =
+      connection.is_import_source || !memory_.has_input_capacity(kMaxInPlaceInputBytes);
+  return is_limited ? std::span<char>() : reserve_input(connection);
+}
+
+void ClientTable::receive_input(ClientId id, std::string_view bytes) {
+  ClientConnection& connection = get_connection(id);
+  statistics_.input_bytes += bytes.size();
+  if (connection.session.is_closing) {
+    return;
+  }
+  // The address alone is ambiguous: another allocation can start where a full buffer ends.
+  if (const std::span<char> reserved = reserve_input(connection);
+      bytes.size() <= reserved.size() && bytes.data() == reserved.data()) [[unlikely]] {
+    connection.input.commit_append(bytes.size());
+  } else {
+    connection.input.append(bytes);
+  }
+  connection.last_input_time = now_;
+  statistics_.lockstep_request_count += connection.lockstep.record_input(
+      connection.held_replies.empty() &&
+      now_ - connection.last_send_time < 2 * settings_.batch_interval);
+  if (!connection.schedule_hook.is_linked()) {
+    ready_.push_back(connection);
+  }
+  if (connection.is_import_source) {
+    source_quota_bytes_ -= std::ssize(bytes);
+    if ((source_quota_bytes_ <= 0 || !throttled_.empty()) &&
+        !connection.throttle_hook.is_linked()) {
+      throttled_.push_back(connection);
+    }
+  }
+  schedule_update(connection);
+}
+
+void ClientTable::resume_sending(ClientId id) {
+  ClientConnection& connection = get_connection(id);
+  connection.is_socket_full = false;
+  connection.has_released_replies = true;
+  schedule_update(connection);
+}
+
+void ClientTable::end_input(ClientId id) {
+  ClientConnection& connection = get_connection(id);
+  connection.has_ended_input = true;
+  schedule_update(connection);
+}
+
+void ClientTable::abort_connection(ClientId id) {
+  ClientConnection& connection = get_connection(id);
+  connection.session.is_closing = true;
+  connection.is_aborted = true;
+  schedule_update(connection);
+}
+
+void ClientTable::release_replies(ClientConnection& connection, size_t byte_count) {
+  if (connection.output.empty() && connection.held_replies.size() == byte_count) {
+    connection.output.swap(connection.held_replies);
+  } else {
+    connection.output.append(connection.held_replies.get_view().substr(0, byte_count));
+    connection.held_replies.consume_front(byte_count);
+  }
+  connection.has_released_replies = true;
+  schedule_update(connection);
+}
+
+void ClientTable::replace_reply(ClientConnection& connection, size_t byte_count,
+                                std::string_view error) {
+  statistics_.errors.record_error(error);
+  connection.held_replies.consume_front(byte_count);
+  const size_t offset = connection.output.size();
+  ReplyWriter(connection.output, connection.session.resp_version).write_error(error);
+  connection.shared_values.replace_range(offset, byte_count, connection.output.size() - offset);
+  connection.has_released_replies = true;
+  schedule_update(connection);
+}
+
+void ClientTable::grant_source_input(size_t byte_count) {
+  const auto granted_bytes = static_cast<int64_t>(byte_count);
+  source_quota_bytes_ = std::min(source_quota_bytes_ + granted_bytes, granted_bytes);
+  // Each resumed source is expected to deliver up to one small buffer.
+  for (int64_t remaining = source_quota_bytes_; remaining > 0 && !throttled_.empty();
+       remaining -= static_cast<int64_t>(ClientMemoryLimiter::kSmallBufferBytes)) {
+    schedule_update(throttled_.front());
+    throttled_.pop_front();
+  }
+}
+
+void ClientTable::release_former_sources(const TransferManager& transfers) {
+  if (memory_.get_source_bytes() == 0 || now_ < next_source_check_) {
+    return;
+  }
+  next_source_check_ = now_ + kSourceCheckInterval;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->is_import_source && !transfers.is_import_source(id)) {
+      connection->is_import_source = false;
+      update_buffers(*connection);
+      schedule_update(*connection);
+    }
+  }
+}
+
+std::vector<ClientId> ClientTable::flush_connections() {
+  memory_.run_pressure_check();
+  while (unauthenticated_.get_first_deadline() <= now_) {
+    evict_unauthenticated(get_connection(unauthenticated_.get_first_client_id()));
+  }
+  std::vector<ClientId> closed_sources;
+  update_connections(closed_sources);
+  while (memory_.needs_source_selection()) {
+    memory_.relieve_source_pressure();
+    update_connections(closed_sources);
+  }
+  memory_.schedule_pressure_check();
+  return closed_sources;
+}
+
+MonotonicTime ClientTable::get_next_wakeup() const {
+  return ready_.empty() ? std::min(memory_.get_next_wakeup(), unauthenticated_.get_first_deadline())
+                        : now_;
+}
+
+std::vector<ClientSummary> ClientTable::list_clients() const {
+  std::vector<ClientSummary> clients;
+  for (const auto& [id, connection] : connections_) {
+    if (!connection->is_aborted) {
+      clients.push_back(
+          {&connection->session, connection->input.size(), connection->output_charge.get_bytes()});
+    }
+  }
+  std::ranges::sort(clients, {}, [](const ClientSummary& client) { return client.session->id; });
+  return clients;
+}
+
+ClientTotals ClientTable::get_totals() const {
+  return {.client_count = open_count_, .buffer_bytes = memory_.get_total_bytes()};
+}
+
+ClientConnection& ClientTable::get_connection(ClientId id) {
+  const auto position = connections_.find(id);
+  SLOTKV_CHECK(position != connections_.end());
+  return *position->second;
+}
+
+void ClientTable::update_connections(std::vector<ClientId>& closed_sources) {
+  while (!updated_.empty()) {
+    ClientConnection& connection = updated_.front();
+    updated_.pop_front();
+    update_connection(connection, closed_sources);
+  }
+}
+
+void ClientTable::update_connection(ClientConnection& connection,
+                                    std::vector<ClientId>& closed_sources) {
+  const ClientId id = connection.session.id;
+  if (connection.is_aborted) {
+    discard_output(connection);
+  }
+  if (connection.session.is_closing) {
+    connection.input = {};
+    connection.schedule_hook.unlink();
+  }
+  send_output(connection);
+  if (connection.unauthenticated_since || !connection.session.is_authenticated()) [[unlikely]] {
+    // Requests are buffered while the socket is full, which only an authenticated client may cause.
+    if (connection.is_socket_full && !connection.session.is_authenticated() &&
+        !connection.is_aborted) {
+      return evict_unauthenticated(connection);  // It schedules another update.
+    }
+    unauthenticated_.update_connection(connection, now_);
+  }
+  update_buffers(connection);
+  memory_.update_source_preference(connection);
+
+  if (!connection.is_closed && (connection.is_aborted || is_finished(connection))) {
+    connection.is_closed = true;
+    --open_count_;
+    unauthenticated_.update_connection(connection, now_);
+    io_.close_client(id);
+    if (connection.is_import_source) {
+      closed_sources.push_back(id);
+    }
+  }
+  if (connection.is_closed) {
+    if (connection.held_replies.empty()) {
+      connections_.erase(id);
+    }
+    return;
+  }
+  if (memory_.should_read(connection) != connection.is_reading) {
+    connection.is_reading = !connection.is_reading;
+    connection.last_input_time = now_;
+    io_.set_client_reading(id, connection.is_reading);
+  }
+}
+
+void ClientTable::send_output(ClientConnection& connection) {
+  // Replies that need no commit, such as QUEUED, share one send with the held reply behind them.
+  const bool is_due = connection.has_released_replies || connection.held_replies.empty();
+  if (connection.output.empty() || connection.is_socket_full || !is_due ||
+      should_coalesce_replies(connection, now_)) {
+    return;
+  }
+  if (connection.shared_values.empty()) [[likely]] {
+    const size_t sent_bytes =
+        io_.send_to_client(connection.session.id, connection.output.get_view());
+    statistics_.output_bytes += sent_bytes;
+    connection.output.consume_front(sent_bytes);
+  } else {
+    send_output_parts(connection);
+  }
+  connection.is_socket_full = !connection.output.empty();
+  connection.has_released_replies = false;
+  connection.last_send_time = now_;
+  if (connection.wait.reason == WaitReason::kOutput && !connection.session.is_closing) {
+    wake_connection(connection);
+  }
+}
+
+void ClientTable::send_output_parts(ClientConnection& connection) {
+  constexpr size_t kMaxValuesPerSend = 256;
+  for (bool is_socket_full = false; !is_socket_full && !connection.output.empty();) {
+    const std::vector<std::string_view> parts =
+        connection.shared_values.list_parts(connection.output.get_view(), kMaxValuesPerSend);
+    const size_t sent_bytes = io_.send_parts_to_client(connection.session.id, parts);
+    statistics_.output_bytes += sent_bytes;
+    is_socket_full = sent_bytes < count_part_bytes(parts);
+    connection.output.consume_front(connection.shared_values.consume_front(sent_bytes));
+  }
+}
+
+void ClientTable::update_buffers(ClientConnection& connection) {
+  memory_.update_charges(connection);
+  for (ByteBuffer* buffer : {&connection.input, &connection.held_replies, &connection.output}) {
+    if (buffer->capacity() * connections_.size() > kRetainedBufferBytes &&
+        std::max(buffer->size(), buffer == &connection.input ? estimate_request_bytes(connection)
+                                                             : 0) < buffer->capacity() / 4) {
+      buffer->shrink_to_fit();
+    }
+  }
+}
+
+void ClientTable::evict_unauthenticated(ClientConnection& connection) {
+  ++statistics_.evicted_connection_count;
+  abort_connection(connection.session.id);
+  unauthenticated_.update_connection(connection, now_);
+}
+
+void ClientTable::evict_connection(ClientConnection& connection, std::string_view error) {
+  ++statistics_.evicted_connection_count;
+  // An error can only answer the next request, and only if that has not started to run.
+  if (connection.output_charge.get_bytes() == 0 && !connection.wait.retry_term) {
+    close_with_error(connection, error);
+  } else {
+    abort_connection(connection.session.id);
+    discard_output(connection);
+  }
+  connection.input = {};
+  update_buffers(connection);
+}
+
+}  // namespace slotkv

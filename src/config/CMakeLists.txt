@@ -1,0 +1,1 @@
+slotkv_add_library(config slotkv_replication slotkv_transfer)

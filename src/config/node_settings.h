@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "config/users.h"
+#include "protocol/request_parser.h"
+#include "replication/replication_config.h"
+#include "transfer/transfer_config.h"
+#include "util/endpoint.h"
+#include "util/memory_limits.h"
+#include "util/tls_files.h"
+#include "wal/disk_request.h"
+
+namespace slotkv {
+
+// Limits on the memory of client connections. The byte limits are for all connections together.
+struct ClientLimits {
+  size_t max_client_count = 20'000;
+  // Their partial requests, of 32 KiB at most, stay below half of max_input_bytes.
+  size_t max_unauthenticated_count = 4000;
+  Duration authentication_timeout = 10s;
+  size_t max_input_bytes = 256 * kMiB;
+  size_t max_queued_transaction_bytes = 128 * kMiB;  // Queued commands and watched keys.
+  size_t max_output_bytes = 256 * kMiB;              // Held and unsent replies.
+};
+
+struct ScriptLimits {
+  Duration timeout = 100ms;             // For all scripts of one request together.
+  size_t max_memory_bytes = 32 * kMiB;  // That one script adds to the Lua heap.
+  size_t max_cache_bytes = 8 * kMiB;
+};
+
+struct NodeSettings {
+  NodeAddress address;  // As announced to clients and peers.
+  std::string bind_host = "127.0.0.1";
+  std::string data_directory;
+  std::string marker_directory = "/dev/shm";
+  std::string pid_file;
+  std::string password_file;
+  std::string users_file;
+  std::string cluster_secret_file;
+  // The contents of those three files, which the server reads at startup.
+  std::vector<UserCredential> credentials;  // Empty if clients need none.
+  std::string cluster_secret;
+  TlsFiles tls;  // With a certificate, both ports use TLS.
+  bool requires_client_certificate = false;
+  // Off, because a client that offers P-384 first then costs four times as much CPU time. Turn it
+  // on where a cryptographic policy prescribes the groups (journal/tls-handshake.md).
+  bool uses_system_tls_groups = false;
+  Durability durability = Durability::kFsync;
+  Duration batch_interval = 1ms;  // See BatchPacer.
+
+  uint16_t metrics_port = 0;  // Zero disables the HTTP endpoint.
+  std::string metrics_bind_host = "127.0.0.1";
+  int64_t slow_log_threshold_us = 10'000;  // A negative value disables the slow log.
+  size_t max_slow_log_entry_count = 128;
+
+  // How long a request waits for a moving slot before it is redirected.
+  Duration slot_move_timeout = 100ms;
+  // How long a request waits for a primary or a barrier before it is refused.
+  Duration unavailable_timeout = 1s;
+  // How long a deposed primary waits to learn the outcome of a write before it answers UNKNOWN.
+  Duration unknown_outcome_timeout = 2s;
+  // How long one loop iteration may compute before the other members treat this node as silent.
+  Duration busy_timeout = 60s;
+
+  MemoryLimits memory;
+  // While false, the import budget is a quarter of max_memory_bytes.
+  bool has_explicit_import_budget = false;
+  RequestLimits requests;
+  ClientLimits clients;
+  ScriptLimits scripts;
+  ReplicationConfig replication;
+  TransferConfig transfer;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,217 @@
+#include "execution/admission.h"
+
+namespace slotkv {
+namespace {
+
+// Beyond this, writes wait for compaction. It exceeds kMaxUncountedUnmovableBytes by more than the
+// compaction threshold of a full node, so a pass runs whenever they wait.
+constexpr uint64_t kMaxUncountedFragmentedBytes = 40 * kMiB;
+
+constexpr std::string_view kSlotNotServedError = "CLUSTERDOWN Hash slot not served";
+
+Admission refuse_request(std::string_view message) {
+  return {.refusal = Error{std::string(message)}};
+}
+
+Error make_redirect(std::string_view code, Slot slot, const NodeAddress& address) {
+  return make_error("{} {} {}:{}", code, slot.value, address.host, address.client_port);
+}
+
+Admission redirect_to_shard(const AdmissionState& state, std::string_view code, Slot slot,
+                            ShardId shard_id) {
+  const ShardRecord* shard = state.cluster_map.find_shard(shard_id);
+  if (shard == nullptr) {
+    return refuse_request(kSlotNotServedError);
+  }
+  return {.refusal = make_redirect(code, slot, shard->get_primary().address)};
+}
+
+std::optional<Slot> find_owned_slot(const AdmissionState& state) {
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    if (state.cluster_map.get_assignment(make_slot(index)).owner == state.shard_id) {
+      return make_slot(index);
+    }
+  }
+  return std::nullopt;
+}
+
+// Redirects a request that only the primary can serve, after waiting for one to be elected.
+Admission defer_to_primary(const AdmissionState& state, const RequestNeeds& needs,
+                           const RequestProgress& progress) {
+  if (state.remote_primary == nullptr && progress.waited < state.settings.unavailable_timeout) {
+    return {WaitReason::kRouting};
+  }
+  if (needs.is_write && needs.keys.empty() && state.remote_primary != nullptr) {
+    return refuse_request("READONLY You can't write against a read only replica.");
+  }
+  return {.refusal = redirect_to_primary(state, get_first_slot(needs.keys))};
+}
+
+Admission admit_while_unavailable(const AdmissionState& state, const RequestNeeds& needs,
+                                  const RequestProgress& progress) {
+  if (state.is_removed) {
+    return refuse_request("CLUSTERDOWN This node was removed from the cluster");
+  }
+  const bool is_replica_read =
+      !needs.is_write && (needs.allows_replica_reads || needs.keys.empty());
+  if (is_replica_read && progress.waited < state.settings.slot_move_timeout) {
+    return {WaitReason::kRouting};
+  }
+  return defer_to_primary(state, needs, progress);
+}
+
+// Routes a request for a slot that this shard's log does not own.
+Admission route_absent_slot(const AdmissionState& state, Slot slot,
+                            const RequestProgress& progress) {
+  const std::optional<SlotMove> move = state.transfers.find_move(slot);
+  const SlotStatus& status = state.keyspace.get_slot_status(slot);
+  const SlotAssignment assignment = state.cluster_map.get_assignment(slot);
+  // The map names this shard while an outgoing handoff is uncommitted, and between the source's
+  // handoff and this node's activation of an incoming slot.
+  const bool is_changing_owner =
+      assignment.owner == state.shard_id || (move && move->phase == MovePhase::kPrepared);
+  if (is_changing_owner && progress.waited < state.settings.slot_move_timeout) {
+    return {WaitReason::kRouting};
+  }
+  if (assignment.owner != state.shard_id) {
+    return redirect_to_shard(state, "MOVED", slot, assignment.owner);
+  }
+  if (move) {
+    return redirect_to_shard(state, "MOVED", slot, move->peer_shard_id);
+  }
+  if (status.epoch > assignment.epoch) {
+    return redirect_to_shard(state, "MOVED", slot, status.owner);
+  }
+  return {.refusal = redirect_to_primary(state, slot)};
+}
+
+Admission route_migrating_slot(const AdmissionState& state, Slot slot,
+                               const RequestProgress& progress) {
+  if (progress.waited < state.settings.slot_move_timeout) {
+    return {WaitReason::kRouting};
+  }
+  const std::optional<SlotMove> move = state.transfers.find_move(slot);
+  return redirect_to_shard(state, "ASK", slot, move ? move->peer_shard_id : ShardId{});
+}
+
+std::optional<Slot> find_migrating_slot(const Keyspace& keyspace) {
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    if (keyspace.get_slot_status(make_slot(index)).state == SlotState::kMigrating) {
+      return make_slot(index);
+    }
+  }
+  return std::nullopt;
+}
+
+Admission admit_write(const AdmissionState& state, const RequestNeeds& needs) {
+  if (state.has_single_voter && !needs.changes_membership) [[unlikely]] {
+    return refuse_request("NOREPLICAS Not enough good replicas to write.");
+  }
+  if (!state.has_proposal_capacity) {
+    return {WaitReason::kLog};
+  }
+  if (!needs.grows_memory) {
+    return {};
+  }
+  if (state.is_out_of_memory()) {
+    return refuse_request(kOutOfMemoryError);
+  }
+  const MemoryUsage usage = state.keyspace.get_memory_usage();
+  const bool must_free_first = usage.served_bytes + usage.dropped_served_bytes +
+                                   subtract_saturating(state.keyspace.get_fragmented_bytes(),
+                                                       kMaxUncountedFragmentedBytes) >=
+                               state.max_served_bytes;
+  return {must_free_first ? WaitReason::kLog : WaitReason::kNone};
+}
+
+// Either barrier shows which slots the shard owns. The executor requires a log entry afterwards if
+// the result includes a key that may have expired. Where that is foreseeable, this saves a wait.
+Admission admit_replica_listing(const AdmissionState& state, const RequestNeeds& needs,
+                                const RequestProgress& progress) {
+  const bool needs_log_entry = needs.reads_all_keys && !progress.passed_barrier &&
+                               state.keyspace.may_expire_keys_by(state.present_estimate);
+  return admit_after_barrier(needs_log_entry ? BarrierKind::kLogEntry : BarrierKind::kReadIndex,
+                             state, needs, progress);
+}
+
+}  // namespace
+
+Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
+                        const RequestProgress& progress) {
+  if (!needs.uses_replicated_state()) {
+    return {};
+  }
+  if (state.role == ServingRole::kUnconfigured) [[unlikely]] {
+    return refuse_request(kSlotNotServedError);
+  }
+  if (state.is_removed && (!needs.keys.empty() || needs.is_keyspace_wide)) [[unlikely]] {
+    const std::optional<Slot> slot = get_first_slot(needs.keys);
+    return slot ? redirect_to_shard(state, "MOVED", *slot,
+                                    state.cluster_map.get_assignment(*slot).owner)
+                : refuse_request(kSlotNotServedError);
+  }
+  if (state.role == ServingRole::kUnavailable) [[unlikely]] {
+    return admit_while_unavailable(state, needs, progress);
+  }
+  if (state.is_membership_check_pending) [[unlikely]] {
+    return {WaitReason::kLog};
+  }
+
+  std::optional<Slot> migrating_slot;
+  for (const SlotKey& key : needs.keys) {
+    switch (state.keyspace.get_slot_state(key.get_slot())) {
+      case SlotState::kStable:
+        break;
+      case SlotState::kMigrating:
+        migrating_slot = migrating_slot.value_or(key.get_slot());
+        break;
+      case SlotState::kAbsent:
+        return route_absent_slot(state, key.get_slot(), progress);
+      case SlotState::kReserved:
+        // CLUSTERSCAN must be able to pass through the empty slot.
+        if (needs.is_write || needs.is_transaction || !needs.is_keyspace_wide) {
+          return refuse_request(kSlotNotServedError);
+        }
+        break;
+    }
+  }
+
+  const bool is_replica = state.role == ServingRole::kReplica;
+  if (is_replica && (needs.is_write || (!needs.keys.empty() && !needs.allows_replica_reads))) {
+    return defer_to_primary(state, needs, progress);
+  }
+  if (needs.writes_all_slots && !migrating_slot) [[unlikely]] {
+    migrating_slot = find_migrating_slot(state.keyspace);
+  }
+  if (migrating_slot && (needs.is_write || needs.is_transaction)) [[unlikely]] {
+    return route_migrating_slot(state, *migrating_slot, progress);
+  }
+  if (is_replica && needs.is_keyspace_wide) {
+    return admit_replica_listing(state, needs, progress);
+  }
+  return needs.is_write ? admit_write(state, needs) : Admission{};
+}
+
+Admission admit_after_barrier(BarrierKind kind, const AdmissionState& state,
+                              const RequestNeeds& needs, const RequestProgress& progress) {
+  if (progress.passed_barrier >= kind) {
+    return {};
+  }
+  if (progress.waited < state.settings.unavailable_timeout) {
+    return {kind == BarrierKind::kReadIndex ? WaitReason::kReadIndexBarrier
+                                            : WaitReason::kLogEntryBarrier};
+  }
+  return {.refusal = redirect_to_primary(state, get_first_slot(needs.keys))};
+}
+
+Error redirect_to_primary(const AdmissionState& state, std::optional<Slot> slot) {
+  if (state.remote_primary != nullptr) {
+    // Clients record the slot of a redirect, so it must be one that the primary serves.
+    if (const std::optional<Slot> served_slot = slot ? slot : find_owned_slot(state)) {
+      return make_redirect("MOVED", *served_slot, *state.remote_primary);
+    }
+  }
+  return Error{"CLUSTERDOWN The cluster is down"};
+}
+
+}  // namespace slotkv

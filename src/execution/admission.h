@@ -1,0 +1,129 @@
+#pragma once
+
+// Decides whether a command, transaction or script may run on this node now. The decision depends
+// only on the arguments, and changes nothing.
+
+#include <optional>
+#include <span>
+
+#include "commands/command_spec.h"
+#include "config/node_settings.h"
+#include "replication/replicated_log.h"
+#include "storage/keyspace.h"
+#include "topology/cluster_map.h"
+#include "transfer/transfer_manager.h"
+
+namespace slotkv {
+
+inline constexpr std::string_view kOutOfMemoryError =
+    "OOM command not allowed when used memory > 'maxmemory'.";
+
+// What one command, or all commands of a transaction together, need from the node.
+struct RequestNeeds {
+  std::span<const SlotKey> keys;
+  bool is_write = false;
+  bool is_keyspace_wide = false;
+  bool reads_all_keys = false;
+  bool writes_all_slots = false;
+  bool grows_memory = false;
+  bool changes_membership = false;
+  bool is_transaction = false;  // Or a script.
+  bool has_watches = false;
+  bool allows_replica_reads = false;
+
+  void add_command(const CommandSpec& command) {
+    is_write |= command.is_write();
+    is_transaction |= command.is_script();
+    is_keyspace_wide |= command.flags.is_keyspace_wide;
+    reads_all_keys |= command.flags.reads_all_keys;
+    writes_all_slots |= command.is_write() && command.flags.is_keyspace_wide;
+    grows_memory |= command.flags.grows_memory;
+    changes_membership |= command.flags.changes_membership;
+  }
+  bool uses_replicated_state() const {
+    return !keys.empty() || is_write || is_keyspace_wide || has_watches;
+  }
+};
+
+// What earlier attempts to run a request have waited for.
+struct RequestProgress {
+  Duration waited{};
+  // The strongest completed barrier that was requested after the request arrived.
+  std::optional<BarrierKind> passed_barrier;
+  std::optional<Term> retry_term;  // The term in which its handler first asked for a retry.
+};
+
+// Fragmentation that compaction cannot remove counts as served memory beyond this.
+inline constexpr uint64_t kMaxUncountedUnmovableBytes = 16 * kMiB;
+
+// The node's situation during one batch.
+struct AdmissionState {
+  const NodeSettings& settings;
+  const Keyspace& keyspace;
+  const ClusterMap& cluster_map;
+  const TransferManager& transfers;
+  ServingRole role = ServingRole::kUnconfigured;
+  ShardId shard_id;
+  // The cluster has removed the shard or this member of it, whatever this node's log says.
+  bool is_removed = false;
+  bool is_membership_check_pending = false;     // `is_removed` may be out of date after a restart.
+  const NodeAddress* remote_primary = nullptr;  // Null if it is unknown or is this node.
+  bool has_proposal_capacity = false;
+  bool has_single_voter = false;
+  uint64_t max_served_bytes = 0;
+  // A replica's result may include a key with a deadline at or before this time only after a
+  // kLogEntry barrier.
+  UnixTime present_estimate;
+
+  bool is_out_of_memory(uint64_t tolerance_bytes = 0) const {
+    return keyspace.get_memory_usage().served_bytes +
+               subtract_saturating(keyspace.get_unmovable_bytes(), kMaxUncountedUnmovableBytes) >=
+           max_served_bytes + tolerance_bytes;
+  }
+  // A unit keeps the values that it replaces or deletes until it commits, so it cannot wait for
+  // their memory. The tolerance lets a unit at the memory limit rewrite its keys.
+  bool is_out_of_undo_memory() const {
+    const MemoryUsage usage = keyspace.get_memory_usage();
+    return usage.served_bytes + usage.dropped_served_bytes >=
+           max_served_bytes + std::min<uint64_t>(max_served_bytes, kMaxUnitEffectBytes);
+  }
+};
+
+enum class WaitReason : uint8_t {
+  kNone,
+  kRouting,           // A change of role, slot state or cluster map.
+  kReadIndexBarrier,  // A barrier of that kind, which is requested now.
+  kLogEntryBarrier,
+  kLog,      // Log capacity, memory that a commit frees, or the end of the membership check.
+  kHandler,  // A ServerHandler has asked for a retry.
+  kOutput,   // Room for the reply.
+};
+
+constexpr bool is_barrier_wait(WaitReason reason) {
+  return reason == WaitReason::kReadIndexBarrier || reason == WaitReason::kLogEntryBarrier;
+}
+
+// The request runs if it neither waits nor is refused.
+struct Admission {
+  WaitReason wait_reason = WaitReason::kNone;
+  std::optional<Error> refusal;
+
+  bool is_granted() const { return wait_reason == WaitReason::kNone && !refusal; }
+};
+
+Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
+                        const RequestProgress& progress);
+
+// Admits a replica's request that must first pass a barrier of `kind`.
+Admission admit_after_barrier(BarrierKind kind, const AdmissionState& state,
+                              const RequestNeeds& needs, const RequestProgress& progress);
+
+// Returns MOVED to the shard's primary, or CLUSTERDOWN if no other node is known to be it. A
+// request without keys has no `slot`.
+Error redirect_to_primary(const AdmissionState& state, std::optional<Slot> slot);
+
+inline std::optional<Slot> get_first_slot(std::span<const SlotKey> keys) {
+  return keys.empty() ? std::nullopt : std::optional(keys.front().get_slot());
+}
+
+}  // namespace slotkv

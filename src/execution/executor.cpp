@@ -1,0 +1,449 @@
+#include "execution/executor.h"
+
+#include <algorithm>
+
+namespace slotkv {
+namespace {
+
+// A transaction of up to this size is queued even when others have exhausted the node-wide limit.
+constexpr size_t kGuaranteedQueueBytes = 16 * kKiB;
+
+// A write that starts below the memory limit is rolled back if it ends this far above it.
+constexpr size_t kMaxMemoryOvershootBytes = 2 * kMiB;
+
+// A size-bounded command runs untimed up to this fraction of the bytes of a fast one.
+constexpr size_t kUntimedBytesDivisor = 16;
+
+ReplyWriter make_reply_writer(Attempt& attempt) {
+  return {attempt.output, attempt.session.resp_version,
+          attempt.output.size() + attempt.max_reply_bytes, attempt.shared_values};
+}
+
+// Extracts the message from the encoded error reply "-<message>\r\n".
+std::string_view get_error_message(std::string_view encoded_reply) {
+  return encoded_reply.substr(1, encoded_reply.size() - 3);
+}
+
+Error make_denial_error(const Session& session, const CommandSpec& command) {
+  return session.is_authenticated() ? make_error("NOPERM {}", session.describe_denial(command))
+                                    : Error{"NOAUTH Authentication required."};
+}
+
+}  // namespace
+
+Executor::Executor(NodeServices& node, Keyspace& keyspace, size_t& queued_bytes,
+                   uint64_t random_seed)
+    : node_(node),
+      keyspace_(keyspace),
+      queued_bytes_(queued_bytes),
+      random_(random_seed),
+      admission_state_{node.settings, keyspace, node.cluster_map, node.transfers},
+      first_command_(get_command_table().data()) {
+  node_.statistics.commands.resize(get_command_table().size());
+}
+
+void Executor::begin_batch() {
+  const ReplicatedLog& log = node_.log;
+  const Member* primary = log.find_primary();
+  const bool is_remote = primary != nullptr && primary->id != log.get_node_id();
+  admission_state_.role = log.get_serving_role();
+  admission_state_.shard_id = log.get_shard_id();
+  admission_state_.is_removed = node_.cluster_map.is_member_removed(
+      log.get_shard_id(), log.get_node_id(), log.get_term().value);
+  admission_state_.is_membership_check_pending = node_.is_membership_check_pending;
+  admission_state_.remote_primary = is_remote ? &primary->address : nullptr;
+
+  shard_time_ = log.get_shard_time();
+  state_time_ = log.get_state_time();
+  // An unconfirmed shard clock leaves only the wall clock, which may be the one wrong clock.
+  admission_state_.present_estimate =
+      std::max(log.estimate_primary_time().value_or(kNoDeadline - 1ms), node_.now.wall);
+
+  const Duration threshold(node_.settings.slow_log_threshold_us);
+  const bool logs_fast_units = threshold >= Duration{} && threshold < kMaxFastUnitDuration;
+  max_untimed_bytes_ = logs_fast_units ? 0 : kMaxFastUnitBytes;
+
+  writer_.reset();
+  if (admission_state_.role == ServingRole::kPrimary) {
+    writer_.emplace(keyspace_, shard_time_);
+    const uint64_t serving_bytes = log.get_shard_memory_limits().get_serving_bytes();
+    admission_state_.has_proposal_capacity = log.has_proposal_capacity();
+    admission_state_.has_single_voter = log.has_single_voter();
+    admission_state_.max_served_bytes =
+        serving_bytes - std::min(serving_bytes, node_.transfers.get_reserved_serving_bytes());
+  }
+}
+
+bool Executor::needs_time_entry() const {
+  return writer_ && writer_->get_expiry_dependency().latest_expired > node_.log.get_state_time();
+}
+
+template <typename Call>
+[[gnu::always_inline]] inline bool Executor::sample_call(CommandStatistics& statistics,
+                                                         Call run_call) {
+  if (statistics.skip_count > 0) [[likely]] {
+    --statistics.skip_count;
+    return run_call();
+  }
+  return time_call(statistics, run_call);
+}
+
+template <typename Call>
+[[gnu::noinline, gnu::cold]] bool Executor::time_call(CommandStatistics& statistics,
+                                                      Call run_call) {
+  const Duration start_time = node_.control.read_batch_duration();
+  if (run_call()) {
+    return true;
+  }
+  const Duration duration = node_.control.read_batch_duration() - start_time;
+  statistics.record_timed_call(std::max(duration, Duration{}), node_.now.monotonic, random_);
+  return false;
+}
+
+ExecutionResult Executor::execute_request(const Request& request, Attempt& attempt) {
+  Session& session = attempt.session;
+  if (request.command == nullptr) [[unlikely]] {
+    return refuse_before_admission(request, attempt, describe_invalid_request(request.arguments));
+  }
+  const CommandSpec& command = *request.command;
+  session.last_command = &command;
+  // The user cannot change while a transaction is open, so EXEC need not repeat this check.
+  if (!session.is_permitted(command)) [[unlikely]] {
+    return refuse_before_admission(request, attempt, make_denial_error(session, command));
+  }
+  if (session.transaction.is_open() && !command.flags.bypasses_transaction) {
+    return queue_request(request, attempt);
+  }
+  if (std::holds_alternative<TransactionControl>(command.handler)) {
+    return execute_control(request, attempt);
+  }
+  if (attempt.progress.retry_term && command.flags.requires_primary &&
+      (!writer_ || attempt.progress.retry_term != node_.log.get_term())) [[unlikely]] {
+    ++node_.statistics.unknown_outcome_count;
+    return refuse_before_admission(request, attempt, Error{std::string(kUnknownOutcomeError)});
+  }
+  Unit unit{request, {.keys = request.keys, .allows_replica_reads = session.allows_replica_reads}};
+  unit.needs.add_command(command);
+  return execute_unit(unit, attempt);
+}
+
+ExecutionResult Executor::refuse_before_admission(const Request& request, Attempt& attempt,
+                                                  const Error& error) {
+  TransactionQueue& transaction = attempt.session.transaction;
+  if (request.command != nullptr) {
+    ++get_statistics(*request.command).rejected_count;
+  }
+  // Even a malformed EXEC ends the transaction.
+  if (equals_ignoring_case(request.arguments.front(), "exec")) {
+    transaction.reset();
+    const std::string_view cause = error.message;
+    make_reply_writer(attempt).write_error(
+        make_error("EXECABORT Transaction discarded because of: {}",
+                   cause.substr(cause.starts_with("ERR ") ? 4 : 0)));
+  } else {
+    transaction.fail_transaction();
+    make_reply_writer(attempt).write_error(error);
+  }
+  return {};
+}
+
+std::optional<Error> Executor::check_queue_limit(const Session& session,
+                                                 Arguments arguments) const {
+  size_t added_bytes = 0;
+  for (const std::string_view argument : arguments) {
+    added_bytes += argument.size();
+  }
+  const size_t max_bytes = node_.settings.clients.max_queued_transaction_bytes;
+  if (queued_bytes_ + added_bytes <= max_bytes ||
+      session.transaction.get_memory_bytes() + added_bytes <= kGuaranteedQueueBytes) {
+    return std::nullopt;
+  }
+  return make_error(
+      "OOM queued transactions and watched keys need {} bytes, which exceeds the limit of {} bytes",
+      queued_bytes_ + added_bytes, max_bytes);
+}
+
+ExecutionResult Executor::queue_request(const Request& request, Attempt& attempt) {
+  if (request.command->flags.forbids_transaction) {
+    return refuse_before_admission(
+        request, attempt,
+        make_error("ERR Command '{}' not allowed inside a transaction", request.command->name));
+  }
+  if (const std::optional<Error> error = check_queue_limit(attempt.session, request.arguments)) {
+    return refuse_before_admission(request, attempt, *error);
+  }
+  attempt.session.transaction.queue_request(request.arguments, queued_bytes_);
+  make_reply_writer(attempt).write_simple_string("QUEUED");
+  return {};
+}
+
+ExecutionResult Executor::execute_control(const Request& request, Attempt& attempt) {
+  Session& session = attempt.session;
+  ReplyWriter reply = make_reply_writer(attempt);
+  switch (std::get<TransactionControl>(request.command->handler)) {
+    case TransactionControl::kMulti:
+      session.transaction.open_transaction();
+      reply.write_ok();
+      break;
+    case TransactionControl::kExec:
+      if (!session.transaction.is_open()) {
+        reply.write_error("ERR EXEC without MULTI");
+      } else if (session.transaction.has_failed()) {
+        session.transaction.reset();
+        reply.write_error("EXECABORT Transaction discarded because of previous errors.");
+      } else {
+        return execute_transaction(request, attempt);
+      }
+      break;
+    case TransactionControl::kDiscard:
+      if (session.transaction.is_open()) {
+        session.transaction.reset();
+        reply.write_ok();
+      } else {
+        reply.write_error("ERR DISCARD without MULTI");
+      }
+      break;
+    case TransactionControl::kWatch:
+      return execute_watch(request, attempt);
+  }
+  ++get_statistics(*request.command).call_count;
+  return {};
+}
+
+ExecutionResult Executor::execute_watch(const Request& request, Attempt& attempt) {
+  Session& session = attempt.session;
+  if (const std::optional<Error> error = check_queue_limit(session, request.arguments)) {
+    return refuse_before_admission(request, attempt, *error);
+  }
+  Unit unit{request, {.keys = request.keys, .allows_replica_reads = session.allows_replica_reads}};
+  const ExecutionResult result = execute_unit(unit, attempt);
+  if (result.wait_reason == WaitReason::kNone && !result.is_refused) {
+    for (const SlotKey& key : request.keys) {
+      session.transaction.watch_key(get_reader(), key, queued_bytes_);
+    }
+  }
+  return result;
+}
+
+ExecutionResult Executor::execute_transaction(const Request& request, Attempt& attempt) {
+  TransactionQueue& transaction = attempt.session.transaction;
+  transaction.resolve_requests(keyspace_.get_hasher(), transaction_requests_);
+  Unit unit{request,
+            {.keys = transaction_requests_.get_all_keys(),
+             .is_transaction = true,
+             .has_watches = transaction.count_watches() > 0,
+             .allows_replica_reads = attempt.session.allows_replica_reads}};
+  unit.is_exec = true;
+  for (size_t index = 0; index < transaction_requests_.size(); ++index) {
+    const CommandSpec& command = *transaction_requests_.get_request(index).command;
+    unit.needs.add_command(command);
+    unit.reads_replicated_state |= command.flags.reads_replicated_state;
+  }
+  const ExecutionResult result = execute_unit(unit, attempt);
+  transaction_requests_.clear();
+  if (result.wait_reason == WaitReason::kNone) {
+    transaction.reset();
+  }
+  return result;
+}
+
+ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
+  if (const Admission admission = admit_request(admission_state_, unit.needs, attempt.progress);
+      !admission.is_granted()) [[unlikely]] {
+    return defer_or_refuse(admission, unit, attempt);
+  }
+
+  const size_t reply_offset = attempt.output.size();
+  unit.savepoint = keyspace_.get_savepoint();
+  if (writer_) {
+    writer_->begin_unit();
+  } else {
+    reader_.emplace(keyspace_, state_time_);
+  }
+  ReplyWriter reply = make_reply_writer(attempt);
+  Admission& outcome = unit.outcome;
+  if (unit.is_exec) {
+    CommandStatistics& statistics = get_statistics(*unit.request.command);
+    ++statistics.call_count;
+    sample_call(statistics, [&] {
+      run_transaction(unit, attempt, reply);
+      return false;
+    });
+  } else if (run_handler(unit.request, unit, attempt, reply)) {
+    return {WaitReason::kHandler};
+  }
+  const CommandFlags flags = unit.request.command->flags;
+  const size_t max_untimed_bytes = flags.is_fast ? max_untimed_bytes_
+                                   : flags.is_size_bounded
+                                       ? max_untimed_bytes_ / kUntimedBytesDivisor
+                                       : 0;
+  if (attempt.request_bytes + attempt.output.size() - reply_offset > max_untimed_bytes) {
+    log_unit_if_slow(unit, attempt.session);
+  }
+
+  if (reply.has_overflowed()) [[unlikely]] {
+    outcome = attempt.max_reply_bytes < get_max_reply_bytes()
+                  ? Admission{WaitReason::kOutput}
+                  : Admission{.refusal = make_error("ERR the reply exceeds the limit of {} bytes",
+                                                    attempt.max_reply_bytes)};
+  } else if (keyspace_.exceeds_effect_limit(unit.savepoint)) {
+    outcome.refusal = make_effect_limit_error();
+  } else if (unit.needs.grows_memory &&
+             admission_state_.is_out_of_memory(kMaxMemoryOvershootBytes)) {
+    outcome.refusal = Error{std::string(kOutOfMemoryError)};
+  } else if (!writer_ &&
+             reader_->get_expiry_dependency().earliest_live <= admission_state_.present_estimate) {
+    // The key may have expired, or a renewal may be in flight. Only the primary knows which.
+    if (Admission admission = admit_after_barrier(BarrierKind::kLogEntry, admission_state_,
+                                                  unit.needs, attempt.progress);
+        !admission.is_granted()) {
+      outcome = std::move(admission);
+    }
+  }
+  if (writer_ && (reply.has_error() || !outcome.is_granted())) [[unlikely]] {
+    keyspace_.roll_back_to(unit.savepoint);
+    start_timing();  // The next request must not be charged with a long rollback.
+  }
+  if (!outcome.is_granted()) [[unlikely]] {
+    attempt.output.truncate_to(reply_offset);
+    if (attempt.shared_values != nullptr) {
+      attempt.shared_values->clear();
+    }
+    return defer_or_refuse(outcome, unit, attempt);
+  }
+
+  ExecutionResult result{.slot = get_first_slot(unit.needs.keys)};
+  if (writer_ && (unit.needs.uses_replicated_state() || unit.reads_replicated_state)) {
+    const size_t effect_bytes = keyspace_.get_savepoint().effect_bytes;
+    const bool has_written =
+        effect_bytes != unit.savepoint.effect_bytes || unit.request.command->flags.requires_primary;
+    result.reply_kind = !has_written                  ? ReplyKind::kRead
+                        : attempt.progress.retry_term ? ReplyKind::kMultiBatchWrite
+                                                      : ReplyKind::kWrite;
+    admission_state_.has_proposal_capacity &=
+        effect_bytes < node_.settings.replication.max_uncommitted_bytes;
+  }
+  return result;
+}
+
+ExecutionResult Executor::defer_or_refuse(const Admission& admission, const Unit& unit,
+                                          Attempt& attempt) {
+  if (!admission.refusal) {
+    return {admission.wait_reason};
+  }
+  const std::string& message = admission.refusal->message;
+  if (message.starts_with("MOVED ") || message.starts_with("ASK ")) {
+    ++node_.statistics.redirect_count;
+  }
+  ++get_statistics(*unit.request.command).rejected_count;
+  make_reply_writer(attempt).write_error(message);
+  return {.reply_kind = writer_ ? ReplyKind::kRead : ReplyKind::kLocal,
+          .is_refused = true,
+          .slot = get_first_slot(unit.needs.keys)};
+}
+
+void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
+  if (attempt.session.transaction.has_changed_watch(get_reader())) {
+    return reply.write_null_array();
+  }
+  reply.write_array_header(transaction_requests_.size());
+  for (size_t index = 0; index < transaction_requests_.size() && !reply.has_overflowed(); ++index) {
+    const Request request = transaction_requests_.get_request(index);
+    if (request.command->flags.grows_memory &&
+        (admission_state_.is_out_of_memory() || admission_state_.is_out_of_undo_memory())) {
+      unit.outcome.refusal = Error{std::string(kOutOfMemoryError)};
+      return;
+    }
+    const size_t reply_offset = attempt.output.size();
+    run_handler(request, unit, attempt, reply);
+    if (!unit.outcome.is_granted() || keyspace_.exceeds_effect_limit(unit.savepoint)) {
+      return;
+    }
+    if (reply.has_error()) {
+      ++node_.statistics.rolled_back_transaction_count;
+      unit.outcome.refusal =
+          make_error("EXECABORT Transaction rolled back: command {} ({}): {}", index + 1,
+                     to_upper_case(request.command->name),
+                     get_error_message(attempt.output.get_view().substr(reply_offset)));
+      return;
+    }
+  }
+}
+
+bool Executor::run_handler(const Request& request, Unit& unit, Attempt& attempt,
+                           ReplyWriter& reply) {
+  CommandStatistics& statistics = get_statistics(*request.command);
+  return sample_call(statistics,
+                     [&] { return dispatch_handler(request, unit, attempt, reply, statistics); });
+}
+
+bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& attempt,
+                                ReplyWriter& reply, CommandStatistics& statistics) {
+  const CommandHandler& handler = request.command->handler;
+  const CommandContext common{request.arguments, request.keys, shard_time_, random_};
+  if (const auto* read_handler = std::get_if<ReadHandler>(&handler)) {
+    ReadContext context{common, get_reader()};
+    context.reader.reset_lookup_counts();
+    (*read_handler)(context, reply);
+    node_.statistics.keyspace_hit_count += context.reader.get_lookup_counts().hit_count;
+    node_.statistics.keyspace_miss_count += context.reader.get_lookup_counts().miss_count;
+    for (const SlotKey& key : request.keys) {
+      ++node_.statistics.slots[key.get_slot().value].read_count;
+    }
+  } else if (const auto* write_handler = std::get_if<WriteHandler>(&handler)) {
+    SLOTKV_CHECK(writer_);
+    WriteContext context{common, *writer_};
+    (*write_handler)(context, reply);
+    for (const SlotKey& key : request.keys) {
+      ++node_.statistics.slots[key.get_slot().value].write_count;
+    }
+  } else if (const auto* server_handler = std::get_if<ServerHandler>(&handler)) {
+    ServerContext context{
+        .arguments = request.arguments,
+        .session = attempt.session,
+        .node = node_,
+        .can_wait = !unit.needs.is_transaction,
+        .is_retry = attempt.progress.retry_term.has_value(),
+        .waited = attempt.progress.retry_term ? attempt.progress.waited : Duration{}};
+    (*server_handler)(context, reply);
+    if (context.should_retry) {
+      SLOTKV_CHECK(context.can_wait);
+      return true;
+    }
+  } else if (request.command->is_script()) {
+    run_script(request, unit, attempt, reply);
+  } else {
+    // WATCH looks its keys up here. execute_watch registers them once nothing has to be repeated.
+    for (const SlotKey& key : request.keys) {
+      get_reader().find_key(key);
+    }
+    reply.write_ok();
+  }
+  ++statistics.call_count;
+  statistics.failed_count += reply.has_error() ? 1 : 0;
+  return false;
+}
+
+void Executor::log_unit_if_slow(const Unit& unit, const Session& session) {
+  const Duration start_time = last_batch_duration_;
+  start_timing();
+  const Duration duration = last_batch_duration_ - start_time;
+  const Duration threshold(node_.settings.slow_log_threshold_us);
+  if (duration < threshold || threshold < Duration{}) [[likely]] {
+    return;
+  }
+  ++node_.statistics.slow_request_count;
+  node_.slow_log.add_entry({.time = node_.now.wall,
+                            .duration = duration,
+                            .arguments = unit.is_exec ? summarize_transaction(transaction_requests_)
+                                                      : summarize_request(unit.request),
+                            .client_address = session.remote_address,
+                            .client_name = session.name},
+                           node_.settings.max_slow_log_entry_count);
+}
+
+CommandStatistics& Executor::get_statistics(const CommandSpec& command) {
+  return node_.statistics.commands[&command - first_command_];
+}
+
+}  // namespace slotkv

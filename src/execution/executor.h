@@ -1,0 +1,140 @@
+#pragma once
+
+#include <optional>
+
+#include "commands/command_context.h"
+#include "commands/request_list.h"
+#include "commands/server_context.h"
+#include "execution/admission.h"
+
+namespace slotkv {
+
+// What must happen before a reply may be sent, and what replaces it if the primary is deposed
+// first.
+enum class ReplyKind : uint8_t {
+  kLocal,  // It depends on no uncommitted state.
+  kRead,   // It may have observed uncommitted state. Becomes a redirect.
+  kWrite,  // Its changes are in this batch. Becomes a redirect once the batch can never commit.
+  kMultiBatchWrite,  // Earlier batches may hold some of its changes. Becomes UNKNOWN.
+};
+
+inline constexpr std::string_view kUnknownOutcomeError =
+    "UNKNOWN The primary was replaced before the command was confirmed; it may have been applied";
+
+// A command with the flag is_fast takes less than kMaxFastUnitDuration, unless its request and
+// reply together exceed kMaxFastUnitBytes.
+inline constexpr size_t kMaxFastUnitBytes = 16 * kKiB;
+inline constexpr Duration kMaxFastUnitDuration = 1ms;
+
+// A request that waits has changed nothing, unless its handler has asked for the retry, and has
+// written no reply. The caller passes it again later.
+struct ExecutionResult {
+  WaitReason wait_reason = WaitReason::kNone;
+  ReplyKind reply_kind = ReplyKind::kLocal;
+  bool is_refused = false;
+  std::optional<Slot> slot;  // Of the first key, for a later redirect.
+};
+
+// One attempt to run one request.
+struct Attempt {
+  Session& session;
+  RequestProgress progress;
+  ByteBuffer& output;
+  std::vector<SharedValue>* shared_values = nullptr;  // Null or empty. See ReplyWriter.
+  // A larger reply waits for kOutput if this is below Executor::get_max_reply_bytes, else it fails.
+  size_t max_reply_bytes = 0;
+  size_t request_bytes = 0;
+};
+
+// Runs requests: authentication, MULTI queueing, admission, the handler, and rollback on failure.
+// A single command runs as a transaction of one command.
+class Executor {
+ public:
+  // `queued_bytes` counts the memory of all sessions' transactions, and must outlive them.
+  Executor(NodeServices& node, Keyspace& keyspace, size_t& queued_bytes, uint64_t random_seed);
+
+  // Fixes the role and the instant at which the batch's requests run.
+  void begin_batch();
+  ExecutionResult execute_request(const Request& request, Attempt& attempt);
+
+  // The slow log charges a request with the time since the previous clock read. The clock is read
+  // here, which must precede each run of consecutive requests, and after each request that can be
+  // slow. So a duration also includes the fast requests just before, which take microseconds.
+  void start_timing() { last_batch_duration_ = node_.control.read_batch_duration(); }
+  Duration get_last_batch_duration() const { return last_batch_duration_; }
+
+  const AdmissionState& get_admission_state() const { return admission_state_; }
+  size_t get_max_reply_bytes() const { return node_.settings.clients.max_output_bytes / 2; }
+  // Whether a reply of this batch depends on an expiry that is later than the log's last entry.
+  bool needs_time_entry() const;
+
+ private:
+  // The commands that run atomically: one request, or the queue of an EXEC.
+  struct Unit {
+    // Aggregate initialization would first clear the whole object, with a slow string instruction.
+    Unit(const Request& unit_request, const RequestNeeds& initial_needs)
+        : request(unit_request),
+          needs(initial_needs),
+          reads_replicated_state(request.command->flags.reads_replicated_state) {}
+
+    const Request& request;
+    RequestNeeds needs;           // The commands of a script are added as they run.
+    bool reads_replicated_state;  // Besides what `needs` says.
+    bool is_exec = false;
+    Savepoint savepoint;
+    Admission outcome;  // Unless it is granted at the end, the unit is rolled back.
+    std::optional<Duration> script_start_time;
+  };
+  class ScriptCommandRunner;
+  struct UndeclaredKey {
+    std::string name;
+    std::optional<SlotKey> key;  // Refers to `name`.
+  };
+
+  ExecutionResult refuse_before_admission(const Request& request, Attempt& attempt,
+                                          const Error& error);
+  ExecutionResult queue_request(const Request& request, Attempt& attempt);
+  ExecutionResult execute_control(const Request& request, Attempt& attempt);
+  ExecutionResult execute_watch(const Request& request, Attempt& attempt);
+  ExecutionResult execute_transaction(const Request& request, Attempt& attempt);
+  ExecutionResult execute_unit(Unit& unit, Attempt& attempt);
+  ExecutionResult defer_or_refuse(const Admission& admission, const Unit& unit, Attempt& attempt);
+
+  void run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply);
+  std::optional<Error> check_queue_limit(const Session& session, Arguments arguments) const;
+  // Returns whether the handler has asked for a retry.
+  bool run_handler(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
+  bool dispatch_handler(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply,
+                        CommandStatistics& statistics);
+  void run_script(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
+
+  // Calls `run_call`, which returns whether it must be retried, and times it if a sample is due.
+  template <typename Call>
+  bool sample_call(CommandStatistics& statistics, Call run_call);
+  template <typename Call>
+  bool time_call(CommandStatistics& statistics, Call run_call);
+  void log_unit_if_slow(const Unit& unit, const Session& session);
+
+  KeyReader& get_reader() { return writer_ ? *writer_ : *reader_; }
+  CommandStatistics& get_statistics(const CommandSpec& command);
+
+  NodeServices& node_;
+  Keyspace& keyspace_;
+  size_t& queued_bytes_;
+  Random random_;
+  AdmissionState admission_state_;
+  const CommandSpec* first_command_;
+
+  UnixTime shard_time_;
+  UnixTime state_time_;
+  std::optional<KeyWriter> writer_;  // Only a primary has one.
+  std::optional<KeyReader> reader_;  // Otherwise each request has its own.
+
+  Duration last_batch_duration_{};  // At the last clock read for the slow log.
+  size_t max_untimed_bytes_ = 0;    // Of a fast request and its reply.
+
+  RequestList transaction_requests_;
+  UndeclaredKey undeclared_key_;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,87 @@
+// The commands of a script are unknown in advance. Each is admitted when the script calls it, by
+// the rules of a transaction, and is then added to the needs of the unit.
+
+#include "commands/scripts/script_context.h"
+#include "execution/executor.h"
+
+namespace slotkv {
+
+class Executor::ScriptCommandRunner final : public ScriptHost {
+ public:
+  ScriptCommandRunner(Executor& executor, Unit& unit, Attempt& attempt)
+      : executor_(executor), unit_(unit), attempt_(attempt) {}
+
+  bool admit_writes(bool grows_memory) override {
+    return admit_needs({.keys = unit_.needs.keys, .is_write = true, .grows_memory = grows_memory});
+  }
+
+  bool run_command(const Request& request, ReplyWriter& reply) override {
+    const CommandSpec& command = *request.command;
+    RequestNeeds needs{.keys = request.keys};
+    needs.add_command(command);
+    if (!admit_needs(needs)) {
+      return false;
+    }
+    unit_.needs.add_command(command);
+    unit_.reads_replicated_state |= !request.keys.empty() || command.flags.reads_replicated_state;
+    if (unit_.needs.keys.empty() && !request.keys.empty()) {
+      adopt_undeclared_key(request.keys.front());
+    }
+
+    Keyspace& keyspace = executor_.keyspace_;
+    const Savepoint savepoint = keyspace.get_savepoint();
+    executor_.run_handler(request, unit_, attempt_, reply);
+    if (reply.has_error() && command.is_write()) {
+      keyspace.roll_back_to(savepoint);
+    }
+    return !keyspace.exceeds_effect_limit(unit_.savepoint);
+  }
+
+ private:
+  bool admit_needs(RequestNeeds needs) {
+    needs.is_transaction = true;
+    needs.allows_replica_reads = unit_.needs.allows_replica_reads;
+    Admission admission = admit_request(executor_.admission_state_, needs, attempt_.progress);
+    if (admission.wait_reason == WaitReason::kLog && unit_.needs.is_write && needs.grows_memory &&
+        executor_.admission_state_.is_out_of_undo_memory()) {
+      admission = {.refusal = Error{std::string(kOutOfMemoryError)}};
+    }
+    // A unit that has written could be waiting for memory that only its own commit frees.
+    if (admission.is_granted() ||
+        (admission.wait_reason == WaitReason::kLog && unit_.needs.is_write)) {
+      return true;
+    }
+    unit_.outcome = std::move(admission);
+    return false;
+  }
+
+  // Gives a unit without declared keys a slot that its redirects can name.
+  void adopt_undeclared_key(const SlotKey& key) {
+    UndeclaredKey& copy = executor_.undeclared_key_;
+    copy.name = key.get_name();
+    copy.key = executor_.keyspace_.get_hasher().make_key(copy.name);
+    unit_.needs.keys = {&*copy.key, 1};
+  }
+
+  Executor& executor_;
+  Unit& unit_;
+  Attempt& attempt_;
+};
+
+void Executor::run_script(const Request& request, Unit& unit, Attempt& attempt,
+                          ReplyWriter& reply) {
+  if (!unit.script_start_time) {
+    unit.script_start_time = node_.control.read_batch_duration();
+  }
+  ScriptCommandRunner runner(*this, unit, attempt);
+  ScriptContext context{request.arguments, attempt.session,        node_, runner,
+                        random_,           *unit.script_start_time};
+  const size_t reply_offset = attempt.output.size();
+  if (const Status status = std::get<ScriptHandler>(request.command->handler)(context, reply);
+      !status) {
+    attempt.output.truncate_to(reply_offset);
+    reply.write_error(status.get_error());
+  }
+}
+
+}  // namespace slotkv

@@ -1,1 +1,0 @@
-slotkv_add_library(net slotkv_node slotkv_socket)

@@ -1,0 +1,226 @@
+#include "runtime/network/client_transport.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "util/byte_parts.h"
+
+namespace slotkv {
+namespace {
+
+// The ready connections share this equally, which bounds the time until peers are served again.
+constexpr size_t kMaxIterationInputBytes = 512 * kKiB;
+constexpr size_t kMaxConnectionInputBytes = 128 * kKiB;
+constexpr std::chrono::seconds kKeepaliveTime = 60s;
+constexpr Duration kLingerTime = 5s;
+
+}  // namespace
+
+ClientTransport::ClientTransport(Poller& poller, FileDescriptor socket, TlsContext tls,
+                                 size_t max_connection_count)
+    : poller_(poller),
+      listener_(poller, EventSource::kClientListener, std::move(socket)),
+      tls_(std::move(tls)),
+      max_connection_count_(max_connection_count) {}
+
+Status ClientTransport::start_listening() {
+  enable_keepalive(listener_.get_socket(), kKeepaliveTime);
+  return listener_.start_listening();
+}
+
+void ClientTransport::handle_events(std::span<const PollEvent> events, MonotonicTime now,
+                                    ClientReceiver& receiver) {
+  now_ = now;
+  has_advanced_tls_handshake_ = false;
+  in_place_input_bytes_ = 0;
+  listener_.run_timers(now);
+  while (!linger_deadlines_.empty() && linger_deadlines_.front().time <= now) {
+    close_oldest_lingering_connection();
+  }
+  const size_t max_input_bytes = std::min(
+      kMaxConnectionInputBytes, kMaxIterationInputBytes / std::max<size_t>(events.size(), 1));
+  for (const PollEvent& event : events) {
+    if (event.token.source == EventSource::kClient) {
+      handle_connection_event(event, max_input_bytes, receiver);
+    } else if (event.token.source == EventSource::kClientListener) {
+      listener_.accept_connections(
+          now, [&](AcceptedSocket accepted) { add_connection(std::move(accepted), receiver); });
+    }
+  }
+}
+
+MonotonicTime ClientTransport::get_next_wakeup() const {
+  return std::min(listener_.get_next_wakeup(), linger_deadlines_.empty()
+                                                   ? MonotonicTime::max()
+                                                   : linger_deadlines_.front().time);
+}
+
+size_t ClientTransport::send_to_client(ClientId id, std::string_view bytes) {
+  Connection& connection = connections_.at(id);
+  if (connection.has_failed) {
+    return 0;
+  }
+  const Result<size_t> sent_bytes = connection.stream.send_bytes(bytes);
+  if (!sent_bytes) {
+    // The next poll then reports the connection as broken.
+    ::shutdown(connection.stream.get_socket().get(), SHUT_RDWR);
+    connection.has_failed = true;
+    return 0;
+  }
+  if (*sent_bytes < bytes.size() && !connection.stream.is_send_waiting_for_input()) {
+    set_interest_flag(id, connection, EPOLLOUT, true);
+  }
+  return *sent_bytes;
+}
+
+// After an error, the next poll reports the connection as broken.
+size_t ClientTransport::send_parts_to_client(ClientId id, std::span<const std::string_view> parts) {
+  Connection& connection = connections_.at(id);
+  const size_t sent_bytes = connection.stream.try_send_parts(parts);
+  if (sent_bytes < count_part_bytes(parts)) {
+    set_interest_flag(id, connection, EPOLLOUT, true);
+  }
+  return sent_bytes;
+}
+
+void ClientTransport::set_client_reading(ClientId id, bool is_enabled) {
+  Connection& connection = connections_.at(id);
+  set_interest_flag(id, connection, EPOLLIN, is_enabled && !connection.has_input_ended);
+}
+
+void ClientTransport::close_client(ClientId id) {
+  Connection& connection = connections_.at(id);
+  if (!connection.has_failed) {
+    connection.stream.shut_down_output();
+  }
+  if (connection.has_failed || connection.has_input_ended) {
+    connections_.erase(id);
+    return;
+  }
+  connection.is_lingering = true;
+  set_interest_flag(id, connection, EPOLLOUT, false);
+  set_interest_flag(id, connection, EPOLLIN, true);
+  linger_deadlines_.push_back({now_ + kLingerTime, id});
+}
+
+void ClientTransport::close_oldest_lingering_connection() {
+  connections_.erase(linger_deadlines_.front().id);
+  linger_deadlines_.pop_front();
+}
+
+void ClientTransport::add_connection(AcceptedSocket accepted, ClientReceiver& receiver) {
+  while (connections_.size() >= max_connection_count_ && !linger_deadlines_.empty()) {
+    close_oldest_lingering_connection();
+  }
+  SocketStream stream(std::move(accepted.socket), tls_.create_server_session());
+  if (connections_.size() >= max_connection_count_) {
+    std::ignore = stream.send_bytes("-ERR max number of clients reached\r\n");
+    return warnings_.write_warning(
+        now_, format_text("refusing clients: the descriptor limit (ulimit -n) allows only {}",
+                          max_connection_count_));
+  }
+  const ClientId id = {++last_id_.value};
+  const Status status =
+      poller_.add_descriptor(stream.get_socket(), {EventSource::kClient, id.value}, EPOLLIN);
+  if (!status) {
+    return warnings_.write_warning(now_, "refusing clients: " + status.get_error().message);
+  }
+  connections_.emplace(id, Connection{.stream = std::move(stream)});
+  receiver.handle_client_connected(id, format_endpoint(to_endpoint(accepted.remote_address)));
+}
+
+// Each call into `receiver` may close connections, so no reference is kept across one.
+void ClientTransport::handle_connection_event(const PollEvent& event, size_t max_input_bytes,
+                                              ClientReceiver& receiver) {
+  const ClientId id = {event.token.id};
+  auto entry = connections_.find(id);
+  if (event.is_writable() && !event.is_broken() && is_open(id)) {
+    set_interest_flag(id, entry->second, EPOLLOUT, false);
+    receiver.handle_client_writable(id);
+    entry = connections_.find(id);
+  }
+  if (entry == connections_.end()) {
+    return;
+  }
+  if (entry->second.is_lingering) {
+    discard_input(id, entry->second);
+  } else if (event.is_broken()) {
+    entry->second.has_failed = true;
+    receiver.handle_client_error(id);
+  } else if (event.is_readable() && (entry->second.interest & EPOLLIN) != 0) {
+    receive_input(id, entry->second, max_input_bytes, receiver);
+  }
+}
+
+void ClientTransport::receive_input(ClientId id, Connection& connection, size_t max_bytes,
+                                    ClientReceiver& receiver) {
+  if (connection.stream.is_tls_handshake_pending() &&
+      std::exchange(has_advanced_tls_handshake_, true)) {
+    return;  // The next poll reports it again.
+  }
+  if (connection.stream.is_send_waiting_for_input()) [[unlikely]] {
+    set_interest_flag(id, connection, EPOLLOUT, true);
+  }
+  if (connection.has_filled_share && try_receive_in_place(id, connection, max_bytes, receiver)) {
+    return;
+  }
+  input_.clear();
+  const Result<StreamState> state = connection.stream.receive_bytes(input_, max_bytes);
+  if (!state) {
+    connection.has_failed = true;
+    return receiver.handle_client_error(id);
+  }
+  connection.has_filled_share = input_.size() >= max_bytes;
+  const bool has_input_ended = *state == StreamState::kEndOfInput;
+  if (has_input_ended) {
+    connection.has_input_ended = true;
+    set_interest_flag(id, connection, EPOLLIN, false);
+  }
+  if (!input_.empty()) {
+    receiver.handle_client_input(id, input_.get_view());
+  }
+  if (has_input_ended && is_open(id)) {
+    receiver.handle_client_end_of_input(id);
+  }
+}
+
+// These bytes need no parsing, so they take less time than as many bytes of small requests.
+bool ClientTransport::try_receive_in_place(ClientId id, Connection& connection, size_t share_bytes,
+                                           ClientReceiver& receiver) {
+  const std::span<char> room = receiver.prepare_client_input(id);
+  const size_t max_bytes = std::min(
+      {room.size(), kMaxConnectionInputBytes, kMaxInPlaceInputBytes - in_place_input_bytes_});
+  const size_t byte_count =
+      max_bytes < share_bytes ? 0 : connection.stream.try_receive_into(room.first(max_bytes));
+  if (byte_count == 0) {
+    return false;
+  }
+  in_place_input_bytes_ += byte_count;
+  receiver.handle_client_input(id, {room.data(), byte_count});
+  return true;
+}
+
+void ClientTransport::discard_input(ClientId id, const Connection& connection) {
+  const ssize_t byte_count =
+      ::recv(connection.stream.get_socket().get(), input_.prepare_append(kMaxConnectionInputBytes),
+             kMaxConnectionInputBytes, MSG_TRUNC);
+  if (byte_count == 0 || (byte_count < 0 && errno != EAGAIN)) {
+    connections_.erase(id);
+  }
+}
+
+bool ClientTransport::is_open(ClientId id) const {
+  const auto entry = connections_.find(id);
+  return entry != connections_.end() && !entry->second.is_lingering;
+}
+
+void ClientTransport::set_interest_flag(ClientId id, Connection& connection, uint32_t flag,
+                                        bool is_set) {
+  const uint32_t interest = is_set ? connection.interest | flag : connection.interest & ~flag;
+  if (std::exchange(connection.interest, interest) != interest) {
+    poller_.change_interest(connection.stream.get_socket(), {EventSource::kClient, id.value},
+                            interest);
+  }
+}
+
+}  // namespace slotkv

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+
+#include "runtime/network/listener.h"
+#include "runtime/socket/socket_stream.h"
+#include "util/client_io.h"
+
+namespace slotkv {
+
+// The client connections of a node. It holds no buffers: a request costs one recv and one send, and
+// the interest of a connection changes only under backpressure.
+class ClientTransport final : public ClientIo {
+ public:
+  // `socket` is bound. `max_connection_count` is the share of the descriptors that clients may use.
+  ClientTransport(Poller& poller, FileDescriptor socket, TlsContext tls,
+                  size_t max_connection_count);
+
+  Status start_listening();
+
+  // Passes the input of the client events among `events` to `receiver`.
+  void handle_events(std::span<const PollEvent> events, MonotonicTime now,
+                     ClientReceiver& receiver);
+  MonotonicTime get_next_wakeup() const;
+
+  size_t send_to_client(ClientId id, std::string_view bytes) override;
+  size_t send_parts_to_client(ClientId id, std::span<const std::string_view> parts) override;
+  void set_client_reading(ClientId id, bool is_enabled) override;
+  void close_client(ClientId id) override;
+
+ private:
+  struct Connection {
+    SocketStream stream;
+    uint32_t interest = EPOLLIN;
+    bool has_input_ended = false;
+    bool has_failed = false;
+    bool has_filled_share = false;  // In its last read that was not in place.
+    // Closed by the node. Its input is discarded for a while, because closing a socket with unread
+    // input resets it, and a client that is still sending would never read the final error reply.
+    bool is_lingering = false;
+  };
+  struct LingerDeadline {
+    MonotonicTime time;
+    ClientId id;
+  };
+
+  // False once the node has closed the connection.
+  bool is_open(ClientId id) const;
+  void add_connection(AcceptedSocket accepted, ClientReceiver& receiver);
+  void close_oldest_lingering_connection();
+  void handle_connection_event(const PollEvent& event, size_t max_input_bytes,
+                               ClientReceiver& receiver);
+  void receive_input(ClientId id, Connection& connection, size_t max_bytes,
+                     ClientReceiver& receiver);
+  // Returns whether it has received a part of a large request, possibly more than `share_bytes`.
+  bool try_receive_in_place(ClientId id, Connection& connection, size_t share_bytes,
+                            ClientReceiver& receiver);
+  void discard_input(ClientId id, const Connection& connection);
+  void set_interest_flag(ClientId id, Connection& connection, uint32_t flag, bool is_set);
+
+  Poller& poller_;
+  Listener listener_;
+  TlsContext tls_;
+  size_t max_connection_count_;
+  boost::unordered_flat_map<ClientId, Connection> connections_;
+  std::deque<LingerDeadline> linger_deadlines_;
+  MonotonicTime now_;
+  bool has_advanced_tls_handshake_ = false;  // In this iteration.
+  size_t in_place_input_bytes_ = 0;          // In this iteration.
+  ClientId last_id_;
+  ByteBuffer input_;
+  WarningThrottle warnings_;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "runtime/poller.h"
+#include "runtime/socket/tcp_socket.h"
+#include "util/warning_throttle.h"
+
+namespace slotkv {
+
+struct AcceptedSocket {
+  FileDescriptor socket;
+  SocketAddress remote_address;
+};
+
+// A listening socket. When the process or the system runs out of descriptors it pauses, since the
+// pending connection would otherwise keep the event loop spinning.
+class Listener {
+ public:
+  // `socket` is bound.
+  Listener(Poller& poller, EventSource source, FileDescriptor socket)
+      : poller_(poller), token_{source}, socket_(std::move(socket)) {}
+
+  const FileDescriptor& get_socket() const { return socket_; }
+
+  Status start_listening();
+
+  // Calls `handle_connection(AcceptedSocket)` for a bounded number of pending connections.
+  template <typename Handler>
+  void accept_connections(MonotonicTime now, Handler handle_connection) {
+    constexpr int kMaxAcceptCount = 64;
+    for (int count = 0; count < kMaxAcceptCount; ++count) {
+      AcceptedSocket accepted = accept_connection(now);
+      if (!accepted.socket) {
+        return;
+      }
+      handle_connection(std::move(accepted));
+    }
+  }
+
+  void run_timers(MonotonicTime now);
+  MonotonicTime get_next_wakeup() const { return resume_time_; }
+
+ private:
+  AcceptedSocket accept_connection(MonotonicTime now);
+
+  Poller& poller_;
+  PollToken token_;
+  FileDescriptor socket_;
+  MonotonicTime resume_time_ = MonotonicTime::max();
+  WarningThrottle warnings_;
+};
+
+}  // namespace slotkv

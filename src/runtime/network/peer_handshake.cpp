@@ -1,0 +1,101 @@
+#include "runtime/network/peer_handshake.h"
+
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+#include <openssl/sha.h>
+#include <unistd.h>
+
+#include "util/serialization.h"
+
+namespace slotkv {
+namespace {
+
+constexpr size_t kNonceBytes = 32;
+// A hello of every protocol version starts with this and a 32-bit version.
+constexpr std::string_view kHelloMagic = "SLOTKVPR";
+
+struct Hello {
+  Endpoint endpoint;
+  std::optional<PeerChannel> dialed_channel;
+  std::string_view nonce;
+
+  bool is_valid() const {
+    return !endpoint.host.empty() && nonce.size() == kNonceBytes &&
+           (!dialed_channel || static_cast<size_t>(*dialed_channel) < kPeerChannelCount);
+  }
+};
+
+struct Transcript {
+  bool is_from_dialer = false;
+  std::string_view dialer_hello;
+  std::string_view acceptor_hello;
+};
+
+}  // namespace
+
+std::string generate_nonce() {
+  std::string nonce(kNonceBytes, '\0');
+  SLOTKV_CHECK(::getentropy(nonce.data(), nonce.size()) == 0);
+  return nonce;
+}
+
+PeerHandshake::PeerHandshake(const PeerCredentials& credentials,
+                             std::optional<PeerChannel> dialed_channel, std::string_view nonce)
+    : credentials_(credentials),
+      is_dialer_(dialed_channel.has_value()),
+      channel_(dialed_channel.value_or(PeerChannel{})) {
+  ByteBuffer hello;
+  hello.append(kHelloMagic);
+  append_fixed(hello, credentials.protocol_version);
+  append_value(hello, Hello{credentials.endpoint, dialed_channel, nonce});
+  local_hello_ = hello.get_view();
+}
+
+Result<std::string> PeerHandshake::handle_message(std::string_view message) {
+  SLOTKV_CHECK(!is_complete_);
+  if (!has_remote_hello()) {
+    SLOTKV_RETURN_IF_ERROR(accept_hello(message));
+    return is_dialer_ ? compute_proof(/*is_from_dialer=*/true) : std::string();
+  }
+  const std::string expected_proof = compute_proof(/*is_from_dialer=*/!is_dialer_);
+  if (message.size() != expected_proof.size() ||
+      CRYPTO_memcmp(message.data(), expected_proof.data(), message.size()) != 0) {
+    return make_error("the peer has a different cluster secret");
+  }
+  is_complete_ = true;
+  return is_dialer_ ? std::string() : compute_proof(/*is_from_dialer=*/false);
+}
+
+Status PeerHandshake::accept_hello(std::string_view message) {
+  ByteReader reader(message);
+  if (reader.read_bytes(kHelloMagic.size()) != kHelloMagic) {
+    return make_error("the peer does not speak the slotkv peer protocol");
+  }
+  if (const auto version = reader.read_fixed<uint32_t>();
+      version != credentials_.protocol_version) {
+    return make_error("the peer has protocol version {}, but this node has version {}", version,
+                      credentials_.protocol_version);
+  }
+  const std::optional<Hello> hello = decode_value<Hello>(reader.get_remaining());
+  if (!hello || hello->dialed_channel.has_value() == is_dialer_) {
+    return make_error("the peer sent an invalid hello message");
+  }
+  remote_hello_ = message;
+  remote_endpoint_ = hello->endpoint;
+  channel_ = hello->dialed_channel.value_or(channel_);
+  return {};
+}
+
+std::string PeerHandshake::compute_proof(bool is_from_dialer) const {
+  const std::string transcript =
+      encode_value(is_dialer_ ? Transcript{is_from_dialer, local_hello_, remote_hello_}
+                              : Transcript{is_from_dialer, remote_hello_, local_hello_});
+  const std::string& secret = credentials_.cluster_secret;
+  std::string proof(SHA256_DIGEST_LENGTH, '\0');
+  SLOTKV_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
+                    reinterpret_cast<const unsigned char*>(transcript.data()), transcript.size(),
+                    reinterpret_cast<unsigned char*>(proof.data()), nullptr) != nullptr);
+  return proof;
+}
+
+}  // namespace slotkv

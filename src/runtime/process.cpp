@@ -1,0 +1,115 @@
+#include "runtime/process.h"
+
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+
+// Null in programs that are linked without jemalloc.
+extern "C" [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size,
+                                     void* new_value, size_t new_size);
+
+namespace slotkv {
+namespace {
+
+size_t read_heap_bytes() {
+  size_t heap_bytes = 0;
+  if (mallctl != nullptr) {
+    uint64_t epoch = 0;  // Writing it refreshes jemalloc's statistics.
+    size_t value_size = sizeof(heap_bytes);
+    mallctl("epoch", nullptr, nullptr, &epoch, sizeof(epoch));
+    mallctl("stats.allocated", &heap_bytes, &value_size, nullptr, 0);
+  }
+  return heap_bytes;
+}
+
+Duration to_duration(timeval time) {
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_usec);
+}
+
+sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int signal_number : signal_numbers) {
+    ::sigaddset(&signals, signal_number);
+  }
+  return signals;
+}
+
+}  // namespace
+
+Result<DescriptorBudget> divide_descriptors(uint64_t descriptor_limit) {
+  constexpr uint64_t kMinDescriptorLimit = 64;
+  constexpr uint64_t kReservedCount = 32;  // Data files, listeners, the poller and name lookups.
+  constexpr uint64_t kMaxPeerLinkCount = 4096;
+  if (descriptor_limit < kMinDescriptorLimit) {
+    return make_error("the descriptor limit (ulimit -n) is {}, but must be at least {}",
+                      descriptor_limit, kMinDescriptorLimit);
+  }
+  const uint64_t peer_link_count = std::min(descriptor_limit / 4, kMaxPeerLinkCount);
+  return DescriptorBudget{.max_client_count = descriptor_limit - kReservedCount - peer_link_count,
+                          .max_peer_link_count = peer_link_count};
+}
+
+Result<FileDescriptor> open_termination_signals() {
+  const sigset_t signals = make_signal_set({SIGTERM, SIGINT});
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  FileDescriptor descriptor(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
+  if (!descriptor) {
+    return make_system_error("signalfd");
+  }
+  return descriptor;
+}
+
+std::string_view read_signal(const FileDescriptor& signals) {
+  signalfd_siginfo information = {};
+  SLOTKV_CHECK(::read(signals.get(), &information, sizeof(information)) == sizeof(information));
+  return information.ssi_signo == SIGINT ? "SIGINT" : "SIGTERM";
+}
+
+void block_hangup_signal() {
+  const sigset_t signals = make_signal_set({SIGHUP});
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+void wait_for_hangup_signal() {
+  const sigset_t signals = make_signal_set({SIGHUP});
+  int signal_number = 0;
+  SLOTKV_CHECK(::sigwait(&signals, &signal_number) == 0);
+}
+
+std::jthread start_thread_with_blocked_signals(std::function<void(const std::stop_token&)> run) {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  ::sigfillset(&all_signals);
+  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  std::jthread thread(std::move(run));
+  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  return thread;
+}
+
+ProcessUsage SystemProcessMonitor::read_process_usage() {
+  rusage usage = {};
+  ::getrusage(RUSAGE_SELF, &usage);
+  uint64_t virtual_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
+  return {.process_id = ::getpid(),
+          .resident_bytes = resident_page_count * ::sysconf(_SC_PAGESIZE),
+          .heap_bytes = read_heap_bytes(),
+          .user_cpu_time = to_duration(usage.ru_utime),
+          .system_cpu_time = to_duration(usage.ru_stime)};
+}
+
+Status write_pid_file(const std::string& path) {
+  const std::string temporary_path = path + ".tmp";
+  if (!(std::ofstream(temporary_path) << ::getpid() << '\n').flush() ||
+      ::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_system_error("cannot write pid-file " + path);
+  }
+  return {};
+}
+
+}  // namespace slotkv

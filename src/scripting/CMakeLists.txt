@@ -1,0 +1,1 @@
+slotkv_add_library(scripting slotkv_commands PRIVATE lua_archives)

@@ -1,0 +1,137 @@
+#include "scripting/script_limiter.h"
+
+#include <bit>
+#include <cstdlib>
+#include <new>
+
+namespace slotkv {
+
+lua_State* ScriptLimiter::create_state() {
+  main_thread_ = lua_newstate(reallocate_block, this);
+  SLOTKV_CHECK(main_thread_ != nullptr);
+  // Lua panics if it cannot grow the stack of a suspended coroutine. The protected call of the
+  // resuming thread catches the exception.
+  lua_atpanic(main_thread_, [](lua_State*) -> int { throw std::bad_alloc(); });
+  return main_thread_;
+}
+
+ScriptLimiter& ScriptLimiter::get_instance(lua_State* lua) {
+  void* instance = nullptr;
+  lua_getallocf(lua, &instance);
+  return *static_cast<ScriptLimiter*>(instance);
+}
+
+void ScriptLimiter::begin_script(NodeControl& control, Duration deadline, size_t max_added_bytes,
+                                 size_t code_bytes) {
+  control_ = &control;
+  deadline_ = deadline;
+  max_heap_bytes_ = heap_bytes_ + max_added_bytes;
+  max_object_bytes_ = max_added_bytes / 4;
+  largest_object_bytes_ = std::bit_ceil(std::max(code_bytes, kMinObjectBytes));
+  work_bytes_ = 0;
+  set_running_thread(main_thread_);
+}
+
+AbortReason ScriptLimiter::end_script() {
+  control_ = nullptr;
+  return std::exchange(abort_reason_, AbortReason::kNone);
+}
+
+void ScriptLimiter::check_deadline(lua_State* lua) {
+  poll_clock();
+  raise_if_aborted(lua);
+}
+
+void ScriptLimiter::charge_interning(lua_State* lua, size_t byte_count) {
+  constexpr size_t kMinSampledBytes = 32;
+  // A chain can span the heap, but comparing bytes is faster than other work.
+  constexpr size_t kHeapDivisor = 4;
+  if (byte_count < kMinSampledBytes || control_ == nullptr) {
+    return;
+  }
+  work_bytes_ += heap_bytes_ / kHeapDivisor;
+  if (work_bytes_ < kWorkPerClockRead) [[likely]] {
+    return;
+  }
+  poll_clock();
+  if (parser_input_.empty()) {
+    raise_if_aborted(lua);
+  } else if (abort_reason_ != AbortReason::kNone) {
+    std::ranges::fill(parser_input_, '\0');
+  }
+}
+
+void ScriptLimiter::abort_script(lua_State* lua, AbortReason reason) {
+  if (abort_reason_ == AbortReason::kNone) {
+    abort_reason_ = reason;
+  }
+  lua_newuserdata(lua, 1);  // Throws, because admit_growth now refuses.
+  std::abort();
+}
+
+void ScriptLimiter::set_running_thread(lua_State* thread) {
+  running_thread_ = thread;
+  const size_t instruction_count = std::max<size_t>(kWorkPerClockRead / largest_object_bytes_, 1);
+  lua_sethook(thread, handle_count_hook, LUA_MASKCOUNT, static_cast<int>(instruction_count));
+}
+
+void* ScriptLimiter::reallocate_block(void* instance, void* block, size_t old_size,
+                                      size_t new_size) {
+  ScriptLimiter& limiter = *static_cast<ScriptLimiter*>(instance);
+  if (new_size > old_size && !limiter.admit_growth(old_size, new_size)) {
+    return nullptr;
+  }
+  limiter.heap_bytes_ += new_size - old_size;
+  if (new_size == 0) {
+    std::free(block);
+    return nullptr;
+  }
+  void* new_block = block == nullptr ? std::malloc(new_size) : std::realloc(block, new_size);
+  SLOTKV_CHECK(new_block != nullptr);
+  return new_block;
+}
+
+void ScriptLimiter::handle_count_hook(lua_State* lua, lua_Debug* /*event*/) {
+  get_instance(lua).check_deadline(lua);
+}
+
+bool ScriptLimiter::admit_growth(size_t old_size, size_t new_size) {
+  if (control_ != nullptr && abort_reason_ == AbortReason::kNone) [[likely]] {
+    work_bytes_ += std::max(new_size, kMinObjectBytes);
+    if (heap_bytes_ + (new_size - old_size) > max_heap_bytes_ || new_size > max_object_bytes_)
+        [[unlikely]] {
+      abort_reason_ = AbortReason::kMemory;
+    } else if (new_size > largest_object_bytes_) [[unlikely]] {
+      largest_object_bytes_ = std::bit_ceil(new_size);
+      set_running_thread(running_thread_);
+      poll_clock();
+    } else if (work_bytes_ >= kWorkPerClockRead) [[unlikely]] {
+      poll_clock();
+    }
+    if (abort_reason_ != AbortReason::kNone) [[unlikely]] {
+      std::ranges::fill(parser_input_, '\0');
+    }
+  }
+  return abort_reason_ == AbortReason::kNone || !parser_input_.empty();
+}
+
+void ScriptLimiter::poll_clock() {
+  work_bytes_ = 0;
+  if (abort_reason_ == AbortReason::kNone && control_->read_batch_duration() > deadline_) {
+    abort_reason_ = AbortReason::kTimeout;
+  }
+}
+
+}  // namespace slotkv
+
+// The linker (--wrap) redirects every call of lua_pushlstring here, also those of the cjson
+// archive.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)
+extern "C" void __real_lua_pushlstring(lua_State* lua, const char* bytes, size_t byte_count);
+
+extern "C" [[gnu::used]] void __wrap_lua_pushlstring(lua_State* lua, const char* bytes,
+                                                     size_t byte_count) {
+  slotkv::ScriptLimiter::get_instance(lua).charge_interning(lua, byte_count);
+  __real_lua_pushlstring(lua, bytes, byte_count);
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)

@@ -1,1 +1,0 @@
-slotkv_add_library(socket slotkv_util openssl_archives)

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+
+#include "storage/table/entry.h"
+
+namespace slotkv {
+
+// A sequence of entry pointers with logarithmic access, insertion and removal by index: a B+ tree
+// whose inner nodes count the entries of each subtree. Does not own the entries.
+class EntrySequence {
+ public:
+  // A reference to a node. Leaves are at height zero.
+  struct Subtree {
+    void* node = nullptr;
+    size_t entry_count = 0;
+    Entry* first_entry = nullptr;
+  };
+
+  explicit EntrySequence(SlabAllocator& allocator) : allocator_(allocator) {}
+  EntrySequence(const EntrySequence&) = delete;
+  EntrySequence& operator=(const EntrySequence&) = delete;
+  // The sequence must be empty.
+  ~EntrySequence();
+
+  size_t count_entries() const { return root_.entry_count; }
+  size_t get_node_bytes() const { return node_bytes_; }
+
+  // Returns the index of the first entry for which `is_before` is false, or count_entries().
+  size_t find_partition_index(const std::function<bool(const Entry*)>& is_before) const;
+  // Visits [first_index, first_index + count), from either end, until `visitor` returns false.
+  void visit_entries(size_t first_index, size_t count, VisitOrder order,
+                     const std::function<bool(const Entry&)>& visitor) const;
+
+  // Neither reads any entry.
+  void insert_entry(size_t index, Entry* entry);
+  Entry* erase_entry(size_t index);
+
+ private:
+  template <typename Node>
+  Node& create_node();
+  template <typename Node>
+  void destroy_node(Node& node);
+
+  // Each returns the new right sibling of `subtree` if its node was split.
+  template <typename Item>
+  std::optional<Subtree> insert_item(Subtree& subtree, size_t index, Item item);
+  std::optional<Subtree> insert_below(Subtree& subtree, size_t height, size_t index, Entry* entry);
+
+  Entry* erase_below(Subtree& subtree, size_t height, size_t index);
+  template <typename Node>
+  void rebalance_child(Subtree& parent, size_t child_index);
+
+  SlabAllocator& allocator_;
+  Subtree root_;
+  size_t height_ = 0;
+  size_t node_bytes_ = 0;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "storage/collections/entry_sequence.h"
+#include "storage/collections/item_tree.h"
+#include "storage/table/entry_table.h"
+
+namespace slotkv {
+
+// A collection that exceeds the packed encoding. A list is an ItemTree. Otherwise each element is a
+// string entry in a table, and a sorted set also keeps its elements in a sequence.
+class LargeCollection {
+ public:
+  LargeCollection(StorageContext& context, ValueType type)
+      : table_(context),
+        sequence_(context.allocator),
+        items_(context.allocator),
+        hasher_(context.hasher),
+        type_(type) {}
+
+  size_t count_elements() const {
+    return type_ == ValueType::kList ? items_.count_items() : table_.count_entries();
+  }
+  size_t get_memory_bytes() const;
+  const EntryTable& get_table() const { return table_; }
+  const EntrySequence& get_sequence() const { return sequence_; }
+
+  // For hashes, sets and sorted sets.
+  const Entry* find_element(std::string_view name) const;
+  // Starts loading what find_element will read for the name of each of `elements`.
+  void prefetch_elements(std::span<const CollectionElement> elements) const;
+  // Makes `element`, which may be null, the element called `name`. Returns the old one, which the
+  // caller frees, or null.
+  Entry* exchange_element(std::string_view name, Entry* element);
+  void reserve_elements(size_t count) { table_.reserve_entries(count); }
+
+  // For sorted sets. Returns the number of members ranked before `element`.
+  size_t find_rank(CollectionElement element) const;
+
+  // For lists.
+  ItemTree& get_items() { return items_; }
+  const ItemTree& get_items() const { return items_; }
+
+  // Frees a bounded part of the structure and moves its elements to `elements`. Returns the amount
+  // of work, or zero if nothing was left. Only this function and destruction may follow. The
+  // items of a list must have been extracted.
+  size_t drain_elements(std::vector<Entry*>& elements);
+
+  // Returns whether a recount agrees with the counters, and the table with the sequence.
+  bool is_consistent() const;
+
+ private:
+  EntryTable table_;
+  EntrySequence sequence_;
+  ItemTree items_;
+  KeyHasher hasher_;
+  ValueType type_;
+};
+
+// Returns the number of elements of a packed or large collection.
+size_t count_collection_elements(const Entry& entry);
+
+}  // namespace slotkv

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <string_view>
+
+#include "storage/allocator/slab_allocator.h"
+#include "util/shared_bytes.h"
+
+namespace slotkv {
+
+// A string that is modified in place and grows geometrically.
+class LargeString {
+ public:
+  explicit LargeString(SlabAllocator& allocator) : allocator_(allocator) {}
+  LargeString(const LargeString&) = delete;
+  LargeString& operator=(const LargeString&) = delete;
+  ~LargeString();
+
+  std::string_view get_view() const { return {data_, size_}; }
+  size_t get_memory_bytes() const {
+    return sizeof(LargeString) + SlabAllocator::get_block_bytes(capacity_);
+  }
+
+  // Returns the present contents. They are copied only if the string changes or is destroyed while
+  // a result exists, and then once for all results.
+  SharedBytes share_contents() const;
+
+  // Fills any gap before `offset` with zero bytes. `bytes` may point into this string.
+  void write_range(size_t offset, std::string_view bytes);
+  // Releases capacity that write_range would not have reserved for `new_size`.
+  void truncate_to(size_t new_size);
+  // Moves the buffer if that helps to empty a slab.
+  void compact_buffer();
+
+ private:
+  struct Snapshot;
+
+  // Must precede every change to the contents or their address.
+  void detach_snapshot();
+  // Moves the contents to a new buffer and the old buffer to the empty string `previous`.
+  void reallocate_buffer(size_t new_capacity, LargeString& previous);
+
+  SlabAllocator& allocator_;
+  char* data_ = nullptr;
+  size_t size_ = 0;
+  size_t capacity_ = 0;
+  mutable Snapshot* snapshot_ = nullptr;  // Owned by the results of share_contents.
+};
+
+}  // namespace slotkv

@@ -1,0 +1,86 @@
+#pragma once
+
+// The redo format of the log, checkpoints and migration streams. docs/storage.md specifies it.
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "storage/slot_status.h"
+#include "storage/table/entry.h"
+#include "util/byte_codec.h"
+
+namespace slotkv {
+
+enum class MergePolicy : uint8_t { kKeepLiveKeys, kReplaceLiveKeys };
+
+// The values are stored on disk. A new format adds kinds and never changes existing ones.
+enum class EffectKind : uint8_t {
+  // Effects on one key.
+  kSetString = 1,
+  kSetCollection = 2,
+  kDeleteKey = 3,
+  kSetDeadline = 4,
+  kWriteStringRange = 5,
+  kSetElement = 6,
+  kDeleteElement = 7,
+  kInsertListItem = 8,
+  kEraseListItems = 9,
+  kRenameKey = 10,  // Also writes the key `name`.
+  // Structural effects.
+  kSetSlotStatus = 11,
+  kPublishStagedSlot = 12,
+  kDropStagedSlot = 13,
+  kDropStaging = 14,
+  kDropSlotTables = 15,
+  kDeleteAllKeys = 16,
+  kSetRecord = 17,
+  kDeleteRecord = 18,
+};
+
+// A decoded effect. Each kind uses a few of the fields. Does not own its bytes.
+struct Effect {
+  EffectKind kind = EffectKind::kSetString;
+  ValueType type = ValueType::kString;
+  MergePolicy policy = MergePolicy::kKeepLiveKeys;
+  Slot slot;
+  StagingId staging_id;
+  std::string_view key;
+  std::string_view name;  // An element or record name, a list item, or a destination key.
+  std::string_view value;
+  uint64_t index = 0;  // Into a string or list.
+  uint64_t count = 0;
+  UnixTime time = kNoDeadline;  // A key's deadline, or the instant of a publication.
+  SlotStatus status;
+
+  bool has_key() const { return kind <= EffectKind::kRenameKey; }
+  std::optional<SlotKey> make_key(const KeyHasher& hasher) const {
+    return has_key() ? std::optional(hasher.make_key(key)) : std::nullopt;
+  }
+};
+
+// Returns the effect that recreates the inline `entry` as `key` of `staging_id`.
+inline Effect make_inline_entry_effect(const Entry& entry, std::string_view key,
+                                       StagingId staging_id) {
+  const bool is_string = entry.get_type() == ValueType::kString;
+  return {.kind = is_string ? EffectKind::kSetString : EffectKind::kSetCollection,
+          .type = entry.get_type(),
+          .staging_id = staging_id,
+          .key = key,
+          .value = entry.get_payload(),
+          .time = entry.get_deadline()};
+}
+
+void encode_effect(const Effect& effect, ByteBuffer& output);
+// Encodes `effect`, which sets, deletes or inserts an element, once for each of `elements`, with an
+// index that increases by one. Stops once `output` exceeds `max_output_bytes`.
+void encode_element_effects(Effect effect, std::span<const CollectionElement> elements,
+                            size_t max_output_bytes, ByteBuffer& output);
+
+// Reads one effect from untrusted bytes. Returns false if it is malformed or exceeds a size limit.
+[[nodiscard]] bool decode_effect(ByteReader& reader, Effect& effect);
+
+// Calls `visitor` for each of the `effects`, which this process has encoded.
+void visit_effects(std::string_view effects, const std::function<void(const Effect&)>& visitor);
+
+}  // namespace slotkv

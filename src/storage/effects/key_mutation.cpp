@@ -1,0 +1,439 @@
+#include <boost/container/static_vector.hpp>
+
+#include "storage/collections/large_collection.h"
+#include "storage/collections/large_string.h"
+#include "storage/collections/packed_collection.h"
+#include "storage/effects/mutation.h"
+
+namespace slotkv {
+namespace {
+
+using enum MutationOutcome;
+
+// A range write copies a string of up to this size, and converts a longer one to a LargeString.
+constexpr size_t kMaxCopiedStringBytes = 512;
+
+struct EntryLocation {
+  TableId id;
+  uint64_t hash;
+  Entry* entry;
+};
+
+// One of the two elements may be null.
+struct ElementExchange {
+  Entry* old_element = nullptr;
+  Entry* new_element = nullptr;
+
+  void revert_exchange(Entry& entry, UndoLog& undo_log, StagingId origin) const {
+    const Entry* element = new_element != nullptr ? new_element : old_element;
+    entry.get_large_collection().exchange_element(element->get_key(), old_element);
+    if (new_element != nullptr) {
+      undo_log.discard_object(origin, new_element);
+    }
+  }
+};
+
+// Unlinks `source` and links `target`, which shares its large value.
+void transfer_value_ownership(TableStore& tables, const EntryLocation& source,
+                              const EntryLocation& target) {
+  tables.exchange_entry(source.id, source.entry->get_key(), source.hash, nullptr);
+  source.entry->set_value_ownership(false);
+  target.entry->set_value_ownership(true);
+  tables.exchange_entry(target.id, target.entry->get_key(), target.hash, target.entry);
+}
+
+// Applies one effect to one key. An inline entry is replaced by a modified copy. A large entry is
+// modified in place, and never becomes inline again.
+class KeyMutation {
+ public:
+  KeyMutation(KeyspaceState& state, const Effect& effect, const SlotKey& key)
+      : state_(state), effect_(effect), key_(key) {}
+
+  MutationOutcome apply_effect() {
+    switch (effect_.kind) {
+      case EffectKind::kSetString:
+        return replace_entry(
+            Entry::create_string(state_.context, effect_.key, effect_.value, effect_.time));
+      case EffectKind::kSetCollection:
+        return replace_entry(Entry::create_inline(state_.context, effect_.type, effect_.key,
+                                                  effect_.value, effect_.time));
+      case EffectKind::kDeleteKey:
+        return replace_entry(nullptr);
+      default:
+        return apply_partial_effect();
+    }
+  }
+
+  // The effect is the first of `run`. Applies a prefix of the run, if the key holds a large
+  // collection that this does not empty, and returns its length.
+  size_t apply_large_run(const ElementRun& run) {
+    entry_ = state_.tables.find_entry(effect_.staging_id, key_);
+    if (!is_large() || entry_->get_type() != effect_.type) {
+      return 0;
+    }
+    const size_t element_count = count_collection_elements(*entry_);
+    if (effect_.kind == EffectKind::kSetElement) {
+      return exchange_large_elements(run.elements, run.reserved_count);
+    }
+    if (effect_.kind == EffectKind::kDeleteElement) {
+      return run.elements.size() < element_count ? exchange_large_elements(run.elements, 0) : 0;
+    }
+    if (effect_.index > element_count) {
+      return 0;
+    }
+    insert_large_items(run.elements);
+    return run.elements.size();
+  }
+
+ private:
+  using Iterator = PackedCollection::Iterator;
+
+  TableId get_table_id() const { return {key_.get_slot(), effect_.staging_id}; }
+  UnixTime get_deadline() const { return entry_ == nullptr ? kNoDeadline : entry_->get_deadline(); }
+  bool is_large() const { return entry_ != nullptr && entry_->is_large(); }
+  PackedCollection get_packed_collection() const {
+    return PackedCollection(entry_ == nullptr ? std::string_view() : entry_->get_payload());
+  }
+
+  MutationOutcome apply_partial_effect() {
+    entry_ = state_.tables.find_entry(effect_.staging_id, key_);
+    const bool can_create_key =
+        effect_.kind == EffectKind::kSetElement || effect_.kind == EffectKind::kInsertListItem;
+    if (entry_ == nullptr
+            ? !can_create_key
+            : effect_.kind != EffectKind::kSetDeadline && entry_->get_type() != effect_.type) {
+      return kInapplicable;
+    }
+    switch (effect_.kind) {
+      case EffectKind::kSetDeadline:
+        return set_deadline();
+      case EffectKind::kWriteStringRange:
+        return write_string_range();
+      case EffectKind::kSetElement:
+        return set_element();
+      case EffectKind::kDeleteElement:
+        return delete_element();
+      case EffectKind::kInsertListItem:
+        return insert_list_item();
+      case EffectKind::kEraseListItems:
+        return erase_list_items();
+      default:
+        return rename_key();
+    }
+  }
+
+  MutationOutcome replace_entry(Entry* new_entry) {
+    Entry* old_entry =
+        state_.tables.exchange_entry(get_table_id(), effect_.key, key_.get_hash(), new_entry);
+    if (old_entry != new_entry) {
+      state_.undo_log.record_exchange(get_table_id(), key_.get_hash(), old_entry, new_entry);
+    }
+    entry_ = new_entry;
+    return kApplied;
+  }
+
+  // Calls `modify` with the large entry. It returns the function that reverts its change.
+  template <typename Function>
+  MutationOutcome modify_in_place(const Function& modify) {
+    const auto run_modification = [&tables = state_.tables, id = get_table_id(),
+                                   hash = key_.get_hash(), entry = entry_](const auto& function) {
+      tables.modify_table(id, entry->get_key(), hash, [&](EntryTable& table) {
+        table.modify_entry(*entry, hash, [&] { function(*entry); });
+      });
+    };
+    run_modification([&](Entry& entry) {
+      state_.undo_log.record_action(
+          [run_modification, undo = modify(entry)] { run_modification(undo); });
+    });
+    return kApplied;
+  }
+
+  Entry* create_element(CollectionElement element) {
+    return Entry::create_string(state_.context, element.name, element.value, kNoDeadline);
+  }
+
+  // Replaces the inline or absent entry with an equal large one.
+  void convert_to_large() {
+    Entry* entry = Entry::create_large(state_.context, effect_.type, effect_.key, get_deadline());
+    if (effect_.type == ValueType::kString) {
+      entry->get_large_string().write_range(0, entry_->get_payload());
+    } else {
+      LargeCollection& collection = entry->get_large_collection();
+      for (const CollectionElement element : get_packed_collection()) {
+        if (effect_.type == ValueType::kList) {
+          collection.get_items().insert_item(collection.count_elements(), element.name);
+        } else {
+          collection.exchange_element(element.name, create_element(element));
+        }
+      }
+    }
+    replace_entry(entry);
+  }
+
+  // Removes the packed elements [first, last), and inserts the effect's element before `insertion`
+  // if that is given. If the result would exceed the packed encoding, converts the unchanged
+  // collection to a large one instead and returns false.
+  bool splice_packed_collection(Iterator first, Iterator last, std::optional<Iterator> insertion) {
+    PackedCollectionBuilder builder;
+    const auto append_range = [&](Iterator begin, Iterator end) {
+      if (insertion && insertion->get_data() <= end.get_data()) {
+        builder.append_range(std::exchange(begin, *insertion), *insertion);
+        builder.append_element({effect_.name, effect_.value});
+        insertion.reset();
+      }
+      builder.append_range(begin, end);
+    };
+    append_range(get_packed_collection().begin(), first);
+    append_range(last, get_packed_collection().end());
+    if (builder.has_overflowed()) {
+      convert_to_large();
+      return false;
+    }
+    replace_entry(builder.get_bytes().empty()
+                      ? nullptr
+                      : Entry::create_inline(state_.context, effect_.type, effect_.key,
+                                             builder.get_bytes(), get_deadline()));
+    return true;
+  }
+
+  MutationOutcome set_deadline() {
+    if (!is_large()) {
+      return replace_entry(Entry::create_inline(state_.context, entry_->get_type(), effect_.key,
+                                                entry_->get_payload(), effect_.time));
+    }
+    return modify_in_place([&](Entry& entry) {
+      const UnixTime old_deadline = entry.get_deadline();
+      entry.overwrite_deadline(effect_.time);
+      return [old_deadline](Entry& changed) { changed.overwrite_deadline(old_deadline); };
+    });
+  }
+
+  MutationOutcome write_string_range() {
+    const size_t offset = effect_.index;
+    const size_t old_size = entry_->get_string().size();
+    const size_t new_size = std::max(old_size, offset + effect_.value.size());
+    if (new_size <= kMaxCopiedStringBytes) {
+      std::array<char, kMaxCopiedStringBytes> buffer{};
+      entry_->get_string().copy(buffer.data(), old_size);
+      effect_.value.copy(buffer.data() + offset, effect_.value.size());
+      return replace_entry(Entry::create_string(state_.context, effect_.key,
+                                                {buffer.data(), new_size}, get_deadline()));
+    }
+    if (!is_large()) {
+      convert_to_large();
+    }
+    return modify_in_place([&](Entry& entry) {
+      std::string old_bytes(
+          entry.get_string().substr(std::min(offset, old_size), effect_.value.size()));
+      entry.get_large_string().write_range(offset, effect_.value);
+      return [offset, old_size, old_bytes = std::move(old_bytes)](Entry& changed) {
+        changed.get_large_string().write_range(offset, old_bytes);
+        changed.get_large_string().truncate_to(old_size);
+      };
+    });
+  }
+
+  // Returns whether the large collection had an element with the effect's name.
+  bool exchange_large_element(Entry* new_element) {
+    Entry* old_element = nullptr;
+    modify_in_place([&](Entry& entry) {
+      old_element = entry.get_large_collection().exchange_element(effect_.name, new_element);
+      return [&undo_log = state_.undo_log, origin = effect_.staging_id,
+              exchange = ElementExchange{old_element, new_element}](Entry& changed) {
+        exchange.revert_exchange(changed, undo_log, origin);
+      };
+    });
+    if (old_element != nullptr) {
+      state_.undo_log.retire_object(effect_.staging_id, old_element);
+    }
+    return old_element != nullptr;
+  }
+
+  // Sets or deletes `elements` with one undo action. Stops at a deletion of an absent element, and
+  // returns the number of changes.
+  size_t exchange_large_elements(std::span<const CollectionElement> elements,
+                                 size_t reserved_count) {
+    boost::container::static_vector<ElementExchange, kMaxElementRunLength> exchanges;
+    modify_in_place([&](Entry& entry) {
+      LargeCollection& collection = entry.get_large_collection();
+      collection.reserve_elements(reserved_count);
+      collection.prefetch_elements(elements);
+      for (const CollectionElement& element : elements) {
+        Entry* new_element =
+            effect_.kind == EffectKind::kSetElement ? create_element(element) : nullptr;
+        Entry* old_element = collection.exchange_element(element.name, new_element);
+        if (old_element == nullptr && new_element == nullptr) {
+          break;
+        }
+        exchanges.push_back({old_element, new_element});
+      }
+      return [&undo_log = state_.undo_log, origin = effect_.staging_id, exchanges](Entry& changed) {
+        for (size_t count = exchanges.size(); count > 0; --count) {
+          exchanges[count - 1].revert_exchange(changed, undo_log, origin);
+        }
+      };
+    });
+    for (const ElementExchange& exchange : exchanges) {
+      if (exchange.old_element != nullptr) {
+        state_.undo_log.retire_object(effect_.staging_id, exchange.old_element);
+      }
+    }
+    return exchanges.size();
+  }
+
+  MutationOutcome set_element() {
+    const CollectionElement element{effect_.name, effect_.value};
+    if (!is_large()) {
+      const PackedCollection packed = get_packed_collection();
+      const Iterator existing = packed.find_element(element.name);
+      const bool is_new = existing == packed.end();
+      const Iterator insertion =
+          effect_.type == ValueType::kSortedSet ? packed.find_lower_bound(element) : existing;
+      if (splice_packed_collection(existing, existing.skip_elements(is_new ? 0 : 1), insertion)) {
+        return is_new ? kAddedElement : kApplied;
+      }
+    }
+    return exchange_large_element(create_element(element)) ? kApplied : kAddedElement;
+  }
+
+  MutationOutcome delete_element() {
+    if (!is_large()) {
+      const Iterator existing = get_packed_collection().find_element(effect_.name);
+      if (existing == get_packed_collection().end()) {
+        return kInapplicable;
+      }
+      splice_packed_collection(existing, existing.skip_elements(1), std::nullopt);
+      return kApplied;
+    }
+    const LargeCollection& collection = entry_->get_large_collection();
+    if (collection.find_element(effect_.name) == nullptr) {
+      return kInapplicable;
+    }
+    if (collection.count_elements() == 1) {
+      return replace_entry(nullptr);
+    }
+    exchange_large_element(nullptr);
+    return kApplied;
+  }
+
+  MutationOutcome insert_list_item() {
+    const size_t index = effect_.index;
+    if (index > (entry_ == nullptr ? 0 : count_collection_elements(*entry_))) {
+      return kInapplicable;
+    }
+    if (!is_large()) {
+      const Iterator insertion = get_packed_collection().begin().skip_elements(index);
+      if (splice_packed_collection(insertion, insertion, insertion)) {
+        return kApplied;
+      }
+    }
+    const CollectionElement item{effect_.name, {}};
+    return insert_large_items({&item, 1});
+  }
+
+  MutationOutcome insert_large_items(std::span<const CollectionElement> items) {
+    return modify_in_place([&](Entry& entry) {
+      entry.get_large_collection().get_items().insert_items(effect_.index, items);
+      return [&undo_log = state_.undo_log, origin = effect_.staging_id, index = effect_.index,
+              count = items.size()](Entry& changed) {
+        undo_log.discard_object(
+            origin, changed.get_large_collection().get_items().extract_items(index, count));
+      };
+    });
+  }
+
+  MutationOutcome erase_list_items() {
+    const size_t index = effect_.index;
+    const size_t item_count = count_collection_elements(*entry_);
+    if (effect_.count > item_count || index > item_count - effect_.count) {
+      return kInapplicable;
+    }
+    if (effect_.count == item_count) {
+      return replace_entry(nullptr);
+    }
+    if (!is_large()) {
+      const Iterator first = get_packed_collection().begin().skip_elements(index);
+      splice_packed_collection(first, first.skip_elements(effect_.count), std::nullopt);
+      return kApplied;
+    }
+    ItemNode* subtree = nullptr;
+    modify_in_place([&](Entry& entry) {
+      subtree = entry.get_large_collection().get_items().extract_items(index, effect_.count);
+      return [index, subtree](Entry& changed) {
+        changed.get_large_collection().get_items().insert_subtree(index, subtree);
+      };
+    });
+    if (subtree != nullptr) {
+      state_.undo_log.retire_object(effect_.staging_id, subtree);
+    }
+    return kApplied;
+  }
+
+  MutationOutcome rename_key() {
+    const SlotKey destination = state_.context.hasher.make_key(effect_.name);
+    Effect write = make_inline_entry_effect(*entry_, effect_.name, effect_.staging_id);
+    if (is_large()) {
+      write.kind = EffectKind::kDeleteKey;
+    }
+    if (apply_key_effect(state_, write, destination) == kInapplicable) {
+      return kInapplicable;
+    }
+    return is_large() ? move_large_value(destination) : replace_entry(nullptr);
+  }
+
+  // Takes constant time. `destination` must be absent.
+  MutationOutcome move_large_value(const SlotKey& destination) {
+    const EntryLocation from{get_table_id(), key_.get_hash(), entry_};
+    const EntryLocation to{{destination.get_slot(), effect_.staging_id},
+                           destination.get_hash(),
+                           Entry::create_alias(state_.context, effect_.name, *entry_)};
+    transfer_value_ownership(state_.tables, from, to);
+    state_.undo_log.record_action([&state = state_, from, to] {
+      transfer_value_ownership(state.tables, to, from);
+      state.undo_log.discard_object(to.id.staging_id, to.entry);
+    });
+    state_.undo_log.retire_object(effect_.staging_id, entry_);
+    if (!effect_.staging_id) {
+      state_.watches.signal_key(destination);
+    }
+    return kApplied;
+  }
+
+  KeyspaceState& state_;
+  const Effect& effect_;
+  const SlotKey& key_;
+  Entry* entry_ = nullptr;  // The key's present entry, for effects that change part of it.
+};
+
+}  // namespace
+
+MutationOutcome apply_key_effect(KeyspaceState& state, const Effect& effect, const SlotKey& key) {
+  if (!effect.staging_id && !can_hold_keys(state.tables.get_slot_state(key.get_slot()))) {
+    return kInapplicable;
+  }
+  const MutationOutcome outcome = KeyMutation(state, effect, key).apply_effect();
+  if (!effect.staging_id && effect.kind != EffectKind::kDeleteKey) {
+    state.watches.signal_key(key);
+  }
+  return outcome;
+}
+
+bool apply_element_run(KeyspaceState& state, const ElementRun& run, const SlotKey& key) {
+  for (size_t offset = 0; offset < run.elements.size();) {
+    const ElementRun remainder{run.get_effect(offset), run.elements.subspan(offset),
+                               run.reserved_count};
+    if (const size_t count = KeyMutation(state, remainder.effect, key).apply_large_run(remainder)) {
+      offset += count;
+      if (!run.effect.staging_id) {
+        state.watches.signal_key(key);
+      }
+    } else if (apply_key_effect(state, remainder.effect, key) == kInapplicable) {
+      return false;
+    } else {
+      ++offset;
+    }
+  }
+  return true;
+}
+
+}  // namespace slotkv

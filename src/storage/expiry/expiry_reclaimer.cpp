@@ -1,0 +1,31 @@
+#include "storage/expiry/expiry_reclaimer.h"
+
+#include <algorithm>
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kIdleInterval = 50ms;
+constexpr Duration kBacklogInterval = 500us;
+constexpr uint64_t kBacklogKeysPerStep = 512;
+constexpr uint64_t kMaxKeysPerStep = 4096;
+
+}  // namespace
+
+uint64_t ExpiryReclaimer::reclaim_keys(MonotonicTime now, UnixTime shard_time) {
+  if (now < next_step_time_) {
+    return 0;
+  }
+  const KeyCounters old_counters = keyspace_.get_served_counters();
+  // Deleting as many keys again as were added lets a backlog shrink under a high write rate.
+  const uint64_t added_count = subtract_saturating(old_counters.expiring_key_count,
+                                                   backlog_expiring_count_.value_or(UINT64_MAX));
+  const bool has_backlog = keyspace_.reclaim_expired_keys(
+      shard_time, std::min(kBacklogKeysPerStep + added_count, kMaxKeysPerStep));
+  const KeyCounters counters = keyspace_.get_served_counters();
+  next_step_time_ = now + (has_backlog ? kBacklogInterval : kIdleInterval);
+  backlog_expiring_count_ = has_backlog ? std::optional(counters.expiring_key_count) : std::nullopt;
+  return old_counters.key_count - counters.key_count;
+}
+
+}  // namespace slotkv

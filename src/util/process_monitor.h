@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+
+#include "util/clock.h"
+
+namespace slotkv {
+
+// What only the operating system knows.
+struct ProcessUsage {
+  int64_t process_id = 0;
+  uint64_t resident_bytes = 0;
+  uint64_t heap_bytes = 0;   // Allocated with malloc and not yet freed. Zero without jemalloc.
+  Duration user_cpu_time{};  // Of all threads.
+  Duration system_cpu_time{};
+};
+
+class ProcessMonitor {
+ public:
+  virtual ~ProcessMonitor() = default;
+  virtual ProcessUsage read_process_usage() = 0;
+  // For measuring and bounding work within an iteration. No reply depends on it otherwise.
+  virtual MonotonicTime read_time() = 0;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,97 @@
+#include "runtime/network/peer_session.h"
+
+#include <gtest/gtest.h>
+
+#include "util/byte_codec.h"
+
+namespace slotkv {
+namespace {
+
+const PeerCredentials dialer_credentials = {{"dialer", 1}, "s3cr3t"};
+const PeerCredentials acceptor_credentials = {{"acceptor", 2}, "s3cr3t"};
+
+PeerSession make_dialer(const PeerCredentials& credentials = dialer_credentials) {
+  return PeerSession({credentials, PeerChannel::kGossip, generate_nonce()});
+}
+
+PeerSession make_acceptor() {
+  return PeerSession({acceptor_credentials, std::nullopt, generate_nonce()});
+}
+
+std::string take_output(PeerSession& session) {
+  return std::string(std::exchange(session.get_output(), {}).get_view());
+}
+
+Status deliver_bytes(std::string_view bytes, PeerSession& receiver) {
+  receiver.get_input().append(bytes);
+  return receiver.advance_handshake();
+}
+
+// Returns all that the dialer sent.
+Result<std::string> run_handshake(PeerSession& dialer, PeerSession& acceptor) {
+  SLOTKV_RETURN_IF_ERROR(deliver_bytes(take_output(acceptor), dialer));
+  std::string dialer_bytes = take_output(dialer);
+  SLOTKV_RETURN_IF_ERROR(deliver_bytes(dialer_bytes, acceptor));
+  SLOTKV_RETURN_IF_ERROR(deliver_bytes(take_output(acceptor), dialer));
+  return dialer_bytes;
+}
+
+class PeerSessionTest : public testing::Test {
+ protected:
+  PeerSession dialer = make_dialer();
+  PeerSession acceptor = make_acceptor();
+};
+
+TEST_F(PeerSessionTest, ExchangesEndpointsAndChannelWithoutSendingSecret) {
+  EXPECT_EQ(run_handshake(dialer, acceptor)->find("s3cr3t"), std::string::npos);
+  EXPECT_TRUE(dialer.get_handshake().is_complete());
+  EXPECT_TRUE(acceptor.get_handshake().is_complete());
+  EXPECT_EQ(dialer.get_handshake().get_remote_endpoint(), acceptor_credentials.endpoint);
+  EXPECT_EQ(acceptor.get_handshake().get_remote_endpoint(), dialer_credentials.endpoint);
+  EXPECT_EQ(acceptor.get_handshake().get_channel(), PeerChannel::kGossip);
+}
+
+TEST_F(PeerSessionTest, AcceptorSendsNoProofToDialerWithWrongSecret) {
+  const PeerCredentials credentials = {{"dialer", 1}, ""};
+  PeerSession other_dialer = make_dialer(credentials);
+  EXPECT_EQ(run_handshake(other_dialer, acceptor).get_error().message,
+            "the peer has a different cluster secret");
+  EXPECT_EQ(take_output(acceptor), "");
+}
+
+TEST_F(PeerSessionTest, RefusesOtherProtocolVersion) {
+  const PeerCredentials credentials = {{"dialer", 1}, "s3cr3t", 99};
+  PeerSession newer_dialer = make_dialer(credentials);
+  EXPECT_EQ(run_handshake(newer_dialer, acceptor).get_error().message,
+            format_text("the peer has protocol version {}, but this node has version 99",
+                        kPeerProtocolVersion));
+}
+
+TEST_F(PeerSessionTest, RefusesReplayedHandshake) {
+  PeerSession second_acceptor = make_acceptor();
+  EXPECT_FALSE(deliver_bytes(*run_handshake(dialer, acceptor), second_acceptor));
+}
+
+TEST_F(PeerSessionTest, DialerRefusesItsOwnProof) {
+  take_output(dialer);
+  ASSERT_TRUE(deliver_bytes(take_output(acceptor), dialer));
+  EXPECT_FALSE(deliver_bytes(take_output(dialer), dialer));
+}
+
+TEST_F(PeerSessionTest, RefusesLargeFrameBeforeAuthentication) {
+  append_fixed<uint32_t>(acceptor.get_input(), kMaxHandshakeMessageBytes + 1);
+  EXPECT_FALSE(acceptor.advance_handshake());
+}
+
+TEST_F(PeerSessionTest, ReturnsMessageOnlyAfterItsLastByte) {
+  ASSERT_TRUE(run_handshake(dialer, acceptor));
+  enqueue_frame(dialer.get_output(), std::to_array<std::string_view>({"head", "", "tail"}));
+  for (const char byte : take_output(dialer)) {
+    EXPECT_EQ(*acceptor.take_message(), std::nullopt);
+    acceptor.get_input().push_back(byte);
+  }
+  EXPECT_EQ(*acceptor.take_message(), "headtail");
+}
+
+}  // namespace
+}  // namespace slotkv

@@ -1,0 +1,245 @@
+#include "runtime/network/peer_transport.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <list>
+#include <thread>
+
+namespace slotkv {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr PeerChannel kChannel = PeerChannel::kReplication;
+
+FileDescriptor bind_loopback(uint16_t port) {
+  return *bind_socket(*resolve_numeric_endpoint({"127.0.0.1", port}));
+}
+
+Endpoint get_local_endpoint(const FileDescriptor& socket) {
+  SocketAddress address;
+  SLOTKV_CHECK(::getsockname(socket.get(), address.get_pointer(), &address.size) == 0);
+  return to_endpoint(address);
+}
+
+struct TestPeer final : PeerReceiver {
+  TestPeer(FileDescriptor socket, const std::string& secret)
+      : endpoint(get_local_endpoint(socket)),
+        transport(poller, std::move(socket),
+                  {.credentials = {endpoint, secret}, .max_link_count = 16}, *this) {
+    SLOTKV_CHECK(transport.start_listening());
+  }
+
+  void handle_peer_message(const Endpoint& sender, PeerChannel channel,
+                           std::string_view message) override {
+    last_source = {sender, channel};
+    messages.emplace_back(message);
+  }
+  void handle_peer_busy(const Endpoint& sender) override { busy_peers.push_back(sender); }
+  void handle_peer_disconnect(const Endpoint& peer, PeerChannel /*channel*/) override {
+    disconnects.push_back(peer);
+  }
+
+  void send_to(const TestPeer& recipient, std::string_view message) {
+    transport.send_message(recipient.endpoint, kChannel, message);
+  }
+  void run_iteration(MonotonicTime now) {
+    transport.handle_events(poller.wait_for_events(100us), now);
+    transport.flush_messages();
+  }
+
+  Poller poller = *Poller::create();
+  Endpoint endpoint;
+  PeerTransport transport;
+  std::pair<Endpoint, PeerChannel> last_source;
+  std::vector<std::string> messages;
+  std::vector<Endpoint> disconnects;
+  std::vector<Endpoint> busy_peers;
+};
+
+// The sockets are real, but the transports' clock advances only when a test changes `now`.
+class PeerTransportTest : public testing::Test {
+ protected:
+  TestPeer& add_peer(uint16_t port = 0, const std::string& secret = "secret") {
+    return peers.emplace_back(bind_loopback(port), secret);
+  }
+
+  bool run_until(const std::function<bool()>& condition) {
+    const MonotonicTime deadline = read_monotonic_clock() + 30s;
+    while (!condition() && read_monotonic_clock() < deadline) {
+      for (TestPeer& peer : peers) {
+        peer.run_iteration(now);
+      }
+    }
+    return condition();
+  }
+
+  bool deliver_message(TestPeer& sender, const TestPeer& recipient, const std::string& message) {
+    sender.send_to(recipient, message);
+    return run_until(
+        [&] { return !recipient.messages.empty() && recipient.messages.back() == message; });
+  }
+
+  bool wait_for_link_count(size_t count) {
+    return run_until([&] {
+      return first.transport.count_links() == count && second.transport.count_links() == count;
+    });
+  }
+
+  bool wait_for_disconnect_from(const Endpoint& peer) {
+    return run_until([&] { return !first.disconnects.empty(); }) &&
+           std::exchange(first.disconnects, {}) == std::vector{peer};
+  }
+
+  MonotonicTime now{1h};
+  std::list<TestPeer> peers;
+  TestPeer& first = add_peer();
+  TestPeer& second = add_peer();
+};
+
+TEST_F(PeerTransportTest, DeliversQueuedMessagesInOrderAndRepliesOnSameLink) {
+  const std::string large_message(8 * kMiB, 'x');
+  first.send_to(second, "first");
+  first.send_to(second, large_message);
+  ASSERT_TRUE(deliver_message(first, second, "last"));
+  EXPECT_TRUE(second.messages == (std::vector<std::string>{"first", large_message, "last"}));
+  ASSERT_TRUE(deliver_message(second, first, "reply"));
+  EXPECT_EQ(first.last_source, std::pair(second.endpoint, kChannel));
+  EXPECT_EQ(first.transport.count_links(), 1);
+}
+
+TEST_F(PeerTransportTest, KeepsOrderWhenSocketAcceptsPartOfLargeMessage) {
+  ASSERT_TRUE(deliver_message(first, second, "connected"));
+  std::vector<std::string> expected = {"connected"};
+  for (const size_t part_count : {1, 3, 70, 2000}) {  // The last exceeds IOV_MAX.
+    for (const size_t message_bytes : {100 * kKiB, 6 * kMiB}) {
+      first.send_to(second, expected.emplace_back("queued"));
+      std::vector<std::string> parts;
+      std::string& message = expected.emplace_back();
+      for (size_t index = 0; index < part_count; ++index) {
+        message += parts.emplace_back(message_bytes / part_count, static_cast<char>(index));
+      }
+      first.transport.send_parts(second.endpoint, kChannel,
+                                 std::vector<std::string_view>(parts.begin(), parts.end()));
+    }
+    ASSERT_TRUE(deliver_message(first, second, expected.emplace_back(std::to_string(part_count))));
+  }
+  EXPECT_TRUE(second.messages == expected);
+}
+
+TEST_F(PeerTransportTest, DeliversBusySignalAsNoMessage) {
+  ASSERT_TRUE(deliver_message(first, second, "before"));
+  first.transport.send_busy_signals();
+  ASSERT_TRUE(deliver_message(first, second, "after"));
+  EXPECT_THAT(second.messages, ElementsAre("before", "after"));
+  EXPECT_THAT(second.busy_peers, ElementsAre(first.endpoint));
+}
+
+TEST_F(PeerTransportTest, ConcurrentBusySignalsCorruptNoMessageWhileLinksOpenAndClose) {
+  const std::jthread signal_thread([this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      first.transport.send_busy_signals();
+      std::this_thread::sleep_for(20us);
+    }
+  });
+  const std::vector<std::string> expected = {"first", std::string(kMiB, 'x'), "last"};
+  for (int count = 0; count < 20; ++count) {
+    const TestPeer& recipient = add_peer();
+    for (const std::string& message : expected) {
+      ASSERT_TRUE(deliver_message(first, recipient, message));
+    }
+    ASSERT_TRUE(run_until([&] { return !recipient.busy_peers.empty(); }));
+    ASSERT_TRUE(recipient.messages == expected);
+    peers.pop_back();
+    ASSERT_TRUE(wait_for_link_count(0));
+  }
+}
+
+TEST_F(PeerTransportTest, UsesOneLinkForEachChannelAndResolvesHostNames) {
+  if (!resolve_endpoint({"localhost", second.endpoint.port})) {
+    GTEST_SKIP() << "this system cannot resolve localhost, as in a root without /etc/hosts";
+  }
+  ASSERT_TRUE(deliver_message(first, second, "replication"));
+  first.transport.send_message({"localhost", second.endpoint.port}, PeerChannel::kGossip, "gossip");
+  ASSERT_TRUE(run_until([&] {
+    now += 20us;  // A timer polls the lookup.
+    return second.messages.size() == 2;
+  }));
+  EXPECT_EQ(second.last_source, std::pair(first.endpoint, PeerChannel::kGossip));
+  EXPECT_EQ(second.transport.count_links(), 2);
+}
+
+TEST_F(PeerTransportTest, SimultaneousDialsLoseNothingAndConvergeOnOneLink) {
+  // Each bit of `schedule` selects the peer that runs next.
+  for (unsigned schedule = 0; schedule < 128; ++schedule) {
+    SCOPED_TRACE(schedule);
+    first.send_to(second, "early");
+    second.send_to(first, "early");
+    for (unsigned step = 0; step < 7; ++step) {
+      ((schedule >> step) % 2 == 0 ? first : second).run_iteration(now);
+    }
+    ASSERT_TRUE(run_until([&] { return first.messages.size() + second.messages.size() == 2; }));
+    now += 4s;
+    ASSERT_TRUE(deliver_message(first, second, "late"));
+    ASSERT_TRUE(deliver_message(second, first, "late"));
+    now += 10s;
+    ASSERT_TRUE(wait_for_link_count(1));
+    ASSERT_TRUE(deliver_message(first, second, "last"));
+    ASSERT_TRUE(deliver_message(second, first, "last"));
+
+    now += 61s;
+    ASSERT_TRUE(wait_for_link_count(0));
+    for (TestPeer& peer : peers) {
+      EXPECT_THAT(std::exchange(peer.messages, {}), ElementsAre("early", "late", "last"));
+      EXPECT_THAT(peer.disconnects, IsEmpty());
+    }
+  }
+}
+
+TEST_F(PeerTransportTest, ReportsResetAndRefusalThenReachesRestartedPeer) {
+  ASSERT_TRUE(deliver_message(first, second, "before"));
+  const Endpoint endpoint = second.endpoint;
+  peers.pop_back();
+  const FileDescriptor port_reservation = bind_loopback(endpoint.port);
+  EXPECT_TRUE(wait_for_disconnect_from(endpoint));
+  first.transport.send_message(endpoint, kChannel, "lost");
+  EXPECT_TRUE(wait_for_disconnect_from(endpoint));
+
+  const TestPeer& restarted = add_peer(endpoint.port);
+  now += 10ms;
+  ASSERT_TRUE(deliver_message(first, restarted, "after"));
+  EXPECT_THAT(restarted.messages, ElementsAre("after"));
+}
+
+TEST_F(PeerTransportTest, DeliversNothingToPeerWithOtherSecret) {
+  const TestPeer& foreign_peer = add_peer(0, "other secret");
+  first.send_to(foreign_peer, "message");
+  EXPECT_TRUE(wait_for_disconnect_from(foreign_peer.endpoint));
+  EXPECT_THAT(foreign_peer.messages, IsEmpty());
+}
+
+TEST_F(PeerTransportTest, SilentConnectionsTimeOutAndDoNotExcludePeers) {
+  std::vector<FileDescriptor> sockets(40);
+  for (FileDescriptor& socket : sockets) {
+    socket = *start_connect(*resolve_numeric_endpoint(second.endpoint));
+  }
+  ASSERT_TRUE(deliver_message(first, second, "message"));
+  now += 5s;
+  EXPECT_TRUE(wait_for_link_count(1));
+}
+
+TEST_F(PeerTransportTest, DropsWholeMessagesBeyondQueueLimit) {
+  const std::string message(kMiB, 'x');
+  for (int count = 0; count < 70; ++count) {
+    first.send_to(second, message);
+  }
+  ASSERT_TRUE(run_until([&] { return second.messages.size() >= 64; }));
+  ASSERT_TRUE(deliver_message(first, second, "last"));
+  EXPECT_EQ(std::ranges::count(second.messages, message), 64);
+  EXPECT_EQ(second.messages.size(), 65);
+}
+
+}  // namespace
+}  // namespace slotkv
