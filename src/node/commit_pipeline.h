@@ -40,6 +40,9 @@ class CommitPipeline : public PeerSender {
   // Adds a message to the open batch.
   void send_parts(const Endpoint& recipient, PeerChannel channel,
                   std::span<const std::string_view> parts) override;
+  std::optional<FormatVersion> find_peer_version(const Endpoint& peer) const override {
+    return peers_.find_peer_version(peer);
+  }
   bool has_open_output() const {
     return !open_batch_.replies.empty() || !open_batch_.messages.empty();
   }

@@ -307,7 +307,8 @@ void Node::begin_batch() {
                                .has_lagging_member = log.has_lagging_member(),
                                .memory_limits = log.get_shard_memory_limits(),
                                .source_buffer_bytes = parts.clients.get_source_buffer_bytes(),
-                               .client_request_count = parts.scheduler.count_client_requests()});
+                               .client_request_count = parts.scheduler.count_client_requests(),
+                               .format_version = log.get_format_version()});
   parts.clients.set_max_source_bytes(parts.transfers.get_max_source_buffer_bytes());
   parts.executor.begin_batch();
   has_background_work_ = false;

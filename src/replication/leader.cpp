@@ -408,15 +408,33 @@ void RaftLeader::append_empty_entry() {
   context_.log.append_entry(context_.make_effects_entry({}));
 }
 
+void RaftLeader::raise_format_version() {
+  const Membership& membership = context_.log.get_latest_membership();
+  FormatVersion version = kLatestFormatVersion;
+  for (const Member& member : membership.members) {
+    if (member.id != context_.get_node_id()) {
+      version = std::min(version, context_.get_message_version(member.address.get_peer_endpoint()));
+    }
+  }
+  if (version > membership.format_version && !context_.log.has_pending_membership()) {
+    log_info("every member reads format version {}: enabling it", version);
+    context_.append_membership(membership.members, version, /*is_self_committing=*/false);
+  }
+}
+
 void RaftLeader::append_required_entries() {
   const LocalLog& log = context_.log;
   if (requested_members_) {
     context_.append_membership(*std::exchange(requested_members_, std::nullopt),
+                               log.get_latest_membership().format_version,
                                /*is_self_committing=*/false);
     log_info("changing the membership: member_count={} voter_count={}",
              log.get_latest_membership().members.size(),
              log.get_latest_membership().count_voters());
     update_streams();
+  }
+  if (log.get_latest_membership().format_version < kLatestFormatVersion) [[unlikely]] {
+    raise_format_version();
   }
   const bool has_barrier = std::ranges::any_of(streams_, [&](const AppendStream& stream) {
     return stream.get_barrier_index() > log.get_last().index;

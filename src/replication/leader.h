@@ -74,6 +74,7 @@ class RaftLeader {
   void update_trim_index();
   void append_empty_entry();
   void append_required_entries();
+  void raise_format_version();
   bool can_succeed(const AppendStream& stream) const;
   const AppendStream* find_best_successor() const;
   // Returns the last index that is durable on a quorum without this node.

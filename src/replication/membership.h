@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "util/endpoint.h"
+#include "util/format_version.h"
 #include "util/identifiers.h"
 #include "wal/log_entry.h"
 
@@ -24,11 +25,17 @@ struct Member {
 struct Membership {
   LogPosition position;  // Of the entry that established it.
   std::vector<Member> members;
+  static constexpr size_t kVersion1FieldCount = 2;
+  // Every member reads this version, so the log may use it once this membership is committed.
+  FormatVersion format_version = kFormatVersion1;
 
   const Member* find_member(NodeId id) const;
   bool has_voter(NodeId id) const;
   size_t count_voters() const;
-  bool is_valid() const { return members.size() <= kMaxShardMembers; }
+  bool is_valid() const {
+    return members.size() <= kMaxShardMembers && format_version >= kFormatVersion1 &&
+           format_version <= kLatestFormatVersion;
+  }
   friend bool operator==(const Membership&, const Membership&) = default;
 };
 

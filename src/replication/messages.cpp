@@ -73,9 +73,9 @@ bool is_valid_successor(LogPosition previous, const LogEntry& entry) {
 
 // The header's fields have a fixed width: most are random, so varints would be longer and slower.
 void encode_replication_message(const ReplicationHeader& header, const ReplicationBody& body,
-                                ByteBuffer& output) {
+                                FormatVersion version, ByteBuffer& output) {
   boost::pfr::for_each_field(header, [&](auto field) { append_fixed(output, field.value); });
-  append_value(output, body);
+  append_versioned_value(output, body, version);
 }
 
 std::optional<ReplicationMessage> decode_replication_message(std::string_view bytes) {
@@ -84,7 +84,7 @@ std::optional<ReplicationMessage> decode_replication_message(std::string_view by
   ReplicationHeader& header = message.header;
   boost::pfr::for_each_field(header,
                              [&](auto& field) { field.value = reader.read_fixed<uint64_t>(); });
-  read_value(reader, message.body);
+  message.version = read_versioned_value(reader, message.body);
   if (reader.has_failed() || !header.shard_id || !header.sender_id || !header.recipient_id ||
       header.sender_id == header.recipient_id || !header.sender_incarnation ||
       !read_trailer(reader, message)) {

@@ -166,11 +166,12 @@ struct ReplicationMessage {
   ReplicationBody body;
   std::vector<LogEntry> entries;  // What follows an AppendRequest or a FetchReply.
   std::string_view chunk_data;    // What follows a SnapshotChunk. Points into the input.
+  FormatVersion version = kLatestFormatVersion;  // Fields that it lacks have their defaults.
 };
 
 // Encodes everything but the entries or the chunk data, which the caller sends after it.
 void encode_replication_message(const ReplicationHeader& header, const ReplicationBody& body,
-                                ByteBuffer& output);
+                                FormatVersion version, ByteBuffer& output);
 // Returns nullopt if `bytes` is malformed, or if its entries cannot follow `previous`.
 std::optional<ReplicationMessage> decode_replication_message(std::string_view bytes);
 

@@ -108,7 +108,8 @@ void RaftNode::bootstrap_shard(BootstrapRequest request) {
   join_shard(request.shard_id);
   context_.set_term(kBootstrapTerm, initial_node_id_);
   context_.log.append_entry(context_.make_effects_entry(request.effects));
-  context_.append_membership(std::move(request.members), /*is_self_committing=*/true);
+  context_.append_membership(std::move(request.members), context_.config.initial_format_version,
+                             /*is_self_committing=*/true);
 }
 
 Status RaftNode::request_handover(NodeId successor_id) {

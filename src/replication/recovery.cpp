@@ -83,7 +83,9 @@ void LogRecovery::remove_silent_members() {
   log_warning("forced recovery found no quorum and removed the silent members: voter_count={}",
               members.size());
   context_.set_term(context_.get_term() + 1, context_.get_node_id());
-  context_.append_membership(std::move(members), /*is_self_committing=*/true);
+  context_.append_membership(std::move(members),
+                             context_.log.get_latest_membership().format_version,
+                             /*is_self_committing=*/true);
 }
 
 void LogRecovery::force_completion() {

@@ -122,6 +122,8 @@ class ReplicatedLog : public StoredStateLoader {
   // The leader of the present term, possibly this node. Null if unknown or presumed dead.
   const Member* find_primary() const;
   const Membership& get_committed_membership() const;
+  // The version that every present and future member reads. It never decreases.
+  FormatVersion get_format_version() const { return get_committed_membership().format_version; }
   std::vector<MemberProgress> list_member_progress() const;  // Empty unless this node leads.
   // The smallest serving memory and import budget that the members have reported.
   MemoryLimits get_shard_memory_limits() const;

@@ -4,6 +4,7 @@
 
 #include "util/byte_size.h"
 #include "util/clock.h"
+#include "util/format_version.h"
 
 namespace slotkv {
 
@@ -34,6 +35,8 @@ struct ReplicationConfig {
   size_t snapshot_chunk_bytes = 256 * kKiB;
   // Files that were kept for reuse are removed after this long with hardly any writes.
   Duration unused_file_timeout = 300s;
+  // Of a shard that this node founds. Tests of upgrades lower it.
+  FormatVersion initial_format_version = kLatestFormatVersion;
 };
 
 }  // namespace slotkv

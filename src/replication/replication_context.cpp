@@ -51,17 +51,25 @@ LogEntry ReplicationContext::make_effects_entry(std::string_view effects) const 
   return {{position, log.get_commit().index, clock.get_time(), LogEntryType::kEffects}, effects};
 }
 
-void ReplicationContext::append_membership(std::vector<Member> members, bool is_self_committing) {
+void ReplicationContext::append_membership(std::vector<Member> members,
+                                           FormatVersion format_version, bool is_self_committing) {
   const LogPosition position{get_term(), log.get_last().index + 1};
   const LogIndex commit_index = is_self_committing ? position.index : log.get_commit().index;
   clock.advance_to(log.get_last_time());
   LogEntry entry({position, commit_index, clock.get_time(), LogEntryType::kMembership},
-                 encode_membership({position, std::move(members)}));
+                 encode_membership({position, std::move(members), format_version}));
   if (is_self_committing) {
     log.append_self_committing_entry(std::move(entry));
   } else {
     log.append_entry(std::move(entry));
   }
+}
+
+FormatVersion ReplicationContext::get_message_version(const Endpoint& peer) const {
+  const FormatVersion shard_version = log.get_latest_membership().format_version;
+  return shard_version == kLatestFormatVersion
+             ? shard_version
+             : std::max(shard_version, peers_.find_peer_version(peer).value_or(shard_version));
 }
 
 void ReplicationContext::send_message(const ShardPeer& recipient, const ReplicationBody& body,
@@ -90,7 +98,8 @@ void ReplicationContext::send_parts(const ShardPeer& recipient, const Replicatio
                                  .recipient_incarnation = recipient.incarnation,
                                  .term = get_term()};
   encoded_message_.clear();
-  encode_replication_message(header, body, encoded_message_);
+  encode_replication_message(header, body, get_message_version(recipient.endpoint),
+                             encoded_message_);
   message_parts_.front() = encoded_message_.get_view();
   const bool is_snapshot =
       std::holds_alternative<SnapshotChunk>(body) || std::holds_alternative<SnapshotReply>(body);

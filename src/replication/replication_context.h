@@ -39,8 +39,11 @@ struct ReplicationContext {
   // Creates the entry that follows the log, in the present term and at the present shard time.
   LogEntry make_effects_entry(std::string_view effects) const;
   // Appends a membership. If `is_self_committing`, it and all before it commit without a quorum.
-  void append_membership(std::vector<Member> members, bool is_self_committing);
+  void append_membership(std::vector<Member> members, FormatVersion format_version,
+                         bool is_self_committing);
 
+  // The version of the messages for `peer`: the shard's, or a later one that both nodes read.
+  FormatVersion get_message_version(const Endpoint& peer) const;
   void send_message(const ShardPeer& recipient, const ReplicationBody& body,
                     std::string_view chunk_data = {});
   // Sends `body` followed by the entries in (`previous`, `last`].

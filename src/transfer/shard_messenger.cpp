@@ -68,7 +68,8 @@ std::string_view ShardMessenger::encode_message(ShardId shard_id, TransferMessag
   const TransferSender sender{environment_.shard_id, environment_.primary_term,
                               environment_.shard_time};
   encoded_.clear();
-  append_value(encoded_, TransferMessage{sender, shard_id, std::move(body)});
+  const TransferMessage message{sender, shard_id, std::move(body)};
+  append_versioned_value(encoded_, message, select_format_version(message, kLatestFormatVersion));
   return encoded_.get_view();
 }
 

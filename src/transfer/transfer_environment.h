@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "util/clock.h"
+#include "util/format_version.h"
 #include "util/identifiers.h"
 #include "util/memory_limits.h"
 
@@ -23,6 +24,7 @@ struct TransferEnvironment {
   MemoryLimits memory_limits;         // The smallest member's.
   uint64_t source_buffer_bytes = 0;   // Input buffered for the connections of import sources.
   uint64_t client_request_count = 0;  // See TransferPacer::measure_load.
+  FormatVersion format_version = kLatestFormatVersion;  // Of this shard.
 };
 
 }  // namespace slotkv

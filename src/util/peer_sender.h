@@ -1,16 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 
 #include "util/byte_size.h"
 #include "util/endpoint.h"
+#include "util/format_version.h"
 
 namespace slotkv {
-
-// Version of every message format between nodes. Links between different versions are refused.
-inline constexpr uint32_t kPeerProtocolVersion = 1;
 
 inline constexpr size_t kMaxPeerMessageBytes = kGiB;
 
@@ -28,6 +27,11 @@ class PeerSender {
   // Sends the concatenation of `parts`, which are copied, as one message.
   virtual void send_parts(const Endpoint& recipient, PeerChannel channel,
                           std::span<const std::string_view> parts) = 0;
+
+  // The latest version that both this node and `peer` read. Unknown while they have no link.
+  virtual std::optional<FormatVersion> find_peer_version(const Endpoint& /*peer*/) const {
+    return kLatestFormatVersion;
+  }
 
   void send_message(const Endpoint& recipient, PeerChannel channel, std::string_view message) {
     send_parts(recipient, channel, {&message, 1});

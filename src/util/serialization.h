@@ -14,7 +14,12 @@
 //
 // Decoding fails if a struct has a member `bool is_valid() const` that returns false. That is where
 // a struct checks its enums and other invariants.
+//
+// A struct grows only at its end. With `static constexpr size_t kVersion1FieldCount = N`, version 1
+// has only its first N fields, and decoding that version leaves the others at their defaults. A
+// whole message or record of a later version starts with a prefix, which version 1 rejects.
 
+#include <algorithm>
 #include <boost/mp11/algorithm.hpp>
 #include <boost/pfr/core.hpp>
 #include <chrono>
@@ -25,6 +30,7 @@
 #include <vector>
 
 #include "util/byte_codec.h"
+#include "util/format_version.h"
 
 namespace slotkv {
 
@@ -36,39 +42,56 @@ inline constexpr bool kIsInstanceOf<Template<Arguments...>, Template> = true;
 template <typename Value>
 concept ByteString = std::same_as<Value, std::string> || std::same_as<Value, std::string_view>;
 
+// An overlong varint, followed by one byte with the version.
+inline constexpr std::string_view kVersionPrefix = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff";
+
+template <typename Struct, typename Visitor>
+void for_each_field_of_version(Struct& value, FormatVersion version, Visitor visit) {
+  if constexpr (requires { Struct::kVersion1FieldCount; }) {
+    boost::pfr::for_each_field(value, [&](auto& field, size_t index) {
+      if (index < Struct::kVersion1FieldCount || version > kFormatVersion1) {
+        visit(field);
+      }
+    });
+  } else {
+    boost::pfr::for_each_field(value, visit);
+  }
+}
+
 template <typename Value>
-void append_value(ByteBuffer& output, const Value& value) {
+void append_value(ByteBuffer& output, const Value& value, FormatVersion version) {
   if constexpr (std::is_integral_v<Value> || std::is_enum_v<Value>) {
     append_varint(output, static_cast<uint64_t>(value));
   } else if constexpr (std::same_as<Value, double>) {
     append_fixed(output, std::bit_cast<uint64_t>(value));
   } else if constexpr (kIsInstanceOf<Value, std::chrono::duration>) {
-    append_value(output, value.count());
+    append_value(output, value.count(), version);
   } else if constexpr (kIsInstanceOf<Value, std::chrono::time_point>) {
-    append_value(output, value.time_since_epoch());
+    append_value(output, value.time_since_epoch(), version);
   } else if constexpr (ByteString<Value>) {
     append_sized_bytes(output, value);
   } else if constexpr (kIsInstanceOf<Value, std::vector>) {
     append_varint(output, value.size());
     for (const auto& element : value) {
-      append_value(output, element);
+      append_value(output, element, version);
     }
   } else if constexpr (kIsInstanceOf<Value, std::optional>) {
-    append_value(output, value.has_value());
+    append_value(output, value.has_value(), version);
     if (value) {
-      append_value(output, *value);
+      append_value(output, *value, version);
     }
   } else if constexpr (kIsInstanceOf<Value, std::variant>) {
     append_varint(output, value.index());
-    std::visit([&](const auto& alternative) { append_value(output, alternative); }, value);
+    std::visit([&](const auto& alternative) { append_value(output, alternative, version); }, value);
   } else {
-    boost::pfr::for_each_field(value, [&](const auto& field) { append_value(output, field); });
+    for_each_field_of_version(value, version,
+                              [&](const auto& field) { append_value(output, field, version); });
   }
 }
 
 // Decodes into the default-constructed `value`. Malformed input marks `reader` as failed.
 template <typename Value>
-void read_value(ByteReader& reader, Value& value) {
+void read_value(ByteReader& reader, Value& value, FormatVersion version) {
   if constexpr (std::is_integral_v<Value> || std::is_enum_v<Value>) {
     const uint64_t encoded = reader.read_varint();
     value = static_cast<Value>(encoded);
@@ -86,11 +109,11 @@ void read_value(ByteReader& reader, Value& value) {
   } else if constexpr (kIsInstanceOf<Value, std::vector>) {
     static_assert(!std::is_empty_v<typename Value::value_type>, "each element must consume input");
     for (uint64_t count = reader.read_varint(); count > 0 && !reader.has_failed(); --count) {
-      read_value(reader, value.emplace_back());
+      read_value(reader, value.emplace_back(), version);
     }
   } else if constexpr (kIsInstanceOf<Value, std::optional>) {
     if (reader.read_varint() != 0) {
-      read_value(reader, value.emplace());
+      read_value(reader, value.emplace(), version);
     }
   } else if constexpr (kIsInstanceOf<Value, std::variant>) {
     const uint64_t index = reader.read_varint();
@@ -98,10 +121,11 @@ void read_value(ByteReader& reader, Value& value) {
       return reader.mark_failed();
     }
     boost::mp11::mp_with_index<std::variant_size_v<Value>>(index, [&](auto constant) {
-      read_value(reader, value.template emplace<decltype(constant)::value>());
+      read_value(reader, value.template emplace<decltype(constant)::value>(), version);
     });
   } else {
-    boost::pfr::for_each_field(value, [&](auto& field) { read_value(reader, field); });
+    for_each_field_of_version(value, version,
+                              [&](auto& field) { read_value(reader, field, version); });
     if constexpr (requires { value.is_valid(); }) {
       if (!reader.has_failed() && !value.is_valid()) {
         reader.mark_failed();
@@ -110,10 +134,77 @@ void read_value(ByteReader& reader, Value& value) {
   }
 }
 
+// Appends a whole message or record, without the fields that `version` lacks.
 template <typename Value>
-std::string encode_value(const Value& value) {
+void append_versioned_value(ByteBuffer& output, const Value& value, FormatVersion version) {
+  if (version > kFormatVersion1) {
+    output.append(kVersionPrefix);
+    append_fixed(output, version);
+  }
+  append_value(output, value, version);
+}
+
+// Reads a whole message or record of any known version, and returns that version.
+template <typename Value>
+FormatVersion read_versioned_value(ByteReader& reader, Value& value) {
+  FormatVersion version = kFormatVersion1;
+  if (reader.get_remaining().starts_with(kVersionPrefix)) {
+    reader.read_bytes(kVersionPrefix.size());
+    version = reader.read_fixed<FormatVersion>();
+    if (version <= kFormatVersion1 || version > kLatestFormatVersion) {
+      reader.mark_failed();
+    }
+  }
+  read_value(reader, value, version);
+  return version;
+}
+
+template <typename Value>
+bool have_equal_encodings(const Value& first, const Value& second) {
+  ByteBuffer first_bytes;
+  ByteBuffer second_bytes;
+  append_value(first_bytes, first, kLatestFormatVersion);
+  append_value(second_bytes, second, kLatestFormatVersion);
+  return first_bytes.get_view() == second_bytes.get_view();
+}
+
+// Whether every field of `value` that version 1 lacks, at any depth, has its default.
+template <typename Value>
+bool fits_version1(const Value& value) {
+  const auto fits = [](const auto& part) { return fits_version1(part); };
+  if constexpr (kIsInstanceOf<Value, std::vector>) {
+    return std::ranges::all_of(value, fits);
+  } else if constexpr (kIsInstanceOf<Value, std::optional>) {
+    return !value || fits(*value);
+  } else if constexpr (kIsInstanceOf<Value, std::variant>) {
+    return std::visit(fits, value);
+  } else if constexpr (std::is_aggregate_v<Value>) {
+    bool is_fitting = true;
+    boost::pfr::for_each_field(value, [&](const auto& field, auto index) {
+      constexpr size_t kIndex = decltype(index)::value;
+      if constexpr (requires { requires kIndex >= Value::kVersion1FieldCount; }) {
+        static const Value kDefault{};
+        is_fitting = is_fitting && have_equal_encodings(field, boost::pfr::get<kIndex>(kDefault));
+      } else {
+        is_fitting = is_fitting && fits(field);
+      }
+    });
+    return is_fitting;
+  } else {
+    return true;
+  }
+}
+
+// Returns the oldest version that loses nothing of `value`, or `max_version` if that is older.
+template <typename Value>
+FormatVersion select_format_version(const Value& value, FormatVersion max_version) {
+  return fits_version1(value) ? kFormatVersion1 : max_version;
+}
+
+template <typename Value>
+std::string encode_value(const Value& value, FormatVersion max_version = kLatestFormatVersion) {
   ByteBuffer output;
-  append_value(output, value);
+  append_versioned_value(output, value, select_format_version(value, max_version));
   return std::string(output.get_view());
 }
 
@@ -122,7 +213,7 @@ template <typename Value>
 std::optional<Value> decode_value(std::string_view bytes) {
   ByteReader reader(bytes);
   Value value{};
-  read_value(reader, value);
+  read_versioned_value(reader, value);
   if (reader.has_failed() || !reader.is_at_end()) {
     return std::nullopt;
   }

@@ -48,10 +48,10 @@ Status require_file(const FileKind& kind, uint64_t number, std::span<const std::
   return {};
 }
 
-void append_file_header(ByteBuffer& output, const FileKind& kind) {
+void append_file_header(ByteBuffer& output, const FileKind& kind, uint32_t version) {
   const size_t header_offset = output.size();
   output.append(kind.magic);
-  append_fixed(output, kind.version);
+  append_fixed(output, version);
   append_fixed(output, compute_crc32c(output.get_view().substr(header_offset)));
 }
 
@@ -61,9 +61,9 @@ Status read_file_header(ByteReader& reader, const FileKind& kind, std::string_vi
     return make_corruption_error(file_name, 0, "invalid file header");
   }
   const auto version = load_fixed<uint32_t>(fields.data() + kind.magic.size());
-  if (version > kind.version) {
+  if (version > kLatestFormatVersion) {
     return make_error("{} has format version {}, but this server reads only up to version {}",
-                      file_name, version, kind.version);
+                      file_name, version, kLatestFormatVersion);
   }
   return {};
 }

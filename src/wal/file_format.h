@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "util/byte_codec.h"
+#include "util/format_version.h"
 #include "util/result.h"
 
 namespace slotkv {
@@ -18,12 +19,11 @@ namespace slotkv {
 struct FileKind {
   std::string_view name_prefix;
   std::string_view magic;  // 8 bytes.
-  uint32_t version = 0;    // The version that this program writes, and the newest that it reads.
 };
 
-inline constexpr FileKind kStateFile = {"state-", "SLOTKVST", 1};
-inline constexpr FileKind kSegmentFile = {"log-", "SLOTKVLG", 1};
-inline constexpr FileKind kCheckpointFile = {"checkpoint-", "SLOTKVCP", 1};
+inline constexpr FileKind kStateFile = {"state-", "SLOTKVST"};
+inline constexpr FileKind kSegmentFile = {"log-", "SLOTKVLG"};
+inline constexpr FileKind kCheckpointFile = {"checkpoint-", "SLOTKVCP"};
 
 inline constexpr size_t kFileHeaderBytes = 16;
 inline constexpr size_t kRecordHeaderBytes = 12;
@@ -39,7 +39,8 @@ bool is_corruption_error(const Error& error);
 // Reports corruption unless the file is among the sorted `names`.
 Status require_file(const FileKind& kind, uint64_t number, std::span<const std::string> names);
 
-void append_file_header(ByteBuffer& output, const FileKind& kind);
+void append_file_header(ByteBuffer& output, const FileKind& kind,
+                        uint32_t version = kLatestFormatVersion);
 // An intact header of a newer version is an error, but not corruption.
 Status read_file_header(ByteReader& reader, const FileKind& kind, std::string_view file_name);
 

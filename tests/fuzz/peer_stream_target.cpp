@@ -9,7 +9,7 @@ namespace {
 // The nonce is fixed, so that the proof in the corpus is valid.
 PeerSession make_session(std::optional<PeerChannel> dialed_channel) {
   static const PeerCredentials credentials = {{"host", 1}, "secret"};
-  return PeerSession({credentials, dialed_channel, std::string(32, 'n')});
+  return PeerSession({credentials, dialed_channel, std::string(generate_nonce().size(), 'n')});
 }
 
 void run_input(std::string_view input) {

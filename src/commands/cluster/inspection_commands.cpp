@@ -52,7 +52,7 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   const NodeServices& node = context.node;
   const KeyCounters counters = node.keyspace.get_served_counters();
   const ImportGauges gauges = node.transfers.get_import_gauges();
-  reply.write_map_header(21);
+  reply.write_map_header(23);
   write_field(reply, "id", format_identifier(node.log.get_node_id()));
   write_field(reply, "shard_id", format_identifier(node.log.get_shard_id()));
   write_field(reply, "cluster_id", format_identifier(node.cluster_map.get_cluster_id()));
@@ -60,6 +60,8 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "port", node.settings.address.client_port);
   write_field(reply, "peer_port", node.settings.address.peer_port);
   write_field(reply, "process_id", node.control.read_process_usage().process_id);
+  write_field(reply, "format_version", int{kLatestFormatVersion});
+  write_field(reply, "shard_format_version", int{node.log.get_format_version()});
   write_field(reply, "role", get_role_name(node.log.get_serving_role()));
   write_field(reply, "reason", is_node_serving(node) ? "" : node.log.describe_unavailability());
   write_field(reply, "has_primary", node.log.find_primary() != nullptr);

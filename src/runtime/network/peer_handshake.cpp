@@ -11,8 +11,17 @@ namespace slotkv {
 namespace {
 
 constexpr size_t kNonceBytes = 32;
-// A hello of every protocol version starts with this and a 32-bit version.
 constexpr std::string_view kHelloMagic = "SLOTKVPR";
+constexpr uint32_t kHandshakeVersion = 1;
+// A node of format version 1 accepts no other hello than its own, so later ones start their nonce
+// with this and their version. The proofs cover it, which excludes a forced downgrade.
+constexpr std::string_view kVersionMarker = "SLOTKVF";
+
+FormatVersion read_announced_version(std::string_view nonce) {
+  return nonce.starts_with(kVersionMarker)
+             ? std::max(static_cast<FormatVersion>(nonce[kVersionMarker.size()]), kFormatVersion1)
+             : kFormatVersion1;
+}
 
 struct Hello {
   Endpoint endpoint;
@@ -34,7 +43,7 @@ struct Transcript {
 }  // namespace
 
 std::string generate_nonce() {
-  std::string nonce(kNonceBytes, '\0');
+  std::string nonce(kNonceBytes - kVersionMarker.size() - sizeof(FormatVersion), '\0');
   SLOTKV_CHECK(::getentropy(nonce.data(), nonce.size()) == 0);
   return nonce;
 }
@@ -46,8 +55,11 @@ PeerHandshake::PeerHandshake(const PeerCredentials& credentials,
       channel_(dialed_channel.value_or(PeerChannel{})) {
   ByteBuffer hello;
   hello.append(kHelloMagic);
-  append_fixed(hello, credentials.protocol_version);
-  append_value(hello, Hello{credentials.endpoint, dialed_channel, nonce});
+  append_fixed(hello, kHandshakeVersion);
+  std::string marked_nonce(kVersionMarker);
+  marked_nonce += static_cast<char>(credentials.format_version);
+  marked_nonce += nonce;
+  append_value(hello, Hello{credentials.endpoint, dialed_channel, marked_nonce}, kFormatVersion1);
   local_hello_ = hello.get_view();
 }
 
@@ -71,16 +83,16 @@ Status PeerHandshake::accept_hello(std::string_view message) {
   if (reader.read_bytes(kHelloMagic.size()) != kHelloMagic) {
     return make_error("the peer does not speak the slotkv peer protocol");
   }
-  if (const auto version = reader.read_fixed<uint32_t>();
-      version != credentials_.protocol_version) {
-    return make_error("the peer has protocol version {}, but this node has version {}", version,
-                      credentials_.protocol_version);
+  if (const auto version = reader.read_fixed<uint32_t>(); version != kHandshakeVersion) {
+    return make_error("the peer has handshake version {}, but this node has version {}", version,
+                      kHandshakeVersion);
   }
   const std::optional<Hello> hello = decode_value<Hello>(reader.get_remaining());
   if (!hello || hello->dialed_channel.has_value() == is_dialer_) {
     return make_error("the peer sent an invalid hello message");
   }
   remote_hello_ = message;
+  common_version_ = std::min(credentials_.format_version, read_announced_version(hello->nonce));
   remote_endpoint_ = hello->endpoint;
   channel_ = hello->dialed_channel.value_or(channel_);
   return {};

@@ -15,7 +15,7 @@ inline constexpr size_t kMaxHandshakeMessageBytes = 512;
 struct PeerCredentials {
   Endpoint endpoint;  // The announced peer endpoint.
   std::string cluster_secret;
-  uint32_t protocol_version = kPeerProtocolVersion;
+  FormatVersion format_version = kLatestFormatVersion;  // The latest that the node reads.
 };
 
 // Returns unpredictable bytes for one handshake.
@@ -23,7 +23,7 @@ std::string generate_nonce();
 
 // Mutual challenge-response authentication:
 //
-//   both      hello: protocol version, announced endpoint, nonce, and the dialer's channel
+//   both      hello: announced endpoint, format version, nonce, and the dialer's channel
 //   dialer    proof: HMAC-SHA256(cluster secret, role and both hellos)
 //   acceptor  proof, once it has verified the dialer's
 //
@@ -46,6 +46,7 @@ class PeerHandshake {
   // These are authentic once the handshake is complete.
   const Endpoint& get_remote_endpoint() const { return remote_endpoint_; }
   PeerChannel get_channel() const { return channel_; }
+  FormatVersion get_common_version() const { return common_version_; }
 
  private:
   Status accept_hello(std::string_view message);
@@ -55,6 +56,7 @@ class PeerHandshake {
   bool is_dialer_;
   bool is_complete_ = false;
   PeerChannel channel_;
+  FormatVersion common_version_ = kFormatVersion1;
   Endpoint remote_endpoint_;
   std::string local_hello_;
   std::string remote_hello_;

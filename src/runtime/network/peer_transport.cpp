@@ -65,6 +65,20 @@ void PeerTransport::send_parts(const Endpoint& recipient, PeerChannel channel,
   }
 }
 
+std::optional<FormatVersion> PeerTransport::find_peer_version(const Endpoint& peer) const {
+  for (const std::map<Endpoint, Route>& routes : routes_) {
+    const auto route = routes.find(peer);
+    if (route == routes.end() || route->second.link == nullptr) {
+      continue;
+    }
+    if (const PeerHandshake& handshake = route->second.link->link.get_handshake();
+        handshake.is_complete()) {
+      return handshake.get_common_version();
+    }
+  }
+  return std::nullopt;
+}
+
 void PeerTransport::flush_messages() {
   for (const uint64_t id : unflushed_link_ids_) {
     const auto found = links_.find(id);

@@ -53,6 +53,7 @@ class PeerTransport final : public PeerSender {
   void handle_events(std::span<const PollEvent> events, MonotonicTime now);
   void send_parts(const Endpoint& recipient, PeerChannel channel,
                   std::span<const std::string_view> parts) override;
+  std::optional<FormatVersion> find_peer_version(const Endpoint& peer) const override;
   // Sends the queued messages, with one system call for each link.
   void flush_messages();
   // Sends an empty frame on each replication link, except one that the event loop is using. It is

@@ -162,7 +162,7 @@ TEST_F(MembershipTest, NodeOfAnotherShardChangesNothing) {
                               .recipient_id = replica.get_id(),
                               .sender_incarnation = {1},
                               .term = {100}},
-                             AppendRequest{}, message);
+                             AppendRequest{}, kLatestFormatVersion, message);
   replica.enqueue_message(shard.get_time(), spare, std::string(message.get_view()));
   shard.run_for(1s);
   EXPECT_EQ(replica.get_log().get_term(), initial_term);

@@ -11,7 +11,7 @@ constexpr ReplicationHeader kHeader{{1}, {2}, {3}, {4}, {5}, Term{6}};
 
 std::string encode_append(const AppendRequest& request, const LogEntryHeader& entry_header) {
   ByteBuffer output;
-  encode_replication_message(kHeader, request, output);
+  encode_replication_message(kHeader, request, kLatestFormatVersion, output);
   output.append(LogEntry(entry_header, "payload").get_encoded());
   return std::string(output.get_view());
 }
@@ -43,7 +43,7 @@ TEST(ReplicationMessageTest, ArbitraryBodyIsRejectedOrCanBeEncodedAgain) {
   int accepted_count = 0;
   for (int count = 0; count < 100'000; ++count) {
     ByteBuffer bytes;
-    encode_replication_message(kHeader, ProbeRequest{}, bytes);
+    encode_replication_message(kHeader, ProbeRequest{}, kLatestFormatVersion, bytes);
     bytes.truncate_to(sizeof(ReplicationHeader));
     for (uint64_t size = random.draw_below(24); size > 0; --size) {
       bytes.push_back(static_cast<char>(random.draw_below(uint64_t{2} << random.draw_below(8))));
@@ -51,7 +51,7 @@ TEST(ReplicationMessageTest, ArbitraryBodyIsRejectedOrCanBeEncodedAgain) {
     if (const auto message = decode_replication_message(bytes.get_view())) {
       ++accepted_count;
       ByteBuffer encoded;
-      encode_replication_message(message->header, message->body, encoded);
+      encode_replication_message(message->header, message->body, kLatestFormatVersion, encoded);
       ASSERT_EQ(decode_replication_message(encoded.get_view())->body.index(),
                 message->body.index());
     }

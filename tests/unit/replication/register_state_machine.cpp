@@ -21,7 +21,7 @@ template <typename Visitor>
 void visit_effects(std::string_view effects, const Visitor& visitor) {
   for (ByteReader reader(effects); !reader.is_at_end();) {
     RegisterEffect effect;
-    read_value(reader, effect);
+    read_value(reader, effect, kFormatVersion1);
     SLOTKV_CHECK(!reader.has_failed() && effect.index < kRegisterCount);
     visitor(effect);
   }
@@ -48,7 +48,7 @@ class RegisterStateMachine::Source final : public SnapshotSource {
 
   void forward_effect(const RegisterEffect& effect) {
     if (effect.index < cursor_) {
-      append_value(backlog_, effect);
+      append_value(backlog_, effect, kFormatVersion1);
     }
   }
   void mark_broken() { is_broken_ = true; }
@@ -58,7 +58,8 @@ class RegisterStateMachine::Source final : public SnapshotSource {
     chunk.append(backlog_.get_view());
     backlog_.clear();
     for (; cursor_ < kRegisterCount && chunk.size() < target_bytes; ++cursor_) {
-      append_value(chunk, RegisterEffect{cursor_, owner_.registers_[cursor_], true});
+      append_value(chunk, RegisterEffect{cursor_, owner_.registers_[cursor_], true},
+                   kFormatVersion1);
     }
   }
   size_t get_backlog_bytes() const override { return backlog_.size(); }

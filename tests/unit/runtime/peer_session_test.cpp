@@ -59,12 +59,30 @@ TEST_F(PeerSessionTest, AcceptorSendsNoProofToDialerWithWrongSecret) {
   EXPECT_EQ(take_output(acceptor), "");
 }
 
-TEST_F(PeerSessionTest, RefusesOtherProtocolVersion) {
-  const PeerCredentials credentials = {{"dialer", 1}, "s3cr3t", 99};
-  PeerSession newer_dialer = make_dialer(credentials);
-  EXPECT_EQ(run_handshake(newer_dialer, acceptor).get_error().message,
-            format_text("the peer has protocol version {}, but this node has version 99",
-                        kPeerProtocolVersion));
+TEST_F(PeerSessionTest, AgreesOnTheOlderFormatVersion) {
+  for (const FormatVersion version : {kFormatVersion1, kLatestFormatVersion, FormatVersion{99}}) {
+    const PeerCredentials credentials = {{"dialer", 1}, "s3cr3t", version};
+    PeerSession other_dialer = make_dialer(credentials);
+    PeerSession other_acceptor = make_acceptor();
+    ASSERT_TRUE(run_handshake(other_dialer, other_acceptor));
+    const FormatVersion expected = std::min(version, kLatestFormatVersion);
+    EXPECT_EQ(other_dialer.get_handshake().get_common_version(), expected);
+    EXPECT_EQ(other_acceptor.get_handshake().get_common_version(), expected);
+  }
+}
+
+TEST_F(PeerSessionTest, RefusesAlteredFormatVersion) {
+  std::string hello = take_output(acceptor);
+  hello[hello.find("SLOTKVF") + 7] = kFormatVersion1;
+  ASSERT_TRUE(deliver_bytes(hello, dialer));
+  EXPECT_FALSE(deliver_bytes(take_output(dialer), acceptor));
+}
+
+TEST_F(PeerSessionTest, RefusesOtherHandshakeVersion) {
+  std::string hello = take_output(acceptor);
+  hello[hello.find("SLOTKVPR") + 8] = 99;
+  EXPECT_EQ(deliver_bytes(hello, dialer).get_error().message,
+            "the peer has handshake version 99, but this node has version 1");
 }
 
 TEST_F(PeerSessionTest, RefusesReplayedHandshake) {

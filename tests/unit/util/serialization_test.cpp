@@ -50,5 +50,43 @@ TEST(SerializationTest, RejectsValuesOutOfRange) {
   EXPECT_FALSE(decode_value<std::vector<int>>(encode_value(UINT64_MAX)));
 }
 
+struct OldRecord {
+  int first = 0;
+};
+
+struct NewRecord {
+  int first = 0;
+  static constexpr size_t kVersion1FieldCount = 1;
+  int second = 5;
+
+  friend bool operator==(const NewRecord&, const NewRecord&) = default;
+};
+
+using OldRecords = std::vector<OldRecord>;
+using NewRecords = std::vector<NewRecord>;
+
+TEST(SerializationTest, UsesVersion1WhileNewFieldsHaveTheirDefaults) {
+  const std::string old_encoding = encode_value(OldRecords{{1}, {2}});
+  EXPECT_EQ(encode_value(NewRecords{{1}, {2}}), old_encoding);
+  EXPECT_EQ(decode_value<NewRecords>(old_encoding), (NewRecords{{1, 5}, {2, 5}}));
+}
+
+TEST(SerializationTest, KeepsNewFieldsUnlessLimitedToVersion1) {
+  const NewRecords records{{1}, {2, 0}};
+  EXPECT_EQ(decode_value<NewRecords>(encode_value(records)), records);
+  EXPECT_EQ(encode_value(records, kFormatVersion1), encode_value(OldRecords{{1}, {2}}));
+}
+
+TEST(SerializationTest, RejectsLaterVersion) {
+  std::string encoded = encode_value(NewRecord{1, 2});
+  ByteReader version1_reader(encoded);
+  OldRecord record;
+  read_value(version1_reader, record, kFormatVersion1);
+  EXPECT_TRUE(version1_reader.has_failed());
+
+  encoded[kVersionPrefix.size()] = kLatestFormatVersion + 1;
+  EXPECT_FALSE(decode_value<NewRecord>(encoded));
+}
+
 }  // namespace
 }  // namespace slotkv

@@ -357,16 +357,15 @@ TEST_F(DamagedDirectoryTest, EveryFlippedBitTruncationAndMissingFileIsHarmlessOr
 }
 
 TEST_F(DamagedDirectoryTest, NewerFormatVersionIsFatalAndChangesNothing) {
-  for (FileKind kind : {kStateFile, kSegmentFile, kCheckpointFile}) {
+  for (const FileKind& kind : {kStateFile, kSegmentFile, kCheckpointFile}) {
     const std::string name = format_file_name(kind, 1);
-    ++kind.version;
     ByteBuffer header;
-    append_file_header(header, kind);
+    append_file_header(header, kind, kLatestFormatVersion + 1);
     file_system.set_contents(name, std::string(header.get_view()));
     const MemoryFileSystem newer_disk = file_system;
 
     EXPECT_EQ(restart_process().get_error().message,
-              name + " has format version 2, but this server reads only up to version 1");
+              name + " has format version 3, but this server reads only up to version 2");
     for (const std::string& path : newer_disk.list_paths()) {
       EXPECT_EQ(file_system.get_contents(path), newer_disk.get_contents(path));
     }

@@ -55,6 +55,12 @@ Result<std::vector<NodeRecord>> make_node_records(std::span<const NodeState> nod
       return make_error("{} already belongs to shard {}; a new node needs an empty data directory",
                         format_address(node.address), abbreviate_id(node.shard_id));
     }
+    if (node.format_version != nodes.front().format_version) {
+      return make_error(
+          "{} has format version {} and {} has {}; new nodes must run the same release",
+          format_address(node.address), node.format_version, format_address(nodes.front().address),
+          nodes.front().format_version);
+    }
     records.push_back({.id = node.id, .address = node.address, .is_serving = false});
   }
   if (nodes.empty() || nodes.size() % kNodesPerShard != 0) {

@@ -26,6 +26,11 @@ uint64_t read_count(const Reply& reply, std::string_view name) {
   return reply.get_field(name).integer;
 }
 
+// A node of version 1 has no such field.
+FormatVersion read_format_version(const Reply& reply, std::string_view name) {
+  return std::max(static_cast<FormatVersion>(read_count(reply, name)), kFormatVersion1);
+}
+
 SlotSet read_slots(const Reply& reply, std::string_view name) {
   const Result<SlotSet> slots = parse_slot_set(reply.get_field(name).text);
   return slots ? *slots : SlotSet{};  // The empty text is not a valid list.
@@ -56,6 +61,8 @@ NodeState parse_node_state(const Reply& reply) {
       .cluster_id = {read_identifier(reply, "cluster_id")},
       .address = {reply.get_field("host").text, static_cast<uint16_t>(read_count(reply, "port")),
                   static_cast<uint16_t>(read_count(reply, "peer_port"))},
+      .format_version = read_format_version(reply, "format_version"),
+      .shard_format_version = read_format_version(reply, "shard_format_version"),
       .role = parse_role(reply.get_field("role").text),
       .reason = reply.get_field("reason").text,
       .has_primary = read_count(reply, "has_primary") != 0,

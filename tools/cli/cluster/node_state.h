@@ -5,6 +5,7 @@
 
 #include "client/reply.h"
 #include "util/endpoint.h"
+#include "util/format_version.h"
 #include "util/identifiers.h"
 #include "util/slot_set.h"
 
@@ -31,6 +32,8 @@ struct NodeState {
   ShardId shard_id;
   ClusterId cluster_id;
   NodeAddress address;
+  FormatVersion format_version = kFormatVersion1;  // The latest that the node reads.
+  FormatVersion shard_format_version = kFormatVersion1;
   NodeRole role = NodeRole::kUnconfigured;
   std::string reason;  // Why the node is not serving.
   bool has_primary = false;

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+namespace slotkv {
+
+// The generation of all disk and peer formats. A program reads every version up to its own.
+// docs/formats.md describes how nodes and shards agree on the one that they write.
+using FormatVersion = uint8_t;
+
+inline constexpr FormatVersion kFormatVersion1 = 1;
+inline constexpr FormatVersion kFormatVersion2 = 2;
+inline constexpr FormatVersion kLatestFormatVersion = kFormatVersion2;
+
+}  // namespace slotkv
