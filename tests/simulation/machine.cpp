@@ -30,7 +30,7 @@ void Machine::start_process() {
   }
   world_.set_actor_name(get_name());
   if (!std::exchange(has_power_, true)) {
-    monotonic_offset_ = world_.draw_duration(1s, 1h) - world_.get_elapsed();
+    clock_.set_monotonic_time(MonotonicTime(world_.draw_duration(1s, 1h)));
   }
   resume_time_ = {};
   process_ = std::make_unique<Process>();
@@ -64,6 +64,36 @@ void Machine::lose_power() {
   has_power_ = false;
   disk_.lose_power();
   marker_store_.lose_power();
+}
+
+void Machine::restore_files(const FileCopy& copy) {
+  SLOTKV_CHECK(!is_running());
+  disk_ = copy.disk;
+  disk_.get_faults() = {};
+  marker_store_ = copy.marker_store;
+}
+
+// This and set_clock_rates run an iteration, which converts the next wake-up to true time again.
+void Machine::advance_monotonic_clock(Duration step) {
+  clock_.set_monotonic_time(clock_.read_clocks().monotonic + step);
+  post_input([](Node& /*node*/) {});
+}
+
+void Machine::set_clock_rates(ClockRates rates) {
+  clock_.set_rates(rates);
+  post_input([](Node& /*node*/) {});
+}
+
+void Machine::set_link_state(const Machine& peer, bool is_established) {
+  if (!is_running()) {
+    return;
+  }
+  const Endpoint endpoint = peer.get_address().get_peer_endpoint();
+  if (is_established) {
+    process_->link_versions[endpoint] = std::min(format_version_, peer.format_version_);
+  } else {
+    process_->link_versions.erase(endpoint);
+  }
 }
 
 void Machine::post_input(std::function<void(Node&)> input) {
@@ -123,6 +153,11 @@ void Machine::send_parts(const Endpoint& recipient, PeerChannel channel,
   network_.send_message(*this, recipient, channel, std::move(message));
 }
 
+std::optional<FormatVersion> Machine::find_peer_version(const Endpoint& peer) const {
+  const auto link = process_->link_versions.find(peer);
+  return link == process_->link_versions.end() ? std::nullopt : std::optional(link->second);
+}
+
 void Machine::submit_request(DiskRequest request) {
   const DiskLane lane = get_lane(request);
   std::deque<DiskRequest>& requests = process_->disk_lanes[static_cast<size_t>(lane)];
@@ -135,13 +170,7 @@ void Machine::submit_request(DiskRequest request) {
 // An iteration takes no simulated time, but some are reported as slow, which ends their batch
 // early.
 MonotonicTime Machine::read_time() {
-  return read_machine_clocks().monotonic + (world_.get_random().draw_boolean(0.05) ? 5ms : 0ms);
-}
-
-ClockReading Machine::read_machine_clocks() const {
-  const Duration elapsed = world_.get_elapsed();
-  return {MonotonicTime(elapsed + monotonic_offset_),
-          World::to_wall_time(elapsed + wall_clock_error_)};
+  return clock_.read_clocks().monotonic + (world_.get_random().draw_boolean(0.05) ? 5ms : 0ms);
 }
 
 Status Machine::load_node() {
@@ -153,7 +182,7 @@ Status Machine::load_node() {
                            .min_large_batch_bytes = 400};
   process_->directory.emplace(disk_, marker_store_, options, random());
   for (LoadOutcome outcome = LoadOutcome::kQuarantined; outcome != LoadOutcome::kLoaded;) {
-    process_->node.emplace(settings_, NodeIo{*this, *this, *this, *this}, read_machine_clocks(),
+    process_->node.emplace(settings_, NodeIo{*this, *this, *this, *this}, clock_.read_clocks(),
                            random());
     const Result<LoadOutcome> result =
         process_->directory->load_contents(process_->node->get_loader());
@@ -208,7 +237,7 @@ void Machine::run_iteration() {
     return schedule_iteration({});
   }
   Node& node = *process_->node;
-  const ClockReading now = read_machine_clocks();
+  const ClockReading now = clock_.read_clocks();
   const std::vector<std::function<void(Node&)>> inputs = std::exchange(process_->inputs, {});
   node.set_time(now);
   for (const auto& input : inputs) {
@@ -230,7 +259,7 @@ void Machine::run_iteration() {
   } else if (++process_->idle_iteration_count == kMaxIdleIterations) {
     world_.report_violation(format_text("the event loop of {} spins without input", get_name()));
   }
-  schedule_iteration(std::max(sleep_time, kMinIterationTime));
+  schedule_iteration(std::max(clock_.to_true_duration(sleep_time), kMinIterationTime));
 }
 
 void Machine::schedule_disk_request(DiskLane lane) {

@@ -10,6 +10,7 @@
 #include "commands/server_context.h"
 #include "node/node.h"
 #include "replication/replicated_log.h"
+#include "simulation/machine_clock.h"
 #include "simulation/network.h"
 #include "support/memory_file_system.h"
 #include "wal/data_directory.h"
@@ -17,6 +18,12 @@
 namespace slotkv::simulation {
 
 class Socket;
+
+// What a file-level backup of a machine holds: the data directory and the marker file.
+struct FileCopy {
+  MemoryFileSystem disk;
+  MemoryMarkerStore marker_store;
+};
 
 // A machine with a disk, clocks and at most one process. The process runs the production Node and
 // DataDirectory; this class takes the place of the server's event loop and disk threads.
@@ -55,7 +62,19 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor {
   void stall_disk(Duration duration) { disk_resume_time_ = world_.get_elapsed() + duration; }
   // Replace it only while no process runs.
   MemoryFileSystem& get_disk() { return disk_; }
-  void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
+  FileCopy copy_files() const { return {disk_, marker_store_}; }
+  // Requires that no process runs.
+  void restore_files(const FileCopy& copy);
+
+  void set_wall_clock_error(Duration error) { clock_.set_wall_error(error); }
+  void advance_monotonic_clock(Duration step);
+  void set_clock_rates(ClockRates rates);
+
+  // The latest version that the installed program reads. Change it only while no process runs.
+  FormatVersion get_format_version() const { return format_version_; }
+  void set_format_version(FormatVersion version) { format_version_ = version; }
+  // The process knows the version of `peer` while it has a link to it.
+  void set_link_state(const Machine& peer, bool is_established);
 
   // Passes `input` to the next iteration of the present process, if there is one.
   void post_input(std::function<void(Node&)> input);
@@ -75,6 +94,7 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor {
     std::vector<std::function<void(Node&)>> inputs;
     std::array<std::deque<DiskRequest>, 2> disk_lanes;
     std::map<ClientId, std::shared_ptr<Socket>> sockets;
+    std::map<Endpoint, FormatVersion> link_versions;
     Duration next_iteration_time = Duration::max();
     size_t idle_iteration_count = 0;  // Consecutive ones that neither had input nor slept.
   };
@@ -85,11 +105,11 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor {
   void close_client(ClientId id) override;
   void send_parts(const Endpoint& recipient, PeerChannel channel,
                   std::span<const std::string_view> parts) override;
+  std::optional<FormatVersion> find_peer_version(const Endpoint& peer) const override;
   void submit_request(DiskRequest request) override;
   ProcessUsage read_process_usage() override { return {}; }
   MonotonicTime read_time() override;
 
-  ClockReading read_machine_clocks() const;
   Status load_node();
   void destroy_process();
   // The event is dropped if the process has ended by then.
@@ -103,13 +123,13 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor {
   Network& network_;
   size_t index_;
   NodeSettings settings_;
+  FormatVersion format_version_ = settings_.replication.initial_format_version;
+  MachineClock clock_{world_};
   MemoryFileSystem disk_;
   MemoryMarkerStore marker_store_;
   std::function<void(const Machine&)> observer_;
 
   bool has_power_ = false;
-  Duration monotonic_offset_{};
-  Duration wall_clock_error_{};
   Duration resume_time_{};
   Duration disk_resume_time_{};
   uint64_t last_client_id_ = 0;

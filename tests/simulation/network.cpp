@@ -1,8 +1,19 @@
 #include "simulation/network.h"
 
 #include "simulation/machine.h"
+#include "util/serialization.h"
 
 namespace slotkv::simulation {
+namespace {
+
+// Whether `message`, or a record in it, has a version that `recipient` does not read.
+bool has_unreadable_version(std::string_view message, const Machine& recipient) {
+  return recipient.get_format_version() < kLatestFormatVersion &&
+         message.find(std::string(kVersionPrefix) + static_cast<char>(kLatestFormatVersion)) !=
+             std::string_view::npos;
+}
+
+}  // namespace
 
 void Network::add_machine(Machine& machine) {
   machines_[machine.get_address().get_peer_endpoint()] = &machine;
@@ -70,6 +81,10 @@ void Network::schedule_delivery(Machine& sender, Machine& recipient, PeerChannel
       draw_delay(sender, recipient, channel),
       [this, &sender, &recipient, channel, message = std::move(message)]() mutable {
         if (recipient.is_running()) {
+          sender.set_link_state(recipient, /*is_established=*/true);
+          if (has_unreadable_version(message, recipient)) {
+            return;
+          }
           recipient.post_input([&sender, channel, message = std::move(message)](Node& node) {
             node.handle_peer_message(sender.get_address().get_peer_endpoint(), channel, message);
           });
@@ -84,6 +99,7 @@ void Network::send_reset(Machine& sender, Machine& recipient, PeerChannel channe
     return;
   }
   world_.schedule_event(draw_delay(sender, recipient, channel), [&sender, &recipient, channel] {
+    recipient.set_link_state(sender, /*is_established=*/false);
     recipient.post_input([&sender, channel](Node& node) {
       node.handle_peer_disconnect(sender.get_address().get_peer_endpoint(), channel);
     });
