@@ -21,3 +21,10 @@ Thousand operations per server CPU-second, without pacing, three alternating run
 The gain is 3 to 9%, less than we expected. Each node's threads shared one core, where a switch needs no
 interprocessor interrupt. Unpinned nodes were not measured. Inline syncs are in
 [request-path-alternatives.md](request-path-alternatives.md).
+
+## Removed
+
+The gain applied only to a mode that is off by default, and was measured without batch pacing, which
+removes most of those thread switches anyway. The price was an event loop that two threads could run, a
+mutex around each iteration, a stall of up to 16 ms when a write blocked, four timing constants, and a loop
+that the simulator could not reproduce. `experiments/inline-log-writes.patch` restores it.

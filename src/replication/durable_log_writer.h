@@ -42,7 +42,7 @@ class DurableLogWriter {
   // The same while an iteration still has input to handle. It leaves a modified hard state, which
   // may be incomplete, to the end of the iteration.
   void submit_early_request(MonotonicTime now) {
-    if (is_hard_state_durable() && !disk_.may_defer_writes()) {
+    if (is_hard_state_durable()) {
       submit_next_request(now);
     }
   }

@@ -5,19 +5,8 @@
 #include "runtime/time_slice.h"
 
 namespace slotkv {
-namespace {
 
-constexpr size_t kMaxInlineWriteBytes = 512 * kKiB;
-// After a slower write, as under writeback throttling, the log thread takes over for a multiple of
-// its duration.
-constexpr Duration kMaxInlineWriteDuration = 2ms;
-constexpr int kInlinePauseMultiplier = 100;
-constexpr Duration kMaxInlinePause = 60s;
-
-}  // namespace
-
-DiskThreads::DiskThreads(DataDirectory& directory, Durability durability)
-    : directory_(directory), durability_(durability) {
+DiskThreads::DiskThreads(DataDirectory& directory) : directory_(directory) {
   for (Lane& lane : lanes_) {
     ::sem_init(&lane.request_count, 0, 0);
   }
@@ -54,35 +43,7 @@ Status DiskThreads::start_threads(Poller& poller) {
   return {};
 }
 
-bool DiskThreads::should_run_inline(const DiskRequest& request) const {
-  const auto* write = std::get_if<WriteLog>(&request);
-  if (!may_defer_writes() || write == nullptr || write->hard_state ||
-      read_monotonic_clock() < inline_start_time_) {
-    return false;
-  }
-  size_t byte_count = 0;
-  for (const LogEntry& entry : write->entries) {
-    byte_count += entry.get_encoded().size();
-  }
-  return byte_count <= kMaxInlineWriteBytes;
-}
-
-DiskCompletion DiskThreads::execute_inline_write(const DiskRequest& write) {
-  const MonotonicTime start_time = read_monotonic_clock();
-  DiskCompletion completion = directory_.execute_request(write);
-  const MonotonicTime end_time = read_monotonic_clock();
-  if (const Duration duration = end_time - start_time; duration > kMaxInlineWriteDuration) {
-    inline_start_time_ = end_time + std::min(kInlinePauseMultiplier * duration, kMaxInlinePause);
-  }
-  return completion;
-}
-
 void DiskThreads::submit_request(DiskRequest request) {
-  if (should_run_inline(request)) {
-    SLOTKV_CHECK(!inline_write_);
-    inline_write_ = std::move(request);
-    return;
-  }
   Lane& lane = lanes_[static_cast<size_t>(get_lane(request))];
   {
     const std::scoped_lock lock(lane.mutex);
@@ -95,7 +56,7 @@ void DiskThreads::submit_request(DiskRequest request) {
 // one of them sees both.
 bool DiskThreads::prepare_to_block() {
   is_loop_blocking_ = true;
-  return !has_completions_ && !inline_write_;
+  return !has_completions_;
 }
 
 std::span<const DiskCompletion> DiskThreads::take_completions() {

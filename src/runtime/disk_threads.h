@@ -17,13 +17,10 @@ namespace slotkv {
 // Executes disk requests on one thread for each lane. The event loop pays at most one system call
 // for a request, to wake the thread, and none for a completion. The submitter bounds the queues.
 //
-// With Durability::kReplicated, a small log write costs less than waking a thread. It becomes an
-// *inline write*, which the owner must execute. The log lane then allows one request at a time.
-//
-// The public functions belong to the event loop, unless stated otherwise.
+// The public functions belong to the event loop.
 class DiskThreads final : public DiskQueue {
  public:
-  DiskThreads(DataDirectory& directory, Durability durability);
+  explicit DiskThreads(DataDirectory& directory);
   // Waits for the submitted requests.
   ~DiskThreads() override;
 
@@ -31,18 +28,12 @@ class DiskThreads final : public DiskQueue {
   Status start_threads(Poller& poller);
 
   void submit_request(DiskRequest request) override;
-  bool may_defer_writes() const override { return durability_ == Durability::kReplicated; }
 
   // Call before blocking on the poller, which a completion then interrupts. Returns false if a
-  // completion or an inline write is already waiting.
+  // completion is already waiting.
   bool prepare_to_block();
   // Call after each poll. The result is valid until the next call.
   std::span<const DiskCompletion> take_completions();
-
-  std::optional<DiskRequest> take_inline_write() { return std::exchange(inline_write_, {}); }
-  // Both may run while another thread runs the event loop.
-  DiskCompletion execute_inline_write(const DiskRequest& write);
-  void publish_completion(DiskCompletion completion);
 
  private:
   struct Lane {
@@ -54,15 +45,11 @@ class DiskThreads final : public DiskQueue {
     std::thread thread;
   };
 
-  bool should_run_inline(const DiskRequest& request) const;
   void run_lane(Lane& lane);
+  void publish_completion(DiskCompletion completion);
 
   DataDirectory& directory_;
-  Durability durability_;
   std::array<Lane, 2> lanes_;
-  std::optional<DiskRequest> inline_write_;
-  // No write runs inline before this time. Its completion publishes a change by an inline write.
-  MonotonicTime inline_start_time_ = MonotonicTime::min();
 
   FileDescriptor wakeup_event_;  // Edge-triggered, so it is never read.
   std::atomic<bool> is_loop_blocking_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "commands/server_context.h"
+#include "runtime/time_slice.h"
 #include "server/loading_responder.h"
 #include "util/log.h"
 
@@ -25,7 +26,7 @@ Server::Server(NodeSettings settings, ServerResources resources)
       directory_(*file_system_, *marker_store_,
                  {.durability = settings_.durability, .read_clock = read_monotonic_clock},
                  generate_random_seed()),
-      disk_(directory_, settings_.durability),
+      disk_(directory_),
       clients_(poller_, std::move(resources.client_socket), std::move(resources.tls.clients),
                resources.max_client_count),
       peers_(poller_, std::move(resources.peer_socket), std::move(resources.peer_options), *this),
@@ -38,7 +39,9 @@ Status Server::run_until_stopped() {
   }
   SLOTKV_RETURN_IF_ERROR(load_node());
   SLOTKV_RETURN_IF_ERROR(start_serving());
-  loop_.run_until_finished();
+  request_time_slice(kEventLoopTimeSlice);
+  while (run_iteration()) {
+  }
   log_info("stopped");
   return {};
 }

@@ -9,7 +9,6 @@
 #include "runtime/network/peer_transport.h"
 #include "runtime/process.h"
 #include "server/batch_pacer.h"
-#include "server/loop_runner.h"
 #include "server/loop_watchdog.h"
 #include "server/monitoring_endpoint.h"
 #include "server/server_resources.h"
@@ -61,7 +60,6 @@ class Server final : private PeerReceiver {
   size_t signal_count_ = 0;
   WarningThrottle warnings_;
   BatchPacer pacer_;
-  LoopRunner loop_{disk_, [this] { return run_iteration(); }};
 };
 
 }  // namespace slotkv

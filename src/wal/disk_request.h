@@ -98,8 +98,6 @@ class DiskQueue {
   virtual ~DiskQueue() = default;
   // Never blocks and never calls back. Every request gets exactly one DiskCompletion.
   virtual void submit_request(DiskRequest request) = 0;
-  // Whether a WriteLog may start only after the loop iteration that submits it.
-  virtual bool may_defer_writes() const { return false; }
 };
 
 }  // namespace slotkv

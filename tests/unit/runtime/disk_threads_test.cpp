@@ -33,7 +33,7 @@ TEST(DiskThreadsTest, RunsBothLanesConcurrentlyOnRealFiles) {
     DataDirectory directory(*file_system, marker_store, options, /*random_seed=*/1);
     ASSERT_TRUE(directory.load_contents(loader));
     Poller poller = *Poller::create();
-    DiskThreads disk(directory, options.durability);
+    DiskThreads disk(directory);
     disk.submit_request(WriteLog{make_hard_state(1)});
     ASSERT_TRUE(disk.start_threads(poller));
     wait_for_completions(disk, poller, 1);
