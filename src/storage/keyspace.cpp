@@ -47,9 +47,9 @@ void Keyspace::execute_element_run(const ElementRun& run, const SlotKey& key,
   SLOTKV_CHECK(apply_element_run(state_, run, key));
 }
 
-void Keyspace::execute_structural_effect(const Effect& effect) {
+void Keyspace::execute_structural_effect(const Effect& effect, MergeConflicts* conflicts) {
   encode_effect(effect, open_effects_);
-  SLOTKV_CHECK(apply_structural_effect(state_, effect) == MutationOutcome::kApplied);
+  SLOTKV_CHECK(apply_structural_effect(state_, effect, conflicts) == MutationOutcome::kApplied);
 }
 
 void Keyspace::set_slot_status(Slot slot, const SlotStatus& status) {
@@ -57,13 +57,14 @@ void Keyspace::set_slot_status(Slot slot, const SlotStatus& status) {
 }
 
 void Keyspace::publish_staged_slot(StagingId staging_id, Slot slot, MergePolicy policy,
-                                   UnixTime now) {
+                                   UnixTime now, MergeConflicts* conflicts) {
   if (state_.tables.find_table({slot, staging_id}) != nullptr) {
     execute_structural_effect({.kind = EffectKind::kPublishStagedSlot,
                                .policy = policy,
                                .slot = slot,
                                .staging_id = staging_id,
-                               .time = now});
+                               .time = now},
+                              conflicts);
   }
 }
 

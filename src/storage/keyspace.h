@@ -8,6 +8,7 @@
 
 #include "storage/effects/effect.h"
 #include "storage/keyspace_state.h"
+#include "storage/merge_conflicts.h"
 #include "storage/slot_key.h"
 #include "storage/slot_status.h"
 #include "storage/table/key_prefetcher.h"
@@ -93,8 +94,9 @@ class Keyspace {
   void set_slot_status(Slot slot, const SlotStatus& status);
   // Moves the staged keys of the stable `slot` into the served keyspace, in time proportional to
   // the smaller side unless prepare_publication has completed. A served key that is expired at
-  // `now` never wins.
-  void publish_staged_slot(StagingId staging_id, Slot slot, MergePolicy policy, UnixTime now);
+  // `now` never wins. Adds the staged keys that lose to `conflicts`, unless that is null.
+  void publish_staged_slot(StagingId staging_id, Slot slot, MergePolicy policy, UnixTime now,
+                           MergeConflicts* conflicts = nullptr);
   void drop_staging(StagingId staging_id);
   void set_record(std::string_view name, std::string_view value);
   void delete_record(std::string_view name);
@@ -184,7 +186,7 @@ class Keyspace {
                           const std::optional<Savepoint>& unit_start = std::nullopt);
   void execute_element_run(const ElementRun& run, const SlotKey& key,
                            const std::optional<Savepoint>& unit_start);
-  void execute_structural_effect(const Effect& effect);
+  void execute_structural_effect(const Effect& effect, MergeConflicts* conflicts = nullptr);
 
   Status stage_effect(const SlotSet& slots, const Effect& effect,
                       const std::optional<SlotKey>& key);

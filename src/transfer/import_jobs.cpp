@@ -49,7 +49,8 @@ ImportSummary summarize_ended_job(const EndedImport& job) {
           .command_count = job.command_count,
           .keys = job.published,
           .reason = job.reason,
-          .slots = job.slots};
+          .slots = job.slots,
+          .conflicts = job.is_committed ? job.conflicts : MergeConflicts{}};
 }
 
 }  // namespace

@@ -32,6 +32,8 @@ struct ImportSummary {
   uint64_t source_count = 0;
   std::string reason;
   SlotSet slots;
+  // Empty until the commit. Absent if the shard committed in format version 1, which has no count.
+  std::optional<MergeConflicts> conflicts = MergeConflicts{};
 };
 
 // The operations of the IMPORT command. Only a primary calls the non-const ones. An operation that

@@ -46,15 +46,22 @@ void publish_import(TransferContext& context, const ImportJob& job) {
   Keyspace& keyspace = context.keyspace;
   const StagingId staging_id = get_staging_id(job.number);
   const KeyCounters counters = keyspace.get_staging_counters(staging_id);
+  MergeConflicts conflicts;
   for (const Slot slot : job.slots.list_slots()) {
     if (const SlotStatus status = keyspace.get_slot_status(slot);
         status.state == SlotState::kReserved) {
       keyspace.set_slot_status(slot, {SlotState::kStable, status.epoch, status.owner});
     }
-    keyspace.publish_staged_slot(staging_id, slot, job.policy, context.environment.shard_time);
+    keyspace.publish_staged_slot(staging_id, slot, job.policy, context.environment.shard_time,
+                                 &conflicts);
   }
-  log_info("import '{}' publishes {} keys", job.id, counters.key_count);
-  end_import(context, job, {.is_committed = true, .published = counters});
+  log_info("import '{}' publishes {} keys: conflict_count={}", job.id, counters.key_count,
+           conflicts.key_count);
+  EndedImport result{.is_committed = true, .published = counters};
+  if (context.environment.format_version >= kFormatVersion2) {
+    result.conflicts = std::move(conflicts);
+  }
+  end_import(context, job, std::move(result));
 }
 
 void roll_back_import(TransferContext& context, const ImportJob& job, std::string reason) {

@@ -120,6 +120,8 @@ struct ImportJob {
 };
 
 struct EndedImport {
+  static constexpr size_t kVersion1FieldCount = 7;
+
   JobNumber number;  // Drawn when the job ended.
   std::string id;
   bool is_committed = false;
@@ -127,6 +129,7 @@ struct EndedImport {
   KeyCounters published;
   std::string reason;
   SlotSet slots;
+  std::optional<MergeConflicts> conflicts;  // Of a commit in format version 2 or later.
 };
 
 }  // namespace slotkv

@@ -24,8 +24,24 @@ Status execute_staged_write(const Request& request, KeyWriter& writer, UnixTime 
   return {};
 }
 
+void write_conflict_fields(const std::optional<MergeConflicts>& conflicts, ReplyWriter& reply) {
+  reply.write_bulk_string("conflict_count");
+  std::span<const std::string> samples;
+  if (conflicts) {
+    reply.write_count(conflicts->key_count);
+    samples = conflicts->samples;
+  } else {
+    reply.write_null();
+  }
+  reply.write_bulk_string("conflict_samples");
+  reply.write_array_header(samples.size());
+  for (const std::string& key : samples) {
+    reply.write_bulk_string(key);
+  }
+}
+
 void write_summary(const ImportSummary& summary, ReplyWriter& reply) {
-  reply.write_map_header(8);
+  reply.write_map_header(10);
   write_field(reply, "id", summary.id);
   write_field(reply, "state", summary.state);
   write_field(reply, "command_count", summary.command_count);
@@ -34,6 +50,7 @@ void write_summary(const ImportSummary& summary, ReplyWriter& reply) {
   write_field(reply, "source_count", summary.source_count);
   write_field(reply, "reason", summary.reason);
   write_field(reply, "slots", format_slot_set(summary.slots));
+  write_conflict_fields(summary.conflicts, reply);
 }
 
 // IMPORT BEGIN id SLOTSRANGE first last [first last ...] [REPLACE]

@@ -5,6 +5,7 @@
 
 #include "storage/effects/effect.h"
 #include "storage/keyspace_state.h"
+#include "storage/merge_conflicts.h"
 
 namespace slotkv {
 
@@ -40,7 +41,8 @@ struct ElementRun {
 [[nodiscard]] bool apply_element_run(KeyspaceState& state, const ElementRun& run,
                                      const SlotKey& key);
 
-// Applies a well-formed effect that has no key.
-MutationOutcome apply_structural_effect(KeyspaceState& state, const Effect& effect);
+// Applies a well-formed effect that has no key. A publication adds to `conflicts`, unless null.
+MutationOutcome apply_structural_effect(KeyspaceState& state, const Effect& effect,
+                                        MergeConflicts* conflicts = nullptr);
 
 }  // namespace slotkv

@@ -66,7 +66,7 @@ class TableMerge {
         policy_(effect.policy),
         now_(effect.time) {}
 
-  void merge_tables() {
+  void merge_tables(MergeConflicts* conflicts) {
     if (state_.tables.find_table(source_id_) == nullptr) {
       return state_.tables.serve_staged_table(target_id_);
     }
@@ -79,7 +79,7 @@ class TableMerge {
     source_entries_.reserve(source->count_entries());
     for (size_t index = 0; source->drain_segment(source_entries_);) {
       for (; index < source_entries_.size(); ++index) {
-        merge_entry(source_entries_[index], *target);
+        merge_entry(source_entries_[index], *target, conflicts);
       }
     }
     state_.context.allocator.destroy_object(source);
@@ -106,7 +106,7 @@ class TableMerge {
     return state_.context.hasher.hash_bytes(entry.get_key());
   }
 
-  void merge_entry(Entry* entry, EntryTable& target) {
+  void merge_entry(Entry* entry, EntryTable& target, MergeConflicts* conflicts) {
     const uint64_t hash = hash_entry(*entry);
     Entry* existing = target.put_entry(entry, hash);
     if (existing == nullptr) {
@@ -115,6 +115,10 @@ class TableMerge {
     const bool is_source_staged = static_cast<bool>(source_id_.staging_id);
     const bool does_staged_win = policy_ == MergePolicy::kReplaceLiveKeys ||
                                  (is_source_staged ? existing : entry)->is_expired(now_);
+    if (!does_staged_win && conflicts != nullptr) {
+      ++conflicts->key_count;
+      conflicts->add_sample(entry->get_key());
+    }
     if (does_staged_win == is_source_staged) {
       displaced_entries_.push_back(existing);
       state_.undo_log.retire_object(target_id_.staging_id, existing);
@@ -160,22 +164,39 @@ void publish_merged_tables(KeyspaceState& state, TableId staged_id, const Merged
   });
 }
 
-void publish_staged_slot(KeyspaceState& state, const Effect& effect) {
+// Reads only as many entries as `conflicts` has space for.
+void add_conflicts(const EntryTable& rejected_staged, MergeConflicts& conflicts) {
+  conflicts.key_count += rejected_staged.count_entries();
+  for (uint64_t position = 0; position < kEndTablePosition && conflicts.needs_samples();) {
+    std::vector<const Entry*> entries;
+    position = rejected_staged.scan_entries(position, MergeConflicts::kMaxSampleCount,
+                                            MarkedEntries::kInclude, entries);
+    for (const Entry* entry : entries) {
+      conflicts.add_sample(entry->get_key());
+    }
+  }
+}
+
+void publish_staged_slot(KeyspaceState& state, const Effect& effect, MergeConflicts* conflicts) {
   const TableId id{effect.slot, effect.staging_id};
   if (const EntryTable* staged_table = state.tables.find_table(id)) {
     state.watches.signal_slot(effect.slot, staged_table);
     if (const auto tables = state.tables.take_merged_tables(id, effect.policy, effect.time)) {
+      if (tables->rejected_staged != nullptr && conflicts != nullptr) {
+        add_conflicts(*tables->rejected_staged, *conflicts);
+      }
       return publish_merged_tables(state, id, *tables);
     }
     TableMerge merge(state, effect);
-    merge.merge_tables();
+    merge.merge_tables(conflicts);
     state.undo_log.record_action([merge = std::move(merge)] { merge.undo_merge(); });
   }
 }
 
 }  // namespace
 
-MutationOutcome apply_structural_effect(KeyspaceState& state, const Effect& effect) {
+MutationOutcome apply_structural_effect(KeyspaceState& state, const Effect& effect,
+                                        MergeConflicts* conflicts) {
   switch (effect.kind) {
     case EffectKind::kSetSlotStatus:
       set_slot_status(state, effect.slot, effect.status);
@@ -184,7 +205,7 @@ MutationOutcome apply_structural_effect(KeyspaceState& state, const Effect& effe
       if (state.tables.get_slot_state(effect.slot) != SlotState::kStable) {
         return MutationOutcome::kInapplicable;
       }
-      publish_staged_slot(state, effect);
+      publish_staged_slot(state, effect, conflicts);
       break;
     case EffectKind::kDropStagedSlot:
       drop_table(state, {effect.slot, effect.staging_id});

@@ -122,6 +122,65 @@ TEST_F(ImportTest, MergeWithPulledSlotsIsPreparedOnEachMemberBeforeEachCopy) {
   EXPECT_EQ(shard.get_keyspace().compute_digest(), shard.get_replica_keyspace().compute_digest());
 }
 
+// The parameters are the first of two slots, the live keys in each, and max_unprepared_key_count.
+class ImportConflictTest : public ImportTest,
+                           public testing::WithParamInterface<std::tuple<size_t, size_t, size_t>> {
+};
+
+INSTANTIATE_TEST_SUITE_P(MergePaths, ImportConflictTest,
+                         testing::Combine(testing::Values(0, 4), testing::Values(30, 200),
+                                          testing::Values(1, 100'000)));
+
+TEST_P(ImportConflictTest, EveryMemberReportsTheKeysThatLostToLiveKeys) {
+  const auto [first_slot, live_key_count, max_unprepared_key_count] = GetParam();
+  cluster.config.max_unprepared_key_count = max_unprepared_key_count;
+  TestShard& owner = first_slot == 0 ? shard : other;
+  ASSERT_EQ(begin_import("job", first_slot, first_slot + 1), "OK");
+  uint64_t sequence = 0;
+  std::vector<std::string> conflicting_keys;
+  for (const size_t slot : {first_slot, first_slot + 1}) {
+    for (size_t index = 0; index < live_key_count; ++index) {
+      owner.set_string(make_key(slot, format_text("live{}", index)), "live");
+    }
+    for (size_t index = 0; index < 100; ++index) {
+      const std::string key =
+          make_key(slot, format_text("{}{}", index < 7 ? "live" : "new", index));
+      ASSERT_EQ(apply_append("job", ++sequence, key, "imported"), "OK");
+      if (index < 7) {
+        conflicting_keys.push_back(key);
+      } else if (index < 70) {
+        owner.set_string(key, "expired", owner.get_shard_time() + 1ms);
+      }
+    }
+  }
+  cluster.run_for(2ms);
+  ASSERT_EQ(commit_import("job", sequence), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+
+  const MergeConflicts conflicts = get_summary("job").conflicts.value();
+  EXPECT_EQ(conflicts.key_count, 14);
+  EXPECT_EQ(conflicts.samples.size(), 10);
+  EXPECT_THAT(conflicts.samples, testing::IsSubsetOf(conflicting_keys));
+  shard.fail_over();
+  EXPECT_EQ(get_summary("job").conflicts.value().key_count, 14);
+  EXPECT_EQ(get_summary("job").conflicts.value().samples, conflicts.samples);
+}
+
+TEST_F(ImportTest, TruncatesConflictSamplesAndCountsNoReplacedKey) {
+  const std::string key = make_key(0, std::string(1000, 'k'));
+  shard.set_string(key, "live");
+  ASSERT_EQ(begin_import("keep", 0, 0), "OK");
+  ASSERT_EQ(begin_import("replace", 0, 0, MergePolicy::kReplaceLiveKeys), "OK");
+  for (const std::string_view id : {"keep", "replace"}) {
+    ASSERT_EQ(apply_append(id, 1, key, "imported"), "OK");
+    ASSERT_EQ(commit_import(id, 1), "OK");
+  }
+
+  EXPECT_THAT(get_summary("keep").conflicts.value().samples,
+              testing::ElementsAre(key.substr(0, 256)));
+  EXPECT_EQ(get_summary("replace").conflicts.value().key_count, 0);
+}
+
 TEST_F(ImportTest, PublishesKeysOnlyAtCommitWithExactCount) {
   ASSERT_EQ(begin_import("job", 0, 1), "OK");
   ASSERT_EQ(apply_append("job", 1, owned_key, "value"), "OK");
