@@ -3,6 +3,7 @@
 #include "commands/command_table.h"
 #include "protocol/reply_writer.h"
 #include "storage/key_writer.h"
+#include "util/format_version.h"
 
 namespace slotkv {
 
@@ -14,6 +15,7 @@ struct CommandContext {
   // later than the deadline of a key that the reader returns.
   UnixTime now;
   Random& random;
+  FormatVersion format_version = kLatestFormatVersion;  // The shard's.
 };
 
 struct ReadContext : CommandContext {

@@ -1,5 +1,7 @@
 #include "execution/admission.h"
 
+#include <bitset>
+
 namespace slotkv {
 namespace {
 
@@ -8,6 +10,8 @@ namespace {
 constexpr uint64_t kMaxUncountedFragmentedBytes = 40 * kMiB;
 
 constexpr std::string_view kSlotNotServedError = "CLUSTERDOWN Hash slot not served";
+constexpr std::string_view kCrossShardError =
+    "CROSSSLOT Keys in request don't hash to the same slot";
 
 Admission refuse_request(std::string_view message) {
   return {.refusal = Error{std::string(message)}};
@@ -33,6 +37,52 @@ std::optional<Slot> find_owned_slot(const AdmissionState& state) {
     }
   }
   return std::nullopt;
+}
+
+// The map names this shard as the owner of an absent slot while an outgoing handoff is uncommitted,
+// and between the source's handoff and this node's activation of an incoming slot.
+bool is_changing_owner(const AdmissionState& state, Slot slot) {
+  if (state.keyspace.get_slot_state(slot) != SlotState::kAbsent) {
+    return false;
+  }
+  const std::optional<SlotMove> move = state.transfers.find_move(slot);
+  return state.cluster_map.get_assignment(slot).owner == state.shard_id ||
+         (move && move->phase == MovePhase::kPrepared);
+}
+
+// Returns the latest owner that this node knows, or zero if it knows none or takes part in a
+// handoff of the slot.
+ShardId find_settled_owner(const AdmissionState& state, Slot slot) {
+  const SlotStatus& status = state.keyspace.get_slot_status(slot);
+  const SlotAssignment assignment = state.cluster_map.get_assignment(slot);
+  if (status.state == SlotState::kMigrating || is_changing_owner(state, slot)) {
+    return {};
+  }
+  return status.epoch > assignment.epoch ? status.owner : assignment.owner;
+}
+
+// Whether the owners of a command's or script's slots would redirect it to each other forever. A
+// redirected EXEC does not loop, because it ends its transaction.
+bool spans_shards(const AdmissionState& state, const RequestNeeds& needs) {
+  if (needs.is_exec || (needs.keys.size() < 2 && !needs.script_slot)) {
+    return false;
+  }
+  ShardId first_owner =
+      needs.script_slot ? find_settled_owner(state, *needs.script_slot) : ShardId{};
+  std::bitset<kSlotCount> visited_slots;
+  for (const SlotKey& key : needs.keys) {
+    if (visited_slots.test(key.get_slot().value)) {
+      continue;
+    }
+    visited_slots.set(key.get_slot().value);
+    const ShardId owner = find_settled_owner(state, key.get_slot());
+    if (!first_owner) {
+      first_owner = owner;
+    } else if (owner && owner != first_owner) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // Redirects a request that only the primary can serve, after waiting for one to be elected.
@@ -66,11 +116,7 @@ Admission route_absent_slot(const AdmissionState& state, Slot slot,
   const std::optional<SlotMove> move = state.transfers.find_move(slot);
   const SlotStatus& status = state.keyspace.get_slot_status(slot);
   const SlotAssignment assignment = state.cluster_map.get_assignment(slot);
-  // The map names this shard while an outgoing handoff is uncommitted, and between the source's
-  // handoff and this node's activation of an incoming slot.
-  const bool is_changing_owner =
-      assignment.owner == state.shard_id || (move && move->phase == MovePhase::kPrepared);
-  if (is_changing_owner && progress.waited < state.settings.slot_move_timeout) {
+  if (is_changing_owner(state, slot) && progress.waited < state.settings.slot_move_timeout) {
     return {WaitReason::kRouting};
   }
   if (assignment.owner != state.shard_id) {
@@ -144,6 +190,10 @@ Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
   if (state.role == ServingRole::kUnconfigured) [[unlikely]] {
     return refuse_request(kSlotNotServedError);
   }
+  if ((state.is_removed || state.role == ServingRole::kUnavailable) && spans_shards(state, needs))
+      [[unlikely]] {
+    return refuse_request(kCrossShardError);
+  }
   if (state.is_removed && (!needs.keys.empty() || needs.is_keyspace_wide)) [[unlikely]] {
     const std::optional<Slot> slot = get_first_slot(needs.keys);
     return slot ? redirect_to_shard(state, "MOVED", *slot,
@@ -166,7 +216,8 @@ Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
         migrating_slot = migrating_slot.value_or(key.get_slot());
         break;
       case SlotState::kAbsent:
-        return route_absent_slot(state, key.get_slot(), progress);
+        return spans_shards(state, needs) ? refuse_request(kCrossShardError)
+                                          : route_absent_slot(state, key.get_slot(), progress);
       case SlotState::kReserved:
         // CLUSTERSCAN must be able to pass through the empty slot.
         if (needs.is_write || needs.is_transaction || !needs.is_keyspace_wide) {

@@ -28,8 +28,11 @@ struct RequestNeeds {
   bool grows_memory = false;
   bool changes_membership = false;
   bool is_transaction = false;  // Or a script.
+  bool is_exec = false;
   bool has_watches = false;
   bool allows_replica_reads = false;
+  std::optional<Slot>
+      script_slot;  // For a command of a script, the slot of the script's first key.
 
   void add_command(const CommandSpec& command) {
     is_write |= command.is_write();

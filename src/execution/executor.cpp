@@ -53,6 +53,7 @@ void Executor::begin_batch() {
   admission_state_.is_membership_check_pending = node_.is_membership_check_pending;
   admission_state_.remote_primary = is_remote ? &primary->address : nullptr;
 
+  format_version_ = log.get_format_version();
   shard_time_ = log.get_shard_time();
   state_time_ = log.get_state_time();
   // An unconfirmed shard clock leaves only the wall clock, which may be the one wrong clock.
@@ -231,9 +232,9 @@ ExecutionResult Executor::execute_transaction(const Request& request, Attempt& a
   Unit unit{request,
             {.keys = transaction_requests_.get_all_keys(),
              .is_transaction = true,
+             .is_exec = true,
              .has_watches = transaction.count_watches() > 0,
              .allows_replica_reads = attempt.session.allows_replica_reads}};
-  unit.is_exec = true;
   for (size_t index = 0; index < transaction_requests_.size(); ++index) {
     const CommandSpec& command = *transaction_requests_.get_request(index).command;
     unit.needs.add_command(command);
@@ -262,7 +263,7 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   }
   ReplyWriter reply = make_reply_writer(attempt);
   Admission& outcome = unit.outcome;
-  if (unit.is_exec) {
+  if (unit.needs.is_exec) {
     CommandStatistics& statistics = get_statistics(*unit.request.command);
     ++statistics.call_count;
     sample_call(statistics, [&] {
@@ -380,7 +381,8 @@ bool Executor::run_handler(const Request& request, Unit& unit, Attempt& attempt,
 bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& attempt,
                                 ReplyWriter& reply, CommandStatistics& statistics) {
   const CommandHandler& handler = request.command->handler;
-  const CommandContext common{request.arguments, request.keys, shard_time_, random_};
+  const CommandContext common{request.arguments, request.keys, shard_time_, random_,
+                              format_version_};
   if (const auto* read_handler = std::get_if<ReadHandler>(&handler)) {
     ReadContext context{common, get_reader()};
     context.reader.reset_lookup_counts();
@@ -433,13 +435,14 @@ void Executor::log_unit_if_slow(const Unit& unit, const Session& session) {
     return;
   }
   ++node_.statistics.slow_request_count;
-  node_.slow_log.add_entry({.time = node_.now.wall,
-                            .duration = duration,
-                            .arguments = unit.is_exec ? summarize_transaction(transaction_requests_)
-                                                      : summarize_request(unit.request),
-                            .client_address = session.remote_address,
-                            .client_name = session.name},
-                           node_.settings.max_slow_log_entry_count);
+  node_.slow_log.add_entry(
+      {.time = node_.now.wall,
+       .duration = duration,
+       .arguments = unit.needs.is_exec ? summarize_transaction(transaction_requests_)
+                                       : summarize_request(unit.request),
+       .client_address = session.remote_address,
+       .client_name = session.name},
+      node_.settings.max_slow_log_entry_count);
 }
 
 CommandStatistics& Executor::get_statistics(const CommandSpec& command) {

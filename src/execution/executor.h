@@ -80,7 +80,6 @@ class Executor {
     const Request& request;
     RequestNeeds needs;           // The commands of a script are added as they run.
     bool reads_replicated_state;  // Besides what `needs` says.
-    bool is_exec = false;
     Savepoint savepoint;
     Admission outcome;  // Unless it is granted at the end, the unit is rolled back.
     std::optional<Duration> script_start_time;
@@ -125,6 +124,7 @@ class Executor {
   AdmissionState admission_state_;
   const CommandSpec* first_command_;
 
+  FormatVersion format_version_ = kLatestFormatVersion;
   UnixTime shard_time_;
   UnixTime state_time_;
   std::optional<KeyWriter> writer_;  // Only a primary has one.

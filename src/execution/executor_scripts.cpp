@@ -40,6 +40,8 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
  private:
   bool admit_needs(RequestNeeds needs) {
     needs.is_transaction = true;
+    needs.is_exec = unit_.needs.is_exec;
+    needs.script_slot = get_first_slot(unit_.needs.keys);
     needs.allows_replica_reads = unit_.needs.allows_replica_reads;
     Admission admission = admit_request(executor_.admission_state_, needs, attempt_.progress);
     if (admission.wait_reason == WaitReason::kLog && unit_.needs.is_write && needs.grows_memory &&

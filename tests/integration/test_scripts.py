@@ -97,16 +97,17 @@ def test_script_and_its_transaction_roll_back_together(shard):
     assert_shard_contents(shard, {FIRST_KEY: "3"})
 
 
-def test_script_cannot_suppress_the_redirect_for_an_undeclared_key(cluster):
+def test_script_cannot_suppress_the_refusal_of_an_undeclared_key(cluster):
     primary, other_primary = (shard.wait_for_primary() for shard in cluster.shards)
     redirect = make_redirect(FOREIGN_KEY, other_primary)
+    refusal = ReplyError("CROSSSLOT Keys in request don't hash to the same slot")
     prefix = INCREMENT_KEYS + "local function work() redis.pcall('GET', ARGV[1]) end "
 
     with primary.connect() as client:
-        assert client.try_execute("EVAL", "return 1", 2, FIRST_KEY, FOREIGN_KEY) == redirect
+        assert client.try_execute("EVAL", "return 1", 2, FIRST_KEY, FOREIGN_KEY) == refusal
         for suppressor in ERROR_SUPPRESSORS:
             command = ["EVAL", prefix + suppressor, 1, FIRST_KEY, FOREIGN_KEY]
-            assert client.try_execute(*command) == redirect, suppressor
+            assert client.try_execute(*command) == refusal, suppressor
             assert client.execute_transaction(["INCR", SECOND_KEY], command) == redirect
 
     assert_shard_contents(cluster.shards[0], {})

@@ -67,7 +67,10 @@ def test_unowned_slot_refuses_the_whole_transaction_once_at_exec(cluster):
 
     assert replies == ["OK", "QUEUED", "QUEUED", "QUEUED", redirect]
     assert client.try_execute("EXEC") == ReplyError("ERR EXEC without MULTI")
-    assert client.try_execute("MSET", keys[0], "1", keys[1], "1", keys[2], "1") == redirect
+    assert client.try_execute("MSET", keys[1], "1", keys[2], "1") == redirect
+    for node in [*local_shard.nodes, *remote_shard.nodes]:
+        reply = node.connect().try_execute("MSET", keys[0], "1", keys[1], "1", keys[2], "1")
+        assert reply == ReplyError("CROSSSLOT Keys in request don't hash to the same slot")
     assert_shard_contents(local_shard, {})
     assert_shard_contents(remote_shard, {})
 

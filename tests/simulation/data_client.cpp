@@ -11,7 +11,8 @@ namespace {
 constexpr size_t kMaxPendingRequests = 12;
 
 bool is_expected_error(const Reply& reply) {
-  constexpr std::array<std::string_view, 4> kCodes{"MOVED", "ASK", "CLUSTERDOWN", "UNKNOWN"};
+  constexpr std::array<std::string_view, 5> kCodes{"MOVED", "ASK", "CROSSSLOT", "CLUSTERDOWN",
+                                                   "UNKNOWN"};
   return reply.has_error_code("ASSERTFAILED") ||
          std::ranges::count(kCodes, client::get_error_code(reply.text)) > 0 ||
          (reply.text.starts_with("EXECABORT Transaction rolled back") &&

@@ -47,6 +47,11 @@ bool ClusterClient::handle_routing_error(Operation& operation, std::string_view 
       operation.route = Route::kPrimary;
       return true;
     }
+  } else if (code == "CROSSSLOT") {
+    // An operation's slots move together, so the node knows only a part of their handoff.
+    ++statistics_[Metric::kRedirects];
+    topology_.report_redirect(routing_.get_endpoint(node));
+    return true;
   } else if (is_unavailable_error(error)) {
     suspect_node(node);
   } else {
