@@ -217,6 +217,8 @@ std::optional<UnixTime> ReplicatedLog::estimate_primary_time() const {
   return context_->clock.estimate_leader_time();
 }
 
+ClockHealth ReplicatedLog::get_clock_health() const { return context_->clock.get_health(); }
+
 UnixTime ReplicatedLog::get_state_time() const { return context_->log.get_state_time(); }
 
 }  // namespace slotkv

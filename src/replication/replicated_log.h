@@ -146,6 +146,7 @@ class ReplicatedLog : public StoredStateLoader {
   void advance_shard_time(UnixTime time);
   // The shard time of the last entry that the state includes, whether committed or proposed.
   UnixTime get_state_time() const;
+  ClockHealth get_clock_health() const;
 
  private:
   std::unique_ptr<ReplicationContext> context_;

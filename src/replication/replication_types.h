@@ -35,4 +35,13 @@ struct MemberProgress {
   Duration silence{};       // Time since its last reply.
 };
 
+// How a node's clocks compare with its shard's time. Defaults while it does not know that time.
+struct ClockHealth {
+  Milliseconds wall_offset{};  // The wall clock minus the shard time.
+  bool is_wall_faulty = false;
+  bool is_monotonic_faulty = false;  // It runs at a wrong rate.
+
+  bool is_faulty() const { return is_wall_faulty || is_monotonic_faulty; }
+};
+
 }  // namespace slotkv

@@ -28,6 +28,11 @@ std::optional<UnixTime> ShardClock::estimate_leader_time() const {
   return UnixTime(std::chrono::ceil<Milliseconds>(time_ + *max_lag_ + suspected_lag_));
 }
 
+ClockHealth ShardClock::get_health() const {
+  const Milliseconds offset = is_synchronized_ ? reading_.wall - get_time() : 0ms;
+  return {.wall_offset = offset, .is_wall_faulty = std::chrono::abs(offset) > kAgreementTolerance};
+}
+
 void ShardClock::bound_lag(MonotonicTime request_time) {
   const Duration round_trip = reading_.monotonic - request_time;
   max_lag_ = round_trip + round_trip / kSlewDivisor;

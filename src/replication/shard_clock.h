@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "replication/replication_types.h"
 #include "util/clock.h"
 #include "util/identifiers.h"
 
@@ -32,6 +33,8 @@ class ShardClock {
   std::optional<UnixTime> estimate_leader_time() const;
   // The time that follow_leader has just taken was read at `request_time` or later.
   void bound_lag(MonotonicTime request_time);
+
+  ClockHealth get_health() const;
 
   void set_reading(ClockReading now);
   void advance_to(UnixTime time);
