@@ -95,18 +95,24 @@ std::span<char> ClientTable::prepare_input(ClientId id) {
   return is_limited ? std::span<char>() : reserve_input(connection);
 }
 
+void ClientTable::commit_input(ClientId id, size_t byte_count) {
+  ClientConnection& connection = get_connection(id);
+  connection.input.commit_append(byte_count);
+  record_input(connection, byte_count);
+}
+
 void ClientTable::receive_input(ClientId id, std::string_view bytes) {
   ClientConnection& connection = get_connection(id);
-  statistics_.input_bytes += bytes.size();
+  reserve_input(connection);
+  connection.input.append(bytes);
+  record_input(connection, bytes.size());
+}
+
+void ClientTable::record_input(ClientConnection& connection, size_t byte_count) {
+  statistics_.input_bytes += byte_count;
+  schedule_update(connection);
   if (connection.session.is_closing) {
     return;
-  }
-  // The address alone is ambiguous: another allocation can start where a full buffer ends.
-  if (const std::span<char> reserved = reserve_input(connection);
-      bytes.size() <= reserved.size() && bytes.data() == reserved.data()) [[unlikely]] {
-    connection.input.commit_append(bytes.size());
-  } else {
-    connection.input.append(bytes);
   }
   connection.last_input_time = now_;
   statistics_.lockstep_request_count += connection.lockstep.record_input(
@@ -116,13 +122,12 @@ void ClientTable::receive_input(ClientId id, std::string_view bytes) {
     ready_.push_back(connection);
   }
   if (connection.is_import_source) {
-    source_quota_bytes_ -= std::ssize(bytes);
+    source_quota_bytes_ -= static_cast<int64_t>(byte_count);
     if ((source_quota_bytes_ <= 0 || !throttled_.empty()) &&
         !connection.throttle_hook.is_linked()) {
       throttled_.push_back(connection);
     }
   }
-  schedule_update(connection);
 }
 
 void ClientTable::resume_sending(ClientId id) {

@@ -23,6 +23,7 @@ class ClientTable final : private ClientMemoryLimiter::Handler {
   // Events of the sockets. See Node.
   void open_connection(ClientId id, std::string remote_address);
   std::span<char> prepare_input(ClientId id);
+  void commit_input(ClientId id, size_t byte_count);
   void receive_input(ClientId id, std::string_view bytes);
   void resume_sending(ClientId id);
   void end_input(ClientId id);
@@ -78,6 +79,7 @@ class ClientTable final : private ClientMemoryLimiter::Handler {
 
  private:
   ClientConnection& get_connection(ClientId id);
+  void record_input(ClientConnection& connection, size_t byte_count);
   void update_connections(std::vector<ClientId>& closed_sources);
   void update_connection(ClientConnection& connection, std::vector<ClientId>& closed_sources);
   void send_output(ClientConnection& connection);

@@ -171,6 +171,10 @@ std::span<char> Node::prepare_client_input(ClientId id) {
   return parts_->clients.prepare_input(id);
 }
 
+void Node::commit_client_input(ClientId id, size_t byte_count) {
+  parts_->clients.commit_input(id, byte_count);
+}
+
 void Node::handle_client_input(ClientId id, std::string_view bytes) {
   parts_->clients.receive_input(id, bytes);
 }

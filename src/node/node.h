@@ -36,6 +36,7 @@ class Node final : public ClientReceiver {
 
   void handle_client_connected(ClientId id, std::string remote_address) override;
   std::span<char> prepare_client_input(ClientId id) override;
+  void commit_client_input(ClientId id, size_t byte_count) override;
   void handle_client_input(ClientId id, std::string_view bytes) override;
   void handle_client_writable(ClientId id) override;
   void handle_client_end_of_input(ClientId id) override;

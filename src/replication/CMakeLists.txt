@@ -1,1 +1,1 @@
-slotkv_add_library(replication slotkv_wal)
+slotkv_add_library(replication slotkv_health slotkv_wal)

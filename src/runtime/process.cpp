@@ -1,7 +1,6 @@
 #include "runtime/process.h"
 
 #include <sys/resource.h>
-#include <sys/signalfd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -51,22 +50,6 @@ Result<DescriptorBudget> divide_descriptors(uint64_t descriptor_limit) {
   const uint64_t peer_link_count = std::min(descriptor_limit / 4, kMaxPeerLinkCount);
   return DescriptorBudget{.max_client_count = descriptor_limit - kReservedCount - peer_link_count,
                           .max_peer_link_count = peer_link_count};
-}
-
-Result<FileDescriptor> open_termination_signals() {
-  const sigset_t signals = make_signal_set({SIGTERM, SIGINT});
-  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  FileDescriptor descriptor(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
-  if (!descriptor) {
-    return make_system_error("signalfd");
-  }
-  return descriptor;
-}
-
-std::string_view read_signal(const FileDescriptor& signals) {
-  signalfd_siginfo information = {};
-  SLOTKV_CHECK(::read(signals.get(), &information, sizeof(information)) == sizeof(information));
-  return information.ssi_signo == SIGINT ? "SIGINT" : "SIGTERM";
 }
 
 void block_hangup_signal() {

@@ -20,17 +20,11 @@ struct DescriptorBudget {
 
 Result<DescriptorBudget> divide_descriptors(uint64_t descriptor_limit);
 
-// Blocks SIGTERM and SIGINT, and returns a descriptor that reports them. Call it before starting
-// threads, which inherit the mask.
-Result<FileDescriptor> open_termination_signals();
-// Consumes one pending signal and returns its description.
-std::string_view read_signal(const FileDescriptor& signals);
-
 // Blocks SIGHUP, which would end the process. Call it before starting threads.
 void block_hangup_signal();
 void wait_for_hangup_signal();
 
-// For a thread that starts before open_termination_signals, and must never receive SIGTERM.
+// For a thread that starts before block_termination_signals, and must never receive SIGTERM.
 std::jthread start_thread_with_blocked_signals(std::function<void(const std::stop_token&)> run);
 
 class SystemProcessMonitor final : public ProcessMonitor {

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "commands/server_context.h"
+#include "runtime/termination_signals.h"
 #include "runtime/time_slice.h"
 #include "server/loading_responder.h"
+#include "server/loop_watchdog.h"
 #include "util/log.h"
 
 namespace slotkv {
@@ -29,7 +31,7 @@ Server::Server(NodeSettings settings, ServerResources resources)
       disk_(directory_),
       clients_(poller_, std::move(resources.client_socket), std::move(resources.tls.clients),
                resources.max_client_count),
-      peers_(poller_, std::move(resources.peer_socket), std::move(resources.peer_options), *this),
+      peers_(poller_, std::move(resources.peer_socket), std::move(resources.peer_options)),
       metrics_socket_(std::move(resources.metrics_socket)) {}
 
 Status Server::run_until_stopped() {
@@ -40,7 +42,9 @@ Status Server::run_until_stopped() {
   SLOTKV_RETURN_IF_ERROR(load_node());
   SLOTKV_RETURN_IF_ERROR(start_serving());
   request_time_slice(kEventLoopTimeSlice);
-  while (run_iteration()) {
+  while (!node_->is_shutdown_complete()) {
+    wait_for_events();
+    loop_->run_iteration();
   }
   log_info("stopped");
   return {};
@@ -72,12 +76,12 @@ Status Server::load_node() {
 }
 
 Status Server::start_serving() {
-  SLOTKV_ASSIGN_OR_RETURN(signals_, open_termination_signals());
-  SLOTKV_RETURN_IF_ERROR(poller_.add_descriptor(signals_, {EventSource::kSignal}, EPOLLIN));
+  loop_.emplace(*node_, static_cast<LoopHost&>(*this));
+  block_termination_signals();
   SLOTKV_RETURN_IF_ERROR(disk_.start_threads(poller_));
   prefaulter_.start_threads();
-  watchdog_.start_thread(settings_.replication.heartbeat_interval, settings_.busy_timeout,
-                         [this] { peers_.send_busy_signals(); });
+  watchdog_ = start_loop_watchdog(loop_->get_monitor(), [this] { peers_.send_busy_signals(); });
+  SLOTKV_RETURN_IF_ERROR(handle_termination_signals(poller_, settings_.pid_file));
   SLOTKV_RETURN_IF_ERROR(peers_.start_listening());
   if (monitoring_) {
     SLOTKV_RETURN_IF_ERROR(monitoring_->attach_event_loop(poller_));
@@ -87,99 +91,33 @@ Status Server::start_serving() {
   return {};
 }
 
-bool Server::run_iteration() {
-  const NodeServices& services = node_->get_services();
-  const NodeStatistics& statistics = services.statistics;
-  const uint64_t old_request_count = statistics.request_count;
-  const uint64_t old_lockstep_count = statistics.lockstep_request_count;
-  const uint64_t old_input_bytes = statistics.input_bytes;
-  const std::span<const PollEvent> events = wait_for_events();
-  const ClockReading now = read_clocks();
-  watchdog_.begin_iteration(now.monotonic);
-  node_->set_time(now);
-  node_->set_timeout_extension(watchdog_.get_timeout_extension());
-
-  for (const DiskCompletion& completion : disk_.take_completions()) {
-    node_->handle_disk_completion(completion);
+void Server::wait_for_events() {
+  const PollPlan plan =
+      loop_->plan_poll(std::min(peers_.get_next_wakeup(), clients_.get_next_wakeup()));
+  if (plan.client_time > plan.now) {
+    const Duration timeout = prepare_poll(plan.now, std::min(plan.deadline, plan.client_time));
+    events_ = poller_.wait_for_events(timeout, PollScope::kWithoutClients);
+    if (timeout == Duration::zero() || !events_.empty()) {
+      return;
+    }
   }
-  peers_.flush_messages();  // A replica acknowledges its write before it applies further entries.
-  peers_.handle_events(events, now.monotonic);
-  clients_.handle_events(events, now.monotonic, *node_);
-  for (const PollEvent& event : events) {
+  events_ = poller_.wait_for_events(prepare_poll(plan.client_time, plan.deadline));
+}
+
+Duration Server::prepare_poll(MonotonicTime now, MonotonicTime deadline) {
+  return deadline > now && disk_.prepare_to_block() ? deadline - now : Duration::zero();
+}
+
+void Server::deliver_client_events(Node& node, MonotonicTime now) {
+  clients_.handle_events(events_, now, node);
+  for (const PollEvent& event : events_) {
     if (event.token.source == EventSource::kSignal) {
-      handle_signal();
+      log_info("received {}: stopping", get_termination_signal_name());
+      node.begin_shutdown();
     } else if (event.token.source == EventSource::kMonitoring) {
-      monitoring_->publish_report(build_monitoring_report(node_->get_services()));
+      monitoring_->publish_report(build_monitoring_report(node.get_services()));
     }
   }
-
-  node_->set_time(read_clocks());
-  node_->run_batch();
-  peers_.flush_messages();  // The replicas work on this batch while earlier replies are sent.
-  node_->send_replies();
-  peers_.flush_messages();  // Closing a connection can produce messages.
-
-  if (statistics.request_count > old_request_count) {  // CONFIG RESETSTAT lowers it.
-    pacer_.record_batch(
-        {.start_time = now.monotonic,
-         .gossip_time = node_->get_gossip_time(now.monotonic),
-         .request_count = statistics.request_count - old_request_count,
-         .lockstep_request_count = statistics.lockstep_request_count - old_lockstep_count,
-         .input_bytes = statistics.input_bytes - old_input_bytes},
-        services.settings.batch_interval);
-  }
-  return signal_count_ == 0 || (signal_count_ == 1 && !node_->is_shutdown_complete());
-}
-
-// While clients wait for the next batch, so do the timers that are not due yet.
-std::span<const PollEvent> Server::wait_for_events() {
-  if (const Duration delay = pacer_.get_delay(read_monotonic_clock()); delay > Duration::zero()) {
-    const bool has_work = prepare_poll() == Duration::zero();
-    const std::span<const PollEvent> events =
-        poller_.wait_for_events(has_work ? Duration::zero() : delay, PollScope::kWithoutClients);
-    if (has_work || !events.empty()) {
-      return events;
-    }
-  }
-  return poller_.wait_for_events(prepare_poll());
-}
-
-Duration Server::prepare_poll() {
-  const MonotonicTime wakeup =
-      std::min({node_->get_next_wakeup(), peers_.get_next_wakeup(), clients_.get_next_wakeup()});
-  const MonotonicTime now = read_monotonic_clock();
-  if (const Duration delay = watchdog_.get_overdue_time(now);
-      delay >= settings_.replication.election_timeout) [[unlikely]] {
-    warnings_.write_warning(now, format_text("the event loop was delayed by {} ms", delay / 1ms));
-  }
-  watchdog_.begin_wait(wakeup);
-  return wakeup > now && disk_.prepare_to_block() ? wakeup - now : Duration::zero();
-}
-
-void Server::handle_signal() {
-  log_info("received {}: stopping", read_signal(signals_));
-  if (++signal_count_ == 1) {
-    node_->begin_shutdown();
-  }
-}
-
-void Server::handle_peer_message(const Endpoint& sender, PeerChannel channel,
-                                 std::string_view message) {
-  node_->set_time(read_clocks());
-  node_->handle_peer_message(sender, channel, message);
-}
-
-void Server::handle_peer_progress(const Endpoint& sender, PeerChannel channel) {
-  node_->handle_peer_progress(sender, channel);
-}
-
-void Server::handle_peer_busy(const Endpoint& sender) {
-  node_->set_time(read_clocks());
-  node_->handle_peer_busy(sender);
-}
-
-void Server::handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) {
-  node_->handle_peer_disconnect(peer, channel);
 }
 
 }  // namespace slotkv

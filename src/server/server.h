@@ -2,22 +2,19 @@
 
 #include <optional>
 
-#include "node/node.h"
+#include "node/event_loop.h"
 #include "runtime/disk_threads.h"
 #include "runtime/memory_prefaulter.h"
 #include "runtime/network/client_transport.h"
 #include "runtime/network/peer_transport.h"
 #include "runtime/process.h"
-#include "server/batch_pacer.h"
-#include "server/loop_watchdog.h"
 #include "server/monitoring_endpoint.h"
 #include "server/server_resources.h"
-#include "util/warning_throttle.h"
 
 namespace slotkv {
 
 // Connects a Node to sockets, a disk, clocks and signals, and runs its event loop.
-class Server final : private PeerReceiver {
+class Server final : private LoopHost {
  public:
   Server(NodeSettings settings, ServerResources resources);
 
@@ -28,18 +25,18 @@ class Server final : private PeerReceiver {
  private:
   Status load_node();
   Status start_serving();
-  // Returns false once the node has stopped.
-  bool run_iteration();
-  std::span<const PollEvent> wait_for_events();
-  // Tells the other threads that the loop is about to poll, and returns the timeout.
-  Duration prepare_poll();
-  void handle_signal();
+  void wait_for_events();
+  Duration prepare_poll(MonotonicTime now, MonotonicTime deadline);
 
-  void handle_peer_message(const Endpoint& sender, PeerChannel channel,
-                           std::string_view message) override;
-  void handle_peer_progress(const Endpoint& sender, PeerChannel channel) override;
-  void handle_peer_busy(const Endpoint& sender) override;
-  void handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) override;
+  ClockReading read_clocks() override { return slotkv::read_clocks(); }
+  std::span<const DiskCompletion> take_disk_completions() override {
+    return disk_.take_completions();
+  }
+  void deliver_peer_events(PeerReceiver& receiver, MonotonicTime now) override {
+    peers_.handle_events(events_, now, receiver);
+  }
+  void deliver_client_events(Node& node, MonotonicTime now) override;
+  void flush_peer_messages() override { peers_.flush_messages(); }
 
   NodeSettings settings_;  // As of the start. The node has the current ones.
   Poller poller_;
@@ -52,14 +49,11 @@ class Server final : private PeerReceiver {
   SystemProcessMonitor process_monitor_;
   MemoryPrefaulter prefaulter_;
   std::optional<Node> node_;
-  LoopWatchdog watchdog_;
+  std::optional<EventLoop> loop_;
+  std::jthread watchdog_;
   FileDescriptor metrics_socket_;                   // Until `monitoring_` takes it.
   std::unique_ptr<MonitoringEndpoint> monitoring_;  // Null without metrics-port.
-
-  FileDescriptor signals_;
-  size_t signal_count_ = 0;
-  WarningThrottle warnings_;
-  BatchPacer pacer_;
+  std::span<const PollEvent> events_;               // Of the last poll.
 };
 
 }  // namespace slotkv

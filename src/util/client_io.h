@@ -21,7 +21,9 @@ class ClientReceiver {
   virtual void handle_client_connected(ClientId id, std::string remote_address) = 0;
   // Returns room for the rest of a large request, or nothing. It is valid until the next event.
   virtual std::span<char> prepare_client_input(ClientId /*id*/) { return {}; }
-  // Copies `bytes`, unless they are a prefix of the result of prepare_client_input.
+  // Reports that the first `byte_count` bytes of that room were filled.
+  virtual void commit_client_input(ClientId /*id*/, size_t /*byte_count*/) {}
+  // Copies `bytes`.
   virtual void handle_client_input(ClientId id, std::string_view bytes) = 0;
   virtual void handle_client_writable(ClientId id) = 0;
   // The client will send nothing more. Its complete requests are still answered.

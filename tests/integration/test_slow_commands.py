@@ -1,5 +1,6 @@
 """A command that outlasts the election timeout gets its reply and deposes no primary."""
 
+import signal
 import time
 
 import pytest
@@ -88,3 +89,20 @@ def test_primary_that_computes_beyond_the_busy_timeout_is_replaced(start_cluster
 
     assert shard.wait_for_primary(excluded=primary).execute("ZCARD", "z") == MEMBER_COUNT
     primary.kill()
+
+
+def test_second_termination_signal_ends_a_computing_node(primary):
+    client = primary.connect()
+    create_sorted_set(client)
+    key_count = 500_000  # Minutes of work.
+    client.send_commands([["ZINTERCARD", key_count, *["z"] * key_count]])
+    probe = primary.connect(timeout=0.5)
+    with pytest.raises(TimeoutError):
+        while True:
+            probe.execute("PING")
+
+    primary.send_signal(signal.SIGINT)
+    primary.terminate()
+
+    with pytest.raises(ConnectionError):
+        client.execute("PING")

@@ -32,7 +32,7 @@ void Machine::start_process() {
   if (!std::exchange(has_power_, true)) {
     clock_.set_monotonic_time(MonotonicTime(world_.draw_duration(1s, 1h)));
   }
-  resume_time_ = {};
+  resume_time_ = loop_resume_time_ = {};
   process_ = std::make_unique<Process>();
   if (const Status status = load_node(); !status) {
     log_info("cannot start: {}", status.get_error().message);
@@ -43,6 +43,8 @@ void Machine::start_process() {
     destroy_process();
     return;
   }
+  process_->loop.emplace(*process_->node, static_cast<LoopHost&>(*this));
+  schedule_watchdog_sample(read_clocks().monotonic, settings_.replication.heartbeat_interval);
   schedule_iteration({});
 }
 
@@ -64,6 +66,11 @@ void Machine::lose_power() {
   has_power_ = false;
   disk_.lose_power();
   marker_store_.lose_power();
+}
+
+void Machine::stall_event_loop(Duration duration, bool is_computing) {
+  loop_resume_time_ = world_.get_elapsed() + duration;
+  is_loop_computing_ = is_computing;
 }
 
 void Machine::restore_files(const FileCopy& copy) {
@@ -99,7 +106,14 @@ void Machine::set_link_state(const Machine& peer, bool is_established) {
 void Machine::post_input(std::function<void(Node&)> input) {
   if (is_running()) {
     process_->inputs.push_back(std::move(input));
-    schedule_iteration(world_.draw_duration(kMinIterationTime, kMaxWakeupLatency));
+    wake_event_loop();
+  }
+}
+
+void Machine::post_peer_input(std::function<void(PeerReceiver&)> input) {
+  if (is_running()) {
+    process_->peer_inputs.push_back(std::move(input));
+    wake_event_loop();
   }
 }
 
@@ -114,11 +128,15 @@ ClientId Machine::accept_socket(std::shared_ptr<Socket> socket) {
 }
 
 void Machine::post_client_input(ClientId id, std::function<void(Node&)> input) {
-  post_input([this, id, input = std::move(input)](Node& node) {
+  if (!is_running()) {
+    return;
+  }
+  process_->client_inputs.emplace_back([this, id, input = std::move(input)](Node& node) {
     if (process_->sockets.contains(id)) {
       input(node);
     }
   });
+  wake_event_loop(std::max(process_->client_poll_time - world_.get_elapsed(), Duration{}));
 }
 
 size_t Machine::send_to_client(ClientId id, std::string_view bytes) {
@@ -167,10 +185,33 @@ void Machine::submit_request(DiskRequest request) {
   }
 }
 
-// An iteration takes no simulated time, but some are reported as slow, which ends their batch
-// early.
+// By default an iteration takes no simulated time, but some of its steps are reported as slow.
 MonotonicTime Machine::read_time() {
-  return clock_.read_clocks().monotonic + (world_.get_random().draw_boolean(0.05) ? 5ms : 0ms);
+  const bool is_slow = request_duration_ == Duration{} && world_.get_random().draw_boolean(0.05);
+  process_->iteration_duration += is_slow ? world_.draw_duration(100us, 2ms) : request_duration_;
+  return read_clocks().monotonic + process_->iteration_duration;
+}
+
+std::span<const DiskCompletion> Machine::take_disk_completions() {
+  process_->taken_completions = std::exchange(process_->completions, {});
+  return process_->taken_completions;
+}
+
+void Machine::deliver_peer_events(PeerReceiver& receiver, MonotonicTime /*now*/) {
+  for (const auto& input : std::exchange(process_->peer_inputs, {})) {
+    input(receiver);
+  }
+}
+
+void Machine::deliver_client_events(Node& node, MonotonicTime /*now*/) {
+  for (const auto& input : std::exchange(process_->inputs, {})) {
+    input(node);
+  }
+  if (world_.get_elapsed() >= process_->client_poll_time) {
+    for (const auto& input : std::exchange(process_->client_inputs, {})) {
+      input(node);
+    }
+  }
 }
 
 Status Machine::load_node() {
@@ -219,7 +260,7 @@ void Machine::schedule_process_event(Duration delay, std::function<void()> event
 }
 
 void Machine::schedule_iteration(Duration delay) {
-  const Duration time = std::max(world_.get_elapsed() + delay, resume_time_);
+  const Duration time = std::max({world_.get_elapsed() + delay, resume_time_, loop_resume_time_});
   if (time >= process_->next_iteration_time) {
     return;
   }
@@ -231,35 +272,63 @@ void Machine::schedule_iteration(Duration delay) {
   });
 }
 
+void Machine::wake_event_loop(Duration delay) {
+  process_->idle_iteration_count = 0;
+  schedule_iteration(delay + world_.draw_duration(kMinIterationTime, kMaxWakeupLatency));
+}
+
 void Machine::run_iteration() {
   process_->next_iteration_time = Duration::max();
-  if (world_.get_elapsed() < resume_time_) {
+  if (world_.get_elapsed() < std::max(resume_time_, loop_resume_time_)) {
     return schedule_iteration({});
   }
-  Node& node = *process_->node;
-  const ClockReading now = clock_.read_clocks();
-  const std::vector<std::function<void(Node&)>> inputs = std::exchange(process_->inputs, {});
-  node.set_time(now);
-  for (const auto& input : inputs) {
-    input(node);
+  process_->iteration_duration = {};
+  process_->loop->run_iteration();
+  if (request_duration_ > Duration{}) {
+    stall_event_loop(process_->iteration_duration, /*is_computing=*/true);
   }
-  node.run_batch();
-  node.send_replies();
   if (observer_) {
     observer_(*this);
   }
-  if (node.is_shutdown_complete()) {
+  if (process_->node->is_shutdown_complete()) {
     return kill_process();
   }
 
-  const Duration sleep_time =
-      std::clamp(node.get_next_wakeup(), now.monotonic, now.monotonic + 1h) - now.monotonic;
-  if (!inputs.empty() || sleep_time > Duration{}) {
+  const PollPlan plan = process_->loop->plan_poll();
+  const Duration sleep_time = std::min(plan.deadline, plan.now + 1h) - plan.now;
+  if (sleep_time > Duration{}) {
     process_->idle_iteration_count = 0;
   } else if (++process_->idle_iteration_count == kMaxIdleIterations) {
     world_.report_violation(format_text("the event loop of {} spins without input", get_name()));
   }
   schedule_iteration(std::max(clock_.to_true_duration(sleep_time), kMinIterationTime));
+  process_->client_poll_time = world_.get_elapsed() + (plan.client_time - plan.now);
+  if (!process_->client_inputs.empty()) {
+    schedule_iteration(std::max(plan.client_time - plan.now, kMinIterationTime));
+  }
+}
+
+void Machine::schedule_watchdog_sample(MonotonicTime previous_time, Duration delay) {
+  schedule_process_event(delay, [this, previous_time] {
+    if (world_.get_elapsed() < resume_time_) {
+      return schedule_watchdog_sample(previous_time, resume_time_ - world_.get_elapsed());
+    }
+    LoopMonitor& monitor = process_->loop->get_monitor();
+    const MonotonicTime now = read_clocks().monotonic;
+    const Duration elapsed = now - previous_time;
+    if (elapsed < monitor.get_sample_interval()) {  // The monotonic clock is slow.
+      return schedule_watchdog_sample(previous_time, monitor.get_sample_interval() - elapsed + 1ms);
+    }
+    const bool is_computing = is_loop_computing_ && world_.get_elapsed() < loop_resume_time_;
+    if (monitor.record_sample({now, elapsed, is_computing ? elapsed : Duration{}})) {
+      for (const Member& member : get_services().log.get_committed_membership().members) {
+        if (member.address != get_address()) {
+          send_message(member.address.get_peer_endpoint(), PeerChannel::kReplication, {});
+        }
+      }
+    }
+    schedule_watchdog_sample(now, monitor.get_sample_interval());
+  });
 }
 
 void Machine::schedule_disk_request(DiskLane lane) {
@@ -271,9 +340,8 @@ void Machine::schedule_disk_request(DiskLane lane) {
 
 void Machine::run_disk_request(DiskLane lane) {
   std::deque<DiskRequest>& requests = process_->disk_lanes[static_cast<size_t>(lane)];
-  post_input([completion = process_->directory->execute_request(requests.front())](Node& node) {
-    node.handle_disk_completion(completion);
-  });
+  process_->completions.push_back(process_->directory->execute_request(requests.front()));
+  wake_event_loop();
   requests.pop_front();
   if (!requests.empty()) {
     schedule_disk_request(lane);

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "commands/server_context.h"
-#include "node/node.h"
+#include "node/event_loop.h"
 #include "replication/replicated_log.h"
 #include "simulation/machine_clock.h"
 #include "simulation/network.h"
@@ -25,9 +25,9 @@ struct FileCopy {
   MemoryMarkerStore marker_store;
 };
 
-// A machine with a disk, clocks and at most one process. The process runs the production Node and
-// DataDirectory; this class takes the place of the server's event loop and disk threads.
-class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor {
+// A machine with a disk, clocks and at most one process. The process runs the production EventLoop,
+// Node and DataDirectory; this class replaces the server's sockets and threads.
+class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost {
  public:
   Machine(World& world, Network& network, size_t index, NodeSettings settings);
   ~Machine() override;
@@ -38,7 +38,8 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor {
   bool is_running() const { return process_ != nullptr; }
   bool has_power() const { return has_power_; }
   bool is_stalled() const {
-    return world_.get_elapsed() < std::max(resume_time_, disk_resume_time_) + 100ms;
+    return world_.get_elapsed() <
+           std::max({resume_time_, loop_resume_time_, disk_resume_time_}) + 100ms;
   }
   // Requires a running process.
   const NodeServices& get_services() const { return process_->node->get_services(); }
@@ -59,6 +60,10 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor {
   void lose_power();
 
   void pause_process(Duration duration) { resume_time_ = world_.get_elapsed() + duration; }
+  // The watchdog continues to run. The loop computes, as in a slow command, or is blocked.
+  void stall_event_loop(Duration duration, bool is_computing);
+  // Makes each clock read within an iteration, and so each timed request, take `duration`.
+  void set_request_duration(Duration duration) { request_duration_ = duration; }
   void stall_disk(Duration duration) { disk_resume_time_ = world_.get_elapsed() + duration; }
   // Replace it only while no process runs.
   MemoryFileSystem& get_disk() { return disk_; }
@@ -78,9 +83,11 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor {
 
   // Passes `input` to the next iteration of the present process, if there is one.
   void post_input(std::function<void(Node&)> input);
+  void post_peer_input(std::function<void(PeerReceiver&)> input);
   // Returns zero if no process listens.
   ClientId accept_socket(std::shared_ptr<Socket> socket);
-  // Like post_input, but dropped if the node has closed the connection by then.
+  // Like post_input, but subject to batch pacing, and dropped if the node has closed the connection
+  // by then.
   void post_client_input(ClientId id, std::function<void(Node&)> input);
   // Runs after every iteration.
   void set_observer(std::function<void(const Machine&)> observer) {
@@ -91,11 +98,18 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor {
   struct Process {
     std::optional<DataDirectory> directory;
     std::optional<Node> node;
+    std::optional<EventLoop> loop;
     std::vector<std::function<void(Node&)>> inputs;
+    std::vector<std::function<void(Node&)>> client_inputs;
+    std::vector<std::function<void(PeerReceiver&)>> peer_inputs;
+    std::vector<DiskCompletion> completions;
+    std::vector<DiskCompletion> taken_completions;
     std::array<std::deque<DiskRequest>, 2> disk_lanes;
     std::map<ClientId, std::shared_ptr<Socket>> sockets;
     std::map<Endpoint, FormatVersion> link_versions;
     Duration next_iteration_time = Duration::max();
+    Duration client_poll_time{};
+    Duration iteration_duration{};    // As read_time has reported it so far.
     size_t idle_iteration_count = 0;  // Consecutive ones that neither had input nor slept.
   };
 
@@ -109,13 +123,20 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor {
   void submit_request(DiskRequest request) override;
   ProcessUsage read_process_usage() override { return {}; }
   MonotonicTime read_time() override;
+  ClockReading read_clocks() override { return clock_.read_clocks(); }
+  std::span<const DiskCompletion> take_disk_completions() override;
+  void deliver_peer_events(PeerReceiver& receiver, MonotonicTime now) override;
+  void deliver_client_events(Node& node, MonotonicTime now) override;
+  void flush_peer_messages() override {}
 
   Status load_node();
   void destroy_process();
   // The event is dropped if the process has ended by then.
   void schedule_process_event(Duration delay, std::function<void()> event);
   void schedule_iteration(Duration delay);
+  void wake_event_loop(Duration delay = {});
   void run_iteration();
+  void schedule_watchdog_sample(MonotonicTime previous_time, Duration delay);
   void schedule_disk_request(DiskLane lane);
   void run_disk_request(DiskLane lane);
 
@@ -131,6 +152,9 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor {
 
   bool has_power_ = false;
   Duration resume_time_{};
+  Duration loop_resume_time_{};
+  bool is_loop_computing_ = false;
+  Duration request_duration_{};
   Duration disk_resume_time_{};
   uint64_t last_client_id_ = 0;
   uint64_t ended_process_count_ = 0;

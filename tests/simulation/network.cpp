@@ -85,9 +85,13 @@ void Network::schedule_delivery(Machine& sender, Machine& recipient, PeerChannel
           if (has_unreadable_version(message, recipient)) {
             return;
           }
-          recipient.post_input([&sender, channel, message = std::move(message)](Node& node) {
-            node.handle_peer_message(sender.get_address().get_peer_endpoint(), channel, message);
-          });
+          recipient.post_peer_input(
+              [&sender, channel, message = std::move(message)](PeerReceiver& receiver) {
+                const Endpoint endpoint = sender.get_address().get_peer_endpoint();
+                is_busy_signal(channel, message)
+                    ? receiver.handle_peer_busy(endpoint)
+                    : receiver.handle_peer_message(endpoint, channel, message);
+              });
         } else if (recipient.has_power()) {
           send_reset(recipient, sender, channel);
         }
@@ -100,8 +104,8 @@ void Network::send_reset(Machine& sender, Machine& recipient, PeerChannel channe
   }
   world_.schedule_event(draw_delay(sender, recipient, channel), [&sender, &recipient, channel] {
     recipient.set_link_state(sender, /*is_established=*/false);
-    recipient.post_input([&sender, channel](Node& node) {
-      node.handle_peer_disconnect(sender.get_address().get_peer_endpoint(), channel);
+    recipient.post_peer_input([&sender, channel](PeerReceiver& receiver) {
+      receiver.handle_peer_disconnect(sender.get_address().get_peer_endpoint(), channel);
     });
   });
 }

@@ -196,7 +196,7 @@ bool ClientTransport::try_receive_in_place(ClientId id, Connection& connection, 
     return false;
   }
   in_place_input_bytes_ += byte_count;
-  receiver.handle_client_input(id, {room.data(), byte_count});
+  receiver.commit_client_input(id, byte_count);
   return true;
 }
 

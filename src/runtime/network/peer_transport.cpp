@@ -5,8 +5,6 @@
 namespace slotkv {
 namespace {
 
-constexpr Duration kMinBackoff = 10ms;
-constexpr Duration kMaxBackoff = 250ms;
 constexpr Duration kResolverPollInterval = 2ms;
 // The longest time between two runs of the timers, which also free unused buffers and routes.
 constexpr Duration kSweepInterval = 5s;
@@ -15,15 +13,15 @@ constexpr Duration kBusySignalLifetime = 2s;
 
 }  // namespace
 
-PeerTransport::PeerTransport(Poller& poller, FileDescriptor socket, PeerTransportOptions options,
-                             PeerReceiver& receiver)
+PeerTransport::PeerTransport(Poller& poller, FileDescriptor socket, PeerTransportOptions options)
     : poller_(poller),
       listener_(poller, EventSource::kPeerListener, std::move(socket)),
-      options_(std::move(options)),
-      receiver_(receiver) {}
+      options_(std::move(options)) {}
 
-void PeerTransport::handle_events(std::span<const PollEvent> events, MonotonicTime now) {
+void PeerTransport::handle_events(std::span<const PollEvent> events, MonotonicTime now,
+                                  PeerReceiver& receiver) {
   now_ = now;
+  receiver_ = &receiver;
   has_advanced_tls_handshake_ = false;
   listener_.run_timers(now);
   for (const PollEvent& event : events) {
@@ -43,7 +41,7 @@ void PeerTransport::handle_events(std::span<const PollEvent> events, MonotonicTi
     run_route_timers();
   }
   for (const auto& [endpoint, channel] : std::exchange(unreported_disconnects_, {})) {
-    receiver_.handle_peer_disconnect(endpoint, channel);
+    receiver_->handle_peer_disconnect(endpoint, channel);
   }
 }
 
@@ -52,7 +50,7 @@ void PeerTransport::send_parts(const Endpoint& recipient, PeerChannel channel,
   Route& route = get_route(recipient, channel);
   const bool is_connected = route.link != nullptr && route.link->link.get_handshake().is_complete();
   if (route.link == nullptr) {
-    schedule_timers(route.dial_time);
+    schedule_timers(std::max(now_, route.backoff.get_retry_time()));
   } else if (is_connected) {
     schedule_flush(*route.link);
   }
@@ -107,7 +105,7 @@ MonotonicTime PeerTransport::get_next_wakeup() const {
 PeerTransport::Route& PeerTransport::get_route(const Endpoint& endpoint, PeerChannel channel) {
   const auto [entry, is_new] = routes_[static_cast<size_t>(channel)].try_emplace(endpoint);
   if (is_new) {
-    entry->second = {.endpoint = endpoint, .channel = channel, .dial_time = now_};
+    entry->second = {.endpoint = endpoint, .channel = channel, .activity_time = now_};
   }
   return entry->second;
 }
@@ -135,8 +133,10 @@ Status PeerTransport::connect_route(Route& route, const SocketAddress& address) 
 
 void PeerTransport::fail_route(Route& route) {
   route.backlog = {};
-  route.dial_time = now_ + route.backoff;
-  route.backoff = std::clamp(2 * route.backoff, kMinBackoff, kMaxBackoff);
+  route.activity_time = now_;
+  if (std::exchange(route.has_failed, true)) {
+    route.backoff.record_failure(now_);
+  }
   unreported_disconnects_.emplace_back(route.endpoint, route.channel);
 }
 
@@ -258,7 +258,7 @@ Status PeerTransport::receive_messages(LinkEntry& entry) {
     SLOTKV_ASSIGN_OR_RETURN(const std::optional<std::string_view> message, session.take_message());
     if (!message) {
       if (session.get_input().size() > old_input_size) {
-        receiver_.handle_peer_progress(handshake.get_remote_endpoint(), handshake.get_channel());
+        receiver_->handle_peer_progress(handshake.get_remote_endpoint(), handshake.get_channel());
       }
       return stream_status;
     }
@@ -269,14 +269,14 @@ Status PeerTransport::receive_messages(LinkEntry& entry) {
 void PeerTransport::deliver_message(LinkEntry& entry, std::string_view message) {
   const Endpoint& sender = entry.link.get_handshake().get_remote_endpoint();
   const PeerChannel channel = entry.link.get_handshake().get_channel();
-  if (!message.empty() || channel != PeerChannel::kReplication) [[likely]] {
-    return receiver_.handle_peer_message(sender, channel, message);
+  if (!is_busy_signal(channel, message)) [[likely]] {
+    return receiver_->handle_peer_message(sender, channel, message);
   }
   if (!std::exchange(entry.busy_deadline, now_ + kBusySignalLifetime)) {
     entry.link.set_peer_busy(true);
     schedule_timers(now_ + kBusySignalLifetime);
   }
-  receiver_.handle_peer_busy(sender);
+  receiver_->handle_peer_busy(sender);
 }
 
 // A peer dials only if it has no link, so an accepted link normally supersedes the present one,
@@ -301,8 +301,8 @@ void PeerTransport::activate_link(LinkEntry& entry) {
   if (entry.route != nullptr) {
     entry.link.get_session().get_output().append(
         std::exchange(entry.route->backlog, {}).get_view());
-    entry.route->backoff = {};
-    entry.route->dial_time = now_;
+    entry.route->has_failed = false;
+    entry.route->backoff.clear_failures();
     if (entry.route->channel == PeerChannel::kReplication) {
       const std::lock_guard lock(signal_mutex_);
       signal_links_.push_back(&entry.link);
@@ -360,14 +360,14 @@ void PeerTransport::run_route_timers() {
     std::erase_if(routes, [&](const auto& entry) {
       const Route& route = entry.second;
       return route.link == nullptr && route.backlog.empty() &&
-             now_ - route.dial_time > kSweepInterval;
+             now_ - route.activity_time > kSweepInterval;
     });
     for (auto& [endpoint, route] : routes) {
       if (route.link != nullptr || route.backlog.empty()) {
         continue;
       }
-      if (now_ < route.dial_time) {
-        schedule_timers(route.dial_time);
+      if (now_ < route.backoff.get_retry_time()) {
+        schedule_timers(route.backoff.get_retry_time());
       } else {
         dial_route(route);
       }

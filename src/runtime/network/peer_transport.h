@@ -9,24 +9,10 @@
 #include "runtime/network/host_resolver.h"
 #include "runtime/network/listener.h"
 #include "runtime/network/peer_link.h"
-#include "util/peer_sender.h"
+#include "util/peer_receiver.h"
+#include "util/retry_backoff.h"
 
 namespace slotkv {
-
-class PeerReceiver {
- public:
-  virtual ~PeerReceiver() = default;
-
-  // These may send messages.
-  virtual void handle_peer_message(const Endpoint& sender, PeerChannel channel,
-                                   std::string_view message) = 0;
-  // Part of a message has arrived, so `sender` is alive however long the rest takes.
-  virtual void handle_peer_progress(const Endpoint& /*sender*/, PeerChannel /*channel*/) {}
-  // `sender` has called send_busy_signals.
-  virtual void handle_peer_busy(const Endpoint& /*sender*/) {}
-  // The connection broke or could not be established. Its queued messages are lost.
-  virtual void handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) = 0;
-};
 
 struct PeerTransportOptions {
   PeerCredentials credentials;
@@ -44,13 +30,12 @@ struct PeerTransportOptions {
 class PeerTransport final : public PeerSender {
  public:
   // `socket` is bound.
-  PeerTransport(Poller& poller, FileDescriptor socket, PeerTransportOptions options,
-                PeerReceiver& receiver);
+  PeerTransport(Poller& poller, FileDescriptor socket, PeerTransportOptions options);
 
   Status start_listening() { return listener_.start_listening(); }
 
-  // Handles the peer events among `events`, and the timers. Only this calls the receiver.
-  void handle_events(std::span<const PollEvent> events, MonotonicTime now);
+  // Handles the peer events among `events`, and the timers.
+  void handle_events(std::span<const PollEvent> events, MonotonicTime now, PeerReceiver& receiver);
   void send_parts(const Endpoint& recipient, PeerChannel channel,
                   std::span<const std::string_view> parts) override;
   std::optional<FormatVersion> find_peer_version(const Endpoint& peer) const override;
@@ -72,9 +57,10 @@ class PeerTransport final : public PeerSender {
     Endpoint endpoint;
     PeerChannel channel{};
     LinkEntry* link = nullptr;
-    ByteBuffer backlog;       // The frames that wait for an authenticated link.
-    MonotonicTime dial_time;  // The earliest time for the next attempt.
-    Duration backoff{};
+    ByteBuffer backlog;  // The frames that wait for an authenticated link.
+    MonotonicTime activity_time;
+    bool has_failed = false;  // Since its last link was authenticated. One failure causes no delay.
+    RetryBackoff backoff{10ms, 250ms};
   };
 
   struct LinkEntry {
@@ -118,7 +104,7 @@ class PeerTransport final : public PeerSender {
   Poller& poller_;
   Listener listener_;
   PeerTransportOptions options_;
-  PeerReceiver& receiver_;
+  PeerReceiver* receiver_ = nullptr;  // Valid during handle_events.
   HostResolver resolver_;
   WarningThrottle warnings_;
   MonotonicTime now_;

@@ -28,7 +28,7 @@ struct TestPeer final : PeerReceiver {
   TestPeer(FileDescriptor socket, const std::string& secret)
       : endpoint(get_local_endpoint(socket)),
         transport(poller, std::move(socket),
-                  {.credentials = {endpoint, secret}, .max_link_count = 16}, *this) {
+                  {.credentials = {endpoint, secret}, .max_link_count = 16}) {
     SLOTKV_CHECK(transport.start_listening());
   }
 
@@ -46,7 +46,7 @@ struct TestPeer final : PeerReceiver {
     transport.send_message(recipient.endpoint, kChannel, message);
   }
   void run_iteration(MonotonicTime now) {
-    transport.handle_events(poller.wait_for_events(100us), now);
+    transport.handle_events(poller.wait_for_events(100us), now, *this);
     transport.flush_messages();
   }
 

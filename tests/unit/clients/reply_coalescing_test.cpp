@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "clients/client_table.h"
-#include "util/byte_parts.h"
+#include "unit/clients/recording_client_io.h"
 
 namespace slotkv {
 namespace {
@@ -12,19 +12,6 @@ using testing::IsEmpty;
 
 constexpr ClientId kClientId{1};
 constexpr size_t kBacklogBytes = ClientMemoryLimiter::kSmallBufferBytes;
-
-struct RecordingClientIo final : ClientIo {
-  size_t send_to_client(ClientId /*id*/, std::string_view bytes) override {
-    return send_sizes.emplace_back(bytes.size());
-  }
-  size_t send_parts_to_client(ClientId /*id*/, std::span<const std::string_view> parts) override {
-    return send_sizes.emplace_back(count_part_bytes(parts));
-  }
-  void set_client_reading(ClientId /*id*/, bool /*is_enabled*/) override {}
-  void close_client(ClientId /*id*/) override {}
-
-  std::vector<size_t> send_sizes;
-};
 
 // One ready connection with kBacklogBytes of input.
 class ReplyCoalescingTest : public testing::Test {

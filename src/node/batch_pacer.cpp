@@ -1,4 +1,4 @@
-#include "server/batch_pacer.h"
+#include "node/batch_pacer.h"
 
 #include <algorithm>
 #include <utility>

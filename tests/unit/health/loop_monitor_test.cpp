@@ -1,4 +1,4 @@
-#include "server/loop_watchdog.h"
+#include "health/loop_monitor.h"
 
 #include <gtest/gtest.h>
 
@@ -53,31 +53,31 @@ TEST_F(BusyLoopDetectorTest, IdleTimeDoesNotCountAsBlockedTime) {
 
 constexpr MonotonicTime kStartTime{1h};
 
-TEST(LoopWatchdogTest, WaitingLoopIsOverdueFromItsWakeupTime) {
-  LoopWatchdog watchdog;
-  watchdog.begin_iteration(kStartTime);
-  watchdog.begin_wait(kStartTime + 100ms);
-  EXPECT_EQ(watchdog.get_overdue_time(kStartTime + 99ms), 0ms);
-  EXPECT_EQ(watchdog.get_overdue_time(kStartTime + 300ms), 200ms);
-  watchdog.begin_iteration(kStartTime + 300ms);
-  EXPECT_EQ(watchdog.get_overdue_time(kStartTime + 340ms), 240ms);
+TEST(LoopMonitorTest, WaitingLoopIsOverdueFromItsWakeupTime) {
+  LoopMonitor monitor(kInterval, 60s);
+  monitor.begin_iteration(kStartTime);
+  monitor.begin_wait(kStartTime + 100ms);
+  EXPECT_EQ(monitor.get_overdue_time(kStartTime + 99ms), 0ms);
+  EXPECT_EQ(monitor.get_overdue_time(kStartTime + 300ms), 200ms);
+  monitor.begin_iteration(kStartTime + 300ms);
+  EXPECT_EQ(monitor.get_overdue_time(kStartTime + 340ms), 240ms);
 }
 
-TEST(LoopWatchdogTest, IterationBeforeTheWakeupTimeIsOverdueFromItsStart) {
-  LoopWatchdog watchdog;
-  watchdog.begin_iteration(kStartTime);
-  watchdog.begin_wait(kStartTime + 100ms);
-  watchdog.begin_iteration(kStartTime + 10ms);
-  EXPECT_EQ(watchdog.get_overdue_time(kStartTime + 70ms), 60ms);
+TEST(LoopMonitorTest, IterationBeforeTheWakeupTimeIsOverdueFromItsStart) {
+  LoopMonitor monitor(kInterval, 60s);
+  monitor.begin_iteration(kStartTime);
+  monitor.begin_wait(kStartTime + 100ms);
+  monitor.begin_iteration(kStartTime + 10ms);
+  EXPECT_EQ(monitor.get_overdue_time(kStartTime + 70ms), 60ms);
 }
 
-TEST(LoopWatchdogTest, LoopThatAlwaysHasWorkAccumulatesNoOverdueTime) {
-  LoopWatchdog watchdog;
+TEST(LoopMonitorTest, LoopThatAlwaysHasWorkAccumulatesNoOverdueTime) {
+  LoopMonitor monitor(kInterval, 60s);
   for (Duration elapsed{}; elapsed < 1s; elapsed += 1ms) {
-    watchdog.begin_iteration(kStartTime + elapsed);
-    watchdog.begin_wait(MonotonicTime::min());
+    monitor.begin_iteration(kStartTime + elapsed);
+    monitor.begin_wait(MonotonicTime::min());
   }
-  EXPECT_EQ(watchdog.get_overdue_time(kStartTime + 1s), 1ms);
+  EXPECT_EQ(monitor.get_overdue_time(kStartTime + 1s), 1ms);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "server/contention_monitor.h"
+#include "health/contention_monitor.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,1 @@
+slotkv_add_library(health slotkv_util)

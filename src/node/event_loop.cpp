@@ -1,0 +1,92 @@
+#include "node/event_loop.h"
+
+#include <algorithm>
+
+#include "commands/server_context.h"
+
+namespace slotkv {
+
+EventLoop::EventLoop(Node& node, LoopHost& host)
+    : node_(node),
+      host_(host),
+      services_(node.get_services()),
+      monitor_(services_.settings.replication.heartbeat_interval, services_.settings.busy_timeout) {
+}
+
+// While clients wait for the next batch, so do the timers that are not due yet.
+PollPlan EventLoop::plan_poll(MonotonicTime host_wakeup) {
+  const MonotonicTime wakeup = std::min(node_.get_next_wakeup(), host_wakeup);
+  const MonotonicTime now = host_.read_clocks().monotonic;
+  if (const Duration delay = monitor_.get_overdue_time(now);
+      delay >= services_.settings.replication.election_timeout) [[unlikely]] {
+    warnings_.write_warning(now, format_text("the event loop was delayed by {} ms", delay / 1ms));
+  }
+  monitor_.begin_wait(wakeup);
+  const MonotonicTime client_time = now + pacer_.get_delay(now);
+  return {now, wakeup > now ? std::max(wakeup, client_time) : now, client_time};
+}
+
+void EventLoop::run_iteration() {
+  const ClockReading now = host_.read_clocks();
+  monitor_.begin_iteration(now.monotonic);
+  node_.set_time(now);
+  node_.set_timeout_extension(monitor_.get_timeout_extension());
+
+  for (const DiskCompletion& completion : host_.take_disk_completions()) {
+    node_.handle_disk_completion(completion);
+  }
+  host_.flush_peer_messages();  // A replica acknowledges its write before it applies more entries.
+  host_.deliver_peer_events(*this, now.monotonic);
+  host_.deliver_client_events(node_, now.monotonic);
+
+  node_.set_time(host_.read_clocks());
+  node_.run_batch();
+  host_.flush_peer_messages();  // The replicas work on this batch while earlier replies are sent.
+  node_.send_replies();
+  host_.flush_peer_messages();  // Closing a connection can produce messages.
+
+  pace_next_batch(now.monotonic);
+}
+
+// Only new input starts a delay. Requests that were left over would otherwise renew it for ever.
+void EventLoop::pace_next_batch(MonotonicTime start_time) {
+  const NodeStatistics& statistics = services_.statistics;
+  if (statistics.input_bytes == paced_totals_.input_bytes ||
+      statistics.request_count == paced_totals_.request_count) {
+    return;
+  }
+  const BatchSummary previous =
+      std::exchange(paced_totals_, {.request_count = statistics.request_count,
+                                    .lockstep_request_count = statistics.lockstep_request_count,
+                                    .input_bytes = statistics.input_bytes});
+  if (statistics.request_count > previous.request_count) {  // CONFIG RESETSTAT lowers it.
+    pacer_.record_batch({.start_time = start_time,
+                         .gossip_time = node_.get_gossip_time(start_time),
+                         .request_count = statistics.request_count - previous.request_count,
+                         .lockstep_request_count =
+                             statistics.lockstep_request_count - previous.lockstep_request_count,
+                         .input_bytes = statistics.input_bytes - previous.input_bytes},
+                        services_.settings.batch_interval);
+  }
+}
+
+void EventLoop::handle_peer_message(const Endpoint& sender, PeerChannel channel,
+                                    std::string_view message) {
+  node_.set_time(host_.read_clocks());
+  node_.handle_peer_message(sender, channel, message);
+}
+
+void EventLoop::handle_peer_progress(const Endpoint& sender, PeerChannel channel) {
+  node_.handle_peer_progress(sender, channel);
+}
+
+void EventLoop::handle_peer_busy(const Endpoint& sender) {
+  node_.set_time(host_.read_clocks());
+  node_.handle_peer_busy(sender);
+}
+
+void EventLoop::handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) {
+  node_.handle_peer_disconnect(peer, channel);
+}
+
+}  // namespace slotkv

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "health/loop_monitor.h"
+#include "node/batch_pacer.h"
+#include "node/node.h"
+#include "util/peer_receiver.h"
+#include "util/warning_throttle.h"
+
+namespace slotkv {
+
+// The source of an iteration's input: sockets and threads in the server, queues in the simulator.
+// Each deliver_* function passes on what the preceding poll has found.
+class LoopHost {
+ public:
+  virtual ~LoopHost() = default;
+
+  virtual ClockReading read_clocks() = 0;
+  // The result is valid until the next call.
+  virtual std::span<const DiskCompletion> take_disk_completions() = 0;
+  virtual void deliver_peer_events(PeerReceiver& receiver, MonotonicTime now) = 0;
+  // Includes requests to stop and to report metrics.
+  virtual void deliver_client_events(Node& node, MonotonicTime now) = 0;
+  virtual void flush_peer_messages() = 0;
+};
+
+// When the next iteration starts: at `deadline`, or earlier at any event. Until `client_time`, the
+// events of client connections are neither awaited nor delivered.
+struct PollPlan {
+  MonotonicTime now;
+  MonotonicTime deadline;
+  MonotonicTime client_time;
+};
+
+// The order and the timing of a node's work. The host alternates between plan_poll, a poll that
+// follows the plan, and run_iteration.
+class EventLoop final : private PeerReceiver {
+ public:
+  EventLoop(Node& node, LoopHost& host);
+
+  // `host_wakeup` is the host's own next timer.
+  PollPlan plan_poll(MonotonicTime host_wakeup = MonotonicTime::max());
+  void run_iteration();
+
+  // The host samples it, concurrently with the iterations.
+  LoopMonitor& get_monitor() { return monitor_; }
+
+ private:
+  void pace_next_batch(MonotonicTime start_time);
+
+  void handle_peer_message(const Endpoint& sender, PeerChannel channel,
+                           std::string_view message) override;
+  void handle_peer_progress(const Endpoint& sender, PeerChannel channel) override;
+  void handle_peer_busy(const Endpoint& sender) override;
+  void handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) override;
+
+  Node& node_;
+  LoopHost& host_;
+  const NodeServices& services_;
+  LoopMonitor monitor_;
+  BatchPacer pacer_;
+  BatchSummary paced_totals_;  // The node's counters at the last batch that the pacer has seen.
+  WarningThrottle warnings_;
+};
+
+}  // namespace slotkv
