@@ -110,20 +110,26 @@ Admission admit_while_unavailable(const AdmissionState& state, const RequestNeed
   return defer_to_primary(state, needs, progress);
 }
 
+// A primary's redirect during a handoff would only come back. So it waits longer if the handoff
+// ends by itself, which a broken link or a failover can delay.
+Duration get_move_timeout(const AdmissionState& state, const std::optional<SlotMove>& move) {
+  const NodeSettings& settings = state.settings;
+  return move && !move->awaits_operator && state.role == ServingRole::kPrimary
+             ? std::max(settings.slot_move_timeout, settings.unavailable_timeout)
+             : settings.slot_move_timeout;
+}
+
 // Routes a request for a slot that this shard's log does not own.
 Admission route_absent_slot(const AdmissionState& state, Slot slot,
                             const RequestProgress& progress) {
   const std::optional<SlotMove> move = state.transfers.find_move(slot);
   const SlotStatus& status = state.keyspace.get_slot_status(slot);
   const SlotAssignment assignment = state.cluster_map.get_assignment(slot);
-  if (is_changing_owner(state, slot) && progress.waited < state.settings.slot_move_timeout) {
+  if (is_changing_owner(state, slot) && progress.waited < get_move_timeout(state, move)) {
     return {WaitReason::kRouting};
   }
   if (assignment.owner != state.shard_id) {
     return redirect_to_shard(state, "MOVED", slot, assignment.owner);
-  }
-  if (move) {
-    return redirect_to_shard(state, "MOVED", slot, move->peer_shard_id);
   }
   if (status.epoch > assignment.epoch) {
     return redirect_to_shard(state, "MOVED", slot, status.owner);
@@ -133,10 +139,10 @@ Admission route_absent_slot(const AdmissionState& state, Slot slot,
 
 Admission route_migrating_slot(const AdmissionState& state, Slot slot,
                                const RequestProgress& progress) {
-  if (progress.waited < state.settings.slot_move_timeout) {
+  const std::optional<SlotMove> move = state.transfers.find_move(slot);
+  if (progress.waited < get_move_timeout(state, move)) {
     return {WaitReason::kRouting};
   }
-  const std::optional<SlotMove> move = state.transfers.find_move(slot);
   return redirect_to_shard(state, "ASK", slot, move ? move->peer_shard_id : ShardId{});
 }
 

@@ -48,7 +48,7 @@ struct Node::Components final : NodeControl {
             random()),
         gossip(cluster_map, io.peers, random()),
         membership_check(cluster_map, io.peers),
-        transfers(settings.transfer, keyspace, cluster_map, pipeline, random()),
+        transfers(settings.transfer, keyspace, cluster_map, pipeline, io.peers, random()),
         services{settings, statistics, keyspace, log, cluster_map, transfers, scripts, *this, now} {
   }
 
@@ -202,6 +202,8 @@ void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
 void Node::handle_peer_progress(const Endpoint& sender, PeerChannel channel) {
   if (channel == PeerChannel::kReplication) {
     parts_->log.handle_peer_progress(sender);
+  } else if (channel == PeerChannel::kTransfer) {
+    parts_->transfers.handle_partial_message(sender);
   }
 }
 

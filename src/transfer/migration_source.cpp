@@ -344,7 +344,8 @@ void MigrationSource::run_decided_timers(const OutgoingMigration& job) {
     return end_job(job);
   }
   if (session.retry_timer.poll_timer(context_)) {
-    context_.messenger.send_to_members(job.peer_shard_id, DecisionNotice{job.id, job.decision});
+    // No shard serves handed-off slots until this arrives.
+    context_.messenger.send_on_all_paths(job.peer_shard_id, DecisionNotice{job.id, job.decision});
   }
 }
 

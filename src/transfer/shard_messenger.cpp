@@ -1,7 +1,5 @@
 #include "transfer/shard_messenger.h"
 
-#include <set>
-
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -12,32 +10,60 @@ constexpr size_t kMaxQueuedBytes = 32 * kMiB;
 }  // namespace
 
 void ShardMessenger::send_to_primary(ShardId shard_id, TransferMessageBody body) {
-  if (const auto primary = primaries_.find(shard_id); primary != primaries_.end()) {
-    peers_.send_message(primary->second.endpoint, PeerChannel::kTransfer,
-                        encode_message(shard_id, std::move(body)));
+  const ShardRoute& route = use_route(shard_id);
+  const std::optional<Endpoint>& relay = route.get_outgoing_relay();
+  if (const std::optional<Endpoint>& recipient = relay ? relay : route.get_primary()) {
+    send_message(confirmed_peers_, *recipient,
+                 make_message(shard_id, std::move(body), relay.has_value()));
   }
 }
 
 void ShardMessenger::send_to_members(ShardId shard_id, TransferMessageBody body) {
-  std::set<Endpoint> recipients;
-  if (const auto primary = primaries_.find(shard_id); primary != primaries_.end()) {
-    recipients.insert(primary->second.endpoint);
-  }
-  if (const ShardRecord* shard = cluster_map_.find_shard(shard_id)) {
-    for (const NodeRecord& node : shard->nodes) {
-      recipients.insert(node.address.get_peer_endpoint());
-    }
-  }
-  const std::string_view message = encode_message(shard_id, std::move(body));
-  for (const Endpoint& recipient : recipients) {
-    peers_.send_message(recipient, PeerChannel::kTransfer, message);
+  const ShardRoute& route = use_route(shard_id);
+  TransferMessage message = make_message(shard_id, std::move(body), /*should_relay=*/false);
+  for (const Endpoint& recipient : list_members(shard_id, route)) {
+    message.should_relay = recipient == route.get_outgoing_relay();
+    send_message(confirmed_peers_, recipient, message);
   }
 }
 
-void ShardMessenger::enqueue_message(const Endpoint& sender, std::string_view bytes) {
-  if (queued_bytes_ < kMaxQueuedBytes) {
+void ShardMessenger::send_on_all_paths(ShardId shard_id, TransferMessageBody body) {
+  const TransferMessage message = make_message(shard_id, std::move(body), /*should_relay=*/true);
+  for (const Endpoint& recipient : list_members(shard_id, use_route(shard_id))) {
+    send_message(confirmed_peers_, recipient, message);
+  }
+}
+
+MonotonicTime ShardMessenger::send_due_probes() {
+  if (environment_.now < next_probe_time_) [[likely]] {
+    return next_probe_time_;
+  }
+  next_probe_time_ = MonotonicTime::max();
+  for (auto& [shard_id, route] : routes_) {
+    if (environment_.now >= route.get_next_probe_time()) {
+      const TransferMessage message =
+          make_message(shard_id, route.take_probe(environment_.now), /*should_relay=*/true);
+      for (const Endpoint& recipient : list_members(shard_id, route)) {
+        send_message(peers_, recipient, message);
+      }
+    }
+    next_probe_time_ = std::min(next_probe_time_, route.get_next_probe_time());
+  }
+  return next_probe_time_;
+}
+
+void ShardMessenger::receive_message(const Endpoint& sender, std::string_view bytes) {
+  if (environment_.primary_term == 0) {
+    relay_message(sender, bytes);
+  } else if (queued_bytes_ < kMaxQueuedBytes) {
     queue_.push_back({sender, std::string(bytes)});
     queued_bytes_ += sizeof(QueuedMessage) + bytes.size();
+  }
+}
+
+void ShardMessenger::handle_partial_message(const Endpoint& sender) {
+  for (auto& [shard_id, route] : routes_) {
+    route.handle_partial_message(sender, environment_.now);
   }
 }
 
@@ -50,10 +76,9 @@ std::optional<TransferMessage> ShardMessenger::dequeue_message() {
   if (!message || message->recipient_shard_id != environment_.shard_id) {
     return std::nullopt;
   }
-  KnownPrimary& primary = primaries_[message->sender.shard_id];
-  if (message->sender.term >= primary.term) {
-    primary = {message->sender.term, dequeued_->sender};
-  }
+  ShardRoute& route = routes_[message->sender.shard_id];
+  route.handle_received_message(*message, dequeued_->sender, environment_.now);
+  next_probe_time_ = std::min(next_probe_time_, route.get_next_probe_time());
   return message;
 }
 
@@ -64,13 +89,56 @@ void ShardMessenger::release_buffers() {
   encoded_ = {};
 }
 
-std::string_view ShardMessenger::encode_message(ShardId shard_id, TransferMessageBody body) {
+const ShardRoute& ShardMessenger::use_route(ShardId shard_id) {
+  ShardRoute& route = routes_[shard_id];
+  route.handle_sent_message(environment_.now);
+  next_probe_time_ = std::min(next_probe_time_, route.get_next_probe_time());
+  return route;
+}
+
+std::set<Endpoint> ShardMessenger::list_members(ShardId shard_id, const ShardRoute& route) const {
+  std::set<Endpoint> members;
+  if (const std::optional<Endpoint>& primary = route.get_primary()) {
+    members.insert(*primary);
+  }
+  if (const ShardRecord* shard = cluster_map_.find_shard(shard_id)) {
+    for (const NodeRecord& node : shard->nodes) {
+      members.insert(node.address.get_peer_endpoint());
+    }
+  }
+  return members;
+}
+
+TransferMessage ShardMessenger::make_message(ShardId shard_id, TransferMessageBody body,
+                                             bool should_relay) const {
   const TransferSender sender{environment_.shard_id, environment_.primary_term,
-                              environment_.shard_time};
+                              environment_.shard_time, environment_.format_version};
+  return {sender, shard_id, std::move(body), should_relay};
+}
+
+// Without a link the recipient's version is unknown. No field may be lost, so an older recipient
+// drops that message and reads its repetition.
+void ShardMessenger::send_message(PeerSender& peers, const Endpoint& recipient,
+                                  const TransferMessage& message) {
+  const FormatVersion max_version =
+      peers.find_peer_version(recipient).value_or(kLatestFormatVersion);
   encoded_.clear();
-  const TransferMessage message{sender, shard_id, std::move(body)};
-  append_versioned_value(encoded_, message, select_format_version(message, kLatestFormatVersion));
-  return encoded_.get_view();
+  append_versioned_value(encoded_, message, select_format_version(message, max_version));
+  peers.send_message(recipient, PeerChannel::kTransfer, encoded_.get_view());
+}
+
+void ShardMessenger::relay_message(const Endpoint& sender, std::string_view bytes) {
+  std::optional<TransferMessage> message = decode_value<TransferMessage>(bytes);
+  const ShardRecord* shard = cluster_map_.find_shard(environment_.shard_id);
+  if (!message || !message->should_relay || shard == nullptr ||
+      shard->id != message->recipient_shard_id || shard->primary_id == environment_.node_id) {
+    return;
+  }
+  message->should_relay = false;
+  message->origin = sender;
+  // Never in version 1, which lacks `origin`: the recipient would take this node for the sender.
+  peers_.send_message(shard->get_primary().address.get_peer_endpoint(), PeerChannel::kTransfer,
+                      encode_value(*message));
 }
 
 }  // namespace slotkv

@@ -2,9 +2,11 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 
 #include "topology/cluster_map.h"
+#include "transfer/shard_route.h"
 #include "transfer/transfer_environment.h"
 #include "transfer/transfer_messages.h"
 #include "util/byte_buffer.h"
@@ -12,20 +14,29 @@
 
 namespace slotkv {
 
-// Exchanges transfer messages with the primaries of other shards.
+// Exchanges transfer messages with the primaries of other shards, and relays them on a replica.
 class ShardMessenger {
  public:
-  ShardMessenger(const ClusterMap& cluster_map, PeerSender& peers,
+  // `confirmed_peers` holds each message until its batch is committed. `peers` sends at once.
+  ShardMessenger(const ClusterMap& cluster_map, PeerSender& confirmed_peers, PeerSender& peers,
                  const TransferEnvironment& environment)
-      : cluster_map_(cluster_map), peers_(peers), environment_(environment) {}
+      : cluster_map_(cluster_map),
+        confirmed_peers_(confirmed_peers),
+        peers_(peers),
+        environment_(environment) {}
 
-  // Sends to the node that has sent the shard's message with the highest term, if there is one.
+  // Sends on the selected path of the shard's ShardRoute. Does nothing if its primary is unknown.
   void send_to_primary(ShardId shard_id, TransferMessageBody body);
   // Also sends to every member in the cluster map, since any of them may be the primary by now.
   void send_to_members(ShardId shard_id, TransferMessageBody body);
+  // Also makes every replica relay the message, for one that cannot wait for a path's timeout.
+  void send_on_all_paths(ShardId shard_id, TransferMessageBody body);
+  // Returns when to call it again. Only for a primary.
+  MonotonicTime send_due_probes();
 
-  // Drops the message if the queue is full.
-  void enqueue_message(const Endpoint& sender, std::string_view bytes);
+  // A primary queues the message, unless the queue is full. Another node relays or drops it.
+  void receive_message(const Endpoint& sender, std::string_view bytes);
+  void handle_partial_message(const Endpoint& sender);
   // Removes the oldest queued message. Returns nullopt if it is malformed or for another shard. The
   // result's views are valid until the next call.
   std::optional<TransferMessage> dequeue_message();
@@ -40,17 +51,20 @@ class ShardMessenger {
     Endpoint sender;
     std::string bytes;
   };
-  struct KnownPrimary {
-    uint64_t term = 0;
-    Endpoint endpoint;
-  };
 
-  std::string_view encode_message(ShardId shard_id, TransferMessageBody body);
+  // Returns the shard's route, and keeps probing it.
+  const ShardRoute& use_route(ShardId shard_id);
+  std::set<Endpoint> list_members(ShardId shard_id, const ShardRoute& route) const;
+  TransferMessage make_message(ShardId shard_id, TransferMessageBody body, bool should_relay) const;
+  void send_message(PeerSender& peers, const Endpoint& recipient, const TransferMessage& message);
+  void relay_message(const Endpoint& sender, std::string_view bytes);
 
   const ClusterMap& cluster_map_;
+  PeerSender& confirmed_peers_;
   PeerSender& peers_;
   const TransferEnvironment& environment_;
-  std::map<ShardId, KnownPrimary> primaries_;
+  std::map<ShardId, ShardRoute> routes_;
+  MonotonicTime next_probe_time_ = MonotonicTime::max();  // The earliest of `routes_`.
   std::deque<QueuedMessage> queue_;
   size_t queued_bytes_ = 0;
   std::optional<QueuedMessage> dequeued_;

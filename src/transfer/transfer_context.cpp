@@ -4,14 +4,14 @@ namespace slotkv {
 
 TransferContext::TransferContext(const TransferConfig& config, Keyspace& keyspace,
                                  const ClusterMap& cluster_map, PeerSender& confirmed_peers,
-                                 uint64_t random_seed)
+                                 PeerSender& peers, uint64_t random_seed)
     : config(config),
       keyspace(keyspace),
       cluster_map(cluster_map),
       random(random_seed),
       jobs(keyspace),
       budget(keyspace, jobs, environment),
-      messenger(cluster_map, confirmed_peers, environment) {}
+      messenger(cluster_map, confirmed_peers, peers, environment) {}
 
 bool TransferContext::poll_deadline(MonotonicTime deadline) {
   if (environment.now >= deadline) {

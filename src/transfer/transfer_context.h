@@ -18,7 +18,7 @@ enum class StepProgress : uint8_t { kDone, kPending };
 // What the parts of a TransferManager share.
 struct TransferContext {
   TransferContext(const TransferConfig& config, Keyspace& keyspace, const ClusterMap& cluster_map,
-                  PeerSender& confirmed_peers, uint64_t random_seed);
+                  PeerSender& confirmed_peers, PeerSender& peers, uint64_t random_seed);
   TransferContext(const TransferContext&) = delete;
   TransferContext& operator=(const TransferContext&) = delete;
 

@@ -15,14 +15,19 @@ template <typename Visitor>
 void visit_moves(const JobTable& jobs, Visitor visitor) {
   for (const OutgoingMigration& job : jobs.outgoing.get_records()) {
     if (job.is_frozen()) {
-      visitor(job.slots, SlotMove{MovePhase::kMigrating, job.peer_shard_id});
+      visitor(job.slots, SlotMove{MovePhase::kMigrating, job.peer_shard_id, job.is_manual});
     }
   }
   for (const IncomingMigration& job : jobs.incoming.get_records()) {
     const bool is_prepared = job.state == TargetState::kPrepared;
-    visitor(job.slots, SlotMove{is_prepared ? MovePhase::kPrepared : MovePhase::kImporting,
-                                job.peer_shard_id});
+    visitor(job.slots,
+            SlotMove{is_prepared ? MovePhase::kPrepared : MovePhase::kImporting, job.peer_shard_id,
+                     job.is_manual && job.requested_step == RequestedStep::kNone});
   }
+}
+
+bool has_work(const TransferContext& context) {
+  return context.jobs.has_running_jobs() || context.messenger.has_queued_messages();
 }
 
 }  // namespace
@@ -40,17 +45,22 @@ struct TransferManager::Components {
 
 TransferManager::TransferManager(const TransferConfig& config, Keyspace& keyspace,
                                  const ClusterMap& cluster_map, PeerSender& confirmed_peers,
-                                 uint64_t random_seed)
-    : components_(new Components{{config, keyspace, cluster_map, confirmed_peers, random_seed}}) {}
+                                 PeerSender& peers, uint64_t random_seed)
+    : components_(
+          new Components{{config, keyspace, cluster_map, confirmed_peers, peers, random_seed}}) {}
 
 TransferManager::~TransferManager() = default;
 
 void TransferManager::handle_message(const Endpoint& sender, std::string_view message) {
   TransferContext& context = components_->context;
-  if (context.environment.primary_term != 0) {
-    context.messenger.enqueue_message(sender, message);
+  context.messenger.receive_message(sender, message);
+  if (context.messenger.has_queued_messages()) {
     context.request_wakeup(context.environment.now);
   }
+}
+
+void TransferManager::handle_partial_message(const Endpoint& sender) {
+  components_->context.messenger.handle_partial_message(sender);
 }
 
 void TransferManager::handle_client_closed(ClientId client_id) {
@@ -88,16 +98,21 @@ void TransferManager::restore_lost_handoffs() { components_->source.restore_lost
 void TransferManager::finish_client_batch() { components_->import_sessions.record_progress(); }
 
 void TransferManager::run_jobs() {
-  auto& [context, source, preparer, target, control, import_sessions, supervisor, imports] =
-      *components_;
-  const auto has_work = [](const TransferContext& state) {
-    return state.jobs.has_running_jobs() || state.messenger.has_queued_messages();
-  };
+  TransferContext& context = components_->context;
   context.next_wakeup = MonotonicTime::max();
-  preparer.advance_preparation();
-  if (context.environment.primary_term == 0 || !has_work(context)) {
+  components_->preparer.advance_preparation();
+  if (context.environment.primary_term == 0) {
     return;
   }
+  if (has_work(context)) {
+    advance_jobs();
+  }
+  context.request_wakeup(context.messenger.send_due_probes());
+}
+
+void TransferManager::advance_jobs() {
+  auto& [context, source, preparer, target, control, import_sessions, supervisor, imports] =
+      *components_;
   if (!context.environment.has_proposal_capacity) {
     return context.request_wakeup(context.environment.now + kCapacityPollInterval);
   }
@@ -137,7 +152,7 @@ void TransferManager::process_messages() {
     const auto dispatch_body = [&](const auto& body) {
       if constexpr (requires { source.handle_message(message->sender, body); }) {
         source.handle_message(message->sender, body);
-      } else {
+      } else if constexpr (!std::same_as<decltype(body), const RouteProbe&>) {
         target.handle_message(message->sender, body);
       }
     };

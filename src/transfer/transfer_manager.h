@@ -25,6 +25,7 @@ enum class MovePhase : uint8_t {
 struct SlotMove {
   MovePhase phase = MovePhase::kMigrating;
   ShardId peer_shard_id;
+  bool awaits_operator = false;  // Only a further CLUSTER SETSLOT step ends the move.
 };
 
 struct MovingSlot {
@@ -47,16 +48,19 @@ struct ImportGauges {
 //
 // It works on speculative state, as a command does. `confirmed_peers` holds each message until the
 // batch in which it was sent is committed and a quorum has confirmed this primary, and drops it if
-// the primary is deposed first. So peers only ever receive committed facts.
+// the primary is deposed first. So peers only ever receive committed facts. `peers` sends at once,
+// and carries only probes and relayed messages.
 class TransferManager {
  public:
   // `config` may change between batches.
   TransferManager(const TransferConfig& config, Keyspace& keyspace, const ClusterMap& cluster_map,
-                  PeerSender& confirmed_peers, uint64_t random_seed);
+                  PeerSender& confirmed_peers, PeerSender& peers, uint64_t random_seed);
   ~TransferManager();
 
-  // Queues a message of PeerChannel::kTransfer for run_jobs.
+  // Queues a message of PeerChannel::kTransfer for run_jobs, or relays it to the primary.
   void handle_message(const Endpoint& sender, std::string_view message);
+  // Part of such a message has arrived.
+  void handle_partial_message(const Endpoint& sender);
   void handle_client_closed(ClientId client_id);
   // Reports a changed or deleted control record of any name, this object's own writes included.
   void handle_record_change(std::string_view name);
@@ -102,6 +106,7 @@ class TransferManager {
  private:
   struct Components;
 
+  void advance_jobs();
   void process_messages();
 
   std::unique_ptr<Components> components_;

@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "transfer/job_records.h"
+#include "util/endpoint.h"
+#include "util/format_version.h"
 
 namespace slotkv {
 
@@ -97,22 +99,36 @@ struct PullRefusal {
   bool is_temporary = false;
 };
 
+// Either direction. See ShardRoute. It describes no replicated state, so it waits for no commit.
+struct RouteProbe {
+  std::optional<Endpoint>
+      selected_relay;  // For messages to the sender. Absent for the direct path.
+  bool needs_reply = false;
+};
+
 using TransferMessageBody =
     std::variant<MigrationOffer, MigrationData, DecisionNotice, MigrationProgress, MigrationRefusal,
-                 DecisionConfirmation, PullRequest, PullRefusal>;
+                 DecisionConfirmation, PullRequest, PullRefusal, RouteProbe>;
 
 struct TransferSender {
+  static constexpr size_t kVersion1FieldCount = 3;
+
   ShardId shard_id;
   uint64_t term = 0;
   UnixTime shard_time;
+  FormatVersion format_version = kFormatVersion1;  // Of the shard.
 
   bool is_valid() const { return shard_id && shard_time >= UnixTime{}; }
 };
 
 struct TransferMessage {
+  static constexpr size_t kVersion1FieldCount = 3;
+
   TransferSender sender;
   ShardId recipient_shard_id;
   TransferMessageBody body;
+  bool should_relay = false;       // A replica forwards the message to its primary.
+  std::optional<Endpoint> origin;  // The sending primary, once a replica has forwarded the message.
 };
 
 }  // namespace slotkv

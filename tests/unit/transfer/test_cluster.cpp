@@ -9,6 +9,15 @@ namespace {
 
 constexpr UnixTime kStartTime = make_unix_time(1'800'000'000'000);
 
+// Drops probes and relayed messages. tests/unit/node/broken_link_test.cpp covers those.
+PeerSender& get_discarding_sender() {
+  struct DiscardingSender : PeerSender {
+    void send_parts(const Endpoint&, PeerChannel, std::span<const std::string_view>) override {}
+  };
+  static DiscardingSender sender;
+  return sender;
+}
+
 bool is_idle(const TransferManager& transfers) {
   const ImportGauges gauges = transfers.get_import_gauges();
   return !transfers.has_unfinished_jobs() && gauges.import_jobs == 0 &&
@@ -42,7 +51,7 @@ TestShard::Member::Member(Endpoint endpoint, const TransferConfig& config,
                           const ClusterMap& cluster_map, PeerSender& peers, Random& random)
     : endpoint(std::move(endpoint)),
       keyspace(random()),
-      transfers(config, keyspace, cluster_map, peers, random()) {}
+      transfers(config, keyspace, cluster_map, peers, get_discarding_sender(), random()) {}
 
 void TestShard::Member::report_record_changes() {
   for (const std::string& name : keyspace.take_changed_records()) {
