@@ -1,5 +1,6 @@
 #include "transfer/import_jobs.h"
 
+#include "transfer/import_fingerprints.h"
 #include "transfer/import_records.h"
 #include "transfer/import_supervisor.h"
 #include "util/slot_filter.h"
@@ -63,6 +64,9 @@ Status ImportJobs::begin_import(ClientId client_id, std::string_view id, SlotSet
     return describe_closed_import(id);
   }
   if (!job) {
+    if (const Status status = check_import_not_committed(context_.keyspace, id, slots); !status) {
+      return Error{"ERR " + status.get_error().message};
+    }
     SLOTKV_RETURN_IF_ERROR(check_slots(slots));
     SLOTKV_RETURN_IF_ERROR(add_full_code(check_space_for_job()));
     job = &context_.jobs.imports.store_record(
@@ -99,6 +103,13 @@ Status ImportJobs::check_slots(const SlotSet& slots) const {
 Status ImportJobs::check_space_for_job() const {
   if (context_.jobs.imports.count_records() >= kMaxRunningJobCount) {
     return make_error("a shard runs at most {} imports", kMaxRunningJobCount);
+  }
+  if (const size_t count = count_import_fingerprints(context_.keyspace);
+      count >= context_.config.max_import_fingerprint_count) {
+    return make_error(
+        "the shard remembers the IDs of {} committed imports; once no source can retry them, run "
+        "IMPORT FORGET",
+        count);
   }
   // A new job must not take the space that an older one waits for.
   const uint64_t requested_bytes =
@@ -238,6 +249,8 @@ Status ImportJobs::abort_import(std::string_view id) {
   supervisor_.roll_back_job(*job, "aborted by IMPORT ABORT");
   return {};
 }
+
+void ImportJobs::forget_old_imports() { delete_import_fingerprints(context_.keyspace); }
 
 Result<ImportSummary> ImportJobs::describe_import(std::string_view id) const {
   if (const ImportJob* job = context_.jobs.imports.find_by_id(id)) {

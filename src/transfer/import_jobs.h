@@ -47,6 +47,8 @@ class ImportJobs {
   Status apply_command(ClientId client_id, const ImportCommand& command);
   Result<StepProgress> commit_import(std::string_view id, uint64_t command_count);
   Status abort_import(std::string_view id);
+  // Makes the IDs of the committed imports that have left the history usable again.
+  void forget_old_imports();
 
   Result<ImportSummary> describe_import(std::string_view id) const;
   // Running imports, then ended ones, each newest first.

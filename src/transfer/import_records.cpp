@@ -1,5 +1,6 @@
 #include "transfer/import_records.h"
 
+#include "transfer/control_records.h"
 #include "util/log.h"
 #include "util/serialization.h"
 
@@ -10,23 +11,13 @@ std::string make_source_record_name(JobNumber number, std::string_view source_na
   return format_text("transfer/source/{}/{}", number.value, source_name);
 }
 
-void delete_source_records(Keyspace& keyspace, JobNumber number) {
-  const std::string prefix = make_source_record_name(number, "");
-  const RecordMap& records = keyspace.get_records();
-  auto position = records.lower_bound(prefix);
-  while (position != records.end() && position->first.starts_with(prefix)) {
-    const std::string name = (position++)->first;
-    keyspace.delete_record(name);
-  }
-}
-
 void end_import(TransferContext& context, const ImportJob& job, EndedImport result) {
   result.id = job.id;
   result.slots = job.slots;
   result.command_count = job.command_count;
   context.jobs.add_to_history(std::move(result));
   context.keyspace.drop_staging(get_staging_id(job.number));
-  delete_source_records(context.keyspace, job.number);
+  delete_records_with_prefix(context.keyspace, make_source_record_name(job.number, ""));
   context.jobs.imports.erase_record(job.number);
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "transfer/import_fingerprints.h"
 #include "transfer/import_records.h"
 #include "util/slot_filter.h"
 
@@ -48,12 +49,17 @@ void ImportSupervisor::advance_commit(const ImportJob& job) {
   SlotSet foreign_slots = filter_slots(job.slots, [this](Slot slot) {
     return context_.keyspace.get_slot_status(slot).state == SlotState::kAbsent;
   });
-  if (foreign_slots.is_empty()) {
-    if (preparer_.is_ready(job)) {
-      publish_import(context_, job);
-      context_.request_wakeup(context_.environment.now);  // Another import may have waited.
-    }
+  if (foreign_slots.is_empty() && !preparer_.is_ready(job)) {
     return;
+  }
+  // The fingerprint may have arrived, with its slot, since IMPORT BEGIN.
+  if (const Status status = check_import_not_committed(context_.keyspace, job.id, job.slots);
+      !status) {
+    return roll_back_job(job, status.get_error().message);
+  }
+  if (foreign_slots.is_empty()) {
+    publish_import(context_, job);
+    return context_.request_wakeup(context_.environment.now);  // Another import may have waited.
   }
   const ShardId owner = context_.find_common_owner(foreign_slots);
   if (!owner) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "placement/slot_group.h"
 #include "storage/keyspace.h"
 
 namespace slotkv {
@@ -28,6 +29,18 @@ struct MigrationDecision {
   bool is_valid() const { return outcome <= MigrationOutcome::kCancelled && time >= UnixTime{}; }
 };
 
+// See import_fingerprints.h.
+struct ImportFingerprintPage {
+  Slot slot;
+  std::string fingerprints;
+};
+
+// The control records that belong to slots, and change their owner with them.
+struct SlotRecords {
+  std::vector<SlotGroup> groups;
+  std::vector<ImportFingerprintPage> fingerprint_pages;
+};
+
 enum class SourceState : uint8_t {
   kAnnounced,  // SETSLOT IMPORTING has run on the target. Waits for SETSLOT MIGRATING.
   kCopying,
@@ -37,6 +50,8 @@ enum class SourceState : uint8_t {
 };
 
 struct OutgoingMigration {
+  static constexpr size_t kVersion1FieldCount = 12;
+
   JobNumber number;
   MigrationId id;
   SlotSet slots;
@@ -49,6 +64,7 @@ struct OutgoingMigration {
   SlotEpoch epoch;         // Of all the slots after the handoff.
   uint64_t attempt = 0;    // Counts the starts of the copy.
   MigrationDecision decision;
+  SlotRecords slot_records;  // Their only copy, from the handoff until the target activates.
 
   bool is_decided() const { return state == SourceState::kDecided; }
   bool is_frozen() const {

@@ -1,5 +1,8 @@
 #include "transfer/job_table.h"
 
+#include <functional>
+
+#include "transfer/import_fingerprints.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -51,6 +54,14 @@ void JobTable::add_to_history(EndedMigration record) {
 
 void JobTable::add_to_history(EndedImport record) {
   const bool is_committed = record.is_committed;
+  if (is_committed) {
+    add_import_fingerprint(keyspace_, record.id, record.slots);
+  }
+  if (is_committed && may_have_evicted_commit()) {
+    // The commit that is evicted now has no fingerprint after an upgrade or IMPORT FORGET.
+    const EndedImport& oldest = *ended_imports.find_record(std::mem_fn(&EndedImport::is_committed));
+    add_import_fingerprint(keyspace_, oldest.id, oldest.slots);
+  }
   append_bounded(ended_imports, allocate_number(), std::move(record),
                  [=](const EndedImport& job) { return job.is_committed == is_committed; });
 }

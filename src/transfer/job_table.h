@@ -18,6 +18,7 @@ class JobTable {
   JobNumber allocate_number();
   // Each assigns the record's number, and evicts the oldest record at kMaxEndedJobCount.
   // Committed and aborted imports count separately, so failing sources evict no commit.
+  // A commit also leaves a fingerprint, which is never evicted.
   void add_to_history(EndedMigration record);
   void add_to_history(EndedImport record);
   bool may_have_evicted_commit() const;

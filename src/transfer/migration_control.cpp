@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "transfer/group_records.h"
 #include "util/log.h"
 
 namespace slotkv {
@@ -64,6 +65,7 @@ Status MigrationControl::start_migrations(std::span<const MigrationRequest> requ
     if (request.target == context_.environment.shard_id) {
       return Error{"Target node can not be this node."};
     }
+    SLOTKV_RETURN_IF_ERROR(source_.check_whole_groups(request.slots));
     all_slots.insert_set(request.slots);
   }
   SLOTKV_RETURN_IF_ERROR(source_.check_can_migrate(all_slots, requests.size()));
@@ -107,6 +109,37 @@ std::vector<MigrationSummary> MigrationControl::list_migrations() const {
     add_decision(summaries.back(), job.decision);
   }
   return summaries;
+}
+
+Status MigrationControl::add_slot_group(const SlotGroup& group) {
+  if (context_.environment.format_version < kFormatVersion2) {
+    return Error{"slot groups need format version 2 on every member: finish the upgrade first"};
+  }
+  const std::vector<SlotGroup> groups = read_slot_groups(context_.keyspace);
+  SLOTKV_RETURN_IF_ERROR(check_new_group(groups, group));
+  if (std::ranges::count(groups, group) > 0) {
+    return {};
+  }
+  if (context_.find_common_owner(group.slots) != context_.environment.shard_id) {
+    return Error{
+        "this shard does not own all slots of the group; 'slotkv cluster group add' moves them"};
+  }
+  if (const OutgoingMigration* job = context_.jobs.find_outgoing(group.slots)) {
+    return make_error("slots {} are migrating to another shard",
+                      sanitize_text(format_slot_set(job->slots)));
+  }
+  write_slot_group(context_.keyspace, group);
+  return {};
+}
+
+bool MigrationControl::remove_slot_group(std::string_view name) {
+  SlotSet slots;
+  for (const SlotGroup& group : read_slot_groups(context_.keyspace)) {
+    if (group.name == name) {
+      slots.insert_set(group.slots);
+    }
+  }
+  return !extract_slot_groups(context_.keyspace, slots).empty();
 }
 
 bool MigrationControl::is_leaving_manually(Slot slot) const {
@@ -174,6 +207,7 @@ Result<StepProgress> MigrationControl::set_slot_owner(Slot slot, ShardId owner, 
     const OutgoingMigration* job = find_unconfirmed_decision(slot);
     return job && job->decision.is_handoff() ? StepProgress::kPending : StepProgress::kDone;
   }
+  SLOTKV_RETURN_IF_ERROR(source_.check_whole_groups(make_slot_set(slot)));
   if (const OutgoingMigration* job = context_.jobs.find_outgoing(make_slot_set(slot))) {
     if (job->peer_shard_id != owner) {
       return describe_other_migration(slot);

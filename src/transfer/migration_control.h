@@ -41,6 +41,11 @@ class MigrationControl {
   // Running migrations, then ended ones, each newest first.
   std::vector<MigrationSummary> list_migrations() const;
 
+  // Idempotent. This shard must own all slots of `group`, and none of them may be migrating.
+  Status add_slot_group(const SlotGroup& group);
+  // Returns whether this shard had the group.
+  bool remove_slot_group(std::string_view name);
+
   // Whether `slot` is leaving in a job that only a CLUSTER SETSLOT step can end.
   bool is_leaving_manually(Slot slot) const;
 

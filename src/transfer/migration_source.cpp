@@ -1,6 +1,8 @@
 #include "transfer/migration_source.h"
 
 #include "storage/table/entry.h"
+#include "transfer/group_records.h"
+#include "transfer/import_fingerprints.h"
 #include "util/log.h"
 #include "util/slot_filter.h"
 
@@ -26,6 +28,7 @@ KeyCounters sum_slot_counters(const Keyspace& keyspace, const SlotSet& slots) {
 }  // namespace
 
 Status MigrationSource::check_can_migrate(const SlotSet& slots, size_t new_job_count) const {
+  SLOTKV_RETURN_IF_ERROR(check_whole_groups(slots));
   if (const OutgoingMigration* job = context_.jobs.find_outgoing(slots)) {
     const std::vector<Slot> candidates = slots.list_slots();
     const auto is_migrating = [&](Slot slot) { return job->slots.contains(slot); };
@@ -40,6 +43,10 @@ Status MigrationSource::check_can_migrate(const SlotSet& slots, size_t new_job_c
     return make_error("A shard runs at most {} outgoing migrations", kMaxRunningJobCount);
   }
   return {};
+}
+
+Status MigrationSource::check_whole_groups(const SlotSet& slots) const {
+  return check_moves_whole_groups(read_slot_groups(context_.keyspace, slots), slots);
 }
 
 Status MigrationSource::check_not_reserved(const SlotSet& slots) const {
@@ -94,10 +101,15 @@ void MigrationSource::allow_handoff(const OutgoingMigration& job) {
 void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome outcome,
                                  std::string reason) {
   SLOTKV_CHECK(!job.is_decided());
+  SlotRecords slot_records;
   if (outcome == MigrationOutcome::kSuccess) {
     SLOTKV_CHECK(job.is_frozen());
     for (const Slot slot : job.slots.list_slots()) {
       context_.keyspace.set_slot_status(slot, {SlotState::kAbsent, job.epoch, job.peer_shard_id});
+    }
+    if (context_.environment.format_version >= kFormatVersion2) {
+      slot_records = {extract_slot_groups(context_.keyspace, job.slots),
+                      extract_import_fingerprints(context_.keyspace, job.slots)};
     }
   } else {
     change_slot_states(job.slots, SlotState::kMigrating, SlotState::kStable);
@@ -106,6 +118,7 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
     record.state = SourceState::kDecided;
     record.update_time = context_.environment.shard_time;
     record.decision = {outcome, std::move(reason), record.update_time};
+    record.slot_records = std::move(slot_records);
   });
   replace_session(job);
 }
@@ -124,6 +137,10 @@ void MigrationSource::restore_lost_handoffs() {
     restore_lost_handoff(slot, context_.cluster_map.get_assignment(slot));
   }
   if (!restored_slots.is_empty()) {
+    // The new owner has received the groups with the lost handoff.
+    extract_slot_groups(context_.keyspace, filter_slots(restored_slots, [this](Slot slot) {
+                          return context_.keyspace.get_slot_state(slot) == SlotState::kAbsent;
+                        }));
     log_warning("restored the handoff of slots {}, which a forced recovery had lost",
                 format_slot_set(restored_slots));
   }
@@ -345,7 +362,8 @@ void MigrationSource::run_decided_timers(const OutgoingMigration& job) {
   }
   if (session.retry_timer.poll_timer(context_)) {
     // No shard serves handed-off slots until this arrives.
-    context_.messenger.send_on_all_paths(job.peer_shard_id, DecisionNotice{job.id, job.decision});
+    context_.messenger.send_on_all_paths(job.peer_shard_id,
+                                         DecisionNotice{job.id, job.decision, job.slot_records});
   }
 }
 
@@ -382,13 +400,25 @@ void MigrationSource::handle_message(const TransferSender& sender,
     return decide_job(*job, MigrationOutcome::kCancelled,
                       "cancelled by CLUSTER SETSLOT STABLE on the target");
   }
-  if (const Status status = context_.check_clock_skew(sender); !status) {
+  if (const Status status = check_target(*job, sender); !status) {
     return decide_job(*job, MigrationOutcome::kFailed, status.get_error().message);
   }
   handle_acknowledgement(*job, progress);
   if (progress.requested_step == RequestedStep::kCommit && !job->is_decided()) {
     allow_handoff(*job);
   }
+}
+
+Status MigrationSource::check_target(const OutgoingMigration& job,
+                                     const TransferSender& target) const {
+  if (target.format_version < kFormatVersion2) {
+    if (const auto groups = read_slot_groups(context_.keyspace, job.slots); !groups.empty()) {
+      return make_error(
+          "slot group '{}' cannot move to a shard of format version {}: finish the upgrade first",
+          groups.front().name, target.format_version);
+    }
+  }
+  return context_.check_clock_skew(target);
 }
 
 void MigrationSource::handle_acknowledgement(const OutgoingMigration& job,
@@ -440,6 +470,13 @@ void MigrationSource::handle_message(const TransferSender&,
   }
 }
 
+Status MigrationSource::check_pull_request(const PullRequest& request) const {
+  SLOTKV_RETURN_IF_ERROR(check_whole_groups(request.slots));
+  return request.is_manual
+             ? check_not_reserved(request.slots)
+             : check_import_not_committed(context_.keyspace, request.import_id, request.slots);
+}
+
 void MigrationSource::handle_message(const TransferSender& sender, const PullRequest& request) {
   const auto has_request_id = [&](const auto& job) { return job.request_id == request.request_id; };
   // A requester with an outdated cluster map asks the real owner once gossip has reached it.
@@ -448,7 +485,7 @@ void MigrationSource::handle_message(const TransferSender& sender, const PullReq
       context_.jobs.ended_migrations.find_record(has_request_id)) {
     return;
   }
-  if (const Status status = check_not_reserved(request.slots); !status && request.is_manual) {
+  if (const Status status = check_pull_request(request); !status) {
     return context_.messenger.send_to_primary(
         sender.shard_id, PullRefusal{request.request_id, status.get_error().message});
   }

@@ -15,8 +15,10 @@ class MigrationSource {
  public:
   explicit MigrationSource(TransferContext& context) : context_(context) {}
 
-  // Fails, without an error code, if another job needs one of `slots` or there are too many jobs.
+  // Fails, without an error code, if `slots` splits a slot group, another job needs one of them, or
+  // there are too many jobs.
   Status check_can_migrate(const SlotSet& slots, size_t new_job_count = 1) const;
+  Status check_whole_groups(const SlotSet& slots) const;
   // A target serves the slots that it receives, so only an import may pull reserved ones.
   Status check_not_reserved(const SlotSet& slots) const;
   // Creates a job in kAnnounced for owned `slots` that have passed check_can_migrate.
@@ -65,6 +67,10 @@ class MigrationSource {
   Session& get_session(const OutgoingMigration& job);
   Session& replace_session(const OutgoingMigration& job);
   void restore_lost_handoff(Slot slot, SlotAssignment assignment);
+  // The reasons for refusing `request` that no other job's end can remove.
+  Status check_pull_request(const PullRequest& request) const;
+  // Fails if the shard of `target` cannot take over the slots of `job`.
+  Status check_target(const OutgoingMigration& job, const TransferSender& target) const;
   void set_state(const OutgoingMigration& job, SourceState state);
   void change_slot_states(const SlotSet& slots, SlotState from, SlotState to);
 

@@ -1,5 +1,7 @@
 #include "transfer/migration_target.h"
 
+#include "transfer/group_records.h"
+#include "transfer/import_fingerprints.h"
 #include "transfer/import_records.h"
 #include "util/log.h"
 
@@ -20,6 +22,20 @@ MigrationProgress make_progress(const TransferContext& context, const IncomingMi
           job.chunk_count,
           has_missing_chunks,
           context.pacer.is_busy() || context.environment.has_lagging_member};
+}
+
+PullRequest make_pull_request(const TransferContext& context, const IncomingMigration& job) {
+  return {job.id, job.slots, job.is_manual,
+          job.import_number ? context.jobs.imports.find_by_number(*job.import_number)->id : ""};
+}
+
+void store_slot_records(Keyspace& keyspace, const SlotRecords& records) {
+  for (const SlotGroup& group : records.groups) {
+    write_slot_group(keyspace, group);
+  }
+  for (const ImportFingerprintPage& page : records.fingerprint_pages) {
+    append_import_fingerprints(keyspace, page);
+  }
 }
 
 bool is_import_request(const IncomingMigration& job) {
@@ -275,7 +291,9 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Decisio
   if (const IncomingMigration* job = context_.jobs.incoming.find_by_id(notice.id)) {
     if (notice.decision.is_handoff()) {
       if (job->state == TargetState::kPrepared) {
-        get_session(*job).handoff_time = notice.decision.time;
+        Session& session = get_session(*job);
+        session.handoff_time = notice.decision.time;
+        session.slot_records = notice.slot_records;
       }
       return;
     }
@@ -336,8 +354,7 @@ void MigrationTarget::run_job_timers(const IncomingMigration& job) {
     return;
   }
   if (job.state == TargetState::kRequested) {
-    context_.messenger.send_to_members(job.peer_shard_id,
-                                       PullRequest{job.id, job.slots, job.is_manual});
+    context_.messenger.send_to_members(job.peer_shard_id, make_pull_request(context_, job));
   } else {
     context_.messenger.send_to_members(job.peer_shard_id, make_progress(context_, job));
   }
@@ -350,6 +367,7 @@ void MigrationTarget::activate_slots(const IncomingMigration& job) {
     context_.keyspace.publish_staged_slot(get_staging_id(job.number), slot,
                                           MergePolicy::kReplaceLiveKeys, environment.shard_time);
   }
+  store_slot_records(context_.keyspace, get_session(job).slot_records);
   context_.messenger.send_to_primary(job.peer_shard_id, DecisionConfirmation{job.id});
   end_job(job, {.outcome = MigrationOutcome::kSuccess, .time = environment.shard_time});
 }

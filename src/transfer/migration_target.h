@@ -40,6 +40,7 @@ class MigrationTarget {
     TransferRetryTimer retry_timer;
     bool is_acknowledgement_delayed = false;
     std::optional<UnixTime> handoff_time;  // Present once the source has handed the slots off.
+    SlotRecords slot_records;              // Of that handoff.
   };
 
   Session& get_session(const IncomingMigration& job);

@@ -24,6 +24,8 @@ struct TransferConfig {
   // An import whose publication would move more keys between tables is prepared in the background.
   size_t max_unprepared_key_count = 16'384;
   size_t prepared_keys_per_iteration = 2048;
+  // A shard that remembers this many committed imports, in 8 bytes each, opens no further one.
+  size_t max_import_fingerprint_count = 1'000'000;
 };
 
 }  // namespace slotkv

@@ -53,8 +53,11 @@ struct MigrationData {
 
 // Source to target.
 struct DecisionNotice {
+  static constexpr size_t kVersion1FieldCount = 2;
+
   MigrationId id;
   MigrationDecision decision;
+  SlotRecords slot_records;  // Of a handoff.
 };
 
 // Target to source. Answers an offer or data, and asks for the decision if the source is silent.
@@ -85,9 +88,12 @@ struct DecisionConfirmation {
 
 // Target to source. Asks for an offer, for IMPORT COMMIT or SETSLOT IMPORTING.
 struct PullRequest {
+  static constexpr size_t kVersion1FieldCount = 3;
+
   MigrationId request_id;
   SlotSet slots;
   bool is_manual = false;
+  std::string import_id;  // Empty for a manual request.
 
   bool is_valid() const { return request_id && !slots.is_empty(); }
 };

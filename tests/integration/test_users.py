@@ -16,7 +16,7 @@ DEFAULT_PASSWORD = "s3cr3t-default"
 ROLES = {"ops": "admin", "shop": "application", "reports": "read-only", "exporter": "monitor"}
 INSPECTING_COMMANDS = {
     *("acl|list", "acl|users", "client|list", "cluster|getslotmigrations", "config|get"),
-    *("import|list", "import|status", "latency|histogram", "latency|latest"),
+    *("cluster|getgroups", "import|list", "import|status", "latency|histogram", "latency|latest"),
     *("slowlog|get", "slowlog|len"),
 }
 

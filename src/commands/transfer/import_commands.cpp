@@ -109,6 +109,12 @@ void execute_import_abort(ServerContext& context, ReplyWriter& reply) {
   reply.write_status(context.node.transfers.get_imports().abort_import(context.arguments[2]));
 }
 
+// IMPORT FORGET
+void execute_import_forget(ServerContext& context, ReplyWriter& reply) {
+  context.node.transfers.get_imports().forget_old_imports();
+  reply.write_ok();
+}
+
 // IMPORT STATUS id
 void execute_import_status(ServerContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const ImportSummary summary,
@@ -136,6 +142,8 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Opens an import into slots that this shard is to own."},
     {"import|commit", 4, execute_import_commit, {}, kChangesTransferJobs,
      "Publishes an import's keys and takes over its slots, atomically."},
+    {"import|forget", 2, execute_import_forget, {}, kChangesTransferJobs,
+     "Forgets the IDs of the committed imports that IMPORT LIST no longer shows."},
     {"import|list", 2, execute_import_list, {}, kReadsTransferJobs,
      "Returns the status of the running and recent imports."},
     {"import|status", 3, execute_import_status, {}, kReadsTransferJobs,

@@ -2,8 +2,10 @@
 #include "commands/command_families.h"
 #include "commands/reply_fields.h"
 #include "commands/transfer/transfer_command_support.h"
+#include "transfer/group_records.h"
 #include "transfer/migration_control.h"
 #include "transfer/transfer_manager.h"
+#include "util/slot_filter.h"
 
 namespace slotkv {
 namespace {
@@ -119,6 +121,41 @@ void execute_cluster_setslot(ServerContext& context, ReplyWriter& reply) {
   reply_or_retry(*progress, context, reply);
 }
 
+// CLUSTER ADDGROUP name SLOTSRANGE first last [first last ...]
+void execute_cluster_addgroup(ServerContext& context, ReplyWriter& reply) {
+  Arguments remaining = context.arguments.subspan(3);
+  SLOTKV_ASSIGN_OR_REPLY(SlotSet slots, consume_slot_ranges(remaining, /*terminator=*/""), reply);
+  if (!remaining.empty()) {
+    return reply.write_error(kSyntaxError);
+  }
+  const SlotGroup group{std::string(context.arguments[2]), std::move(slots)};
+  write_migration_status(context.node.transfers.get_migrations().add_slot_group(group), reply);
+}
+
+// CLUSTER REMOVEGROUP name
+void execute_cluster_removegroup(ServerContext& context, ReplyWriter& reply) {
+  reply.write_count(
+      context.node.transfers.get_migrations().remove_slot_group(context.arguments[2]) ? 1 : 0);
+}
+
+// CLUSTER GETGROUPS
+// `owned_slots` tells a client that asks all shards whether it has missed a moving group.
+void execute_cluster_getgroups(ServerContext& context, ReplyWriter& reply) {
+  const Keyspace& keyspace = context.node.keyspace;
+  const SlotSet owned_slots = filter_all_slots(
+      [&](Slot slot) { return keyspace.get_slot_state(slot) != SlotState::kAbsent; });
+  const std::vector<SlotGroup> groups = read_slot_groups(keyspace);
+  reply.write_map_header(2);
+  write_field(reply, "owned_slots", format_slot_set(owned_slots));
+  reply.write_bulk_string("groups");
+  reply.write_array_header(groups.size());
+  for (const SlotGroup& group : groups) {
+    reply.write_map_header(2);
+    write_field(reply, "name", group.name);
+    write_field(reply, "slots", format_slot_set(group.slots));
+  }
+}
+
 // MIGRATE host port key|"" database timeout [option ...] [KEYS key ...]
 // A tool that moves keys one by one has already stopped the slot's writes with SETSLOT MIGRATING,
 // and exits at this error. So that job is rolled back first.
@@ -139,12 +176,18 @@ void execute_migrate(ServerContext& context, ReplyWriter& reply) {
 
 // clang-format off
 constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"cluster|addgroup", -6, execute_cluster_addgroup, {}, kChangesTransferJobs,
+     "Stores a group of this shard's slots, which then move only together."},
     {"cluster|cancelslotmigrations", 2, execute_cluster_cancelslotmigrations, {},
      kChangesTransferJobs, "Cancels every migration that leaves this shard."},
+    {"cluster|getgroups", 2, execute_cluster_getgroups, {}, kReadsTransferJobs,
+     "Returns the slots and the slot groups of this shard."},
     {"cluster|getslotmigrations", 2, execute_cluster_getslotmigrations, {}, kReadsTransferJobs,
      "Returns the running and recent migrations of this shard."},
     {"cluster|migrateslots", -4, execute_cluster_migrateslots, {}, kChangesTransferJobs,
      "Starts moving slots of this shard to other shards."},
+    {"cluster|removegroup", 3, execute_cluster_removegroup, {}, kChangesTransferJobs,
+     "Removes a slot group of this shard. Its slots and keys stay."},
     {"cluster|setslot", -4, execute_cluster_setslot, {}, kChangesTransferJobs,
      "Runs one step of a slot's migration."},
     {"migrate", -6, execute_migrate, {},

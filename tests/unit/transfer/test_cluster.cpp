@@ -148,7 +148,8 @@ void TestShard::begin_batch() {
                                    .node_id = {member->endpoint.port},
                                    .primary_term = member == primary_.get() ? term_ : 0,
                                    .has_proposal_capacity = pending_batches_.size() < 32,
-                                   .memory_limits = memory_limits});
+                                   .memory_limits = memory_limits,
+                                   .format_version = format_version});
     EXPECT_LE(member->transfers.get_import_gauges().import_memory_bytes,
               memory_limits.import_budget_bytes);
   }
@@ -259,6 +260,25 @@ std::string TestCluster::run_waiting_command(
     return !result || *result == StepProgress::kDone;
   });
   return has_ended ? describe_result(result) : "timeout";
+}
+
+std::string TestCluster::start_migration(TestShard& source, SlotSet slots,
+                                         const TestShard& target) {
+  const MigrationRequest request{std::move(slots), target.get_id()};
+  return describe_result(source.get_migrations().start_migrations({&request, 1}));
+}
+
+std::string TestCluster::run_import(TestShard& shard, std::string_view id, const SlotSet& slots) {
+  constexpr ClientId kClient{1};
+  Status status =
+      shard.get_imports().begin_import(kClient, id, slots, MergePolicy::kReplaceLiveKeys);
+  if (status) {
+    status = shard.apply_append(kClient, id, 1,
+                                make_key(slots.ranges.front().first.value, "imported"), "x");
+  }
+  return status
+             ? run_waiting_command([&](auto) { return shard.get_imports().commit_import(id, 1); })
+             : describe_result(status);
 }
 
 void TestCluster::deliver_packet(const Packet& packet) {

@@ -72,6 +72,7 @@ class TestShard : private PeerSender {
 
   MemoryLimits memory_limits;
   Milliseconds clock_offset{};
+  FormatVersion format_version = kLatestFormatVersion;
 
  private:
   struct Member {
@@ -131,6 +132,11 @@ class TestCluster {
   // Repeats `step` as the executor does while it is pending, and returns "OK" or its error.
   std::string run_waiting_command(
       const std::function<Result<StepProgress>(MigrationControl::WaitTime)>& step);
+
+  // Each returns "OK" or the error. The first only starts the job.
+  static std::string start_migration(TestShard& source, SlotSet slots, const TestShard& target);
+  // Begins and commits an import that appends "x" to make_key(first slot of `slots`, "imported").
+  std::string run_import(TestShard& shard, std::string_view id, const SlotSet& slots);
 
   TransferConfig config;
   NetworkFaults faults;
