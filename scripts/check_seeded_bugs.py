@@ -114,7 +114,7 @@ SEEDED_BUGS = (
     ),
     SeededBug(
         "stream-drops-later-writes",
-        "src/storage/effects/slot_stream.cpp",
+        "src/storage/effects/slot_stream_forwarding.cpp",
         "    forward_key_effect(effect, *key);",
         "",
     ),

@@ -1,7 +1,6 @@
 #include "storage/keyspace.h"
 
 #include "storage/effects/mutation.h"
-#include "storage/effects/slot_stream.h"
 
 namespace slotkv {
 
@@ -10,7 +9,7 @@ Keyspace::Keyspace(uint64_t hash_seed, PrefaultHandler prefault_handler) : state
 }
 
 Keyspace::~Keyspace() {
-  SLOTKV_CHECK(streams_.empty());
+  SLOTKV_CHECK(streams_.is_empty());
   clear();
 }
 
@@ -59,12 +58,15 @@ void Keyspace::set_slot_status(Slot slot, const SlotStatus& status) {
 void Keyspace::publish_staged_slot(StagingId staging_id, Slot slot, MergePolicy policy,
                                    UnixTime now, MergeConflicts* conflicts) {
   if (state_.tables.find_table({slot, staging_id}) != nullptr) {
-    execute_structural_effect({.kind = EffectKind::kPublishStagedSlot,
-                               .policy = policy,
-                               .slot = slot,
-                               .staging_id = staging_id,
-                               .time = now},
-                              conflicts);
+    const Effect effect{.kind = EffectKind::kPublishStagedSlot,
+                        .policy = policy,
+                        .slot = slot,
+                        .staging_id = staging_id,
+                        .time = now};
+    streams_.forward_open_effects(get_open_effects(), get_hasher());
+    streams_.prepare_publication(effect);
+    execute_structural_effect(effect, conflicts);
+    streams_.forward_open_effects(get_open_effects(), get_hasher());
   }
 }
 
@@ -125,21 +127,13 @@ void Keyspace::roll_back_to(const Savepoint& savepoint) {
   SLOTKV_CHECK(savepoint.effect_bytes <= open_effects_.size());
   state_.undo_log.roll_back_open_batch(savepoint.undo_count);
   open_effects_.truncate_to(savepoint.effect_bytes);
-}
-
-void Keyspace::forward_effect(const Effect& effect, const std::optional<SlotKey>& key) {
-  for (SlotStream* stream : streams_) {
-    stream->forward_effect(effect, key);
-  }
+  streams_.truncate_open_batch(savepoint.effect_bytes);
 }
 
 void Keyspace::seal_batch() {
   constexpr size_t kMaxIdleCapacity = 4 * kMiB;
-  if (!streams_.empty()) {
-    visit_effects(get_open_effects(), [this](const Effect& effect) {
-      forward_effect(effect, effect.make_key(get_hasher()));
-    });
-  }
+  streams_.forward_open_effects(get_open_effects(), get_hasher());
+  streams_.close_open_batch();
   open_effects_.clear();
   if (open_effects_.capacity() > kMaxIdleCapacity) {
     open_effects_.shrink_to_fit();
@@ -153,9 +147,8 @@ void Keyspace::roll_back_batches() {
   }
   state_.undo_log.roll_back_batches();
   open_effects_.clear();
-  for (SlotStream* stream : streams_) {
-    stream->mark_broken();
-  }
+  streams_.close_open_batch();
+  streams_.break_streams("the node has lost its leadership or discarded its state");
 }
 
 void Keyspace::clear() {

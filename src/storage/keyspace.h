@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "storage/effects/effect.h"
+#include "storage/effects/stream_registry.h"
 #include "storage/keyspace_state.h"
 #include "storage/merge_conflicts.h"
 #include "storage/slot_key.h"
@@ -45,8 +46,6 @@ inline constexpr size_t kMaxUnitEffectBytes = 256 * kMiB;
 inline Error make_effect_limit_error() {
   return make_error("ERR the changes exceed the limit of {} bytes", kMaxUnitEffectBytes);
 }
-
-class SlotStream;
 
 // The whole replicated state of a shard: served keys, staging areas, slot statuses and control
 // records. Performs no I/O and is not thread-safe.
@@ -124,6 +123,14 @@ class Keyspace {
   // Undoes every unconfirmed batch and breaks all open streams.
   void roll_back_batches();
 
+  bool has_open_streams() const { return !streams_.is_empty(); }
+  // Reports a sealed batch of requests to the pacers of the open streams.
+  void pace_streams(const BatchSample& batch) { streams_.record_batch(batch); }
+  // Whether an open stream has fallen behind the writes, so that the heaviest writers should wait.
+  bool is_stream_backlogged() const {
+    return has_open_streams() && streams_.has_backlogged_stream();
+  }
+
   // Applies committed effects or a chunk of a whole-keyspace stream, without undo records. There
   // must be no unconfirmed batch. Malformed input fails, possibly after a prefix was applied.
   Status apply_effects(std::string_view effects);
@@ -190,12 +197,11 @@ class Keyspace {
 
   Status stage_effect(const SlotSet& slots, const Effect& effect,
                       const std::optional<SlotKey>& key);
-  void forward_effect(const Effect& effect, const std::optional<SlotKey>& key);
 
   KeyspaceState state_;
   KeyPrefetcher replay_prefetcher_{state_.tables};
   ByteBuffer open_effects_;
-  std::vector<SlotStream*> streams_;
+  StreamRegistry streams_;
   std::vector<const Entry*> reclaimed_entries_;  // Kept for its capacity.
 };
 

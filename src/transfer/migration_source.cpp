@@ -262,6 +262,7 @@ bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& ses
       session.catch_up_chunk_count = window.get_sent_count();
     }
     if (window.get_acknowledged_count() >= *session.catch_up_chunk_count) {
+      session.stream->delete_aliases(effects);
       sealed_key_count = sum_slot_counters(context_.keyspace, job.slots).key_count;
     }
   } else {

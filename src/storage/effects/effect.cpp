@@ -27,25 +27,26 @@ enum EffectField : uint16_t {
 };
 
 constexpr auto kFieldsByKind = std::to_array<uint16_t>({
-    0,                               // Invalid.
-    kKey | kValue,                   // kSetString
-    kKey | kValue | kType,           // kSetCollection
-    kKey,                            // kDeleteKey
-    kKey,                            // kSetDeadline
-    kKey | kValue | kIndex,          // kWriteStringRange
-    kKey | kName | kValue | kType,   // kSetElement
-    kKey | kName | kType,            // kDeleteElement
-    kKey | kName | kType | kIndex,   // kInsertListItem
-    kKey | kType | kIndex | kCount,  // kEraseListItems
-    kKey | kName | kType,            // kRenameKey
-    kSlot | kStatus,                 // kSetSlotStatus
-    kSlot | kPolicy,                 // kPublishStagedSlot
-    kSlot,                           // kDropStagedSlot
-    0,                               // kDropStaging
-    kSlot,                           // kDropSlotTables
-    0,                               // kDeleteAllKeys
-    kName | kValue,                  // kSetRecord
-    kName,                           // kDeleteRecord
+    0,                                        // Invalid.
+    kKey | kValue,                            // kSetString
+    kKey | kValue | kType,                    // kSetCollection
+    kKey,                                     // kDeleteKey
+    kKey,                                     // kSetDeadline
+    kKey | kValue | kIndex,                   // kWriteStringRange
+    kKey | kName | kValue | kType,            // kSetElement
+    kKey | kName | kType,                     // kDeleteElement
+    kKey | kName | kType | kIndex,            // kInsertListItem
+    kKey | kType | kIndex | kCount,           // kEraseListItems
+    kKey | kName | kType,                     // kRenameKey
+    kSlot | kStatus,                          // kSetSlotStatus
+    kSlot | kPolicy,                          // kPublishStagedSlot
+    kSlot,                                    // kDropStagedSlot
+    0,                                        // kDropStaging
+    kSlot,                                    // kDropSlotTables
+    0,                                        // kDeleteAllKeys
+    kName | kValue,                           // kSetRecord
+    kName,                                    // kDeleteRecord
+    kKey | kValue | kType | kIndex | kCount,  // kAddElements
 });
 
 // Bounds the encoding of an effect, apart from the bytes of its key, name and value.
@@ -98,6 +99,17 @@ void read_numeric_fields(ByteReader& reader, Effect& effect, unsigned fields) {
   }
 }
 
+[[gnu::noinline]] bool is_valid_element_batch(ValueType type, std::string_view batch,
+                                              uint64_t expected_count) {
+  uint64_t count = 0;
+  for (ByteReader reader(batch); !reader.is_at_end(); ++count) {
+    if (!is_valid_element_value(type, read_batched_element(reader).value) || reader.has_failed()) {
+      return false;
+    }
+  }
+  return type != ValueType::kString && count > 0 && count == expected_count;
+}
+
 // Checks everything that does not depend on the state of the keyspace.
 bool is_well_formed(const Effect& effect) {
   if (effect.key.size() > kMaxKeyBytes || effect.name.size() > kMaxValueBytes ||
@@ -114,6 +126,8 @@ bool is_well_formed(const Effect& effect) {
       return effect.index <= kMaxValueBytes - effect.value.size();
     case EffectKind::kSetElement:
       return has_named_elements && is_valid_element_value(effect.type, effect.value);
+    case EffectKind::kAddElements:
+      return is_valid_element_batch(effect.type, effect.value, effect.count);
     case EffectKind::kDeleteElement:
       return has_named_elements;
     case EffectKind::kInsertListItem:

@@ -14,6 +14,11 @@ namespace slotkv {
 
 enum class MergePolicy : uint8_t { kKeepLiveKeys, kReplaceLiveKeys };
 
+// Returns whether a staged key that is published at `now` wins over the `served` one.
+inline bool replaces_served_key(MergePolicy policy, const Entry& served, UnixTime now) {
+  return policy == MergePolicy::kReplaceLiveKeys || served.is_expired(now);
+}
+
 // The values are stored on disk. A new format adds kinds and never changes existing ones.
 enum class EffectKind : uint8_t {
   // Effects on one key.
@@ -36,6 +41,8 @@ enum class EffectKind : uint8_t {
   kDeleteAllKeys = 16,
   kSetRecord = 17,
   kDeleteRecord = 18,
+  // From format version 2. Equals `count` kSetElement or kInsertListItem effects on one key.
+  kAddElements = 19,
 };
 
 // A decoded effect. Each kind uses a few of the fields. Does not own its bytes.
@@ -53,7 +60,9 @@ struct Effect {
   UnixTime time = kNoDeadline;  // A key's deadline, or the instant of a publication.
   SlotStatus status;
 
-  bool has_key() const { return kind <= EffectKind::kRenameKey; }
+  bool has_key() const {
+    return kind <= EffectKind::kRenameKey || kind == EffectKind::kAddElements;
+  }
   std::optional<SlotKey> make_key(const KeyHasher& hasher) const {
     return has_key() ? std::optional(hasher.make_key(key)) : std::nullopt;
   }
@@ -69,6 +78,15 @@ inline Effect make_inline_entry_effect(const Entry& entry, std::string_view key,
           .key = key,
           .value = entry.get_payload(),
           .time = entry.get_deadline()};
+}
+
+// The value of a kAddElements effect is a sequence of elements in this encoding.
+inline void append_batched_element(CollectionElement element, ByteBuffer& batch) {
+  append_sized_bytes(batch, element.name);
+  append_sized_bytes(batch, element.value);
+}
+inline CollectionElement read_batched_element(ByteReader& reader) {
+  return {reader.read_sized_bytes(), reader.read_sized_bytes()};
 }
 
 void encode_effect(const Effect& effect, ByteBuffer& output);

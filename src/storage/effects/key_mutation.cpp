@@ -59,6 +59,8 @@ class KeyMutation {
                                                   effect_.value, effect_.time));
       case EffectKind::kDeleteKey:
         return replace_entry(nullptr);
+      case EffectKind::kAddElements:
+        return add_batched_elements();
       default:
         return apply_partial_effect();
     }
@@ -93,6 +95,24 @@ class KeyMutation {
   bool is_large() const { return entry_ != nullptr && entry_->is_large(); }
   PackedCollection get_packed_collection() const {
     return PackedCollection(entry_ == nullptr ? std::string_view() : entry_->get_payload());
+  }
+
+  [[gnu::noinline]] MutationOutcome add_batched_elements() {
+    ElementRun run{effect_};
+    run.effect.kind =
+        effect_.type == ValueType::kList ? EffectKind::kInsertListItem : EffectKind::kSetElement;
+    boost::container::static_vector<CollectionElement, kMaxElementRunLength> elements;
+    for (ByteReader reader(effect_.value); !reader.is_at_end(); elements.clear()) {
+      while (elements.size() < kMaxElementRunLength && !reader.is_at_end()) {
+        elements.push_back(read_batched_element(reader));
+      }
+      run.elements = {elements.data(), elements.size()};
+      if (!apply_element_run(state_, run, key_)) {
+        return kInapplicable;  // Only the first element can fail.
+      }
+      run.effect.index += elements.size();
+    }
+    return kApplied;
   }
 
   MutationOutcome apply_partial_effect() {

@@ -91,21 +91,28 @@ Status Keyspace::apply_effects(std::string_view effects) {
   SLOTKV_CHECK(state_.undo_log.count_sealed_batches() == 0 && open_effects_.empty());
   const auto apply_window = [this](std::span<DecodedEffect> window) -> Status {
     prefetch_keys(replay_prefetcher_, window);
+    size_t change_count = window.size();
     for (std::span remainder = window; !remainder.empty();) {
+      if (const Effect& next = remainder.front().effect; next.kind == EffectKind::kAddElements) {
+        change_count += next.count;
+      } else if (next.kind == EffectKind::kPublishStagedSlot) {
+        streams_.prepare_publication(next);
+      }
       const size_t count = apply_leading_effects(state_, remainder);
       if (count == 0) {
         return make_inapplicable_error(remainder.front().effect);
       }
       for (const auto& [effect, key, is_continuation] :
-           remainder.first(streams_.empty() ? 0 : count)) {
-        forward_effect(effect, key);
+           remainder.first(streams_.is_empty() ? 0 : count)) {
+        streams_.forward_effect(effect, key);
       }
       remainder = remainder.subspan(count);
     }
     // Frees faster than it allocates, so a snapshot that replaces the state does not double memory.
-    state_.undo_log.free_garbage(2 * window.size());
+    state_.undo_log.free_garbage(2 * change_count);
     return {};
   };
+  streams_.begin_batch(effects.size());
   state_.undo_log.set_recording(false);
   Status status = decode_in_windows(effects, get_hasher(), apply_window);
   state_.undo_log.set_recording(true);

@@ -113,8 +113,8 @@ class TableMerge {
       return;
     }
     const bool is_source_staged = static_cast<bool>(source_id_.staging_id);
-    const bool does_staged_win = policy_ == MergePolicy::kReplaceLiveKeys ||
-                                 (is_source_staged ? existing : entry)->is_expired(now_);
+    const bool does_staged_win =
+        replaces_served_key(policy_, *(is_source_staged ? existing : entry), now_);
     if (!does_staged_win && conflicts != nullptr) {
       ++conflicts->key_count;
       conflicts->add_sample(entry->get_key());

@@ -1,8 +1,107 @@
 #include "storage/effects/value_encoder.h"
 
 #include "storage/collections/large_collection.h"
+#include "storage/collections/packed_collection.h"
 
 namespace slotkv {
+namespace {
+
+// Each effect repeats the key, so a piece has at least this multiple of the key's size.
+constexpr size_t kMinPieceBytesPerKeyByte = 4;
+constexpr size_t kMaxElementBatchBytes = kMinPieceBytesPerKeyByte * kMaxKeyBytes;
+
+// Adds elements to one collection, with as few effects as the format version permits.
+class ElementBatchEncoder {
+ public:
+  // `effect` has the key, staging ID and type, and the index of a list's first new item.
+  ElementBatchEncoder(const Effect& effect, FormatVersion format_version, ByteBuffer& output)
+      : effect_(effect), can_batch_(format_version >= kFormatVersion2), output_(output) {
+    effect_.count = 0;
+  }
+
+  size_t count_encoded_bytes() const { return output_.size() - start_size_ + batch_.size(); }
+  size_t get_element_overhead_bytes() const { return can_batch_ ? 0 : effect_.key.size(); }
+
+  void add_element(CollectionElement element) {
+    if (!can_batch_ || element.name.size() + element.value.size() >= kMaxElementBatchBytes) {
+      flush_batch();
+      return encode_single_element(element);
+    }
+    append_batched_element(element, batch_);
+    ++effect_.count;
+    if (batch_.size() >= kMaxElementBatchBytes) {
+      flush_batch();
+    }
+  }
+
+  void flush_batch() {
+    if (effect_.count > 0) {
+      effect_.kind = EffectKind::kAddElements;
+      effect_.value = batch_.get_view();
+      encode_effect(effect_, output_);
+      effect_.index += std::exchange(effect_.count, 0);
+      batch_.clear();
+    }
+  }
+
+ private:
+  void encode_single_element(CollectionElement element) {
+    Effect effect = effect_;
+    effect.kind =
+        effect.type == ValueType::kList ? EffectKind::kInsertListItem : EffectKind::kSetElement;
+    effect.name = element.name;
+    effect.value = element.value;
+    encode_effect(effect, output_);
+    ++effect_.index;
+  }
+
+  Effect effect_;
+  bool can_batch_;
+  ByteBuffer& output_;
+  size_t start_size_ = output_.size();
+  ByteBuffer batch_;
+};
+
+uint64_t compute_entry_position(const KeyHasher& hasher, const Entry& entry) {
+  return get_table_position(hasher.hash_bytes(entry.get_key()));
+}
+
+}  // namespace
+
+uint64_t scan_table_piece(const EntryTable& table, const KeyHasher& hasher, uint64_t position,
+                          size_t target_bytes, size_t overhead_bytes,
+                          std::vector<const Entry*>& entries) {
+  entries.clear();
+  const size_t count = target_bytes / (table.get_mean_entry_bytes() + overhead_bytes) + 1;
+  const uint64_t end_position =
+      table.scan_entries(position, count, MarkedEntries::kInclude, entries);
+  const auto find_excess_entry = [&] {
+    size_t byte_count = 0;
+    return std::ranges::find_if(entries, [&](const Entry* entry) {
+      byte_count += entry->get_memory_bytes() + overhead_bytes;
+      return byte_count > target_bytes;
+    });
+  };
+  std::ranges::for_each(entries, prefetch_entry_key);
+  if (find_excess_entry() == entries.end()) {
+    return end_position;
+  }
+  // These entries are larger than the table's mean.
+  const auto compute_position = [&](const Entry* entry) {
+    return compute_entry_position(hasher, *entry);
+  };
+  std::ranges::sort(entries, {}, compute_position);
+  const uint64_t earlier_position = compute_position(*find_excess_entry()) + 1;
+  truncate_table_piece(hasher, earlier_position, entries);
+  return earlier_position;
+}
+
+void truncate_table_piece(const KeyHasher& hasher, uint64_t end_position,
+                          std::vector<const Entry*>& entries) {
+  std::erase_if(entries, [&](const Entry* entry) {
+    return compute_entry_position(hasher, *entry) >= end_position;
+  });
+}
 
 void LargeValueEncoder::encode_piece(const Entry& entry, std::string_view key, StagingId staging_id,
                                      size_t target_bytes, ByteBuffer& output) {
@@ -11,6 +110,7 @@ void LargeValueEncoder::encode_piece(const Entry& entry, std::string_view key, S
     is_finished_ = true;
     return;
   }
+  target_bytes = std::max(target_bytes, kMinPieceBytesPerKeyByte * key.size());
   Effect effect{.type = type_, .staging_id = staging_id, .key = key};
   if (type_ == ValueType::kString) {
     is_finished_ = encode_string_piece(entry, effect, target_bytes, output);
@@ -39,50 +139,91 @@ bool LargeValueEncoder::encode_string_piece(const Entry& entry, Effect effect, s
 
 bool LargeValueEncoder::encode_list_piece(const Entry& entry, Effect effect, size_t target_bytes,
                                           ByteBuffer& output) {
-  const size_t old_size = output.size();
   const ListView list = entry.get_list();
-  effect.kind = EffectKind::kInsertListItem;
+  effect.index = cursor_;
+  ElementBatchEncoder encoder(effect, format_version_, output);
   list.visit_items(cursor_, list.count_items() - cursor_, VisitOrder::kAscending,
                    [&](std::string_view item) {
-                     effect.name = item;
-                     effect.index = cursor_++;
-                     encode_effect(effect, output);
-                     return output.size() - old_size < target_bytes;
+                     ++cursor_;
+                     encoder.add_element({item, {}});
+                     return encoder.count_encoded_bytes() < target_bytes;
                    });
+  encoder.flush_batch();
   return cursor_ == list.count_items();
 }
 
-bool LargeValueEncoder::encode_table_piece(const Entry& entry, Effect effect, size_t target_bytes,
-                                           ByteBuffer& output) {
-  const EntryTable& table = entry.get_large_collection().get_table();
-  const size_t count = target_bytes / (table.get_mean_entry_bytes() + effect.key.size()) + 1;
+bool LargeValueEncoder::encode_table_piece(const Entry& entry, const Effect& effect,
+                                           size_t target_bytes, ByteBuffer& output) {
+  const LargeCollection& collection = entry.get_large_collection();
+  ElementBatchEncoder encoder(effect, format_version_, output);
   std::vector<const Entry*> elements;
-  cursor_ = table.scan_entries(cursor_, count, MarkedEntries::kInclude, elements);
-  effect.kind = EffectKind::kSetElement;
+  cursor_ = scan_table_piece(collection.get_table(), hasher_, cursor_, target_bytes,
+                             encoder.get_element_overhead_bytes(), elements);
   for (const Entry* element : elements) {
-    effect.name = element->get_key();
-    effect.value = element->get_string();
-    encode_effect(effect, output);
+    if (!element->get_key().empty()) {
+      encoder.add_element(element->get_element());
+    }
   }
-  return cursor_ == kEndTablePosition;
+  const bool is_last_piece = cursor_ == kEndTablePosition;
+  if (const Entry* element = is_last_piece ? collection.find_element("") : nullptr) {
+    encoder.add_element(element->get_element());
+  }
+  encoder.flush_batch();
+  return is_last_piece;
 }
 
 void LargeValueEncoder::forward_effect(Effect effect, ByteBuffer& output) {
-  if (effect.kind == EffectKind::kSetDeadline) {
+  if (effect.kind == EffectKind::kSetDeadline && !is_finished_) {
     return;
   }
   // An effect of another type creates the key anew after its last element was deleted.
-  is_finished_ = effect.kind == EffectKind::kSetString ||
-                 effect.kind == EffectKind::kSetCollection ||
-                 effect.kind == EffectKind::kDeleteKey || effect.type != type_;
-  if (is_finished_ || clip_effect(effect)) {
+  is_finished_ |= effect.kind == EffectKind::kSetString ||
+                  effect.kind == EffectKind::kSetCollection ||
+                  effect.kind == EffectKind::kDeleteKey || effect.type != type_;
+  if (!is_finished_ && effect.kind == EffectKind::kAddElements && type_ != ValueType::kList) {
+    forward_added_elements(effect, output);
+  } else if (is_finished_ || clip_effect(effect)) {
     encode_effect(effect, output);
   }
+}
+
+void LargeValueEncoder::forward_rename(const Effect& effect, ByteBuffer& output) const {
+  if (is_finished_ || type_ == ValueType::kString || type_ == ValueType::kList) {
+    return encode_effect(effect, output);
+  }
+  // Without elements below the cursor, the receiver has no key to rename. The element with an empty
+  // name, which it cannot have yet, is a placeholder.
+  const EncodedScore score(0);
+  Effect placeholder{.kind = EffectKind::kSetElement,
+                     .type = type_,
+                     .staging_id = effect.staging_id,
+                     .key = effect.key,
+                     .value = type_ == ValueType::kSortedSet ? score.get_view() : ""};
+  encode_effect(placeholder, output);
+  encode_effect(effect, output);
+  placeholder.kind = EffectKind::kDeleteElement;
+  placeholder.key = effect.name;
+  encode_effect(placeholder, output);
+}
+
+bool LargeValueEncoder::has_passed_element(std::string_view name) const {
+  return !name.empty() && get_table_position(hasher_.hash_bytes(name)) < cursor_;
+}
+
+void LargeValueEncoder::forward_added_elements(const Effect& effect, ByteBuffer& output) const {
+  ElementBatchEncoder encoder(effect, format_version_, output);
+  for (ByteReader reader(effect.value); !reader.is_at_end();) {
+    if (const CollectionElement element = read_batched_element(reader);
+        has_passed_element(element.name)) {
+      encoder.add_element(element);
+    }
+  }
+  encoder.flush_batch();
 }
 
 bool LargeValueEncoder::clip_effect(Effect& effect) {
   if (effect.kind == EffectKind::kSetElement || effect.kind == EffectKind::kDeleteElement) {
-    return get_table_position(hasher_.hash_bytes(effect.name)) < cursor_;
+    return has_passed_element(effect.name);
   }
   if (effect.index >= cursor_) {
     return false;
@@ -91,6 +232,8 @@ bool LargeValueEncoder::clip_effect(Effect& effect) {
     effect.value = effect.value.substr(0, cursor_ - effect.index);
   } else if (effect.kind == EffectKind::kInsertListItem) {
     ++cursor_;
+  } else if (effect.kind == EffectKind::kAddElements) {
+    cursor_ += effect.count;
   } else {
     effect.count = std::min(effect.count, cursor_ - effect.index);
     cursor_ -= effect.count;

@@ -14,6 +14,10 @@ size_t draw_chunk_bytes(const SlotStream& stream, const WorkloadShape& shape, Ra
          random.draw_below(8 * (shape.keys_per_slot + shape.elements_per_key) + 100);
 }
 
+FormatVersion draw_format_version(Random& random) {
+  return random.draw_boolean(0.5) ? kFormatVersion1 : kFormatVersion2;
+}
+
 // Copies the whole state of `source` again and again, and compares each finished copy.
 class SnapshotChecker {
  public:
@@ -21,7 +25,7 @@ class SnapshotChecker {
 
   void copy_chunk(const WorkloadShape& shape, Random& random) {
     if (!stream_ || stream_->is_broken()) {
-      stream_.emplace(source_, SIZE_MAX);
+      stream_.emplace(source_, SIZE_MAX, draw_format_version(random));
       receiver_.clear();
     }
     ByteBuffer chunk;
@@ -53,14 +57,19 @@ class MigrationChecker {
 
   void copy_chunk(const WorkloadShape& shape, const KeyspaceModel& model, Random& random) {
     if (!stream_ || stream_->is_broken()) {
-      stream_.emplace(source_, slots_, SIZE_MAX);
+      stream_.emplace(source_, slots_, SIZE_MAX, draw_format_version(random));
       target_.drop_staging(kTestStagingId);
     }
     ByteBuffer chunk;
     stream_->read_chunk(draw_chunk_bytes(*stream_, shape, random), chunk);
+    const bool is_last_chunk = stream_->is_caught_up() && random.draw_boolean(0.3);
+    if (is_last_chunk) {
+      stream_->delete_aliases(chunk);
+    }
     ASSERT_TRUE(is_ok(target_.stage_effects(kTestStagingId, slots_, chunk.get_view())));
     commit_batch(target_);
-    if (stream_->is_caught_up() && random.draw_boolean(0.3)) {
+    target_snapshot_.copy_chunk(shape, random);
+    if (is_last_chunk) {
       expect_equal_slots(model, random);
       ++copy_count_;
       stream_.reset();
@@ -86,6 +95,7 @@ class MigrationChecker {
 
   Keyspace& source_;
   Keyspace target_{/*hash_seed=*/98};
+  SnapshotChecker target_snapshot_{target_};  // Forwards the effects that a stream has encoded.
   SlotSet slots_;
   std::optional<SlotStream> stream_;
   size_t copy_count_ = 0;
