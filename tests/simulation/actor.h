@@ -21,7 +21,19 @@ class Actor {
   virtual ~Actor() = default;
 
  protected:
+  // Receives the error CLOSED if the connection closes or times out before the reply.
+  using ReplyHandler = std::function<void(const Reply&)>;
+
   virtual void run_step() = 0;
+
+  // Logs the command and its reply. Does nothing if `machine` is null.
+  void send_admin_command(Machine* machine, const Command& command,
+                          const ReplyHandler& handler = {});
+  // A replica may answer a read.
+  void send_with_redirects(Machine& machine, const Command& command, const ReplyHandler& handler,
+                           size_t max_redirect_count = 4);
+
+  void cut_link_for(const Machine& sender, const Machine& recipient, Duration duration);
 
   // Runs one more step within `max_delay`, unless the end time has passed by then.
   void schedule_step(Duration max_delay) {
@@ -51,6 +63,8 @@ class Actor {
   Random& random_;
 
  private:
+  void send_on_new_connection(Machine& machine, const Command& command, ReplyHandler handler);
+
   Duration end_time_;
 };
 

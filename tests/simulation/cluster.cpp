@@ -13,13 +13,15 @@ constexpr size_t kMachinesPerShard = Cluster::kFounderCount + 1;
 
 }  // namespace
 
-Cluster::Cluster(const ClusterOptions& options) : world_(options.random_seed) {
+Cluster::Cluster(const ClusterOptions& options)
+    : world_(options.random_seed), shards_(options.shard_count) {
   for (size_t shard_index = 0; shard_index < options.shard_count; ++shard_index) {
-    shards_.push_back({ShardId{shard_index + 1}});
+    Shard& shard = shards_[shard_index];
+    shard = {ShardId{shard_index + 1}, get_initial_slots(shard_index).last};
     for (size_t count = 0; count < kMachinesPerShard; ++count) {
       Machine& machine =
           machines_.emplace_back(world_, network_, machines_.size(), options.settings);
-      shards_.back().machines.push_back(&machine);
+      shard.machines.push_back(&machine);
       if (count < kFounderCount) {
         machine.start_process();
       }
@@ -74,10 +76,17 @@ Machine& Cluster::get_machine_at(std::string_view host) {
 
 std::vector<Machine*> Cluster::list_members(const Machine& primary) {
   std::vector<Machine*> members;
-  for (const Member& member : primary.get_services().log.get_committed_membership().members) {
+  for (const Member& member : get_membership(primary).members) {
     members.push_back(&get_machine_at(member.address.host));
   }
   return members;
+}
+
+std::vector<Machine*> Cluster::list_running_peers(const Machine& machine) const {
+  std::vector<Machine*> peers = get_shard_of(machine).machines;
+  std::erase_if(peers,
+                [&](const Machine* peer) { return peer == &machine || !peer->is_running(); });
+  return peers;
 }
 
 void Cluster::bootstrap_shards() {
@@ -100,5 +109,23 @@ void Cluster::bootstrap_shards() {
 }
 
 std::string get_hash_tag(Slot slot) { return format_text("{{{}}}", get_slot_hash_tag(slot)); }
+
+const Membership& get_membership(const Machine& machine) {
+  return machine.get_services().log.get_committed_membership();
+}
+
+const Member* find_member_at(const Membership& membership, const Machine& machine) {
+  const auto member =
+      std::ranges::find(membership.members, machine.get_address(), &Member::address);
+  return member == membership.members.end() ? nullptr : &*member;
+}
+
+Command append_identity(Command command, const Machine& machine) {
+  const NodeAddress& address = machine.get_address();
+  command.insert(command.end(), {format_identifier(machine.get_services().log.get_node_id()),
+                                 format_endpoint(address.get_client_endpoint()),
+                                 std::to_string(address.peer_port)});
+  return command;
+}
 
 }  // namespace slotkv::simulation

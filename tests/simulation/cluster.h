@@ -17,6 +17,7 @@ struct ClusterOptions {
 
 struct Shard {
   ShardId id;
+  Slot pinned_slot;  // The last of its initial slots, which no scenario moves.
   // The first three found the shard. The fourth is a spare, which a test may start and add.
   std::vector<Machine*> machines;
 };
@@ -45,6 +46,8 @@ class Cluster {
   Machine& get_machine_at(std::string_view host);
   // Returns the machines in the committed membership of `primary`.
   std::vector<Machine*> list_members(const Machine& primary);
+  // Returns the other machines of the shard of `machine` on which a process runs.
+  std::vector<Machine*> list_running_peers(const Machine& machine) const;
 
   BlockingClient connect_to(Machine& machine) { return {world_, machine}; }
 
@@ -59,5 +62,11 @@ class Cluster {
 
 // Returns "{tag}", which makes a key belong to `slot`.
 std::string get_hash_tag(Slot slot);
+
+// Returns the committed membership of the running `machine`.
+const Membership& get_membership(const Machine& machine);
+const Member* find_member_at(const Membership& membership, const Machine& machine);
+// Appends the node ID, client endpoint and peer port of the running `machine` to `command`.
+Command append_identity(Command command, const Machine& machine);
 
 }  // namespace slotkv::simulation

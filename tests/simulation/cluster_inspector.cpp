@@ -8,21 +8,16 @@ namespace slotkv::simulation {
 namespace {
 
 void record_ownership(World& world, const ClusterMap& map, History& history) {
-  for (const KeyGroup& group : history.groups) {
-    for (const Slot slot : group.slots) {
-      const auto [epoch, owner] = map.get_assignment(slot);
-      if (!owner) {
-        continue;
-      }
-      const OwnershipPeriod& period =
-          history.ownership[slot]
-              .try_emplace(epoch, OwnershipPeriod{owner, world.get_elapsed()})
-              .first->second;
-      if (period.owner != owner) {
-        world.report_violation(format_text("shards {} and {} both own slot {} in epoch {}",
-                                           period.owner.value, owner.value, slot.value,
-                                           epoch.value));
-      }
+  for (auto& [slot, periods] : history.ownership) {
+    const auto [epoch, owner] = map.get_assignment(slot);
+    if (!owner) {
+      continue;
+    }
+    const OwnershipPeriod& period =
+        periods.try_emplace(epoch, OwnershipPeriod{owner, world.get_elapsed()}).first->second;
+    if (period.owner != owner) {
+      world.report_violation(format_text("shards {} and {} both own slot {} in epoch {}",
+                                         period.owner.value, owner.value, slot.value, epoch.value));
     }
   }
 }
@@ -81,10 +76,29 @@ Status check_routing(const Machine& machine, const std::vector<Machine*>& primar
   return {};
 }
 
+// A shard must enable a format version once all of its members read it, and no earlier.
+Status check_format_version(const Machine& primary, const std::vector<Machine*>& members) {
+  const FormatVersion expected =
+      std::ranges::min(members, {}, &Machine::get_format_version)->get_format_version();
+  if (const FormatVersion version = get_membership(primary).format_version; version != expected) {
+    return make_error("the shard of {} has format version {}, expected {}", primary.get_name(),
+                      version, expected);
+  }
+  return {};
+}
+
 }  // namespace
 
 void observe_cluster(Cluster& cluster, History& history) {
   World& world = cluster.get_world();
+  for (const Shard& shard : cluster.get_shards()) {
+    history.ownership.try_emplace(shard.pinned_slot);
+  }
+  for (const KeyGroup& group : history.groups) {
+    for (const Slot slot : group.slots) {
+      history.ownership.try_emplace(slot);
+    }
+  }
   const auto primaries = std::make_shared<std::map<std::pair<ShardId, Term>, size_t>>();
   for (Machine& observed : cluster.get_machines()) {
     observed.set_observer([&world, &history, primaries,
@@ -127,6 +141,7 @@ Status check_convergence(Cluster& cluster) {
     }
   }
   for (const Machine* primary : primaries) {
+    SLOTKV_RETURN_IF_ERROR(check_format_version(*primary, cluster.list_members(*primary)));
     const uint64_t digest = primary->get_services().keyspace.compute_digest();
     for (const Machine* member : cluster.list_members(*primary)) {
       SLOTKV_RETURN_IF_ERROR(check_routing(*member, primaries));

@@ -10,10 +10,11 @@ namespace {
 
 constexpr size_t kMaxPendingRequests = 12;
 
-bool is_expected_error(const Reply& reply) {
+bool is_expected_error(const Reply& reply, const FeatureSet& features) {
   constexpr std::array<std::string_view, 5> kCodes{"MOVED", "ASK", "CROSSSLOT", "CLUSTERDOWN",
                                                    "UNKNOWN"};
   return reply.has_error_code("ASSERTFAILED") ||
+         (reply.has_error_code("NOREPLICAS") && features.contains(Feature::kForcedRecovery)) ||
          std::ranges::count(kCodes, client::get_error_code(reply.text)) > 0 ||
          (reply.text.starts_with("EXECABORT Transaction rolled back") &&
           reply.text.find("ASSERTFAILED") != std::string::npos);
@@ -21,10 +22,11 @@ bool is_expected_error(const Reply& reply) {
 
 }  // namespace
 
-DataClient::DataClient(Cluster& cluster, Duration end_time, History& history, size_t client_index,
-                       WritePattern write_pattern)
+DataClient::DataClient(Cluster& cluster, Duration end_time, History& history,
+                       const FeatureSet& features, size_t client_index, WritePattern write_pattern)
     : Actor(cluster, end_time),
       history_(history),
+      features_(features),
       write_pattern_(write_pattern),
       next_connection_number_((client_index + 1) * 1'000'000),
       routes_(history.groups.size(), &cluster.get_machines().front()) {}
@@ -99,7 +101,6 @@ void DataClient::finish_operation(Operation& operation, const Reply* reply) {
 void DataClient::start_listing() {
   Machine& machine = world_.draw_element(cluster_.get_machines());
   const auto listing = std::make_shared<Listing>();
-  listing->shard_id = cluster_.get_shard_of(machine).id;
   static_cast<Invocation&>(*listing) =
       send_request(machine, /*is_readonly=*/true, {{"KEYS", "*"}, {"DBSIZE"}},
                    [this, listing](const Reply* reply) {
@@ -159,7 +160,7 @@ Invocation DataClient::send_request(Machine& machine, bool is_readonly,
           const bool names_itself = reply.text.ends_with(
               " " + format_endpoint(machine.get_address().get_client_endpoint()));
           if (reply.is_error() &&
-              (index + 1 < reply_count || !is_expected_error(reply) || names_itself)) {
+              (index + 1 < reply_count || !is_expected_error(reply, features_) || names_itself)) {
             world_.report_violation(
                 format_text("{} sent the unexpected error {}", machine.get_name(), reply.text));
           }
@@ -167,6 +168,7 @@ Invocation DataClient::send_request(Machine& machine, bool is_readonly,
         handler(replies.size() == reply_count ? &replies.back() : nullptr);
       });
   return {.start_time = world_.get_elapsed(),
+          .shard_id = cluster_.get_shard_of(machine).id,
           .connection_number = connection.number,
           .is_linearizable = !is_readonly};
 }

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "simulation/actor.h"
+#include "simulation/feature_set.h"
 #include "simulation/history.h"
 
 namespace slotkv::simulation {
@@ -15,8 +16,8 @@ enum class WritePattern : uint8_t { kContinuous, kIntermittent, kNone };
 // everything in the history. It also sends requests to the wrong nodes.
 class DataClient final : public Actor {
  public:
-  DataClient(Cluster& cluster, Duration end_time, History& history, size_t client_index,
-             WritePattern write_pattern);
+  DataClient(Cluster& cluster, Duration end_time, History& history, const FeatureSet& features,
+             size_t client_index, WritePattern write_pattern);
 
  private:
   struct Connection {
@@ -39,6 +40,7 @@ class DataClient final : public Actor {
                           ResultHandler handler);
 
   History& history_;
+  FeatureSet features_;
   WritePattern write_pattern_;
   uint64_t next_connection_number_;
   size_t pending_count_ = 0;

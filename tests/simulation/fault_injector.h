@@ -1,67 +1,97 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "simulation/actor.h"
+#include "simulation/feature_set.h"
+#include "simulation/forced_recovery.h"
 
 namespace slotkv::simulation {
 
-// Injects faults, of a random subset of kinds in each run, and undoes each after a random time.
+// Injects faults, and undoes each after a random time.
 //
 // Any number of machines may crash, pause, lose power or be cut off at once. It stays within the
 // guarantees in two respects: in each shard at most one node at a time lacks data that it has
-// acknowledged, and at most one has a wrong wall clock.
+// acknowledged, and at most one has wrong clocks.
 class FaultInjector final : public Actor {
  public:
-  FaultInjector(Cluster& cluster, Duration end_time, Durability durability);
+  struct Fault {
+    Feature feature;
+    void (FaultInjector::*inject)(Machine&);  // Requires a running process.
+  };
 
+  static std::span<const Fault> list_faults();
+
+  FaultInjector(Cluster& cluster, Duration end_time, Durability durability, bool is_single_fault)
+      : Actor(cluster, end_time), durability_(durability), is_single_fault_(is_single_fault) {}
+
+  // Restarts the process with a program of the latest format version.
+  void upgrade_program(Machine& machine);
   // Ends every fault and starts every machine.
   void heal_cluster();
 
-  size_t count_faults() const { return fault_count_; }
+  // When the last of the faults so far is undone.
+  Duration get_last_end_time() const { return last_end_time_; }
+  size_t count_forced_recoveries() const { return forced_recoveries_.size(); }
+  // Fails while a forced recovery has not restored its shard's three voters.
+  Status check_forced_recoveries() const;
 
  private:
-  struct Fault {
-    std::string_view name;
-    void (FaultInjector::*inject)(Machine&);
-    uint64_t weight = 0;
-  };
-
-  void run_step() override;
-  // Injects `fault` into a primary that is moving slots, or else, after the last poll, anywhere.
-  void inject_during_transfer(const Fault& fault, int remaining_poll_count);
+  void run_step() override {}
+  // Returns the duration of a fault that starts now.
   Duration draw_outage();
-  void schedule_restart(Machine& machine);
-  // Returns whether `machine` may lose data now, and if so records that it has.
-  bool claim_data_loss(const Machine& machine);
+  void start_unless_fenced(Machine& machine);
+  void schedule_restart(Machine& machine, Duration delay);
+  // Sends SIGTERM, and calls `handler` once the process has exited.
+  void terminate_process(Machine& machine, const std::function<void()>& handler);
+  void wait_for_exit(Machine& machine, const std::function<void()>& handler);
 
   void kill_process(Machine& machine);
   void stop_process(Machine& machine);
   void pause_process(Machine& machine);
   void cut_power(Machine& machine);
   void cut_all_power(Machine& machine);
+
   void isolate_machine(Machine& machine);
   void cut_random_links(Machine& machine);
+  void cut_member_link(Machine& machine);
+  void cut_shard_link(Machine& machine);
+  void delay_links(Machine& machine);
   void degrade_network(Machine& machine);
+  // Cuts the links between `machine` and `peers`, in one direction or both.
+  void cut_links(const Machine& machine, const std::vector<Machine*>& peers);
+
   void restore_old_disk(Machine& machine);
+  void restore_old_disk_and_marker(Machine& machine);
   void empty_disk(Machine& machine);
   void corrupt_disk(Machine& machine);
   void fail_disk(Machine& machine);
   void stall_disk(Machine& machine);
-  void step_clock(Machine& machine);
-
-  void cut_link_for(const Machine& sender, const Machine& recipient, Duration duration);
+  void force_recovery(Machine& survivor);
+  // Returns whether `machine` may lose data now, and if so records that it has.
+  bool claim_data_loss(const Machine& machine);
   // Stops the process if it may lose data, and schedules its restart.
   bool stop_for_data_loss(Machine& machine);
 
+  void step_wall_clock(Machine& machine);
+  void skew_wall_clock(Machine& machine);
+  void change_wall_clock(Machine& machine, Duration error);
+  void step_monotonic_clock(Machine& machine);
+  void slew_clocks(Machine& machine);
+  void freeze_clocks(Machine& machine);
+  // Sets the rate of the monotonic clock, the wall clock or both.
+  void change_clock_rates(Machine& machine, double rate);
+  // Returns the machine of the same shard as `candidate` whose clocks may be wrong. Schedules the
+  // end of the fault and, at random, a failover to that machine.
+  Machine& begin_clock_fault(Machine& candidate);
+
   Durability durability_;
-  Duration max_interval_;
-  std::vector<Fault> faults_;
-  size_t fault_count_ = 0;
+  bool is_single_fault_;
+  Duration last_end_time_{};
   std::map<size_t, MemoryFileSystem> old_disks_;
   std::map<ShardId, const Machine*> last_data_losses_;
-  std::map<ShardId, Machine*> stepped_clocks_;
+  std::map<ShardId, Machine*> faulty_clocks_;
+  std::map<ShardId, ForcedRecovery> forced_recoveries_;
 };
 
 }  // namespace slotkv::simulation

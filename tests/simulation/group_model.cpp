@@ -20,6 +20,9 @@ std::string join_items(const Range& items) {
 
 void GroupModel::apply_command(const Command& command) {
   const std::string& name = command[0];
+  if (name == "TIME") {
+    return;
+  }
   const std::string& key = command[1];
   if (name == "SET") {
     values_[key] = {command[2],
@@ -56,6 +59,9 @@ void GroupModel::apply_command(const Command& command) {
 std::optional<std::string> GroupModel::evaluate_command(const Command& command,
                                                         UnixTime now) const {
   const std::string& name = command[0];
+  if (name == "TIME") {
+    return std::nullopt;
+  }
   const Value* live_value = find_live_value(command[1], now);
   const Value empty_value;
   const Value& value = live_value != nullptr ? *live_value : empty_value;

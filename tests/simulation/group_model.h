@@ -16,7 +16,7 @@ class GroupModel {
   void apply_command(const Command& command);
 
   // Returns the reply to a read or ASSERT at `now`, in the form of normalize_reply. Returns nullopt
-  // for a write.
+  // for a write and for TIME.
   std::optional<std::string> evaluate_command(const Command& command, UnixTime now) const;
 
   std::set<UnixTime> list_deadlines() const;

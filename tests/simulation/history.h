@@ -38,6 +38,7 @@ enum class Outcome : uint8_t { kUnknown, kSucceeded, kRefused };
 struct Invocation {
   Duration start_time{};
   Duration end_time = Duration::max();  // Stays so if the outcome is unknown.
+  ShardId shard_id;                     // Of the node that received the request.
   uint64_t connection_number = 0;
   bool is_linearizable = true;  // False where a replica may answer.
 };
@@ -56,7 +57,6 @@ struct Operation : Invocation {
 
 // The result of KEYS * and DBSIZE in one transaction.
 struct Listing : Invocation {
-  ShardId shard_id;
   std::vector<std::string> keys;
   int64_t key_count = 0;
 };
@@ -89,6 +89,7 @@ struct History {
   std::vector<Listing> listings;
   std::deque<Import> imports;
   std::vector<std::string> final_journals;  // Parallel to `groups`.
+  // Has an entry for each slot with keys.
   std::map<Slot, std::map<SlotEpoch, OwnershipPeriod>> ownership;
 };
 

@@ -26,6 +26,30 @@ std::string describe_operation(const Operation& operation) {
   return text;
 }
 
+// Returns the shard time if `operation` ended with TIME and succeeded on a primary.
+std::optional<UnixTime> find_reported_time(const Operation& operation) {
+  if (operation.outcome != Outcome::kSucceeded || !operation.is_linearizable ||
+      operation.commands.back()[0] != "TIME") {
+    return std::nullopt;
+  }
+  const std::vector<Reply>& parts = operation.replies.back().elements;
+  return make_unix_time(std::stoll(parts.at(0).text) * 1000 + std::stoll(parts.at(1).text) / 1000);
+}
+
+void check_reported_time(const Operation& operation, Duration tolerance, Violations& violations) {
+  const std::optional<UnixTime> time = find_reported_time(operation);
+  if (!time) {
+    return;
+  }
+  const Milliseconds error = *time - std::clamp(*time, World::to_wall_time(operation.start_time),
+                                                World::to_wall_time(operation.end_time));
+  if (std::chrono::abs(error) > tolerance) {
+    violations.push_back(format_text("clock: the time of shard {} was off by {} ms: {}",
+                                     operation.shard_id.value, error.count(),
+                                     describe_operation(operation)));
+  }
+}
+
 // Checks the operations on one group against the order in its final journal.
 class GroupChecker {
  public:
@@ -251,6 +275,9 @@ std::vector<std::string> check_history(const History& history, Duration clock_to
   Violations violations;
   for (const KeyGroup& group : history.groups) {
     GroupChecker(history, group.index, clock_tolerance, violations).check_group();
+  }
+  for (const Operation& operation : history.operations) {
+    check_reported_time(operation, clock_tolerance, violations);
   }
   for (const Import& job : history.imports) {
     check_import(job, violations);

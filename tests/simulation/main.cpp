@@ -20,6 +20,7 @@ struct Options {
   unsigned thread_count = std::thread::hardware_concurrency();
   uint64_t max_failure_count = 10;
   bool prints_log = false;
+  FeatureSelection features;
 };
 
 // Names the seed if an invariant aborts the process.
@@ -48,6 +49,11 @@ class SeedRunner {
         total_.succeeded_operation_count, total_.refused_operation_count,
         total_.unknown_operation_count, total_.slot_handoff_count, total_.published_import_count,
         total_.rolled_back_import_count, total_.fault_count);
+    fmt::print(
+        "scans: {}; node replacements: {}; forced recoveries: {}; upgraded shards: {}; longest "
+        "outage under a single fault: {} ms\n",
+        total_.scan_count, total_.replacement_count, total_.forced_recovery_count,
+        total_.upgraded_shard_count, total_.longest_single_fault_outage / 1ms);
     fmt::print("seeds: {} passed, {} failed\n", passed_count_, failed_count_.load());
     return failed_count_ == 0;
   }
@@ -59,7 +65,7 @@ class SeedRunner {
          index = next_index_++) {
       const uint64_t seed = options_.first_seed + index;
       crash_message = format_text("seed {}: crashed\n", seed);
-      record_result(seed, run_scenario(seed, options_.prints_log));
+      record_result(seed, run_scenario(seed, options_.features, options_.prints_log));
     }
   }
 
@@ -83,6 +89,29 @@ class SeedRunner {
   Coverage total_;
 };
 
+void add_feature_options(CLI::App& app, FeatureSelection& selection) {
+  const auto add_list = [&](const char* flag, std::vector<Feature>& list, const char* description) {
+    const auto append_features = [&list](const std::vector<std::string>& names) {
+      for (const std::string& name : names) {
+        list.push_back(list_features_by_name().at(name));
+      }
+    };
+    return app.add_option_function<std::vector<std::string>>(flag, append_features, description)
+        ->delimiter(',')
+        ->check(CLI::IsMember(list_features_by_name()))
+        ->option_text("FEATURE,...");
+  };
+  add_list("--with", selection.required, "Features of every seed");
+  add_list("--without", selection.excluded, "Features of no seed");
+  add_list("--only", selection.required, "Like --with, and seeds draw no other features")
+      ->each([&](const std::string& /*name*/) { selection.draws_others = false; });
+  std::string footer = "Features:";
+  for (const auto& [name, feature] : list_features_by_name()) {
+    footer += "\n  " + name;
+  }
+  app.footer(footer);
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
 
@@ -97,6 +126,7 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds");
   app.add_flag("--log", options.prints_log, "Print the faults and the nodes' log lines");
+  slotkv::simulation::add_feature_options(app, options.features);
   CLI11_PARSE(app, argc, argv);
 
   std::signal(SIGABRT, slotkv::simulation::report_crash);

@@ -34,6 +34,10 @@ void Network::isolate_machine(const Machine& machine) {
   }
 }
 
+void Network::set_extra_delay(const Machine& machine, ExtraDelay delay) {
+  extra_delays_[machine.get_index()] = delay;
+}
+
 void Network::send_message(Machine& sender, const Endpoint& recipient, PeerChannel channel,
                            std::string message) {
   if (message_filter_ && !message_filter_(recipient, channel, message)) {
@@ -64,7 +68,9 @@ bool Network::is_cut(const Machine& sender, const Machine& recipient) const {
 }
 
 Duration Network::draw_delay(const Machine& sender, const Machine& recipient, PeerChannel channel) {
-  const Duration delay = world_.draw_duration(conditions_.min_delay, conditions_.max_delay);
+  const Duration delay = world_.draw_duration(conditions_.min_delay, conditions_.max_delay) +
+                         extra_delays_[sender.get_index()].output +
+                         extra_delays_[recipient.get_index()].input;
   if (world_.get_random().draw_boolean(conditions_.late_probability)) {
     const int64_t divisor = int64_t{1} << world_.get_random().draw_below(10);
     return delay + world_.draw_duration({}, conditions_.max_late_delay / divisor);

@@ -24,6 +24,12 @@ struct NetworkConditions {
   Duration max_late_delay = 2s;
 };
 
+// Added to every message from and to one machine.
+struct ExtraDelay {
+  Duration output{};
+  Duration input{};
+};
+
 // Carries messages between machines. Clients are not subject to its faults, so they still reach a
 // node that its peers cannot.
 class Network {
@@ -38,6 +44,7 @@ class Network {
   void restore_link(const Machine& sender, const Machine& recipient);
   void isolate_machine(const Machine& machine);
   void restore_all_links() { cut_links_.clear(); }
+  void set_extra_delay(const Machine& machine, ExtraDelay delay);
 
   // The filter sees every message that is sent. It may change it, and returns false to drop it.
   using MessageFilter = std::function<bool(const Endpoint& recipient, PeerChannel, std::string&)>;
@@ -63,6 +70,7 @@ class Network {
   MessageFilter message_filter_;
   std::map<Endpoint, Machine*> machines_;
   std::multiset<Link> cut_links_;
+  std::map<size_t, ExtraDelay> extra_delays_;  // By machine index.
   std::map<std::pair<Link, PeerChannel>, Duration> last_arrival_times_;
 };
 

@@ -131,6 +131,9 @@ std::vector<Command> generate_write(World& world, const KeyGroup& group, size_t 
   if (random.draw_boolean(0.1)) {
     commands.push_back({"ASSERT", group.make_journal_key(), "ABSENT"});
   }
+  if (random.draw_boolean(0.5)) {
+    commands.push_back({"TIME"});
+  }
   return commands;
 }
 
@@ -149,6 +152,9 @@ std::vector<Command> generate_read(World& world, const KeyGroup& group) {
   if (random.draw_boolean(0.1)) {
     commands.push_back(
         {"KEYS", format_text("{}:g{}:*", get_hash_tag(group.slots[0]), group.index)});
+  }
+  if (random.draw_boolean(0.2)) {
+    commands.push_back({"TIME"});
   }
   return commands;
 }

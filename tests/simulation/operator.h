@@ -7,11 +7,12 @@
 
 namespace slotkv::simulation {
 
-// Sends administrative commands: migrations, manual slot moves, failovers, checkpoints and node
-// replacements. It inspects the nodes to choose commands that are likely to apply.
+// Sends administrative commands: migrations, manual slot moves, failovers and checkpoints.
+// It inspects the nodes to choose commands that are likely to apply.
 class Operator final : public Actor {
  public:
-  Operator(Cluster& cluster, Duration end_time, const std::vector<KeyGroup>& groups);
+  Operator(Cluster& cluster, Duration end_time, const std::vector<KeyGroup>& groups,
+           bool moves_slots_manually);
 
   // Rolls back the manual slot moves that are still waiting for their next step.
   void cancel_manual_moves();
@@ -28,15 +29,10 @@ class Operator final : public Actor {
   void step_manual_move();
   void start_failover();
   void start_checkpoint();
-  void step_node_replacement();
-
-  // Does nothing if `machine` is null.
-  void send_command(Machine* machine, const Command& command);
 
   const std::vector<KeyGroup>& groups_;
   std::vector<Action> actions_;
   std::set<Slot> manual_slots_;
-  std::map<ShardId, NodeId> removed_ids_;
 };
 
 }  // namespace slotkv::simulation

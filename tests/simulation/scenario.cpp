@@ -4,11 +4,14 @@
 
 #include "simulation/cluster_inspector.h"
 #include "simulation/data_client.h"
-#include "simulation/fault_injector.h"
+#include "simulation/expiry_probe.h"
+#include "simulation/fault_scheduler.h"
 #include "simulation/history_checker.h"
 #include "simulation/import_source.h"
+#include "simulation/node_replacement.h"
 #include "simulation/operation_generator.h"
 #include "simulation/operator.h"
+#include "simulation/scan_client.h"
 #include "util/log.h"
 
 namespace slotkv::simulation {
@@ -17,7 +20,7 @@ namespace {
 constexpr Duration kFaultPhase = 8s;
 constexpr Duration kRecoveryTimeout = 40s;
 constexpr Duration kMaxClockSkew = 10ms;
-constexpr Duration kClockTolerance = 150ms;
+constexpr Duration kClockTolerance = 100ms;
 constexpr size_t kGroupCount = 3;
 constexpr size_t kDataClientCount = 3;
 constexpr size_t kImportSourceCount = 2;
@@ -33,8 +36,7 @@ void print_log_line(LogLevel /*level*/, std::string_view message) {
 }
 
 // Small limits make checkpoints, snapshots and backpressure frequent.
-ClusterOptions draw_cluster_options(uint64_t seed) {
-  Random random(seed);
+ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) {
   ClusterOptions options{.shard_count = 1 + (1 + random.draw_below(4)) / 2,
                          .random_seed = random()};
   const auto draw_size = [&](size_t minimum, uint64_t doubling_count) {
@@ -56,6 +58,9 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   settings.transfer.import_idle_timeout = 2s;
   settings.transfer.migration_timeout = Milliseconds(draw_size(500, 3));
   settings.memory.import_budget_bytes = draw_size(64 * kKiB, 8);
+  if (features.contains(Feature::kUpgrade)) {
+    settings.replication.initial_format_version = kFormatVersion1;
+  }
   return options;
 }
 
@@ -120,7 +125,7 @@ class Auditor {
   std::map<size_t, BlockingClient> clients_;
 };
 
-Coverage measure_coverage(const History& history) {
+Coverage measure_history_coverage(const History& history) {
   Coverage coverage;
   for (const Operation& operation : history.operations) {
     ++(operation.outcome == Outcome::kSucceeded ? coverage.succeeded_operation_count
@@ -137,6 +142,149 @@ Coverage measure_coverage(const History& history) {
   return coverage;
 }
 
+// The actors and the phases of one run.
+class Scenario {
+ public:
+  Scenario(Cluster& cluster, const FeatureSet& features, Durability durability)
+      : cluster_(cluster), features_(features), durability_(durability) {}
+
+  ScenarioResult run_phases() {
+    prepare_cluster();
+    const Duration end_time = world_.get_elapsed() + kFaultPhase;
+    start_clients(end_time);
+    start_operators(end_time);
+    start_faults(end_time);
+    world_.run_for(kFaultPhase);
+    if (const Status status = wait_for_convergence()) {
+      Auditor(cluster_, history_).audit_keys();
+    } else {
+      world_.report_violation("the cluster does not recover: " + status.get_error().message);
+    }
+    return {world_.get_violations().empty() ? check_history(history_, kClockTolerance)
+                                            : world_.get_violations(),
+            measure_coverage(), world_.get_trace_digest()};
+  }
+
+ private:
+  Slot get_scanned_slot() const { return history_.groups[1].slots[1]; }
+
+  void prepare_cluster() {
+    for (Machine& machine : cluster_.get_machines()) {
+      machine.set_wall_clock_error(world_.draw_duration(-kMaxClockSkew, kMaxClockSkew));
+    }
+    observe_cluster(cluster_, history_);
+    if (features_.contains(Feature::kScan)) {
+      ScanClient::load_elements(cluster_, get_scanned_slot());
+    }
+  }
+
+  void start_clients(Duration end_time) {
+    const bool is_read_mostly = random_.draw_boolean(0.15);
+    for (size_t index = 0; index < kDataClientCount; ++index) {
+      data_clients_.emplace_back(cluster_, end_time, history_, features_, index,
+                                 !is_read_mostly ? WritePattern::kContinuous
+                                 : index == 0    ? WritePattern::kIntermittent
+                                                 : WritePattern::kNone);
+    }
+    if (features_.contains(Feature::kImport)) {
+      for (uint64_t count = 1 + random_.draw_below(kImportSourceCount); count > 0; --count) {
+        import_sources_.emplace_back(cluster_, end_time, history_);
+      }
+    }
+    if (features_.contains(Feature::kScan)) {
+      scan_client_.emplace(cluster_, end_time, get_scanned_slot());
+    }
+    if (features_.contains(Feature::kReadAtDeadline)) {
+      expiry_probe_.emplace(cluster_, end_time);
+    }
+  }
+
+  void start_operators(Duration end_time) {
+    operator_.emplace(cluster_, end_time, history_.groups,
+                      features_.contains(Feature::kManualMove));
+    if (features_.contains(Feature::kReplaceNode)) {
+      for (const Shard& shard : cluster_.get_shards()) {
+        const bool uses_separate_steps =
+            find_command("cluster|replacemember") == nullptr ||
+            (!features_.contains(Feature::kSingleFault) && random_.draw_boolean(0.3));
+        replacements_.emplace_back(cluster_, end_time, shard, uses_separate_steps);
+      }
+    }
+  }
+
+  void start_faults(Duration end_time) {
+    if (features_.contains(Feature::kSingleFault)) {
+      std::vector<Slot> slots;
+      std::ranges::transform(cluster_.get_shards(), std::back_inserter(slots), &Shard::pinned_slot);
+      for (const KeyGroup& group : history_.groups) {
+        slots.push_back(world_.draw_element(group.slots));
+      }
+      probe_.emplace(cluster_, end_time, slots);
+    }
+    injector_.emplace(cluster_, end_time, durability_, probe_.has_value());
+    scheduler_.emplace(cluster_, end_time, features_, *injector_, probe_ ? &*probe_ : nullptr);
+  }
+
+  Status wait_for_convergence() {
+    log_info("healing the cluster");
+    injector_->heal_cluster();
+    world_.run_for(kClientTimeout);
+    Status status;
+    const auto has_converged = [&] {
+      injector_->heal_cluster();
+      operator_->cancel_manual_moves();
+      status = check_final_state();
+      return static_cast<bool>(status);
+    };
+    world_.run_until(has_converged, kRecoveryTimeout, 500ms);
+    return status;
+  }
+
+  Status check_final_state() {
+    SLOTKV_RETURN_IF_ERROR(check_convergence(cluster_));
+    for (const NodeReplacement& replacement : replacements_) {
+      SLOTKV_RETURN_IF_ERROR(replacement.check_completion());
+    }
+    return injector_->check_forced_recoveries();
+  }
+
+  Coverage measure_coverage() const {
+    Coverage coverage = measure_history_coverage(history_);
+    coverage.fault_count = scheduler_->count_faults();
+    coverage.scan_count = scan_client_ ? scan_client_->count_iterations() : 0;
+    coverage.replacement_count =
+        std::ranges::count_if(replacements_, &NodeReplacement::has_replaced_node);
+    coverage.forced_recovery_count = injector_->count_forced_recoveries();
+    coverage.longest_single_fault_outage = probe_ ? probe_->get_longest_outage() : Duration{};
+    if (features_.contains(Feature::kUpgrade)) {
+      coverage.upgraded_shard_count =
+          std::ranges::count_if(cluster_.get_shards(), [](const Shard& shard) {
+            const Machine* primary = Cluster::find_primary(shard);
+            return primary != nullptr &&
+                   get_membership(*primary).format_version == kLatestFormatVersion;
+          });
+    }
+    return coverage;
+  }
+
+  Cluster& cluster_;
+  World& world_ = cluster_.get_world();
+  Random& random_ = world_.get_random();
+  FeatureSet features_;
+  Durability durability_;
+  History history_{.groups = create_groups(cluster_)};
+
+  std::deque<DataClient> data_clients_;
+  std::deque<ImportSource> import_sources_;
+  std::optional<ScanClient> scan_client_;
+  std::optional<ExpiryProbe> expiry_probe_;
+  std::optional<Operator> operator_;
+  std::deque<NodeReplacement> replacements_;
+  std::optional<LivenessProbe> probe_;
+  std::optional<FaultInjector> injector_;
+  std::optional<FaultScheduler> scheduler_;
+};
+
 }  // namespace
 
 Coverage& Coverage::operator+=(const Coverage& other) {
@@ -147,64 +295,27 @@ Coverage& Coverage::operator+=(const Coverage& other) {
   published_import_count += other.published_import_count;
   rolled_back_import_count += other.rolled_back_import_count;
   fault_count += other.fault_count;
+  scan_count += other.scan_count;
+  replacement_count += other.replacement_count;
+  forced_recovery_count += other.forced_recovery_count;
+  upgraded_shard_count += other.upgraded_shard_count;
+  longest_single_fault_outage =
+      std::max(longest_single_fault_outage, other.longest_single_fault_outage);
   return *this;
 }
 
-ScenarioResult run_scenario(uint64_t seed, bool prints_log) {
-  const ClusterOptions options = draw_cluster_options(seed);
+ScenarioResult run_scenario(uint64_t seed, const FeatureSelection& selection, bool prints_log) {
+  Random random(seed);
+  const FeatureSet features(selection, random);
+  const ClusterOptions options = draw_cluster_options(random, features);
   Cluster cluster(options);
-  World& world = cluster.get_world();
   if (prints_log) {
-    logged_world = &world;
+    logged_world = &cluster.get_world();
     set_log_handler(print_log_line);
-    log_info("shard_count={} fsync={}", options.shard_count,
-             options.settings.durability == Durability::kFsync);
+    log_info("shard_count={} fsync={} features={}", options.shard_count,
+             options.settings.durability == Durability::kFsync, features.format_names());
   }
-  for (Machine& machine : cluster.get_machines()) {
-    machine.set_wall_clock_error(world.draw_duration(-kMaxClockSkew, kMaxClockSkew));
-  }
-
-  History history{.groups = create_groups(cluster)};
-  observe_cluster(cluster, history);
-  const Duration end_time = world.get_elapsed() + kFaultPhase;
-  std::deque<DataClient> data_clients;
-  const bool is_read_mostly = world.get_random().draw_boolean(0.15);
-  for (size_t index = 0; index < kDataClientCount; ++index) {
-    data_clients.emplace_back(cluster, end_time, history, index,
-                              !is_read_mostly ? WritePattern::kContinuous
-                              : index == 0    ? WritePattern::kIntermittent
-                                              : WritePattern::kNone);
-  }
-  std::deque<ImportSource> import_sources;
-  for (uint64_t count = world.get_random().draw_below(kImportSourceCount + 1); count > 0; --count) {
-    import_sources.emplace_back(cluster, end_time, history);
-  }
-  Operator cluster_operator(cluster, end_time, history.groups);
-  FaultInjector fault_injector(cluster, end_time, options.settings.durability);
-
-  world.run_for(kFaultPhase);
-  log_info("healing the cluster");
-  fault_injector.heal_cluster();
-  world.run_for(kClientTimeout);
-  Status convergence;
-  const auto has_converged = [&] {
-    fault_injector.heal_cluster();
-    cluster_operator.cancel_manual_moves();
-    convergence = check_convergence(cluster);
-    return static_cast<bool>(convergence);
-  };
-  if (world.run_until(has_converged, kRecoveryTimeout, 500ms)) {
-    Auditor(cluster, history).audit_keys();
-  } else {
-    world.report_violation("the cluster does not recover: " + convergence.get_error().message);
-  }
-
-  ScenarioResult result{world.get_violations(), measure_coverage(history),
-                        world.get_trace_digest()};
-  result.coverage.fault_count = fault_injector.count_faults();
-  if (result.violations.empty()) {
-    result.violations = check_history(history, kClockTolerance);
-  }
+  ScenarioResult result = Scenario(cluster, features, options.settings.durability).run_phases();
   if (prints_log) {
     set_log_handler(nullptr);
   }

@@ -4,6 +4,9 @@
 #include <string>
 #include <vector>
 
+#include "simulation/feature_set.h"
+#include "util/clock.h"
+
 namespace slotkv::simulation {
 
 // How much a run has exercised.
@@ -15,6 +18,11 @@ struct Coverage {
   uint64_t published_import_count = 0;
   uint64_t rolled_back_import_count = 0;
   uint64_t fault_count = 0;
+  uint64_t scan_count = 0;
+  uint64_t replacement_count = 0;
+  uint64_t forced_recovery_count = 0;
+  uint64_t upgraded_shard_count = 0;
+  Duration longest_single_fault_outage{};
 
   Coverage& operator+=(const Coverage& other);
 };
@@ -26,7 +34,9 @@ struct ScenarioResult {
 };
 
 // Runs a cluster under load and faults, heals it, and checks its history and its final state. The
-// seed chooses the cluster's size and settings, the kinds of faults, and every event.
-ScenarioResult run_scenario(uint64_t seed, bool prints_log = false);
+// seed chooses the cluster's size and settings, the features that `selection` leaves open, and
+// every event.
+ScenarioResult run_scenario(uint64_t seed, const FeatureSelection& selection = {},
+                            bool prints_log = false);
 
 }  // namespace slotkv::simulation

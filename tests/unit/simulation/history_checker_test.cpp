@@ -110,6 +110,20 @@ TEST_F(HistoryCheckerTest, FindsEarlyExpiry) {
   EXPECT_THAT(list_violations(), Contains(StartsWith("P1: a key expired early")));
 }
 
+TEST_F(HistoryCheckerTest, FindsAWrongShardTime) {
+  now = 1s;
+  Operation& operation = add_operation({"TIME"}, 0);
+  const auto report_time = [&](const char* seconds, const char* microseconds) {
+    operation.replies = {Reply{ReplyType::kArray}};
+    operation.replies[0].elements = {{ReplyType::kBulkString, seconds},
+                                     {ReplyType::kBulkString, microseconds}};
+    return list_violations();
+  };
+  EXPECT_THAT(report_time("1800000001", "115000"), IsEmpty());
+  EXPECT_THAT(report_time("1800000001", "116000"), Contains(testing::HasSubstr("off by 101 ms")));
+  EXPECT_THAT(report_time("1800000000", "909000"), Contains(testing::HasSubstr("off by -101 ms")));
+}
+
 TEST_F(HistoryCheckerTest, FindsAPartialImport) {
   Import& job = history.imports.emplace_back();
   job = {.id = "job",
@@ -126,7 +140,8 @@ TEST_F(HistoryCheckerTest, FindsAPartialImport) {
 TEST_F(HistoryCheckerTest, FindsAKeyListedAfterItsSlotHasLeft) {
   history.ownership[compute_slot("key")] = {{SlotEpoch{1}, {ShardId{1}, 0s}},
                                             {SlotEpoch{2}, {ShardId{2}, 2s}}};
-  history.listings.push_back({{.start_time = 1s, .end_time = 3s}, ShardId{1}, {"key"}, 1});
+  history.listings.push_back(
+      {{.start_time = 1s, .end_time = 3s, .shard_id = ShardId{1}}, {"key"}, 1});
   EXPECT_THAT(list_violations(), IsEmpty());
   history.listings.back().start_time = 2500ms;
   EXPECT_THAT(list_violations(), Contains(testing::HasSubstr("listed the unowned key")));

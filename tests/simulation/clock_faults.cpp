@@ -1,0 +1,75 @@
+// The clock faults of FaultInjector.
+
+#include "simulation/fault_injector.h"
+#include "util/log.h"
+
+namespace slotkv::simulation {
+
+void FaultInjector::step_wall_clock(Machine& machine) {
+  constexpr std::array<Duration, 4> kErrors{-1h, -3s, 3s, 1h};
+  change_wall_clock(machine, world_.draw_element(kErrors));
+}
+
+// An error that is small enough to be mistaken for a message delay.
+void FaultInjector::skew_wall_clock(Machine& machine) {
+  change_wall_clock(machine, world_.draw_duration(-600ms, 600ms));
+}
+
+void FaultInjector::change_wall_clock(Machine& machine, Duration error) {
+  Machine& faulty = begin_clock_fault(machine);
+  log_info("the wall clock of {} is off by {} ms", faulty.get_name(), error / 1ms);
+  faulty.set_wall_clock_error(error);
+}
+
+void FaultInjector::step_monotonic_clock(Machine& machine) {
+  constexpr std::array<Duration, 3> kSteps{300ms, 3s, 1h};
+  Machine& faulty = begin_clock_fault(machine);
+  const Duration step = world_.draw_element(kSteps);
+  const bool steps_wall_clock = random_.draw_boolean(0.3);
+  log_info("the monotonic clock of {} steps by {} ms: steps_wall_clock={}", faulty.get_name(),
+           step / 1ms, steps_wall_clock);
+  faulty.advance_monotonic_clock(step);
+  if (steps_wall_clock) {
+    faulty.set_wall_clock_error(step);
+  }
+}
+
+// A time daemon slews by up to a twelfth.
+void FaultInjector::slew_clocks(Machine& machine) {
+  constexpr std::array kRates{0.5, 11.0 / 12, 13.0 / 12, 1.5};
+  change_clock_rates(machine, world_.draw_element(kRates));
+}
+
+void FaultInjector::freeze_clocks(Machine& machine) { change_clock_rates(machine, 0); }
+
+void FaultInjector::change_clock_rates(Machine& machine, double rate) {
+  const std::array<ClockRates, 3> choices{{{rate, 1}, {1, rate}, {rate, rate}}};
+  const ClockRates rates = world_.draw_element(choices);
+  Machine& faulty = begin_clock_fault(machine);
+  log_info("the clock rates of {} change: monotonic={:.3f} wall={:.3f}", faulty.get_name(),
+           rates.monotonic, rates.wall);
+  faulty.set_clock_rates(rates);
+}
+
+Machine& FaultInjector::begin_clock_fault(Machine& candidate) {
+  Machine& machine =
+      is_single_fault_
+          ? candidate
+          : *faulty_clocks_.emplace(cluster_.get_shard_of(candidate).id, &candidate).first->second;
+  const Duration outage = draw_outage();
+  if (random_.draw_boolean(0.3)) {
+    schedule_before_end(world_.draw_duration({}, outage), [this, &machine] {
+      send_admin_command(&machine, {"CLUSTER", "FAILOVER"});
+    });
+  }
+  if (is_single_fault_ || random_.draw_boolean(0.5)) {
+    schedule_before_end(outage, [&machine] {
+      log_info("correcting the clocks of {}", machine.get_name());
+      machine.set_clock_rates({});
+      machine.set_wall_clock_error({});
+    });
+  }
+  return machine;
+}
+
+}  // namespace slotkv::simulation

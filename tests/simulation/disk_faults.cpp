@@ -1,0 +1,112 @@
+// The disk faults of FaultInjector, and its limit on data loss.
+
+#include "simulation/fault_injector.h"
+#include "util/log.h"
+
+namespace slotkv::simulation {
+
+void FaultInjector::restore_old_disk(Machine& machine) {
+  const auto [old_disk, is_new] = old_disks_.emplace(machine.get_index(), machine.get_disk());
+  if (!is_new && stop_for_data_loss(machine)) {
+    std::swap(machine.get_disk(), old_disk->second);
+    machine.get_disk().get_faults() = {};
+  }
+}
+
+// The restore matters most if one peer lacks the writes since the copy and the other is silent.
+void FaultInjector::restore_old_disk_and_marker(Machine& machine) {
+  const Duration copy_age = world_.draw_duration(10ms, 400ms);
+  last_end_time_ = std::max(last_end_time_, world_.get_elapsed() + copy_age);
+  std::vector<Machine*> silent_peers;
+  if (!is_single_fault_ && random_.draw_boolean(0.7)) {
+    silent_peers = cluster_.list_running_peers(machine);
+  }
+  if (!silent_peers.empty()) {
+    Machine* lagging_peer = world_.draw_element(silent_peers);
+    std::erase(silent_peers, lagging_peer);
+    for (const Machine* sender : cluster_.list_running_peers(*lagging_peer)) {
+      cut_link_for(*sender, *lagging_peer, copy_age);
+    }
+  }
+  schedule_before_end(copy_age, [this, &machine, silent_peers, copy = machine.copy_files()] {
+    if (!machine.is_running() || !claim_data_loss(machine)) {
+      return;
+    }
+    log_info("{} gets its old files back: paused_peer_count={}", machine.get_name(),
+             silent_peers.size());
+    for (Machine* peer : silent_peers) {
+      peer->pause_process(world_.draw_duration(1s, 4s));
+    }
+    machine.kill_process();
+    machine.restore_files(copy);
+    schedule_restart(machine, draw_outage());
+  });
+}
+
+void FaultInjector::empty_disk(Machine& machine) {
+  if (stop_for_data_loss(machine)) {
+    machine.get_disk() = MemoryFileSystem(random_());
+  }
+}
+
+void FaultInjector::corrupt_disk(Machine& machine) {
+  if (stop_for_data_loss(machine)) {
+    machine.get_disk().corrupt_random_byte();
+  }
+}
+
+void FaultInjector::fail_disk(Machine& machine) {
+  const bool is_full = random_.draw_boolean(0.5);
+  // After a failed sync the page cache may lose what was acknowledged without one.
+  if (is_full || durability_ == Durability::kFsync) {
+    machine.get_disk().get_faults() = {.is_full = is_full,
+                                       .error_probability = is_full ? 0 : random_.draw_fraction()};
+    schedule_before_end(draw_outage(), [&machine] { machine.get_disk().get_faults() = {}; });
+  }
+}
+
+void FaultInjector::stall_disk(Machine& machine) { machine.stall_disk(draw_outage()); }
+
+void FaultInjector::force_recovery(Machine& survivor) {
+  const Shard& shard = cluster_.get_shard_of(survivor);
+  if (ForcedRecovery::can_recover_from(shard, survivor) && !forced_recoveries_.contains(shard.id)) {
+    // A sole voter has only its own clocks, so they must be right.
+    Machine* peer = cluster_.list_running_peers(survivor).front();
+    if (faulty_clocks_.emplace(shard.id, peer).first->second != &survivor) {
+      forced_recoveries_.try_emplace(shard.id, cluster_, survivor);
+    }
+  }
+}
+
+Status FaultInjector::check_forced_recoveries() const {
+  for (const auto& [shard_id, recovery] : forced_recoveries_) {
+    if (!recovery.is_finished()) {
+      return make_error("the forced recovery of shard {} is unfinished", shard_id.value);
+    }
+  }
+  return {};
+}
+
+bool FaultInjector::claim_data_loss(const Machine& machine) {
+  const ShardId shard_id = cluster_.get_shard_of(machine).id;
+  const Machine*& last_loser = last_data_losses_[shard_id];
+  if (forced_recoveries_.contains(shard_id) ||
+      (last_loser != nullptr && last_loser != &machine && !last_loser->is_serving())) {
+    return false;
+  }
+  last_loser = &machine;
+  return true;
+}
+
+bool FaultInjector::stop_for_data_loss(Machine& machine) {
+  if (!claim_data_loss(machine)) {
+    return false;
+  }
+  const bool is_reboot = random_.draw_boolean(0.5);
+  log_info("{} loses data{}", machine.get_name(), is_reboot ? " and reboots" : "");
+  is_reboot ? machine.lose_power() : machine.kill_process();
+  schedule_restart(machine, draw_outage());
+  return true;
+}
+
+}  // namespace slotkv::simulation

@@ -1,0 +1,106 @@
+#include "simulation/feature_set.h"
+
+#include <algorithm>
+#include <array>
+
+namespace slotkv::simulation {
+namespace {
+
+using enum Feature;
+
+struct FeatureSpec {
+  Feature feature;
+  std::string_view name;
+  double probability = 0.35;  // That a seed enables it, unless an earlier row conflicts.
+};
+
+constexpr auto kFeatures = std::to_array<FeatureSpec>({
+    {kSingleFault, "single-fault", 0},
+    {kForcedRecovery, "forced-recovery", 0},
+    {kImport, "import", 0.7},
+    {kManualMove, "manual-move", 0.25},
+    {kReadAtDeadline, "read-at-deadline", 0},
+    {kReplaceNode, "replace-node"},
+    {kScan, "scan", 0},
+    {kUpgrade, "upgrade", 0.15},
+    {kKillProcess, "kill-process"},
+    {kStopProcess, "stop-process"},
+    {kPauseProcess, "pause-process"},
+    {kCutPower, "cut-power"},
+    {kCutAllPower, "cut-all-power"},
+    {kIsolateNode, "isolate-node"},
+    {kCutRandomLinks, "cut-random-links"},
+    {kCutMemberLink, "cut-member-link"},
+    {kCutShardLink, "cut-shard-link"},
+    {kDelayLinks, "delay-links", 0},
+    {kDegradeNetwork, "degrade-network"},
+    {kOldDisk, "old-disk"},
+    {kOldDiskAndMarker, "old-disk-and-marker", 0},
+    {kEmptyDisk, "empty-disk"},
+    {kCorruptDisk, "corrupt-disk"},
+    {kFailDisk, "fail-disk"},
+    {kStallDisk, "stall-disk"},
+    {kStepWallClock, "step-wall-clock"},
+    {kSkewWallClock, "skew-wall-clock", 0},
+    {kStepMonotonicClock, "step-monotonic-clock", 0},
+    {kSlewClocks, "slew-clocks", 0},
+    {kFreezeClocks, "freeze-clocks", 0},
+});
+static_assert(kFeatures.size() == static_cast<size_t>(kCount));
+
+constexpr auto kConflicts = std::to_array<std::pair<Feature, Feature>>({
+    // These affect several nodes or links.
+    {kSingleFault, kCutAllPower},
+    {kSingleFault, kCutRandomLinks},
+    {kSingleFault, kDegradeNetwork},
+    {kSingleFault, kForcedRecovery},
+    // CLUSTER SETSLOT MIGRATING stops a slot's writes until the operator's next command.
+    {kSingleFault, kManualMove},
+    // Both change the membership.
+    {kForcedRecovery, kReplaceNode},
+});
+
+}  // namespace
+
+FeatureSet::FeatureSet(const FeatureSelection& selection, Random& random) {
+  for (const Feature feature : selection.required) {
+    features_.set(static_cast<size_t>(feature));
+  }
+  for (const FeatureSpec& spec : kFeatures) {
+    if (random.draw_boolean(spec.probability) && selection.draws_others &&
+        std::ranges::count(selection.excluded, spec.feature) == 0 && is_compatible(spec.feature)) {
+      features_.set(static_cast<size_t>(spec.feature));
+    }
+  }
+}
+
+std::string FeatureSet::format_names() const {
+  std::string names;
+  for (const FeatureSpec& spec : kFeatures) {
+    if (contains(spec.feature)) {
+      names.append(names.empty() ? "" : ",").append(spec.name);
+    }
+  }
+  return names;
+}
+
+bool FeatureSet::is_compatible(Feature feature) const {
+  return std::ranges::none_of(kConflicts, [&](const auto& conflict) {
+    return (conflict.first == feature && contains(conflict.second)) ||
+           (conflict.second == feature && contains(conflict.first));
+  });
+}
+
+std::string_view get_feature_name(Feature feature) {
+  return std::ranges::find(kFeatures, feature, &FeatureSpec::feature)->name;
+}
+
+std::map<std::string, Feature> list_features_by_name() {
+  std::map<std::string, Feature> features;
+  for (const FeatureSpec& spec : kFeatures) {
+    features.emplace(spec.name, spec.feature);
+  }
+  return features;
+}
+
+}  // namespace slotkv::simulation

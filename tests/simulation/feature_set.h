@@ -1,0 +1,77 @@
+#pragma once
+
+#include <bitset>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "util/random.h"
+
+namespace slotkv::simulation {
+
+// An optional part of a scenario. Each seed enables a random subset, because a part that is always
+// present can mask the bugs that another would reach.
+enum class Feature : uint8_t {
+  // Injects one fault at a time, and checks liveness while it lasts.
+  kSingleFault,
+
+  // Activities.
+  kImport,
+  kManualMove,
+  kReadAtDeadline,
+  kReplaceNode,
+  kScan,
+  kUpgrade,
+
+  // Faults.
+  kKillProcess,
+  kStopProcess,
+  kPauseProcess,
+  kCutPower,
+  kCutAllPower,
+  kIsolateNode,
+  kCutRandomLinks,
+  kCutMemberLink,
+  kCutShardLink,
+  kDelayLinks,
+  kDegradeNetwork,
+  kOldDisk,
+  kOldDiskAndMarker,
+  kEmptyDisk,
+  kCorruptDisk,
+  kFailDisk,
+  kStallDisk,
+  kStepWallClock,
+  kSkewWallClock,
+  kStepMonotonicClock,
+  kSlewClocks,
+  kFreezeClocks,
+  kForcedRecovery,
+
+  kCount,
+};
+
+struct FeatureSelection {
+  std::vector<Feature> required;
+  std::vector<Feature> excluded;
+  bool draws_others = true;
+};
+
+class FeatureSet {
+ public:
+  // Takes the required features, and draws the others that are compatible with them.
+  FeatureSet(const FeatureSelection& selection, Random& random);
+
+  bool contains(Feature feature) const { return features_.test(static_cast<size_t>(feature)); }
+  std::string format_names() const;
+
+ private:
+  bool is_compatible(Feature feature) const;
+
+  std::bitset<static_cast<size_t>(Feature::kCount)> features_;
+};
+
+std::string_view get_feature_name(Feature feature);
+std::map<std::string, Feature> list_features_by_name();
+
+}  // namespace slotkv::simulation
