@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
 #include <optional>
 
 #include "clients/lockstep_detector.h"
@@ -9,6 +10,7 @@
 #include "protocol/request_parser.h"
 #include "util/byte_buffer.h"
 #include "util/byte_charge.h"
+#include "util/retry_backoff.h"
 
 namespace slotkv {
 
@@ -19,10 +21,38 @@ struct InputBarrier {
   BarrierKind kind = BarrierKind::kReadIndex;
 };
 
+// A quantity whose growth can end a wait.
+enum class WaitEvent : uint8_t {
+  kRouting,           // Counts the changes of slot states and of the cluster map.
+  kProgress,          // Counts those, commits and the ends of background work.
+  kReadIndexBarrier,  // The last completed barrier of that kind.
+  kLogEntryBarrier,
+  kReplication,  // The log index that `replica_count` replicas hold.
+  kFreeOutput,   // The bytes that are left below the output limit.
+  kOwnOutput,    // Has no level. The connection's next send wakes it.
+};
+
+// Holds once the level of `event` is at least `threshold`.
+struct WaitCondition {
+  WaitEvent event = WaitEvent::kRouting;
+  uint8_t replica_count = 0;
+  uint64_t threshold = 0;
+
+  friend auto operator<=>(const WaitCondition&, const WaitCondition&) = default;
+};
+
+// The time that a connection or a background job has used. See WorkScheduler.
+struct TimeAccount {
+  Duration used_time{};
+};
+
 // Why a connection's next request has not run yet. Offsets count the connection's input bytes.
 struct RequestWait {
   WaitReason reason = WaitReason::kNone;
+  WaitCondition condition;
   MonotonicTime retry_time;
+  // A request that waits for kProgress may also depend on a timer of another module.
+  RetryBackoff fallback{10ms, 160ms};
   std::optional<Term> retry_term;
 
   // Requests that end at or before `timed_offset` have waited since `start_time`.
@@ -38,6 +68,19 @@ struct RequestWait {
 struct ClientConnection {
   using ListHook = boost::intrusive::list_member_hook<
       boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+  using SetHook =
+      boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>,
+                                        boost::intrusive::optimize_size<true>>;
+
+  // Whether it is ready, deferred or waiting, and so may have a complete request.
+  bool has_backlog() const { return schedule_hook.is_linked() || order_hook.is_linked(); }
+  void leave_queues() {
+    schedule_hook.unlink();
+    if (order_hook.is_linked()) [[unlikely]] {
+      order_hook.unlink();
+      timer_hook.unlink();
+    }
+  }
 
   ByteBuffer input;
   uint64_t input_offset = 0;  // Of the first byte of `input`.
@@ -49,7 +92,9 @@ struct ClientConnection {
   ByteCharge output_charge;
   ByteCharge source_charge;
 
-  ListHook schedule_hook;  // In the list of ready or of waiting connections.
+  ListHook schedule_hook;  // Among the ready connections.
+  SetHook order_hook;      // Among the deferred or the waiting connections.
+  SetHook timer_hook;      // Among the waiting connections that have a timeout.
   ListHook update_hook;
   ListHook throttle_hook;
 
@@ -57,13 +102,18 @@ struct ClientConnection {
   bool is_preferred_source = false;  // Continues to read while the other sources are paused.
   bool is_reading = true;
   bool is_socket_full = false;
+  bool is_slow_reader = false;        // Its socket stayed full for long the last time.
+  bool is_postponed = false;          // Its next request has already yielded to others.
   bool has_released_replies = false;  // Since the last send.
   bool has_ended_input = false;
   bool is_aborted = false;  // Its replies are discarded.
   bool is_closed = false;
   LockstepDetector lockstep;
+  TimeAccount account;
+  Duration enqueue_round_end{};  // Identifies the round in which it became runnable.
   MonotonicTime last_input_time;
   MonotonicTime last_send_time;
+  std::optional<MonotonicTime> blocked_since;  // A send has left output, which remains.
   std::optional<MonotonicTime> unauthenticated_since;
 
   RequestWait wait;
@@ -75,6 +125,13 @@ using ConnectionList = boost::intrusive::list<
     ClientConnection,
     boost::intrusive::member_hook<ClientConnection, ClientConnection::ListHook, kHook>,
     boost::intrusive::constant_time_size<false>>;
+
+// Connections with equal keys keep the order of their insertion.
+template <ClientConnection::SetHook ClientConnection::* kHook, typename KeyOf>
+using ConnectionSet = boost::intrusive::multiset<
+    ClientConnection,
+    boost::intrusive::member_hook<ClientConnection, ClientConnection::SetHook, kHook>,
+    boost::intrusive::key_of_value<KeyOf>, boost::intrusive::constant_time_size<false>>;
 
 using ScheduleList = ConnectionList<&ClientConnection::schedule_hook>;
 

@@ -3,19 +3,18 @@
 #include <algorithm>
 
 #include "util/byte_parts.h"
+#include "util/log.h"
 
 namespace slotkv {
 namespace {
 
-constexpr Duration kSourceCheckInterval = 100ms;
 // The capacity that all empty buffers of one kind may keep together.
 constexpr size_t kRetainedBufferBytes = 8 * kMiB;
 
 // Whether the connection has nothing left to execute or to send.
 bool is_finished(const ClientConnection& connection) {
   const bool accepts_requests =
-      !connection.session.is_closing &&
-      (!connection.has_ended_input || connection.schedule_hook.is_linked());
+      !connection.session.is_closing && (!connection.has_ended_input || connection.has_backlog());
   return !accepts_requests && connection.held_replies.empty() && connection.output.empty();
 }
 
@@ -30,10 +29,20 @@ void discard_output(ClientConnection& connection) {
 bool should_coalesce_replies(const ClientConnection& connection, MonotonicTime now) {
   constexpr size_t kMaxCoalescedBytes = 16 * kKiB;
   constexpr Duration kMaxSendInterval = 100ms;
-  return connection.input.size() >= ClientMemoryLimiter::kSmallBufferBytes &&
-         connection.schedule_hook.is_linked() && connection.wait.reason == WaitReason::kNone &&
+  return connection.input.size() >= kSmallBufferBytes && connection.has_backlog() &&
+         connection.wait.reason == WaitReason::kNone &&
          connection.output.size() < kMaxCoalescedBytes && connection.shared_values.empty() &&
          now - connection.last_send_time < kMaxSendInterval;
+}
+
+void record_send(ClientConnection& connection, MonotonicTime now) {
+  constexpr Duration kSlowReadDuration = 100ms;
+  connection.is_socket_full = !connection.output.empty();
+  connection.has_released_replies = false;
+  connection.last_send_time = now;
+  const MonotonicTime start_time = connection.blocked_since.value_or(now);
+  connection.is_slow_reader = now - start_time >= kSlowReadDuration;
+  connection.blocked_since = connection.is_socket_full ? std::optional(start_time) : std::nullopt;
 }
 
 // Reserving this saves the copies of a doubling buffer. A client must send a share of what it
@@ -118,15 +127,11 @@ void ClientTable::record_input(ClientConnection& connection, size_t byte_count) 
   statistics_.lockstep_request_count += connection.lockstep.record_input(
       connection.held_replies.empty() &&
       now_ - connection.last_send_time < 2 * settings_.batch_interval);
-  if (!connection.schedule_hook.is_linked()) {
+  if (!connection.has_backlog()) {
     ready_.push_back(connection);
   }
   if (connection.is_import_source) {
-    source_quota_bytes_ -= static_cast<int64_t>(byte_count);
-    if ((source_quota_bytes_ <= 0 || !throttled_.empty()) &&
-        !connection.throttle_hook.is_linked()) {
-      throttled_.push_back(connection);
-    }
+    import_flow_.record_input(connection, byte_count);
   }
 }
 
@@ -140,6 +145,9 @@ void ClientTable::resume_sending(ClientId id) {
 void ClientTable::end_input(ClientId id) {
   ClientConnection& connection = get_connection(id);
   connection.has_ended_input = true;
+  if (connection.wait.reason == WaitReason::kHandler) {
+    wake_connection(connection);  // Its wait now has a limit.
+  }
   schedule_update(connection);
 }
 
@@ -172,31 +180,6 @@ void ClientTable::replace_reply(ClientConnection& connection, size_t byte_count,
   schedule_update(connection);
 }
 
-void ClientTable::grant_source_input(size_t byte_count) {
-  const auto granted_bytes = static_cast<int64_t>(byte_count);
-  source_quota_bytes_ = std::min(source_quota_bytes_ + granted_bytes, granted_bytes);
-  // Each resumed source is expected to deliver up to one small buffer.
-  for (int64_t remaining = source_quota_bytes_; remaining > 0 && !throttled_.empty();
-       remaining -= static_cast<int64_t>(ClientMemoryLimiter::kSmallBufferBytes)) {
-    schedule_update(throttled_.front());
-    throttled_.pop_front();
-  }
-}
-
-void ClientTable::release_former_sources(const TransferManager& transfers) {
-  if (memory_.get_source_bytes() == 0 || now_ < next_source_check_) {
-    return;
-  }
-  next_source_check_ = now_ + kSourceCheckInterval;
-  for (const auto& [id, connection] : connections_) {
-    if (connection->is_import_source && !transfers.is_import_source(id)) {
-      connection->is_import_source = false;
-      update_buffers(*connection);
-      schedule_update(*connection);
-    }
-  }
-}
-
 std::vector<ClientId> ClientTable::flush_connections() {
   memory_.run_pressure_check();
   while (unauthenticated_.get_first_deadline() <= now_) {
@@ -204,8 +187,8 @@ std::vector<ClientId> ClientTable::flush_connections() {
   }
   std::vector<ClientId> closed_sources;
   update_connections(closed_sources);
-  while (memory_.needs_source_selection()) {
-    memory_.relieve_source_pressure();
+  while (import_flow_.needs_source_selection()) {
+    import_flow_.select_sources();
     update_connections(closed_sources);
   }
   memory_.schedule_pressure_check();
@@ -213,7 +196,8 @@ std::vector<ClientId> ClientTable::flush_connections() {
 }
 
 MonotonicTime ClientTable::get_next_wakeup() const {
-  return ready_.empty() ? std::min(memory_.get_next_wakeup(), unauthenticated_.get_first_deadline())
+  return ready_.empty() ? std::min({memory_.get_next_wakeup(), import_flow_.get_next_wakeup(),
+                                    unauthenticated_.get_first_deadline()})
                         : now_;
 }
 
@@ -255,7 +239,7 @@ void ClientTable::update_connection(ClientConnection& connection,
   }
   if (connection.session.is_closing) {
     connection.input = {};
-    connection.schedule_hook.unlink();
+    connection.leave_queues();
   }
   send_output(connection);
   if (connection.unauthenticated_since || !connection.session.is_authenticated()) [[unlikely]] {
@@ -267,7 +251,6 @@ void ClientTable::update_connection(ClientConnection& connection,
     unauthenticated_.update_connection(connection, now_);
   }
   update_buffers(connection);
-  memory_.update_source_preference(connection);
 
   if (!connection.is_closed && (connection.is_aborted || is_finished(connection))) {
     connection.is_closed = true;
@@ -284,7 +267,9 @@ void ClientTable::update_connection(ClientConnection& connection,
     }
     return;
   }
-  if (memory_.should_read(connection) != connection.is_reading) {
+  const bool should_read = memory_.should_read(connection) && !connection.has_ended_input &&
+                           import_flow_.allows_reading(connection);
+  if (should_read != connection.is_reading) {
     connection.is_reading = !connection.is_reading;
     connection.last_input_time = now_;
     io_.set_client_reading(id, connection.is_reading);
@@ -306,9 +291,7 @@ void ClientTable::send_output(ClientConnection& connection) {
   } else {
     send_output_parts(connection);
   }
-  connection.is_socket_full = !connection.output.empty();
-  connection.has_released_replies = false;
-  connection.last_send_time = now_;
+  record_send(connection, now_);
   if (connection.wait.reason == WaitReason::kOutput && !connection.session.is_closing) {
     wake_connection(connection);
   }
@@ -328,6 +311,7 @@ void ClientTable::send_output_parts(ClientConnection& connection) {
 
 void ClientTable::update_buffers(ClientConnection& connection) {
   memory_.update_charges(connection);
+  import_flow_.update_charge(connection);
   for (ByteBuffer* buffer : {&connection.input, &connection.held_replies, &connection.output}) {
     if (buffer->capacity() * connections_.size() > kRetainedBufferBytes &&
         std::max(buffer->size(), buffer == &connection.input ? estimate_request_bytes(connection)
@@ -343,7 +327,12 @@ void ClientTable::evict_unauthenticated(ClientConnection& connection) {
   unauthenticated_.update_connection(connection, now_);
 }
 
-void ClientTable::evict_connection(ClientConnection& connection, std::string_view error) {
+void ClientTable::evict_connection(ClientConnection& connection, std::string_view buffer_kind,
+                                   std::string_view error) {
+  log_warning(
+      "closing client {} at {} to bound the node's {} buffers: input_bytes={} output_bytes={}",
+      connection.session.id.value, connection.session.remote_address, buffer_kind,
+      connection.input.size(), connection.output_charge.get_bytes());
   ++statistics_.evicted_connection_count;
   // An error can only answer the next request, and only if that has not started to run.
   if (connection.output_charge.get_bytes() == 0 && !connection.wait.retry_term) {

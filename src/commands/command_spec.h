@@ -34,6 +34,8 @@ struct CommandFlags {
   bool is_fast : 1 = false;
   // Not fast by Valkey's definition, but its time is bounded by the size of its request and reply.
   bool is_size_bounded : 1 = false;
+  // Thousands of clients may request its large reply at once, so other requests overtake it.
+  bool is_bulk : 1 = false;
   bool is_admin : 1 = false;
   bool grows_memory : 1 = false;      // Refused at maxmemory.
   bool is_keyspace_wide : 1 = false;  // Reaches keys that its arguments do not name.

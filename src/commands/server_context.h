@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "commands/cluster/map_reply_pacer.h"
 #include "commands/command_table.h"
 #include "commands/scripts/script_engine.h"
 #include "commands/session.h"
@@ -71,7 +70,6 @@ struct NodeServices {
   ClockReading now;
   bool is_membership_check_pending = false;
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
-  MapReplyPacer map_reply_pacer;
   SlowLog slow_log;
   std::weak_ptr<BackupStream> backup;  // Owned by the session that reads it.
 };
@@ -82,8 +80,9 @@ struct ServerContext {
   NodeServices& node;
 
   // Waiting. A handler that cannot answer yet sets `should_retry` and writes no reply. It then runs
-  // again, with the same arguments, after a commit or at most 10 ms. Its changes are kept, so it
-  // must be idempotent. If it has `requires_primary` and the node is deposed, the reply is UNKNOWN.
+  // again, with the same arguments, at the next WaitEvent::kProgress or once the session's
+  // `replication_wait` ends. Its changes are kept, so it must be idempotent. If it has
+  // `requires_primary` and the node is deposed, the reply is UNKNOWN.
   bool can_wait = false;  // False inside a transaction or a script.
   bool is_retry = false;
   Duration waited{};

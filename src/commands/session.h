@@ -14,6 +14,13 @@ namespace slotkv {
 
 class BackupStream;
 
+// A pending WAIT. It ends once `replica_count` replicas hold the entry at `index`.
+struct ReplicationWait {
+  size_t replica_count = 0;
+  LogIndex index;
+  MonotonicTime deadline;
+};
+
 // The protocol state of one client connection. It has no current slot and no import mode.
 struct Session {
   ClientId id;
@@ -25,7 +32,7 @@ struct Session {
   MonotonicTime connect_time;
   MonotonicTime last_request_time;
   TransactionQueue transaction;
-  LogIndex awaited_index;  // The entry that a pending WAIT needs the replicas to hold.
+  std::optional<ReplicationWait> replication_wait;
   std::shared_ptr<BackupStream> backup;
 
   std::string remote_address;

@@ -3,8 +3,9 @@
 #include <algorithm>
 
 #include "commands/backup_stream.h"
+#include "node/background_jobs.h"
 #include "node/keyspace_state_machine.h"
-#include "node/request_scheduler.h"
+#include "node/request_runner.h"
 #include "node/topology_publisher.h"
 #include "replication/recovery.h"
 #include "scripting/interpreter_factory.h"
@@ -16,19 +17,6 @@
 namespace slotkv {
 namespace {
 
-constexpr size_t kMarkStepsPerBatch = 512;
-constexpr size_t kForecastStepsPerBatch = 8192;
-constexpr size_t kMaintenanceStepsPerBatch = 2048;
-constexpr uint64_t kMinCompactionBytes = 16 * kMiB;
-// Import sources pause while this many iterations' worth of input is uncommitted, so that a
-// client's write never queues behind more.
-constexpr size_t kMaxUncommittedSourceIterations = 8;
-// On a node with few other requests, the import continues during a slow log sync.
-constexpr size_t kMaxUnpacedSourceIterations = 32;
-// Keeps the uncommitted writes of other clients from starving a paced import.
-constexpr Duration kMaxPacedSourcePause = 2ms;
-// While a member lags, import sources are read once in this interval.
-constexpr Duration kLaggingSourceInterval = 40ms;
 constexpr Duration kShutdownTimeout = 2s;
 
 }  // namespace
@@ -55,7 +43,7 @@ struct Node::Components final : NodeControl {
   std::vector<ClientSummary> list_clients() const override { return clients.list_clients(); }
   ClientTotals get_client_totals() const override {
     ClientTotals totals = clients.get_totals();
-    totals.waiting_client_count = wait_list.count_connections();
+    totals.waiting_client_count = wait_queue.count_connections();
     totals.buffer_bytes += queued_transaction_bytes;
     return totals;
   }
@@ -71,7 +59,7 @@ struct Node::Components final : NodeControl {
   std::vector<SlotFact> take_slot_facts() {
     std::vector<SlotFact> facts;
     for (const Slot slot : keyspace.take_changed_slots()) {
-      wait_list.handle_slot_change();
+      wait_queue.handle_slot_change();
       if (const SlotStatus& status = keyspace.get_slot_status(slot); status.owner) {
         facts.push_back({slot, {status.epoch, status.owner}});
       }
@@ -89,32 +77,7 @@ struct Node::Components final : NodeControl {
     services.is_membership_check_pending = membership_check.is_pending();
   }
   bool is_primary() const { return executor.get_admission_state().role == ServingRole::kPrimary; }
-  // A pass visits every key, so it waits for a proportional gain unless memory is short.
-  uint64_t get_compaction_threshold() const {
-    const uint64_t fragmented_bytes = keyspace.get_fragmented_bytes();
-    if (fragmented_bytes < kMinCompactionBytes) [[likely]] {
-      return kMinCompactionBytes;
-    }
-    const uint64_t served_bytes = keyspace.get_memory_usage().served_bytes;
-    const uint64_t free_bytes = subtract_saturating(
-        log.get_shard_memory_limits().get_serving_bytes(),
-        served_bytes + fragmented_bytes + transfers.get_reserved_serving_bytes());
-    return kMinCompactionBytes + std::min(served_bytes / 4, free_bytes);
-  }
-  bool accepts_source_input() const {
-    const Duration pause = services.now.monotonic - last_source_grant_time;
-    if (pause < kLaggingSourceInterval && log.has_lagging_member()) [[unlikely]] {
-      return false;
-    }
-    const size_t iteration_bytes = pause < kMaxPacedSourcePause
-                                       ? transfers.get_iteration_bytes()
-                                       : settings.transfer.max_bytes_per_iteration;
-    const bool is_paced =
-        transfers.get_iteration_bytes() < settings.transfer.max_bytes_per_iteration;
-    return pipeline.get_unresolved_entry_bytes() <
-           (is_paced ? kMaxUncommittedSourceIterations : kMaxUnpacedSourceIterations) *
-               iteration_bytes;
-  }
+  bool can_propose() const { return is_primary() && log.has_proposal_capacity(); }
 
   NodeSettings settings;
   ProcessMonitor& process;
@@ -125,7 +88,6 @@ struct Node::Components final : NodeControl {
   ClusterMap cluster_map;
   size_t queued_transaction_bytes = 0;
   bool has_stored_shard = true;  // Until a batch finds the node outside any shard.
-  MonotonicTime last_source_grant_time;
   ClientTable clients;
   CommitPipeline pipeline;
   KeyspaceStateMachine state_machine{settings.replication, keyspace, pipeline};
@@ -137,8 +99,10 @@ struct Node::Components final : NodeControl {
   ScriptEngine scripts{create_lua_interpreter};
   NodeServices services;
   Executor executor{services, keyspace, queued_transaction_bytes, random()};
-  WaitList wait_list{services, clients};
-  RequestScheduler scheduler{services, clients, wait_list, executor, pipeline};
+  WaitQueue wait_queue{services, clients};
+  WorkScheduler scheduler{*this};
+  BackgroundJobs background_jobs{services, keyspace, scheduler, wait_queue};
+  RequestRunner request_runner{services, clients, scheduler, wait_queue, executor, pipeline};
 };
 
 Node::Node(NodeSettings settings, const NodeIo& io, ClockReading now, uint64_t random_seed)
@@ -239,9 +203,9 @@ void Node::run_batch() {
   if (parts.log.get_term().value >= kForcedTermIncrement && parts.is_primary()) [[unlikely]] {
     parts.transfers.restore_lost_handoffs();
   }
-  parts.wait_list.wake_connections();
+  parts.wait_queue.wake_connections();
 
-  parts.scheduler.run_requests();
+  parts.request_runner.run_requests();
   parts.transfers.finish_client_batch();
   reclaim_expired_keys();
   seal_batch();
@@ -256,19 +220,18 @@ void Node::run_batch() {
 
 void Node::send_replies() {
   Components& parts = *parts_;
-  if (parts.accepts_source_input()) {
-    parts.clients.grant_source_input(parts.transfers.get_iteration_bytes());
-    parts.last_source_grant_time = parts.services.now.monotonic;
+  if (ImportFlowController& import_flow = parts.clients.get_import_flow();
+      import_flow.needs_quota()) {
+    import_flow.grant_quota(
+        {.uncommitted_bytes = parts.pipeline.get_unresolved_entry_bytes(),
+         .has_lagging_member = parts.log.has_lagging_member(),
+         .paced_iteration_bytes = parts.transfers.get_iteration_bytes(),
+         .max_iteration_bytes = parts.settings.transfer.max_bytes_per_iteration});
   }
   for (const ClientId source_id : parts.clients.flush_connections()) {
     parts.transfers.handle_client_closed(source_id);
   }
-  has_background_work_ |=
-      parts.keyspace.forecast_expiry(parts.log.get_shard_time(), kForecastStepsPerBatch);
-  has_background_work_ |=
-      parts.keyspace.run_maintenance(kMaintenanceStepsPerBatch) ||
-      parts.keyspace.compact_memory(parts.get_compaction_threshold(), kMaintenanceStepsPerBatch);
-  parts.keyspace.discard_prefaulted_memory(parts.services.now.monotonic);
+  parts.background_jobs.run_jobs(parts.can_propose());
 }
 
 // Passes on what the log has applied, rolled back or loaded since the last batch.
@@ -301,35 +264,34 @@ void Node::begin_batch() {
   if (is_primary && std::exchange(last_primary_term_, log.get_term()) != log.get_term()) {
     ++parts.statistics.won_election_count;
   }
-  parts.clients.release_former_sources(parts.transfers);
+  parts.clients.get_import_flow().release_former_sources(parts.transfers);
   const bool can_run_transfers =
       is_primary && log.has_proposal_capacity() && !log.has_single_voter();
-  parts.transfers.begin_batch({.now = parts.services.now.monotonic,
-                               .shard_time = log.get_shard_time(),
-                               .shard_id = log.get_shard_id(),
-                               .node_id = log.get_node_id(),
-                               .primary_term = is_primary ? log.get_term().value : 0,
-                               .has_proposal_capacity = can_run_transfers,
-                               .has_lagging_member = log.has_lagging_member(),
-                               .memory_limits = log.get_shard_memory_limits(),
-                               .source_buffer_bytes = parts.clients.get_source_buffer_bytes(),
-                               .client_request_count = parts.scheduler.count_client_requests(),
-                               .format_version = log.get_format_version()});
-  parts.clients.set_max_source_bytes(parts.transfers.get_max_source_buffer_bytes());
+  parts.transfers.begin_batch(
+      {.now = parts.services.now.monotonic,
+       .shard_time = log.get_shard_time(),
+       .shard_id = log.get_shard_id(),
+       .node_id = log.get_node_id(),
+       .primary_term = is_primary ? log.get_term().value : 0,
+       .has_proposal_capacity = can_run_transfers,
+       .has_lagging_member = log.has_lagging_member(),
+       .memory_limits = log.get_shard_memory_limits(),
+       .source_buffer_bytes = parts.clients.get_import_flow().get_buffer_bytes(),
+       .client_request_count = parts.request_runner.count_client_requests(),
+       .format_version = log.get_format_version()});
+  parts.clients.get_import_flow().set_max_buffer_bytes(
+      parts.transfers.get_max_source_buffer_bytes());
   parts.executor.begin_batch();
-  has_background_work_ = false;
 }
 
 void Node::reclaim_expired_keys() {
   Components& parts = *parts_;
-  if (parts.is_primary() && parts.log.has_proposal_capacity()) {
+  if (parts.can_propose()) {
     parts.statistics.expired_key_count +=
         parts.reclaimer.reclaim_keys(parts.services.now.monotonic, parts.log.get_shard_time());
     return;
   }
   parts.reclaimer.suspend_steps();
-  has_background_work_ =
-      parts.keyspace.mark_expired_keys(parts.log.get_state_time(), kMarkStepsPerBatch);
 }
 
 void Node::seal_batch() {
@@ -348,13 +310,12 @@ void Node::seal_batch() {
 
 MonotonicTime Node::get_next_wakeup() const {
   const Components& parts = *parts_;
-  if (has_background_work_ ||
-      (parts.clients.has_throttled_sources() && parts.accepts_source_input())) {
+  if (parts.scheduler.has_work()) {
     return parts.services.now.monotonic;
   }
   return std::min({parts.log.get_next_wakeup(), parts.gossip.get_next_wakeup(),
                    parts.membership_check.get_next_wakeup(), parts.transfers.get_next_wakeup(),
-                   parts.clients.get_next_wakeup(), parts.wait_list.get_next_wakeup(),
+                   parts.clients.get_next_wakeup(), parts.wait_queue.get_next_wakeup(),
                    parts.pipeline.get_next_wakeup(), parts.reclaimer.get_next_wakeup(),
                    shutdown_deadline_.value_or(MonotonicTime::max())});
 }

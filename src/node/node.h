@@ -81,7 +81,6 @@ class Node final : public ClientReceiver {
 
   std::unique_ptr<Components> parts_;
   Term last_primary_term_;
-  bool has_background_work_ = false;
   std::optional<MonotonicTime> shutdown_deadline_;
   std::set<Endpoint> stopped_peers_;  // Since begin_shutdown.
 };

@@ -243,31 +243,19 @@ void execute_keyslot(ServerContext& context, ReplyWriter& reply) {
   reply.write_integer(compute_slot(context.arguments[2]).value);
 }
 
-template <auto kHandler>
-void execute_paced(ServerContext& context, ReplyWriter& reply) {
-  NodeServices& node = context.node;
-  if (!node.map_reply_pacer.admit_reply(node.now.monotonic) && context.can_wait) {
-    context.should_retry = true;
-    return;
-  }
-  const Duration start_offset = node.control.read_batch_duration();
-  kHandler(context, reply);
-  node.map_reply_pacer.record_reply(node.control.read_batch_duration() - start_offset);
-}
-
 // clang-format off
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"cluster|info", 2, execute_info, {}, {}, "Returns the state of the cluster."},
     {"cluster|keyslot", 3, execute_keyslot, {}, {}, "Returns the slot of a key."},
     {"cluster|myid", 2, execute_myid, {}, {}, "Returns the ID of this node."},
     {"cluster|myshardid", 2, execute_myshardid, {}, {}, "Returns the ID of this node's shard."},
-    {"cluster|nodes", 2, execute_paced<execute_nodes>, {}, {},
+    {"cluster|nodes", 2, execute_nodes, {}, {.is_bulk = true},
      "Lists the nodes with their roles and slots."},
     {"cluster|replicas", 3, execute_replicas, {}, {}, "Lists the replicas of a primary."},
-    {"cluster|shards", 2, execute_paced<execute_shards>, {}, {},
+    {"cluster|shards", 2, execute_shards, {}, {.is_bulk = true},
      "Lists the shards with their slots and nodes."},
     {"cluster|slaves", 3, execute_replicas, {}, {}, "Lists the replicas of a primary."},
-    {"cluster|slots", 2, execute_paced<execute_slots>, {}, {},
+    {"cluster|slots", 2, execute_slots, {}, {.is_bulk = true},
      "Lists the slot ranges with their serving nodes."},
 });
 // clang-format on

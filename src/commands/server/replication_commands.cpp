@@ -48,27 +48,36 @@ Result<Milliseconds> parse_timeout(std::string_view text) {
   return timeout_ms == 0 ? Milliseconds::max() : Milliseconds(timeout_ms);
 }
 
-// Counts the replicas that hold every write before the first run of this request, as of the time at
-// which its reply is released.
-int64_t count_acknowledged_replicas(ServerContext& context) {
-  const ReplicatedLog& log = context.node.log;
-  if (!context.is_retry) {
-    const bool has_open_writes = !context.node.keyspace.get_open_effects().empty();
-    context.session.awaited_index = log.get_last_position().index + (has_open_writes ? 1 : 0);
-  }
+// Counts the replicas that hold the entry at `index` by the time at which a reply is released.
+int64_t count_acknowledged_replicas(const ReplicatedLog& log, LogIndex index) {
   int64_t voter_count = 0;
   int64_t replica_count = 0;
   for (const MemberProgress& progress : log.list_member_progress()) {
     voter_count += progress.member.is_voter;
-    replica_count += progress.member.id != log.get_node_id() &&
-                     progress.match_index >= context.session.awaited_index;
+    replica_count += progress.member.id != log.get_node_id() && progress.match_index >= index;
   }
-  // The reply is held until those writes commit, which takes half of the voters besides this one.
+  // The reply is held until that entry commits, which takes half of the voters besides this one.
   return std::max(replica_count, voter_count / 2);
 }
 
-bool can_keep_waiting(const ServerContext& context, Milliseconds timeout) {
-  return context.can_wait && std::chrono::duration_cast<Milliseconds>(context.waited) < timeout;
+// Returns the number of replicas that hold every write before the first run of this request. Asks
+// for a retry while it is below `required_count` and `timeout` has not passed.
+int64_t wait_for_replicas(ServerContext& context, int64_t required_count, Milliseconds timeout) {
+  constexpr Milliseconds kMaxTimeout = std::chrono::years(100);
+  const NodeServices& node = context.node;
+  std::optional<ReplicationWait>& wait = context.session.replication_wait;
+  const bool has_open_writes = !node.keyspace.get_open_effects().empty();
+  const ReplicationWait awaited =
+      wait.value_or(ReplicationWait{static_cast<size_t>(required_count),
+                                    node.log.get_last_position().index + (has_open_writes ? 1 : 0),
+                                    node.now.monotonic + std::min(timeout, kMaxTimeout)});
+  const int64_t replica_count = count_acknowledged_replicas(node.log, awaited.index);
+  context.should_retry =
+      replica_count < required_count && context.can_wait && node.now.monotonic < awaited.deadline;
+  if (context.should_retry) {
+    wait = awaited;
+  }
+  return replica_count;
 }
 
 // WAIT numreplicas timeout
@@ -78,8 +87,7 @@ void execute_wait(ServerContext& context, ReplyWriter& reply) {
   }
   SLOTKV_ASSIGN_OR_REPLY(const int64_t required_count, parse_integer(context.arguments[1]), reply);
   SLOTKV_ASSIGN_OR_REPLY(const Milliseconds timeout, parse_timeout(context.arguments[2]), reply);
-  const int64_t replica_count = count_acknowledged_replicas(context);
-  context.should_retry = replica_count < required_count && can_keep_waiting(context, timeout);
+  const int64_t replica_count = wait_for_replicas(context, required_count, timeout);
   if (!context.should_retry) {
     reply.write_integer(replica_count);
   }
@@ -100,8 +108,8 @@ void execute_waitaof(ServerContext& context, ReplyWriter& reply) {
   if (!is_synced && (required_local_count > 0 || required_count > 0)) {
     return reply.write_error("ERR WAITAOF cannot be used unless durability is fsync.");
   }
-  const size_t replica_count = is_synced ? count_acknowledged_replicas(context) : 0;
-  context.should_retry = replica_count < required_count && can_keep_waiting(context, timeout);
+  const size_t replica_count =
+      is_synced ? wait_for_replicas(context, static_cast<int64_t>(required_count), timeout) : 0;
   if (!context.should_retry) {
     reply.write_array_header(2);
     reply.write_integer(is_synced ? 1 : 0);

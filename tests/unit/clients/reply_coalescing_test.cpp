@@ -11,7 +11,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 constexpr ClientId kClientId{1};
-constexpr size_t kBacklogBytes = ClientMemoryLimiter::kSmallBufferBytes;
+constexpr size_t kBacklogBytes = kSmallBufferBytes;
 
 // One ready connection with kBacklogBytes of input.
 class ReplyCoalescingTest : public testing::Test {

@@ -1,4 +1,4 @@
-#include "node/request_scheduler.h"
+#include "node/request_runner.h"
 
 #include "transfer/import_jobs.h"
 
@@ -6,8 +6,6 @@ namespace slotkv {
 namespace {
 
 constexpr size_t kWindowRequests = 96;
-// Replication and the replies of earlier batches wait while a batch runs.
-constexpr Duration kMaxBatchDuration = 1ms;
 
 // Enough for HELLO with AUTH and SETNAME, and for an ordinary command to get its NOAUTH error.
 constexpr RequestLimits kUnauthenticatedLimits{.max_argument_count = 10,
@@ -15,54 +13,54 @@ constexpr RequestLimits kUnauthenticatedLimits{.max_argument_count = 10,
                                                .max_request_bytes = 32 * kKiB,
                                                .max_inline_bytes = 16 * kKiB};
 
-bool may_be_slow(const Request& request, size_t request_bytes) {
-  return request_bytes > kMaxFastUnitBytes ||
-         (request.command != nullptr && !request.command->flags.is_fast);
-}
-
 }  // namespace
 
-RequestScheduler::RequestScheduler(NodeServices& node, ClientTable& clients, WaitList& wait_list,
-                                   Executor& executor, CommitPipeline& pipeline)
+RequestRunner::RequestRunner(NodeServices& node, ClientTable& clients, WorkScheduler& scheduler,
+                             WaitQueue& wait_queue, Executor& executor, CommitPipeline& pipeline)
     : node_(node),
       clients_(clients),
-      wait_list_(wait_list),
+      scheduler_(scheduler),
+      wait_queue_(wait_queue),
       executor_(executor),
       pipeline_(pipeline) {}
 
-void RequestScheduler::run_requests() {
-  const ScheduleList& ready = clients_.get_ready_connections();
+void RequestRunner::run_requests() {
+  scheduler_.begin_iteration(clients_.get_ready_connections(), node_.now.monotonic);
   do {
     fill_window();
-    run_window();
-  } while (!ready.empty() && has_time_left());
-}
-
-bool RequestScheduler::has_time_left() {
-  return node_.control.read_batch_duration() < kMaxBatchDuration;
-}
-
-void RequestScheduler::fill_window() {
-  ScheduleList& ready = clients_.get_ready_connections();
-  while (!ready.empty()) {
-    ClientConnection& connection = ready.front();
-    ready.pop_front();
-    clients_.schedule_update(connection);
-    if (!connection.session.is_closing && !parse_requests(connection)) {
-      ready.push_back(connection);
+    if (turns_.empty()) {
       return;
     }
+    run_window();
+  } while (executor_.get_last_batch_duration() < WorkScheduler::kMaxBatchDuration);
+}
+
+// A deferred connection gets a window of its own, because its turn may end the batch.
+void RequestRunner::fill_window() {
+  const auto add_turn = [this](ClientConnection* connection) {
+    if (connection == nullptr) {
+      return false;
+    }
+    clients_.schedule_update(*connection);
+    const bool has_more_requests = !connection->session.is_closing && !parse_requests(*connection);
+    turns_.push_back({connection, request_sizes_.size(), has_more_requests});
+    return request_sizes_.size() < kWindowRequests;
+  };
+  while (add_turn(scheduler_.take_runnable_connection())) {
+  }
+  if (turns_.empty()) {
+    add_turn(scheduler_.take_deferred_connection());
   }
 }
 
-bool RequestScheduler::parse_requests(ClientConnection& connection) {
+bool RequestRunner::parse_requests(ClientConnection& connection) {
   const bool is_authenticated = connection.session.is_authenticated();
   const RequestLimits& limits = is_authenticated ? node_.settings.requests : kUnauthenticatedLimits;
   connection.parser.release_arguments();
   connection.session.last_request_time = node_.now.monotonic;
   for (std::string_view input = connection.input.get_view(); !input.empty();) {
     // AUTH changes the limits for the request after it.
-    if (window_items_.size() == kWindowRequests ||
+    if (request_sizes_.size() == kWindowRequests ||
         (!is_authenticated && input.size() < connection.input.size())) {
       return false;
     }
@@ -73,16 +71,16 @@ bool RequestScheduler::parse_requests(ClientConnection& connection) {
     }
     prefetch_keys(window_requests_.finish_request(node_.keyspace.get_hasher()));
     if (result.status == ParseStatus::kInvalid) {
-      window_items_.push_back({&connection, 0});
+      request_sizes_.push_back(0);
       break;
     }
-    window_items_.push_back({&connection, result.request_bytes});
+    request_sizes_.push_back(result.request_bytes);
     input.remove_prefix(result.request_bytes);
   }
   return true;
 }
 
-void RequestScheduler::prefetch_keys(const Request& request) {
+void RequestRunner::prefetch_keys(const Request& request) {
   for (const SlotKey& key : request.keys) {
     prefetch_line(&node_.statistics.slots[key.get_slot().value]);
     prefetcher_.add_key(key, request.command->is_write());
@@ -94,7 +92,7 @@ void RequestScheduler::prefetch_keys(const Request& request) {
 
 // IMPORT APPLY id source sequence command [key ...]. For the few commands whose first argument is
 // no key, the prefetch is merely useless.
-void RequestScheduler::prefetch_imported_key(Arguments arguments) {
+void RequestRunner::prefetch_imported_key(Arguments arguments) {
   constexpr size_t kIdIndex = 2;
   constexpr size_t kKeyIndex = 6;
   if (arguments.size() > kKeyIndex && arguments[kKeyIndex].size() <= kMaxKeyBytes) {
@@ -104,54 +102,93 @@ void RequestScheduler::prefetch_imported_key(Arguments arguments) {
   }
 }
 
-void RequestScheduler::run_window() {
+void RequestRunner::run_window() {
   prefetcher_.finish_keys();
   executor_.start_timing();
-  bool is_interrupted = false;
-  for (size_t index = 0; index < window_items_.size(); ++index) {
-    const auto [connection, request_bytes] = window_items_[index];
-    if (connection->wait.reason != WaitReason::kNone || connection->session.is_closing) {
-      continue;
+  // Even in an iteration that is already late, a window of fast requests runs whole.
+  const Duration end_time = std::max(WorkScheduler::kMaxBatchDuration,
+                                     executor_.get_last_batch_duration() + WorkScheduler::kQuantum);
+  bool has_time_left = true;
+  size_t begin_index = 0;
+  for (const Turn& turn : turns_) {
+    ClientConnection& connection = *turn.connection;
+    size_t index = std::exchange(begin_index, turn.end_index);
+    if (has_time_left) [[likely]] {
+      const Duration start_time = executor_.get_last_batch_duration();
+      index = run_turn(turn, index, start_time + scheduler_.get_credit(connection.account));
+      executor_.start_timing();
+      scheduler_.charge_connection(connection, executor_.get_last_batch_duration() - start_time);
+      has_time_left = executor_.get_last_batch_duration() < end_time;
     }
-    if (is_interrupted) [[unlikely]] {
-      connection->parser.reset();
-      clients_.wake_connection(*connection);
-    } else if (request_bytes == 0) [[unlikely]] {
-      report_protocol_error(*connection);
-    } else {
-      const Request request = window_requests_.get_request(index);
-      run_request(*connection, request, request_bytes);
-      if (request_bytes > kMaxFastUnitBytes) [[unlikely]] {
-        executor_.start_timing();  // Queueing or refusing it takes time too.
-      }
-      is_interrupted = executor_.get_last_batch_duration() >= kMaxBatchDuration &&
-                       may_be_slow(request, request_bytes);
+    if (index < turn.end_index) [[unlikely]] {
+      connection.parser.reset();
+    }
+    if ((index < turn.end_index || turn.has_more_requests) && !connection.has_backlog()) {
+      scheduler_.enqueue_connection(connection);
     }
   }
   window_requests_.clear();
-  window_items_.clear();
+  request_sizes_.clear();
+  turns_.clear();
 }
 
-void RequestScheduler::run_request(ClientConnection& connection, const Request& request,
-                                   size_t request_bytes) {
+size_t RequestRunner::run_turn(const Turn& turn, size_t index, Duration end_time) {
+  ClientConnection& connection = *turn.connection;
+  while (index < turn.end_index && !connection.session.is_closing) {
+    const size_t request_bytes = request_sizes_[index];
+    const Request request = window_requests_.get_request(index);
+    if (request_bytes == 0) [[unlikely]] {
+      report_protocol_error(connection);
+    } else if (request.command != nullptr && request.command->flags.is_bulk) [[unlikely]] {
+      run_bulk_request(connection, request, request_bytes);
+    } else {
+      run_request(connection, request, request_bytes);
+    }
+    if (connection.has_backlog()) [[unlikely]] {
+      return index;  // The request waits.
+    }
+    ++index;
+    if (request_bytes > kMaxFastUnitBytes) [[unlikely]] {
+      executor_.start_timing();  // Queueing or refusing it takes time too.
+    }
+    if (executor_.get_last_batch_duration() >= end_time) [[unlikely]] {
+      return index;
+    }
+  }
+  return turn.end_index;
+}
+
+void RequestRunner::run_bulk_request(ClientConnection& connection, const Request& request,
+                                     size_t request_bytes) {
+  connection.is_postponed = !connection.is_postponed;
+  if (connection.is_postponed) {
+    // Sending the reply takes about as long again.
+    return scheduler_.postpone_connection(connection, 2 * last_bulk_duration_);
+  }
+  const Duration start_time = node_.control.read_batch_duration();
+  run_request(connection, request, request_bytes);
+  last_bulk_duration_ = node_.control.read_batch_duration() - start_time;
+}
+
+void RequestRunner::run_request(ClientConnection& connection, const Request& request,
+                                size_t request_bytes) {
   const uint64_t end_offset = connection.input_offset + request_bytes;
   const ExecutionResult result = request.arguments.empty()
                                      ? ExecutionResult{}
                                      : attempt_request(connection, request, end_offset);
   if (result.wait_reason != WaitReason::kNone) [[unlikely]] {
-    connection.parser.reset();
-    wait_list_.park_connection(connection, result.wait_reason, end_offset);
+    wait_queue_.park_connection(connection, result.wait_reason, end_offset);
     return;
   }
   ++node_.statistics.request_count;
   connection.lockstep.record_request();
-  WaitList::finish_request(connection, end_offset, result.is_refused);
+  WaitQueue::finish_request(connection, end_offset, result.is_refused);
   connection.input.consume_front(request_bytes);
   connection.input_offset = end_offset;
 }
 
-ExecutionResult RequestScheduler::attempt_request(ClientConnection& connection,
-                                                  const Request& request, uint64_t end_offset) {
+ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, const Request& request,
+                                               uint64_t end_offset) {
   const bool is_primary = executor_.get_admission_state().role == ServingRole::kPrimary;
   // A former primary may yet release replies from a state that is newer than its present one.
   if (!is_primary && !connection.held_replies.empty()) [[unlikely]] {
@@ -159,11 +196,11 @@ ExecutionResult RequestScheduler::attempt_request(ClientConnection& connection,
   }
   Attempt attempt{
       .session = connection.session,
-      .progress = wait_list_.get_progress(connection, end_offset),
+      .progress = wait_queue_.get_progress(connection, end_offset),
       .output = is_primary ? connection.held_replies : connection.output,
       // TLS would need a record and a send for each part.
       .shared_values = node_.settings.tls.certificate_file.empty() ? &shared_values_ : nullptr,
-      .max_reply_bytes = clients_.get_reply_allowance(connection),
+      .max_reply_bytes = clients_.get_memory_limiter().get_reply_allowance(connection),
       .request_bytes = end_offset - connection.input_offset};
   if (attempt.max_reply_bytes == 0) [[unlikely]] {
     return {WaitReason::kOutput};
@@ -191,8 +228,8 @@ ExecutionResult RequestScheduler::attempt_request(ClientConnection& connection,
   return result;
 }
 
-void RequestScheduler::hold_reply(ClientConnection& connection, size_t reply_offset,
-                                  const ExecutionResult& result) {
+void RequestRunner::hold_reply(ClientConnection& connection, size_t reply_offset,
+                               const ExecutionResult& result) {
   if (result.reply_kind == ReplyKind::kLocal && reply_offset == 0) {
     connection.output.append(connection.held_replies.get_view());
     connection.held_replies.clear();
@@ -201,10 +238,9 @@ void RequestScheduler::hold_reply(ClientConnection& connection, size_t reply_off
   }
 }
 
-void RequestScheduler::report_protocol_error(ClientConnection& connection) {
+void RequestRunner::report_protocol_error(ClientConnection& connection) {
   if (!connection.held_replies.empty()) {
-    connection.parser.reset();
-    wait_list_.park_connection(connection, WaitReason::kLog, connection.input_offset);
+    wait_queue_.park_connection(connection, WaitReason::kLog, connection.input_offset);
     return;
   }
   clients_.close_with_error(connection, connection.parser.get_error());

@@ -3,40 +3,45 @@
 #include <vector>
 
 #include "clients/client_table.h"
-#include "clients/wait_list.h"
+#include "clients/wait_queue.h"
 #include "execution/executor.h"
 #include "node/commit_pipeline.h"
+#include "node/work_scheduler.h"
 
 namespace slotkv {
 
-// Runs the requests of all ready connections, each connection's in order.
+// Runs the requests of the connections that the WorkScheduler selects, each connection's in order.
 //
 // Requests are taken in windows that span connections. A whole window is parsed, hashed and
 // prefetched before its first request runs, so that its cache misses overlap.
-class RequestScheduler {
+class RequestRunner {
  public:
-  RequestScheduler(NodeServices& node, ClientTable& clients, WaitList& wait_list,
-                   Executor& executor, CommitPipeline& pipeline);
+  RequestRunner(NodeServices& node, ClientTable& clients, WorkScheduler& scheduler,
+                WaitQueue& wait_queue, Executor& executor, CommitPipeline& pipeline);
 
-  // Runs requests for a bounded time. Connections with more stay ready.
+  // Runs requests for a bounded time. Connections with more stay in the scheduler.
   void run_requests();
   // The running total of the attempted requests of connections that are no import source.
   uint64_t count_client_requests() const { return client_request_count_; }
 
  private:
-  struct WindowItem {
+  // One connection's consecutive requests in the window.
+  struct Turn {
     ClientConnection* connection;
-    size_t request_bytes;  // Zero for a protocol error.
+    size_t end_index;
+    bool has_more_requests;
   };
 
-  bool has_time_left();
   void fill_window();
   // Returns whether the connection has no further complete request.
   bool parse_requests(ClientConnection& connection);
   void prefetch_keys(const Request& request);
   void prefetch_imported_key(Arguments arguments);
   void run_window();
+  // Returns the index of the first request that has not run, if the turn ends at `end_time`.
+  size_t run_turn(const Turn& turn, size_t index, Duration end_time);
   void run_request(ClientConnection& connection, const Request& request, size_t request_bytes);
+  void run_bulk_request(ClientConnection& connection, const Request& request, size_t request_bytes);
   ExecutionResult attempt_request(ClientConnection& connection, const Request& request,
                                   uint64_t end_offset);
   // Passes on the reply that starts at `reply_offset` of the held replies.
@@ -45,16 +50,19 @@ class RequestScheduler {
 
   NodeServices& node_;
   ClientTable& clients_;
-  WaitList& wait_list_;
+  WorkScheduler& scheduler_;
+  WaitQueue& wait_queue_;
   Executor& executor_;
   CommitPipeline& pipeline_;
   uint64_t client_request_count_ = 0;
+  Duration last_bulk_duration_{};
 
   const CommandSpec* import_apply_command_ = find_command("import|apply");
   KeyPrefetcher prefetcher_ = node_.keyspace.make_prefetcher();
   std::vector<SharedValue> shared_values_;  // Of the running request.
   RequestList window_requests_;
-  std::vector<WindowItem> window_items_;  // Parallel to window_requests_.
+  std::vector<size_t> request_sizes_;  // Parallel to window_requests_. Zero for a protocol error.
+  std::vector<Turn> turns_;
 };
 
 }  // namespace slotkv

@@ -1,0 +1,116 @@
+#include "clients/import_flow_controller.h"
+
+#include <algorithm>
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kReleaseInterval = 100ms;
+// Sources pause while this many iterations' worth of input is uncommitted, so that a client's write
+// never queues behind more.
+constexpr size_t kMaxPacedIterations = 8;
+// On a node with few other requests, the import continues during a slow log sync.
+constexpr size_t kMaxUnpacedIterations = 32;
+// Keeps the uncommitted writes of other clients from starving a paced import.
+constexpr Duration kMaxPacedPause = 2ms;
+// While a member lags, sources are read once in this interval.
+constexpr Duration kLaggingInterval = 40ms;
+
+}  // namespace
+
+void ImportFlowController::record_input(ClientConnection& source, size_t byte_count) {
+  quota_bytes_ -= static_cast<int64_t>(byte_count);
+  has_used_quota_ = true;
+  if ((quota_bytes_ <= 0 || !throttled_.empty()) && !source.throttle_hook.is_linked()) {
+    throttled_.push_back(source);
+  }
+}
+
+bool ImportFlowController::allows_reading(const ClientConnection& connection) const {
+  if (connection.throttle_hook.is_linked()) {
+    return false;
+  }
+  if (!connection.is_import_source) [[likely]] {
+    return true;
+  }
+  const bool has_small_backlog =
+      connection.has_backlog() && connection.input.size() < kSmallBufferBytes;
+  return !has_small_backlog && (!next_selection_time_ || connection.is_preferred_source);
+}
+
+MonotonicTime ImportFlowController::compute_grant_time(const ImportLoad& load) const {
+  const size_t iteration_count = load.paced_iteration_bytes < load.max_iteration_bytes
+                                     ? kMaxPacedIterations
+                                     : kMaxUnpacedIterations;
+  if (load.uncommitted_bytes >= iteration_count * load.max_iteration_bytes) {
+    return MonotonicTime::max();
+  }
+  if (load.has_lagging_member) {
+    return last_grant_time_ + kLaggingInterval;
+  }
+  const bool must_pause = load.uncommitted_bytes >= iteration_count * load.paced_iteration_bytes;
+  return last_grant_time_ + (must_pause ? kMaxPacedPause : Duration{});
+}
+
+void ImportFlowController::grant_quota(const ImportLoad& load) {
+  if (compute_grant_time(load) <= now_) {
+    last_grant_time_ = now_;
+    const auto granted_bytes = static_cast<int64_t>(load.paced_iteration_bytes);
+    quota_bytes_ = std::min(quota_bytes_ + granted_bytes, granted_bytes);
+    has_used_quota_ = quota_bytes_ < granted_bytes;
+    // Each resumed source is expected to deliver up to one small buffer.
+    for (int64_t remaining = quota_bytes_; remaining > 0 && !throttled_.empty();
+         remaining -= static_cast<int64_t>(kSmallBufferBytes)) {
+      control_.schedule_update(throttled_.front());
+      throttled_.pop_front();
+    }
+  }
+  next_grant_time_ = compute_grant_time(load);
+}
+
+void ImportFlowController::release_former_sources(const TransferManager& transfers) {
+  if (buffer_bytes_ == 0 || now_ < next_release_time_) {
+    return;
+  }
+  next_release_time_ = now_ + kReleaseInterval;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->is_import_source && !transfers.is_import_source(id)) {
+      connection->is_import_source = false;
+      update_charge(*connection);
+      control_.schedule_update(*connection);
+    }
+  }
+}
+
+// Prefers the source with the largest partial request, and the next one while that sends nothing.
+void ImportFlowController::select_sources() {
+  for (const auto& [id, connection] : connections_) {
+    connection->is_preferred_source = false;
+    if (connection->is_import_source) {
+      control_.schedule_update(*connection);
+    }
+  }
+  bool has_active_source = false;
+  for (ClientConnection* source :
+       list_largest_first(connections_, &ClientConnection::source_charge)) {
+    if (!has_pressure()) {
+      break;
+    }
+    if (buffer_bytes_ > max_buffer_bytes_ || is_sender_stalled(*source, now_) ||
+        is_receiver_stalled(*source, now_)) {
+      control_.evict_connection(
+          *source, "import",
+          format_text("IMPORTFULL buffered requests exceed max_source_bytes={}",
+                      max_buffer_bytes_));
+    } else if (!has_active_source && !source->has_backlog()) {
+      source->is_preferred_source = true;
+      source->throttle_hook.unlink();
+      has_active_source =
+          !source->is_reading || now_ - source->last_input_time < kPressureCheckInterval;
+    }
+  }
+  next_selection_time_ =
+      has_pressure() ? std::optional(now_ + kPressureCheckInterval) : std::nullopt;
+}
+
+}  // namespace slotkv

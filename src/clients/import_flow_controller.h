@@ -1,0 +1,86 @@
+#pragma once
+
+#include <optional>
+
+#include "clients/connection_control.h"
+
+namespace slotkv {
+
+// The backlog behind the import sources.
+struct ImportLoad {
+  size_t uncommitted_bytes = 0;
+  bool has_lagging_member = false;
+  size_t paced_iteration_bytes = 0;  // See TransferPacer.
+  size_t max_iteration_bytes = 0;
+};
+
+// Decides when the connections of import sources are read.
+//
+// Rate: sources share a quota, which is renewed while the log keeps up. Memory: from half of their
+// buffer limit they are read one at a time, and a stalled one is closed. At the limit, the largest
+// is closed.
+class ImportFlowController {
+ public:
+  ImportFlowController(const ClientConnectionMap& connections, ConnectionControl& control)
+      : connections_(connections), control_(control) {}
+
+  void set_time(MonotonicTime now) { now_ = now; }
+  void set_max_buffer_bytes(size_t byte_count) {
+    max_buffer_bytes_ = std::max(byte_count, kMinBufferLimitBytes);
+  }
+  size_t get_buffer_bytes() const { return buffer_bytes_; }
+
+  void record_input(ClientConnection& source, size_t byte_count);
+  void update_charge(ClientConnection& connection) {
+    connection.source_charge.set_bytes(buffer_bytes_,
+                                       connection.is_import_source ? connection.input.size() : 0);
+    if (connection.is_preferred_source && connection.source_charge.get_bytes() == 0) [[unlikely]] {
+      connection.is_preferred_source = false;
+      next_selection_time_ = now_;
+    }
+  }
+  bool allows_reading(const ClientConnection& connection) const;
+
+  // Whether grant_quota has anything to do.
+  bool needs_quota() const { return has_used_quota_ || !throttled_.empty(); }
+  // Resumes sources in the order in which they paused, unless `load` is too high.
+  void grant_quota(const ImportLoad& load);
+  // Stops charging the import budget for the buffered input of connections whose jobs have ended.
+  void release_former_sources(const TransferManager& transfers);
+
+  bool needs_source_selection() const {
+    return has_pressure() != next_selection_time_.has_value() ||
+           buffer_bytes_ > max_buffer_bytes_ ||
+           next_selection_time_.value_or(MonotonicTime::max()) <= now_;
+  }
+  void select_sources();
+  MonotonicTime get_next_wakeup() const {
+    return std::min(next_selection_time_.value_or(MonotonicTime::max()),
+                    throttled_.empty() ? MonotonicTime::max() : next_grant_time_);
+  }
+
+ private:
+  // Half of this exceeds what one loop iteration reads, so pausing at half keeps the limit.
+  static constexpr size_t kMinBufferLimitBytes = 2 * kMiB;
+
+  bool has_pressure() const { return buffer_bytes_ >= max_buffer_bytes_ / 2; }
+  // Returns the maximum if only a commit can allow the next grant.
+  MonotonicTime compute_grant_time(const ImportLoad& load) const;
+
+  const ClientConnectionMap& connections_;
+  ConnectionControl& control_;
+  MonotonicTime now_;
+
+  int64_t quota_bytes_ = 0;
+  bool has_used_quota_ = true;
+  MonotonicTime last_grant_time_;
+  MonotonicTime next_grant_time_;
+  ConnectionList<&ClientConnection::throttle_hook> throttled_;
+
+  size_t buffer_bytes_ = 0;
+  size_t max_buffer_bytes_ = kMinBufferLimitBytes;
+  MonotonicTime next_release_time_;
+  std::optional<MonotonicTime> next_selection_time_;  // Present while only preferred sources read.
+};
+
+}  // namespace slotkv
