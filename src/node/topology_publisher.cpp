@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "replication/recovery.h"
 #include "transfer/transfer_environment.h"
 #include "util/log.h"
 
@@ -90,23 +89,22 @@ void TopologyPublisher::discard_if_removed() {
       [[likely]] {
     return;
   }
-  if (const std::optional<std::string_view> evidence = log_.find_discard_evidence()) {
-    return merge_stored_map(*evidence);
+  if (const std::optional<std::string_view> removal_record = log_.find_removal_record()) {
+    return merge_stored_map(*removal_record);
   }
   const ShardId shard_id = log_.get_shard_id();
-  if (!cluster_map_.is_member_removed(shard_id, log_.get_node_id(),
-                                      log_.get_term().value + kDiscardedTermLag) ||
+  if (!cluster_map_.is_member_discarded(shard_id, log_.get_node_id(), log_.get_term().value) ||
       has_shard_retired()) {
     return;
   }
-  ClusterMap evidence;
-  evidence.set_cluster_id(cluster_map_.get_cluster_id());
+  ClusterMap removal_record;
+  removal_record.set_cluster_id(cluster_map_.get_cluster_id());
   if (const ShardRecord* shard = cluster_map_.find_shard(shard_id)) {
-    evidence.merge_shard(*shard);
+    removal_record.merge_shard(*shard);
   } else {
-    evidence.merge_shard_removal(shard_id);
+    removal_record.merge_shard_removal(shard_id);
   }
-  log_.discard_node(evidence.encode_map());
+  log_.discard_node(removal_record.encode_map());
 }
 
 void TopologyPublisher::publish_changes(MonotonicTime now) {

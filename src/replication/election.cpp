@@ -30,11 +30,13 @@ void RaftElection::handle_leader_contact(Duration timeout) {
 bool RaftElection::is_eligible() const {
   const LocalLog& log = context_.log;
   const Membership& committed = log.get_committed_membership();
+  const Membership& latest = log.get_latest_membership();
   const NodeId id = context_.get_node_id();
-  // A recovering voter probes the voters that it can learn of, so it could miss its own lost vote
-  // for a node whose promotion is uncommitted. A sole voter has nobody to probe in any case.
-  const bool is_known_voter = committed.has_voter(id) || committed.count_voters() == 1;
-  return is_known_voter && log.get_latest_membership().has_voter(id) && log.has_state() &&
+  // A recovering voter probes the possible leaders that it can learn of, so it could miss its own
+  // lost vote for any other node. A sole voter has nobody to probe in any case.
+  const bool is_probed = (committed.has_possible_leader(id) || committed.count_voters() == 1) &&
+                         latest.has_possible_leader(id);
+  return is_probed && (committed.has_voter(id) || latest.has_voter(id)) && log.has_state() &&
          context_.is_disk_healthy() && log.get_writer().is_hard_state_durable() &&
          log.get_writer().get_durable_index() >= committed.position.index;
 }
@@ -73,7 +75,7 @@ bool RaftElection::handle_pre_vote(const ShardPeer& sender, Term term, const Vot
                                    bool has_live_leader) {
   const bool is_granted =
       !has_live_leader && term >= context_.get_term() && request.last >= context_.log.get_last();
-  context_.send_message(sender, VoteReply{request.campaign_id, is_granted});
+  send_vote_reply(sender, request.campaign_id, is_granted);
   if (is_granted) {
     yield_to_candidate(sender.id, request.last);
   }
@@ -99,7 +101,7 @@ void RaftElection::handle_vote(const ShardPeer& sender, Term term, const VoteReq
   const NodeId voted_for = context_.get_hard_state().voted_for;
   if (term != context_.get_term() || (voted_for && voted_for != sender.id) ||
       request.last < context_.log.get_last()) {
-    context_.send_message(sender, VoteReply{request.campaign_id, false});
+    send_vote_reply(sender, request.campaign_id, /*is_granted=*/false);
     return;
   }
   if (!voted_for) {
@@ -110,7 +112,16 @@ void RaftElection::handle_vote(const ShardPeer& sender, Term term, const VoteReq
   pending_vote_ = PendingVote{sender, term, request.campaign_id};
 }
 
+void RaftElection::send_vote_reply(const ShardPeer& candidate, ExchangeId campaign_id,
+                                   bool is_granted) {
+  context_.send_message(candidate, VoteReply{campaign_id, is_granted,
+                                             context_.log.get_committed_membership().position});
+}
+
 void RaftElection::handle_reply(NodeId sender_id, const VoteReply& reply) {
+  if (campaign_) {
+    context_.log.adopt_commit(reply.committed_membership_position);
+  }
   if (campaign_ && campaign_->id == reply.campaign_id && reply.is_granted &&
       !has_granted(sender_id) && context_.log.find_member(sender_id) != nullptr) {
     campaign_->granted_ids.push_back(sender_id);
@@ -135,11 +146,7 @@ void RaftElection::run_timers() {
 }
 
 void RaftElection::send_to_voters(const ReplicationBody& body) {
-  const Membership& committed = context_.log.get_committed_membership();
-  const Membership& latest = context_.log.get_latest_membership();
-  // They differ by one member, so the larger set of voters includes the other.
-  const Membership& larger = latest.count_voters() > committed.count_voters() ? latest : committed;
-  for (const Member& member : larger.members) {
+  for (const Member& member : context_.log.list_members()) {
     if (member.is_voter && member.id != context_.get_node_id()) {
       context_.send_message({member.id, member.address.get_peer_endpoint()}, body);
     }
@@ -156,7 +163,7 @@ bool RaftElection::should_announce() const {
 void RaftElection::flush_output() {
   if (pending_vote_ && context_.log.get_writer().is_hard_state_durable()) {
     if (pending_vote_->term == context_.get_term()) {
-      context_.send_message(pending_vote_->candidate, VoteReply{pending_vote_->campaign_id, true});
+      send_vote_reply(pending_vote_->candidate, pending_vote_->campaign_id, /*is_granted=*/true);
     }
     pending_vote_.reset();
   }

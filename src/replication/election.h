@@ -58,6 +58,7 @@ class RaftElection {
   bool has_granted(NodeId id) const;
   bool has_quorum_of_grants() const;
   void yield_to_candidate(NodeId candidate_id, LogPosition candidate_last);
+  void send_vote_reply(const ShardPeer& candidate, ExchangeId campaign_id, bool is_granted);
   void send_to_voters(const ReplicationBody& body);
   bool should_announce() const;
 

@@ -14,6 +14,8 @@ constexpr int kMinCommitStallTimeouts = 3;
 constexpr int kCommitStallPeakMultiplier = 32;
 constexpr int kMaxCommitStallTimeouts = 15;
 constexpr int kLagLatenciesPerStallTimeout = 20;
+// A member's memory limits bind the shard through a short pause, but not once it is down.
+constexpr Duration kMemoryLimitLifetime = 2s;
 
 NodeId get_member_id(const AppendStream& stream) { return stream.get_peer().id; }
 
@@ -134,7 +136,8 @@ MemoryLimits RaftLeader::compute_memory_limits() const {
   uint64_t serving_bytes = context_.memory_limits.get_serving_bytes();
   uint64_t import_bytes = context_.memory_limits.import_budget_bytes;
   for (const AppendStream& stream : streams_) {
-    if (const std::optional<AppendReply>& reply = stream.get_last_reply()) {
+    const std::optional<AppendReply>& reply = stream.get_last_reply();
+    if (reply && stream.get_silence() < kMemoryLimitLifetime) {
       serving_bytes = std::min(serving_bytes, reply->memory_limits.get_serving_bytes());
       import_bytes = std::min(import_bytes, reply->memory_limits.import_budget_bytes);
     }
@@ -245,19 +248,19 @@ void RaftLeader::handle_busy_member(const Endpoint& endpoint) {
   }
 }
 
-const std::vector<Member>& RaftLeader::get_target_members() const {
-  return requested_members_ ? *requested_members_ : context_.log.get_latest_membership().members;
+const Membership& RaftLeader::get_target_membership() const {
+  return requested_membership_ ? *requested_membership_ : context_.log.get_latest_membership();
 }
 
-Status RaftLeader::request_membership(std::vector<Member> members) {
-  if (members == get_target_members()) {
+Status RaftLeader::request_membership(Membership membership) {
+  if (membership == get_target_membership()) {
     return {};
   }
-  SLOTKV_RETURN_IF_ERROR(validate_members(members));
-  if (requested_members_ || context_.log.has_pending_membership()) {
+  SLOTKV_RETURN_IF_ERROR(validate_members(membership.members));
+  if (is_changing_membership()) {
     return make_error("ERR another membership change is in progress");
   }
-  requested_members_ = std::move(members);
+  requested_membership_ = std::move(membership);
   return {};
 }
 
@@ -418,15 +421,16 @@ void RaftLeader::raise_format_version() {
   }
   if (version > membership.format_version && !context_.log.has_pending_membership()) {
     log_info("every member reads format version {}: enabling it", version);
-    context_.append_membership(membership.members, version, /*is_self_committing=*/false);
+    Membership upgraded = membership;
+    upgraded.format_version = version;
+    context_.append_membership(std::move(upgraded), /*is_self_committing=*/false);
   }
 }
 
 void RaftLeader::append_required_entries() {
   const LocalLog& log = context_.log;
-  if (requested_members_) {
-    context_.append_membership(*std::exchange(requested_members_, std::nullopt),
-                               log.get_latest_membership().format_version,
+  if (requested_membership_) {
+    context_.append_membership(*std::exchange(requested_membership_, std::nullopt),
                                /*is_self_committing=*/false);
     log_info("changing the membership: member_count={} voter_count={}",
              log.get_latest_membership().members.size(),

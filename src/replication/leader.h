@@ -40,10 +40,13 @@ class RaftLeader {
 
   // `successor_id` zero selects the voter with the longest log.
   Status request_handover(NodeId successor_id);
-  // The members once the requested change, if any, is made.
-  const std::vector<Member>& get_target_members() const;
-  // `members` must differ from get_target_members in at most one member.
-  Status request_membership(std::vector<Member> members);
+  // The membership once the requested change, if any, is made.
+  const Membership& get_target_membership() const;
+  bool is_changing_membership() const {
+    return requested_membership_ || context_.log.has_pending_membership();
+  }
+  // `membership` is a modified copy of get_target_membership.
+  Status request_membership(Membership membership);
 
   AppendStream* find_stream(NodeId id);
   void handle_reply(const ReplicationHeader& header, const AppendReply& reply);
@@ -100,7 +103,7 @@ class RaftLeader {
   bool is_waiting_for_clocks_ = false;
   bool is_round_requested_ = false;
   QuorumRound confirmed_round_;
-  std::optional<std::vector<Member>> requested_members_;
+  std::optional<Membership> requested_membership_;
   NodeId requested_successor_id_;
   std::optional<Handover> handover_;
   DiskLagMonitor disk_lag_;

@@ -30,6 +30,14 @@ const Member* LocalLog::find_member(NodeId id) const {
   return member != nullptr ? member : committed_membership_.find_member(id);
 }
 
+std::vector<Member> LocalLog::list_members() const {
+  std::vector<Member> members = committed_membership_.members;
+  for (const Member& member : get_latest_membership().members) {
+    merge_member(members, member);
+  }
+  return members;
+}
+
 void LocalLog::append_entry(LogEntry entry) {
   abort_unless_applied(try_append_entry(std::move(entry)));
 }

@@ -35,6 +35,8 @@ class LocalLog {
   bool has_pending_membership() const { return pending_membership_.has_value(); }
   // Searches the latest and the committed membership.
   const Member* find_member(NodeId id) const;
+  // The members of both. A member is a voter if it is one in either.
+  std::vector<Member> list_members() const;
 
   // Also commits through the entry's commit_index.
   void append_entry(LogEntry entry);

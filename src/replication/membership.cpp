@@ -16,8 +16,29 @@ bool Membership::has_voter(NodeId id) const {
   return member != nullptr && member->is_voter;
 }
 
+bool Membership::has_possible_leader(NodeId id) const {
+  return has_voter(id) || (replacement && replacement->is_swapping &&
+                           (id == replacement->old_id || id == replacement->new_id));
+}
+
+bool Membership::is_valid() const {
+  return members.size() <= kMaxShardMembers && format_version >= kFormatVersion1 &&
+         format_version <= kLatestFormatVersion &&
+         (!replacement || (find_member(replacement->old_id) != nullptr &&
+                           find_member(replacement->new_id) != nullptr));
+}
+
 size_t Membership::count_voters() const {
   return static_cast<size_t>(std::ranges::count_if(members, &Member::is_voter));
+}
+
+void merge_member(std::vector<Member>& members, const Member& member) {
+  const auto known = std::ranges::find(members, member.id, &Member::id);
+  if (known == members.end()) {
+    members.push_back(member);
+  } else {
+    known->is_voter = known->is_voter || member.is_voter;
+  }
 }
 
 Status validate_members(const std::vector<Member>& members) {

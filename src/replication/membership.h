@@ -22,22 +22,36 @@ struct Member {
   friend bool operator==(const Member&, const Member&) = default;
 };
 
+// A replacement in progress. Whichever member leads advances it (membership_change.h).
+struct MemberReplacement {
+  NodeId old_id;
+  NodeId new_id;
+  // Set from the entry before the two members exchange their roles until the entry after it. Either
+  // may have the only log that can win an election then, so a recovering voter must probe both.
+  bool is_swapping = false;
+
+  friend bool operator==(const MemberReplacement&, const MemberReplacement&) = default;
+};
+
 struct Membership {
   LogPosition position;  // Of the entry that established it.
   std::vector<Member> members;
   static constexpr size_t kVersion1FieldCount = 2;
   // Every member reads this version, so the log may use it once this membership is committed.
   FormatVersion format_version = kFormatVersion1;
+  std::optional<MemberReplacement> replacement;
 
   const Member* find_member(NodeId id) const;
   bool has_voter(NodeId id) const;
+  // Whether `id` is a voter, or one of the two members of a replacement that is swapping.
+  bool has_possible_leader(NodeId id) const;
   size_t count_voters() const;
-  bool is_valid() const {
-    return members.size() <= kMaxShardMembers && format_version >= kFormatVersion1 &&
-           format_version <= kLatestFormatVersion;
-  }
+  bool is_valid() const;
   friend bool operator==(const Membership&, const Membership&) = default;
 };
+
+// Adds `member` to `members`. If it is there already, it is a voter if it is one in either.
+void merge_member(std::vector<Member>& members, const Member& member);
 
 // Checks the member count, that there is a voter, and that IDs and addresses are unique.
 Status validate_members(const std::vector<Member>& members);

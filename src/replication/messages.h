@@ -89,6 +89,9 @@ struct VoteRequest {
 struct VoteReply {
   ExchangeId campaign_id;
   bool is_granted = false;
+  static constexpr size_t kVersion1FieldCount = 2;
+  // Tells a candidate that it no longer needs a majority of the former voters.
+  LogPosition committed_membership_position;
 };
 
 // From a node that does not trust its disk.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/membership_change.h"
 #include "util/log.h"
 
 namespace slotkv {
@@ -9,8 +10,6 @@ namespace {
 
 // The term of a shard's first two entries. It has no leader.
 constexpr Term kBootstrapTerm{1};
-// In HardState::recovery_state, before the evidence of a discarded node.
-constexpr std::string_view kDiscardedPrefix = "discarded:";
 
 }  // namespace
 
@@ -35,7 +34,7 @@ void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
   // A founder contacts nobody until its first entries are durable, so that shard never existed.
   const bool is_torn_bootstrap = is_log_empty && hard_state.term == kBootstrapTerm &&
                                  hard_state.voted_for == hard_state.node_id &&
-                                 hard_state.recovery_state.empty();
+                                 hard_state.is_active();
   if (!hard_state.shard_id || is_torn_bootstrap) {
     return;
   }
@@ -46,9 +45,10 @@ void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
   }
   if (is_discarded()) {
     log_warning("{}", describe_unavailability());
-  } else if (trust != DiskTrust::kVerified || !hard_state.recovery_state.empty()) {
-    recovery_.emplace(context_,
-                      trust == DiskTrust::kDamaged || LogRecovery::is_damage_recorded(hard_state));
+  } else if (trust != DiskTrust::kVerified || !hard_state.is_active()) {
+    const auto* recovering = std::get_if<RecoveringMember>(&hard_state.lifecycle);
+    recovery_.emplace(context_, trust == DiskTrust::kDamaged ||
+                                    (recovering != nullptr && recovering->is_damaged));
     recovery_->record_start();
     log_warning(
         "recovering because the data directory {}",
@@ -108,7 +108,8 @@ void RaftNode::bootstrap_shard(BootstrapRequest request) {
   join_shard(request.shard_id);
   context_.set_term(kBootstrapTerm, initial_node_id_);
   context_.log.append_entry(context_.make_effects_entry(request.effects));
-  context_.append_membership(std::move(request.members), context_.config.initial_format_version,
+  context_.append_membership({.members = std::move(request.members),
+                              .format_version = context_.config.initial_format_version},
                              /*is_self_committing=*/true);
 }
 
@@ -129,27 +130,28 @@ Status RaftNode::request_handover(NodeId successor_id) {
   return {};
 }
 
-Status RaftNode::request_forced_recovery() {
+Status RaftNode::request_forced_recovery(std::vector<NodeId> running_ids) {
   if (!is_configured_ && !recovery_) {
     return make_error("ERR this node does not belong to a shard");
   }
   if (!leader_ && follower_.find_leader() == nullptr) {
-    is_force_requested_ = was_forced_ = true;
+    force_request_ = ForceRequest{std::move(running_ids)};
+    was_forced_ = true;
   } else if (!was_forced_) {
     return make_error("ERR the shard has a primary and needs no forced recovery");
   }
   return {};
 }
 
-void RaftNode::force_recovery() {
+void RaftNode::force_recovery(ForceRequest request) {
   if (!recovery_) {
     recovery_.emplace(context_, /*is_damaged=*/false);
   }
   election_.cancel_campaign();
-  recovery_->force_completion();
+  recovery_->force_completion(std::move(request.running_ids));
 }
 
-void RaftNode::discard_node(std::string_view evidence) {
+void RaftNode::discard_node(std::string_view removal_record) {
   if (leader_) {
     step_down("it was discarded");
   }
@@ -157,17 +159,22 @@ void RaftNode::discard_node(std::string_view evidence) {
   election_.cancel_campaign();
   follower_.suspect_leader();
   fetch_responder_.cancel_snapshots();
-  context_.log.get_writer().modify_hard_state().recovery_state =
-      std::string(kDiscardedPrefix).append(evidence);
+  context_.log.get_writer().modify_hard_state().lifecycle =
+      DiscardedMember{std::string(removal_record)};
   log_warning("{}", describe_unavailability());
 }
 
-std::optional<std::string_view> RaftNode::find_discard_evidence() const {
-  const std::string_view state = context_.get_hard_state().recovery_state;
-  if (!state.starts_with(kDiscardedPrefix)) [[likely]] {
+std::optional<std::string_view> RaftNode::find_removal_record() const {
+  const auto* discarded = std::get_if<DiscardedMember>(&context_.get_hard_state().lifecycle);
+  if (discarded == nullptr) [[likely]] {
     return std::nullopt;
   }
-  return state.substr(kDiscardedPrefix.size());
+  return discarded->removal_record;
+}
+
+bool RaftNode::is_founding_process() const {
+  return context_.get_node_id() == initial_node_id_ &&
+         context_.log.get_committed_membership().position.term == kBootstrapTerm;
 }
 
 void RaftNode::step_down(std::string_view reason) {
@@ -223,7 +230,7 @@ void RaftNode::handle_disk_completion(const DiskCompletion& completion) {
 void RaftNode::run_recovery() {
   recovery_->run_timers(follower_.find_leader() != nullptr);
   // Recovery stores an adopted identity once the other voters or an operator have confirmed it.
-  is_configured_ = is_configured_ || !context_.get_hard_state().recovery_state.empty();
+  is_configured_ = is_configured_ || !context_.get_hard_state().is_active();
   if (recovery_->is_complete()) {
     recovery_.reset();
   }
@@ -269,10 +276,11 @@ void RaftNode::flush_output() {
   if (bootstrap_request_) {
     bootstrap_shard(*std::exchange(bootstrap_request_, std::nullopt));
   }
-  if (std::exchange(is_force_requested_, false)) {
-    force_recovery();
+  if (force_request_) {
+    force_recovery(*std::exchange(force_request_, std::nullopt));
   }
   if (leader_) {
+    advance_replacement(*leader_, get_node_id());
     leader_->flush_output();
   } else if (!is_discarded()) {
     if (recovery_) {

@@ -36,11 +36,13 @@ class RaftNode {
 
   Status request_bootstrap(ShardId shard_id, std::vector<Member> members, std::string_view effects);
   Status request_handover(NodeId successor_id);
-  Status request_forced_recovery();
-  void discard_node(std::string_view evidence);
-  std::optional<std::string_view> find_discard_evidence() const;
+  Status request_forced_recovery(std::vector<NodeId> running_ids);
+  void discard_node(std::string_view removal_record);
+  std::optional<std::string_view> find_removal_record() const;
 
   bool is_configured() const { return is_configured_; }
+  bool is_founding_process() const;
+  bool is_forcing_recovery() const { return recovery_ && recovery_->is_forced(); }
   NodeId get_node_id() const { return is_configured_ ? context_.get_node_id() : initial_node_id_; }
   ServingRole get_serving_role() const;
   std::string describe_unavailability() const;
@@ -58,6 +60,9 @@ class RaftNode {
     std::vector<Member> members;
     std::string effects;
   };
+  struct ForceRequest {
+    std::vector<NodeId> running_ids;
+  };
   // An incoming message with its origin.
   struct Delivery {
     const Endpoint& endpoint;
@@ -72,11 +77,11 @@ class RaftNode {
   void join_shard(ShardId shard_id);
   void adopt_identity(const ReplicationMessage& message);
   void bootstrap_shard(BootstrapRequest request);
-  void force_recovery();
+  void force_recovery(ForceRequest request);
   void run_recovery();
   void run_leader();
   void step_down(std::string_view reason);
-  bool is_discarded() const { return find_discard_evidence().has_value(); }
+  bool is_discarded() const { return find_removal_record().has_value(); }
   bool is_probing() const { return recovery_ && !recovery_->get_floor(); }
 
   bool is_addressed_to_this_node(const ReplicationMessage& message) const;
@@ -102,7 +107,7 @@ class RaftNode {
   bool is_configured_ = false;
   MonotonicTime next_adoption_time_ = MonotonicTime::min();
   std::optional<BootstrapRequest> bootstrap_request_;
-  bool is_force_requested_ = false;
+  std::optional<ForceRequest> force_request_;
   bool was_forced_ = false;
 
   CheckpointOutput checkpoint_output_;

@@ -2,6 +2,7 @@
 
 #include "replication/raft_node.h"
 #include "util/log.h"
+#include "util/recovery_epoch.h"
 
 namespace slotkv {
 namespace {
@@ -20,7 +21,8 @@ bool is_unsolicited(const ReplicationMessage& message) {
 // told them the present term, they would elect a leader above it and overwrite the recovered log.
 bool is_from_discarded_member(const ReplicationContext& context,
                               const ReplicationMessage& message) {
-  return message.header.term + kDiscardedTermLag < context.get_term() &&
+  return get_recovery_epoch(message.header.term.value) <
+             get_recovery_epoch(context.get_term().value) &&
          has_body<AppendRequest, VoteRequest>(message) &&
          context.log.find_member(message.header.sender_id) == nullptr;
 }

@@ -4,17 +4,18 @@
 
 #include "replication/quorum.h"
 #include "util/log.h"
+#include "util/recovery_epoch.h"
 
 namespace slotkv {
 namespace {
 
-// The values of HardState::recovery_state.
-constexpr std::string_view kDamagedState = "damaged";
-constexpr std::string_view kUnverifiedState = "unverified";
-
 constexpr size_t kMaxContacts = 4 * kMaxShardMembers;
 // A report expires after this many election timeouts, so a dead node's log stops being the floor.
 constexpr int kReportLifetimeTimeouts = 4;
+
+bool has_report(std::span<const RecoveryReport> reports, NodeId id) {
+  return std::ranges::find(reports, id, &RecoveryReport::node_id) != reports.end();
+}
 
 }  // namespace
 
@@ -35,14 +36,9 @@ LogRecovery::LogRecovery(ReplicationContext& context, bool is_damaged)
       probe_time_(context.now),
       fetch_time_(context.now) {}
 
-bool LogRecovery::is_damage_recorded(const HardState& hard_state) {
-  return !hard_state.recovery_state.empty() && hard_state.recovery_state != kUnverifiedState;
-}
-
 void LogRecovery::record_start() {
   is_completion_recorded_ = false;
-  context_.log.get_writer().modify_hard_state().recovery_state =
-      is_damaged_ ? kDamagedState : kUnverifiedState;
+  context_.log.get_writer().modify_hard_state().lifecycle = RecoveringMember{is_damaged_};
 }
 
 bool LogRecovery::is_complete() const {
@@ -59,7 +55,7 @@ bool LogRecovery::has_reached_floor() const {
 void LogRecovery::record_completion() {
   log_info("recovery is complete: term={} last_index={}", context_.get_term().value,
            context_.log.get_last().index.value);
-  context_.log.get_writer().modify_hard_state().recovery_state.clear();
+  context_.log.get_writer().modify_hard_state().lifecycle = ActiveMember{};
   is_completion_recorded_ = true;
   if (is_forced_locally_) {
     remove_silent_members();
@@ -69,9 +65,7 @@ void LogRecovery::record_completion() {
 // Without a quorum no membership change could ever commit, so this one takes effect by itself.
 void LogRecovery::remove_silent_members() {
   const std::vector<RecoveryReport> reports = collect_reports();
-  const auto has_reported = [&](NodeId id) {
-    return std::ranges::find(reports, id, &RecoveryReport::node_id) != reports.end();
-  };
+  const auto has_reported = [&](NodeId id) { return has_report(reports, id); };
   std::vector<Member> members = list_possible_members(reports);
   std::erase_if(members, [&](const Member& member) { return !has_reported(member.id); });
   if (members.empty() || has_quorum(context_.log, has_reported)) {
@@ -83,20 +77,22 @@ void LogRecovery::remove_silent_members() {
   log_warning("forced recovery found no quorum and removed the silent members: voter_count={}",
               members.size());
   context_.set_term(context_.get_term() + 1, context_.get_node_id());
-  context_.append_membership(std::move(members),
-                             context_.log.get_latest_membership().format_version,
-                             /*is_self_committing=*/true);
+  context_.append_membership(
+      {.members = std::move(members),
+       .format_version = context_.log.get_latest_membership().format_version},
+      /*is_self_committing=*/true);
 }
 
-void LogRecovery::force_completion() {
+void LogRecovery::force_completion(std::vector<NodeId> running_ids) {
+  running_ids_ = std::move(running_ids);
   if (std::exchange(is_forced_locally_, true)) {
     return;
   }
   log_warning("recovery was forced: acknowledged writes may be lost");
   const std::vector<RecoveryReport> reports = collect_reports();
   floor_.reset();
-  handle_forced_probe(std::ranges::max_element(reports, {}, &RecoveryReport::term)->term +
-                      kForcedTermIncrement);
+  const Term highest_term = std::ranges::max_element(reports, {}, &RecoveryReport::term)->term;
+  handle_forced_probe(Term{get_first_term(get_recovery_epoch(highest_term.value) + 1)});
 }
 
 void LogRecovery::handle_forced_probe(Term term) {
@@ -158,6 +154,16 @@ void LogRecovery::update_floor() {
   for (const Member& member : possible.members) {
     if (member.id != context_.get_node_id() && (member.is_voter || force_time_)) {
       add_contact({member.id, member.address.get_peer_endpoint()});
+    }
+  }
+  for (const NodeId id : running_ids_) {
+    const Member* member = possible.find_member(id);
+    if (member != nullptr && !has_report(reports, id)) {
+      floor_.reset();
+      return set_status(
+          format_text("waiting for an answer from {}, which is running; restore the link to it, or "
+                      "stop it and repeat `slotkv shard recover`",
+                      format_endpoint(member->address.get_client_endpoint())));
     }
   }
   const Result<RecoveryFloor> floor =

@@ -9,10 +9,7 @@
 
 namespace slotkv {
 
-// A forced recovery skips this many terms, so that it reuses none that an absent voter has seen.
 inline constexpr uint64_t kForcedTermIncrement = 1 << 20;
-// A non-member whose term is this far behind its shard's was removed by or after a forced recovery.
-inline constexpr uint64_t kDiscardedTermLag = kForcedTermIncrement / 2;
 
 // The restart protocol of a node that does not trust its disk. It probes the other voters for a
 // floor, and then gets the log from the leader or, if there is none, fetches it from a peer.
@@ -22,8 +19,6 @@ class LogRecovery {
   // `is_damaged`: the node knows that it lost data.
   LogRecovery(ReplicationContext& context, bool is_damaged);
 
-  // Whether a recovery that `hard_state` records had found the node damaged.
-  static bool is_damage_recorded(const HardState& hard_state);
   // Writes the hard state, so that a restart continues the recovery.
   void record_start();
 
@@ -34,7 +29,9 @@ class LogRecovery {
   bool is_complete() const;
 
   // Proceeds without the voters that are damaged or do not answer, and tells the others to do so.
-  void force_completion();
+  // It begins a recovery epoch, and still waits for the members in `running_ids`.
+  void force_completion(std::vector<NodeId> running_ids);
+  bool is_forced() const { return force_time_.has_value(); }
 
   // Probes `peer`, which may know a newer membership than this node.
   void add_contact(const ShardPeer& peer);
@@ -76,6 +73,7 @@ class LogRecovery {
   MonotonicTime fetch_time_;
   LogPosition fetched_;
   std::optional<MonotonicTime> force_time_;  // When missing and damaged voters stop counting.
+  std::vector<NodeId> running_ids_;
   bool is_forced_locally_ = false;
   bool is_completion_recorded_ = false;
 };

@@ -49,18 +49,16 @@ std::vector<Member> list_possible_members(std::span<const RecoveryReport> report
       std::ranges::max_element(reports, {}, [](const RecoveryReport& report) {
         return report.reply.commit;
       })->reply;
-  std::vector<Member> members = newest.committed_membership.members;
-  for (const RecoveryReport& report : reports) {
-    if (report.reply.latest_membership.position <= newest.commit) {
-      continue;
+  std::vector<Member> members;
+  const auto merge_membership = [&](const Membership& membership) {
+    for (const Member& member : membership.members) {
+      merge_member(members, {member.id, member.address, membership.has_possible_leader(member.id)});
     }
-    for (const Member& member : report.reply.latest_membership.members) {
-      const auto known = std::ranges::find(members, member.id, &Member::id);
-      if (known == members.end()) {
-        members.push_back(member);
-      } else {
-        known->is_voter = known->is_voter || member.is_voter;
-      }
+  };
+  merge_membership(newest.committed_membership);
+  for (const RecoveryReport& report : reports) {
+    if (report.reply.latest_membership.position > newest.commit) {
+      merge_membership(report.reply.latest_membership);
     }
   }
   return members;

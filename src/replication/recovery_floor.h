@@ -24,7 +24,7 @@ struct RecoveryFloor {
 };
 
 // The members of the newest committed membership in `reports` and of every later one that may be or
-// become committed. A member is a voter if it is one in any of them.
+// become committed. A member counts as a voter if it is a possible leader in any of them.
 std::vector<Member> list_possible_members(std::span<const RecoveryReport> reports);
 
 // `reports` begins with the recovering node's own. Fails, with what the node is waiting for, unless

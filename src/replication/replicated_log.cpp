@@ -157,7 +157,19 @@ Status ReplicatedLog::remove_member(NodeId id) {
   return request_member_removal(*node_->find_leader(), id);
 }
 
-Status ReplicatedLog::force_recovery() { return node_->request_forced_recovery(); }
+Status ReplicatedLog::replace_member(NodeId old_id, NodeId new_id, const NodeAddress& address) {
+  SLOTKV_RETURN_IF_ERROR(require_primary(*node_));
+  if (get_format_version() < kFormatVersion2) {
+    return make_error(
+        "ERR shard_format_version={} has no replacement record: finish the upgrade first",
+        get_format_version());
+  }
+  return request_member_replacement(*node_->find_leader(), old_id, new_id, address);
+}
+
+Status ReplicatedLog::force_recovery(std::vector<NodeId> running_ids) {
+  return node_->request_forced_recovery(std::move(running_ids));
+}
 
 void ReplicatedLog::request_checkpoint() { node_->get_checkpointer().request_checkpoint(); }
 
@@ -178,6 +190,12 @@ ShardId ReplicatedLog::get_shard_id() const {
 }
 
 Term ReplicatedLog::get_term() const { return context_->get_term(); }
+
+bool ReplicatedLog::is_founding_process() const { return node_->is_founding_process(); }
+
+bool ReplicatedLog::is_forcing_recovery() const { return node_->is_forcing_recovery(); }
+
+std::vector<Member> ReplicatedLog::list_members() const { return context_->log.list_members(); }
 
 const Member* ReplicatedLog::find_primary() const { return node_->find_primary(); }
 
@@ -203,10 +221,12 @@ LogIndex ReplicatedLog::get_checkpoint_index() const {
   return node_->get_checkpoint_output().get_active_index();
 }
 
-void ReplicatedLog::discard_node(std::string_view evidence) { node_->discard_node(evidence); }
+void ReplicatedLog::discard_node(std::string_view removal_record) {
+  node_->discard_node(removal_record);
+}
 
-std::optional<std::string_view> ReplicatedLog::find_discard_evidence() const {
-  return node_->find_discard_evidence();
+std::optional<std::string_view> ReplicatedLog::find_removal_record() const {
+  return node_->find_removal_record();
 }
 
 void ReplicatedLog::advance_shard_time(UnixTime time) { context_->clock.advance_to(time); }

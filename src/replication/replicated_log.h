@@ -12,6 +12,7 @@
 #include "util/duration_histogram.h"
 #include "util/memory_limits.h"
 #include "util/peer_sender.h"
+#include "util/recovery_epoch.h"
 #include "wal/stored_state.h"
 
 namespace slotkv {
@@ -99,14 +100,16 @@ class ReplicatedLog : public StoredStateLoader {
   Status add_learner(NodeId id, const NodeAddress& address);
   Status promote_learner(NodeId id);
   Status remove_member(NodeId id);
+  // Records the replacement of the voter `old_id` in the log. Every later primary continues it.
+  Status replace_member(NodeId old_id, NodeId new_id, const NodeAddress& address);
   // An operator's decision, where recovery cannot proceed, that the newest log among this node and
   // the members that answer it is authoritative. If they are no quorum, the others are removed.
-  Status force_recovery();
-  // Ends this node's part in its shard, also for later processes, unless force_recovery follows.
-  // Stores `evidence`, which is opaque. Call it before run_timers, since it may roll back
-  // proposals.
-  void discard_node(std::string_view evidence);
-  std::optional<std::string_view> find_discard_evidence() const;
+  // It waits for the members in `running_ids`, because a running node must not be discarded.
+  Status force_recovery(std::vector<NodeId> running_ids);
+  // Ends this node's part in its shard, also for later processes. Stores `removal_record`, which is
+  // opaque. Call it before run_timers, since it may roll back proposals.
+  void discard_node(std::string_view removal_record);
+  std::optional<std::string_view> find_removal_record() const;
   void request_checkpoint();
   // Sets the limits that this node reports to its primary.
   void set_memory_limits(const MemoryLimits& limits);
@@ -119,6 +122,13 @@ class ReplicatedLog : public StoredStateLoader {
   NodeId get_node_id() const;  // Random until the node belongs to a shard.
   ShardId get_shard_id() const;
   Term get_term() const;
+  RecoveryEpoch get_recovery_epoch() const { return slotkv::get_recovery_epoch(get_term().value); }
+  // Whether the shard still has its first membership, and this process has run since before it.
+  bool is_founding_process() const;
+  // Whether a forced recovery has yet to decide which members it keeps.
+  bool is_forcing_recovery() const;
+  // The members of the committed membership and of an uncommitted one.
+  std::vector<Member> list_members() const;
   // The leader of the present term, possibly this node. Null if unknown or presumed dead.
   const Member* find_primary() const;
   const Membership& get_committed_membership() const;

@@ -51,13 +51,13 @@ LogEntry ReplicationContext::make_effects_entry(std::string_view effects) const 
   return {{position, log.get_commit().index, clock.get_time(), LogEntryType::kEffects}, effects};
 }
 
-void ReplicationContext::append_membership(std::vector<Member> members,
-                                           FormatVersion format_version, bool is_self_committing) {
+void ReplicationContext::append_membership(Membership membership, bool is_self_committing) {
   const LogPosition position{get_term(), log.get_last().index + 1};
   const LogIndex commit_index = is_self_committing ? position.index : log.get_commit().index;
   clock.advance_to(log.get_last_time());
+  membership.position = position;
   LogEntry entry({position, commit_index, clock.get_time(), LogEntryType::kMembership},
-                 encode_membership({position, std::move(members), format_version}));
+                 encode_membership(membership));
   if (is_self_committing) {
     log.append_self_committing_entry(std::move(entry));
   } else {

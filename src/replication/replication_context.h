@@ -38,9 +38,9 @@ struct ReplicationContext {
 
   // Creates the entry that follows the log, in the present term and at the present shard time.
   LogEntry make_effects_entry(std::string_view effects) const;
-  // Appends a membership. If `is_self_committing`, it and all before it commit without a quorum.
-  void append_membership(std::vector<Member> members, FormatVersion format_version,
-                         bool is_self_committing);
+  // Appends `membership` and sets its position. If `is_self_committing`, it and all before it
+  // commit without a quorum.
+  void append_membership(Membership membership, bool is_self_committing);
 
   // The version of the messages for `peer`: the shard's, or a later one that both nodes read.
   FormatVersion get_message_version(const Endpoint& peer) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "util/recovery_epoch.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -76,6 +77,10 @@ bool ClusterMap::is_member_removed(ShardId shard_id, NodeId node_id, uint64_t te
   const ShardRecord* shard = find_shard(shard_id);
   return shard == nullptr ? is_shard_removed(shard_id)
                           : shard->term > term && shard->find_node(node_id) == nullptr;
+}
+
+bool ClusterMap::is_member_discarded(ShardId shard_id, NodeId node_id, uint64_t term) const {
+  return is_member_removed(shard_id, node_id, get_first_term(get_recovery_epoch(term) + 1) - 1);
 }
 
 void ClusterMap::merge_assignment(SlotRange slots, SlotAssignment assignment) {

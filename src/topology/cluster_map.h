@@ -50,6 +50,8 @@ class ClusterMap {
   bool is_shard_removed(ShardId id) const { return removed_shard_ids_.contains(id); }
   // Whether the shard is removed, or a primary after `term` has published it without the node.
   bool is_member_removed(ShardId shard_id, NodeId node_id, uint64_t term) const;
+  // The same for a primary of a later recovery epoch than that of `term`.
+  bool is_member_discarded(ShardId shard_id, NodeId node_id, uint64_t term) const;
 
   // Each keeps the newer of the present and the given facts.
   void merge_assignment(SlotRange slots, SlotAssignment assignment);

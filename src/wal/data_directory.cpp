@@ -31,7 +31,7 @@ DiskTrust assess_trust(const DirectoryState& state, uint64_t batch_count,
         marker->batch_count);
     return DiskTrust::kDamaged;
   }
-  return state.hard_state.recovery_state.empty() ? DiskTrust::kVerified : DiskTrust::kUnverified;
+  return state.hard_state.is_active() ? DiskTrust::kVerified : DiskTrust::kUnverified;
 }
 
 // Omits the leading segments that hold no entry after `checkpoint_index`.
@@ -231,7 +231,7 @@ Status DataDirectory::flush_state() {
   state.hard_state = *unwritten_hard_state_;
   state.is_damaged = false;
   SLOTKV_RETURN_IF_ERROR(write_state(state));
-  is_marker_enabled_ = state.hard_state.recovery_state.empty();
+  is_marker_enabled_ = state.hard_state.is_active();
   if (!is_marker_enabled_) {
     SLOTKV_RETURN_IF_ERROR(marker_store_.remove_marker());
   }

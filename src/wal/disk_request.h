@@ -10,6 +10,7 @@
 
 #include "util/byte_buffer.h"
 #include "wal/log_entry.h"
+#include "wal/member_lifecycle.h"
 
 namespace slotkv {
 
@@ -27,10 +28,10 @@ struct HardState {
   NodeId node_id;
   Term term;
   NodeId voted_for;
-  // Opaque state of the restart protocol. While it is not empty the node is recovering: the marker
-  // file is absent, and so a restart cannot report DiskTrust::kVerified.
-  std::string recovery_state;
+  MemberLifecycle lifecycle;
 
+  // Only an active member has a marker, and so can restart with DiskTrust::kVerified.
+  bool is_active() const { return std::holds_alternative<ActiveMember>(lifecycle); }
   friend bool operator==(const HardState&, const HardState&) = default;
 };
 

@@ -3,6 +3,47 @@
 #include "util/serialization.h"
 
 namespace slotkv {
+namespace {
+
+// The fields of an encoded DirectoryState that precede HardState::lifecycle.
+struct LeadingStateFields {
+  uint64_t generation = 0;
+  uint64_t run_id = 0;
+  uint64_t verified_run_id = 0;
+  bool is_damaged = false;
+  ShardId shard_id;
+  NodeId node_id;
+  Term term;
+  NodeId voted_for;
+};
+
+MemberLifecycle parse_version1_lifecycle(std::string_view text) {
+  constexpr std::string_view kDiscardedPrefix = "discarded:";
+  if (text.empty()) {
+    return ActiveMember{};
+  }
+  if (text.starts_with(kDiscardedPrefix)) {
+    return DiscardedMember{std::string(text.substr(kDiscardedPrefix.size()))};
+  }
+  return RecoveringMember{.is_damaged = text != "unverified"};
+}
+
+// Version 1 has a string where later versions have the lifecycle.
+std::optional<DirectoryState> decode_state(std::string_view record) {
+  if (record.starts_with(kVersionPrefix)) {
+    return decode_value<DirectoryState>(record);
+  }
+  ByteReader reader(record);
+  LeadingStateFields leading_fields;
+  read_value(reader, leading_fields, kFormatVersion1);
+  ByteBuffer converted;
+  append_value(converted, leading_fields, kFormatVersion1);
+  append_value(converted, parse_version1_lifecycle(reader.read_sized_bytes()), kFormatVersion1);
+  converted.append(reader.get_remaining());
+  return reader.has_failed() ? std::nullopt : decode_value<DirectoryState>(converted.get_view());
+}
+
+}  // namespace
 
 Status StateStore::load_state(std::span<const std::string> names) {
   state_ = {};
@@ -36,7 +77,9 @@ Status StateStore::load_state(std::span<const std::string> names) {
 
 Status StateStore::write_state(DirectoryState state) {
   state.generation = ++last_generation_;
-  const ByteBuffer contents = encode_leading_record(kStateFile, encode_value(state));
+  ByteBuffer record;
+  append_versioned_value(record, state, kLatestFormatVersion);
+  const ByteBuffer contents = encode_leading_record(kStateFile, record.get_view());
   for (size_t step = 0; step < kCopyCount; ++step) {
     const size_t copy_index = 1 - intact_copy_index_;
     SLOTKV_RETURN_IF_ERROR(write_copy(copy_index, contents.get_view()));
@@ -53,7 +96,7 @@ Result<DirectoryState> StateStore::read_copy(size_t copy_index) {
   ByteReader reader(contents.get_view());
   SLOTKV_ASSIGN_OR_RETURN(const std::string_view body,
                           read_leading_record(reader, kStateFile, name));
-  std::optional<DirectoryState> state = decode_value<DirectoryState>(body);
+  std::optional<DirectoryState> state = decode_state(body);
   if (!state || state->generation == 0) {
     return make_corruption_error(name, kFileHeaderBytes, "invalid state record");
   }

@@ -25,8 +25,8 @@ void RecordingLoader::finish_loading(const HardState& loaded_state, DiskTrust lo
   trust = loaded_trust;
 }
 
-HardState make_hard_state(uint64_t term, std::string recovery_state) {
-  return {ShardId{1}, NodeId{2}, Term{term}, NodeId{3}, std::move(recovery_state)};
+HardState make_hard_state(uint64_t term, MemberLifecycle lifecycle) {
+  return {ShardId{1}, NodeId{2}, Term{term}, NodeId{3}, std::move(lifecycle)};
 }
 
 WriteLog make_write(uint64_t first_index, const std::vector<std::string>& payloads) {

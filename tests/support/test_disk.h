@@ -30,7 +30,7 @@ struct RecordingLoader final : StoredStateLoader {
   std::optional<DiskTrust> trust;
 };
 
-HardState make_hard_state(uint64_t term, std::string recovery_state = "");
+HardState make_hard_state(uint64_t term, MemberLifecycle lifecycle = {});
 WriteLog make_write(uint64_t first_index, const std::vector<std::string>& payloads);
 
 // A DataDirectory with small segments on a simulated machine.

@@ -54,9 +54,9 @@ Status start_failover(ServerContext& context) {
   return log.transfer_leadership(log.get_node_id());
 }
 
-Status add_learner(ServerContext& context) {
-  SLOTKV_ASSIGN_OR_RETURN(const NodeId id, parse_node_id(context.arguments[2]));
-  const Result<Endpoint> endpoint = parse_endpoint(context.arguments[3]);
+Result<NodeAddress> parse_node_address(std::string_view endpoint_text,
+                                       std::string_view peer_port_text) {
+  const Result<Endpoint> endpoint = parse_endpoint(endpoint_text);
   if (!endpoint) {
     return make_error("ERR {}", endpoint.get_error().message);
   }
@@ -66,12 +66,27 @@ Status add_learner(ServerContext& context) {
   if (host.empty() || host != endpoint->host || host.find(' ') != std::string::npos) {
     return make_error("ERR '{}' is not a host name or an IP address", host);
   }
-  const int64_t peer_port = parse_int64(context.arguments[4]).value_or(0);
+  const int64_t peer_port = parse_int64(peer_port_text).value_or(0);
   if (peer_port < 1 || peer_port > UINT16_MAX) {
     return make_error("ERR invalid peer port '{}': expected 1 to 65535",
-                      sanitize_text(context.arguments[4]));
+                      sanitize_text(peer_port_text));
   }
-  return context.node.log.add_learner(id, {host, endpoint->port, static_cast<uint16_t>(peer_port)});
+  return NodeAddress{host, endpoint->port, static_cast<uint16_t>(peer_port)};
+}
+
+Status add_learner(ServerContext& context) {
+  SLOTKV_ASSIGN_OR_RETURN(const NodeId id, parse_node_id(context.arguments[2]));
+  SLOTKV_ASSIGN_OR_RETURN(const NodeAddress address,
+                          parse_node_address(context.arguments[3], context.arguments[4]));
+  return context.node.log.add_learner(id, address);
+}
+
+Status replace_member(ServerContext& context) {
+  SLOTKV_ASSIGN_OR_RETURN(const NodeId old_id, parse_node_id(context.arguments[2]));
+  SLOTKV_ASSIGN_OR_RETURN(const NodeId new_id, parse_node_id(context.arguments[3]));
+  SLOTKV_ASSIGN_OR_RETURN(const NodeAddress address,
+                          parse_node_address(context.arguments[4], context.arguments[5]));
+  return context.node.log.replace_member(old_id, new_id, address);
 }
 
 Status promote_learner(ServerContext& context) {
@@ -84,7 +99,14 @@ Status remove_member(ServerContext& context) {
   return context.node.log.remove_member(id);
 }
 
-Status force_recovery(ServerContext& context) { return context.node.log.force_recovery(); }
+Status force_recovery(ServerContext& context) {
+  std::vector<NodeId> running_ids;
+  for (const std::string_view argument : context.arguments.subspan(2)) {
+    SLOTKV_ASSIGN_OR_RETURN(const NodeId id, parse_node_id(argument));
+    running_ids.push_back(id);
+  }
+  return context.node.log.force_recovery(std::move(running_ids));
+}
 
 Status retire_shard(ServerContext& context) {
   const size_t slot_count = kSlotCount - context.node.keyspace.count_slots(SlotState::kAbsent);
@@ -121,10 +143,12 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Asks the primary to transfer leadership to this replica."},
     {"cluster|promotelearner", 3, execute_operation<promote_learner>, {}, kChangesMembership,
      "Makes a learner of this shard a voter. Arguments: node-id."},
-    {"cluster|recover", 2, execute_operation<force_recovery>, {}, kOnAnyNode,
+    {"cluster|recover", -2, execute_operation<force_recovery>, {}, kOnAnyNode,
      "Declares this node's log authoritative in a shard that cannot recover by itself."},
     {"cluster|removemember", 3, execute_operation<remove_member>, {}, kChangesMembership,
      "Removes a member from this shard. Arguments: node-id."},
+    {"cluster|replacemember", 6, execute_operation<replace_member>, {}, kChangesMembership,
+     "Replaces a voter of this shard. Arguments: old-id new-id host:port peer-port."},
     {"cluster|retireshard", 2, execute_operation<retire_shard>, {}, kOnPrimary,
      "Permanently removes this shard, which must own no slot, from the cluster."},
 });

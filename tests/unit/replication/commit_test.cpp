@@ -199,6 +199,20 @@ TEST_F(CommitTest, PrimaryReportsTheSmallestMemoryLimits) {
   EXPECT_EQ(primary.get_log().get_shard_memory_limits(), (MemoryLimits{600, 100}));
 }
 
+TEST_F(CommitTest, MemoryLimitsOfAMemberBindOnlyWhileItAnswers) {
+  const MemoryLimits small_limits{800, 100};
+  replica.run_iteration([&](ReplicatedLog& log) { log.set_memory_limits(small_limits); });
+  shard.run_for(200ms);
+  shard.isolate_node(replica);
+  shard.run_for(1s);
+  EXPECT_EQ(primary.get_log().get_shard_memory_limits(), small_limits);
+  shard.run_for(1100ms);
+  EXPECT_EQ(primary.get_log().get_shard_memory_limits(), MemoryLimits{});
+  shard.heal_links();
+  shard.run_for(200ms);
+  EXPECT_EQ(primary.get_log().get_shard_memory_limits(), small_limits);
+}
+
 class FlowControlTest : public ShardFixture {
  protected:
   FlowControlTest() : ShardFixture({.max_inflight_bytes = 2500, .max_uncommitted_bytes = 9500}) {}

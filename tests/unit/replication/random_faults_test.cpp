@@ -259,8 +259,12 @@ class RandomFaultRun {
     }
     if (node.has_role(ServingRole::kUnconfigured)) {
       disk_copies_[node.get_index()].reset();  // It has the identity of a removed member.
-      primary->run_request(
-          [&](ReplicatedLog& log) { return log.add_learner(node.get_id(), node.get_address()); });
+      const NodeId old_id = members[random_.draw_below(members.size())].id;
+      primary->run_request([&](ReplicatedLog& log) {
+        return random_.draw_boolean(0.5)
+                   ? log.add_learner(node.get_id(), node.get_address())
+                   : log.replace_member(old_id, node.get_id(), node.get_address());
+      });
     } else if (random_.draw_boolean(0.3)) {
       reinstall_node(node);
     }

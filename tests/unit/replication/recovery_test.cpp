@@ -139,11 +139,11 @@ TEST_F(RecoveryTest, TwoDamagedVotersWaitForAnOperator) {
   EXPECT_FALSE(elects_primary());
   EXPECT_THAT(replica.get_log().describe_unavailability(), HasSubstr("node:1, node:2 lost data"));
 
-  ASSERT_EQ(send_request(primary, &ReplicatedLog::force_recovery), "OK");
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::force_recovery, std::vector<NodeId>{}), "OK");
   ASSERT_TRUE(wait_until_converged());
   EXPECT_EQ(replica.get_state().get_registers(), committed);
   EXPECT_EQ(replica.get_log().get_committed_membership().count_voters(), 3);
-  EXPECT_EQ(send_request(primary, &ReplicatedLog::force_recovery), "OK");
+  EXPECT_EQ(send_request(primary, &ReplicatedLog::force_recovery, std::vector<NodeId>{}), "OK");
 }
 
 TEST_F(RecoveryTest, ForcedRecoveryTakesTheNewestLogThatAnswers) {
@@ -151,7 +151,8 @@ TEST_F(RecoveryTest, ForcedRecoveryTakesTheNewestLogThatAnswers) {
   primary.lose_power();
   reboot_node(other_replica);
   EXPECT_FALSE(elects_primary());
-  ASSERT_EQ(send_request(other_replica, &ReplicatedLog::force_recovery), "OK");
+  ASSERT_EQ(send_request(other_replica, &ReplicatedLog::force_recovery, std::vector<NodeId>{}),
+            "OK");
   ASSERT_TRUE(wait_until_converged());
   EXPECT_EQ(other_replica.get_state().get_registers(), committed);
   EXPECT_EQ(replica.get_log().get_committed_membership().count_voters(), 3);
@@ -162,7 +163,7 @@ TEST_F(RecoveryTest, ForcedRecoveryWithoutAQuorumRemovesTheSilentMembers) {
   primary.lose_power();
   other_replica.lose_power();
   shard.run_for(1s);
-  ASSERT_EQ(send_request(replica, &ReplicatedLog::force_recovery), "OK");
+  ASSERT_EQ(send_request(replica, &ReplicatedLog::force_recovery, std::vector<NodeId>{}), "OK");
   ASSERT_TRUE(wait_until_converged());
   EXPECT_EQ(replica.get_state().get_registers(), committed);
   EXPECT_EQ(replica.get_log().get_committed_membership().members.size(), 1);
@@ -175,6 +176,25 @@ TEST_F(RecoveryTest, ForcedRecoveryWithoutAQuorumRemovesTheSilentMembers) {
   EXPECT_EQ(spare.get_state().get_registers(), committed);
 }
 
+TEST_F(RecoveryTest, ForcedRecoveryWaitsForARunningMemberThatItCannotReach) {
+  const Registers committed = commit_without_other_replica(3);
+  shard.isolate_node(other_replica);
+  primary.lose_power();
+  shard.run_for(1s);
+  ASSERT_EQ(
+      send_request(other_replica, &ReplicatedLog::force_recovery, std::vector{replica.get_id()}),
+      "OK");
+  EXPECT_FALSE(elects_primary());
+  EXPECT_THAT(other_replica.get_log().describe_unavailability(),
+              HasSubstr("node:1, which is running"));
+
+  shard.heal_links();
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(other_replica.get_state().get_registers(), committed);
+  EXPECT_EQ(replica.get_log().get_committed_membership().count_voters(), 3);
+  EXPECT_EQ(replica.get_log().get_recovery_epoch(), RecoveryEpoch{1});
+}
+
 TEST_F(RecoveryTest, NodeWithAnAbandonedHistoryIsOverwritten) {
   for (const int lost_write_count : {2, 60}) {
     ASSERT_EQ(send_request(primary, &ReplicatedLog::transfer_leadership, primary.get_id()), "OK");
@@ -185,7 +205,8 @@ TEST_F(RecoveryTest, NodeWithAnAbandonedHistoryIsOverwritten) {
     restart_with_empty_disk(replica);
     shard.run_for(6s);
     shard.get_checker().abandon_history_after(surviving_index);
-    ASSERT_EQ(send_request(other_replica, &ReplicatedLog::force_recovery), "OK");
+    ASSERT_EQ(send_request(other_replica, &ReplicatedLog::force_recovery, std::vector<NodeId>{}),
+              "OK");
     shard.commit_writes(5);
 
     shard.heal_links();
@@ -197,9 +218,9 @@ TEST_F(RecoveryTest, NodeWithAnAbandonedHistoryIsOverwritten) {
 }
 
 TEST_F(RecoveryTest, ForcedRecoveryIsRefusedWhereItIsNotNeeded) {
-  EXPECT_EQ(send_request(replica, &ReplicatedLog::force_recovery),
+  EXPECT_EQ(send_request(replica, &ReplicatedLog::force_recovery, std::vector<NodeId>{}),
             "ERR the shard has a primary and needs no forced recovery");
-  EXPECT_EQ(send_request(spare, &ReplicatedLog::force_recovery),
+  EXPECT_EQ(send_request(spare, &ReplicatedLog::force_recovery, std::vector<NodeId>{}),
             "ERR this node does not belong to a shard");
 }
 

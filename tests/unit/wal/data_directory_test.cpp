@@ -255,8 +255,8 @@ TEST_F(DataDirectoryTest, ProcessRestartIsVerifiedAndRebootIsNotUntilHardStateIs
   EXPECT_EQ(restart_and_get_trust(), DiskTrust::kVerified);
 }
 
-TEST_F(DataDirectoryTest, RecoveryStateRemovesMarker) {
-  ASSERT_TRUE(run_request(WriteLog{make_hard_state(1, "recovering")}));
+TEST_F(DataDirectoryTest, RecoveringMemberHasNoMarker) {
+  ASSERT_TRUE(run_request(WriteLog{make_hard_state(1, RecoveringMember{})}));
   write_batches(1, 1);
   EXPECT_EQ(*marker_store.read_marker(), std::nullopt);
   EXPECT_EQ(restart_and_get_trust(), DiskTrust::kUnverified);

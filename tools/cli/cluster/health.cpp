@@ -5,7 +5,6 @@
 
 #include "cli/console.h"
 #include "cli/retry.h"
-#include "replication/recovery.h"
 #include "util/slot_filter.h"
 
 namespace slotkv::cli {
@@ -148,7 +147,7 @@ Status check_silent_members_stopped(const ClusterSnapshot& snapshot, const Shard
 }
 
 bool is_node_discarded(const ClusterMap& map, const NodeState& node) {
-  return map.is_member_removed(node.shard_id, node.id, node.term + kDiscardedTermLag);
+  return map.is_member_discarded(node.shard_id, node.id, node.term);
 }
 
 size_t count_colocated_shards(const ClusterMap& map) {
