@@ -8,13 +8,29 @@ namespace slotkv {
 namespace {
 
 constexpr size_t kMaxRetainedQueueBytes = 2 * kKiB;
-constexpr size_t kWatchOverheadBytes = 128;
+
+size_t get_watch_bytes(const SlotKey& key) {
+  // A WatchedKey, and its cells in the tables of the registry and the connection at their lowest
+  // load.
+  constexpr size_t kOverheadBytes = 224;
+  return key.get_name().size() + kOverheadBytes;
+}
 
 }  // namespace
 
 void TransactionQueue::fail_transaction() {
   has_failed_ = is_open_;
   clear_requests();
+}
+
+size_t TransactionQueue::measure_request_bytes(Arguments arguments) {
+  // EXEC needs a Request, and a view and possibly a key for each argument.
+  size_t byte_count =
+      sizeof(Request) + arguments.size() * (sizeof(std::string_view) + sizeof(SlotKey));
+  for (const std::string_view argument : arguments) {
+    byte_count += argument.size();
+  }
+  return byte_count;
 }
 
 void TransactionQueue::queue_request(Arguments arguments, size_t& total_bytes) {
@@ -26,10 +42,8 @@ void TransactionQueue::queue_request(Arguments arguments, size_t& total_bytes) {
     append_sized_bytes(encoded_requests_, argument);
   }
   ++request_count_;
-  argument_count_ += arguments.size();
-  // EXEC needs a view, and possibly a key, for each argument.
-  const size_t resolved_bytes = argument_count_ * (sizeof(std::string_view) + sizeof(SlotKey));
-  request_charge_.set_bytes(total_bytes, encoded_requests_.size() + resolved_bytes);
+  request_charge_.set_bytes(total_bytes,
+                            request_charge_.get_bytes() + measure_request_bytes(arguments));
 }
 
 void TransactionQueue::resolve_requests(const KeyHasher& hasher, RequestList& requests) const {
@@ -41,10 +55,33 @@ void TransactionQueue::resolve_requests(const KeyHasher& hasher, RequestList& re
   }
 }
 
-void TransactionQueue::watch_key(KeyReader& reader, const SlotKey& key, size_t& total_bytes) {
-  watches_.emplace_back(reader, key);
-  watch_charge_.set_bytes(total_bytes,
-                          watch_charge_.get_bytes() + key.get_name().size() + kWatchOverheadBytes);
+size_t TransactionQueue::measure_watch_bytes(std::span<const SlotKey> keys,
+                                             size_t max_bytes) const {
+  size_t byte_count = 0;
+  for (const SlotKey& key : keys) {
+    byte_count += get_watch_bytes(key);
+  }
+  if (byte_count <= max_bytes) [[likely]] {
+    return byte_count;
+  }
+  byte_count = 0;
+  boost::unordered_flat_set<uint64_t> hashes;
+  for (auto key = keys.begin(); key != keys.end() && byte_count <= max_bytes; ++key) {
+    if (hashes.insert(key->get_hash()).second && !watches_.contains(*key)) {
+      byte_count += get_watch_bytes(*key);
+    }
+  }
+  return byte_count;
+}
+
+void TransactionQueue::watch_keys(KeyReader& reader, std::span<const SlotKey> keys,
+                                  size_t& total_bytes) {
+  for (const SlotKey& key : keys) {
+    if (!watches_.contains(key)) {
+      watches_.insert(KeyWatch(reader, key));
+      watch_charge_.set_bytes(total_bytes, watch_charge_.get_bytes() + get_watch_bytes(key));
+    }
+  }
 }
 
 bool TransactionQueue::has_changed_watch(KeyReader& reader) const {
@@ -53,7 +90,10 @@ bool TransactionQueue::has_changed_watch(KeyReader& reader) const {
 }
 
 void TransactionQueue::clear_watches() {
-  watches_ = std::vector<KeyWatch>();
+  if (watches_.empty()) {
+    return;
+  }
+  watches_ = WatchSet();
   watch_charge_.release_bytes(watch_charge_.get_bytes());
 }
 
@@ -66,7 +106,6 @@ void TransactionQueue::reset() {
 
 void TransactionQueue::clear_requests() {
   request_count_ = 0;
-  argument_count_ = 0;
   encoded_requests_.clear();
   if (encoded_requests_.capacity() > kMaxRetainedQueueBytes) {
     encoded_requests_.shrink_to_fit();

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cstddef>
-#include <vector>
 
 #include "commands/request_list.h"
 #include "storage/key_watch.h"
@@ -26,11 +26,17 @@ class TransactionQueue {
   void open_transaction() { is_open_ = true; }
   // Frees the queue of an open transaction. Does nothing outside MULTI.
   void fail_transaction();
+  // Returns what queue_request adds to get_memory_bytes.
+  static size_t measure_request_bytes(Arguments arguments);
   void queue_request(Arguments arguments, size_t& total_bytes);
   // Appends the queued requests, which stay valid until the queue changes.
   void resolve_requests(const KeyHasher& hasher, RequestList& requests) const;
 
-  void watch_key(KeyReader& reader, const SlotKey& key, size_t& total_bytes);
+  // Returns at least what watch_keys adds to get_memory_bytes, if that is within `max_bytes`.
+  // Only otherwise does the result exceed `max_bytes`.
+  size_t measure_watch_bytes(std::span<const SlotKey> keys, size_t max_bytes) const;
+  // A key that is already watched keeps its earlier watch.
+  void watch_keys(KeyReader& reader, std::span<const SlotKey> keys, size_t& total_bytes);
   bool has_changed_watch(KeyReader& reader) const;
   void clear_watches();
 
@@ -38,15 +44,16 @@ class TransactionQueue {
   void reset();
 
  private:
+  using WatchSet = boost::unordered_flat_set<KeyWatch, SlotKeyHash, SlotKeyEqual>;
+
   void clear_requests();
 
   bool is_open_ = false;
   bool has_failed_ = false;
   size_t request_count_ = 0;
-  size_t argument_count_ = 0;
   ByteBuffer encoded_requests_;
   ByteCharge request_charge_;
-  std::vector<KeyWatch> watches_;
+  WatchSet watches_;
   ByteCharge watch_charge_;
 };
 

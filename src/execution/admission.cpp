@@ -2,12 +2,10 @@
 
 #include <bitset>
 
+#include "execution/memory_admission.h"
+
 namespace slotkv {
 namespace {
-
-// Beyond this, writes wait for compaction. It exceeds kMaxUncountedUnmovableBytes by more than the
-// compaction threshold of a full node, so a pass runs whenever they wait.
-constexpr uint64_t kMaxUncountedFragmentedBytes = 40 * kMiB;
 
 constexpr std::string_view kSlotNotServedError = "CLUSTERDOWN Hash slot not served";
 constexpr std::string_view kCrossShardError =
@@ -159,21 +157,11 @@ Admission admit_write(const AdmissionState& state, const RequestNeeds& needs) {
   if (state.has_single_voter && !needs.changes_membership) [[unlikely]] {
     return refuse_request("NOREPLICAS Not enough good replicas to write.");
   }
-  if (!state.has_proposal_capacity) {
-    return {WaitReason::kLog};
+  Admission admission = admit_write_memory(state, needs);
+  if (!state.has_proposal_capacity && !admission.refusal) {
+    admission.wait_reason = WaitReason::kLog;
   }
-  if (!needs.grows_memory) {
-    return {};
-  }
-  if (state.is_out_of_memory()) {
-    return refuse_request(kOutOfMemoryError);
-  }
-  const MemoryUsage usage = state.keyspace.get_memory_usage();
-  const bool must_free_first = usage.served_bytes + usage.dropped_served_bytes +
-                                   subtract_saturating(state.keyspace.get_fragmented_bytes(),
-                                                       kMaxUncountedFragmentedBytes) >=
-                               state.max_served_bytes;
-  return {must_free_first ? WaitReason::kLog : WaitReason::kNone};
+  return admission;
 }
 
 // Either barrier shows which slots the shard owns. The executor requires a log entry afterwards if

@@ -9,14 +9,11 @@
 #include "commands/command_spec.h"
 #include "config/node_settings.h"
 #include "replication/replicated_log.h"
-#include "storage/keyspace.h"
+#include "storage/memory_budget.h"
 #include "topology/cluster_map.h"
 #include "transfer/transfer_manager.h"
 
 namespace slotkv {
-
-inline constexpr std::string_view kOutOfMemoryError =
-    "OOM command not allowed when used memory > 'maxmemory'.";
 
 // What one command, or all commands of a transaction together, need from the node.
 struct RequestNeeds {
@@ -56,9 +53,6 @@ struct RequestProgress {
   std::optional<Term> retry_term;  // The term in which its handler first asked for a retry.
 };
 
-// Fragmentation that compaction cannot remove counts as served memory beyond this.
-inline constexpr uint64_t kMaxUncountedUnmovableBytes = 16 * kMiB;
-
 // The node's situation during one batch.
 struct AdmissionState {
   const NodeSettings& settings;
@@ -73,23 +67,10 @@ struct AdmissionState {
   const NodeAddress* remote_primary = nullptr;  // Null if it is unknown or is this node.
   bool has_proposal_capacity = false;
   bool has_single_voter = false;
-  uint64_t max_served_bytes = 0;
+  MemoryBudget memory{keyspace, {}, 0};
   // A replica's result may include a key with a deadline at or before this time only after a
   // kLogEntry barrier.
   UnixTime present_estimate;
-
-  bool is_out_of_memory(uint64_t tolerance_bytes = 0) const {
-    return keyspace.get_memory_usage().served_bytes +
-               subtract_saturating(keyspace.get_unmovable_bytes(), kMaxUncountedUnmovableBytes) >=
-           max_served_bytes + tolerance_bytes;
-  }
-  // A unit keeps the values that it replaces or deletes until it commits, so it cannot wait for
-  // their memory. The tolerance lets a unit at the memory limit rewrite its keys.
-  bool is_out_of_undo_memory() const {
-    const MemoryUsage usage = keyspace.get_memory_usage();
-    return usage.served_bytes + usage.dropped_served_bytes >=
-           max_served_bytes + std::min<uint64_t>(max_served_bytes, kMaxUnitEffectBytes);
-  }
 };
 
 enum class WaitReason : uint8_t {

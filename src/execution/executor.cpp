@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
+#include "execution/memory_admission.h"
+
 namespace slotkv {
 namespace {
 
 // A transaction of up to this size is queued even when others have exhausted the node-wide limit.
 constexpr size_t kGuaranteedQueueBytes = 16 * kKiB;
-
-// A write that starts below the memory limit is rolled back if it ends this far above it.
-constexpr size_t kMaxMemoryOvershootBytes = 2 * kMiB;
 
 // A size-bounded command runs untimed up to this fraction of the bytes of a fast one.
 constexpr size_t kUntimedBytesDivisor = 16;
@@ -67,11 +66,10 @@ void Executor::begin_batch() {
   writer_.reset();
   if (admission_state_.role == ServingRole::kPrimary) {
     writer_.emplace(keyspace_, shard_time_);
-    const uint64_t serving_bytes = log.get_shard_memory_limits().get_serving_bytes();
     admission_state_.has_proposal_capacity = log.has_proposal_capacity();
     admission_state_.has_single_voter = log.has_single_voter();
-    admission_state_.max_served_bytes =
-        serving_bytes - std::min(serving_bytes, node_.transfers.get_reserved_serving_bytes());
+    admission_state_.memory = {keyspace_, log.get_shard_memory_limits(),
+                               node_.transfers.get_reserved_serving_bytes()};
   }
 }
 
@@ -148,20 +146,19 @@ ExecutionResult Executor::refuse_before_admission(const Request& request, Attemp
   return {};
 }
 
-std::optional<Error> Executor::check_queue_limit(const Session& session,
-                                                 Arguments arguments) const {
-  size_t added_bytes = 0;
-  for (const std::string_view argument : arguments) {
-    added_bytes += argument.size();
-  }
-  const size_t max_bytes = node_.settings.clients.max_queued_transaction_bytes;
-  if (queued_bytes_ + added_bytes <= max_bytes ||
-      session.transaction.get_memory_bytes() + added_bytes <= kGuaranteedQueueBytes) {
+size_t Executor::get_available_queue_bytes(const Session& session) const {
+  return std::max(
+      subtract_saturating(node_.settings.clients.max_queued_transaction_bytes, queued_bytes_),
+      subtract_saturating(kGuaranteedQueueBytes, session.transaction.get_memory_bytes()));
+}
+
+std::optional<Error> Executor::check_queue_limit(const Session& session, size_t added_bytes) const {
+  if (added_bytes <= get_available_queue_bytes(session)) {
     return std::nullopt;
   }
   return make_error(
       "OOM queued transactions and watched keys need {} bytes, which exceeds the limit of {} bytes",
-      queued_bytes_ + added_bytes, max_bytes);
+      queued_bytes_ + added_bytes, node_.settings.clients.max_queued_transaction_bytes);
 }
 
 ExecutionResult Executor::queue_request(const Request& request, Attempt& attempt) {
@@ -170,7 +167,8 @@ ExecutionResult Executor::queue_request(const Request& request, Attempt& attempt
         request, attempt,
         make_error("ERR Command '{}' not allowed inside a transaction", request.command->name));
   }
-  if (const std::optional<Error> error = check_queue_limit(attempt.session, request.arguments)) {
+  const size_t request_bytes = TransactionQueue::measure_request_bytes(request.arguments);
+  if (const std::optional<Error> error = check_queue_limit(attempt.session, request_bytes)) {
     return refuse_before_admission(request, attempt, *error);
   }
   attempt.session.transaction.queue_request(request.arguments, queued_bytes_);
@@ -213,15 +211,15 @@ ExecutionResult Executor::execute_control(const Request& request, Attempt& attem
 
 ExecutionResult Executor::execute_watch(const Request& request, Attempt& attempt) {
   Session& session = attempt.session;
-  if (const std::optional<Error> error = check_queue_limit(session, request.arguments)) {
+  const size_t watch_bytes =
+      session.transaction.measure_watch_bytes(request.keys, get_available_queue_bytes(session));
+  if (const std::optional<Error> error = check_queue_limit(session, watch_bytes)) {
     return refuse_before_admission(request, attempt, *error);
   }
   Unit unit{request, {.keys = request.keys, .allows_replica_reads = session.allows_replica_reads}};
   const ExecutionResult result = execute_unit(unit, attempt);
   if (result.wait_reason == WaitReason::kNone && !result.is_refused) {
-    for (const SlotKey& key : request.keys) {
-      session.transaction.watch_key(get_reader(), key, queued_bytes_);
-    }
+    session.transaction.watch_keys(get_reader(), request.keys, queued_bytes_);
   }
   return result;
 }
@@ -256,9 +254,10 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
 
   const size_t reply_offset = attempt.output.size();
   unit.savepoint = keyspace_.get_savepoint();
-  if (writer_) {
-    writer_->begin_unit();
-  } else {
+  const bool may_write = writer_ && (unit.needs.is_write || unit.needs.is_transaction);
+  if (may_write) {
+    writer_->begin_unit(admission_state_.memory.get_unit_limits());
+  } else if (!writer_) {
     reader_.emplace(keyspace_, state_time_);
   }
   ReplyWriter reply = make_reply_writer(attempt);
@@ -287,11 +286,8 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
                   ? Admission{WaitReason::kOutput}
                   : Admission{.refusal = make_error("ERR the reply exceeds the limit of {} bytes",
                                                     attempt.max_reply_bytes)};
-  } else if (keyspace_.exceeds_effect_limit(unit.savepoint)) {
-    outcome.refusal = make_effect_limit_error();
-  } else if (unit.needs.grows_memory &&
-             admission_state_.is_out_of_memory(kMaxMemoryOvershootBytes)) {
-    outcome.refusal = Error{std::string(kOutOfMemoryError)};
+  } else if (may_write && exceeds_data_limit(admission_state_, *writer_) && outcome.is_granted()) {
+    outcome = refuse_for_memory();
   } else if (!writer_ &&
              reader_->get_expiry_dependency().earliest_live <= admission_state_.present_estimate) {
     // The key may have expired, or a renewal may be in flight. Only the primary knows which.
@@ -350,14 +346,13 @@ void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply)
   reply.write_array_header(transaction_requests_.size());
   for (size_t index = 0; index < transaction_requests_.size() && !reply.has_overflowed(); ++index) {
     const Request request = transaction_requests_.get_request(index);
-    if (request.command->flags.grows_memory &&
-        (admission_state_.is_out_of_memory() || admission_state_.is_out_of_undo_memory())) {
-      unit.outcome.refusal = Error{std::string(kOutOfMemoryError)};
+    if (request.command->flags.grows_memory && admission_state_.memory.is_data_full()) {
+      unit.outcome = refuse_for_memory();
       return;
     }
     const size_t reply_offset = attempt.output.size();
     run_handler(request, unit, attempt, reply);
-    if (!unit.outcome.is_granted() || keyspace_.exceeds_effect_limit(unit.savepoint)) {
+    if (!unit.outcome.is_granted()) {
       return;
     }
     if (reply.has_error()) {
@@ -395,7 +390,10 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
   } else if (const auto* write_handler = std::get_if<WriteHandler>(&handler)) {
     SLOTKV_CHECK(writer_);
     WriteContext context{common, *writer_};
-    (*write_handler)(context, reply);
+    if (const Status status = writer_->run_within_limits([&] { (*write_handler)(context, reply); });
+        !status) [[unlikely]] {
+      unit.outcome = {.refusal = status.get_error()};
+    }
     for (const SlotKey& key : request.keys) {
       ++node_.statistics.slots[key.get_slot().value].write_count;
     }

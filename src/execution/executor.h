@@ -100,7 +100,8 @@ class Executor {
   ExecutionResult defer_or_refuse(const Admission& admission, const Unit& unit, Attempt& attempt);
 
   void run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply);
-  std::optional<Error> check_queue_limit(const Session& session, Arguments arguments) const;
+  size_t get_available_queue_bytes(const Session& session) const;
+  std::optional<Error> check_queue_limit(const Session& session, size_t added_bytes) const;
   // Returns whether the handler has asked for a retry.
   bool run_handler(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
   bool dispatch_handler(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply,

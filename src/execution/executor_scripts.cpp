@@ -34,7 +34,7 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
     if (reply.has_error() && command.is_write()) {
       keyspace.roll_back_to(savepoint);
     }
-    return !keyspace.exceeds_effect_limit(unit_.savepoint);
+    return unit_.outcome.is_granted();
   }
 
  private:
@@ -44,10 +44,6 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
     needs.script_slot = get_first_slot(unit_.needs.keys);
     needs.allows_replica_reads = unit_.needs.allows_replica_reads;
     Admission admission = admit_request(executor_.admission_state_, needs, attempt_.progress);
-    if (admission.wait_reason == WaitReason::kLog && unit_.needs.is_write && needs.grows_memory &&
-        executor_.admission_state_.is_out_of_undo_memory()) {
-      admission = {.refusal = Error{std::string(kOutOfMemoryError)}};
-    }
     // A unit that has written could be waiting for memory that only its own commit frees.
     if (admission.is_granted() ||
         (admission.wait_reason == WaitReason::kLog && unit_.needs.is_write)) {

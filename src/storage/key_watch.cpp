@@ -5,31 +5,29 @@ namespace slotkv {
 KeyWatch::KeyWatch(KeyReader& reader, const SlotKey& key)
     : registry_(&reader.keyspace_.state_.watches),
       watched_key_(&registry_->add_watch(key)),
-      key_(reader.keyspace_.get_hasher().make_key(watched_key_->name)),
       observation_(observe_key(reader)) {}
 
 KeyWatch::KeyWatch(KeyWatch&& other) noexcept
     : registry_(std::exchange(other.registry_, nullptr)),
       watched_key_(other.watched_key_),
-      key_(other.key_),
       observation_(other.observation_) {}
 
 KeyWatch& KeyWatch::operator=(KeyWatch&& other) noexcept {
   std::swap(registry_, other.registry_);
   std::swap(watched_key_, other.watched_key_);
-  std::swap(key_, other.key_);
   std::swap(observation_, other.observation_);
   return *this;
 }
 
 KeyWatch::~KeyWatch() {
   if (registry_ != nullptr) {
-    registry_->remove_watch(key_);
+    registry_->remove_watch(*watched_key_);
   }
 }
 
 KeyWatch::Observation KeyWatch::observe_key(KeyReader& reader) const {
-  return {registry_->get_generation(), watched_key_->version, reader.find_key(key_) != nullptr};
+  return {registry_->get_generation(), watched_key_->version,
+          reader.find_key(get_slot_key()) != nullptr};
 }
 
 }  // namespace slotkv

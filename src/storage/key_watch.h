@@ -12,7 +12,7 @@ class KeyWatch {
   KeyWatch& operator=(KeyWatch&& other) noexcept;
   ~KeyWatch();
 
-  std::string_view get_key() const { return key_.get_name(); }
+  const SlotKey& get_slot_key() const { return watched_key_->key; }
 
   // Returns whether, since construction, the key was written, deleted, flushed, imported or has
   // expired, its slot has left the shard, or sealed batches were rolled back.
@@ -31,7 +31,6 @@ class KeyWatch {
 
   WatchRegistry* registry_;  // Null after a move.
   const WatchRegistry::WatchedKey* watched_key_;
-  SlotKey key_;  // Points into watched_key_.
   Observation observation_;
 };
 

@@ -24,7 +24,8 @@ class KeyWriter::ElementWriter {
 
   void add_element(CollectionElement element) {
     elements_.push_back(element);
-    if (elements_.size() == kMaxElementRunLength) {
+    run_bytes_ += element.name.size() + element.value.size();
+    if (elements_.size() == kMaxElementRunLength || run_bytes_ > kMaxRunBytes) {
       flush_elements();
     }
   }
@@ -45,37 +46,77 @@ class KeyWriter::ElementWriter {
 
   void flush_elements() {
     run_.elements = {elements_.data(), elements_.size()};
-    writer_.keyspace_.execute_element_run(run_, key_, writer_.unit_start_);
+    writer_.keyspace_.execute_element_run(run_, key_, writer_.max_effect_bytes_);
+    writer_.enforce_limits();
+    run_bytes_ = 0;
     run_.effect.index += elements_.size();
     elements_.clear();
     scores_.clear();
   }
 
  private:
+  static constexpr size_t kMaxRunBytes = kMiB;  // Limits are enforced only between runs.
+
   KeyWriter& writer_;
   const SlotKey& key_;
   ElementRun run_;
+  size_t run_bytes_ = 0;
   boost::container::static_vector<CollectionElement, kMaxElementRunLength> elements_;
   boost::container::static_vector<EncodedScore, kMaxElementRunLength> scores_;
 };
 
+inline void KeyWriter::enforce_limits() const {
+  if (keyspace_.open_effects_.size() > max_effect_bytes_ ||
+      get_reachable_bytes() > max_reachable_bytes_ ||
+      get_reachable_bytes() + keyspace_.get_undo_record_bytes() > max_total_bytes_) [[unlikely]] {
+    throw_limit_error();
+  }
+}
+
+void KeyWriter::throw_limit_error() const {
+  if (keyspace_.open_effects_.size() > max_effect_bytes_) {
+    throw LimitExceeded(
+        format_text("ERR the changes exceed the limit of {} bytes", kMaxUnitEffectBytes));
+  }
+  throw LimitExceeded(
+      format_text("OOM command not allowed when its changes and their undo data need more than "
+                  "available_bytes={}",
+                  get_reachable_bytes() > max_reachable_bytes_ ? limits_.max_value_bytes
+                                                               : limits_.max_total_bytes));
+}
+
 bool KeyWriter::execute_effect(const SlotKey& key, Effect&& effect) {
   effect.staging_id = get_staging_id();
   effect.key = key.get_name();
-  return keyspace_.execute_key_effect(effect, key, unit_start_);
+  const bool has_added_element = keyspace_.execute_key_effect(effect, key);
+  enforce_limits();
+  return has_added_element;
+}
+
+// A removal can add a few bytes, when it merges two table segments or splits a list block. That
+// must not fail it on a full shard.
+template <typename Function>
+void KeyWriter::run_removal(const Function& remove) {
+  const uint64_t old_served_bytes = get_served_bytes();
+  remove();
+  initial_served_bytes_ += subtract_saturating(get_served_bytes(), old_served_bytes);
+}
+
+void KeyWriter::execute_removal(const SlotKey& key, Effect&& effect) {
+  run_removal([&] { execute_effect(key, std::forward<Effect>(effect)); });
 }
 
 // Effects never consult a clock, so one that extends a collection must not find an expired key.
 void KeyWriter::delete_expired_key(const SlotKey& key) {
   const Entry* entry = find_stored_entry(key);
   if (entry != nullptr && !check_liveness(*entry)) {
-    execute_effect(key, {.kind = EffectKind::kDeleteKey});
+    execute_removal(key, {.kind = EffectKind::kDeleteKey});
   }
 }
 
 void KeyWriter::delete_stored_key(const SlotKey& key) {
   if (find_stored_entry(key) != nullptr) {
-    execute_effect(key, {.kind = EffectKind::kDeleteKey});
+    execute_removal(key, {.kind = EffectKind::kDeleteKey});
   }
 }
 
@@ -91,7 +132,7 @@ bool KeyWriter::delete_key(const SlotKey& key) {
   if (find_key(key) == nullptr) {
     return false;
   }
-  execute_effect(key, {.kind = EffectKind::kDeleteKey});
+  execute_removal(key, {.kind = EffectKind::kDeleteKey});
   return true;
 }
 
@@ -164,7 +205,7 @@ bool KeyWriter::delete_element(const SlotKey& key, ValueType type, std::string_v
   if (entry == nullptr || !HashView(*entry).find_field(name)) {
     return false;
   }
-  execute_effect(key, {.kind = EffectKind::kDeleteElement, .type = type, .name = name});
+  execute_removal(key, {.kind = EffectKind::kDeleteElement, .type = type, .name = name});
   return true;
 }
 
@@ -229,7 +270,9 @@ void KeyWriter::set_members(const SlotKey& key, ValueType type,
 
 void KeyWriter::delete_members(const SlotKey& key, ValueType type,
                                std::span<const ScoredMember> members) {
-  ElementWriter(*this, key, EffectKind::kDeleteElement, type, 0).write_members(members);
+  run_removal([&] {
+    ElementWriter(*this, key, EffectKind::kDeleteElement, type, 0).write_members(members);
+  });
 }
 
 void KeyWriter::insert_list_item(const SlotKey& key, size_t index, std::string_view item) {
@@ -247,10 +290,10 @@ void KeyWriter::set_list_item(const SlotKey& key, size_t index, std::string_view
 
 void KeyWriter::erase_list_items(const SlotKey& key, size_t index, size_t count) {
   if (count > 0) {
-    execute_effect(key, {.kind = EffectKind::kEraseListItems,
-                         .type = ValueType::kList,
-                         .index = index,
-                         .count = count});
+    execute_removal(key, {.kind = EffectKind::kEraseListItems,
+                          .type = ValueType::kList,
+                          .index = index,
+                          .count = count});
   }
 }
 

@@ -1,11 +1,19 @@
 #pragma once
 
 #include <span>
+#include <stdexcept>
 #include <string_view>
 
 #include "storage/key_reader.h"
 
 namespace slotkv {
+
+// The memory that one *unit*, a command, transaction or script, may add to the node. It keeps what
+// it replaces or deletes until it commits, so removing data does not offset its allocations.
+struct UnitLimits {
+  uint64_t max_value_bytes = 0;  // Keys, values and tables.
+  uint64_t max_total_bytes = 0;  // Those and the undo records.
+};
 
 // The primitives that change keys. Each one records an effect and an undo record in the Keyspace,
 // and aborts the process if a served key's slot is not stable. Arguments may point into entries.
@@ -19,10 +27,30 @@ class KeyWriter : public KeyReader {
   KeyWriter(Keyspace& keyspace, UnixTime now, StagingId staging_id = {})
       : KeyReader(keyspace, now, staging_id), keyspace_(keyspace) {}
 
-  // Once the changes from here on exceed the effect limit, they only record how to undo them, and
-  // the caller must roll them back. Each element's effect repeats its key, so the effects of one
-  // command could otherwise exhaust memory.
-  void begin_unit() { unit_start_ = keyspace_.get_savepoint(); }
+  // Applies `limits` and kMaxUnitEffectBytes to the changes from here on, all of which must be made
+  // within run_within_limits.
+  void begin_unit(const UnitLimits& limits) {
+    limits_ = limits;
+    max_effect_bytes_ = keyspace_.open_effects_.size() + kMaxUnitEffectBytes;
+    max_reachable_bytes_ = get_reachable_bytes() + limits.max_value_bytes;
+    max_total_bytes_ =
+        get_reachable_bytes() + keyspace_.get_undo_record_bytes() + limits.max_total_bytes;
+    initial_served_bytes_ = get_served_bytes();
+  }
+  // Calls `write`, and unwinds it from the first primitive that exceeds a limit of the unit. The
+  // caller must then roll the unit back. One command can otherwise allocate a multiple of the
+  // machine's memory, since each of its elements may copy the key.
+  template <typename Function>
+  Status run_within_limits(const Function& write) {
+    try {
+      write();
+      return {};
+    } catch (const LimitExceeded& exception) {
+      return Error{exception.what()};
+    }
+  }
+  // Whether the unit has enlarged the served data, other than by removing something.
+  bool has_grown_served_data() const { return get_served_bytes() > initial_served_bytes_; }
 
   // Creates the key or replaces its value, whatever its type.
   void set_string(const SlotKey& key, std::string_view value, UnixTime deadline);
@@ -73,9 +101,23 @@ class KeyWriter : public KeyReader {
 
  private:
   class ElementWriter;
+  struct LimitExceeded : std::runtime_error {
+    using std::runtime_error::runtime_error;
+  };
+
+  uint64_t get_served_bytes() const { return keyspace_.get_served_counters().memory_bytes; }
+  uint64_t get_reachable_bytes() const {
+    return keyspace_.get_allocated_bytes() - keyspace_.state_.undo_log.get_garbage_bytes();
+  }
+  void enforce_limits() const;
+  [[noreturn, gnu::cold]] void throw_limit_error() const;
 
   // Returns whether the effect added an element.
   bool execute_effect(const SlotKey& key, Effect&& effect);
+  // Calls `remove`, which executes only removals.
+  template <typename Function>
+  void run_removal(const Function& remove);
+  void execute_removal(const SlotKey& key, Effect&& effect);
   void delete_expired_key(const SlotKey& key);
   void delete_stored_key(const SlotKey& key);
   void copy_large_collection(const Entry& source, const SlotKey& destination);
@@ -83,7 +125,12 @@ class KeyWriter : public KeyReader {
   bool delete_element(const SlotKey& key, ValueType type, std::string_view name);
 
   Keyspace& keyspace_;
-  std::optional<Savepoint> unit_start_;
+  UnitLimits limits_;
+  // The values that the keyspace's counters may reach during the unit.
+  size_t max_effect_bytes_ = SIZE_MAX;
+  uint64_t max_reachable_bytes_ = UINT64_MAX;
+  uint64_t max_total_bytes_ = UINT64_MAX;
+  uint64_t initial_served_bytes_ = 0;
 };
 
 }  // namespace slotkv

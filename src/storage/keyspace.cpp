@@ -1,6 +1,7 @@
 #include "storage/keyspace.h"
 
 #include "storage/effects/mutation.h"
+#include "storage/memory_budget.h"
 
 namespace slotkv {
 
@@ -18,24 +19,21 @@ KeyCounters Keyspace::get_slot_counters(Slot slot, StagingId staging_id) const {
   return table == nullptr ? KeyCounters{} : table->get_counters();
 }
 
-bool Keyspace::execute_key_effect(const Effect& effect, const SlotKey& key,
-                                  const std::optional<Savepoint>& unit_start) {
+bool Keyspace::execute_key_effect(const Effect& effect, const SlotKey& key) {
   SLOTKV_CHECK(effect.staging_id || get_slot_state(key.get_slot()) == SlotState::kStable);
-  if (!unit_start || !exceeds_effect_limit(*unit_start)) [[likely]] {
-    encode_effect(effect, open_effects_);
-  }
+  encode_effect(effect, open_effects_);
+  const uint64_t old_allocated_bytes = get_allocated_bytes();
   const MutationOutcome outcome = apply_key_effect(state_, effect, key);
   SLOTKV_CHECK(outcome != MutationOutcome::kInapplicable);
+  free_garbage_above(old_allocated_bytes);
   return outcome == MutationOutcome::kAddedElement;
 }
 
 void Keyspace::execute_element_run(const ElementRun& run, const SlotKey& key,
-                                   const std::optional<Savepoint>& unit_start) {
+                                   size_t max_effect_bytes) {
   SLOTKV_CHECK(run.effect.staging_id || get_slot_state(key.get_slot()) == SlotState::kStable);
   const size_t old_effect_bytes = open_effects_.size();
-  encode_element_effects(run.effect, run.elements,
-                         unit_start ? unit_start->effect_bytes + kMaxUnitEffectBytes : SIZE_MAX,
-                         open_effects_);
+  encode_element_effects(run.effect, run.elements, max_effect_bytes, open_effects_);
   // Growing by doubling would take twice the page faults. Untouched capacity is not resident.
   if (run.effect.index == 0 && run.reserved_count > kMaxElementRunLength) {
     const size_t run_bytes = open_effects_.size() - old_effect_bytes;
@@ -43,7 +41,9 @@ void Keyspace::execute_element_run(const ElementRun& run, const SlotKey& key,
     open_effects_.prepare_append(
         std::min(expected_bytes + expected_bytes / 4, kMaxUnitEffectBytes));
   }
+  const uint64_t old_allocated_bytes = get_allocated_bytes();
   SLOTKV_CHECK(apply_element_run(state_, run, key));
+  free_garbage_above(old_allocated_bytes);
 }
 
 void Keyspace::execute_structural_effect(const Effect& effect, MergeConflicts* conflicts) {
@@ -120,7 +120,20 @@ bool Keyspace::compact_memory(uint64_t threshold_bytes, size_t max_steps) {
   while (max_steps > 0 && state_.context.allocator.discard_empty_slab()) {
     max_steps -= std::min(max_steps, kStepsPerDiscardedSlab);
   }
-  return max_steps == 0 || state_.compactor.compact_entries(threshold_bytes, max_steps);
+  return max_steps == 0 || state_.compactor.compact_tables(threshold_bytes, max_steps);
+}
+
+void Keyspace::compact_excess_memory(size_t max_steps) {
+  constexpr size_t kSliceStepCount = 256;
+  const auto has_excess = [this] {
+    const uint64_t byte_count =
+        subtract_saturating(get_free_block_bytes(), kMaxUnchargedFreeBlockBytes);
+    return byte_count > 0 && get_allocated_bytes() + byte_count > max_memory_bytes_;
+  };
+  while (max_steps > 0 && has_excess() &&
+         (run_maintenance(kSliceStepCount) || compact_memory(0, kSliceStepCount))) {
+    max_steps -= std::min(max_steps, kSliceStepCount);
+  }
 }
 
 void Keyspace::roll_back_to(const Savepoint& savepoint) {

@@ -43,10 +43,6 @@ struct Savepoint {
 // Bounds what one command or transaction adds to a log entry, which must fit in one peer message.
 inline constexpr size_t kMaxUnitEffectBytes = 256 * kMiB;
 
-inline Error make_effect_limit_error() {
-  return make_error("ERR the changes exceed the limit of {} bytes", kMaxUnitEffectBytes);
-}
-
 // The whole replicated state of a shard: served keys, staging areas, slot statuses and control
 // records. Performs no I/O and is not thread-safe.
 //
@@ -77,8 +73,17 @@ class Keyspace {
   }
   // Resident memory in addition to get_memory_usage: the free blocks of partly used slabs.
   uint64_t get_fragmented_bytes() const { return state_.context.allocator.get_fragmented_bytes(); }
-  // The part of that which compaction cannot remove.
-  uint64_t get_unmovable_bytes() const { return state_.compactor.get_unmovable_bytes(); }
+  // The part of that which compaction can remove.
+  uint64_t get_free_block_bytes() const { return state_.context.allocator.get_free_block_bytes(); }
+  uint64_t get_prepared_merge_bytes() const { return state_.tables.get_prepared_merge_bytes(); }
+  // Also in addition to get_memory_usage: the undo records, without the data that they hold.
+  uint64_t get_undo_record_bytes() const { return state_.undo_log.get_record_bytes(); }
+  // What unconfirmed writes keep for a rollback, except data that the import budget covers.
+  uint64_t get_undo_bytes() const {
+    const UndoLog& log = state_.undo_log;
+    return subtract_saturating(log.get_undo_bytes(),
+                               log.get_retained_staged_bytes() + log.get_relocation_bytes());
+  }
   KeyCounters get_served_counters() const { return state_.tables.get_served_counters(); }
   KeyCounters get_slot_counters(Slot slot, StagingId staging_id = {}) const;
   KeyCounters get_staging_counters(StagingId staging_id) const {
@@ -111,9 +116,6 @@ class Keyspace {
   Savepoint get_savepoint() const {
     return {open_effects_.size(), state_.undo_log.count_open_records()};
   }
-  bool exceeds_effect_limit(const Savepoint& start) const {
-    return open_effects_.size() > start.effect_bytes + kMaxUnitEffectBytes;
-  }
   void roll_back_to(const Savepoint& savepoint);
   std::string_view get_open_effects() const { return open_effects_.get_view(); }
   // Closes the open batch, which may be empty, and forwards its effects to the open streams.
@@ -134,6 +136,8 @@ class Keyspace {
   // Applies committed effects or a chunk of a whole-keyspace stream, without undo records. There
   // must be no unconfirmed batch. Malformed input fails, possibly after a prefix was applied.
   Status apply_effects(std::string_view effects);
+  // While fragmentation takes the memory beyond `byte_count`, apply_effects also compacts.
+  void set_max_memory_bytes(uint64_t byte_count) { max_memory_bytes_ = byte_count; }
   // Applies a chunk of a stream of `slots` to a staging area, as primitives of the open batch.
   // Fails and changes nothing if it is malformed or has a key outside `slots`.
   Status stage_effects(StagingId staging_id, const SlotSet& slots, std::string_view effects);
@@ -188,17 +192,30 @@ class Keyspace {
   friend class SlotStream;
 
   // Each adds its effects to the open batch and applies them. The first returns whether that added
-  // an element. For `unit_start`, see KeyWriter::begin_unit.
-  bool execute_key_effect(const Effect& effect, const SlotKey& key,
-                          const std::optional<Savepoint>& unit_start = std::nullopt);
-  void execute_element_run(const ElementRun& run, const SlotKey& key,
-                           const std::optional<Savepoint>& unit_start);
+  // an element.
+  bool execute_key_effect(const Effect& effect, const SlotKey& key);
+  // Omits effects once the open batch exceeds `max_effect_bytes`. The caller must then roll back.
+  void execute_element_run(const ElementRun& run, const SlotKey& key, size_t max_effect_bytes);
   void execute_structural_effect(const Effect& effect, MergeConflicts* conflicts = nullptr);
+
+  uint64_t get_allocated_bytes() const { return state_.context.allocator.get_allocated_bytes(); }
+  // Follows each mutation, with the allocated bytes before it. So memory grows only while there is
+  // no garbage, and the writer that needs the memory spends the time to free it.
+  void free_garbage_above(uint64_t allocated_bytes) {
+    constexpr size_t kStepCount = 8;
+    while (state_.undo_log.get_garbage_bytes() > 0 && get_allocated_bytes() > allocated_bytes)
+        [[unlikely]] {
+      state_.undo_log.free_garbage(kStepCount);
+    }
+  }
+  // Performs up to `max_steps` steps of freeing and compaction, while max_memory_bytes_ needs them.
+  void compact_excess_memory(size_t max_steps);
 
   Status stage_effect(const SlotSet& slots, const Effect& effect,
                       const std::optional<SlotKey>& key);
 
   KeyspaceState state_;
+  uint64_t max_memory_bytes_ = UINT64_MAX;
   KeyPrefetcher replay_prefetcher_{state_.tables};
   ByteBuffer open_effects_;
   StreamRegistry streams_;

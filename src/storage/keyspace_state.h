@@ -24,7 +24,7 @@ struct KeyspaceState {
   UndoLog undo_log{context, tables};
   Compactor compactor{context, tables, undo_log};
   ExpiryBurstDetector burst_detector;
-  mutable WatchRegistry watches{undo_log};  // Read-only sessions add watches too.
+  mutable WatchRegistry watches{context.hasher, undo_log};  // Read-only sessions add watches too.
   RecordMap records;
   std::set<std::string> changed_records;
 };

@@ -16,6 +16,7 @@ class SlotKey {
   std::string_view get_name() const { return {data_, size_}; }
   Slot get_slot() const { return slot_; }
   uint64_t get_hash() const { return hash_; }
+  const SlotKey& get_slot_key() const { return *this; }
 
  private:
   friend class KeyHasher;
@@ -27,6 +28,20 @@ class SlotKey {
   uint64_t hash_;
   uint32_t size_;
   Slot slot_;
+};
+
+// For hash sets of objects that have get_slot_key. A SlotKey finds one without hashing again.
+struct SlotKeyHash {
+  using is_transparent = void;
+
+  size_t operator()(const auto& object) const { return object.get_slot_key().get_hash(); }
+};
+struct SlotKeyEqual {
+  using is_transparent = void;
+
+  bool operator()(const auto& left, const auto& right) const {
+    return left.get_slot_key().get_name() == right.get_slot_key().get_name();
+  }
 };
 
 // Hashes keys with a seed that is private to one process. No stored or sent byte depends on it.

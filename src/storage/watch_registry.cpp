@@ -2,52 +2,50 @@
 
 namespace slotkv {
 
-WatchRegistry::KeyMap::iterator WatchRegistry::find_watched_key(SlotAndHash id,
-                                                                std::string_view name) {
-  for (auto iterator = keys_.lower_bound(id); iterator != keys_.end() && iterator->first == id;
-       ++iterator) {
-    if (iterator->second.name == name) {
-      return iterator;
-    }
-  }
-  return keys_.end();
-}
-
 const WatchRegistry::WatchedKey& WatchRegistry::add_watch(const SlotKey& key) {
-  const SlotAndHash id(key.get_slot(), key.get_hash());
-  auto iterator = find_watched_key(id, key.get_name());
+  auto iterator = keys_.find(key);
   if (iterator == keys_.end()) {
-    iterator = keys_.emplace(id, WatchedKey{.name = std::string(key.get_name())});
+    iterator = keys_.insert(KeyOwner{std::make_unique<WatchedKey>(hasher_, key.get_name())}).first;
+    keys_by_slot_.resize(kSlotCount);
+    keys_by_slot_[key.get_slot().value].push_back(*iterator->watched);
   }
-  ++iterator->second.watch_count;
-  return iterator->second;
+  ++iterator->watched->watch_count;
+  return *iterator->watched;
 }
 
-void WatchRegistry::remove_watch(const SlotKey& key) {
-  const auto iterator = find_watched_key({key.get_slot(), key.get_hash()}, key.get_name());
-  if (--iterator->second.watch_count == 0) {
-    keys_.erase(iterator);
+void WatchRegistry::remove_watch(const WatchedKey& watched_key) {
+  constexpr size_t kMaxIdleBucketCount = 16384;
+  const auto iterator = keys_.find(watched_key.key);
+  if (--iterator->watched->watch_count > 0) {
+    return;
+  }
+  keys_.erase(iterator);
+  if (keys_.bucket_count() > kMaxIdleBucketCount + 16 * keys_.size()) {
+    keys_.rehash(0);
   }
 }
 
-void WatchRegistry::increment_version(KeyMap::iterator iterator) {
+void WatchRegistry::increment_version(const SlotKey& key) {
+  const auto iterator = keys_.find(key);
   if (iterator == keys_.end()) {
     return;
   }
-  ++iterator->second.version;
-  undo_log_.record_action([this, id = iterator->first, name = iterator->second.name] {
-    if (const auto watched = find_watched_key(id, name); watched != keys_.end()) {
-      --watched->second.version;
+  ++iterator->watched->version;
+  auto undo = [this, name = std::string(key.get_name())] {
+    if (const auto owner = keys_.find(hasher_.make_key(name)); owner != keys_.end()) {
+      --owner->watched->version;
     }
-  });
+  };
+  undo_log_.record_action(std::move(undo), key.get_name().size());
 }
 
 void WatchRegistry::signal_slot(Slot slot, const EntryTable* table) {
-  for (auto iterator = keys_.lower_bound({slot, 0});
-       iterator != keys_.end() && iterator->first.first == slot; ++iterator) {
-    if (table == nullptr ||
-        table->find_entry(iterator->second.name, iterator->first.second) != nullptr) {
-      increment_version(iterator);
+  if (keys_.empty()) {
+    return;
+  }
+  for (const WatchedKey& watched : keys_by_slot_[slot.value]) {
+    if (table == nullptr || table->find_entry(watched.name, watched.key.get_hash()) != nullptr) {
+      increment_version(watched.key);
     }
   }
 }

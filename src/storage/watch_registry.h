@@ -1,6 +1,8 @@
 #pragma once
 
-#include <map>
+#include <boost/intrusive/list.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <memory>
 #include <string>
 
 #include "storage/effects/undo_log.h"
@@ -12,21 +14,29 @@ namespace slotkv {
 // liveness, which ignores the reclaiming of a key that was already expired.
 class WatchRegistry {
  public:
-  struct WatchedKey {
+  struct WatchedKey : boost::intrusive::list_base_hook<
+                          boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    WatchedKey(const KeyHasher& hasher, std::string_view key_name)
+        : name(key_name), key(hasher.make_key(name)) {}
+    WatchedKey(const WatchedKey&) = delete;
+    WatchedKey& operator=(const WatchedKey&) = delete;
+
     std::string name;
+    SlotKey key;  // Points into `name`.
     uint64_t version = 0;
     size_t watch_count = 0;
   };
 
-  explicit WatchRegistry(UndoLog& undo_log) : undo_log_(undo_log) {}
+  WatchRegistry(const KeyHasher& hasher, UndoLog& undo_log)
+      : hasher_(hasher), undo_log_(undo_log) {}
 
   // The result stays valid until the matching remove_watch.
   const WatchedKey& add_watch(const SlotKey& key);
-  void remove_watch(const SlotKey& key);
+  void remove_watch(const WatchedKey& watched_key);
 
   void signal_key(const SlotKey& key) {
     if (!keys_.empty()) [[unlikely]] {
-      increment_version(find_watched_key({key.get_slot(), key.get_hash()}, key.get_name()));
+      increment_version(key);
     }
   }
   // Signals the watched keys of `slot`: those that `table` holds, or all if it is null.
@@ -37,14 +47,19 @@ class WatchRegistry {
   uint64_t get_generation() const { return generation_; }
 
  private:
-  using SlotAndHash = std::pair<Slot, uint64_t>;
-  using KeyMap = std::multimap<SlotAndHash, WatchedKey>;
+  struct KeyOwner {
+    const SlotKey& get_slot_key() const { return watched->key; }
 
-  KeyMap::iterator find_watched_key(SlotAndHash id, std::string_view name);
-  void increment_version(KeyMap::iterator iterator);
+    std::unique_ptr<WatchedKey> watched;
+  };
+  using KeyList = boost::intrusive::list<WatchedKey, boost::intrusive::constant_time_size<false>>;
 
+  void increment_version(const SlotKey& key);
+
+  KeyHasher hasher_;
   UndoLog& undo_log_;
-  KeyMap keys_;
+  std::vector<KeyList> keys_by_slot_;  // Empty until first used.
+  boost::unordered_flat_set<KeyOwner, SlotKeyHash, SlotKeyEqual> keys_;
   uint64_t generation_ = 0;
 };
 

@@ -169,14 +169,15 @@ Status ImportJobs::stage_command(const ImportJob& job, ImportSession& session,
   const TransferBudget& budget = context_.budget;
   const Savepoint savepoint = keyspace.get_savepoint();
   const uint64_t previous_bytes = budget.get_used_bytes();
+  const uint64_t previous_staged_bytes = keyspace.get_memory_usage().staged_bytes;
+  Status limit_status;
   if (command.execute) {
     const UnixTime now = context_.environment.shard_time;
     KeyWriter writer(keyspace, now, get_staging_id(job.number));
-    writer.begin_unit();
-    Status status = command.execute(writer, now, context_.random);
-    if (status && keyspace.exceeds_effect_limit(savepoint)) {
-      status = make_effect_limit_error();
-    }
+    writer.begin_unit(budget.get_command_limits());
+    Status status;
+    limit_status =
+        writer.run_within_limits([&] { status = command.execute(writer, now, context_.random); });
     if (!status) {
       keyspace.roll_back_to(savepoint);
       return status;
@@ -184,17 +185,21 @@ Status ImportJobs::stage_command(const ImportJob& job, ImportSession& session,
   }
   // Only running a command reveals its size: SETRANGE and COPY stage more than their arguments.
   const uint64_t used_bytes = budget.get_used_bytes() + record_bytes;
-  if (used_bytes <= previous_bytes) {
-    return {};
-  }
-  const uint64_t requested_bytes = used_bytes - previous_bytes;
-  if (used_bytes > budget.get_staging_limit()) {
+  const uint64_t requested_bytes = subtract_saturating(used_bytes, previous_bytes);
+  if (requested_bytes > 0 && budget.is_overcommitted(record_bytes)) {
     keyspace.roll_back_to(savepoint);
     if (requested_bytes <= budget.get_staging_limit()) {
       session.refused_bytes = requested_bytes;
       context_.request_wakeup(context_.environment.now);
     }
     return add_full_code(budget.describe_shortage(requested_bytes));
+  }
+  if (!limit_status) {
+    keyspace.roll_back_to(savepoint);
+    return limit_status;
+  }
+  if (requested_bytes == 0 && keyspace.get_memory_usage().staged_bytes <= previous_staged_bytes) {
+    return {};
   }
   if (Status status = budget.check_serving_headroom(get_staged_bytes(keyspace, job.number));
       !status) {

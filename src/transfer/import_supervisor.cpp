@@ -71,7 +71,7 @@ void ImportSupervisor::advance_commit(const ImportJob& job) {
 
 void ImportSupervisor::resolve_budget_deadlock() {
   const JobTable& jobs = context_.jobs;
-  if (context_.keyspace.get_memory_usage().dropped_staged_bytes > 0 ||
+  if (context_.budget.is_freeing_memory() ||
       jobs.incoming.find_record(std::mem_fn(&IncomingMigration::is_in_progress))) {
     return;  // Space is about to become available.
   }

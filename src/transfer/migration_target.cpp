@@ -257,7 +257,7 @@ Result<StepProgress> MigrationTarget::stage_chunk(const IncomingMigration& job,
   Keyspace& keyspace = context_.keyspace;
   const StagingId staging_id = get_staging_id(job.number);
   const Savepoint savepoint = keyspace.get_savepoint();
-  const bool is_freeing_memory = keyspace.get_memory_usage().dropped_staged_bytes > 0;
+  const bool is_freeing_memory = context_.budget.is_freeing_memory();
   SLOTKV_RETURN_IF_ERROR(keyspace.stage_effects(staging_id, job.slots, chunk.effects));
 
   const KeyCounters staged = keyspace.get_staging_counters(staging_id);
@@ -274,6 +274,7 @@ Result<StepProgress> MigrationTarget::stage_chunk(const IncomingMigration& job,
         staged.memory_bytes, job.reserved_bytes,
         context_.environment.memory_limits.import_budget_bytes);
   }
+  SLOTKV_RETURN_IF_ERROR(budget.check_serving_reservations());
   const uint64_t digest = extend_chunk_digest(job.digest, chunk.effects);
   if (chunk.seal && (chunk.seal->key_count != staged.key_count || chunk.seal->digest != digest)) {
     return make_error("the copy has key_count={} and digest={:x}, but the source has {} and {:x}",

@@ -26,8 +26,18 @@ uint64_t TransferBudget::get_allocated_bytes() const {
   return usage.staged_bytes + usage.dropped_staged_bytes + record_bytes_;
 }
 
+uint64_t TransferBudget::get_capacity_bytes() const {
+  const MemoryBudget memory(keyspace_, environment_.memory_limits, reserved_serving_bytes_);
+  return subtract_saturating(get_staging_limit(), memory.get_staging_fragmentation_bytes());
+}
+
+bool TransferBudget::is_freeing_memory() const {
+  return keyspace_.get_memory_usage().dropped_staged_bytes > 0 ||
+         get_capacity_bytes() < get_staging_limit();
+}
+
 uint64_t TransferBudget::get_available_bytes() const {
-  return subtract_saturating(get_staging_limit(), get_used_bytes());
+  return subtract_saturating(get_capacity_bytes(), get_used_bytes());
 }
 
 Status TransferBudget::check_staging_space(uint64_t requested_bytes) const {
@@ -51,6 +61,17 @@ Status TransferBudget::check_serving_headroom(uint64_t requested_bytes) const {
         "import_budget_bytes={})",
         requested_bytes, available_bytes, environment_.memory_limits.max_memory_bytes,
         environment_.memory_limits.import_budget_bytes);
+  }
+  return {};
+}
+
+Status TransferBudget::check_serving_reservations() const {
+  const uint64_t serving_bytes = environment_.memory_limits.get_serving_bytes();
+  const uint64_t served_bytes = keyspace_.get_memory_usage().served_bytes;
+  if (served_bytes + reserved_serving_bytes_ > serving_bytes - serving_bytes / 20) {
+    return make_error(
+        "served_bytes={} and arriving_bytes={} exceed 95% of serving memory of {} bytes",
+        served_bytes, reserved_serving_bytes_, serving_bytes);
   }
   return {};
 }

@@ -126,7 +126,7 @@ void TransferManager::advance_jobs() {
   if (admission == StepProgress::kDone) {
     supervisor.resolve_budget_deadlock();
   }
-  if (context.keyspace.get_memory_usage().dropped_staged_bytes > 0) {
+  if (context.budget.is_freeing_memory()) {
     // A job may be waiting for the memory that is being freed.
     context.request_wakeup(context.environment.now + kCapacityPollInterval);
   }

@@ -14,6 +14,8 @@ struct MemoryLimits {
   uint64_t get_serving_bytes() const {
     return max_memory_bytes > import_budget_bytes ? max_memory_bytes - import_budget_bytes : 0;
   }
+  // The part of the import budget for staged data. The rest is for buffered input.
+  uint64_t get_staging_bytes() const { return import_budget_bytes - import_budget_bytes / 8; }
   friend bool operator==(const MemoryLimits&, const MemoryLimits&) = default;
 };
 

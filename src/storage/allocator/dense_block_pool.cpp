@@ -46,10 +46,7 @@ void DenseBlockPool::prefetch_free(const MovableBlock& block, size_t byte_count)
 }
 
 void DenseBlockPool::compact_block(MovableBlock& block, size_t byte_count) {
-  if (allocator_.should_relocate(block.data_, byte_count)) {
-    void* copy = std::memcpy(allocator_.allocate_block(byte_count), block.data_, byte_count);
-    allocator_.free_block(std::exchange(block.data_, copy), byte_count);
-  }
+  block.data_ = allocator_.compact_block(block.data_, byte_count);
 }
 
 }  // namespace slotkv

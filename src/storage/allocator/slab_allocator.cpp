@@ -5,6 +5,7 @@
 
 #include <bitset>
 #include <cstdlib>
+#include <cstring>
 
 #include "util/byte_size.h"
 #include "util/check.h"
@@ -42,8 +43,8 @@ constexpr size_t get_size_class(size_t block_bytes) {
   return 8 * (exponent - 1) + ((block_bytes - 1) >> (exponent - 3));
 }
 
-bool is_slab_block(size_t block_bytes) {
-  return kUsesSlabs && block_bytes <= SlabAllocator::kMaxSlabBlockBytes;
+bool is_slab_block(size_t byte_count) {
+  return kUsesSlabs && byte_count <= SlabAllocator::kMaxSlabBlockBytes;
 }
 
 size_t get_chunk_offset(const void* address) {
@@ -51,6 +52,14 @@ size_t get_chunk_offset(const void* address) {
 }
 
 }  // namespace
+
+constinit const SlabAllocator::SlabShareTable SlabAllocator::kSlabShareBytes = [] {
+  SlabShareTable shares{};
+  for (size_t index = 1; index < shares.size(); ++index) {
+    shares[index] = kSlabBytes / (kSlabBytes / (index * kSlabShareStep));
+  }
+  return shares;
+}();
 
 struct SlabAllocator::Slab {
   Slab* previous = nullptr;
@@ -110,12 +119,13 @@ void* SlabAllocator::allocate_block(size_t byte_count) {
     SLOTKV_CHECK(block != nullptr);
     return block;
   }
-  if (!is_slab_block(block_bytes)) {
+  if (!is_slab_block(byte_count)) {
     return page_allocator_.allocate_block(block_bytes);
   }
-  SlabList& partial_slabs = partial_slabs_[get_size_class(block_bytes)];
+  const size_t class_bytes = round_to_size_class(byte_count);
+  SlabList& partial_slabs = partial_slabs_[get_size_class(class_bytes)];
   if (partial_slabs.head == nullptr) [[unlikely]] {
-    partial_slabs.push_slab(acquire_slab(block_bytes));
+    partial_slabs.push_slab(acquire_slab(class_bytes));
   }
   Slab& slab = *partial_slabs.head;
   free_block_bytes_ -= block_bytes;
@@ -135,9 +145,9 @@ void* SlabAllocator::allocate_block(size_t byte_count) {
     return block;
   }
   char* block = reinterpret_cast<char*>(&Chunk::find_owner(&slab)) + slab.unused_offset;
-  slab.unused_offset += block_bytes;
-  __builtin_prefetch(block + block_bytes);
-  __builtin_prefetch(block + 2 * block_bytes - 1);
+  slab.unused_offset += class_bytes;
+  __builtin_prefetch(block + class_bytes);
+  __builtin_prefetch(block + 2 * class_bytes - 1);
   return block;
 }
 
@@ -152,10 +162,10 @@ void SlabAllocator::free_block(void* block, size_t byte_count) {
   if (!kUsesSlabs) {
     return std::free(block);
   }
-  if (!is_slab_block(block_bytes)) {
+  if (!is_slab_block(byte_count)) {
     return page_allocator_.free_block(block, block_bytes);
   }
-  SlabList& partial_slabs = partial_slabs_[get_size_class(block_bytes)];
+  SlabList& partial_slabs = partial_slabs_[get_size_class(round_to_size_class(byte_count))];
   Slab& slab = Chunk::find_owner(block).slabs[get_chunk_offset(block) / kSlabBytes];
   slab.free_blocks = new (block) FreeBlock{slab.free_blocks};
   free_block_bytes_ += block_bytes;
@@ -171,15 +181,22 @@ void SlabAllocator::free_block(void* block, size_t byte_count) {
 }
 
 bool SlabAllocator::should_relocate(const void* block, size_t byte_count) const {
-  const size_t block_bytes = get_block_bytes(byte_count);
-  if (!is_slab_block(block_bytes)) {
+  if (!is_slab_block(byte_count)) {
     return !kUsesSlabs;  // Lets the sanitizer find pointers that outlive a relocation.
   }
   const size_t offset = get_chunk_offset(block);
   const auto* chunk = reinterpret_cast<const Chunk*>(static_cast<const char*>(block) - offset);
   const Slab& slab = chunk->slabs[offset / kSlabBytes];
   return slab.used_block_count < slab.block_count &&
-         &slab != partial_slabs_[get_size_class(block_bytes)].head;
+         &slab != partial_slabs_[get_size_class(round_to_size_class(byte_count))].head;
+}
+
+void* SlabAllocator::compact_block(void* block, size_t byte_count) {
+  if (should_relocate(block, byte_count)) {
+    void* copy = std::memcpy(allocate_block(byte_count), block, byte_count);
+    free_block(std::exchange(block, copy), byte_count);
+  }
+  return block;
 }
 
 bool SlabAllocator::discard_empty_slab() {
@@ -212,7 +229,7 @@ void SlabAllocator::unlink_empty_slab(Slab& slab) {
   }
 }
 
-SlabAllocator::Slab& SlabAllocator::acquire_slab(size_t block_bytes) {
+SlabAllocator::Slab& SlabAllocator::acquire_slab(size_t class_bytes) {
   if (empty_slabs_.head == nullptr && discarded_slabs_.head == nullptr) {
     add_chunk();
   }
@@ -223,7 +240,8 @@ SlabAllocator::Slab& SlabAllocator::acquire_slab(size_t block_bytes) {
   const size_t slab_index = &slab - chunk.slabs.data();
   slab.free_blocks = nullptr;
   slab.unused_offset = slab_index == 0 ? sizeof(Chunk) : slab_index * kSlabBytes;
-  slab.block_count = ((slab_index + 1) * kSlabBytes - slab.unused_offset) / block_bytes;
+  slab.block_count = ((slab_index + 1) * kSlabBytes - slab.unused_offset) / class_bytes;
+  const size_t block_bytes = get_block_bytes(class_bytes);
   free_block_bytes_ += slab.block_count * block_bytes;
   slab_tail_bytes_ += kSlabBytes - slab.block_count * block_bytes;
   if (chunk.is_slab_discarded[slab_index] && chunk.is_slab_discarded.reset(slab_index).none()) {

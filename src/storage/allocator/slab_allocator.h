@@ -37,17 +37,13 @@ class SlabAllocator {
 
   void set_prefault_handler(PrefaultHandler handler) { prefault_handler_ = std::move(handler); }
 
-  // Returns the bytes that a request for `byte_count` bytes occupies.
-  static constexpr size_t get_block_bytes(size_t byte_count) {
-    // A branch would be mispredicted for mixed sizes. The subtraction wraps around below 9.
-    size_t step = size_t{4} << static_cast<int>(byte_count - 9 > 128 - 9);
-    if (byte_count > 256) {
-      step = std::bit_floor(byte_count - 1) / 8;
-      if (byte_count > kMaxSlabBlockBytes && step < 4096) {
-        step = 4096;
-      }
-    }
-    return (byte_count + step - 1) & ~(step - 1);
+  // Returns the bytes that a request for `byte_count` bytes occupies: its size class and, above
+  // 256 bytes, its share of the slab's remainder that is too small for another block.
+  static size_t get_block_bytes(size_t byte_count) {
+    const size_t class_bytes = round_to_size_class(byte_count);
+    return byte_count <= 256 || byte_count > kMaxSlabBlockBytes
+               ? class_bytes
+               : kSlabShareBytes[class_bytes / kSlabShareStep];
   }
 
   // `byte_count` is positive, and equal in both calls. Aborts if the system is out of memory.
@@ -71,11 +67,20 @@ class SlabAllocator {
   size_t count_chunks() const { return chunk_count_; }
   // The free blocks of partly used slabs, which serve only their own size class.
   uint64_t get_free_block_bytes() const { return free_block_bytes_; }
-  // The remainders of used slabs that are too small for a block.
+  // The part of used slabs that get_block_bytes assigns to no block: less than 1% of them.
   uint64_t get_slab_tail_bytes() const { return slab_tail_bytes_; }
   uint64_t get_fragmented_bytes() const { return free_block_bytes_ + slab_tail_bytes_; }
   // Returns whether replacing `block` with a new allocation helps to empty a partly used slab.
   bool should_relocate(const void* block, size_t byte_count) const;
+  // Both return the present address, which differs from the argument if should_relocate holds.
+  void* compact_block(void* block, size_t byte_count);
+  template <typename Object>
+  Object* compact_object(Object* object) {
+    if (should_relocate(object, sizeof(Object))) {
+      destroy_object(std::exchange(object, create_object<Object>(std::move(*object))));
+    }
+    return object;
+  }
   // Returns the pages of one surplus empty slab to the kernel, or false if there is none.
   bool discard_empty_slab();
   // Returns surplus prefaulted chunks to the kernel once the heap has stopped growing quickly.
@@ -93,8 +98,23 @@ class SlabAllocator {
   };
 
   static constexpr size_t kSizeClassCount = 106;
+  static constexpr size_t kSlabShareStep = 32;  // Divides each size class above 256 bytes.
+  using SlabShareTable = std::array<uint16_t, kMaxSlabBlockBytes / kSlabShareStep + 1>;
+  static const SlabShareTable kSlabShareBytes;
 
-  Slab& acquire_slab(size_t block_bytes);
+  static constexpr size_t round_to_size_class(size_t byte_count) {
+    // A branch would be mispredicted for mixed sizes. The subtraction wraps around below 9.
+    size_t step = size_t{4} << static_cast<int>(byte_count - 9 > 128 - 9);
+    if (byte_count > 256) {
+      step = std::bit_floor(byte_count - 1) / 8;
+      if (byte_count > kMaxSlabBlockBytes && step < 4096) {
+        step = 4096;
+      }
+    }
+    return (byte_count + step - 1) & ~(step - 1);
+  }
+
+  Slab& acquire_slab(size_t class_bytes);
   void release_slab(Slab& slab);
   void unlink_empty_slab(Slab& slab);
   void reserve_chunks();

@@ -210,6 +210,31 @@ void EntrySequence::insert_entry(size_t index, Entry* entry) {
   }
 }
 
+void EntrySequence::replace_entry(size_t index, Entry* entry) {
+  SLOTKV_CHECK(index < count_entries());
+  Subtree* subtree = &root_;
+  for (size_t height = height_; height > 0; --height) {
+    if (index == 0) {
+      subtree->first_entry = entry;
+    }
+    subtree = &get_node<InnerNode>(*subtree)[find_child(*subtree, index)];
+  }
+  auto& leaf = get_node<LeafNode>(*subtree);
+  leaf[index] = entry;
+  subtree->first_entry = leaf.front();
+}
+
+size_t EntrySequence::compact_nodes(size_t index) {
+  size_t relative_index = index;
+  Subtree* subtree = &root_;
+  for (size_t height = height_; height > 0; --height) {
+    subtree->node = allocator_.compact_object(&get_node<InnerNode>(*subtree));
+    subtree = &get_node<InnerNode>(*subtree)[find_child(*subtree, relative_index)];
+  }
+  subtree->node = allocator_.compact_object(&get_node<LeafNode>(*subtree));
+  return index - relative_index + subtree->entry_count;
+}
+
 // Merges an underfull child with a neighbor, or evens the two out.
 template <typename Node>
 void EntrySequence::rebalance_child(Subtree& parent, size_t child_index) {

@@ -18,8 +18,11 @@ class EntrySequence {
   };
 
   explicit EntrySequence(SlabAllocator& allocator) : allocator_(allocator) {}
-  EntrySequence(const EntrySequence&) = delete;
-  EntrySequence& operator=(const EntrySequence&) = delete;
+  EntrySequence(EntrySequence&& other) noexcept
+      : allocator_(other.allocator_),
+        root_(std::exchange(other.root_, {})),
+        height_(other.height_),
+        node_bytes_(other.node_bytes_) {}
   // The sequence must be empty.
   ~EntrySequence();
 
@@ -32,9 +35,13 @@ class EntrySequence {
   void visit_entries(size_t first_index, size_t count, VisitOrder order,
                      const std::function<bool(const Entry&)>& visitor) const;
 
-  // Neither reads any entry.
+  // None of these reads any entry.
   void insert_entry(size_t index, Entry* entry);
   Entry* erase_entry(size_t index);
+  void replace_entry(size_t index, Entry* entry);
+  // Moves the nodes on the path to `index` out of partly used slabs. Returns the first index of the
+  // next leaf.
+  size_t compact_nodes(size_t index);
 
  private:
   template <typename Node>

@@ -82,6 +82,9 @@ class ItemBlock {
   void assign_items(SlabAllocator& allocator, std::initializer_list<ItemRange> parts,
                     SpareCapacity spare = {});
   void free_storage(SlabAllocator& allocator);
+  void compact_storage(SlabAllocator& allocator) {
+    storage_ = static_cast<char*>(allocator.compact_block(storage_, capacity_));
+  }
 
   // None of these moves a stored item. The first two fail if the unused space is too small.
   bool try_append_items(ItemRange items);

@@ -295,6 +295,16 @@ void ItemTree::insert_subtree(size_t index, ItemNode* subtree) {
   root_ = concatenate_subtrees(concatenate_subtrees(left, subtree), right);
 }
 
+size_t ItemTree::compact_node(size_t index) {
+  ItemNode* parent = nullptr;
+  const auto [node, block_index] =
+      find_node(root_, index, [&parent](ItemNode& ancestor) { parent = &ancestor; });
+  ItemNode*& link = parent == nullptr ? root_ : parent->*(parent->left == node ? kLeft : kRight);
+  link = allocator_.compact_object(node);
+  link->block.compact_storage(allocator_);
+  return index - block_index + link->block.count_items();
+}
+
 std::pair<ItemNode*, ItemNode*> ItemTree::split_subtree(ItemNode* subtree, size_t index) {
   if (index == 0) {
     return {nullptr, subtree};

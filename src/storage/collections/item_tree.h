@@ -28,8 +28,8 @@ struct ItemNode {
 class ItemTree {
  public:
   explicit ItemTree(SlabAllocator& allocator) : allocator_(allocator) {}
-  ItemTree(const ItemTree&) = delete;
-  ItemTree& operator=(const ItemTree&) = delete;
+  ItemTree(ItemTree&& other) noexcept
+      : allocator_(other.allocator_), root_(std::exchange(other.root_, nullptr)) {}
   // The tree must be empty.
   ~ItemTree();
 
@@ -47,6 +47,9 @@ class ItemTree {
   ItemNode* extract_items(size_t index, size_t count);
   // Takes ownership of a result of extract_items.
   void insert_subtree(size_t index, ItemNode* subtree);
+  // Moves the node that holds `index` and its block out of partly used slabs. Returns the first
+  // index of the next node.
+  size_t compact_node(size_t index);
 
   // Returns whether the tree is balanced and a recount agrees with the counters.
   bool is_consistent() const;

@@ -38,6 +38,13 @@ Entry* LargeCollection::exchange_element(std::string_view name, Entry* element) 
   return old_element;
 }
 
+Entry* LargeCollection::relink_element(Entry* copy) {
+  if (type_ == ValueType::kSortedSet) {
+    sequence_.replace_entry(find_rank(copy->get_element()), copy);
+  }
+  return table_.put_entry(copy, hasher_.hash_bytes(copy->get_key()));
+}
+
 size_t LargeCollection::find_rank(CollectionElement element) const {
   return sequence_.find_partition_index(
       [&](const Entry* other) { return is_ranked_before(other->get_element(), element); });

@@ -31,6 +31,9 @@ class LargeCollection {
   // Makes `element`, which may be null, the element called `name`. Returns the old one, which the
   // caller frees, or null.
   Entry* exchange_element(std::string_view name, Entry* element);
+  // Replaces the element that equals `copy`, and returns it. The memory usage does not change.
+  Entry* relink_element(Entry* copy);
+  void compact_index(uint64_t position) { table_.compact_index(position); }
   void reserve_elements(size_t count) { table_.reserve_entries(count); }
 
   // For sorted sets. Returns the number of members ranked before `element`.
@@ -39,6 +42,13 @@ class LargeCollection {
   // For lists.
   ItemTree& get_items() { return items_; }
   const ItemTree& get_items() const { return items_; }
+
+  // The number of elements that have an index: all of a list or sorted set, otherwise none.
+  size_t count_ordered_elements() const { return items_.count_items() + sequence_.count_entries(); }
+  // Moves the tree nodes at `index` out of partly used slabs. Returns the next index to pass.
+  size_t compact_nodes(size_t index) {
+    return type_ == ValueType::kList ? items_.compact_node(index) : sequence_.compact_nodes(index);
+  }
 
   // Frees a bounded part of the structure and moves its elements to `elements`. Returns the amount
   // of work, or zero if nothing was left. Only this function and destruction may follow. The

@@ -21,6 +21,17 @@ struct LargeString::Snapshot : std::enable_shared_from_this<Snapshot> {
   std::string copy;
 };
 
+LargeString::LargeString(LargeString&& other) noexcept
+    : allocator_(other.allocator_),
+      data_(std::exchange(other.data_, nullptr)),
+      size_(other.size_),
+      capacity_(other.capacity_),
+      snapshot_(std::exchange(other.snapshot_, nullptr)) {
+  if (snapshot_ != nullptr) {
+    snapshot_->source = this;
+  }
+}
+
 LargeString::~LargeString() {
   detach_snapshot();
   if (data_ != nullptr) {

@@ -11,8 +11,7 @@ namespace slotkv {
 class LargeString {
  public:
   explicit LargeString(SlabAllocator& allocator) : allocator_(allocator) {}
-  LargeString(const LargeString&) = delete;
-  LargeString& operator=(const LargeString&) = delete;
+  LargeString(LargeString&& other) noexcept;
   ~LargeString();
 
   std::string_view get_view() const { return {data_, size_}; }

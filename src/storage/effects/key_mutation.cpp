@@ -37,8 +37,8 @@ struct ElementExchange {
 void transfer_value_ownership(TableStore& tables, const EntryLocation& source,
                               const EntryLocation& target) {
   tables.exchange_entry(source.id, source.entry->get_key(), source.hash, nullptr);
-  source.entry->set_value_ownership(false);
-  target.entry->set_value_ownership(true);
+  target.entry->share_value(*source.entry);
+  source.entry->release_value();
   tables.exchange_entry(target.id, target.entry->get_key(), target.hash, target.entry);
 }
 
@@ -152,9 +152,10 @@ class KeyMutation {
     return kApplied;
   }
 
-  // Calls `modify` with the large entry. It returns the function that reverts its change.
+  // Calls `modify` with the large entry. It returns the function that reverts its change, and
+  // that owns `undo_bytes` of memory.
   template <typename Function>
-  MutationOutcome modify_in_place(const Function& modify) {
+  MutationOutcome modify_in_place(const Function& modify, size_t undo_bytes = 0) {
     const auto run_modification = [&tables = state_.tables, id = get_table_id(),
                                    hash = key_.get_hash(), entry = entry_](const auto& function) {
       tables.modify_table(id, entry->get_key(), hash, [&](EntryTable& table) {
@@ -163,7 +164,7 @@ class KeyMutation {
     };
     run_modification([&](Entry& entry) {
       state_.undo_log.record_action(
-          [run_modification, undo = modify(entry)] { run_modification(undo); });
+          [run_modification, undo = modify(entry)] { run_modification(undo); }, undo_bytes);
     });
     return kApplied;
   }
@@ -242,15 +243,17 @@ class KeyMutation {
     if (!is_large()) {
       convert_to_large();
     }
-    return modify_in_place([&](Entry& entry) {
-      std::string old_bytes(
-          entry.get_string().substr(std::min(offset, old_size), effect_.value.size()));
+    const std::string_view overwritten =
+        entry_->get_string().substr(std::min(offset, old_size), effect_.value.size());
+    const auto write_range = [&](Entry& entry) {
+      std::string old_bytes(overwritten);
       entry.get_large_string().write_range(offset, effect_.value);
       return [offset, old_size, old_bytes = std::move(old_bytes)](Entry& changed) {
         changed.get_large_string().write_range(offset, old_bytes);
         changed.get_large_string().truncate_to(old_size);
       };
-    });
+    };
+    return modify_in_place(write_range, overwritten.size());
   }
 
   // Returns whether the large collection had an element with the effect's name.

@@ -11,6 +11,7 @@ namespace {
 // About as many cache misses as a core can have in flight.
 constexpr size_t kWindowSize = 32;
 static_assert(kWindowSize <= kMaxElementRunLength);
+constexpr size_t kMaxCompactionStepCount = 65'536;  // For one call of apply_effects.
 
 struct DecodedEffect {
   Effect effect;
@@ -91,14 +92,14 @@ Status Keyspace::apply_effects(std::string_view effects) {
   SLOTKV_CHECK(state_.undo_log.count_sealed_batches() == 0 && open_effects_.empty());
   const auto apply_window = [this](std::span<DecodedEffect> window) -> Status {
     prefetch_keys(replay_prefetcher_, window);
-    size_t change_count = window.size();
     for (std::span remainder = window; !remainder.empty();) {
-      if (const Effect& next = remainder.front().effect; next.kind == EffectKind::kAddElements) {
-        change_count += next.count;
-      } else if (next.kind == EffectKind::kPublishStagedSlot) {
+      if (const Effect& next = remainder.front().effect;
+          next.kind == EffectKind::kPublishStagedSlot) {
         streams_.prepare_publication(next);
       }
+      const uint64_t old_allocated_bytes = get_allocated_bytes();
       const size_t count = apply_leading_effects(state_, remainder);
+      free_garbage_above(old_allocated_bytes);
       if (count == 0) {
         return make_inapplicable_error(remainder.front().effect);
       }
@@ -108,14 +109,14 @@ Status Keyspace::apply_effects(std::string_view effects) {
       }
       remainder = remainder.subspan(count);
     }
-    // Frees faster than it allocates, so a snapshot that replaces the state does not double memory.
-    state_.undo_log.free_garbage(2 * change_count);
     return {};
   };
   streams_.begin_batch(effects.size());
   state_.undo_log.set_recording(false);
   Status status = decode_in_windows(effects, get_hasher(), apply_window);
   state_.undo_log.set_recording(true);
+  // A replica cannot make writes wait for compaction, and a loading node runs no background work.
+  compact_excess_memory(std::min(effects.size(), kMaxCompactionStepCount));
   return status;
 }
 
@@ -139,9 +140,11 @@ Status Keyspace::stage_effect(const SlotSet& slots, const Effect& effect,
       (written_slot != key->get_slot() && !slots.contains(key->get_slot()))) {
     return make_error("effect on key '{}' is outside the staged slots", sanitize_text(effect.key));
   }
+  const uint64_t old_allocated_bytes = get_allocated_bytes();
   if (apply_key_effect(state_, effect, *key) == MutationOutcome::kInapplicable) {
     return make_inapplicable_error(effect);
   }
+  free_garbage_above(old_allocated_bytes);
   encode_effect(effect, open_effects_);
   return {};
 }

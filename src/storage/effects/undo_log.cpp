@@ -14,7 +14,7 @@ constexpr size_t kMaxStepsPerConfirmation = 8192;
 
 void UndoLog::record_exchange(TableId id, uint64_t hash, Entry* old_entry, Entry* new_entry) {
   if (!is_recording_) {
-    release_entry(id.staging_id, old_entry);
+    release_object(id.staging_id, old_entry);
     return;
   }
   if (old_entry != nullptr) {
@@ -23,13 +23,19 @@ void UndoLog::record_exchange(TableId id, uint64_t hash, Entry* old_entry, Entry
   open_batch_.emplace_back(std::in_place_type<EntryExchange>, id, hash, old_entry, new_entry);
 }
 
-void UndoLog::record_relocation(TableId id, uint64_t hash, Entry* original, Entry* copy) {
-  SLOTKV_CHECK(open_batch_.empty());
-  if (sealed_batches_.empty()) {
-    return release_entry(id.staging_id, original);
+void UndoLog::record_relocations(const std::function<void()>& relocate) {
+  SLOTKV_CHECK(open_batch_.empty() && is_recording_);
+  const uint64_t old_bytes = get_undo_bytes();
+  is_recording_ = !sealed_batches_.empty();
+  relocate();
+  if (std::exchange(is_recording_, true)) {
+    SealedBatch& newest = sealed_batches_.back();
+    newest.relocation_bytes += get_undo_bytes() - old_bytes;
+    relocation_bytes_ += get_undo_bytes() - old_bytes;
+    sealed_record_count_ += open_batch_.size();
+    std::ranges::move(open_batch_, std::back_inserter(newest.records));
+    open_batch_.clear();
   }
-  get_dropped_data(id.staging_id).retained_bytes += original->get_memory_bytes();
-  sealed_batches_.back().emplace_back(std::in_place_type<EntryExchange>, id, hash, original, copy);
 }
 
 void UndoLog::retire_index(StagingId origin, EntryTable* table) {
@@ -50,8 +56,7 @@ void UndoLog::confirm_record(const RetiredIndex& record) {
   context_.allocator.destroy_object(record.table);
 }
 
-// Frees an inline entry at once, while it is still in the cache.
-void UndoLog::release_entry(StagingId origin, Entry* entry) {
+void UndoLog::release_object(StagingId origin, Entry* entry) {
   if (entry == nullptr) {
     return;
   }
@@ -70,7 +75,7 @@ void UndoLog::undo_record(const EntryExchange& record) {
   Entry* new_entry =
       tables_.exchange_entry(record.id, entry.get_key(), record.hash, record.old_entry);
   SLOTKV_CHECK(new_entry == record.new_entry);
-  release_entry(record.id.staging_id, new_entry);
+  release_object(record.id.staging_id, new_entry);
 }
 
 template <typename Object>
@@ -81,14 +86,14 @@ void UndoLog::undo_record(const RetiredObject<Object>& record) {
 void UndoLog::confirm_record(const EntryExchange& record) {
   if (record.old_entry != nullptr) {
     get_dropped_data(record.id.staging_id).retained_bytes -= record.old_entry->get_memory_bytes();
-    release_entry(record.id.staging_id, record.old_entry);
+    release_object(record.id.staging_id, record.old_entry);
   }
 }
 
 template <typename Object>
 void UndoLog::confirm_record(const RetiredObject<Object>& record) {
   get_dropped_data(record.origin).retained_bytes -= record.object->get_memory_bytes();
-  discard_object(record.origin, record.object);
+  release_object(record.origin, record.object);
 }
 
 void UndoLog::roll_back_open_batch(size_t record_count) {
@@ -99,11 +104,12 @@ void UndoLog::roll_back_open_batch(size_t record_count) {
 }
 
 void UndoLog::seal_batch() {
-  Batch& batch = sealed_batches_.emplace_back();
+  Batch& batch = sealed_batches_.emplace_back().records;
   if (open_batch_.empty()) {
     return;
   }
   batch.swap(open_batch_);
+  sealed_record_count_ += batch.size();
   if (!spare_batches_.empty()) {
     open_batch_.swap(spare_batches_.back());
     spare_batches_.pop_back();
@@ -112,7 +118,9 @@ void UndoLog::seal_batch() {
 
 void UndoLog::confirm_oldest_batch() {
   SLOTKV_CHECK(!sealed_batches_.empty());
-  Batch& batch = sealed_batches_.front();
+  Batch& batch = sealed_batches_.front().records;
+  sealed_record_count_ -= batch.size();
+  relocation_bytes_ -= sealed_batches_.front().relocation_bytes;
   constexpr size_t kPrefetchDistance = 16;
   for (size_t index = 0; index < batch.size(); ++index) {
     const Record& upcoming = batch[std::min(index + kPrefetchDistance, batch.size() - 1)];
@@ -136,9 +144,10 @@ void UndoLog::confirm_oldest_batch() {
 void UndoLog::roll_back_batches() {
   roll_back_open_batch(0);
   for (; !sealed_batches_.empty(); sealed_batches_.pop_back()) {
-    open_batch_.swap(sealed_batches_.back());
+    open_batch_.swap(sealed_batches_.back().records);
     roll_back_open_batch(0);
   }
+  sealed_record_count_ = relocation_bytes_ = 0;
 }
 
 bool UndoLog::free_garbage(size_t max_step_count) {
@@ -148,7 +157,7 @@ bool UndoLog::free_garbage(size_t max_step_count) {
       max_step_count -= std::min(max_step_count, garbage->free_garbage(max_step_count));
     }
   }
-  return staged_.garbage.get_memory_bytes() + served_.garbage.get_memory_bytes() > 0;
+  return get_garbage_bytes() > 0;
 }
 
 }  // namespace slotkv

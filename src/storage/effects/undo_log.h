@@ -24,14 +24,17 @@ class UndoLog {
 
   // Records that `new_entry` replaced `old_entry`. One of them may be null.
   void record_exchange(TableId id, uint64_t hash, Entry* old_entry, Entry* new_entry);
-  // Records that an equal `copy` replaced `original`, outside any batch. Unconfirmed records may
-  // refer to `original`, so the relocation is undone and confirmed with the newest of them.
-  void record_relocation(TableId id, uint64_t hash, Entry* original, Entry* copy);
-  // Records any other mutation, which calling `undo` reverts.
+  // Calls `relocate`, which moves entries while the open batch is empty. Unconfirmed records may
+  // refer to the originals, so its records are undone and confirmed with the newest of them.
+  void record_relocations(const std::function<void()>& relocate);
+  // Records any other mutation, which calling `undo` reverts. `owned_bytes` is the memory that
+  // `undo` holds outside its own object.
   template <typename Function>
-  void record_action(Function&& undo) {
+  void record_action(Function&& undo, size_t owned_bytes = 0) {
     if (is_recording_) {
-      open_batch_.emplace_back(std::in_place_type<Action>, std::forward<Function>(undo));
+      const size_t byte_count = sizeof(undo) + owned_bytes;
+      action_bytes_ += byte_count;
+      open_batch_.emplace_back(Action{std::forward<Function>(undo), byte_count});
     }
   }
   // Takes an Entry, EntryTable or ItemNode that was removed from `origin`. A rollback leaves it to
@@ -42,7 +45,7 @@ class UndoLog {
       get_dropped_data(origin).retained_bytes += object->get_memory_bytes();
       open_batch_.emplace_back(RetiredObject<Object>{origin, object});
     } else {
-      discard_object(origin, object);
+      release_object(origin, object);
     }
   }
   // Like retire_object, for a table whose entries now belong to other tables.
@@ -62,6 +65,20 @@ class UndoLog {
 
   uint64_t get_dropped_served_bytes() const { return served_.get_memory_bytes(); }
   uint64_t get_dropped_staged_bytes() const { return staged_.get_memory_bytes(); }
+  uint64_t get_garbage_bytes() const {
+    return served_.garbage.get_memory_bytes() + staged_.garbage.get_memory_bytes();
+  }
+  // The memory of the records themselves, which is not from the SlabAllocator.
+  uint64_t get_record_bytes() const {
+    return (sealed_record_count_ + open_batch_.size()) * sizeof(Record) + action_bytes_;
+  }
+  // The records, and the removed data that they hold.
+  uint64_t get_undo_bytes() const {
+    return get_record_bytes() + served_.retained_bytes + staged_.retained_bytes;
+  }
+  uint64_t get_retained_staged_bytes() const { return staged_.retained_bytes; }
+  // The part of get_undo_bytes that record_relocations has added.
+  uint64_t get_relocation_bytes() const { return relocation_bytes_; }
   // Returns whether garbage remains.
   bool free_garbage(size_t max_step_count);
 
@@ -72,7 +89,10 @@ class UndoLog {
     Entry* old_entry;
     Entry* new_entry;
   };
-  using Action = std::function<void()>;
+  struct Action {
+    std::function<void()> undo;
+    size_t byte_count;
+  };
   template <typename Object>
   struct RetiredObject {
     StagingId origin;
@@ -86,6 +106,10 @@ class UndoLog {
   using Record = std::variant<EntryExchange, Action, RetiredObject<Entry>,
                               RetiredObject<EntryTable>, RetiredObject<ItemNode>, RetiredIndex>;
   using Batch = std::vector<Record>;
+  struct SealedBatch {
+    Batch records;
+    uint64_t relocation_bytes = 0;
+  };
 
   struct DroppedData {
     explicit DroppedData(StorageContext& context) : garbage(context) {}
@@ -96,17 +120,25 @@ class UndoLog {
   };
 
   DroppedData& get_dropped_data(StagingId origin) { return origin ? staged_ : served_; }
-  void release_entry(StagingId origin, Entry* entry);
+  // Like discard_object, but frees an inline entry at once, while it is still in the cache.
+  void release_object(StagingId origin, Entry* entry);
+  template <typename Object>
+  void release_object(StagingId origin, Object* object) {
+    discard_object(origin, object);
+  }
 
   void undo_record(const EntryExchange& record);
   void undo_record(const RetiredIndex& record);
-  static void undo_record(const Action& undo) { undo(); }
+  void undo_record(const Action& action) {
+    action.undo();
+    action_bytes_ -= action.byte_count;
+  }
   template <typename Object>
   void undo_record(const RetiredObject<Object>& record);
 
   void confirm_record(const EntryExchange& record);
   void confirm_record(const RetiredIndex& record);
-  static void confirm_record(const Action& /*undo*/) {}
+  void confirm_record(const Action& action) { action_bytes_ -= action.byte_count; }
   template <typename Object>
   void confirm_record(const RetiredObject<Object>& record);
 
@@ -114,7 +146,10 @@ class UndoLog {
   TableStore& tables_;
   bool is_recording_ = true;
   Batch open_batch_;
-  std::deque<Batch> sealed_batches_;
+  std::deque<SealedBatch> sealed_batches_;
+  size_t sealed_record_count_ = 0;
+  uint64_t action_bytes_ = 0;
+  uint64_t relocation_bytes_ = 0;
   std::vector<Batch> spare_batches_;  // Empty, kept for their capacity.
   DroppedData served_;
   DroppedData staged_;

@@ -82,6 +82,19 @@ Entry* Entry::create_alias(StorageContext& context, std::string_view key, const 
                       source.get_deadline());
 }
 
+Entry* Entry::create_copy(StorageContext& context, const Entry& source) {
+  return create_alias(context, source.get_key(), source);
+}
+
+void Entry::compact_large_value(SlabAllocator& allocator) {
+  if (get_type() == ValueType::kString) {
+    set_large_value(allocator.compact_object(&get_large_string()));
+    get_large_string().compact_buffer();
+  } else {
+    set_large_value(allocator.compact_object(&get_large_collection()));
+  }
+}
+
 void Entry::destroy_entry(StorageContext& context, Entry* entry) {
   if (entry->is_large()) [[unlikely]] {
     if (entry->get_type() == ValueType::kString) {

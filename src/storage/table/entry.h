@@ -75,6 +75,8 @@ class Entry {
                              UnixTime deadline);
   // Shares the value of the large `source`, until one of the two gives up its ownership.
   static Entry* create_alias(StorageContext& context, std::string_view key, const Entry& source);
+  // Returns an equal entry. That of a large `source` is an alias.
+  static Entry* create_copy(StorageContext& context, const Entry& source);
   // A large collection must have been drained.
   static void destroy_entry(StorageContext& context, Entry* entry);
 
@@ -98,9 +100,15 @@ class Entry {
   }
   void overwrite_deadline(UnixTime deadline);
   // An entry without ownership may only be destroyed, which keeps the value, or regain it.
-  void set_value_ownership(bool is_owner) {
-    header_ = is_owner ? header_ | kLargeFlag : header_ & ~kLargeFlag;
+  void release_value() { header_ &= ~kLargeFlag; }
+  // Makes a former or present alias of the large `owner` share its value, which may have moved.
+  void share_value(const Entry& owner) {
+    header_ |= kLargeFlag;
+    set_large_value(owner.get_large_value<void>());
   }
+  // Moves the LargeString with its buffer, or the LargeCollection without its parts, if that helps
+  // to empty a slab.
+  void compact_large_value(SlabAllocator& allocator);
 
  private:
   // The fields between the header and the key.
@@ -137,6 +145,9 @@ class Entry {
   template <typename Value>
   Value* get_large_value() const {
     return std::bit_cast<Value*>(load_fixed<uintptr_t>(get_payload().data()));
+  }
+  void set_large_value(void* value) {
+    store_fixed(const_cast<char*>(get_payload().data()), std::bit_cast<uintptr_t>(value));
   }
   size_t get_large_value_bytes() const;
   std::string_view view_large_string() const;

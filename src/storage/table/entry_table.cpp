@@ -23,6 +23,18 @@ EntryTable::EntryTable(StorageContext& context)
   counters_.memory_bytes = sizeof(EntryTable) + only_segment_.get_memory_bytes();
 }
 
+EntryTable::EntryTable(EntryTable&& other) noexcept
+    : depth_(std::exchange(other.depth_, 0)),
+      only_segment_(other.context_.bucket_pool, other.only_segment_),
+      counters_(other.counters_),
+      marked_count_(other.marked_count_),
+      deadline_bound_(other.deadline_bound_),
+      context_(other.context_) {
+  if (depth_ > 0) {
+    directory_ = std::exchange(other.directory_, &other.only_segment_);
+  }
+}
+
 EntryTable::~EntryTable() {
   for (TableSegment& segment : get_directory().subspan(drained_segment_count_)) {
     segment.free_buckets(context_.bucket_pool);
@@ -168,6 +180,13 @@ void EntryTable::resize_directory(unsigned new_depth) {
   if (old_depth > 0) {
     context_.allocator.free_block(old_directory.data(), old_directory.size_bytes());
   }
+}
+
+void EntryTable::compact_index(uint64_t position) {
+  if (depth_ > 0 && context_.allocator.should_relocate(directory_, get_directory().size_bytes())) {
+    resize_directory(depth_);
+  }
+  get_segment(position).compact_buckets(context_.bucket_pool);
 }
 
 uint64_t EntryTable::scan_entries(uint64_t position, size_t count, MarkedEntries marked_entries,

@@ -35,8 +35,8 @@ struct KeyCounters {
 class EntryTable {
  public:
   explicit EntryTable(StorageContext& context);
-  EntryTable(const EntryTable&) = delete;
-  EntryTable& operator=(const EntryTable&) = delete;
+  // `other` may then only be destroyed.
+  EntryTable(EntryTable&& other) noexcept;
   ~EntryTable();
 
   // memory_bytes includes this object, the directory and the buckets.
@@ -91,9 +91,8 @@ class EntryTable {
   // Draws uniformly. There must be an unmarked entry.
   const Entry* sample_unmarked_entry(Random& random) const;
 
-  void compact_buckets(uint64_t position) {
-    get_segment(position).compact_buckets(context_.bucket_pool);
-  }
+  // Moves the buckets at `position` and the directory, if that helps to empty a slab.
+  void compact_index(uint64_t position);
   // Returns the part of get_memory_bytes that is not entries.
   size_t measure_index_bytes() const;
   // Corrects the counters after entries were modified through another table.

@@ -181,6 +181,16 @@ void TableStore::serve_staged_table(TableId id) {
   link_table({id.slot}, *detach_table(id));
 }
 
+EntryTable* TableStore::compact_table(TableId id) {
+  EntryTable* table = find_table(id);
+  if (table == nullptr || !find_merges(id.slot).empty()) {  // A merge refers to its inputs.
+    return table;
+  }
+  EntryTable*& link = id.staging_id ? staged_tables_[id.slot.value].at(id.staging_id)
+                                    : served_tables_[id.slot.value];
+  return link = context_.allocator.compact_object(table);
+}
+
 std::ranges::subrange<TableStore::MergeMap::iterator> TableStore::find_merges(Slot slot) {
   return {prepared_merges_.lower_bound({slot}),
           prepared_merges_.upper_bound({slot, StagingId{UINT64_MAX}})};

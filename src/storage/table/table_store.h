@@ -94,6 +94,9 @@ class TableStore {
   // Moves the staged table `id` into its empty slot, and keeps the merges whose base it is.
   void serve_staged_table(TableId id);
 
+  // Moves the EntryTable object of `id` if that helps to empty a slab. Returns find_table(id).
+  EntryTable* compact_table(TableId id);
+
   // Advances the merge of the staged table `id` with its slot's table in `base_id`. See
   // PreparedMerge::index_next_keys. Detaching either table discards the merge.
   bool prepare_merge(TableId id, StagingId base_id, MergePolicy policy, size_t& step_count);

@@ -95,7 +95,7 @@ TEST_F(KeyWatchTest, MovedWatchDetectsAppliedEffect) {
     watches.emplace_back(writer, make_key(std::string(name)));
   }
   watches.erase(watches.begin(), watches.begin() + 2);
-  ASSERT_EQ(watches[0].get_key(), "key");
+  ASSERT_EQ(watches[0].get_slot_key().get_name(), "key");
   EXPECT_FALSE(watches[0].has_changed(writer));
   ASSERT_TRUE(is_ok(keyspace.apply_effects(effects)));
   EXPECT_TRUE(watches[0].has_changed(writer));

@@ -30,15 +30,22 @@ TEST_F(KeyspaceTest, ReclaimsExpiredKeysInBoundedSlicesThatReplicate) {
   EXPECT_TRUE(keyspace.may_expire_keys_by(kStartTime + 6ms));
 }
 
+constexpr UnitLimits kLargeUnitLimits{.max_value_bytes = 4 * kGiB, .max_total_bytes = 4 * kGiB};
+constexpr std::string_view kEffectLimitError =
+    "ERR the changes exceed the limit of 268435456 bytes";
+
 TEST_F(KeyspaceTest, StopsRecordingEffectsOfAUnitThatExceedsTheLimit) {
   const std::string name(kMaxKeyBytes, 'k');
   const SlotKey key = make_key(name);
   const Savepoint start = keyspace.get_savepoint();
-  writer.begin_unit();
-  for (size_t index = 0; index < kMaxUnitEffectBytes / kMaxKeyBytes + 100; ++index) {
-    writer.insert_list_item(key, index, "item");
-  }
-  EXPECT_TRUE(keyspace.exceeds_effect_limit(start));
+  writer.begin_unit(kLargeUnitLimits);
+  const Status status = writer.run_within_limits([&] {
+    for (size_t index = 0; index < kMaxUnitEffectBytes / kMaxKeyBytes + 100; ++index) {
+      writer.insert_list_item(key, index, "item");
+    }
+  });
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.get_error().message, kEffectLimitError);
   EXPECT_LT(keyspace.get_open_effects().size(), kMaxUnitEffectBytes + 2 * kMaxKeyBytes);
 
   keyspace.roll_back_to(start);
@@ -52,9 +59,11 @@ TEST_F(KeyspaceTest, StopsRecordingEffectsOfACopyThatExceedsTheLimit) {
   commit_batch(keyspace);
   const Savepoint start = keyspace.get_savepoint();
   const std::string destination(kMaxKeyBytes - 500, 'k');  // Reaches the limit within a run.
-  writer.begin_unit();
-  writer.copy_key(make_key("source"), make_key(destination));
-  EXPECT_TRUE(keyspace.exceeds_effect_limit(start));
+  writer.begin_unit(kLargeUnitLimits);
+  const Status status =
+      writer.run_within_limits([&] { writer.copy_key(make_key("source"), make_key(destination)); });
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.get_error().message, kEffectLimitError);
   EXPECT_LT(keyspace.get_open_effects().size(), kMaxUnitEffectBytes + kMaxKeyBytes);
 
   keyspace.roll_back_to(start);

@@ -53,9 +53,9 @@ class ResidentMemoryTest : public KeyspaceFixture, public testing::WithParamInte
 
 TEST_P(ResidentMemoryTest, CountsAllResidentBytesTowardMemoryLimit) {
   write_values(200 * kMiB);
-  EXPECT_LE(read_resident_bytes(), initial_resident_bytes +
-                                       keyspace.get_memory_usage().served_bytes +
-                                       keyspace.get_unmovable_bytes() + 4 * kMiB);
+  EXPECT_LE(read_resident_bytes(),
+            initial_resident_bytes + keyspace.get_memory_usage().served_bytes +
+                keyspace.get_fragmented_bytes() - keyspace.get_free_block_bytes() + 4 * kMiB);
 }
 
 TEST_P(ResidentMemoryTest, ReleasesMemoryAfterScatteredDeletions) {
