@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "clients/lockstep_detector.h"
+#include "clients/write_meter.h"
 #include "commands/session.h"
 #include "execution/admission.h"
 #include "protocol/request_parser.h"
@@ -27,9 +28,11 @@ enum class WaitEvent : uint8_t {
   kProgress,          // Counts those, commits and the ends of background work.
   kReadIndexBarrier,  // The last completed barrier of that kind.
   kLogEntryBarrier,
-  kReplication,  // The log index that `replica_count` replicas hold.
-  kFreeOutput,   // The bytes that are left below the output limit.
-  kOwnOutput,    // Has no level. The connection's next send wakes it.
+  kLogCapacity,     // One while the log accepts proposals.
+  kStreamCapacity,  // One unless a stream is behind.
+  kReplication,     // The log index that `replica_count` replicas hold.
+  kFreeOutput,      // The bytes that are left below the output limit.
+  kOwnOutput,       // Has no level. The connection's next send wakes it.
 };
 
 // Holds once the level of `event` is at least `threshold`.
@@ -51,7 +54,7 @@ struct RequestWait {
   WaitReason reason = WaitReason::kNone;
   WaitCondition condition;
   MonotonicTime retry_time;
-  // A request that waits for kProgress may also depend on a timer of another module.
+  // A wait without a timeout of its own may also end by a timer of another module.
   RetryBackoff fallback{10ms, 160ms};
   std::optional<Term> retry_term;
 
@@ -109,6 +112,7 @@ struct ClientConnection {
   bool is_aborted = false;  // Its replies are discarded.
   bool is_closed = false;
   LockstepDetector lockstep;
+  WriteMeter write_meter;
   TimeAccount account;
   Duration enqueue_round_end{};  // Identifies the round in which it became runnable.
   MonotonicTime last_input_time;

@@ -80,7 +80,8 @@ void ClientMemoryLimiter::relieve_input_pressure() {
     } else if (!preferred_reader_id_ && !connection->has_backlog()) {
       preferred_reader_id_ = connection->session.id;
     }
-    is_large_request_waiting |= connection->wait.reason == WaitReason::kLog &&
+    is_large_request_waiting |= (connection->wait.reason == WaitReason::kLog ||
+                                 connection->wait.reason == WaitReason::kStreams) &&
                                 connection->input.size() >= kSmallBufferBytes;
     control_.schedule_update(*connection);
   }

@@ -68,6 +68,13 @@ WaitCondition WaitQueue::select_condition(const ClientConnection& connection) co
             .threshold = std::max<uint64_t>(
                 clients_.get_memory_limiter().get_awaited_free_bytes(connection), 1)};
   }
+  if (wait.reason == WaitReason::kStreams) {
+    return {.event = WaitEvent::kStreamCapacity, .threshold = 1};
+  }
+  if (wait.reason == WaitReason::kLog && role_.role == ServingRole::kPrimary &&
+      !node_.log.has_proposal_capacity()) {
+    return {.event = WaitEvent::kLogCapacity, .threshold = 1};
+  }
   if (const std::optional<ReplicationWait>& awaited = connection.session.replication_wait;
       awaited && wait.reason == WaitReason::kHandler) {
     return {WaitEvent::kReplication,
@@ -90,7 +97,7 @@ MonotonicTime WaitQueue::select_retry_time(ClientConnection& connection) const {
                     connection.has_ended_input ? wait.start_time + kMaxWaitAfterEndOfInput
                                                : MonotonicTime::max());
   }
-  if (wait.condition.event == WaitEvent::kProgress) {
+  if (wait.reason != WaitReason::kRouting && !is_barrier_wait(wait.reason)) {
     if (now >= wait.fallback.get_retry_time()) {
       wait.fallback.record_failure(now);
     }
@@ -113,6 +120,10 @@ uint64_t WaitQueue::get_level(const WaitCondition& condition) const {
       return log.get_completed_barrier(BarrierKind::kReadIndex).value;
     case WaitEvent::kLogEntryBarrier:
       return log.get_completed_barrier(BarrierKind::kLogEntry).value;
+    case WaitEvent::kLogCapacity:
+      return log.has_proposal_capacity() ? 1 : 0;
+    case WaitEvent::kStreamCapacity:
+      return node_.keyspace.is_stream_backlogged() ? 0 : 1;
     case WaitEvent::kReplication:
       return compute_replicated_index(log, condition.replica_count).value;
     case WaitEvent::kFreeOutput:

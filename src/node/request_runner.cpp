@@ -13,6 +13,12 @@ constexpr RequestLimits kUnauthenticatedLimits{.max_argument_count = 10,
                                                .max_request_bytes = 32 * kKiB,
                                                .max_inline_bytes = 16 * kKiB};
 
+bool may_write(const Request& request) {
+  const CommandSpec* command = request.command;
+  return command != nullptr &&
+         (command->is_write() || command->is_script() || command->name == "exec");
+}
+
 }  // namespace
 
 RequestRunner::RequestRunner(NodeServices& node, ClientTable& clients, WorkScheduler& scheduler,
@@ -114,10 +120,7 @@ void RequestRunner::run_window() {
     ClientConnection& connection = *turn.connection;
     size_t index = std::exchange(begin_index, turn.end_index);
     if (has_time_left) [[likely]] {
-      const Duration start_time = executor_.get_last_batch_duration();
-      index = run_turn(turn, index, start_time + scheduler_.get_credit(connection.account));
-      executor_.start_timing();
-      scheduler_.charge_connection(connection, executor_.get_last_batch_duration() - start_time);
+      index = run_charged_turn(turn, index);
       has_time_left = executor_.get_last_batch_duration() < end_time;
     }
     if (index < turn.end_index) [[unlikely]] {
@@ -130,6 +133,23 @@ void RequestRunner::run_window() {
   window_requests_.clear();
   request_sizes_.clear();
   turns_.clear();
+}
+
+size_t RequestRunner::run_charged_turn(const Turn& turn, size_t begin_index) {
+  ClientConnection& connection = *turn.connection;
+  const Duration start_time = executor_.get_last_batch_duration();
+  const size_t old_effect_bytes = node_.keyspace.get_open_effects().size();
+  const size_t end_index =
+      run_turn(turn, begin_index, start_time + scheduler_.get_credit(connection.account));
+  executor_.start_timing();
+  const Duration duration = executor_.get_last_batch_duration() - start_time;
+  scheduler_.charge_connection(connection, duration);
+  if (const size_t effect_bytes = node_.keyspace.get_open_effects().size();
+      effect_bytes > old_effect_bytes) {
+    connection.write_meter.record_turn(effect_bytes - old_effect_bytes, end_index - begin_index,
+                                       duration, node_.now.monotonic);
+  }
+  return end_index;
 }
 
 size_t RequestRunner::run_turn(const Turn& turn, size_t index, Duration end_time) {
@@ -193,6 +213,10 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
   // A former primary may yet release replies from a state that is newer than its present one.
   if (!is_primary && !connection.held_replies.empty()) [[unlikely]] {
     return {WaitReason::kLog};
+  }
+  if (node_.keyspace.is_stream_backlogged() && may_write(request) &&
+      connection.write_meter.is_heavy(node_.now.monotonic)) [[unlikely]] {
+    return {WaitReason::kStreams};
   }
   Attempt attempt{
       .session = connection.session,

@@ -38,7 +38,8 @@ class RequestRunner {
   void prefetch_keys(const Request& request);
   void prefetch_imported_key(Arguments arguments);
   void run_window();
-  // Returns the index of the first request that has not run, if the turn ends at `end_time`.
+  // Each returns the index of the first request that has not run.
+  size_t run_charged_turn(const Turn& turn, size_t begin_index);
   size_t run_turn(const Turn& turn, size_t index, Duration end_time);
   void run_request(ClientConnection& connection, const Request& request, size_t request_bytes);
   void run_bulk_request(ClientConnection& connection, const Request& request, size_t request_bytes);

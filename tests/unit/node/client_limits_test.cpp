@@ -64,6 +64,30 @@ TEST_F(ClientLimitsTest, ClientsThatNeverReadAreBoundedAndThenClosed) {
   EXPECT_GT(primary.get_services().statistics.evicted_connection_count, 0);
 }
 
+TEST_F(ClientLimitsTest, SlowReadersOfLargeValuesDoNotDelayASmallerReply) {
+  const std::string smaller_value(100 * kKiB, 's');
+  ASSERT_EQ(client.run_command({"MSET", key, large_value, other_key, smaller_value}), "OK");
+  std::vector<BlockingClient> slow_clients;
+  for (int count = 0; count < 10; ++count) {
+    slow_clients.push_back(cluster.connect_to(primary));
+    slow_clients.back().get_socket().set_client_reading(false);
+    slow_clients.back().send_command({"GET", key});
+    slow_clients.back().send_command({"GET", key});
+  }
+  world.run_for(500ms);
+  client.send_command({"GET", other_key});
+  ASSERT_TRUE(world.run_until([&] { return client.has_reply(); }, 20ms));
+  EXPECT_EQ(client.receive_text(), smaller_value);
+
+  for (BlockingClient& slow_client : slow_clients) {
+    slow_client.get_socket().set_client_reading(true);
+  }
+  for (BlockingClient& slow_client : slow_clients) {
+    EXPECT_EQ(slow_client.receive_text().size(), large_value.size());
+    EXPECT_EQ(slow_client.receive_text().size(), large_value.size());
+  }
+}
+
 TEST_F(ClientLimitsTest, SlowReaderReceivesEveryReply) {
   ASSERT_EQ(client.run_command({"SET", key, large_value}), "OK");
   client.get_socket().set_client_reading(false);

@@ -1,0 +1,56 @@
+# One scheduler, and waiters that cost nothing
+
+## Problems
+
+`python3 -m benchmarks.fairness` reproduces each. One run per cell, on a machine with a load average of 43.
+
+| Case | c155f7c | Now | The change that did it |
+|---|---|---|---|
+| `PING` beside one pipeline of `SINTERCARD`: median, maximum | 7.5 s, the whole load | 1.0, 1.9 ms | Pacing fix for the starvation; time accounts for the bound with many pipelines |
+| 100 KB `GET` beside 50 slow readers of 4 MB | 7.1 s, the whole load | 0.6, 3.5 ms | Output allowance |
+| 5,000 clients in `WAIT 3 0`, share of a core | 57% | 0.4% | `WaitQueue` |
+
+**The starvation was not in the request scheduler.** Our first guess was the turn of 96 requests. But the
+batch pacer started a new delay after every batch that ran a request, and during a delay the loop polls
+everything except clients. A connection with buffered requests so renewed the delay for as long as its backlog lasted.
+The simulator had its own loop without the pacer, and could not have found it. Now only new input starts a delay, and
+both run `EventLoop`.
+
+## Options for dividing time
+
+| Option | Verdict |
+|---|---|
+| Fixed turns of 96 requests | Fifty pipelines of 0.4 ms requests put 20 ms in front of a `PING` |
+| Deferral after one slow request ([slow-request-fairness.md](slow-request-fairness.md)) | A special case with its own threshold; misses many medium requests |
+| A token bucket in real time for each connection | Rejected on paper: with 50 heavy connections each uses 2% of the time, and all look light |
+| A heap ordered by virtual time | Exact, but every request of the hot path pays for the heap |
+| Deficit round robin, with a FIFO for those in credit and an ordered set for those in debt | Chosen. The hot path stays a list, plus one clock read per turn |
+
+Details that the first drafts had wrong:
+
+- Debt must be classified when a connection is queued, not when it is taken. Otherwise it is forgiven while the
+  connection waits in the FIFO.
+- A round must not advance with every iteration, for the same reason. It ends when all who were queued in
+  the previous one have run.
+- A deferred connection gets a window of its own. Fifty of them in one window all moved to the FIFO when the
+  first one ended the batch.
+- One round per iteration keeps the iterations of a commit short beside a sweep, but would cut a lone bulk
+  loader's batches to 200 µs. So a connection that has been alone for 10 ms fills whole batches.
+
+The pacer for `CLUSTER SLOTS` replies is gone. Those requests come from thousands of connections that each look
+light, so they are postponed as if they shared one account.
+
+## Waiting
+
+Each event is a level that only matters when it grows: a barrier ID, a replicated index, free output bytes, a
+count of routing changes. Waiters are in one set ordered by event and threshold, so an iteration looks at one waiter per
+event in use. Waits for transfers and for memory also depend on timers of other modules, and keep a fallback
+retry that doubles from 10 to 160 ms. Wiring each of those timers to the queue would have saved six wake-ups a
+second for a handful of operator connections.
+
+## Output memory
+
+From half of the limit, every reply over 64 KiB waited, and the slow readers refilled the room at once. A fixed fair
+share needs the number of contenders. Instead a reply may take half of what is free, so one of under half
+the size of the others always fits. A connection whose socket last stayed full for 100 ms gets none of that reserve, and waits
+in FIFO order.

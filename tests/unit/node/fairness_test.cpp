@@ -1,0 +1,89 @@
+#include "unit/node/shard_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+// Every request that is not flagged as fast takes 100 µs.
+class FairnessTest : public ShardTest {
+ protected:
+  FairnessTest() { primary.set_request_duration(100us); }
+
+  void start_clients(size_t client_count, const std::string& request, size_t request_count) {
+    std::string bytes;
+    for (size_t count = 0; count < request_count; ++count) {
+      bytes += request + "\r\n";
+    }
+    for (size_t count = 0; count < client_count; ++count) {
+      other_clients.push_back(cluster.connect_to(primary));
+      other_clients.back().get_socket().send_bytes(
+          bytes, request_count, [this, request_count](const std::vector<Reply>& replies) {
+            EXPECT_EQ(replies.size(), request_count);
+            ++finished_count;
+          });
+    }
+  }
+
+  Duration measure_longest_ping(size_t ping_count) {
+    Duration longest{};
+    for (size_t count = 0; count < ping_count; ++count) {
+      const Duration start_time = world.get_elapsed();
+      EXPECT_EQ(client.run_command({"PING"}), "PONG");
+      longest = std::max(longest, world.get_elapsed() - start_time);
+      world.run_for(30ms);
+    }
+    return longest;
+  }
+
+  bool wait_for_other_clients() {
+    return world.run_until([&] { return finished_count == other_clients.size(); }, 60s);
+  }
+
+  size_t finished_count = 0;
+  std::vector<BlockingClient> other_clients;
+};
+
+TEST_F(FairnessTest, PingOvertakesOnePipelineOfSlowRequests) {
+  start_clients(1, "SINTERCARD 1 " + key, 10'000);
+  EXPECT_LT(measure_longest_ping(20), 5ms);
+  EXPECT_EQ(finished_count, 0);
+  EXPECT_TRUE(wait_for_other_clients());
+}
+
+TEST_F(FairnessTest, PingOvertakesManyPipelinesOfSlowRequests) {
+  start_clients(50, "SINTERCARD 1 " + key, 200);
+  world.run_for(200ms);
+  EXPECT_LT(measure_longest_ping(20), 5ms);
+  EXPECT_EQ(finished_count, 0);
+  EXPECT_TRUE(wait_for_other_clients());
+}
+
+TEST_F(FairnessTest, PingOvertakesRequestsForTheSlotMap) {
+  start_clients(500, "CLUSTER SLOTS", 1);
+  world.run_for(130ms);  // Postponing a request also takes one simulated clock read.
+  EXPECT_LT(measure_longest_ping(2), 5ms);
+  EXPECT_LT(finished_count, 400);
+  EXPECT_TRUE(wait_for_other_clients());
+}
+
+TEST_F(FairnessTest, WaitersCauseNoIterationsAndDoNotSlowCommits) {
+  const NodeServices& node = primary.get_services();
+  const auto count_batches = [&] {
+    const uint64_t old_count = node.statistics.batch_count;
+    for (int count = 0; count < 20; ++count) {
+      EXPECT_EQ(client.run_command({"SET", key, "value"}), "OK");
+      world.run_for(100ms);
+    }
+    return node.statistics.batch_count - old_count;
+  };
+  const uint64_t idle_batch_count = count_batches();
+  start_clients(1000, "WAIT 3 5000", 1);
+  world.run_for(1s);
+  ASSERT_EQ(node.control.get_client_totals().waiting_client_count, 1000);
+  EXPECT_LT(count_batches(), idle_batch_count * 3 / 2);
+  EXPECT_EQ(client.run_command({"WAIT", "2", "0"}), "2");
+  EXPECT_EQ(finished_count, 0);
+  EXPECT_TRUE(wait_for_other_clients());
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
