@@ -27,6 +27,7 @@ run: build ## Serve a short checked on-sale on a local cluster
 
 test: build-tests packages-package ## Run the unit, simulation, integration, client and short fault tests
 	scripts/create_environments.sh valkey redis
+	JOBS=$(JOBS) scripts/build_release.sh
 	scripts/install_promtool.sh
 	scripts/install_node_packages.sh
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure

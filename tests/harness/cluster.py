@@ -81,10 +81,12 @@ class Cluster:
         password: str | None = None,
         fault_injection: bool = False,
         default_timeouts: bool = False,
+        program_directory: Path = BUILD_DIRECTORY / "bin",
     ) -> None:
         self.nodes: list[Node] = []
         self.shards: list[Shard] = []  # Ordered by first slot at creation.
         self.password = password
+        self._program_directory = program_directory
         self._resources = ExitStack()
         self._root_directory = self._create_temporary_directory(None)
         self.directory = self._root_directory / "cluster"
@@ -116,7 +118,7 @@ class Cluster:
         """Runs `slotkv local start`, which without `arguments` reopens the directory."""
         try:
             command = ["local", "start", "--dir", self.directory, *arguments]
-            run_program("slotkv", *command, environment=self._environment)
+            run_program(self._program_directory / "slotkv", *command, environment=self._environment)
         finally:
             for node in self.nodes:
                 node.attach_process()
@@ -228,6 +230,7 @@ class Cluster:
             for port in self._resources.enter_context(reserve_port_range(count))
         ]
         for node in nodes:
+            node.program = self._program_directory / "slotkv-server"
             node.tls_context = _create_tls_context(self._settings)
         self._resources.callback(_kill_running_nodes, nodes)
         self.nodes += nodes
