@@ -66,6 +66,14 @@ class ItemReader : public ByteReader {
     }
   }
 
+  size_t read_zipmap_length() {
+    const size_t length = read_fixed<uint8_t>();
+    if (length == 0xff) {
+      mark_failed();
+    }
+    return length == 0xfe ? read_fixed<uint32_t>() : length;
+  }
+
  private:
   std::string_view read_listpack_payload() {
     const size_t encoding = read_fixed<uint8_t>();
@@ -130,6 +138,26 @@ bool decode_ziplist(std::string_view bytes, const CompactItemVisitor& visitor) {
   reader.read_fixed<uint32_t>();  // The offset of the last item.
   return declared_size == bytes.size() &&
          decode_items(reader, &ItemReader::read_ziplist_item, visitor);
+}
+
+bool decode_zipmap(std::string_view bytes, const CompactItemVisitor& visitor) {
+  constexpr size_t kUnknownPairCount = 254;
+  ItemReader reader(bytes);
+  const size_t declared_count = reader.read_fixed<uint8_t>();
+  size_t pair_count = 0;
+  for (; reader.get_remaining() != kTerminator; ++pair_count) {
+    const std::string_view name = reader.read_bytes(reader.read_zipmap_length());
+    const size_t value_size = reader.read_zipmap_length();
+    const size_t padding_size = reader.read_fixed<uint8_t>();
+    const std::string_view value = reader.read_bytes(value_size);
+    reader.read_bytes(padding_size);
+    if (reader.has_failed()) {
+      return false;
+    }
+    visitor(name);
+    visitor(value);
+  }
+  return declared_count == kUnknownPairCount || declared_count == pair_count;
 }
 
 bool decode_intset(std::string_view bytes, const CompactItemVisitor& visitor) {

@@ -13,6 +13,7 @@ using CompactItemVisitor = std::function<void(std::string_view)>;
 // if `bytes` is malformed, possibly after visiting some items.
 [[nodiscard]] bool decode_listpack(std::string_view bytes, const CompactItemVisitor& visitor);
 [[nodiscard]] bool decode_ziplist(std::string_view bytes, const CompactItemVisitor& visitor);
+[[nodiscard]] bool decode_zipmap(std::string_view bytes, const CompactItemVisitor& visitor);
 [[nodiscard]] bool decode_intset(std::string_view bytes, const CompactItemVisitor& visitor);
 
 }  // namespace slotkv

@@ -10,7 +10,8 @@ namespace slotkv {
 
 // slotkv writes only plain encodings, so Redis 5.0 and every later server load its output.
 inline constexpr uint16_t kWrittenRdbVersion = 9;
-inline constexpr uint16_t kMinRdbVersion = 5;        // The first with a checksum.
+inline constexpr uint16_t kMinRdbVersion = 1;
+inline constexpr uint16_t kMinChecksummedRdbVersion = 5;
 inline constexpr uint16_t kMaxRedisRdbVersion = 14;  // Redis 8.8.
 // Valkey 9.0 and 9.1. The forks share the versions through 11.
 inline constexpr uint16_t kValkeyRdbVersion = 80;
@@ -29,6 +30,7 @@ enum class RdbTag : uint8_t {
   kHash = 4,
   kSortedSet = 5,
   kModule = 7,
+  kHashZipmap = 9,
   kListZiplist = 10,
   kSetIntset = 11,
   kSortedSetZiplist = 12,

@@ -1,5 +1,6 @@
 #include "rdb/rdb_reader.h"
 
+#include <algorithm>
 #include <charconv>
 
 #include "rdb/crc64.h"
@@ -43,6 +44,9 @@ class RecordReader {
     for (RdbTag tag = read_tag(); tag != RdbTag::kEndOfFile; tag = read_tag()) {
       SLOTKV_RETURN_IF_ERROR(input_.get_status());
       SLOTKV_RETURN_IF_ERROR(read_record(tag));
+    }
+    if (version_ < kMinChecksummedRdbVersion && input_.is_at_end()) {
+      return input_.get_status();
     }
     const uint64_t computed_checksum = input_.compute_checksum();
     // A server with `rdbchecksum no` stores zero.
@@ -126,18 +130,58 @@ class RecordReader {
         input_.skip_lengths(1);  // Module ID.
         skip_rdb_module_fields(input_);
         return report_unsupported(nullptr, "the global data of a module");
+      case RdbTag::kAuxiliaryField:
+        return read_auxiliary_field();
+      case RdbTag::kKeyMetadataOrSlotImport:
+        return read_slot_import();
       default:
         return skip_annotation(tag) ? Status{} : read_key(tag);
     }
   }
 
-  // Returns false unless `tag` starts a record without user data.
+  std::string read_text(std::string_view description) {
+    std::string text;
+    if (!input_.read_string(kMaxValueBytes, text)) {
+      input_.mark_corrupt(format_text("{} exceeds {} bytes", description, kMaxValueBytes));
+    }
+    return text;
+  }
+
+  Status read_auxiliary_field() {
+    const std::string name = read_text("the name of an auxiliary field");
+    const std::string value = read_text("an auxiliary field");
+    SLOTKV_RETURN_IF_ERROR(input_.get_status());
+    // Redis records a slot import as "ID:SOURCE:TARGET:import:STATE:0-5 9-9".
+    if (name != "cluster-asm-task" || value.find(":import:") == std::string::npos) {
+      return handler_.handle_auxiliary_field(name, value);
+    }
+    std::string ranges = value.substr(value.rfind(':') + 1);
+    std::ranges::replace(ranges, ' ', ',');
+    if (const Result<SlotSet> slots = parse_slot_set(ranges)) {
+      return handler_.handle_slot_import(value.substr(0, value.find(':')), *slots);
+    }
+    input_.mark_corrupt("cluster-asm-task has invalid slot ranges");
+    return input_.get_status();
+  }
+
+  Status read_slot_import() {
+    const std::string job_name = read_text("the name of a slot import");
+    SlotSet slots;
+    input_.read_sequence([&] {
+      const uint64_t first = input_.read_length();
+      const uint64_t last = input_.read_length();
+      if (first > last || last >= kSlotCount) {
+        return input_.mark_corrupt(format_text("invalid slot range {}-{}", first, last));
+      }
+      slots.insert_range({make_slot(first), make_slot(last)});
+    });
+    SLOTKV_RETURN_IF_ERROR(input_.get_status());
+    return handler_.handle_slot_import(job_name, slots);
+  }
+
+  // Returns false unless `tag` starts a hint for eviction or for sizing tables.
   bool skip_annotation(RdbTag tag) {
     switch (tag) {
-      case RdbTag::kAuxiliaryField:
-        input_.skip_string();
-        input_.skip_string();
-        return true;
       case RdbTag::kFrequency:
         input_.skip_bytes(1);
         return true;
@@ -149,10 +193,6 @@ class RecordReader {
         return true;
       case RdbTag::kSlotInfo:
         input_.skip_lengths(3);
-        return true;
-      case RdbTag::kKeyMetadataOrSlotImport:  // A job name and slot ranges.
-        input_.skip_string();
-        input_.read_sequence([&] { input_.skip_lengths(2); });
         return true;
       default:
         return false;
@@ -185,6 +225,11 @@ class RecordReader {
 };
 
 }  // namespace
+
+Status RdbHandler::handle_slot_import(std::string_view /*job_name*/, const SlotSet& slots) {
+  return make_error("the source is moving slots {}. Finish its resharding first",
+                    sanitize_text(format_slot_set(slots)));
+}
 
 Status read_rdb_snapshot(RdbInput& input, RdbHandler& handler) {
   SLOTKV_ASSIGN_OR_RETURN(const uint16_t version, read_version(input));

@@ -3,6 +3,7 @@
 #include "rdb/rdb_format.h"
 #include "rdb/rdb_input.h"
 #include "storage/table/entry.h"
+#include "util/slot_set.h"
 
 namespace slotkv {
 
@@ -26,6 +27,14 @@ class RdbHandler {
   // Reports data that slotkv cannot store. `description` is a noun phrase, such as "a stream".
   // `key` is null for data outside the keyspace. Success skips the data.
   virtual Status handle_unsupported(const RdbKey* key, std::string_view description) = 0;
+
+  // Precedes the keys of a snapshot whose server was receiving `slots` from another node. Its keys
+  // in those slots are partial copies, which the server discards unless the job finishes later.
+  virtual Status handle_slot_import(std::string_view job_name, const SlotSet& slots);
+  // Receives a property of a snapshot, such as "aof-base" or "repl-id".
+  virtual Status handle_auxiliary_field(std::string_view /*name*/, std::string_view /*value*/) {
+    return {};
+  }
 };
 
 // Reads a snapshot through its checksum, and no further. What `handler` has received is valid only

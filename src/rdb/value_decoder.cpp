@@ -24,6 +24,7 @@ std::optional<ValueType> find_rdb_value_type(RdbTag tag) {
     case kString:
       return ValueType::kString;
     case kHash:
+    case kHashZipmap:
     case kHashZiplist:
     case kHashListpack:
     case kRedisExpiringHashListpack:
@@ -56,6 +57,9 @@ RdbValueSupport RdbValueDecoder::decode_value(RdbTag tag, const RdbElementVisito
   switch (tag) {
     case kString:
       decode_plain_element(tag);
+      break;
+    case kHashZipmap:
+      decode_container(decode_zipmap);
       break;
     case kSetIntset:
       decode_container(decode_intset);
@@ -152,7 +156,7 @@ void RdbValueDecoder::decode_container(CompactDecoder decode_items, bool has_dea
     }
   });
   if (!is_valid || item_count % items_per_pair != 0) {
-    input_.mark_corrupt("malformed listpack, ziplist or intset");
+    input_.mark_corrupt("malformed listpack, ziplist, zipmap or intset");
   }
 }
 

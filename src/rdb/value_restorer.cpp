@@ -1,5 +1,6 @@
 #include "rdb/value_restorer.h"
 
+#include "rdb/entry_elements.h"
 #include "rdb/rdb_reader.h"
 
 namespace slotkv {
@@ -28,7 +29,8 @@ class ValueRestorer final : public RdbHandler {
     if (effect_bytes_ > kMaxEffectBytes) {
       return error_ = make_error("ERR the restored value exceeds {} bytes", kMaxEffectBytes);
     }
-    return insert_element(element) ? Status{} : error_;
+    return insert_rdb_element(writer_, key_, type_, element, element_count_++, deadline_) ? Status{}
+                                                                                          : error_;
   }
 
   Status end_value() override {
@@ -46,30 +48,11 @@ class ValueRestorer final : public RdbHandler {
   }
 
  private:
-  // Returns false for a duplicate.
-  bool insert_element(const RdbElement& element) {
-    switch (type_) {
-      case ValueType::kHash:
-        return writer_.set_hash_field(key_, element.text, element.field_value);
-      case ValueType::kSet:
-        return writer_.add_set_member(key_, element.text);
-      case ValueType::kSortedSet:  // The addition converts -0 to 0, as ZADD does.
-        return writer_.set_sorted_set_score(key_, element.text, element.score + 0.0);
-      case ValueType::kList:
-        writer_.insert_list_item(key_, item_count_++, element.text);
-        break;
-      case ValueType::kString:
-        writer_.set_string(key_, element.text, deadline_);
-        break;
-    }
-    return true;
-  }
-
   KeyWriter& writer_;
   const SlotKey& key_;
   ValueType type_ = ValueType::kString;
   UnixTime deadline_ = kNoDeadline;
-  size_t item_count_ = 0;
+  size_t element_count_ = 0;
   size_t effect_bytes_ = 0;
   Error error_{"ERR Bad data format"};
 };

@@ -75,6 +75,8 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"dump", 2, execute_dump, kOneKey, kSlow, "Serializes a value in the RDB format."},
     {"restore", -4, execute_restore, kOneKey, kSlowGrowing,
      "Creates a key from a DUMP payload of slotkv, Redis or Valkey."},
+    {"restore-asking", -4, execute_restore, kOneKey, kSlowGrowing,
+     "Same as RESTORE. MIGRATE on a cluster node sends it."},
 });
 
 }  // namespace

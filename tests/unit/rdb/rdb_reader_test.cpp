@@ -30,6 +30,10 @@ struct RecordingHandler final : RdbHandler {
     text = description;
     return {};
   }
+  Status handle_slot_import(std::string_view job_name, const SlotSet& slots) override {
+    text += format_text("{} imports {} ", job_name, format_slot_set(slots));
+    return {};
+  }
 
   ValueType type = ValueType::kString;
   std::string text;
@@ -95,6 +99,8 @@ TEST_F(RdbTest, NamesTheCauseOfAnUnreadableValue) {
            {"01 81 ffffffffffffffff", "truncated"},
            {"01 82", "unknown length encoding 130"},
            {"05 01 0161 000000000000f87f", "not a number"},
+           {"09 07 02 0161 0100 62 ff", "malformed"},
+           {"09 04 01 0161 ff", "malformed"},
            {"0b 0b 03000000 01000000 000000", "malformed"},
            {"10 0a 0a000000 0100 816102 ff", "malformed"},  // A field without a value.
            {"14 0a 0a000000 0200 816102 ff", "malformed"},
@@ -105,9 +111,32 @@ TEST_F(RdbTest, NamesTheCauseOfAnUnreadableValue) {
   }
 }
 
-TEST_F(RdbTest, SkipsValkeySlotImportRecord) {
-  const std::string records = "f3 016a 01 0005 fd02000000 00 016b 0176 ff 0000000000000000";
-  EXPECT_EQ(*decode_snapshot("VALKEY080" + decode_hexadecimal(records), 64), "k@2000 v ");
+TEST_F(RdbTest, ReportsValkeySlotImportBeforeItsKeys) {
+  const std::string records = "f3 016a 02 0005 0909 00 016b 0176 ff 0000000000000000";
+  EXPECT_EQ(*decode_snapshot("VALKEY080" + decode_hexadecimal(records), 64), "j imports 0-5,9 v ");
+  EXPECT_THAT(
+      decode_snapshot("VALKEY080" + decode_hexadecimal("f3 016a 01 0500"), 64).get_error().message,
+      testing::HasSubstr("invalid slot range 5-0"));
+}
+
+TEST_F(RdbTest, ReportsRedisSlotImportButNotExport) {
+  const auto decode_task = [](const std::string& task) {
+    return *decode_snapshot("REDIS0013" + decode_hexadecimal("fa 10") + "cluster-asm-task" +
+                                static_cast<char>(task.size()) + task +
+                                decode_hexadecimal("ff 0000000000000000"),
+                            64);
+  };
+  EXPECT_EQ(decode_task("j:a:b:import:accumulate-buffer:0-5 9-9"), "j imports 0-5,9 ");
+  EXPECT_EQ(decode_task("j:a:b:migrate:send-stream:0-5"), "");
+  EXPECT_EQ(decode_task(""), "");
+}
+
+TEST_F(RdbTest, RequiresChecksumFromVersion5) {
+  const std::string records = decode_hexadecimal("fe00 fd02000000 00 016b 0176 ff");
+  for (const char* header : {"REDIS0001", "REDIS0002", "REDIS0003", "REDIS0004"}) {
+    EXPECT_EQ(*decode_snapshot(header + records, 64), "k@2000 v ");
+  }
+  EXPECT_FALSE(decode_snapshot("REDIS0005" + records, 64));
 }
 
 TEST_F(RdbTest, ReadsWrittenSnapshotInBlocksOfAnySize) {

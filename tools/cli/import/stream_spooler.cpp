@@ -99,7 +99,7 @@ Status StreamSpooler::handle_write(const std::string& name, Arguments arguments)
       SLOTKV_RETURN_IF_ERROR(
           spool_overwrite(arguments[index], {"SET", arguments[index], arguments[index + 1]}));
     }
-  } else if (is_within_limits && name != "restore" && can_replay_on_keys()) {
+  } else if (is_within_limits && !name.starts_with("restore") && can_replay_on_keys()) {
     // RESTORE is excluded because its payload may have an unsupported type.
     SLOTKV_ASSIGN_OR_RETURN(const bool is_imported, register_write(keys_[0].get_name()));
     return is_imported ? context_.spool.append_command(keys_[0].get_slot(), arguments) : Status{};

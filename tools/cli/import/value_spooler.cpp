@@ -98,6 +98,11 @@ Status ValueSpooler::handle_unsupported(const RdbKey* key, std::string_view desc
   return context_.spool.append_command(slot, {"DEL", key->name});
 }
 
+Status ValueSpooler::handle_slot_import(std::string_view job_name, const SlotSet& slots) {
+  return context_.slots.overlaps(slots) ? RdbHandler::handle_slot_import(job_name, slots)
+                                        : Status{};
+}
+
 void ValueSpooler::add_argument(std::string_view argument) {
   client::append_argument(arguments_, argument);
   ++argument_count_;

@@ -29,6 +29,8 @@ class ValueSpooler final : public RdbHandler {
   Status add_element(const RdbElement& element) override;
   Status end_value() override;
   Status handle_unsupported(const RdbKey* key, std::string_view description) override;
+  // Fails if any of `slots` is imported.
+  Status handle_slot_import(std::string_view job_name, const SlotSet& slots) override;
 
  private:
   void add_argument(std::string_view argument);
