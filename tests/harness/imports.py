@@ -5,6 +5,7 @@ from pathlib import Path
 
 from harness.cluster import Cluster
 from harness.programs import get_program, run_program
+from harness.reference_servers import ReferenceServer
 from harness.waiting import wait_until
 
 
@@ -23,6 +24,10 @@ def run_failing_import(cluster: Cluster, source: object, *flags: object) -> str:
     result = run_import(cluster, source, *flags, check=False)
     assert result.returncode == 1, result
     return result.stderr
+
+
+def unfence_source(source: ReferenceServer) -> None:
+    run_program("slotkv", "unfence", "--from", source.url)
 
 
 class ImportRun:

@@ -11,13 +11,13 @@ from harness.ports import HOST
 from harness.programs import find_optional_program
 from harness.waiting import wait_until
 
-# Debian's Redis 7.0, Redis 8.8 and Valkey 9.1.
+# Debian's Redis 7.0, Redis 8.8 and Valkey 9.1. Some import tests add "redis6", which is 6.2.
 REFERENCE_NAMES = ["debian-redis", "redis", "valkey"]
 
 
 def _find_server_program(name: str, directory: Path) -> Path:
     if name != "debian-redis":
-        return find_optional_program(name, f"{name}-server")
+        return find_optional_program(name, f"{name.removesuffix('6')}-server")
     # Debian's redis-server package consists of this link and a service, which tests must not start.
     link = directory / "redis-server"
     link.symlink_to("/usr/bin/redis-check-rdb")
@@ -30,10 +30,13 @@ class ReferenceServer:
         self.address = f"{HOST}:{port}"
         self.url = f"redis://{self.address}"
         self.password: str | None = None
-        self._directory = directory
+        self.directory = directory
         program = _find_server_program(name, directory)
-        defaults = ["--save", "", "--repl-diskless-sync-delay", 0, "--enable-debug-command", "yes"]
-        command = [program, "--bind", HOST, "--port", port, *defaults, *flags]
+        defaults = ["--save", "", "--repl-diskless-sync-delay", 0]
+        if name != "redis6":
+            defaults += ["--enable-debug-command", "yes"]
+        # The first of `flags` may be a configuration file.
+        command = [program, *flags, "--bind", HOST, "--port", port, *defaults]
         self._process = subprocess.Popen(
             list(map(str, command)), cwd=directory, stdout=subprocess.DEVNULL
         )
@@ -49,13 +52,26 @@ class ReferenceServer:
         with self.connect() as client:
             execute_in_batches(client, commands)
 
+    def execute_script(self, script: str) -> None:
+        """Runs commands that are separated by semicolons, on one connection."""
+        self.execute_all([command.split() for command in script.split(";")])
+
+    def replicate_from(self, primary: "ReferenceServer") -> None:
+        if "cluster_enabled:1" in self.execute("INFO"):
+            self.execute("CLUSTER", "MEET", HOST, primary.port)
+            primary_id = primary.execute("CLUSTER", "MYID")
+            wait_until(lambda: self.execute("CLUSTER", "REPLICATE", primary_id), "the nodes meet")
+        else:
+            self.execute("REPLICAOF", HOST, primary.port)
+        wait_until(lambda: "master_link_status:up" in self.execute("INFO"), "the replica is synced")
+
     def set_password(self, password: str) -> None:
         self.execute("CONFIG", "SET", "requirepass", password)
         self.password = password
 
     def save_snapshot(self) -> Path:
         self.execute("SAVE")
-        return self._directory / "dump.rdb"
+        return self.directory / "dump.rdb"
 
     def kill(self) -> None:
         self._process.kill()

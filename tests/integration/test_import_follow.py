@@ -9,11 +9,15 @@ from contextlib import suppress
 
 import pytest
 
-from clients.differential.generator import EXTREME_INTEGERS, generate_commands
-from clients.differential.grammar import REDIS_GRAMMAR, VALKEY_GRAMMAR
-from harness import SLOT_COUNT, has_reply, make_key, wait_until
-from harness.datasets import assert_equal_contents, read_cluster_contents, read_contents
-from harness.imports import run_failing_import, run_import
+from clients.differential.source_workload import run_random_commands
+from harness import SLOT_COUNT, ReplyError, get_error_code, make_key, wait_until
+from harness.datasets import (
+    assert_equal_contents,
+    make_encoding_commands,
+    read_cluster_contents,
+    read_contents,
+)
+from harness.imports import run_failing_import, run_import, unfence_source
 from harness.reference_servers import REFERENCE_NAMES, form_reference_cluster
 from harness.transfers import wait_until_transfers_released
 
@@ -34,7 +38,7 @@ def start_following(start_import, cutover_path):
 
 
 class CheckoutWriter(threading.Thread):
-    """Runs numbered transactions in one slot until the server closes the connection."""
+    """Runs numbered transactions in one slot until the server refuses one or is killed."""
 
     def __init__(self, server, slot):
         super().__init__(daemon=True)
@@ -44,7 +48,7 @@ class CheckoutWriter(threading.Thread):
         self.start()
 
     def run(self):
-        with suppress(OSError), self.server.connect() as client:
+        with suppress(OSError, ReplyError), self.server.connect() as client:
             for number in itertools.count(1):
                 self.acknowledged_count, _ = client.execute_transaction(
                     ["INCR", self.counter_key], ["RPUSH", self.orders_key, number]
@@ -56,17 +60,9 @@ class CheckoutWriter(threading.Thread):
         wait_until(lambda: self.acknowledged_count > expected_count, "the writer makes progress")
 
 
-def is_excluded(command):
-    """Matches commands that stop an import, and sampling reads, which may never finish."""
-    has_wide_index = command[0] == "LSET" and set(command) & set(EXTREME_INTEGERS)
-    has_excluded_name = command[0].startswith(("FLUSH", "HRAND", "SRAND", "ZRAND"))
-    return has_wide_index or has_excluded_name or {"", "1e999", "0x10", " 1"} & set(command)
-
-
-def is_paused(source):
+def is_fenced(source):
     with source.connect() as client:
-        client.send_commands([["DEL", "absent"]])
-        return not has_reply(client, timeout=1)
+        return get_error_code(client.try_execute("DEL", make_key(0, "absent"))) == "NOREPLICAS"
 
 
 @pytest.mark.sanitize
@@ -118,7 +114,7 @@ def test_hold_renewed_during_the_copy_survives(start_cluster, start_reference, s
 
     deadline_ms = source.execute("PEXPIRETIME", "renewed")
     assert read_cluster_contents(cluster) == {"renewed": ("string", "cart", deadline_ms)}
-    assert is_paused(source)
+    assert is_fenced(source)
 
 
 @pytest.mark.sanitize
@@ -128,18 +124,7 @@ def test_random_commands_arrive_within_and_across_slots(
 ):
     source = start_reference(name, "--databases", 1, "--proto-max-bulk-len", "1mb")
     run = start_following(cluster, source)
-    grammar = {**VALKEY_GRAMMAR, **(REDIS_GRAMMAR if name == "redis" else {})}
-    commands = generate_commands(grammar, seed=1)
-    key_prefixes = ("string:", "hash:", "list:", "set:", "zset:")
-    with source.connect() as client:
-        for index in range(100):
-            suffix = f"{{{index}}}" if index % 4 else f":{index}"
-            for command in itertools.islice(commands, 200):
-                if not is_excluded(command):
-                    client.try_execute(*(w + suffix * w.startswith(key_prefixes) for w in command))
-        for key in client.execute("KEYS", "*"):
-            if 0 <= client.execute("TTL", key) < 1000:
-                client.execute("PERSIST", key)
+    run_random_commands(source, name, seed=1)
 
     cutover_path.touch()
     run.wait_for_exit()
@@ -166,12 +151,49 @@ def test_results_of_commands_that_slotkv_lacks_arrive(
     assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
 
 
+def test_arguments_that_slotkv_refuses_refetch_the_key(
+    cluster, start_reference, start_following, cutover_path
+):
+    source = start_reference("redis")
+    run = start_following(cluster, source)
+    source.execute_script(
+        """ZADD {z}a 5 x; ZADD {z}b 7 x; ZUNIONSTORE {z}union 2 {z}a {z}b AGGREGATE COUNT;
+        ZINCRBY {z}union 1 x; ZADD scores 0x10 member; RPUSH list a b; LSET list 1 c;
+        FUNCTION FLUSH; SELECT 1; FLUSHDB"""
+    )
+
+    cutover_path.touch()
+    run.wait_for_exit()
+
+    assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
+
+
+def test_redis_6_is_followed_and_scanned_with_exact_deadlines(
+    start_cluster, start_reference, start_following, cutover_path
+):
+    followed_cluster, scanned_cluster = start_cluster(1), start_cluster(1)
+    source = start_reference("redis6")
+    source.execute_all(make_encoding_commands())
+    run = start_following(followed_cluster, source)
+    source.execute_all([["SET", f"hold:{index}", 1, "EX", 600] for index in range(5000)])
+    source.execute_script("SETEX a 600 1; RPUSH b 1; EXPIRE b 600; SET c 1; GETEX c PX 600000")
+    source.execute("RESTORE", "restored", 600_000, source.execute("DUMP", "b"))
+
+    run_import(scanned_cluster, source.url, "--scan")
+    cutover_path.touch()
+    run.wait_for_exit()
+
+    # Redis 6.2 lacks PEXPIRETIME.
+    expected = read_contents(start_reference("valkey", "--dir", source.save_snapshot().parent))
+    for cluster in (followed_cluster, scanned_cluster):
+        assert_equal_contents(read_cluster_contents(cluster), expected)
+
+
 def test_writes_that_cannot_be_copied_stop_the_import(cluster, start_reference, start_following):
     expected_errors = {
         "XADD events * f v": "key 'events' has a stream",
         "SELECT 2; SET other 1": "key 'other' has a write to database 2",
         "MOVE key 3": "key 'key' has a write to database 3",
-        "ZADD scores 0x10 member": "ZADD on key 'scores': ERR value is not a valid float",
         "FLUSHALL": "the source ran FLUSHALL",
     }
     for script, expected_error in expected_errors.items():
@@ -256,19 +278,20 @@ def stopped_cutover(start_cluster, start_reference, start_following, cutover_pat
 def test_write_during_the_cutover_fails_the_import(stopped_cutover):
     cluster, source, run = stopped_cutover
 
-    source.execute_all([["CLIENT", "UNPAUSE"], ["SET", "late", 1]])
+    unfence_source(source)
+    source.execute_all([["SET", "late", 1]])
     run.process.send_signal(signal.SIGCONT)
 
     assert "the source accepted writes during the cut-over" in run.wait_for_exit(1)
     assert cluster.shards[0].wait_for_primary().execute("DBSIZE") < 20_000
-    assert is_paused(source)
+    assert is_fenced(source)
 
 
 def test_second_run_finishes_a_killed_cutover(stopped_cutover):
     cluster, source, run = stopped_cutover
 
     run.kill()
-    assert is_paused(source)
+    assert is_fenced(source)
     result = run_import(cluster, source.url, "--follow")
 
     assert "slots that an earlier run has finished" in result.stderr
@@ -281,13 +304,14 @@ def test_second_run_refuses_stale_slots_of_a_killed_cutover(stopped_cutover):
     run.kill()
     wait_until_transfers_released(cluster)
     published_key_count = primary.execute("DBSIZE")
-    source.execute_all([["CLIENT", "UNPAUSE"], ["SET", make_key(0), "late"]])
+    unfence_source(source)
+    source.execute_all([["SET", make_key(0), "late"]])
 
     error = run_failing_import(cluster, source.url, "--follow")
 
     assert re.search(r"slots 0-\d+, .* may be stale: .* accepted SET .* add --restart", error)
     assert primary.execute("DBSIZE") == published_key_count
-    assert not is_paused(source)
+    assert not is_fenced(source)
 
     primary.execute("FLUSHALL")
     run_import(cluster, source.url, "--follow", "--restart")
@@ -305,12 +329,11 @@ def test_second_run_pauses_and_verifies_finished_source_shards(
     servers[0].execute("CLIENT", "UNPAUSE")
 
     run_import(cluster, servers[0].url, "--follow")
-    with servers[0].connect() as client:
-        client.send_commands([["DEL", make_key(0)]])
-        assert not has_reply(client, timeout=1)
+    assert is_fenced(servers[0])
 
     run = start_following(cluster, servers[0])
-    servers[0].execute_all([["CLIENT", "UNPAUSE"], ["SET", make_key(0), "late"]])
+    unfence_source(servers[0])
+    servers[0].execute_all([["SET", make_key(0), "late"]])
     cutover_path.touch()
     assert re.search(r"slots 0-8191, .* may be stale: .* accepted SET", run.wait_for_exit(1))
 
@@ -320,7 +343,8 @@ def test_second_run_needs_the_replication_history(cluster, start_reference, name
     source = start_reference(name)
     run_import(cluster, source.url, "--follow")
     # PUBLISH advances the replication offset without a write.
-    source.execute_all([["CLIENT", "UNPAUSE"], ["PUBLISH", "channel", "message"]])
+    unfence_source(source)
+    source.execute_all([["PUBLISH", "channel", "message"]])
     run_import(cluster, source.url, "--follow")
 
     source.execute("DEBUG", "CHANGE-REPL-ID")
@@ -369,17 +393,3 @@ def test_follow_is_refused_without_psync_or_pause(start_cluster, start_reference
     assert "--follow needs PSYNC" in run_failing_import(cluster, source.url, "--follow")
     source.execute("ACL", "SETUSER", "default", "-client|pause")
     assert "client|pause" in run_failing_import(cluster, source.url, "--follow")
-
-
-@pytest.mark.parametrize("name", REFERENCE_NAMES)
-def test_documented_fence_refuses_a_waiting_writer(start_cluster, start_reference, name):
-    source = start_reference(name)
-    run_import(start_cluster(1), source.url, "--follow")
-    with source.connect() as client:
-        client.send_commands([["SET", "late", 1]])
-        assert not has_reply(client, timeout=0.2)
-
-        source.execute("CONFIG", "SET", "min-replicas-to-write", 1000, "min-replicas-max-lag", 1)
-        source.execute("CLIENT", "UNPAUSE")
-
-        assert client.read_reply().code == "NOREPLICAS"

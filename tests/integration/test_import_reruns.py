@@ -4,7 +4,7 @@ import pytest
 
 from harness import make_key
 from harness.datasets import read_cluster_contents
-from harness.imports import run_failing_import, run_import
+from harness.imports import run_failing_import, run_import, unfence_source
 from harness.operations import run_operation
 
 
@@ -17,7 +17,8 @@ def test_keys_of_an_unrecognized_earlier_run_fail_the_import(cluster, start_refe
     source.execute("MSET", updated_key, "stale", deleted_key, "stale")
     slot_flags = ["--slots", "16382-16383"]
     run_import(cluster, source.url, *slot_flags, *([] if change == "follow" else ["--follow"]))
-    source.execute_all([["CLIENT", "UNPAUSE"], ["SET", updated_key, "new"], ["DEL", deleted_key]])
+    unfence_source(source)
+    source.execute_all([["SET", updated_key, "new"], ["DEL", deleted_key]])
     if change == "evicted_jobs":
         with cluster.shards[1].wait_for_primary().connect() as client:
             for index in range(1000):

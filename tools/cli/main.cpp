@@ -76,6 +76,7 @@ class CommandLine {
     define_recover(shard);
     define_recreate(shard);
     define_import();
+    define_unfence();
     define_backup();
     define_top();
     app_.footer(
@@ -321,12 +322,12 @@ class CommandLine {
 
   void define_import() {
     CLI::App& command = add_seeded_command(
-        app_, "import", "Copy keys from Redis or Valkey, from RDB files or from a backup", 120s,
+        app_, "import", "Copy keys from Redis or Valkey, from their files or from a backup", 120s,
         [this](auto& cluster) { return run_import(cluster, import_); }, "--to");
     command
         .add_option("--from", import_.sources,
-                    "redis[s]://[[USER]:PASSWORD@]HOST:PORT of any source node, or RDB files, or a "
-                    "backup directory")
+                    "redis[s]://[[USER]:PASSWORD@]HOST:PORT of any source node, or RDB files, "
+                    "append-only files, their directories, or backup directories")
         ->type_name("SOURCE")
         ->required();
     add_parsed_option(command, "--slots", import_.slots, parse_slot_set,
@@ -339,6 +340,10 @@ class CommandLine {
     command.add_flag("--replace", import_.replaces_keys, "Overwrite keys that the target has");
     command.add_flag("--skip-unsupported", import_.skips_unsupported,
                      "List and omit data that slotkv cannot store, instead of stopping");
+    command.add_flag("--allow-incomplete", import_.allows_incomplete_files,
+                     "Accept files that may lack writes, such as a truncated append-only file");
+    command.add_flag("--dry-run", import_.is_dry_run,
+                     "Only report the size, the fit on each shard and all unsupported data");
     command.add_flag("--restart", import_.repeats_finished_slots,
                      "Also import the slots that an earlier run has finished");
     command
@@ -348,14 +353,14 @@ class CommandLine {
         ->capture_default_str();
     CLI::Option* follow =
         command.add_flag("--follow", import_.follows_source,
-                         "Also copy live writes, then pause the source and cut over");
+                         "Also copy live writes, then fence the source and cut over");
     command
         .add_option("--cutover-file", import_.cutover_file, "Keep following until this file exists")
         ->type_name("FILE")
         ->needs(follow);
     command
         .add_option("--pause-seconds", import_.pause_seconds,
-                    "How long the source stays paused after the cut-over")
+                    "How long the source's writers wait after the cut-over")
         ->check(CLI::Range(int64_t{1}, kMaxSeconds).description(""))
         ->capture_default_str()
         ->needs(follow);
@@ -363,8 +368,29 @@ class CommandLine {
         .add_flag("--merge", import_.merges_imports,
                   "Confirm that no key of the target is an earlier copy of this source")
         ->needs(follow);
+    command
+        .add_flag("--no-fence", import_.skips_fence,
+                  "Let the source accept writes again when its pause ends")
+        ->needs(follow);
     command.add_flag("--scan", import_.uses_scan, "Use SCAN and DUMP, which is not a snapshot")
         ->excludes(follow);
+    add_source_credential_flags(command);
+  }
+
+  void define_unfence() {
+    CLI::App& command =
+        add_command(app_, "unfence", "Let the source of import --follow accept writes again");
+    command
+        .add_option("--from", import_.sources, "The URL of any node of a cluster, or of a primary")
+        ->type_name("URL")
+        ->expected(1)
+        ->required();
+    add_source_credential_flags(command);
+    command.callback(
+        [this] { status_ = run_unfence(import_.sources.front(), import_.source_credentials); });
+  }
+
+  void add_source_credential_flags(CLI::App& command) {
     client::add_credential_flags(command, import_.source_credentials, "--from-",
                                  "Authentication and TLS of the source");
   }

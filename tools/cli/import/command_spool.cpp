@@ -1,5 +1,6 @@
 #include "cli/import/command_spool.h"
 
+#include "cli/import/source_commands.h"
 #include "client/request.h"
 
 namespace slotkv::cli {
@@ -27,6 +28,25 @@ void CommandSpool::clear_slot(Slot slot) {
   records_.clear_sequence(slot.value);
   totals_[slot.value].argument_count = 0;
   totals_[slot.value].argument_bytes = 0;
+}
+
+Status CommandSpool::visit_commands(Slot slot,
+                                    const std::function<Status(Arguments)>& visitor) const {
+  SpoolReader reader(*this, {{{slot, slot}}});
+  RequestParser parser;
+  ByteBuffer request;
+  std::vector<std::string_view> arguments;
+  for (SpooledCommand command;; request.clear(), arguments.clear()) {
+    SLOTKV_ASSIGN_OR_RETURN(const bool has_command, reader.read_command(command));
+    if (!has_command) {
+      return {};
+    }
+    client::append_command_header(request, command.argument_count);
+    request.append(command.encoded_arguments);
+    SLOTKV_CHECK(parser.parse_request(request.get_view(), kSourceRequestLimits, arguments).status ==
+                 ParseStatus::kComplete);
+    SLOTKV_RETURN_IF_ERROR(visitor(arguments));
+  }
 }
 
 uint64_t CommandSpool::count_argument_bytes() const {

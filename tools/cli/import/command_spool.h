@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "cli/record_spool.h"
@@ -25,6 +26,9 @@ class CommandSpool {
   }
   // No SpoolReader may have read `slot`.
   void clear_slot(Slot slot);
+
+  Status visit_commands(
+      Slot slot, const std::function<Status(std::span<const std::string_view>)>& visitor) const;
 
   // The sum of the sizes of all `encoded_arguments`.
   uint64_t count_argument_bytes() const;

@@ -16,6 +16,11 @@ Status Cutover::pause_and_drain() {
   SLOTKV_RETURN_IF_ERROR(run_on_readers(&ShardReader::spool_final_state));
   // confirm_pause detects any write that follows this verification.
   SLOTKV_RETURN_IF_ERROR(verify_finished_slots());
+  // The fence precedes every commit, so it also holds if this process is killed.
+  if (!options_.skips_fence) {
+    SLOTKV_RETURN_IF_ERROR(run_on_readers(&ShardReader::fence_primary));
+    is_fenced_ = true;
+  }
   print_line("Cut-over: the source is paused and its replication stream is drained");
   is_spool_complete_ = true;
   return {};
@@ -61,13 +66,34 @@ Status Cutover::authorize_commit(const SlotSet& slots) {
   return {};
 }
 
-Status Cutover::finish_cutover(int64_t pause_seconds) {
+Status Cutover::finish_cutover() {
   SLOTKV_RETURN_IF_ERROR(run_on_readers(&ShardReader::confirm_pause));
-  print_line(
-      "Cut-over: finished {} ms after the pause began. The source accepts writes again in {} s: "
-      "fence it before then, and move its clients",
-      (read_monotonic_clock() - *pause_time_) / 1ms, pause_seconds);
+  print_line("Cut-over: finished {} ms after the pause began",
+             (read_monotonic_clock() - *pause_time_) / 1ms);
+  complete_fence();
   return {};
+}
+
+// An unreachable replica must neither delay nor prevent the commits.
+void Cutover::complete_fence() {
+  if (!is_fenced_) {
+    print_warning(
+        "the source is not fenced. It accepts writes again in {} s, and they are not copied",
+        options_.pause_seconds);
+    return;
+  }
+  std::ignore = run_on_readers([](ShardReader& reader) {
+    if (const Status status = reader.fence_replicas(); !status) {
+      print_warning(
+          "cannot fence every replica of {}. Stop them, since a promoted one accepts writes: {}",
+          format_endpoint(reader.get_shard().endpoint), status.get_error().message);
+    }
+    return Status{};
+  });
+  const std::string& url = options_.sources.front();
+  print_line(
+      "The source is fenced: move its clients. To undo that, run: slotkv unfence --from {}://{}",
+      url.substr(0, url.find(':')), format_endpoint(readers_.front().get_shard().endpoint));
 }
 
 void Cutover::abandon_cutover(bool has_finished_slots) {
@@ -75,17 +101,22 @@ void Cutover::abandon_cutover(bool has_finished_slots) {
     return;
   }
   const bool keeps_pause = has_authorized_commit_ || has_finished_slots;
+  const auto refuse_writes = [this](ShardReader& reader) -> Status {
+    SLOTKV_RETURN_IF_ERROR(reader.pause_writes());
+    return is_fenced_ ? reader.fence_primary() : Status{};
+  };
   if (const Status status =
-          run_on_readers(keeps_pause ? &ShardReader::pause_writes : &ShardReader::resume_writes);
+          keeps_pause ? run_on_readers(refuse_writes) : run_on_readers(&ShardReader::resume_writes);
       !status) {
     print_warning("cannot {} the source's pause: {}", keeps_pause ? "extend" : "end",
                   status.get_error().message);
   }
   if (keeps_pause) {
     print_warning(
-        "the source stays paused, because slots may have been published. Run the import again "
-        "before the pause ends. If the source has accepted a write since, empty the target's "
+        "the source stays paused, because slots may have been published. Run the import again. "
+        "If the source has accepted a write since, empty the target's "
         "imported slots and add --restart");
+    complete_fence();
   }
 }
 

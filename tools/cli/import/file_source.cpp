@@ -1,82 +1,191 @@
 #include "cli/import/file_source.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
+#include <bitset>
+#include <boost/unordered/unordered_flat_set.hpp>
 
-#include "cli/backup/backup_manifest.h"
+#include "cli/console.h"
+#include "cli/import/aof_manifest.h"
+#include "cli/import/aof_replayer.h"
+#include "cli/import/rdb_handlers.h"
 #include "cli/import/value_spooler.h"
+#include "util/slot_filter.h"
 
 namespace slotkv::cli {
 namespace {
 
-constexpr size_t kBlockBytes = 256 * kKiB;
+using SlotBits = std::bitset<kSlotCount>;
 
-Status add_file(SourceFiles& files, const std::string& path) {
-  struct stat attributes{};
-  if (::stat(path.c_str(), &attributes) != 0) {
-    // A mistyped URL may have a password before the last '@'.
-    const size_t offset = path.rfind('@');
-    return make_system_error(offset == std::string::npos ? path : "..." + path.substr(offset));
-  }
-  files.paths.emplace_back(path);
-  files.total_bytes += attributes.st_size;
-  files.identity += format_text("{} {} {}.{};", attributes.st_ino, attributes.st_size,
-                                attributes.st_mtim.tv_sec, attributes.st_mtim.tv_nsec);
-  return {};
+std::string format_slot_bits(const SlotBits& bits) {
+  return sanitize_text(
+      format_slot_set(filter_all_slots([&](Slot slot) { return bits[slot.value]; })));
 }
 
-Status spool_file(ImportContext& context, const std::filesystem::path& path,
-                  DuplicateKeys duplicate_keys) {
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file) {
-    return make_system_error("open");
-  }
-  std::string block(kBlockBytes, '\0');
-  RdbInput input([&]() -> Result<std::string_view> {
-    SLOTKV_RETURN_IF_ERROR(context.tasks.check_cancellation());
-    const ssize_t byte_count = ::read(file.get(), block.data(), block.size());
-    if (byte_count < 0) {
-      return make_system_error("read");
+// Finds the keys that several sources have. Only the slots that sources share take memory.
+class DuplicateKeyFinder {
+ public:
+  explicit DuplicateKeyFinder(const CommandSpool& spool) : spool_(spool) {}
+
+  // `key` is about to be spooled, and an earlier source has keys in `slot`.
+  Status check_key(std::string_view key, Slot slot) {
+    if (!indexed_slots_[slot.value]) {
+      indexed_slots_.set(slot.value);
+      SLOTKV_RETURN_IF_ERROR(spool_.visit_commands(slot, [this](Arguments arguments) {
+        hashes_.insert(hasher_.hash_bytes(arguments[1]));
+        return Status{};
+      }));
     }
-    context.counters.read_bytes += byte_count;
-    return std::string_view(block.data(), byte_count);
-  });
-  const SlotSet source_slots{{kAllSlots}};
-  ValueSpooler spooler(context, source_slots, duplicate_keys);
-  SLOTKV_RETURN_IF_ERROR(read_rdb_snapshot(input, spooler));
-  if (!input.is_at_end()) {
-    input.mark_corrupt("bytes follow the checksum, as in an append-only file");
+    if (!hashes_.insert(hasher_.hash_bytes(key)).second) {
+      duplicates_.add_key(key);
+    }
+    return {};
   }
-  return input.get_status();
-}
+
+  const SlotBits& get_shared_slots() const { return indexed_slots_; }
+  KeySample take_duplicates() { return std::exchange(duplicates_, {}); }
+
+ private:
+  const CommandSpool& spool_;
+  KeyHasher hasher_{0};
+  SlotBits indexed_slots_;
+  boost::unordered_flat_set<uint64_t> hashes_;
+  KeySample duplicates_;
+};
+
+// Spools the keys that each source's server owned, and checks that the sources fit together.
+class SourceMerger final : public RdbKeyRouter {
+ public:
+  explicit SourceMerger(ImportContext& context) : context_(context) {}
+
+  Status spool_source(FileSource& source) {
+    earlier_slots_ = populated_slots_;
+    importing_slots_ = {};
+    if (source.is_append_only) {
+      SLOTKV_ASSIGN_OR_RETURN(const ReplayOutcome outcome,
+                              replay_append_only_file(context_, source.files, *this));
+      may_have_unmarked_import_ |= outcome.may_have_unmarked_import;
+    } else {
+      SourceFile& file = source.files.front();
+      SLOTKV_RETURN_IF_ERROR(file.add_path(read_snapshot_file(file)));
+    }
+    SLOTKV_RETURN_IF_ERROR(report_duplicates(source));
+    has_read_log_ |= source.is_append_only;
+    return {};
+  }
+
+  Status check_migrating_slots(size_t source_count) const {
+    if (may_have_unmarked_import_ && duplicate_finder_.get_shared_slots().any()) {
+      SLOTKV_RETURN_IF_ERROR(context_.report_incomplete(
+          format_text("several files have keys in slots {}, as during an unfinished slot migration",
+                      format_slot_bits(duplicate_finder_.get_shared_slots()))));
+    }
+    // The owner's file lacks a slot if it was saved after the migration.
+    if (const SlotBits missing_slots = omitted_slots_ & ~populated_slots_;
+        missing_slots.any() && (source_count > 1 || has_read_log_)) {
+      return context_.report_incomplete(format_text(
+          "slots {} were migrating, and the files have only the receiving node's partial copy of "
+          "them. Save or rewrite the files of all nodes again",
+          format_slot_bits(missing_slots)));
+    }
+    if (omitted_slots_.any()) {
+      print_warning("omitted the partial copy of slots {} that a node was receiving in a migration",
+                    format_slot_bits(omitted_slots_));
+    }
+    return {};
+  }
+
+  Status begin_value(const RdbKey& key, ValueType type) override {
+    const Slot slot = compute_slot(key.name);
+    if (earlier_slots_[slot.value] && !importing_slots_.contains(slot) && key.database_index == 0) {
+      SLOTKV_RETURN_IF_ERROR(duplicate_finder_.check_key(key.name, slot));
+    }
+    return RdbKeyRouter::begin_value(key, type);
+  }
+
+  Status handle_unsupported(const RdbKey* key, std::string_view description) override {
+    return key != nullptr && importing_slots_.contains(compute_slot(key->name))
+               ? Status{}
+               : spooler_->handle_unsupported(key, description);
+  }
+
+  Status handle_slot_import(std::string_view /*job_name*/, const SlotSet& slots) override {
+    importing_slots_.insert_set(slots);
+    return {};
+  }
+
+  Status handle_auxiliary_field(std::string_view name, std::string_view value) override {
+    if (name == "aof-base" && value == "1") {  // Only a pipe gets here.
+      return context_.report_incomplete(kDetachedAofBaseMessage);
+    }
+    // A key that MIGRATE has moved between the snapshots of two nodes can be in neither.
+    if (name == "cluster-slot-states" && !value.empty()) {
+      return context_.report_incomplete(
+          format_text("the source was moving slot {} key by key. Finish its resharding first",
+                      sanitize_text(value.substr(0, value.find_first_of("<>")))));
+    }
+    return {};
+  }
+
+ private:
+  RdbHandler* select_handler(RdbKey& key) override {
+    const Slot slot = compute_slot(key.name);
+    const bool is_omitted = importing_slots_.contains(slot);
+    (is_omitted ? omitted_slots_ : populated_slots_)[slot.value] = context_.slots.contains(slot);
+    spooler_ = earlier_slots_[slot.value] ? &overwriting_spooler_ : &appending_spooler_;
+    return is_omitted ? nullptr : spooler_;
+  }
+
+  Status read_snapshot_file(SourceFile& file) {
+    SLOTKV_ASSIGN_OR_RETURN(const bool has_more_bytes, file.read_snapshot(context_, *this));
+    if (has_more_bytes) {
+      return Error{"bytes follow the checksum. An append-only file must be a regular file *.aof"};
+    }
+    return {};
+  }
+
+  // Unlike a snapshot, a log has no replication offset that would show which one is later.
+  Status report_duplicates(const FileSource& source) {
+    const KeySample duplicates = duplicate_finder_.take_duplicates();
+    if (duplicates.key_count == 0) {
+      return {};
+    }
+    const std::string message =
+        format_text("{} replaces {} keys of earlier files, such as {}", source.path.string(),
+                    duplicates.key_count, duplicates.format_names());
+    if (source.is_append_only && has_read_log_) {
+      return context_.report_incomplete(
+          message + ". It may be the log of a lagging replica or of an unfinished slot migration");
+    }
+    print_warning("{}", message);
+    return {};
+  }
+
+  ImportContext& context_;
+  SlotSet all_slots_{{kAllSlots}};
+  ValueSpooler appending_spooler_{context_, all_slots_, DuplicateKeys::kImpossible};
+  ValueSpooler overwriting_spooler_{context_, all_slots_, DuplicateKeys::kPossible};
+  ValueSpooler* spooler_ = &appending_spooler_;  // Has received the latest value.
+  DuplicateKeyFinder duplicate_finder_{context_.spool};
+
+  SlotSet importing_slots_;  // Of the current source.
+  SlotBits earlier_slots_;   // Populated before the current source.
+  SlotBits populated_slots_;
+  SlotBits omitted_slots_;
+  bool has_read_log_ = false;
+  bool may_have_unmarked_import_ = false;
+};
 
 }  // namespace
 
-Result<SourceFiles> list_source_files(std::span<const std::string> sources) {
-  SourceFiles files;
-  for (const std::string& source : sources) {
-    if (std::error_code ignored; !std::filesystem::is_directory(source, ignored)) {
-      SLOTKV_RETURN_IF_ERROR(add_file(files, source));
-      continue;
-    }
-    SLOTKV_ASSIGN_OR_RETURN(const auto names, read_backup_file_names(source));
-    for (const std::string& name : names) {
-      SLOTKV_RETURN_IF_ERROR(add_file(files, std::filesystem::path(source) / name));
-    }
+Status spool_file_sources(ImportContext& context, std::span<FileSource> sources) {
+  for (const FileSource& source : sources) {
+    context.counters.total_file_bytes += source.is_append_only ? count_replayed_bytes(source.files)
+                                                               : source.files.front().get_size();
   }
-  return files;
-}
-
-Status spool_source_files(ImportContext& context, const SourceFiles& files) {
-  context.counters.total_file_bytes = files.total_bytes;
-  DuplicateKeys duplicate_keys = DuplicateKeys::kImpossible;
-  for (const std::filesystem::path& path : files.paths) {
-    if (const Status status = spool_file(context, path, duplicate_keys); !status) {
-      return make_error("{}: {}", path.string(), status.get_error().message);
-    }
-    duplicate_keys = DuplicateKeys::kPossible;
+  SourceMerger merger(context);
+  for (FileSource& source : sources) {
+    SLOTKV_RETURN_IF_ERROR(merger.spool_source(source));
   }
-  return {};
+  return merger.check_migrating_slots(sources.size());
 }
 
 }  // namespace slotkv::cli

@@ -5,13 +5,46 @@
 namespace slotkv::cli {
 
 Status ImportContext::report_unsupported(std::string_view subject, std::string_view description) {
-  if (!options.skips_unsupported) {
+  if (!options.skips_unsupported && !options.is_dry_run) {
     return make_error("{} has {}, which slotkv cannot store. --skip-unsupported omits such data",
                       subject, description);
   }
   ++counters.skipped_count;
-  print_line("Skipped: {} has {}", subject, description);
+  print_line("{}: {} has {}", options.is_dry_run ? "Unsupported" : "Skipped", subject, description);
   return {};
+}
+
+Status ImportContext::report_incomplete(std::string_view message) const {
+  if (!options.allows_incomplete_files) {
+    return make_error("{}. --allow-incomplete accepts the possible loss of writes", message);
+  }
+  print_warning("{}", message);
+  return {};
+}
+
+void ConflictReport::add_job(const client::Reply& job_status) {
+  const std::scoped_lock lock(mutex_);
+  const client::Reply& count = job_status.get_field("conflict_count");
+  has_uncounted_jobs_ |= count.is_null();
+  keys_.key_count += count.integer;
+  for (const client::Reply& name : job_status.get_field("conflict_samples").elements) {
+    keys_.add_name(name.text);
+  }
+}
+
+void ConflictReport::print_report() const {
+  const std::scoped_lock lock(mutex_);
+  if (keys_.key_count > 0) {
+    print_line("Conflicts: {} keys already exist on the target and keep their values, such as {}",
+               keys_.key_count, keys_.format_names());
+    print_warning("dropped {} imported values. --restart --replace overwrites the target's keys",
+                  keys_.key_count);
+  }
+  if (has_uncounted_jobs_) {
+    print_warning(
+        "shards that have not finished their upgrade do not count the imported values "
+        "that they drop for existing keys");
+  }
 }
 
 }  // namespace slotkv::cli

@@ -2,8 +2,10 @@
 
 #include "cli/import/command_spool.h"
 #include "cli/import/import_options.h"
+#include "cli/import/key_sample.h"
 #include "cli/import/replication_offsets.h"
 #include "cli/task_group.h"
+#include "client/reply.h"
 
 namespace slotkv::cli {
 
@@ -20,16 +22,32 @@ struct ImportCounters {
   std::atomic<uint64_t> published_key_count = 0;
 };
 
+// The imported values that were dropped because the target has their keys. Thread-safe.
+class ConflictReport {
+ public:
+  // `job_status` is the reply to IMPORT STATUS for a committed job without REPLACE.
+  void add_job(const client::Reply& job_status);
+  void print_report() const;
+
+ private:
+  mutable std::mutex mutex_;
+  KeySample keys_;
+  bool has_uncounted_jobs_ = false;
+};
+
 // What the threads of one `slotkv import` share.
 struct ImportContext {
   // Fails with `subject` and `description`, or prints them if the operator has asked to skip.
   Status report_unsupported(std::string_view subject, std::string_view description);
+  // Fails with `message`, which says why a file may lack writes, or warns if that is allowed.
+  Status report_incomplete(std::string_view message) const;
 
   const ImportOptions& options;
   Duration timeout;
   SlotSet slots;  // Those of the options that no earlier run has finished.
   CommandSpool spool;
   ImportCounters counters;
+  ConflictReport conflicts;
   TaskGroup tasks;
 };
 

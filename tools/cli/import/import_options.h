@@ -10,7 +10,7 @@
 namespace slotkv::cli {
 
 struct ImportOptions {
-  std::vector<std::string> sources;  // One URL, or RDB files and backup directories.
+  std::vector<std::string> sources;  // One URL, or files and directories.
   client::CredentialOptions source_credentials;
   SlotSet slots{{kAllSlots}};
   std::string target_shard_selector;  // Empty to leave each slot with its owner.
@@ -19,10 +19,13 @@ struct ImportOptions {
   bool skips_unsupported = false;
   bool repeats_finished_slots = false;
   bool uses_scan = false;
+  bool allows_incomplete_files = false;
+  bool is_dry_run = false;
 
   bool follows_source = false;
   bool merges_imports = false;  // Keys of earlier imports count as the target's own.
   std::string cutover_file;     // If not empty, the cut-over waits until it exists.
+  bool skips_fence = false;
   int64_t pause_seconds = 300;
 };
 

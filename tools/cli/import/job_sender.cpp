@@ -93,7 +93,11 @@ Status JobSender::commit_job() {
   ++context_.counters.published_job_count;
   context_.counters.published_slot_count += plan_.slots.count_slots();
   SLOTKV_ASSIGN_OR_RETURN(const auto summary, run_control_command({"IMPORT", "STATUS", id_}));
-  context_.counters.published_key_count += summary.get_field("key_count").integer;
+  context_.counters.published_key_count +=
+      summary.get_field("key_count").integer - summary.get_field("conflict_count").integer;
+  if (!context_.options.replaces_keys) {
+    context_.conflicts.add_job(summary);
+  }
   return {};
 }
 

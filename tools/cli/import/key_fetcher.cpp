@@ -2,59 +2,101 @@
 
 #include <sstream>
 
+#include "cli/import/source_commands.h"
+
 namespace slotkv::cli {
 namespace {
 
 constexpr size_t kPipelinedKeyCount = 128;
 
+// Returns the time of a reply to TIME, in milliseconds.
+int64_t parse_time_reply(const client::Reply& reply) {
+  return reply.elements.size() != 2 ? 0
+                                    : parse_int64(reply.elements[0].text).value_or(0) * 1000 +
+                                          parse_int64(reply.elements[1].text).value_or(0) / 1000;
+}
+
+// `replies` are those of PEXPIRETIME, or of TIME, PTTL and TIME. Returns nothing if the source's
+// clock has advanced between those, which leaves the base of PTTL unknown.
+std::optional<UnixTime> compute_deadline(std::span<const client::Reply> replies) {
+  const int64_t time_ms = replies[replies.size() / 2].integer;
+  if (time_ms == -1) {
+    return kNoDeadline;
+  }
+  const int64_t base_ms = parse_time_reply(replies.front());
+  if (base_ms != parse_time_reply(replies.back())) {
+    return std::nullopt;
+  }
+  return make_unix_time(base_ms + time_ms);
+}
+
 }  // namespace
 
 Status KeyFetcher::fetch_keys(std::span<const std::string> keys) {
-  // The source may have closed an idle connection.
-  SLOTKV_RETURN_IF_ERROR(node_.run_command({"PING"}));
+  // This also reopens an idle connection that the source has closed.
+  SLOTKV_ASSIGN_OR_RETURN(version_, node_.fetch_version());
   SLOTKV_ASSIGN_OR_RETURN(client::Connection* const connection, node_.get_connection());
-  while (!keys.empty()) {
+  std::vector<std::string> batch;
+  while (!keys.empty() || !batch.empty()) {
     SLOTKV_RETURN_IF_ERROR(context_.tasks.check_cancellation());
-    const std::span batch = keys.first(std::min(keys.size(), kPipelinedKeyCount));
-    keys = keys.subspan(batch.size());
-    for (const std::string& key : batch) {
-      connection->queue_command({"MULTI"});
-      connection->queue_command({"DUMP", key});
-      connection->queue_command({"PEXPIRETIME", key});
-      connection->queue_command({"EXEC"});
+    for (; !keys.empty() && batch.size() < kPipelinedKeyCount; keys = keys.subspan(1)) {
+      batch.push_back(keys.front());
     }
     for (const std::string& key : batch) {
-      SLOTKV_RETURN_IF_ERROR(read_key(*connection, key));
+      for (const char* name : get_transaction()) {
+        const bool has_key = !is_one_of(name, {"MULTI", "TIME", "EXEC"});
+        connection->queue_command(has_key ? client::Command{name, key} : client::Command{name});
+      }
+    }
+    for (std::string& key : std::exchange(batch, {})) {
+      SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply, read_transaction(*connection, key));
+      if (const auto deadline = compute_deadline(std::span(reply.elements).subspan(1))) {
+        SLOTKV_RETURN_IF_ERROR(spool_key({.name = key, .deadline = *deadline}, reply.elements[0]));
+      } else {
+        batch.push_back(std::move(key));
+      }
     }
   }
   return {};
 }
 
-Status KeyFetcher::read_key(client::Connection& connection, const std::string& key) {
+std::span<const char* const> KeyFetcher::get_transaction() const {
+  static constexpr std::array kAbsolute{"MULTI", "DUMP", "PEXPIRETIME", "EXEC"};
+  static constexpr std::array kRelative{"MULTI", "DUMP", "TIME", "PTTL", "TIME", "EXEC"};
+  if (version_ < SourceVersion{7, 0}) {
+    return kRelative;
+  }
+  return kAbsolute;
+}
+
+Result<client::Reply> KeyFetcher::read_transaction(client::Connection& connection,
+                                                   const std::string& key) const {
   client::Reply reply;
-  for (const std::string_view name : {"MULTI", "DUMP", "PEXPIRETIME", "EXEC"}) {
+  for (const char* name : get_transaction()) {
     SLOTKV_ASSIGN_OR_RETURN(reply, connection.read_reply());
     if (reply.is_error()) {
       return make_error("the source refused {} for {}: {}", name, describe_key(key),
                         sanitize_text(reply.text));
     }
   }
-  if (reply.elements.size() == 2 && reply.elements[0].is_null()) {
-    return key.size() > kMaxKeyBytes
+  if (reply.elements.size() != get_transaction().size() - 2) {
+    return make_error("the reply to EXEC for {} is malformed", describe_key(key));
+  }
+  return reply;
+}
+
+Status KeyFetcher::spool_key(const RdbKey& key, const client::Reply& payload) {
+  if (payload.is_null()) {
+    return key.name.size() > kMaxKeyBytes
                ? Status{}
-               : context_.spool.append_command(compute_slot(key), {"DEL", key});
+               : context_.spool.append_command(compute_slot(key.name), {"DEL", key.name});
   }
-  if (reply.elements.size() != 2 || !has_valid_dump_footer(reply.elements[0].text)) {
+  if (!has_valid_dump_footer(payload.text)) {
     return make_error("the DUMP payload of {} has an unknown version or a wrong checksum",
-                      describe_key(key));
+                      describe_key(key.name));
   }
-  const std::string& payload = reply.elements[0].text;
-  const int64_t deadline_ms = reply.elements[1].integer;
-  context_.counters.read_bytes += key.size() + payload.size();
-  return read_dump_payload(
-      payload,
-      {.name = key, .deadline = deadline_ms == -1 ? kNoDeadline : make_unix_time(deadline_ms)},
-      spooler_);
+  context_.counters.read_bytes += key.name.size() + payload.text.size();
+  return read_dump_payload(payload.text, key, spooler_);
 }
 
 Status KeyFetcher::scan_keyspace() {

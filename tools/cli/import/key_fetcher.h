@@ -5,7 +5,7 @@
 
 namespace slotkv::cli {
 
-// Copies the present values of a source's keys into the spool, with DUMP and PEXPIRETIME.
+// Copies the present values of a source's keys into the spool, with DUMP.
 class KeyFetcher {
  public:
   KeyFetcher(ImportContext& context, SourceNode& node, const SlotSet& source_slots)
@@ -18,11 +18,17 @@ class KeyFetcher {
 
  private:
   Status check_unscanned_data();
-  Status read_key(client::Connection& connection, const std::string& key);
+  // The names of the commands that read one key.
+  std::span<const char* const> get_transaction() const;
+  // Returns the reply to EXEC.
+  Result<client::Reply> read_transaction(client::Connection& connection,
+                                         const std::string& key) const;
+  Status spool_key(const RdbKey& key, const client::Reply& payload);
 
   ImportContext& context_;
   SourceNode& node_;
   ValueSpooler spooler_;
+  SourceVersion version_;
 };
 
 }  // namespace slotkv::cli

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "cli/console.h"
+#include "cli/import/source_commands.h"
 #include "cli/retry.h"
 
 namespace slotkv::cli {
@@ -12,9 +13,6 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kAcknowledgementInterval = 100ms;
 constexpr Duration kSilenceTimeout = 60s;  // The default repl-timeout. A source pings every 10 s.
 constexpr size_t kMaxLineBytes = 4 * kKiB;
-// A source's defaults, so that an oversized value is reported with its key.
-constexpr RequestLimits kStreamLimits{
-    .max_argument_count = INT32_MAX, .max_argument_bytes = 512 * kMiB, .max_request_bytes = kGiB};
 
 }  // namespace
 
@@ -80,7 +78,8 @@ Status ReplicationLink::read_snapshot(RdbHandler& handler) {
 Status ReplicationLink::poll_commands(const std::function<Status(Arguments)>& handle_command) {
   ByteBuffer& input = connection_->get_input();
   for (std::vector<std::string_view> arguments; !input.empty(); arguments.clear()) {
-    const ParseResult result = parser_.parse_request(input.get_view(), kStreamLimits, arguments);
+    const ParseResult result =
+        parser_.parse_request(input.get_view(), kSourceRequestLimits, arguments);
     if (result.status == ParseStatus::kIncomplete) {
       break;
     }

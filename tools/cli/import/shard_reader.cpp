@@ -1,6 +1,8 @@
 #include "cli/import/shard_reader.h"
 
 #include "cli/console.h"
+#include "cli/import/source_commands.h"
+#include "cli/import/source_fence.h"
 #include "cli/retry.h"
 
 namespace slotkv::cli {
@@ -107,14 +109,14 @@ Status ShardReader::check_follow_support() {
   if (client::find_info_field(info.text, "role") != "master") {
     return Error{"--follow needs a primary, because pausing a replica stops no writes"};
   }
-  const auto version = client::find_info_field(info.text, "redis_version").value_or("");
-  if (parse_int64(version.substr(0, version.find('.'))) < 7) {
-    return make_error("--follow needs the absolute deadlines of version 7.0 or later, not {}",
-                      sanitize_text(version));
+  const std::scoped_lock lock(node_mutex_);
+  SLOTKV_ASSIGN_OR_RETURN(const SourceVersion version, node_.fetch_version());
+  if (version < SourceVersion{6, 2}) {
+    return make_error("--follow needs CLIENT PAUSE WRITE of version 6.2 or later, not {}.{}",
+                      version.first, version.second);
   }
   // Reports a missing permission before the copy instead of after it.
-  SLOTKV_RETURN_IF_ERROR(run_command({"CLIENT", "PAUSE", "0", "WRITE"}));
-  return {};
+  return context_.options.is_dry_run ? Status{} : node_.pause_writes(0ms);
 }
 
 Status ShardReader::follow_stream(const std::atomic<bool>& should_stop) {
@@ -180,14 +182,24 @@ Result<uint64_t> ShardReader::drain_stream() {
 }
 
 Status ShardReader::pause_writes() {
-  const std::string timeout_ms = std::to_string(context_.options.pause_seconds * 1000);
-  SLOTKV_RETURN_IF_ERROR(run_command({"CLIENT", "PAUSE", timeout_ms, "WRITE"}));
-  return {};
+  const std::scoped_lock lock(node_mutex_);
+  return node_.pause_writes(context_.options.pause_seconds * 1s);
+}
+
+Status ShardReader::fence_primary() {
+  const std::scoped_lock lock(node_mutex_);
+  has_added_fence_ = !is_node_fenced(node_);
+  return fence_node(node_);
+}
+
+Status ShardReader::fence_replicas() {
+  const std::scoped_lock lock(node_mutex_);
+  return visit_replicas(node_, fence_node);
 }
 
 Status ShardReader::resume_writes() {
-  SLOTKV_RETURN_IF_ERROR(run_command({"CLIENT", "UNPAUSE"}));
-  return {};
+  const std::scoped_lock lock(node_mutex_);
+  return has_added_fence_ ? unfence_node(node_) : node_.resume_writes();
 }
 
 Status ShardReader::spool_final_state() {

@@ -33,6 +33,9 @@ class ShardReader {
   Result<uint64_t> drain_stream();
   // Starts or extends the pause.
   Status pause_writes();
+  Status fence_primary();
+  Status fence_replicas();
+  // Ends the pause, and removes the fence unless it preceded fence_primary.
   Status resume_writes();
   // Completes the spool with the final state of the paused source.
   Status spool_final_state();
@@ -63,6 +66,7 @@ class ShardReader {
   std::mutex node_mutex_;
   SourceNode node_;
   bool is_scanning_ = false;
+  bool has_added_fence_ = false;
   uint64_t final_write_count_ = 0;
   int64_t final_offset_ = 0;
 };

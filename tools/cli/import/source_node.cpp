@@ -1,9 +1,27 @@
 #include "cli/import/source_node.h"
 
-#include "cli/import/import_options.h"
+#include <sstream>
+
+#include "cli/import/source_url.h"
 #include "client/slot_map.h"
 
 namespace slotkv::cli {
+
+Result<SourceNode> SourceNode::parse_url(std::string_view url,
+                                         client::CredentialOptions credential_options) {
+  SLOTKV_ASSIGN_OR_RETURN(const SourceUrl parsed_url, parse_source_url(url));
+  credential_options.uses_tls |= parsed_url.uses_tls;
+  client::ConnectionOptions options{.reply_timeout = 30s};
+  client::Credentials& credentials = options.credentials;
+  SLOTKV_ASSIGN_OR_RETURN(credentials, client::load_credentials(credential_options));
+  if (credentials.username.empty()) {
+    credentials.username = parsed_url.username;
+  }
+  if (credentials.password.empty()) {
+    credentials.password = parsed_url.password;
+  }
+  return SourceNode(parsed_url.endpoint, options);
+}
 
 Result<client::Connection*> SourceNode::get_connection() {
   if (!connection_ || !connection_->is_open()) {
@@ -55,6 +73,28 @@ Result<SourceTopology> SourceNode::fetch_topology() {
     }
   }
   return topology;
+}
+
+Result<SourceVersion> SourceNode::fetch_version() {
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_checked_command({"INFO", "server"}));
+  std::istringstream text{
+      std::string(client::find_info_field(info.text, "redis_version").value_or(""))};
+  SourceVersion version;
+  if (char separator = 0; !(text >> version.first >> separator >> version.second)) {
+    return Error{"the reply to INFO has no valid redis_version"};
+  }
+  return version;
+}
+
+Status SourceNode::pause_writes(std::chrono::milliseconds duration) {
+  SLOTKV_RETURN_IF_ERROR(
+      run_checked_command({"CLIENT", "PAUSE", std::to_string(duration.count()), "WRITE"}));
+  return {};
+}
+
+Status SourceNode::resume_writes() {
+  SLOTKV_RETURN_IF_ERROR(run_checked_command({"CLIENT", "UNPAUSE"}));
+  return {};
 }
 
 }  // namespace slotkv::cli

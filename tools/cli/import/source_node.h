@@ -19,12 +19,20 @@ struct SourceTopology {
   std::string identity;             // Distinguishes sources that have used the same address.
 };
 
+using SourceVersion = std::pair<int, int>;  // Major and minor. Valkey reports 7.2.
+
 // A Redis or Valkey server. Opens a new connection after a failure. Not thread-safe.
 class SourceNode {
  public:
   SourceNode(Endpoint endpoint, client::ConnectionOptions options)
       : endpoint_(std::move(endpoint)), options_(std::move(options)) {}
 
+  // Does not connect. `credential_options` take precedence over the credentials in `url`.
+  static Result<SourceNode> parse_url(std::string_view url,
+                                      client::CredentialOptions credential_options);
+
+  const Endpoint& get_endpoint() const { return endpoint_; }
+  const client::ConnectionOptions& get_options() const { return options_; }
   bool is_connected() const { return connection_ && connection_->is_open(); }
   Result<client::Connection*> get_connection();
   // `command` must be idempotent: it is repeated once if the connection fails.
@@ -35,6 +43,11 @@ class SourceNode {
   // Fails if this node has a slot in the migrating or importing state, or has restarted since the
   // last call, which may have emptied it.
   Result<SourceTopology> fetch_topology();
+  Result<SourceVersion> fetch_version();
+
+  // Starts or extends a pause. A server never shortens one.
+  Status pause_writes(std::chrono::milliseconds duration);
+  Status resume_writes();
 
  private:
   Endpoint endpoint_;

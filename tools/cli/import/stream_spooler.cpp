@@ -1,6 +1,6 @@
 #include "cli/import/stream_spooler.h"
 
-#include "protocol/request_parser.h"
+#include "cli/import/source_commands.h"
 
 namespace slotkv::cli {
 namespace {
@@ -8,17 +8,10 @@ namespace {
 constexpr size_t kMaxDirtyKeyBytes = 64 * kMiB;
 constexpr size_t kDirtyKeyOverheadBytes = 80;
 
-bool is_one_of(std::string_view name, std::initializer_list<std::string_view> names) {
-  return std::ranges::find(names, name) != names.end();
-}
-
 // Whether the command stays within the target's default limits, with the prefix of IMPORT APPLY.
 bool fits_in_request(Arguments arguments) {
-  size_t byte_count = 0;
-  for (const std::string_view argument : arguments) {
-    byte_count += argument.size();
-  }
-  return byte_count <= kMaxValueBytes && arguments.size() <= RequestLimits{}.max_argument_count / 2;
+  return count_request_bytes(arguments) <= kMaxValueBytes &&
+         arguments.size() <= RequestLimits{}.max_argument_count / 2;
 }
 
 // `row` of COMMAND INFO starts with: name, arity, flags, first key index, last key index.
@@ -28,26 +21,7 @@ bool declares_single_key(const client::Reply& row) {
          std::ranges::count(fields[2].elements, "movablekeys", &client::Reply::text) == 0;
 }
 
-// Returns the database to which MOVE, or COPY with the DB option, writes.
-std::optional<std::string_view> find_destination_database(std::string_view name,
-                                                          Arguments arguments) {
-  if (name == "move" && arguments.size() > 2) {
-    return arguments[2];
-  }
-  for (size_t index = arguments.size() - 1; name == "copy" && index > 3; --index) {
-    if (equals_ignoring_case(arguments[index - 1], "db")) {
-      return arguments[index];
-    }
-  }
-  return std::nullopt;
-}
-
 }  // namespace
-
-bool is_replicated_write(std::string_view name) {
-  return !is_one_of(
-      name, {"multi", "exec", "ping", "replconf", "publish", "spublish", "script", "select"});
-}
 
 Status StreamSpooler::handle_command(Arguments arguments) {
   const std::string name = to_lower_case(arguments[0]);
@@ -59,11 +33,19 @@ Status StreamSpooler::handle_command(Arguments arguments) {
   if (!is_replicated_write(name)) {
     return {};
   }
-  if (is_one_of(name, {"flushall", "swapdb"}) || (name == "flushdb" && database_index_ == "0")) {
+  if (name == "cluster") {
+    return Error{"the source has moved or flushed slots during the import"};
+  }
+  // Redis 6.2 can replicate a script instead of its effects, and it may write undeclared keys.
+  if (is_one_of(name, {"flushall", "swapdb", "eval", "evalsha"}) ||
+      (name == "flushdb" && database_index_ == "0")) {
     return make_error("the source ran {}, which --follow cannot apply", to_upper_case(name));
   }
-  if (name == "function") {
+  if (creates_function_library(name, arguments)) {
     return context_.report_unsupported("the source", "a function library");
+  }
+  if (name == "function" || name == "flushdb") {
+    return {};  // It deletes only data that is not imported.
   }
   const std::string_view destination_database =
       find_destination_database(name, arguments).value_or(database_index_);
@@ -99,7 +81,8 @@ Status StreamSpooler::handle_write(const std::string& name, Arguments arguments)
       SLOTKV_RETURN_IF_ERROR(
           spool_overwrite(arguments[index], {"SET", arguments[index], arguments[index + 1]}));
     }
-  } else if (is_within_limits && !name.starts_with("restore") && can_replay_on_keys()) {
+  } else if (is_within_limits && !name.starts_with("restore") && can_replay_on_keys() &&
+             can_replay_arguments(name, arguments)) {
     // RESTORE is excluded because its payload may have an unsupported type.
     SLOTKV_ASSIGN_OR_RETURN(const bool is_imported, register_write(keys_[0].get_name()));
     return is_imported ? context_.spool.append_command(keys_[0].get_slot(), arguments) : Status{};
@@ -164,6 +147,22 @@ bool StreamSpooler::can_replay_on_keys() const {
   });
 }
 
+// A handler validates its arguments before it reads a key, so an empty database reveals what the
+// target would refuse. A source replicates LSET and RENAME only if their key exists.
+bool StreamSpooler::can_replay_arguments(const std::string& name, Arguments arguments) {
+  if (!check_reproducible(name, arguments) || find_name_range_key(name, arguments)) {
+    return false;
+  }
+  if (!empty_database_) {
+    empty_database_ = std::make_unique<LocalDatabase>();
+  }
+  const Status status = empty_database_->execute_command(arguments);
+  for (const SlotKey& key : keys_) {
+    empty_database_->delete_key(key.get_name());
+  }
+  return status || status.get_error().message == "ERR no such key";
+}
+
 Result<bool> StreamSpooler::register_write(std::string_view key) {
   const Slot slot = compute_slot(key);
   if (!context_.options.slots.contains(slot)) {
@@ -181,7 +180,7 @@ Status StreamSpooler::mark_dirty(std::string_view key) {
   }
   if (dirty_key_bytes_ > kMaxDirtyKeyBytes) {
     return make_error(
-        "commands that slotkv lacks, or that span slots, have written {} keys, whose names exceed "
+        "commands that slotkv cannot replay have written {} keys, whose names exceed "
         "the limit of {} bytes. Stop those writers, or import without --follow",
         dirty_keys_.size(), kMaxDirtyKeyBytes);
   }

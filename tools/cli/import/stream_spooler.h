@@ -5,17 +5,14 @@
 #include <set>
 
 #include "cli/import/key_fetcher.h"
-#include "commands/command_table.h"
+#include "cli/import/local_database.h"
 
 namespace slotkv::cli {
 
-// Whether a replicated command, whose `name` is in lower case, can change data.
-bool is_replicated_write(std::string_view name);
-
 // Spools the commands of a replication stream. The spool orders commands only within a slot, so one
-// that spans slots cannot be replayed, and neither can one that slotkv lacks. Its keys become
-// dirty: their commands are ignored, and their values are fetched while the source is paused.
-// Not thread-safe.
+// that spans slots cannot be replayed, and neither can one that slotkv lacks or refuses. Its keys
+// become dirty: their commands are ignored, and their values are fetched while the source is
+// paused. Not thread-safe.
 class StreamSpooler {
  public:
   StreamSpooler(ImportContext& context, const SourceShard& shard,
@@ -39,6 +36,7 @@ class StreamSpooler {
   // Spools a command that determines the whole state of its only `key`.
   Status spool_overwrite(std::string_view key, std::initializer_list<std::string_view> command);
   bool can_replay_on_keys() const;
+  bool can_replay_arguments(const std::string& name, Arguments arguments);
   // Returns whether `key` is in an imported slot. Counts a write to any selected slot.
   Result<bool> register_write(std::string_view key);
   Status mark_dirty(std::string_view key);
@@ -56,6 +54,7 @@ class StreamSpooler {
   size_t dirty_key_bytes_ = 0;
   KeyHasher hasher_{0};
   boost::unordered_flat_set<uint64_t> skipped_key_hashes_;  // A collision only makes a key dirty.
+  std::unique_ptr<LocalDatabase> empty_database_;
   uint64_t write_count_ = 0;
   std::vector<SlotKey> keys_;  // Of the current command.
 };

@@ -35,8 +35,10 @@ void parse_drained_offset(const std::string& job_id, ReplicationOffsets& offsets
 
 }  // namespace
 
-TargetCluster::TargetCluster(ClusterClient& cluster, std::string_view import_identity)
+TargetCluster::TargetCluster(ClusterClient& cluster, std::string_view import_identity,
+                             bool is_read_only)
     : cluster_(cluster),
+      is_read_only_(is_read_only),
       job_id_prefix_(format_text("{}{:016x}-", kJobIdPrefix,
                                  XXH3_64bits(import_identity.data(), import_identity.size()))),
       run_id_(make_random_id()) {}
@@ -96,6 +98,9 @@ Status TargetCluster::resolve_jobs_of_shard(ShardId shard_id, const SlotSet& slo
         run.slots = {};
         run.key_count = 0;
       }
+    }
+    if (is_read_only_ && state != "committed") {
+      continue;
     }
     if (state == "committing" || job.get_field("source_count").integer > 0) {
       return make_error("another run of this import has the {} job {}", state, sanitize_text(id));

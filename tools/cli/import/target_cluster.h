@@ -11,7 +11,8 @@ namespace slotkv::cli {
 // record which slots are finished, and the CLI keeps no state of its own.
 class TargetCluster {
  public:
-  TargetCluster(ClusterClient& cluster, std::string_view import_identity);
+  // If `is_read_only`, resolve_earlier_jobs neither aborts nor waits for a job.
+  TargetCluster(ClusterClient& cluster, std::string_view import_identity, bool is_read_only);
 
   // Aborts the jobs on `slots` that earlier runs have left open, waits for those that are
   // committing, and returns the slots of the committed ones. A new generation disregards all
@@ -39,6 +40,7 @@ class TargetCluster {
 
   std::mutex mutex_;
   ClusterClient& cluster_;
+  bool is_read_only_;
   std::string job_id_prefix_;
   std::string run_id_;      // Follows the prefix in job IDs.
   int64_t generation_ = 0;  // The suffix of job IDs.

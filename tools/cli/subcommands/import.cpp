@@ -4,6 +4,7 @@
 #include "cli/cluster/selector.h"
 #include "cli/console.h"
 #include "cli/import/file_source.h"
+#include "cli/import/fit_report.h"
 #include "cli/import/progress_reporter.h"
 #include "cli/import/slot_loader.h"
 #include "cli/import/source_url.h"
@@ -40,12 +41,18 @@ class Importer {
 
     client::install_stop_signal_handler();
     const Status status = spool_source();
+    if (options_.is_dry_run) {
+      context_.tasks.report_status(status);
+      SLOTKV_RETURN_IF_ERROR(context_.tasks.join_tasks());
+      return report_dry_run();
+    }
     context_.tasks.report_status(status ? load_spool() : status);
     should_stop_following_ = true;
     if (const Status outcome = context_.tasks.join_tasks(); !outcome) {
       cutover_.abandon_cutover(/*has_finished_slots=*/context_.slots != options_.slots);
       print_line("Stopped with {} of {} slots published",
                  context_.counters.published_slot_count.load(), context_.slots.count_slots());
+      context_.conflicts.print_report();
       return outcome.get_error();
     }
     print_summary(read_monotonic_clock() - start_time);
@@ -59,24 +66,24 @@ class Importer {
       if (options_.follows_source || options_.uses_scan) {
         return Error{"--follow and --scan need a server: --from redis://HOST:PORT"};
       }
-      SLOTKV_ASSIGN_OR_RETURN(files_, list_source_files(options_.sources));
-      return files_.identity;
+      SLOTKV_ASSIGN_OR_RETURN(file_sources_, open_file_sources(context_));
+      std::string identity;
+      for (const FileSource& source : file_sources_) {
+        for (const SourceFile& file : source.files) {
+          identity += file.get_identity();
+          file_bytes_ += file.get_size();
+          ++file_count_;
+        }
+      }
+      return identity;
     }
     if (options_.sources.size() > 1) {
       return Error{"--from takes either one URL or any number of files"};
     }
-    SLOTKV_ASSIGN_OR_RETURN(const SourceUrl url, parse_source_url(options_.sources.front()));
-    client::CredentialOptions credential_options = options_.source_credentials;
-    credential_options.uses_tls |= url.uses_tls;
-    client::Credentials& credentials = source_options_.credentials;
-    SLOTKV_ASSIGN_OR_RETURN(credentials, client::load_credentials(credential_options));
-    if (credentials.username.empty()) {
-      credentials.username = url.username;
-    }
-    if (credentials.password.empty()) {
-      credentials.password = url.password;
-    }
-    SLOTKV_ASSIGN_OR_RETURN(topology_, SourceNode(url.endpoint, source_options_).fetch_topology());
+    SLOTKV_ASSIGN_OR_RETURN(SourceNode seed, SourceNode::parse_url(options_.sources.front(),
+                                                                   options_.source_credentials));
+    source_options_ = seed.get_options();
+    SLOTKV_ASSIGN_OR_RETURN(topology_, seed.fetch_topology());
 
     SlotSet unowned_slots = options_.slots;
     for (const SourceShard& shard : topology_.shards) {
@@ -95,7 +102,8 @@ class Importer {
     target_.emplace(
         cluster_,
         format_text("{} {} {} {}", options_.follows_source ? "" : source_identity,
-                    destination_id_.value, options_.follows_source, options_.replaces_keys));
+                    destination_id_.value, options_.follows_source, options_.replaces_keys),
+        options_.is_dry_run);
     SLOTKV_ASSIGN_OR_RETURN(
         finished_, target_->resolve_earlier_jobs(options_.slots, options_.repeats_finished_slots));
     for (const FinishedSlots& finished : finished_) {
@@ -176,7 +184,7 @@ class Importer {
     if (readers_.empty()) {
       ++pending_snapshot_count_;
       context_.tasks.start_task([this]() -> Status {
-        SLOTKV_RETURN_IF_ERROR(spool_source_files(context_, files_));
+        SLOTKV_RETURN_IF_ERROR(spool_file_sources(context_, file_sources_));
         --pending_snapshot_count_;
         return {};
       });
@@ -186,16 +194,29 @@ class Importer {
       progress.report_reading();
       return pending_snapshot_count_ == 0;
     }));
-    print_line("Read {} keys, {}, from {} {}", context_.counters.read_key_count.load(),
-               format_byte_size(context_.counters.read_bytes),
-               readers_.size() + files_.paths.size(), readers_.empty() ? "files" : "shards");
+    print_line(
+        "Read {} keys, {}, from {} {}", context_.counters.read_key_count.load(),
+        format_byte_size(file_bytes_ > 0 ? file_bytes_ : context_.counters.read_bytes.load()),
+        readers_.size() + file_count_, readers_.empty() ? "files" : "shards");
     return {};
   }
 
   Status read_shard(ShardReader& reader) {
     SLOTKV_RETURN_IF_ERROR(reader.spool_snapshot());
     --pending_snapshot_count_;
-    return options_.follows_source ? reader.follow_stream(should_stop_following_) : Status{};
+    return options_.follows_source && !options_.is_dry_run
+               ? reader.follow_stream(should_stop_following_)
+               : Status{};
+  }
+
+  // Fails if the import would.
+  Status report_dry_run() {
+    SLOTKV_RETURN_IF_ERROR(report_import_fit(context_, cluster_, slots_by_owner_, destination_id_));
+    if (context_.counters.skipped_count > 0 && !options_.skips_unsupported) {
+      return make_error("the source has {} unsupported items. --skip-unsupported omits them",
+                        context_.counters.skipped_count.load());
+    }
+    return {};
   }
 
   Status load_spool() {
@@ -212,7 +233,7 @@ class Importer {
       SLOTKV_RETURN_IF_ERROR(cutover_.pause_and_drain());
     }
     SLOTKV_RETURN_IF_ERROR(wait_for_loaders(progress, &SlotLoader::is_finished));
-    return options_.follows_source ? cutover_.finish_cutover(options_.pause_seconds) : Status{};
+    return options_.follows_source ? cutover_.finish_cutover() : Status{};
   }
 
   Status wait_for_cutover(ProgressReporter& progress) {
@@ -247,7 +268,8 @@ class Importer {
     const ImportCounters& counters = context_.counters;
     print_line("Imported {} keys into {} slots with {} jobs in {:.1f} s",
                counters.published_key_count.load(), counters.published_slot_count.load(),
-               counters.published_job_count.load(), elapsed / 1.0s);
+               counters.published_job_count.load(), std::chrono::duration<double>(elapsed).count());
+    context_.conflicts.print_report();
     if (counters.skipped_count > 0) {
       print_warning("skipped {} unsupported items", counters.skipped_count.load());
     }
@@ -257,14 +279,16 @@ class Importer {
   const ImportOptions& options_;
   ImportContext context_;
 
-  SourceFiles files_;
+  std::vector<FileSource> file_sources_;
+  size_t file_count_ = 0;
+  uint64_t file_bytes_ = 0;
   SourceTopology topology_;
   client::ConnectionOptions source_options_{.reply_timeout = 30s};
   std::deque<ShardReader> readers_;
   std::atomic<size_t> pending_snapshot_count_ = 0;
   std::atomic<bool> should_stop_following_ = false;
   std::vector<FinishedSlots> finished_;
-  Cutover cutover_{readers_, finished_};
+  Cutover cutover_{options_, readers_, finished_};
 
   ShardId destination_id_;
   std::optional<TargetCluster> target_;

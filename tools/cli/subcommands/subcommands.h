@@ -82,6 +82,8 @@ Status run_remove_shard(ClusterClient& cluster, std::string_view selector,
                         RebalanceOptions options);
 
 Status run_import(ClusterClient& cluster, const ImportOptions& options);
+// Lets every node of the source at `url` accept writes again after `import --follow`.
+Status run_unfence(const std::string& url, const client::CredentialOptions& credential_options);
 
 struct BackupOptions {
   std::string output_directory;

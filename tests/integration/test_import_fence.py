@@ -1,0 +1,105 @@
+"""After `slotkv import --follow`, no node of the source acknowledges a write."""
+
+import pytest
+
+from harness import get_error_code, has_reply, wait_until
+from harness.imports import run_import, unfence_source
+from harness.reference_servers import REFERENCE_NAMES, form_reference_cluster
+
+FOLLOW_FLAGS = ["--follow", "--pause-seconds", 1]
+SCRIPTED_WRITE = ["EVAL", "return redis.call('set', KEYS[1], 1)", 1, "late"]
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(1)
+
+
+def assert_refuses_writes(server):
+    with server.connect() as client:
+        for command in (["SET", "late", 1], SCRIPTED_WRITE):
+            assert get_error_code(client.try_execute(*command)) == "NOREPLICAS"
+
+
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_fence_survives_a_restart_and_unfence_restores_the_settings(
+    cluster, start_reference, tmp_path, name
+):
+    config_path = tmp_path / "source.conf"
+    config_path.write_text("min-replicas-to-write 2\nmin-replicas-max-lag 0\n")
+    source = start_reference(name, config_path)
+
+    result = run_import(cluster, source.url, *FOLLOW_FLAGS)
+
+    assert f"slotkv unfence --from {source.url}" in result.stdout and result.stderr == ""
+    assert_refuses_writes(source)
+    source.kill()
+    source = start_reference(name, config_path)
+    assert_refuses_writes(source)
+
+    unfence_source(source)
+
+    assert source.execute("SET", "late", 1) == "OK"
+    lines = config_path.read_text().splitlines()
+    assert {"min-replicas-to-write 2", "min-replicas-max-lag 0"} <= set(lines)
+
+
+def test_chained_replicas_stay_fenced_when_promoted(cluster, start_reference):
+    primary, *replicas = (start_reference("valkey") for _ in range(3))
+    replicas[0].replicate_from(primary)
+    replicas[1].replicate_from(replicas[0])
+
+    result = run_import(cluster, primary.url, *FOLLOW_FLAGS)
+
+    assert f"a restart of {primary.address} ends its fence" in result.stderr
+    for replica in replicas:
+        replica.execute("REPLICAOF", "NO", "ONE")
+        assert_refuses_writes(replica)
+
+
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_cluster_stays_fenced_after_a_failover(cluster, start_reference, name):
+    primary, replica = (start_reference(name, "--cluster-enabled", "yes") for _ in range(2))
+    form_reference_cluster([primary])
+    replica.replicate_from(primary)
+    run_import(cluster, primary.url, *FOLLOW_FLAGS)
+    unfence_source(primary)
+    assert replica.execute("CONFIG", "GET", "min-replicas-to-write")[1] == "0"
+
+    run_import(cluster, primary.url, *FOLLOW_FLAGS)
+    replica.execute("CLUSTER", "FAILOVER", "TAKEOVER")
+
+    wait_until(lambda: "cluster_state:ok" in replica.execute("CLUSTER", "INFO"), "it serves")
+    assert_refuses_writes(replica)
+
+
+@pytest.mark.parametrize(
+    ("name", "flags", "reason"),
+    [
+        ("valkey", ["--rename-command", "CONFIG", ""], "unknown command"),
+        ("redis", ["--user", "default", "on", "nopass", "~*", "+@all", "-config|set"], "NOPERM"),
+        ("redis6", [], "scripts ignore min-replicas-to-write"),
+    ],
+)
+def test_pause_is_held_if_the_source_cannot_be_fenced(
+    cluster, start_reference, name, flags, reason
+):
+    source = start_reference(name, *flags)
+
+    result = run_import(cluster, source.url, *FOLLOW_FLAGS)
+
+    assert reason in result.stderr and "Holding the pause" in result.stderr
+    with source.connect() as client:
+        client.send_commands([SCRIPTED_WRITE])
+        assert not has_reply(client, timeout=2)
+        unfence_source(source)
+        assert client.read_reply() == "OK"
+
+
+def test_source_without_a_fence_accepts_writes_after_the_pause(cluster, start_reference):
+    source = start_reference("valkey")
+
+    result = run_import(cluster, source.url, *FOLLOW_FLAGS, "--no-fence")
+
+    assert "the source is not fenced" in result.stderr
+    assert source.execute("SET", "late", 1) == "OK"

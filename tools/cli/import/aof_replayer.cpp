@@ -1,0 +1,153 @@
+// Three passes. The first collects the keys that commands name. The second loads those keys from
+// the base snapshot and runs the commands on them. The third streams the rest of the snapshot.
+
+#include "cli/import/aof_replayer.h"
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "cli/import/rdb_handlers.h"
+#include "cli/import/replayed_server.h"
+
+namespace slotkv::cli {
+namespace {
+
+// A hash collision only loads one more key.
+class KeyHashSet {
+ public:
+  void insert_key(std::string_view key) { hashes_.insert(hasher_.hash_bytes(key)); }
+  bool contains(std::string_view key) const {
+    return key.size() <= kMaxKeyBytes && hashes_.contains(hasher_.hash_bytes(key));
+  }
+
+ private:
+  KeyHasher hasher_{0};
+  boost::unordered_flat_set<uint64_t> hashes_;
+};
+
+class NamedKeyLoader final : public RdbKeyRouter {
+ public:
+  NamedKeyLoader(const KeyHashSet& named_keys, ReplayedServer& server)
+      : named_keys_(named_keys), server_(server) {}
+
+  Status begin_value(const RdbKey& key, ValueType type) override {
+    SLOTKV_ASSIGN_OR_RETURN(database_, server_.open_database(key.database_index));
+    return RdbKeyRouter::begin_value(key, type);
+  }
+  Status handle_unsupported(const RdbKey* key, std::string_view description) override {
+    if (key == nullptr) {
+      return {};
+    }
+    SLOTKV_ASSIGN_OR_RETURN(database_, server_.open_database(key->database_index));
+    if (named_keys_.contains(key->name)) {
+      database_->mark_unsupported(key->name, description);
+    }
+    return {};
+  }
+  Status handle_slot_import(std::string_view job_name, const SlotSet& slots) override {
+    server_.begin_slot_import(job_name, slots);
+    return {};
+  }
+
+ private:
+  RdbHandler* select_handler(RdbKey& key) override {
+    return named_keys_.contains(key.name) ? &database_->get_values() : nullptr;
+  }
+
+  const KeyHashSet& named_keys_;
+  ReplayedServer& server_;
+  ReplayedDatabase* database_ = nullptr;
+};
+
+class UnnamedKeyFilter final : public RdbKeyRouter {
+ public:
+  UnnamedKeyFilter(const KeyHashSet& named_keys, const ReplayedServer& server, RdbHandler& output)
+      : named_keys_(named_keys), server_(server), output_(output) {}
+
+  Status handle_unsupported(const RdbKey* key, std::string_view description) override {
+    if (key == nullptr) {
+      return output_.handle_unsupported(nullptr, description);
+    }
+    RdbKey final_key = *key;
+    return select_handler(final_key) != nullptr
+               ? output_.handle_unsupported(&final_key, description)
+               : Status{};
+  }
+
+ private:
+  RdbHandler* select_handler(RdbKey& key) override {
+    const std::optional<uint64_t> database_index = server_.find_final_database(key);
+    if (!database_index || named_keys_.contains(key.name)) {
+      return nullptr;
+    }
+    key.database_index = *database_index;
+    return &output_;
+  }
+
+  const KeyHashSet& named_keys_;
+  const ReplayedServer& server_;
+  RdbHandler& output_;
+};
+
+// Also excludes an incomplete command or transaction at the end of `file` from later passes.
+Status collect_named_keys(ImportContext& context, SourceFile& file, bool is_last_file,
+                          KeyHashSet& named_keys) {
+  NullRdbHandler ignored_snapshot;
+  const auto visit_command = [&](Arguments arguments) {
+    return ReplayedServer::visit_named_keys(
+        arguments, [&](std::string_view key) { named_keys.insert_key(key); });
+  };
+  SLOTKV_ASSIGN_OR_RETURN(const uint64_t complete_bytes,
+                          file.read_log(context, ignored_snapshot, visit_command));
+  if (complete_bytes == file.get_size()) {
+    return {};
+  }
+  file.limit_size(complete_bytes);
+  const std::string message = format_text(
+      "the append-only file is truncated inside the command or transaction at offset {}",
+      complete_bytes);
+  return is_last_file ? context.report_incomplete(message) : Error{message};
+}
+
+Status replay_file(ImportContext& context, SourceFile& file, const KeyHashSet& named_keys,
+                   ReplayedServer& server) {
+  NamedKeyLoader loader(named_keys, server);
+  server.begin_file();
+  SLOTKV_RETURN_IF_ERROR(file.read_log(
+      context, loader, [&](Arguments arguments) { return server.replay_command(arguments); }));
+  return {};
+}
+
+}  // namespace
+
+Result<ReplayOutcome> replay_append_only_file(ImportContext& context, std::span<SourceFile> files,
+                                              RdbHandler& handler) {
+  KeyHashSet named_keys;
+  for (SourceFile& file : files) {
+    if (&file != &files.front() && file.starts_with_snapshot()) {
+      return make_error("{} does not start with a command", file.get_path().string());
+    }
+    SLOTKV_RETURN_IF_ERROR(
+        file.add_path(collect_named_keys(context, file, &file == &files.back(), named_keys)));
+  }
+  ReplayedServer server;
+  for (SourceFile& file : files) {
+    SLOTKV_RETURN_IF_ERROR(file.add_path(replay_file(context, file, named_keys, server)));
+  }
+  SLOTKV_RETURN_IF_ERROR(files.back().add_path(server.export_state(handler)));
+  if (SourceFile& base = files.front(); base.starts_with_snapshot()) {
+    UnnamedKeyFilter filter(named_keys, server, handler);
+    const Result<bool> result = base.read_snapshot(context, filter);
+    SLOTKV_RETURN_IF_ERROR(base.add_path(result ? Status{} : result.get_error()));
+  }
+  return ReplayOutcome{server.may_have_unmarked_import()};
+}
+
+uint64_t count_replayed_bytes(std::span<const SourceFile> files) {
+  uint64_t byte_count = files.front().starts_with_snapshot() ? files.front().get_size() : 0;
+  for (const SourceFile& file : files) {
+    byte_count += 2 * file.get_size();
+  }
+  return byte_count;
+}
+
+}  // namespace slotkv::cli

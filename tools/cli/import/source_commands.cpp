@@ -1,0 +1,100 @@
+#include "cli/import/source_commands.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace slotkv::cli {
+namespace {
+
+bool has_keyword(Arguments options, std::string_view keyword) {
+  return std::ranges::any_of(
+      options, [&](std::string_view option) { return equals_ignoring_case(option, keyword); });
+}
+
+// Servers before 7.0 replicate these as they received them.
+bool has_relative_deadline(std::string_view name, Arguments arguments) {
+  if (name.starts_with("restore")) {
+    return arguments[2] != "0" && !has_keyword(arguments.subspan(4), "absttl");
+  }
+  size_t option_index = arguments.size();
+  if (name == "set" || name == "getex") {
+    option_index = name == "set" ? 3 : 2;
+  } else if (name == "msetex") {
+    option_index = 2 + 2 * static_cast<size_t>(parse_int64(arguments[1]).value_or(0));
+  }
+  return find_option_value(arguments, option_index, "ex") ||
+         find_option_value(arguments, option_index, "px") ||
+         is_one_of(name, {"expire", "pexpire", "setex", "psetex"});
+}
+
+}  // namespace
+
+bool is_one_of(std::string_view name, std::initializer_list<std::string_view> names) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+size_t count_request_bytes(Arguments arguments) {
+  size_t byte_count = 0;
+  for (const std::string_view argument : arguments) {
+    byte_count += argument.size();
+  }
+  return byte_count;
+}
+
+bool is_replicated_write(std::string_view name) {
+  return !is_one_of(
+      name, {"multi", "exec", "ping", "replconf", "publish", "spublish", "script", "select"});
+}
+
+bool creates_function_library(std::string_view name, Arguments arguments) {
+  // A slot migration of Redis logs FUNCTION RESTORE even if there is no library.
+  constexpr size_t kEmptyPayloadBytes = 10;
+  return name == "function" && arguments.size() > 2 &&
+         (equals_ignoring_case(arguments[1], "load") ||
+          (equals_ignoring_case(arguments[1], "restore") &&
+           arguments[2].size() > kEmptyPayloadBytes));
+}
+
+std::optional<std::string_view> find_option_value(Arguments arguments, size_t first_index,
+                                                  std::string_view keyword) {
+  for (size_t index = arguments.size() - 1; index > first_index; --index) {
+    if (equals_ignoring_case(arguments[index - 1], keyword)) {
+      return arguments[index];
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string_view> find_destination_database(std::string_view name,
+                                                          Arguments arguments) {
+  if (name == "move" && arguments.size() > 2) {
+    return arguments[2];
+  }
+  return name == "copy" ? find_option_value(arguments, 3, "db") : std::nullopt;
+}
+
+std::optional<std::string_view> find_name_range_key(std::string_view name, Arguments arguments) {
+  if (name == "zrangestore" && has_keyword(arguments.subspan(5), "bylex")) {
+    return arguments[2];
+  }
+  return name == "zremrangebylex" ? std::optional(arguments[1]) : std::nullopt;
+}
+
+Status check_reproducible(std::string_view name, Arguments arguments) {
+  if (has_relative_deadline(name, arguments)) {
+    return Error{"its expiry is relative to an unknown time"};
+  }
+  if (name == "spop") {
+    return Error{"its result is random"};
+  }
+  if (name == "zrangestore" &&
+      find_option_value(arguments, 5, "limit").value_or("").starts_with('-')) {
+    return Error{"the result of a negative LIMIT offset depends on the encoding"};
+  }
+  if (name == "lset" && !std::in_range<int32_t>(parse_int64(arguments[2]).value_or(0))) {
+    return Error{"a source may truncate its index to 32 bits"};
+  }
+  return {};
+}
+
+}  // namespace slotkv::cli

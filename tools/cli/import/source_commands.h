@@ -1,0 +1,38 @@
+#pragma once
+
+// Classifies the commands that a source writes to its replication stream and append-only file.
+// Each `name` is arguments[0] in lower case.
+
+#include <optional>
+
+#include "commands/command_table.h"
+#include "protocol/request_parser.h"
+
+namespace slotkv::cli {
+
+// A source's defaults, so that an oversized value is reported with its key.
+inline constexpr RequestLimits kSourceRequestLimits{
+    .max_argument_count = INT32_MAX, .max_argument_bytes = 512 * kMiB, .max_request_bytes = kGiB};
+
+bool is_one_of(std::string_view name, std::initializer_list<std::string_view> names);
+
+size_t count_request_bytes(Arguments arguments);
+
+// Whether the command can change data.
+bool is_replicated_write(std::string_view name);
+bool creates_function_library(std::string_view name, Arguments arguments);
+
+// Returns the argument after the last `keyword` at or after `first_index`.
+std::optional<std::string_view> find_option_value(Arguments arguments, size_t first_index,
+                                                  std::string_view keyword);
+// Returns the database to which MOVE, or COPY with the DB option, writes.
+std::optional<std::string_view> find_destination_database(std::string_view name,
+                                                          Arguments arguments);
+
+// Returns the sorted set from which the command takes a range by name. The result depends on the
+// source's encoding unless all its scores are equal.
+std::optional<std::string_view> find_name_range_key(std::string_view name, Arguments arguments);
+// Fails if a command that slotkv resolves can give another result than it gave on the source.
+Status check_reproducible(std::string_view name, Arguments arguments);
+
+}  // namespace slotkv::cli

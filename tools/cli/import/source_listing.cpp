@@ -1,0 +1,131 @@
+#include "cli/import/source_listing.h"
+
+#include "cli/backup/backup_manifest.h"
+#include "cli/console.h"
+#include "cli/import/aof_manifest.h"
+
+namespace slotkv::cli {
+namespace {
+
+using Path = std::filesystem::path;
+
+class SourceLister {
+ public:
+  explicit SourceLister(const ImportContext& context) : context_(context) {}
+
+  Result<std::vector<FileSource>> open_sources() {
+    for (const std::string& path : context_.options.sources) {
+      SLOTKV_RETURN_IF_ERROR(std::filesystem::is_directory(path, ignored_error_)
+                                 ? add_directory(path)
+                                 : add_file(path));
+    }
+    omit_superseded_snapshots();
+    return std::move(sources_);
+  }
+
+ private:
+  Status add_directory(const Path& directory) {
+    if (!std::filesystem::exists(directory / kBackupManifestName, ignored_error_)) {
+      SLOTKV_ASSIGN_OR_RETURN(const std::optional<Path> path, find_append_only_file(directory));
+      if (path) {
+        SLOTKV_RETURN_IF_ERROR(add_file(*path));
+        return check_no_later_snapshot(directory / "dump.rdb", sources_.back());
+      }
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const auto names, read_backup_file_names(directory));
+    for (const std::string& name : names) {
+      SLOTKV_RETURN_IF_ERROR(add_single_file(directory / name));
+    }
+    return {};
+  }
+
+  // A server keeps its append-only file after `appendonly no`.
+  Status check_no_later_snapshot(const Path& snapshot_path, const FileSource& source) {
+    if (std::filesystem::last_write_time(snapshot_path, ignored_error_) >
+        std::filesystem::last_write_time(source.files.back().get_path(), ignored_error_)) {
+      return make_error(
+          "{} is newer than the append-only file {}, which may be stale. Give --from the one that "
+          "the server loads",
+          snapshot_path.string(), source.path.string());
+    }
+    return {};
+  }
+
+  Status add_file(const Path& path) {
+    if (is_aof_manifest(path)) {
+      return add_manifest(path);
+    }
+    const std::optional<Path> manifest_path = find_manifest_of_part(path);
+    return manifest_path ? add_manifest(*manifest_path) : add_single_file(path);
+  }
+
+  Status add_manifest(const Path& path) {
+    std::erase_if(sources_, [&](const FileSource& source) {
+      return std::filesystem::equivalent(source.path, path, ignored_error_);
+    });
+    SLOTKV_ASSIGN_OR_RETURN(const std::vector<Path> part_paths, read_aof_manifest(path));
+    FileSource source{.path = path, .is_append_only = true};
+    for (const Path& part_path : part_paths) {
+      SLOTKV_ASSIGN_OR_RETURN(source.files.emplace_back(), SourceFile::open_file(part_path));
+    }
+    sources_.push_back(std::move(source));
+    return {};
+  }
+
+  Status add_single_file(const Path& path) {
+    FileSource source{.path = path};
+    SLOTKV_ASSIGN_OR_RETURN(source.files.emplace_back(), SourceFile::open_file(path));
+    const SourceFile& file = source.files.back();
+    if (path.stem().extension() == ".incr") {
+      return make_error(
+          "{} is an incremental part of an append-only file, and no manifest beside it lists it as "
+          "current. Import the directory with the manifest",
+          path.string());
+    }
+    auto fields = file.read_auxiliary_fields();
+    if (path.stem().extension() == ".base" || fields["aof-base"] == "1") {
+      SLOTKV_RETURN_IF_ERROR(file.add_path(context_.report_incomplete(kDetachedAofBaseMessage)));
+    }
+    source.is_append_only = file.starts_with_commands() || fields["aof-base"] == "1" ||
+                            fields["aof-preamble"] == "1" ||
+                            (path.extension() == ".aof" && file.get_size() > 0);
+    sources_.push_back(std::move(source));
+    return {};
+  }
+
+  // The union of two states of one shard, such as those of its primary and of a lagging replica,
+  // would have stale values and deleted keys.
+  void omit_superseded_snapshots() {
+    const auto get_position = [](const FileSource& source) {
+      auto fields = source.files.front().read_auxiliary_fields();
+      return std::pair{source.is_append_only ? "" : fields["repl-id"],
+                       parse_int64(fields["repl-offset"]).value_or(0)};
+    };
+    ReplicationOffsets latest_offsets;
+    for (const FileSource& source : sources_) {
+      const auto [replication_id, offset] = get_position(source);
+      latest_offsets[replication_id] = std::max(latest_offsets[replication_id], offset);
+    }
+    std::erase_if(sources_, [&](const FileSource& source) {
+      const auto [replication_id, offset] = get_position(source);
+      if (replication_id.empty() || offset == latest_offsets[replication_id]) {
+        return false;
+      }
+      print_warning("omitting {}: another file has the same shard at replication offset {}, not {}",
+                    source.path.string(), latest_offsets[replication_id], offset);
+      return true;
+    });
+  }
+
+  const ImportContext& context_;
+  std::vector<FileSource> sources_;
+  std::error_code ignored_error_;  // Opening a file reports why it is inaccessible.
+};
+
+}  // namespace
+
+Result<std::vector<FileSource>> open_file_sources(const ImportContext& context) {
+  return SourceLister(context).open_sources();
+}
+
+}  // namespace slotkv::cli

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "cli/import/source_file.h"
+
+namespace slotkv::cli {
+
+// The files that hold one state of one server.
+struct FileSource {
+  std::filesystem::path path;     // Of the only file, or of the manifest.
+  std::vector<SourceFile> files;  // One snapshot, or the parts of an append-only file in order.
+  bool is_append_only = false;
+};
+
+// Opens options.sources: RDB files, backup directories, and append-only files. One of several parts
+// is named by its directory, the parent of that, its manifest or any part.
+Result<std::vector<FileSource>> open_file_sources(const ImportContext& context);
+
+}  // namespace slotkv::cli
