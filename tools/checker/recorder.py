@@ -44,19 +44,25 @@ def record_history(
         return Router(options.seed_address, options.credentials, timeout)
 
     final_reader = RequestWorker(f"{name}-final", create_router(), writer)
+    # Every worker has its map before the first record, from which on the seed may fail.
+    timeouts = (LONG_TIMEOUT_SECONDS, SHORT_TIMEOUT_SECONDS)
+    workers = [
+        RequestWorker(f"{name}-{index}", create_router(timeouts[index % 2]), writer)
+        for index in range(options.client_count)
+    ]
+    transfers = None
+    if options.runs_transfers:
+        transfers = TransferWorker(f"{name}-import", create_router(), writer, workload)
     with ThreadPoolExecutor(options.client_count + 1) as executor:
         futures = []
         try:
-            for index in range(options.client_count):
-                timeout = LONG_TIMEOUT_SECONDS if index % 2 == 0 else SHORT_TIMEOUT_SECONDS
-                worker = RequestWorker(f"{name}-{index}", create_router(timeout), writer)
+            for worker in workers:
                 generator = random.Random(seeds.random())
                 rate = options.rate / options.client_count
                 futures.append(
                     executor.submit(worker.run_workload, workload, generator, rate, stop_event)
                 )
-            if options.runs_transfers:
-                transfers = TransferWorker(f"{name}-import", create_router(), writer, workload)
+            if transfers:
                 futures.append(executor.submit(transfers.run_transfers, seeds, stop_event))
             wait(futures, options.duration_seconds, return_when=FIRST_COMPLETED)
         finally:

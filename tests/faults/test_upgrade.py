@@ -1,0 +1,115 @@
+"""A cluster of format version 1 is upgraded node by node while it serves."""
+
+import time
+
+import pytest
+
+from faults.conftest import LOG_SETTINGS
+from harness import REPOSITORY_ROOT, convert_to_dict, run_program, wait_until
+from harness.programs import get_program
+
+RELEASE_DIRECTORY = REPOSITORY_ROOT / "build/environments/format-1/bin"
+
+pytestmark = pytest.mark.skipif(
+    not RELEASE_DIRECTORY.exists(), reason="scripts/build_release.sh needs the git history"
+)
+
+
+@pytest.fixture
+def old_cluster(start_cluster):
+    return start_cluster(2, LOG_SETTINGS, program_directory=RELEASE_DIRECTORY)
+
+
+def get_shard_version(node):
+    return convert_to_dict(node.execute("CLUSTER", "NODESTATE")).get("shard_format_version", 1)
+
+
+def upgrade_node(shard, node):
+    node.terminate()
+    node.program = get_program("slotkv-server")
+    node.start()
+    shard.wait_until_replicated()
+
+
+def make_primary(shard, node):
+    def request_failover():
+        if shard.wait_for_primary() is not node:
+            node.execute("CLUSTER", "FAILOVER")
+        return shard.wait_for_primary() is node
+
+    wait_until(request_failover, f"{node} is the primary")
+
+
+def wait_for_shard_version(shard):
+    wait_until(lambda: set(map(get_shard_version, shard.nodes)) == {2}, "version 2 is enabled")
+
+
+@pytest.mark.parametrize("order", ["by_host", "by_shard"])
+def test_rolling_upgrade_under_load_and_transfers(old_cluster, start_load, choose_size, order):
+    load = start_load(old_cluster)
+    steps = [(index, shard) for shard in old_cluster.shards for index in range(3)]
+    if order == "by_host":
+        steps.sort(key=lambda step: step[0])
+
+    for index, shard in steps:
+        assert get_shard_version(shard.nodes[0]) == 1
+        upgrade_node(shard, shard.nodes[index])
+        # A mixed shard serves under a primary of either version.
+        for primary in (shard.nodes[2], shard.nodes[0]):
+            make_primary(shard, primary)
+            time.sleep(choose_size(short=0.5, full=3))
+    for shard in old_cluster.shards:
+        wait_for_shard_version(shard)
+
+    totals = load.finish().onsale_totals
+    assert totals["failed_operations"] == 0
+    run_program("slotkv", "cluster", "check", "--seed", old_cluster.get_seed().address)
+
+
+def test_mixed_shard_survives_crashes_and_an_empty_disk(old_cluster, start_load):
+    load = start_load(old_cluster)
+    for upgraded_count, shard in enumerate(old_cluster.shards, start=1):
+        for node in shard.nodes[:upgraded_count]:
+            upgrade_node(shard, node)
+        new_node, old_node = shard.nodes[0], shard.nodes[2]
+        for primary, replica in ((new_node, old_node), (old_node, new_node)):
+            make_primary(shard, primary)
+            replica.kill()
+            replica.wipe_disk()
+            replica.start()
+            shard.wait_until_replicated()
+            primary.kill()
+            shard.wait_for_primary()
+            primary.start()
+            shard.wait_until_replicated()
+    load.finish()
+
+
+def test_released_program_refuses_an_upgraded_directory(old_cluster):
+    shard = old_cluster.shards[0]
+    old_cluster.execute("SET", "{b}seat", "sold")
+    node = shard.nodes[1]
+    upgrade_node(shard, node)
+    node.terminate()
+
+    result = run_program(
+        RELEASE_DIRECTORY / "slotkv-server", "--config", node.config_path, check=False
+    )
+
+    assert result.returncode == 1
+    assert "has format version 2, but this server reads only up to version 1" in result.stderr
+    node.start()
+    shard.wait_until_replicated()
+    assert node.execute("GET", "{b}seat") == "sold"
+
+
+def test_backup_of_the_release_restores(old_cluster, cluster, tmp_path):
+    old_cluster.execute("HSET", "cart", "seat", "A12")
+    old_cluster.execute("SET", "hold", "cart", "PXAT", 4102444800000)
+    seed = old_cluster.get_seed().address
+    run_program(RELEASE_DIRECTORY / "slotkv", "backup", "--seed", seed, "--dir", tmp_path)
+
+    run_program("slotkv", "import", "--from", tmp_path, "--to", cluster.get_seed().address)
+
+    assert cluster.execute("HGETALL", "cart") == ["seat", "A12"]
+    assert cluster.execute("PEXPIRETIME", "hold") == 4102444800000
