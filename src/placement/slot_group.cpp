@@ -1,10 +1,28 @@
 #include "placement/slot_group.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "util/text.h"
 
 namespace slotkv {
+
+Result<SlotSet> parse_tag_slots(std::string_view text) {
+  SlotSet slots;
+  for (const auto item : std::views::split(text, ',')) {
+    const std::string_view tag(item.begin(), item.end());
+    // A space after a comma would silently select another slot.
+    if (tag.empty() || tag == "{}" || tag.front() == ' ' || tag.back() == ' ') {
+      return make_error("hash tag '{}' is empty, or has an outer space without braces",
+                        sanitize_text(tag));
+    }
+    slots.insert_slot(compute_slot(tag));
+  }
+  if (slots.is_empty()) {
+    return Error{"the list of hash tags is empty"};
+  }
+  return slots;
+}
 
 Status check_new_group(std::span<const SlotGroup> existing_groups, const SlotGroup& group) {
   const auto is_space_or_control = [](unsigned char byte) { return byte <= ' ' || byte == 0x7f; };

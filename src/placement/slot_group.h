@@ -18,6 +18,9 @@ struct SlotGroup {
   friend bool operator==(const SlotGroup&, const SlotGroup&) = default;
 };
 
+// Returns the slots of comma-separated hash tags, each with or without its braces: "a,{b}".
+Result<SlotSet> parse_tag_slots(std::string_view text);
+
 // Fails if `group` has an invalid name, or shares its name or a slot with a different one of
 // `existing_groups`.
 Status check_new_group(std::span<const SlotGroup> existing_groups, const SlotGroup& group);

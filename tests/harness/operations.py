@@ -15,7 +15,7 @@ def run_operation(
     cluster: Cluster, name: str, *arguments: object, check: bool = True
 ) -> subprocess.CompletedProcess[str]:
     seed = cluster.get_seed().address
-    return run_program("slotkv", "cluster", name, "--seed", seed, *arguments, check=check)
+    return run_program("slotkv", "cluster", *name.split(), "--seed", seed, *arguments, check=check)
 
 
 def interrupt_operation(
@@ -23,7 +23,7 @@ def interrupt_operation(
 ) -> None:
     """Starts an operation, and sends it SIGKILL as soon as `condition` holds."""
     seed = cluster.get_seed().address
-    command = [get_program("slotkv"), "cluster", name, "--seed", seed, *arguments]
+    command = [get_program("slotkv"), "cluster", *name.split(), "--seed", seed, *arguments]
     with subprocess.Popen(list(map(str, command))) as process:
         try:
             while process.poll() is None and not condition():

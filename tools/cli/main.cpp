@@ -72,6 +72,8 @@ class CommandLine {
     define_replace_node(cluster);
     define_rebalance(cluster);
     define_failover(cluster);
+    define_group_commands(add_command_group(
+        cluster, "group", "Keep the slots of multi-slot transactions on one shard"));
     CLI::App& shard = add_command_group(app_, "shard", "Repair a shard that has lost its quorum");
     define_recover(shard);
     define_recreate(shard);
@@ -283,6 +285,28 @@ class CommandLine {
     add_planning_options(command);
   }
 
+  void define_group_commands(CLI::App& parent) {
+    CLI::App& add = add_seeded_command(
+        parent, "add", "Move slots to one shard, and from then on only together", 120s,
+        [this](auto& cluster) { return run_group_add(cluster, slot_group_); });
+    CLI::App& choice = *add.add_option_group("Slots", "The slots of the group")->require_option(1);
+    add_parsed_option(choice, "--tags", slot_group_.slots, parse_tag_slots,
+                      "Hash tags, such as tour7,carts")
+        ->type_name("TAGS");
+    add_parsed_option(choice, "--slots", slot_group_.slots, parse_slot_set,
+                      "Slots, such as 100-199,512")
+        ->type_name("SLOTS");
+    add_seeded_command(parent, "list", "Show each group's slots and shard", 10s,
+                       [this](auto& cluster) { return run_group_list(cluster, is_json_); })
+        .add_flag("--json", is_json_, "Print JSON");
+    CLI::App& remove = add_seeded_command(
+        parent, "remove", "Let a group's slots move separately again", 30s,
+        [this](auto& cluster) { return run_group_remove(cluster, slot_group_.name); });
+    for (CLI::App* command : {&add, &remove}) {
+      command->add_option("name", slot_group_.name, "The name of the group")->required();
+    }
+  }
+
   void define_failover(CLI::App& parent) {
     CLI::App& command = add_seeded_command(
         parent, "failover", "Transfer a shard's leadership without losing a write", 30s,
@@ -426,6 +450,7 @@ class CommandLine {
   TopOptions top_;
   ReplaceNodeOptions replacement_;
   SlotSet reserved_slots_;
+  SlotGroup slot_group_;
   bool is_json_ = false;
   bool is_fenced_ = false;
   RebalanceOptions rebalance_;

@@ -44,10 +44,8 @@ Result<std::vector<ExportJob>> fetch_exports(ClusterClient& cluster, ShardId sha
 }
 
 Status start_job(ClusterClient& cluster, const MigrationJob& job, NodeId target_node_id) {
-  client::Command command{"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE"};
-  for (const auto [first, last] : job.slots.ranges) {
-    command.insert(command.end(), {std::to_string(first.value), std::to_string(last.value)});
-  }
+  client::Command command{"CLUSTER", "MIGRATESLOTS"};
+  append_slot_ranges(command, job.slots);
   command.insert(command.end(), {"NODE", format_identifier(target_node_id)});
   SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(job.source_id, command));
   return {};
@@ -198,12 +196,21 @@ class MigrationRunner {
 
 }  // namespace
 
-Status check_no_running_migrations(ClusterClient& cluster) {
+void append_slot_ranges(client::Command& command, const SlotSet& slots) {
+  command.emplace_back("SLOTSRANGE");
+  for (const auto [first, last] : slots.ranges) {
+    command.insert(command.end(), {std::to_string(first.value), std::to_string(last.value)});
+  }
+}
+
+Status check_not_migrating(ClusterClient& cluster, const SlotSet& slots) {
+  const auto moves_slots = [&](const ExportJob& job) {
+    return job.is_running() && job.slots.overlaps(slots);
+  };
   SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
   for (const auto& [id, shard] : cluster.get_map().get_shards()) {
     SLOTKV_ASSIGN_OR_RETURN(const std::vector<ExportJob> exports, fetch_exports(cluster, id));
-    if (const auto job = std::ranges::find_if(exports, &ExportJob::is_running);
-        job != exports.end()) {
+    if (const auto job = std::ranges::find_if(exports, moves_slots); job != exports.end()) {
       return make_error("shard {} is still migrating slots {}", abbreviate_id(id),
                         format_slot_set(job->slots));
     }

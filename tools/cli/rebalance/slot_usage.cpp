@@ -5,6 +5,7 @@
 
 #include "cli/cluster/health.h"
 #include "cli/rebalance/migration_runner.h"
+#include "cli/retry.h"
 #include "util/byte_size.h"
 
 namespace slotkv::cli {
@@ -37,6 +38,8 @@ Status add_shard_slots(const ClusterSnapshot& snapshot, const ClusterCounters& c
     return make_error("shard {} has no serving primary", abbreviate_id(shard.id));
   }
   input.shard_ids.push_back(shard.id);
+  // An eighth of the budget is for buffered input.
+  input.staging_limit_bytes[shard.id] = primary->import_budget_bytes / 8 * 7;
   // Concurrent jobs take at most half of a target's budget, which imports need too.
   input.max_job_bytes =
       std::min(input.max_job_bytes, primary->import_budget_bytes / (2 * kMaxJobsPerShard));
@@ -74,6 +77,32 @@ std::vector<uint64_t> measure_access_rates(ClusterClient& cluster, Duration samp
   return rates;
 }
 
+Result<RebalanceInput> try_measure_slot_usage(ClusterClient& cluster, BalanceMetric metric,
+                                              Duration sample_duration,
+                                              const SlotSet& required_slots) {
+  SLOTKV_RETURN_IF_ERROR(check_not_migrating(cluster, required_slots));
+  const std::vector<uint64_t> weights = metric == BalanceMetric::kLoad
+                                            ? measure_access_rates(cluster, sample_duration)
+                                            : std::vector<uint64_t>(kSlotCount, 1);
+  SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
+  const ClusterSnapshot snapshot = fetch_snapshot(cluster);
+  const ClusterCounters counters = fetch_counters(cluster);
+  RebalanceInput input{.max_job_slot_count = kMaxJobSlotCount, .max_job_bytes = kMaxJobBytes};
+  for (const auto& [id, shard] : snapshot.map.get_shards()) {
+    SLOTKV_RETURN_IF_ERROR(add_shard_slots(snapshot, counters, shard, input));
+  }
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    SlotUsage& usage = input.slots[index];
+    if (const Slot slot = make_slot(index);
+        required_slots.contains(slot) &&
+        (!usage.owner || usage.owner != snapshot.map.get_assignment(slot).owner)) {
+      return make_error("the primaries and the map disagree on the owner of slot {}", index);
+    }
+    usage.weight = metric == BalanceMetric::kMemory ? usage.memory_bytes : weights[index];
+  }
+  return input;
+}
+
 }  // namespace
 
 client::Command make_slot_counters_command() {
@@ -99,24 +128,12 @@ Result<NodeCounters> parse_slot_counters(const Result<client::Reply>& reply) {
 }
 
 Result<RebalanceInput> measure_slot_usage(ClusterClient& cluster, BalanceMetric metric,
-                                          Duration sample_duration) {
-  const std::vector<uint64_t> weights = metric == BalanceMetric::kLoad
-                                            ? measure_access_rates(cluster, sample_duration)
-                                            : std::vector<uint64_t>(kSlotCount, 1);
-  SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
-  const ClusterSnapshot snapshot = fetch_snapshot(cluster);
-  const ClusterCounters counters = fetch_counters(cluster);
-  RebalanceInput input{.max_job_slot_count = kMaxJobSlotCount, .max_job_bytes = kMaxJobBytes};
-  for (const auto& [id, shard] : snapshot.map.get_shards()) {
-    SLOTKV_RETURN_IF_ERROR(add_shard_slots(snapshot, counters, shard, input));
-  }
-  for (size_t index = 0; index < kSlotCount; ++index) {
-    SlotUsage& usage = input.slots[index];
-    if (!usage.owner || usage.owner != snapshot.map.get_assignment(make_slot(index)).owner) {
-      return make_error("the primaries and the map disagree on the owner of slot {}", index);
-    }
-    usage.weight = metric == BalanceMetric::kMemory ? usage.memory_bytes : weights[index];
-  }
+                                          Duration sample_duration, const SlotSet& required_slots) {
+  Result<RebalanceInput> input;
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
+    input = try_measure_slot_usage(cluster, metric, sample_duration, required_slots);
+    return input ? Status() : input.get_error();
+  }));
   return input;
 }
 

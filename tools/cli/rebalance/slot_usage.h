@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/cluster/cluster_client.h"
-#include "cli/rebalance/planner.h"
+#include "placement/rebalance_planner.h"
 
 namespace slotkv::cli {
 
@@ -22,9 +22,10 @@ enum class BalanceMetric : uint8_t {
   kLoad,  // Key accesses per second on all nodes of a shard, so a write counts once for each node.
 };
 
-// Measures every slot, and sets the shards and the job limits. kLoad takes `sample_duration`. Fails
-// unless every primary answers and agrees with the map.
+// Measures every slot, and sets the shards and the job limits. kLoad takes `sample_duration`. Waits
+// until every primary answers and agrees with the map on the owners of `required_slots`, none of
+// which may be migrating.
 Result<RebalanceInput> measure_slot_usage(ClusterClient& cluster, BalanceMetric metric,
-                                          Duration sample_duration);
+                                          Duration sample_duration, const SlotSet& required_slots);
 
 }  // namespace slotkv::cli

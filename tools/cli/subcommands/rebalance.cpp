@@ -1,10 +1,11 @@
 #include <algorithm>
 
+#include "cli/cluster/slot_groups.h"
 #include "cli/console.h"
 #include "cli/rebalance/migration_runner.h"
-#include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
 #include "util/byte_size.h"
+#include "util/slot_filter.h"
 
 namespace slotkv::cli {
 namespace {
@@ -27,15 +28,26 @@ Status check_disjoint(const std::vector<SlotSet>& groups) {
   return {};
 }
 
-Status check_movable(const RebalanceInput& input, ShardId drained_shard_id) {
-  for (size_t index = 0; index < kSlotCount; ++index) {
-    const auto has_slot = [&](const SlotSet& group) { return group.contains(make_slot(index)); };
-    if (const SlotUsage& usage = input.slots[index];
-        usage.is_pinned &&
-        (usage.owner == drained_shard_id || std::ranges::any_of(input.groups, has_slot))) {
+Status check_not_reserved(const RebalanceInput& input, const SlotSet& slots) {
+  for (const Slot slot : slots.list_slots()) {
+    if (const SlotUsage& usage = input.slots[slot.value]; usage.is_pinned) {
       return make_error("slot {} of shard {} is reserved, and cannot move until an import commits",
-                        index, abbreviate_id(usage.owner));
+                        slot.value, abbreviate_id(usage.owner));
     }
+  }
+  return {};
+}
+
+// Pins a group that cannot move, or fails if it `must_move`.
+Status add_stored_group(const SlotGroup& group, bool must_move, RebalanceInput& input) {
+  input.groups.push_back(group.slots);
+  Status status = check_group_fits(input, group);
+  if (must_move) {
+    return status ? check_not_reserved(input, group.slots) : status;
+  }
+  if (!status) {
+    print_warning("{}", status.get_error().message);
+    input.slots[group.slots.ranges.front().first.value].is_pinned = true;
   }
   return {};
 }
@@ -43,20 +55,27 @@ Status check_movable(const RebalanceInput& input, ShardId drained_shard_id) {
 Result<RebalanceInput> prepare_input(ClusterClient& cluster, const RebalanceOptions& options,
                                      ShardId drained_shard_id) {
   SLOTKV_RETURN_IF_ERROR(check_disjoint(options.groups));
-  Result<RebalanceInput> input;
-  SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
-    SLOTKV_RETURN_IF_ERROR(check_no_running_migrations(cluster));
-    input = measure_slot_usage(cluster, options.metric, options.sample_duration);
-    return input ? Status() : input.get_error();
-  }));
-  std::erase(input->shard_ids, drained_shard_id);
-  if (input->shard_ids.empty()) {
+  SLOTKV_ASSIGN_OR_RETURN(
+      RebalanceInput input,
+      measure_slot_usage(cluster, options.metric, options.sample_duration, {{kAllSlots}}));
+  std::erase(input.shard_ids, drained_shard_id);
+  if (input.shard_ids.empty()) {
     return make_error("shard {} is the only shard of the cluster", abbreviate_id(drained_shard_id));
   }
-  input->groups = options.groups;
-  input->tolerance =
+  input.groups = options.groups;
+  input.tolerance =
       options.tolerance_percent.value_or(get_default_tolerance_percent(options.metric)) / 100;
-  SLOTKV_RETURN_IF_ERROR(check_movable(*input, drained_shard_id));
+
+  SlotSet required_slots = filter_all_slots(
+      [&](Slot slot) { return input.slots[slot.value].owner == drained_shard_id; });
+  for (const SlotSet& slots : options.groups) {
+    required_slots.insert_set(slots);
+  }
+  SLOTKV_RETURN_IF_ERROR(check_not_reserved(input, required_slots));
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<OwnedSlotGroup> groups, fetch_slot_groups(cluster));
+  for (const SlotGroup& group : groups) {
+    SLOTKV_RETURN_IF_ERROR(add_stored_group(group, group.slots.overlaps(required_slots), input));
+  }
   return input;
 }
 

@@ -81,6 +81,10 @@ Status run_rebalance(ClusterClient& cluster, const RebalanceOptions& options,
 Status run_remove_shard(ClusterClient& cluster, std::string_view selector,
                         RebalanceOptions options);
 
+Status run_group_add(ClusterClient& cluster, const SlotGroup& group);
+Status run_group_list(ClusterClient& cluster, bool is_json);
+Status run_group_remove(ClusterClient& cluster, const std::string& name);
+
 Status run_import(ClusterClient& cluster, const ImportOptions& options);
 // Lets every node of the source at `url` accept writes again after `import --follow`.
 Status run_unfence(const std::string& url, const client::CredentialOptions& credential_options);

@@ -1,4 +1,4 @@
-#include "cli/rebalance/planner.h"
+#include "placement/rebalance_planner.h"
 
 #include <gmock/gmock.h>
 
@@ -7,7 +7,7 @@
 
 #include "util/random.h"
 
-namespace slotkv::cli {
+namespace slotkv {
 namespace {
 
 using testing::ElementsAre;
@@ -150,5 +150,32 @@ TEST(PlannerTest, BalancesSkewedWeightsNearTheLowerBound) {
   }
 }
 
+TEST(PlannerTest, SetsThatShareSlotsMoveInOneJob) {
+  RebalanceInput input = make_input(1, 4);
+  input.shard_ids.erase(input.shard_ids.begin());
+  input.max_job_slot_count = 1;
+  input.groups = {*parse_slot_set("0,9000"), *parse_slot_set("5,16000"),
+                  *parse_slot_set("9000,16000")};
+
+  EXPECT_THAT(plan_rebalance(input), testing::Contains(testing::Field(
+                                         &MigrationJob::slots, *parse_slot_set("0,5,9000,16000"))));
+}
+
+TEST(PlannerTest, GathersOnShardWithPinnedSlotOrElseWithMostBytes) {
+  RebalanceInput input = make_input(2, 2);
+  input.max_job_slot_count = 2;
+  const SlotSet slots = *parse_slot_set("0-3,9000");
+  input.slots[9000].memory_bytes = 1000;
+  EXPECT_EQ(plan_gathering(input, slots)->owner, ShardId{2});
+  EXPECT_EQ(plan_gathering(input, slots)->jobs.size(), 2);
+
+  input.slots[1].is_pinned = true;
+  EXPECT_EQ(plan_gathering(input, slots)->owner, ShardId{1});
+
+  input.slots[9000].is_pinned = true;
+  EXPECT_THAT(plan_gathering(input, slots).get_error().message,
+              testing::StartsWith("slots 1 and 9000 are reserved"));
+}
+
 }  // namespace
-}  // namespace slotkv::cli
+}  // namespace slotkv

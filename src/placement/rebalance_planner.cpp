@@ -1,10 +1,10 @@
-#include "cli/rebalance/planner.h"
+#include "placement/rebalance_planner.h"
 
 #include <algorithm>
 #include <set>
 #include <tuple>
 
-namespace slotkv::cli {
+namespace slotkv {
 namespace {
 
 // A group, or a slot that is in no group.
@@ -34,11 +34,9 @@ Unit make_unit(const RebalanceInput& input, const SlotSet& slots) {
 std::vector<Unit> make_units(const RebalanceInput& input) {
   std::vector<Unit> units;
   SlotSet grouped_slots;
-  for (const SlotSet& group : input.groups) {
+  for (const SlotSet& group : merge_overlapping_sets(input.groups)) {
     units.push_back(make_unit(input, group));
-    for (const SlotRange range : group.ranges) {
-      grouped_slots.insert_range(range);
-    }
+    grouped_slots.insert_set(group);
   }
   for (size_t index = 0; index < kSlotCount; ++index) {
     if (const Slot slot = make_slot(index); !grouped_slots.contains(slot)) {
@@ -159,9 +157,7 @@ class Balancer {
 };
 
 void append_slots(MigrationJob& job, const SlotSet& slots, uint64_t memory_bytes) {
-  for (const SlotRange range : slots.ranges) {
-    job.slots.insert_range(range);
-  }
+  job.slots.insert_set(slots);
   job.memory_bytes += memory_bytes;
 }
 
@@ -210,6 +206,65 @@ std::vector<MigrationJob> plan_rebalance(const RebalanceInput& input) {
   return pack_jobs(input, units);
 }
 
+Result<GatheringPlan> plan_gathering(const RebalanceInput& input, const SlotSet& slots) {
+  std::optional<Slot> pinned_slot;
+  for (const Slot slot : slots.list_slots()) {
+    if (const SlotUsage& usage = input.slots[slot.value]; usage.is_pinned) {
+      if (pinned_slot && input.slots[pinned_slot->value].owner != usage.owner) {
+        return make_error(
+            "slots {} and {} are reserved on different shards, and cannot move until an import "
+            "commits",
+            pinned_slot->value, slot.value);
+      }
+      pinned_slot = slot;
+    }
+  }
+  const ShardId owner =
+      pinned_slot ? input.slots[pinned_slot->value].owner : make_unit(input, slots).owner;
+  std::vector<Unit> units;
+  for (const Slot slot : slots.list_slots()) {
+    units.push_back({.slots = {.ranges = {{slot, slot}}}, .owner = owner});
+  }
+  return GatheringPlan{owner, pack_jobs(input, units)};
+}
+
+Status check_group_fits(const RebalanceInput& input, const SlotGroup& group) {
+  uint64_t memory_bytes = 0;
+  for (const Slot slot : group.slots.list_slots()) {
+    memory_bytes += input.slots[slot.value].memory_bytes;
+  }
+  const ShardId owner = input.slots[group.slots.ranges.front().first.value].owner;
+  for (const ShardId id : input.shard_ids) {
+    if (const uint64_t limit_bytes = input.staging_limit_bytes.at(id);
+        id != owner && memory_bytes > limit_bytes) {
+      return make_error(
+          "slot group '{}' cannot move: memory_bytes={} exceeds staging_limit_bytes={} of shard "
+          "{}; raise import-budget on its members",
+          group.name, memory_bytes, limit_bytes, format_identifier(id));
+    }
+  }
+  return {};
+}
+
+std::vector<SlotSet> merge_overlapping_sets(const std::vector<SlotSet>& sets) {
+  std::vector<SlotSet> disjoint_sets;
+  SlotSet covered_slots;
+  for (const SlotSet& set : sets) {
+    SlotSet merged = set;
+    if (covered_slots.overlaps(set)) {
+      const auto overlapping = std::ranges::partition(
+          disjoint_sets, [&](const SlotSet& other) { return !other.overlaps(set); });
+      for (const SlotSet& other : overlapping) {
+        merged.insert_set(other);
+      }
+      disjoint_sets.erase(overlapping.begin(), overlapping.end());
+    }
+    covered_slots.insert_set(set);
+    disjoint_sets.push_back(std::move(merged));
+  }
+  return disjoint_sets;
+}
+
 std::map<ShardId, uint64_t> compute_shard_weights(const RebalanceInput& input,
                                                   const std::vector<MigrationJob>& jobs) {
   std::map<ShardId, uint64_t> weights;
@@ -228,4 +283,4 @@ std::map<ShardId, uint64_t> compute_shard_weights(const RebalanceInput& input,
   return weights;
 }
 
-}  // namespace slotkv::cli
+}  // namespace slotkv

@@ -4,10 +4,11 @@
 #include <map>
 #include <vector>
 
+#include "placement/slot_group.h"
 #include "util/identifiers.h"
 #include "util/slot_set.h"
 
-namespace slotkv::cli {
+namespace slotkv {
 
 struct SlotUsage {
   ShardId owner;
@@ -20,13 +21,15 @@ struct RebalanceInput {
   std::vector<SlotUsage> slots = std::vector<SlotUsage>(kSlotCount);
   // The shards that are to own slots; at least one. Every other owner is drained.
   std::vector<ShardId> shard_ids;
-  // Disjoint sets, each of which must end on one shard. One with a pinned slot does not move.
+  // Sets that must each end on one shard. They may overlap. One with a pinned slot does not move.
   std::vector<SlotSet> groups;
   // No slot moves while every shard's weight is within this fraction of the mean.
   double tolerance = 0;
   // A job exceeds these only if a single slot or group does.
   size_t max_job_slot_count = kSlotCount;
   uint64_t max_job_bytes = UINT64_MAX;
+  // The largest job that each shard can receive.
+  std::map<ShardId, uint64_t> staging_limit_bytes;
 };
 
 // Slots that change their owner in one step.
@@ -41,8 +44,23 @@ struct MigrationJob {
 // one. The heaviest slots move first, so few slots move, and slots of equal weight move as ranges.
 std::vector<MigrationJob> plan_rebalance(const RebalanceInput& input);
 
+struct GatheringPlan {
+  ShardId owner;
+  std::vector<MigrationJob> jobs;
+};
+
+// Brings `slots` to the shard that has their pinned slots, or else most of their bytes. They need
+// not move in one job. Fails if several shards have pinned ones.
+Result<GatheringPlan> plan_gathering(const RebalanceInput& input, const SlotSet& slots);
+
+// Fails if one of input.shard_ids, apart from the owner, cannot receive `group` in one job.
+Status check_group_fits(const RebalanceInput& input, const SlotGroup& group);
+
+// Replaces the sets that share slots, directly or through other sets, by their union.
+std::vector<SlotSet> merge_overlapping_sets(const std::vector<SlotSet>& sets);
+
 // Returns each shard's total weight once `jobs` have run.
 std::map<ShardId, uint64_t> compute_shard_weights(const RebalanceInput& input,
                                                   const std::vector<MigrationJob>& jobs);
 
-}  // namespace slotkv::cli
+}  // namespace slotkv
