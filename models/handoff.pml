@@ -4,7 +4,10 @@
 // then either committed or lost in a failover. Sent messages are part of a shard's state, reach the
 // network when that state commits, and stay there for good: so each can arrive at any later time,
 // any number of times, or never. Timeouts can fire at any time, and neither side keeps a history of
-// ended jobs. The slot's contents are a version number. Only safety is checked.
+// ended jobs. The slot's contents are a version number. That checks safety, whichever path a message
+// takes.
+//
+// With -DBROKEN_LINK, the model checks progress instead: see the end of the file.
 //
 // check passes:
 // check fails: -DBUG_TARGET_SENDS_BEFORE_COMMIT
@@ -14,6 +17,12 @@
 // check fails: -DBUG_ACCEPTS_EARLIER_ATTEMPT
 // check fails: -DBUG_IGNORES_EPOCH
 // check fails: -DBUG_IGNORES_HANDOFF_TIME
+// check passes: -DBROKEN_LINK
+// check fails: -DBROKEN_LINK -DBUG_REPLICAS_DO_NOT_RELAY
+// check fails: -DBROKEN_LINK -DBUG_ASSUMES_SYMMETRIC_LINKS
+// check fails: -DBROKEN_LINK -DBUG_REPORTS_ON_SELECTED_PATH
+
+#ifndef BROKEN_LINK
 
 #define ATTEMPT_COUNT 2
 #define CHUNK_COUNT 3
@@ -273,3 +282,105 @@ active proctype check_invariants() {
            committed_target.has_owned)
   }
 }
+
+#else
+
+// The paths of the handoff's messages (src/transfer/shard_route.h). Any one link between the six
+// nodes breaks at any time, in one or both directions, and may give way to another. Either shard may
+// fail over. Each message is repeated until it arrives. Once the faults stop changing, the handoff
+// must finish although the last link stays broken.
+
+#define MEMBER_COUNT 3
+#define NODE_COUNT (2 * MEMBER_COUNT)
+#define MAX_FAULT_COUNT 3
+// Offer, progress, sealed chunk, progress, decision and confirmation, from alternating shards.
+#define MESSAGE_COUNT 6
+#define DECISION_INDEX 4
+
+byte primaries[2] = {0, MEMBER_COUNT};
+// A path is named by its first hop, a member of the receiving shard. Both are indexed by sender.
+byte selected_hops[2] = {MEMBER_COUNT, 0};  // The receiver's choice.
+byte used_hops[2] = {MEMBER_COUNT, 0};      // The choice that the sender has heard of.
+byte broken_sender, broken_recipient;       // Equal while no link is broken.
+bool is_broken_both_ways;
+byte fault_count;
+byte delivered_count;
+
+#define LINK_WORKS(sender, recipient)                                           \
+  ((sender) == (recipient) ||                                                   \
+   !(((sender) == broken_sender && (recipient) == broken_recipient) ||          \
+     (is_broken_both_ways && (sender) == broken_recipient && (recipient) == broken_sender)))
+#define DIRECT_HOP(shard) primaries[1 - (shard)]
+#define HOP(shard, index) ((1 - (shard)) * MEMBER_COUNT + (index))
+
+#ifdef BUG_REPLICAS_DO_NOT_RELAY
+#define FORWARDS(shard, hop) ((hop) == DIRECT_HOP(shard))
+#else
+#define FORWARDS(shard, hop) LINK_WORKS(hop, DIRECT_HOP(shard))
+#endif
+
+#define PATH_WORKS(shard, hop) (LINK_WORKS(primaries[shard], hop) && FORWARDS(shard, hop))
+#define ANY_PATH_WORKS(shard)                                                \
+  (PATH_WORKS(shard, HOP(shard, 0)) || PATH_WORKS(shard, HOP(shard, 1)) ||   \
+   PATH_WORKS(shard, HOP(shard, 2)))
+
+// Whether the receiver replaces the selected path when a probe arrives through `hop`.
+#define PREFERS_HOP(shard, hop)                                 \
+  ((hop) != selected_hops[shard] && PATH_WORKS(shard, hop) &&   \
+   ((hop) == DIRECT_HOP(shard) || !PATH_WORKS(shard, selected_hops[shard])))
+
+#ifdef BUG_REPORTS_ON_SELECTED_PATH
+#define RECEIVES_REPORT(shard) PATH_WORKS(1 - (shard), used_hops[1 - (shard)])
+#else
+#define RECEIVES_REPORT(shard) ANY_PATH_WORKS(1 - (shard))
+#endif
+
+#ifdef BUG_ASSUMES_SYMMETRIC_LINKS
+#define NEXT_HOP(shard) \
+  (LINK_WORKS(DIRECT_HOP(shard), primaries[shard]) -> DIRECT_HOP(shard) : used_hops[shard])
+#else
+#define NEXT_HOP(shard) used_hops[shard]
+#endif
+
+#define DELIVERS_MESSAGE(shard) \
+  (delivered_count == DECISION_INDEX -> ANY_PATH_WORKS(shard) : PATH_WORKS(shard, NEXT_HOP(shard)))
+
+// The messages that shard `_pid` sends.
+active [2] proctype run_direction() {
+end:
+  do
+  :: d_step { PREFERS_HOP(_pid, HOP(_pid, 0)) -> selected_hops[_pid] = HOP(_pid, 0) }
+  :: d_step { PREFERS_HOP(_pid, HOP(_pid, 1)) -> selected_hops[_pid] = HOP(_pid, 1) }
+  :: d_step { PREFERS_HOP(_pid, HOP(_pid, 2)) -> selected_hops[_pid] = HOP(_pid, 2) }
+  :: d_step {
+       used_hops[_pid] != selected_hops[_pid] && RECEIVES_REPORT(_pid) ->
+       used_hops[_pid] = selected_hops[_pid]
+     }
+  :: d_step {
+       delivered_count < MESSAGE_COUNT && delivered_count % 2 == _pid && DELIVERS_MESSAGE(_pid) ->
+       delivered_count++
+     }
+  od
+}
+
+active proctype inject_faults() {
+  byte node;
+  do
+  :: atomic {
+       fault_count < MAX_FAULT_COUNT -> fault_count++;
+       select(broken_sender : 0 .. NODE_COUNT - 1);
+       select(broken_recipient : 0 .. NODE_COUNT - 1);
+       select(is_broken_both_ways : 0 .. 1)
+     }
+  :: atomic {
+       fault_count < MAX_FAULT_COUNT -> fault_count++;
+       select(node : 0 .. NODE_COUNT - 1);
+       primaries[node / MEMBER_COUNT] = node;
+       node = 0
+     }
+  :: break
+  od;
+  timeout -> assert(delivered_count == MESSAGE_COUNT)
+}
+
+#endif
