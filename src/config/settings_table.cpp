@@ -225,7 +225,7 @@ std::vector<SettingSpec> build_settings_table() {
       define_setting<DurationCodec>("slot-move-timeout-ms", kRuntime, FIELD(slot_move_timeout),
           "How long a request waits for a moving slot before it is redirected"),
       define_setting<DurationCodec>("unavailable-timeout-ms", kRuntime, FIELD(unavailable_timeout),
-          "How long a request waits for a primary or a barrier before it is refused"),
+          "How long a request waits for a primary, a barrier or a handoff before it is refused"),
       define_setting<DurationCodec>("unknown-outcome-timeout-ms", kRuntime,
           FIELD(unknown_outcome_timeout),
           "How long a deposed primary waits for the outcome of a write before it answers UNKNOWN"),

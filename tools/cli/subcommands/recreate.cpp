@@ -81,6 +81,7 @@ Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
   SLOTKV_RETURN_IF_ERROR(wait_until_shard_healthy(cluster, new_id));
   print_line("Shard {} has replaced shard {}, whose data directories must never be started again.",
              abbreviate_id(new_id), abbreviate_id(lost_id));
+  print_line("If the lost shard had slot groups, repeat their 'slotkv cluster group add'.");
   return {};
 }
 

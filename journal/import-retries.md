@@ -1,0 +1,32 @@
+# Remembering committed imports
+
+## Problem
+
+A shard remembered its last 1,000 commits. `IMPORT BEGIN` with an older ID opened a new job, which overwrote
+later writes or restored deleted keys. The same happened at once on another shard, after the slots had moved.
+
+Clients choose arbitrary IDs. So in bounded memory a store must eventually forget an old ID or refuse a new
+one, and only refusing is safe.
+
+## Options
+
+| Option | Cost | Verdict |
+|---|---|---|
+| IDs ordered by time, and a watermark | Constant | Breaks released clients |
+| A longer history | Hundreds of bytes per job | Only moves the limit |
+| A Bloom filter of 4 MiB with 16 hashes | Computed false refusals: 2 in 10 million at a million jobs, 8% at four million | Degrades silently, and cannot be divided when slots move |
+| A 64-bit hash per commit, stored with the job's first slot | 8 bytes per job | Chosen, with an explicit limit of a million and `IMPORT FORGET` |
+
+The hash belongs to a slot, not to a shard, because one ID is naturally used on every shard for that shard's
+slots. Merging whole shards' sets in a handoff would refuse those jobs.
+
+A retry is checked in three places: at `BEGIN`, by the source of a pull, and before publication, since the slot
+can arrive after `BEGIN`.
+
+## Measurements
+
+One run with 192,000 commits on one slot, on four shared cores: the primary's RSS was 20 MB, and a `BEGIN`
+spent at most 0.46 ms on the linear search. An index would save that, but need rebuilding after every rollback.
+Migrating that slot took 132 ms, because its 1.5 MB of hashes travel with the decision. Sending them with the
+copy would avoid the stall, at the price of staging control records. That was not built: the CLI commits a few jobs
+per shard and import.
