@@ -168,6 +168,9 @@ bool have_equal_encodings(const Value& first, const Value& second) {
   return first_bytes.get_view() == second_bytes.get_view();
 }
 
+template <typename Struct, size_t kIndex>
+concept FieldAfterVersion1 = kIndex >= Struct::kVersion1FieldCount;
+
 // Whether every field of `value` that version 1 lacks, at any depth, has its default.
 template <typename Value>
 bool fits_version1(const Value& value) {
@@ -182,7 +185,7 @@ bool fits_version1(const Value& value) {
     bool is_fitting = true;
     boost::pfr::for_each_field(value, [&](const auto& field, auto index) {
       constexpr size_t kIndex = decltype(index)::value;
-      if constexpr (requires { requires kIndex >= Value::kVersion1FieldCount; }) {
+      if constexpr (FieldAfterVersion1<Value, kIndex>) {
         static const Value kDefault{};
         is_fitting = is_fitting && have_equal_encodings(field, boost::pfr::get<kIndex>(kDefault));
       } else {
