@@ -4,6 +4,7 @@
 
 #include "client/slot_map.h"
 #include "simulation/operation_generator.h"
+#include "simulation/table_operations.h"
 
 namespace slotkv::simulation {
 namespace {
@@ -20,6 +21,18 @@ bool is_expected_error(const Reply& reply, const FeatureSet& features) {
           reply.text.find("ASSERTFAILED") != std::string::npos);
 }
 
+// Whether a transaction failed because the state did not suit a command drawn from the table.
+bool is_command_error(const Reply& reply) {
+  constexpr auto kCauses = std::to_array<std::string_view>(
+      {"WRONGTYPE", "BUSYKEY", "no such key", "index out of range", "not an integer",
+       "not a valid float", "must contain string values", "objects are the same",
+       "should be of string type", "too long for LCS"});
+  return reply.text.starts_with("EXECABORT Transaction rolled back") &&
+         std::ranges::any_of(kCauses, [&](std::string_view cause) {
+           return reply.text.find(cause) != std::string::npos;
+         });
+}
+
 }  // namespace
 
 DataClient::DataClient(Cluster& cluster, Duration end_time, History& history,
@@ -29,7 +42,11 @@ DataClient::DataClient(Cluster& cluster, Duration end_time, History& history,
       features_(features),
       write_pattern_(write_pattern),
       next_connection_number_((client_index + 1) * 1'000'000),
-      routes_(history.groups.size(), &cluster.get_machines().front()) {}
+      routes_(history.groups.size(), &cluster.get_machines().front()) {
+  if (history.groups.front().is_table_driven) {
+    generator_.emplace(world_, history.groups.front());
+  }
+}
 
 void DataClient::run_step() {
   schedule_step(random_.draw_boolean(0.6) ? 300us : 40ms);
@@ -41,7 +58,8 @@ void DataClient::run_step() {
   } else if (random_.draw_boolean(0.05) && !history_.imports.empty()) {
     start_import_probe();
   } else {
-    start_operation(world_.draw_element(history_.groups));
+    const bool selects_table = generator_ && random_.draw_boolean(0.3);
+    start_operation(selects_table ? history_.groups.front() : world_.draw_element(history_.groups));
   }
 }
 
@@ -51,32 +69,74 @@ bool DataClient::may_write() const {
 }
 
 void DataClient::start_operation(const KeyGroup& group) {
-  Operation& operation = history_.operations.emplace_back();
-  operation.id = history_.operations.size() - 1;
-  operation.group_index = group.index;
-  operation.is_write = may_write() && random_.draw_boolean(0.4);
+  const bool is_write = may_write() && random_.draw_boolean(0.4);
   if (Machine* owner = cluster_.find_owner(group.slots[0]);
       owner != nullptr && write_pattern_ == WritePattern::kIntermittent) {
     routes_[group.index] = owner;
   }
-  operation.commands = operation.is_write ? generate_write(world_, group, operation.id)
-                                          : generate_read(world_, group);
-
-  const bool is_readonly = random_.draw_boolean(operation.is_write ? 0.1 : 0.6);
+  const bool is_readonly = random_.draw_boolean(is_write ? 0.1 : 0.6);
   Machine* machine = routes_[group.index];
   if (random_.draw_boolean(0.05)) {
     machine = &world_.draw_element(cluster_.get_machines());
   } else if (is_readonly) {
     machine = world_.draw_element(cluster_.get_shard_of(*machine).machines);
   }
+  if (is_write && group.is_table_driven && random_.draw_boolean(0.2)) {
+    return start_watched_write(group, *machine, is_readonly);
+  }
+  send_operation(create_operation(group, is_write), get_connection(*machine, is_readonly));
+}
+
+// A watch needs its own connection, because any EXEC would end it.
+void DataClient::start_watched_write(const KeyGroup& group, Machine& machine, bool is_readonly) {
+  const Connection connection = open_connection(machine, is_readonly);
+  const std::string key = generator_->draw_key();
+  connection.socket->send_with_timeout(
+      {{"WATCH", key}, {"STRLEN", group.make_journal_key()}}, kClientTimeout,
+      [=, this, &group](const std::vector<Reply>& replies) {
+        if (replies.size() < 2 || std::ranges::any_of(replies, &Reply::is_error)) {
+          return world_.schedule_event({}, [connection] { connection.socket->close_socket(); });
+        }
+        const Duration delay = world_.draw_duration({}, random_.draw_boolean(0.8) ? 100ms : 2s);
+        schedule_before_end(delay, [=, this, &group, version = extract_version(replies[1])] {
+          Operation& operation = create_operation(group, /*is_write=*/true);
+          operation.watch = {key, version};
+          send_operation(operation, connection);
+          connection.socket->end_output();
+        });
+      });
+}
+
+Operation& DataClient::create_operation(const KeyGroup& group, bool is_write) {
+  Operation& operation = history_.operations.emplace_back();
+  operation.id = history_.operations.size() - 1;
+  operation.group_index = group.index;
+  operation.is_write = is_write;
+  if (group.is_table_driven) {
+    operation.commands = is_write ? generate_table_write(random_, *generator_, group, operation.id,
+                                                         features_.contains(Feature::kFlush))
+                                  : generate_table_read(random_, *generator_, group);
+  } else {
+    operation.commands =
+        is_write ? generate_write(world_, group, operation.id) : generate_read(world_, group);
+  }
+  return operation;
+}
+
+void DataClient::send_operation(Operation& operation, const Connection& connection) {
+  const KeyGroup& group = history_.groups[operation.group_index];
   static_cast<Invocation&>(operation) = send_request(
-      *machine, is_readonly, operation.commands, [this, &operation, machine](const Reply* reply) {
+      connection,
+      group.is_table_driven ? wrap_table_commands(random_, group, operation.commands)
+                            : convert_to_scripts(random_, operation.commands),
+      [this, &operation, machine = connection.machine](const Reply* reply) {
         finish_operation(operation, reply);
         const bool is_unavailable = reply == nullptr || reply->has_error_code("CLUSTERDOWN");
         if (is_unavailable && routes_[operation.group_index] == machine) {
           routes_[operation.group_index] = &world_.draw_element(cluster_.get_machines());
         }
-      });
+      },
+      /*allows_command_errors=*/group.is_table_driven);
   operation.is_linearizable |= operation.is_write;
 }
 
@@ -85,7 +145,7 @@ void DataClient::finish_operation(Operation& operation, const Reply* reply) {
     return;
   }
   operation.end_time = world_.get_elapsed();
-  if (reply->is_error()) {
+  if (reply->is_error() || (operation.watch && reply->is_null())) {
     operation.outcome = Outcome::kRefused;
     if (const std::optional<client::Redirect> redirect = client::parse_redirect(reply->text)) {
       routes_[operation.group_index] = &cluster_.get_machine_at(redirect->endpoint.host);
@@ -102,7 +162,8 @@ void DataClient::start_listing() {
   Machine& machine = world_.draw_element(cluster_.get_machines());
   const auto listing = std::make_shared<Listing>();
   static_cast<Invocation&>(*listing) =
-      send_request(machine, /*is_readonly=*/true, {{"KEYS", "*"}, {"DBSIZE"}},
+      send_request(get_connection(machine, /*is_readonly=*/true),
+                   convert_to_scripts(random_, {{"KEYS", "*"}, {"DBSIZE"}}),
                    [this, listing](const Reply* reply) {
                      if (reply == nullptr || reply->is_error()) {
                        return;
@@ -125,41 +186,52 @@ void DataClient::start_import_probe() {
   }
   const auto probe = std::make_shared<ImportProbe>();
   Machine& machine = world_.draw_element(cluster_.get_machines());
-  static_cast<Invocation&>(*probe) = send_request(machine, random_.draw_boolean(0.7), {command},
-                                                  [this, probe, &job](const Reply* reply) {
-                                                    if (reply != nullptr && !reply->is_error()) {
-                                                      probe->end_time = world_.get_elapsed();
-                                                      probe->existing_count = reply->integer;
-                                                      job.probes.push_back(*probe);
-                                                    }
-                                                  });
+  const Connection& connection = get_connection(machine, random_.draw_boolean(0.7));
+  static_cast<Invocation&>(*probe) = send_request(
+      connection, convert_to_scripts(random_, {command}), [this, probe, &job](const Reply* reply) {
+        if (reply != nullptr && !reply->is_error()) {
+          probe->end_time = world_.get_elapsed();
+          probe->existing_count = reply->integer;
+          job.probes.push_back(*probe);
+        }
+      });
 }
 
-Invocation DataClient::send_request(Machine& machine, bool is_readonly,
-                                    std::vector<Command> commands, ResultHandler handler) {
-  if (random_.draw_boolean(0.2)) {
-    commands = convert_to_scripts(random_, std::move(commands));
+DataClient::Connection DataClient::open_connection(Machine& machine, bool is_readonly) {
+  Connection connection{Socket::connect_to(world_, machine), &machine, is_readonly,
+                        next_connection_number_++};
+  if (is_readonly) {
+    connection.socket->send_commands({{"READONLY"}}, [](const std::vector<Reply>& /*replies*/) {});
   }
+  return connection;
+}
+
+const DataClient::Connection& DataClient::get_connection(Machine& machine, bool is_readonly) {
+  Connection& connection = connections_[{machine.get_index(), is_readonly}];
+  if (connection.socket == nullptr || !connection.socket->is_open()) {
+    connection = open_connection(machine, is_readonly);
+  }
+  return connection;
+}
+
+Invocation DataClient::send_request(const Connection& connection, std::vector<Command> commands,
+                                    ResultHandler handler, bool allows_command_errors) {
   if (commands.size() > 1) {
     commands.insert(commands.begin(), Command{"MULTI"});
     commands.push_back({"EXEC"});
   }
-  Connection& connection = connections_[{machine.get_index(), is_readonly}];
-  if (connection.socket == nullptr || !connection.socket->is_open()) {
-    connection = {Socket::connect_to(world_, machine), next_connection_number_++};
-    commands.insert(commands.begin(), Command{is_readonly ? "READONLY" : "READWRITE"});
-  }
+  const Machine& machine = *connection.machine;
   ++pending_count_;
   connection.socket->send_with_timeout(
       commands, kClientTimeout,
-      [this, &machine, reply_count = commands.size(),
+      [this, &machine, allows_command_errors, reply_count = commands.size(),
        handler = std::move(handler)](const std::vector<Reply>& replies) {
         --pending_count_;
         for (size_t index = 0; index < replies.size(); ++index) {
           const Reply& reply = replies[index];
           const bool names_itself = reply.text.ends_with(
               " " + format_endpoint(machine.get_address().get_client_endpoint()));
-          if (reply.is_error() &&
+          if (reply.is_error() && !(allows_command_errors && is_command_error(reply)) &&
               (index + 1 < reply_count || !is_expected_error(reply, features_) || names_itself)) {
             world_.report_violation(
                 format_text("{} sent the unexpected error {}", machine.get_name(), reply.text));
@@ -170,7 +242,7 @@ Invocation DataClient::send_request(Machine& machine, bool is_readonly,
   return {.start_time = world_.get_elapsed(),
           .shard_id = cluster_.get_shard_of(machine).id,
           .connection_number = connection.number,
-          .is_linearizable = !is_readonly};
+          .is_linearizable = !connection.is_readonly};
 }
 
 }  // namespace slotkv::simulation

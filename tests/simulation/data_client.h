@@ -3,6 +3,7 @@
 #include <map>
 
 #include "simulation/actor.h"
+#include "simulation/command_generator.h"
 #include "simulation/feature_set.h"
 #include "simulation/history.h"
 
@@ -22,6 +23,8 @@ class DataClient final : public Actor {
  private:
   struct Connection {
     std::shared_ptr<Socket> socket;
+    Machine* machine = nullptr;
+    bool is_readonly = false;
     uint64_t number = 0;
   };
 
@@ -31,16 +34,23 @@ class DataClient final : public Actor {
   void run_step() override;
   bool may_write() const;
   void start_operation(const KeyGroup& group);
+  void start_watched_write(const KeyGroup& group, Machine& machine, bool is_readonly);
+  Operation& create_operation(const KeyGroup& group, bool is_write);
+  void send_operation(Operation& operation, const Connection& connection);
   void finish_operation(Operation& operation, const Reply* reply);
   void start_listing();
   void start_import_probe();
 
+  Connection open_connection(Machine& machine, bool is_readonly);
+  // Returns the connection that requests share, after reopening it if it has closed.
+  const Connection& get_connection(Machine& machine, bool is_readonly);
   // Sends one command, or several as a transaction, and returns the invocation's start.
-  Invocation send_request(Machine& machine, bool is_readonly, std::vector<Command> commands,
-                          ResultHandler handler);
+  Invocation send_request(const Connection& connection, std::vector<Command> commands,
+                          ResultHandler handler, bool allows_command_errors = false);
 
   History& history_;
   FeatureSet features_;
+  std::optional<CommandGenerator> generator_;  // If the first group is table-driven.
   WritePattern write_pattern_;
   uint64_t next_connection_number_;
   size_t pending_count_ = 0;

@@ -1,6 +1,5 @@
 #include "simulation/fault_injector.h"
 
-#include "simulation/liveness_probe.h"
 #include "util/log.h"
 
 namespace slotkv::simulation {
@@ -11,12 +10,13 @@ std::span<const FaultInjector::Fault> FaultInjector::list_faults() {
       {kKillProcess, &FaultInjector::kill_process},
       {kStopProcess, &FaultInjector::stop_process},
       {kPauseProcess, &FaultInjector::pause_process},
+      {kStallEventLoop, &FaultInjector::stall_event_loop, LivenessProbe::kMaxBlockedLoopOutage},
       {kCutPower, &FaultInjector::cut_power},
       {kCutAllPower, &FaultInjector::cut_all_power},
       {kIsolateNode, &FaultInjector::isolate_machine},
       {kCutRandomLinks, &FaultInjector::cut_random_links},
       {kCutMemberLink, &FaultInjector::cut_member_link},
-      {kCutShardLink, &FaultInjector::cut_shard_link},
+      {kCutShardLink, &FaultInjector::cut_shard_link, LivenessProbe::kMaxHandoffOutage},
       {kDelayLinks, &FaultInjector::delay_links},
       {kDegradeNetwork, &FaultInjector::degrade_network},
       {kOldDisk, &FaultInjector::restore_old_disk},
@@ -56,10 +56,10 @@ void FaultInjector::heal_cluster() {
 
 Duration FaultInjector::draw_outage() {
   constexpr std::array<Duration, 5> kMaxOutages{5ms, 100ms, 1s, 2s, 7s};
-  constexpr Duration kBound = LivenessProbe::kMaxFailoverOutage;
   // Only a fault that outlasts the liveness bound can exceed it.
   const Duration outage = is_single_fault_ && random_.draw_boolean(0.5)
-                              ? world_.draw_duration(kBound + 500ms, 2 * kBound)
+                              ? world_.draw_duration(LivenessProbe::kMaxFailoverOutage + 200ms,
+                                                     LivenessProbe::kMaxBlockedLoopOutage + 1s)
                               : world_.draw_duration(1ms, world_.draw_element(kMaxOutages));
   last_end_time_ = std::max(last_end_time_, world_.get_elapsed() + outage);
   return outage;
@@ -106,6 +106,12 @@ void FaultInjector::stop_process(Machine& machine) {
 }
 
 void FaultInjector::pause_process(Machine& machine) { machine.pause_process(draw_outage()); }
+
+// A loop that computes runs a slow command, which is no fault of the node and causes no failover.
+void FaultInjector::stall_event_loop(Machine& machine) {
+  const bool is_computing = !is_single_fault_ && random_.draw_boolean(0.5);
+  machine.stall_event_loop(draw_outage(), is_computing);
+}
 
 void FaultInjector::cut_power(Machine& machine) {
   if (durability_ == Durability::kFsync || claim_data_loss(machine)) {

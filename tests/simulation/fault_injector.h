@@ -5,6 +5,7 @@
 #include "simulation/actor.h"
 #include "simulation/feature_set.h"
 #include "simulation/forced_recovery.h"
+#include "simulation/liveness_probe.h"
 
 namespace slotkv::simulation {
 
@@ -17,7 +18,8 @@ class FaultInjector final : public Actor {
  public:
   struct Fault {
     Feature feature;
-    void (FaultInjector::*inject)(Machine&);  // Requires a running process.
+    void (FaultInjector::*inject)(Machine&);                  // Requires a running process.
+    Duration max_outage = LivenessProbe::kMaxFailoverOutage;  // If it is the only fault.
   };
 
   static std::span<const Fault> list_faults();
@@ -49,6 +51,7 @@ class FaultInjector final : public Actor {
   void kill_process(Machine& machine);
   void stop_process(Machine& machine);
   void pause_process(Machine& machine);
+  void stall_event_loop(Machine& machine);
   void cut_power(Machine& machine);
   void cut_all_power(Machine& machine);
 

@@ -84,7 +84,7 @@ void FaultScheduler::inject_during_transfer(const FaultInjector::Fault& fault,
 }
 
 void FaultScheduler::inject_fault(const FaultInjector::Fault& fault, Machine& machine) {
-  if (!machine.is_running()) {
+  if (!machine.is_running() || (probe_ != nullptr && !has_recovered())) {
     return;
   }
   ++fault_count_;
@@ -92,9 +92,7 @@ void FaultScheduler::inject_fault(const FaultInjector::Fault& fault, Machine& ma
       format_text("{} on {}", get_feature_name(fault.feature), machine.get_name());
   log_info("fault: {}", description);
   if (probe_ != nullptr) {
-    probe_->begin_fault(description, fault.feature == Feature::kCutShardLink
-                                         ? LivenessProbe::kMaxHandoffOutage
-                                         : LivenessProbe::kMaxFailoverOutage);
+    probe_->begin_fault(description, fault.max_outage);
   }
   (injector_.*fault.inject)(machine);
 }

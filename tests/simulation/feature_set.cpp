@@ -15,8 +15,10 @@ struct FeatureSpec {
 };
 
 constexpr auto kFeatures = std::to_array<FeatureSpec>({
-    {kSingleFault, "single-fault", 0},
+    {kSingleFault, "single-fault", 0.25},
     {kForcedRecovery, "forced-recovery", 0},
+    {kFlush, "flush", 0.05},
+    {kAllCommands, "all-commands"},
     {kImport, "import", 0.7},
     {kManualMove, "manual-move", 0.25},
     {kReadAtDeadline, "read-at-deadline", 0},
@@ -26,6 +28,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kKillProcess, "kill-process"},
     {kStopProcess, "stop-process"},
     {kPauseProcess, "pause-process"},
+    {kStallEventLoop, "stall-event-loop"},
     {kCutPower, "cut-power"},
     {kCutAllPower, "cut-all-power"},
     {kIsolateNode, "isolate-node"},
@@ -56,6 +59,10 @@ constexpr auto kConflicts = std::to_array<std::pair<Feature, Feature>>({
     {kSingleFault, kForcedRecovery},
     // CLUSTER SETSLOT MIGRATING stops a slot's writes until the operator's next command.
     {kSingleFault, kManualMove},
+    // A flush deletes their keys.
+    {kFlush, kImport},
+    {kFlush, kScan},
+    {kFlush, kReadAtDeadline},
     // Both change the membership.
     {kForcedRecovery, kReplaceNode},
 });

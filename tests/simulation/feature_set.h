@@ -16,6 +16,8 @@ enum class Feature : uint8_t {
   kSingleFault,
 
   // Activities.
+  kAllCommands,
+  kFlush,  // Like kAllCommands, but flushes commit, so no other workload can keep keys.
   kImport,
   kManualMove,
   kReadAtDeadline,
@@ -27,6 +29,7 @@ enum class Feature : uint8_t {
   kKillProcess,
   kStopProcess,
   kPauseProcess,
+  kStallEventLoop,
   kCutPower,
   kCutAllPower,
   kIsolateNode,

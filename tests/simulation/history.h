@@ -18,6 +18,7 @@
 namespace slotkv::simulation {
 
 inline constexpr size_t kJournalRecordBytes = 5;
+inline constexpr size_t kTimeRecordBytes = 13;
 
 struct KeyGroup {
   static constexpr size_t kHoldCount = 3;
@@ -25,12 +26,19 @@ struct KeyGroup {
 
   size_t index = 0;
   std::array<Slot, 3> slots;
+  // Whether its commands come from the command table, and not from those that GroupModel knows.
+  bool is_table_driven = false;
 
   std::string make_key(std::string_view kind, size_t number = 0) const {
     return format_text("{}:g{}:{}{}", get_hash_tag(slots[number % slots.size()]), index, kind,
                        number);
   }
   std::string make_journal_key() const { return make_key("journal"); }
+  Command make_journal_append(size_t operation_id) const {
+    return {"APPEND", make_journal_key(), format_text("{:0{}}", operation_id, kJournalRecordBytes)};
+  }
+  // Each write to a table-driven group appends its shard time, in Unix milliseconds, to this key.
+  std::string make_time_journal_key() const { return make_key("times"); }
 };
 
 enum class Outcome : uint8_t { kUnknown, kSucceeded, kRefused };
@@ -43,6 +51,11 @@ struct Invocation {
   bool is_linearizable = true;  // False where a replica may answer.
 };
 
+struct Watch {
+  std::string key;
+  size_t version = 0;  // Read after WATCH, on the same connection.
+};
+
 // One command or transaction on one group.
 struct Operation : Invocation {
   size_t id = 0;  // Its index in History::operations.
@@ -50,6 +63,7 @@ struct Operation : Invocation {
   bool is_write = false;
   Outcome outcome = Outcome::kUnknown;
   std::vector<Command> commands;
+  std::optional<Watch> watch;
   // Only if it has succeeded:
   std::vector<Reply> replies;
   size_t version = 0;  // The number of writes in the journal, a write itself included.
@@ -89,8 +103,16 @@ struct History {
   std::vector<Listing> listings;
   std::deque<Import> imports;
   std::vector<std::string> final_journals;  // Parallel to `groups`.
+  std::string final_time_journal;           // Of the one table-driven group.
   // Has an entry for each slot with keys.
   std::map<Slot, std::map<SlotEpoch, OwnershipPeriod>> ownership;
 };
+
+// Both return a short, printable text.
+std::string abbreviate_bytes(std::string_view bytes);
+std::string describe_operation(const Operation& operation);
+
+// Returns the shard time if `operation` ended with TIME and succeeded on a primary.
+std::optional<UnixTime> find_reported_time(const Operation& operation);
 
 }  // namespace slotkv::simulation

@@ -3,38 +3,12 @@
 #include <algorithm>
 
 #include "simulation/group_model.h"
+#include "simulation/reference_checker.h"
 
 namespace slotkv::simulation {
 namespace {
 
 using Violations = std::vector<std::string>;
-
-std::string describe_operation(const Operation& operation) {
-  std::string text =
-      format_text("operation {} (version {}, started at {} us, connection {}):", operation.id,
-                  operation.version, operation.start_time.count(), operation.connection_number);
-  for (size_t index = 0; index < operation.commands.size(); ++index) {
-    for (const std::string& argument : operation.commands[index]) {
-      text += " " + sanitize_text(argument, 32);
-    }
-    if (index < operation.replies.size()) {
-      const std::string reply = format_reply(operation.replies[index]);
-      text += " -> " + reply.substr(reply.size() - std::min<size_t>(reply.size(), 80));
-    }
-    text += ";";
-  }
-  return text;
-}
-
-// Returns the shard time if `operation` ended with TIME and succeeded on a primary.
-std::optional<UnixTime> find_reported_time(const Operation& operation) {
-  if (operation.outcome != Outcome::kSucceeded || !operation.is_linearizable ||
-      operation.commands.back()[0] != "TIME") {
-    return std::nullopt;
-  }
-  const std::vector<Reply>& parts = operation.replies.back().elements;
-  return make_unix_time(std::stoll(parts.at(0).text) * 1000 + std::stoll(parts.at(1).text) / 1000);
-}
 
 void check_reported_time(const Operation& operation, Duration tolerance, Violations& violations) {
   const std::optional<UnixTime> time = find_reported_time(operation);
@@ -64,8 +38,17 @@ class GroupChecker {
     const size_t initial_count = violations_.size();
     check_journal();
     check_version_order();
-    if (violations_.size() == initial_count) {
+    if (violations_.size() > initial_count) {
+      return;
+    }
+    const KeyGroup& group = history_.groups[group_index_];
+    if (!group.is_table_driven) {
       replay_operations();
+    } else if (const Status status =
+                   check_against_reference(group, history_.final_time_journal, applied_writes_,
+                                           list_reads_by_version(), clock_tolerance_);
+               !status) {
+      violations_.push_back(status.get_error().message);
     }
   }
 
@@ -126,15 +109,20 @@ class GroupChecker {
     }
   }
 
-  // Assigns each operation the earliest shard time that explains its replies. Shard time never
-  // decreases, so a key that was seen expired cannot be explained as live later.
-  void replay_operations() {
+  std::vector<std::vector<const Operation*>> list_reads_by_version() const {
     std::vector<std::vector<const Operation*>> reads(applied_writes_.size() + 1);
     for (const Operation* operation : succeeded_) {
       if (!operation->is_write) {
         reads[operation->version].push_back(operation);
       }
     }
+    return reads;
+  }
+
+  // Assigns each operation the earliest shard time that explains its replies. Shard time never
+  // decreases, so a key that was seen expired cannot be explained as live later.
+  void replay_operations() {
+    const std::vector<std::vector<const Operation*>> reads = list_reads_by_version();
     UnixTime time = check_reads(reads[0], UnixTime{});
     for (size_t index = 0; index < applied_writes_.size(); ++index) {
       time = find_execution_time(*applied_writes_[index], time);

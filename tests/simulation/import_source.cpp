@@ -23,7 +23,10 @@ void ImportSource::run_step() {
 }
 
 void ImportSource::create_job() {
-  const KeyGroup& group = world_.draw_element(history_.groups);
+  // The reference keyspace of a table-driven group would not count the imported keys.
+  const auto groups =
+      std::span(history_.groups).subspan(history_.groups[0].is_table_driven ? 1 : 0);
+  const KeyGroup& group = world_.draw_element(groups);
   target_ = &world_.draw_element(cluster_.get_shards());
   has_begun_ = false;
   applied_count_ = 0;

@@ -12,6 +12,8 @@ class LivenessProbe final : public Actor {
  public:
   // While one node, or one link between members of a shard, is faulty.
   static constexpr Duration kMaxFailoverOutage = 2s;
+  // While a node's event loop is blocked, which its watchdog first reports as being busy.
+  static constexpr Duration kMaxBlockedLoopOutage = 4s;
   // While one link between shards is broken, or nothing is.
   static constexpr Duration kMaxHandoffOutage = 1s;
 

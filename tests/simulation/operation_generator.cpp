@@ -107,6 +107,9 @@ Command make_script(Random& random, std::span<const Command> commands) {
 }  // namespace
 
 std::vector<Command> convert_to_scripts(Random& random, std::vector<Command> commands) {
+  if (random.draw_boolean(0.8)) {
+    return commands;
+  }
   if (random.draw_boolean(0.7)) {
     return {make_script(random, commands)};
   }
@@ -120,8 +123,7 @@ std::vector<Command> convert_to_scripts(Random& random, std::vector<Command> com
 
 std::vector<Command> generate_write(World& world, const KeyGroup& group, size_t operation_id) {
   Random& random = world.get_random();
-  std::vector<Command> commands{{"APPEND", group.make_journal_key(),
-                                 format_text("{:0{}}", operation_id, kJournalRecordBytes)}};
+  std::vector<Command> commands{group.make_journal_append(operation_id)};
   if (random.draw_boolean(0.4)) {
     append_hold_change(world, group, operation_id, commands);
   }

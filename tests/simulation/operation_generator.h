@@ -14,7 +14,8 @@ std::vector<Command> list_key_reads(const KeyGroup& group);
 // Derives the version from the reply to the first command of a generated operation.
 size_t extract_version(const Reply& reply);
 
-// Returns an equivalent with the same reply: one script, or `commands` with some run as scripts.
+// Returns an equivalent with the same reply: usually `commands` themselves, otherwise one script,
+// or `commands` with some run as scripts.
 std::vector<Command> convert_to_scripts(Random& random, std::vector<Command> commands);
 
 }  // namespace slotkv::simulation

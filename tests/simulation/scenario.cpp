@@ -12,6 +12,7 @@
 #include "simulation/operation_generator.h"
 #include "simulation/operator.h"
 #include "simulation/scan_client.h"
+#include "simulation/table_operations.h"
 #include "util/log.h"
 
 namespace slotkv::simulation {
@@ -58,19 +59,30 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
   settings.transfer.import_idle_timeout = 2s;
   settings.transfer.migration_timeout = Milliseconds(draw_size(500, 3));
   settings.memory.import_budget_bytes = draw_size(64 * kKiB, 8);
+  // As with the defaults, the backlog then exceeds what is uncommitted. Otherwise one large write
+  // can send a healthy replica a snapshot, which makes it a second unavailable node.
+  if (features.contains(Feature::kSingleFault)) {
+    settings.replication.max_backlog_bytes +=
+        2 * settings.replication.max_uncommitted_bytes + 256 * kKiB;
+  }
   if (features.contains(Feature::kUpgrade)) {
     settings.replication.initial_format_version = kFormatVersion1;
   }
   return options;
 }
 
-std::vector<KeyGroup> create_groups(const Cluster& cluster) {
+std::vector<KeyGroup> create_groups(const Cluster& cluster, const FeatureSet& features) {
   std::vector<KeyGroup> groups;
   for (size_t index = 0; index < kGroupCount; ++index) {
     const size_t first =
         cluster.get_initial_slots(index % cluster.get_shards().size()).first.value + 10 * index;
     groups.push_back({index, {make_slot(first), make_slot(first + 1), make_slot(first + 5)}});
   }
+  if (features.contains(Feature::kFlush)) {
+    groups.resize(1);
+  }
+  groups.front().is_table_driven =
+      features.contains(Feature::kFlush) || features.contains(Feature::kAllCommands);
   return groups;
 }
 
@@ -82,7 +94,11 @@ class Auditor {
   void audit_keys() {
     for (const KeyGroup& group : history_.groups) {
       history_.final_journals.push_back(run_read({"GET", group.make_journal_key()}).text);
-      for (const Command& command : list_key_reads(group)) {
+      if (group.is_table_driven) {
+        history_.final_time_journal = run_read({"GET", group.make_time_journal_key()}).text;
+      }
+      for (const Command& command :
+           group.is_table_driven ? list_table_key_reads(group) : list_key_reads(group)) {
         Operation operation{{.start_time = cluster_.get_world().get_elapsed()},
                             history_.operations.size(),
                             group.index};
@@ -113,7 +129,7 @@ class Auditor {
       client.send_command(command);
       reply = client.receive_reply();
     }
-    if (reply.is_error()) {
+    if (reply.is_error() && !reply.has_error_code("WRONGTYPE")) {
       cluster_.get_world().report_violation(
           format_text("the healed cluster cannot read {}: {}", command[1], reply.text));
     }
@@ -166,7 +182,7 @@ class Scenario {
   }
 
  private:
-  Slot get_scanned_slot() const { return history_.groups[1].slots[1]; }
+  Slot get_scanned_slot() const { return history_.groups.back().slots[1]; }
 
   void prepare_cluster() {
     for (Machine& machine : cluster_.get_machines()) {
@@ -205,8 +221,7 @@ class Scenario {
     if (features_.contains(Feature::kReplaceNode)) {
       for (const Shard& shard : cluster_.get_shards()) {
         const bool uses_separate_steps =
-            find_command("cluster|replacemember") == nullptr ||
-            (!features_.contains(Feature::kSingleFault) && random_.draw_boolean(0.3));
+            !features_.contains(Feature::kSingleFault) && random_.draw_boolean(0.3);
         replacements_.emplace_back(cluster_, end_time, shard, uses_separate_steps);
       }
     }
@@ -217,7 +232,7 @@ class Scenario {
       std::vector<Slot> slots;
       std::ranges::transform(cluster_.get_shards(), std::back_inserter(slots), &Shard::pinned_slot);
       for (const KeyGroup& group : history_.groups) {
-        slots.push_back(world_.draw_element(group.slots));
+        slots.push_back(group.slots.front());
       }
       probe_.emplace(cluster_, end_time, slots);
     }
@@ -272,7 +287,7 @@ class Scenario {
   Random& random_ = world_.get_random();
   FeatureSet features_;
   Durability durability_;
-  History history_{.groups = create_groups(cluster_)};
+  History history_{.groups = create_groups(cluster_, features_)};
 
   std::deque<DataClient> data_clients_;
   std::deque<ImportSource> import_sources_;
