@@ -79,8 +79,8 @@ SEEDED_BUGS = (
     SeededBug(
         "replica-read-without-barrier",
         "src/execution/executor.cpp",
-        "std::max(log.estimate_primary_time().value_or(kNoDeadline - 1ms), node_.now.wall)",
-        "log.estimate_primary_time() ? state_time_ : kNoDeadline - 1ms",
+        "log.compute_max_primary_time().value_or(kNoDeadline - 1ms)",
+        "log.compute_max_primary_time() ? state_time_ : kNoDeadline - 1ms",
     ),
     SeededBug(
         "replica-scan-without-barrier",

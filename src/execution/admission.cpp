@@ -197,7 +197,7 @@ Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
   if (state.role == ServingRole::kUnavailable) [[unlikely]] {
     return admit_while_unavailable(state, needs, progress);
   }
-  if (state.is_membership_check_pending) [[unlikely]] {
+  if (state.is_membership_check_pending || state.is_time_unconfirmed) [[unlikely]] {
     return {WaitReason::kLog};
   }
 

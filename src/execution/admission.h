@@ -68,8 +68,8 @@ struct AdmissionState {
   bool has_proposal_capacity = false;
   bool has_single_voter = false;
   MemoryBudget memory{keyspace, {}, 0};
-  // A replica's result may include a key with a deadline at or before this time only after a
-  // kLogEntry barrier.
+  bool is_time_unconfirmed = false;  // See ReplicatedLog::is_time_confirmed.
+  // Only predicts which barrier a replica will need. No result depends on it.
   UnixTime present_estimate;
 };
 

@@ -55,9 +55,10 @@ void Executor::begin_batch() {
   format_version_ = log.get_format_version();
   shard_time_ = log.get_shard_time();
   state_time_ = log.get_state_time();
-  // An unconfirmed shard clock leaves only the wall clock, which may be the one wrong clock.
-  admission_state_.present_estimate =
-      std::max(log.estimate_primary_time().value_or(kNoDeadline - 1ms), node_.now.wall);
+  max_primary_time_ = log.compute_max_primary_time().value_or(kNoDeadline - 1ms);
+  admission_state_.present_estimate = shard_time_;
+  admission_state_.is_time_unconfirmed =
+      admission_state_.role == ServingRole::kPrimary && !log.is_time_confirmed();
 
   const Duration threshold(node_.settings.slow_log_threshold_us);
   const bool logs_fast_units = threshold >= Duration{} && threshold < kMaxFastUnitDuration;
@@ -71,6 +72,10 @@ void Executor::begin_batch() {
     admission_state_.memory = {keyspace_, log.get_shard_memory_limits(),
                                node_.transfers.get_reserved_serving_bytes()};
   }
+}
+
+UnixTime Executor::bound_request_time(const RequestProgress& progress) const {
+  return progress.passed_barrier ? node_.log.get_reported_primary_time() : max_primary_time_;
 }
 
 bool Executor::needs_time_entry() const {
@@ -289,7 +294,7 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   } else if (may_write && exceeds_data_limit(admission_state_, *writer_) && outcome.is_granted()) {
     outcome = refuse_for_memory();
   } else if (!writer_ &&
-             reader_->get_expiry_dependency().earliest_live <= admission_state_.present_estimate) {
+             reader_->get_expiry_dependency().earliest_live <= bound_request_time(attempt.progress)) {
     // The key may have expired, or a renewal may be in flight. Only the primary knows which.
     if (Admission admission = admit_after_barrier(BarrierKind::kLogEntry, admission_state_,
                                                   unit.needs, attempt.progress);

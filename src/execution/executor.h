@@ -115,6 +115,8 @@ class Executor {
   bool time_call(CommandStatistics& statistics, Call run_call);
   void log_unit_if_slow(const Unit& unit, const Session& session);
 
+  // On a replica, an upper bound of the primary's time when the request arrived.
+  UnixTime bound_request_time(const RequestProgress& progress) const;
   KeyReader& get_reader() { return writer_ ? *writer_ : *reader_; }
   CommandStatistics& get_statistics(const CommandSpec& command);
 
@@ -128,6 +130,7 @@ class Executor {
   FormatVersion format_version_ = kLatestFormatVersion;
   UnixTime shard_time_;
   UnixTime state_time_;
+  UnixTime max_primary_time_;
   std::optional<KeyWriter> writer_;  // Only a primary has one.
   std::optional<KeyReader> reader_;  // Otherwise each request has its own.
 

@@ -75,7 +75,7 @@ bool AppendStream::handle_reply(IncarnationId incarnation, const AppendReply& re
   last_reply_ = reply;
   last_reply_time_ = context_.now;
   is_disconnected_ = false;
-  is_clock_confirmed_ = context_.clock.is_synchronized() &&
+  is_clock_confirmed_ = context_.clock.is_confirmed() &&
                         context_.clock.get_time() - reply.shard_time <= kMaxConfirmedClockLag;
   if (reply.send_time) {
     const Duration sample =
@@ -91,10 +91,6 @@ bool AppendStream::handle_reply(IncarnationId incarnation, const AppendReply& re
   window_index_ = std::max(window_index_, reply.match_index);
   sent_index_ = std::max(sent_index_, window_index_);
   update_wait_start_time();
-  if (reply.barrier > barrier_) {
-    barrier_ = reply.barrier;
-    barrier_index_ = last_index + 1;
-  }
   if (reply.stream_id == stream_id_) {
     if (reply.is_rejected && !snapshot_) {
       rewind_stream(reply);
@@ -103,6 +99,13 @@ bool AppendStream::handle_reply(IncarnationId incarnation, const AppendReply& re
     }
   }
   return true;
+}
+
+void AppendStream::grant_barrier(BarrierId barrier) {
+  if (barrier > barrier_) {
+    barrier_ = barrier;
+    barrier_index_ = context_.log.get_last().index + 1;
+  }
 }
 
 // A log that ends in a conflict still matches at its commit position, so one step suffices.
@@ -222,7 +225,9 @@ void AppendStream::send_request(bool is_established, bool should_campaign) {
       .barrier_index = barrier_index_,
       .is_clock_confirmed = is_clock_confirmed_,
       .is_established = is_established,
-      .should_campaign = should_campaign};
+      .should_campaign = should_campaign,
+      .clock_echo = needs_heartbeat_ ? context_.clock.make_echo(peer_.id, peer_.incarnation.value)
+                                     : std::nullopt};
   if (has_entries) {
     const size_t window_bytes =
         context_.config.max_inflight_bytes - entries.count_bytes(window_index_, previous);

@@ -38,6 +38,8 @@ class AppendStream {
 
   // Returns false if the reply was outdated and ignored.
   bool handle_reply(IncarnationId incarnation, const AppendReply& reply);
+  // The next entry completes `barrier`, so the shard time must be confirmed.
+  void grant_barrier(BarrierId barrier);
   void handle_snapshot_reply(const SnapshotReply& reply);
   // Unless `incarnation` is the known one, forgets what the member has acknowledged, and ignores
   // every reply to a message that was sent before this call.

@@ -22,9 +22,6 @@ bool RaftFollower::is_current() const { return context_.reading.monotonic < curr
 BarrierId RaftFollower::request_barrier(BarrierKind kind) {
   (kind == BarrierKind::kReadIndex ? read_index_barriers_ : entry_barriers_)
       .request_barrier(++last_barrier_);
-  if (!timed_barrier_) {
-    timed_barrier_ = TimedBarrier{last_barrier_, context_.reading.monotonic};
-  }
   return last_barrier_;
 }
 
@@ -65,33 +62,32 @@ void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& re
   accept_entries(request, message.entries, is_serving);
   const bool knows_incarnation = message.header.recipient_incarnation == context_.incarnation;
   if (request.is_established) {
-    follow_leader_time(request.shard_time, knows_incarnation ? request.barrier : BarrierId{});
+    context_.clock.follow_leader(
+        request.shard_time, knows_incarnation ? find_clock_echo(request, message) : std::nullopt);
     track_lag(request.commit_index);
   }
   context_.clock.advance_to(context_.log.get_state_time());
   if (knows_incarnation) {
     entry_barriers_.record_grant(request.barrier, {session_.term, request.barrier_index});
-    if (request.is_clock_confirmed) {
-      context_.clock.mark_synchronized();
-    }
   }
   complete_barriers();
 }
 
 void RaftFollower::handle_read_index(const ReadIndexReply& reply) {
   session_.is_read_index_available = true;
-  follow_leader_time(reply.shard_time, reply.barrier);
+  context_.clock.follow_leader(reply.shard_time, std::nullopt);
   context_.clock.advance_to(context_.log.get_state_time());
   read_index_barriers_.record_grant(reply.barrier, reply.commit);
   complete_barriers();
 }
 
-void RaftFollower::follow_leader_time(UnixTime reported_time, BarrierId answered_barrier) {
-  context_.clock.follow_leader(reported_time);
-  if (timed_barrier_ && answered_barrier >= timed_barrier_->id) {
-    context_.clock.bound_lag(timed_barrier_->request_time);
-    timed_barrier_.reset();
+// A leader of version 1 sends no echo. It only confirms that its reports arrive promptly.
+std::optional<ClockEcho> RaftFollower::find_clock_echo(const AppendRequest& request,
+                                                       const ReplicationMessage& message) const {
+  if (message.version == kFormatVersion1 && request.is_clock_confirmed) {
+    return ClockEcho{context_.reading, request.shard_time};
   }
+  return request.clock_echo;
 }
 
 void RaftFollower::complete_barriers() {
@@ -171,6 +167,8 @@ void RaftFollower::flush_output(bool is_serving) {
   session_.needs_reply = false;
   session_.last_reply_time = context_.now;
   session_.reported_index = match_index;
+  const std::optional<ClockReport> clock_report =
+      session_.send_time ? std::optional(context_.clock.make_report()) : std::nullopt;
   context_.send_message(
       session_.leader,
       AppendReply{.stream_id = session_.stream_id,
@@ -189,7 +187,8 @@ void RaftFollower::flush_output(bool is_serving) {
                   .has_state = log.has_state(),
                   .is_disk_healthy = context_.is_disk_healthy(),
                   .is_serving = is_serving,
-                  .requests_leadership = context_.now < session_.leadership_request_deadline});
+                  .requests_leadership = context_.now < session_.leadership_request_deadline,
+                  .clock_report = clock_report});
 }
 
 }  // namespace slotkv

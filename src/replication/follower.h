@@ -41,11 +41,6 @@ class RaftFollower {
     LogIndex index;
     MonotonicTime receive_time;
   };
-  // The first barrier that no leader has answered. Its round trip bounds the shard clock's lag.
-  struct TimedBarrier {
-    BarrierId id;
-    MonotonicTime request_time;
-  };
   // What is valid for one term only.
   struct LeaderSession {
     Term term;
@@ -69,15 +64,14 @@ class RaftFollower {
   void begin_session(const Endpoint& sender, const ReplicationHeader& header);
   void accept_entries(const AppendRequest& request, std::span<LogEntry> entries, bool is_serving);
   void track_lag(LogIndex leader_commit_index);
-  // `answered_barrier` was requested before the leader read `reported_time`.
-  void follow_leader_time(UnixTime reported_time, BarrierId answered_barrier);
+  std::optional<ClockEcho> find_clock_echo(const AppendRequest& request,
+                                           const ReplicationMessage& message) const;
   void complete_barriers();
   void request_read_index(bool is_serving);
 
   ReplicationContext& context_;
   LeaderSession session_;
   BarrierId last_barrier_;  // Of either kind.
-  std::optional<TimedBarrier> timed_barrier_;
   BarrierTracker read_index_barriers_;
   BarrierTracker entry_barriers_;
   // On the machine's clock, because the state also ages while the process is paused.

@@ -13,6 +13,8 @@ constexpr int kMinCommitStallTimeouts = 3;
 // Congested disks are as slow under any other leader, so slow recent commits raise that limit.
 constexpr int kCommitStallPeakMultiplier = 32;
 constexpr int kMaxCommitStallTimeouts = 15;
+// A term whose first entry is older than this, as after an outage, starts with a second one.
+constexpr Duration kMaxFirstEntryAge = 1s;
 constexpr int kLagLatenciesPerStallTimeout = 20;
 // A member's memory limits bind the shard through a short pause, but not once it is down.
 constexpr Duration kMemoryLimitLifetime = 2s;
@@ -28,6 +30,7 @@ RaftLeader::RaftLeader(ReplicationContext& context)
       commit_progress_time_(context.now),
       disk_lag_(context.config.disk_stall_timeout / kLagLatenciesPerStallTimeout) {
   context_.clock.advance_to(context_.log.get_last_time());
+  context_.clock.begin_leading();
   update_streams();
   update_trim_index();
   append_empty_entry();
@@ -79,6 +82,10 @@ bool RaftLeader::is_sole_voter() const {
 // A snapshot of speculative state completes only when that state commits. If its recipient is
 // needed for that commit, stepping down rolls the state back, and the next term can send it.
 bool RaftLeader::has_active_quorum() const {
+  if (clock_wait_start_time_ && context_.clock.is_disputed() &&
+      context_.now - *clock_wait_start_time_ >= 2 * context_.get_election_timeout()) {
+    return false;
+  }
   return has_quorum(context_.log, [&](NodeId id) {
     if (id == context_.get_node_id()) {
       return true;
@@ -186,13 +193,9 @@ void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply
   if (reply.commit.index < first_index_) {
     context_.log.adopt_commit(reply.commit);
   }
-  if (reply.send_time) {
-    context_.clock.record_sample(
-        {.member_id = header.sender_id,
-         .wall_time = reply.wall_time,
-         .shard_time = reply.is_clock_synchronized ? std::optional(reply.shard_time) : std::nullopt,
-         .request_time = *reply.send_time,
-         .receive_time = context_.reading.monotonic});
+  record_clock_sample(header, reply);
+  if (context_.clock.is_confirmed()) {
+    stream->grant_barrier(reply.barrier);
   }
   advance_commit();
   update_confirmed_round();
@@ -207,6 +210,27 @@ void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply
   }
 }
 
+void RaftLeader::record_clock_sample(const ReplicationHeader& header, const AppendReply& reply) {
+  if (!reply.send_time) {
+    if (context_.clock.is_sample_overdue(header.sender_id, reply.wall_time)) [[unlikely]] {
+      heartbeat_time_ = context_.now;
+    }
+    return;
+  }
+  // A member of version 1 reports only its shard time, which advances with its monotonic clock.
+  const ClockReport derived_report{
+      MonotonicTime(reply.shard_time.time_since_epoch()),
+      reply.is_clock_synchronized ? std::optional(reply.shard_time) : std::nullopt};
+  context_.clock.record_sample(
+      {.member_id = header.sender_id,
+       .origin_id = reply.clock_report ? header.sender_incarnation.value : 0,
+       .wall_time = reply.wall_time,
+       .report = reply.clock_report.value_or(derived_report),
+       .is_synchronized = reply.is_clock_synchronized,
+       .request_time = *reply.send_time,
+       .receive_time = context_.reading.monotonic});
+}
+
 // The sender and this node were both in this term after the barrier was requested. If they are a
 // quorum, no later leader existed then, so this node's commit position covers every earlier commit.
 void RaftLeader::handle_read_index_request(const ShardPeer& sender,
@@ -216,6 +240,12 @@ void RaftLeader::handle_read_index_request(const ShardPeer& sender,
     return id == context_.get_node_id() || id == sender.id;
   };
   if (stream == nullptr || !is_established_ || !has_quorum(context_.log, is_in_term)) {
+    return;
+  }
+  if (!context_.clock.is_confirmed()) [[unlikely]] {
+    std::erase_if(deferred_read_indexes_,
+                  [&](const auto& deferred) { return deferred.first.id == sender.id; });
+    deferred_read_indexes_.emplace_back(sender, request);
     return;
   }
   const LogPosition commit = context_.log.get_commit();
@@ -330,6 +360,16 @@ void RaftLeader::check_disk_health() {
   }
 }
 
+void RaftLeader::check_clock_rate() {
+  if (handover_ || !context_.clock.is_too_slow_to_lead()) [[likely]] {
+    return;
+  }
+  if (const AppendStream* best = find_best_successor()) {
+    log_warning("the monotonic clock is too slow to time heartbeats");
+    requested_successor_id_ = get_member_id(*best);
+  }
+}
+
 void RaftLeader::advance_handover() {
   if (const NodeId id = std::exchange(requested_successor_id_, {}); id && !handover_) {
     log_info("transferring leadership to node {}", format_identifier(id));
@@ -355,18 +395,38 @@ void RaftLeader::advance_handover() {
   }
 }
 
+// If the time is unconfirmed, asks the members for their clocks and then resumes what
+// waited.
+void RaftLeader::confirm_shard_time() {
+  ShardClock& clock = context_.clock;
+  if (!clock.is_confirmed() && is_sole_voter()) {
+    clock.confirm_locally();
+  }
+  if (!clock.is_confirmed()) {
+    if (is_established_ && !clock_wait_start_time_) {
+      clock_wait_start_time_ = heartbeat_time_ = context_.now;
+    }
+    return;
+  }
+  if (std::exchange(clock_wait_start_time_, std::nullopt) && is_serving()) {
+    append_empty_entry();  // Its commit wakes the waiting requests.
+  }
+  for (const auto& [sender, request] : std::exchange(deferred_read_indexes_, {})) {
+    handle_read_index_request(sender, request);
+  }
+}
+
 void RaftLeader::try_establish() {
   if (context_.log.get_commit().index < first_index_) {
     return;
   }
-  const bool was_synchronized = context_.clock.is_synchronized();
-  if (!context_.clock.try_synchronize(is_sole_voter())) {
+  if (!context_.clock.is_confirmed()) {
     if (!std::exchange(is_waiting_for_clocks_, true)) {
       log_warning("{}", describe_unavailability());
     }
     return;
   }
-  if (!was_synchronized) {
+  if (context_.clock.get_time() - context_.log.get_last_time() > kMaxFirstEntryAge) {
     append_empty_entry();  // Replicas read at the time of their last entry.
   }
   is_established_ = true;
@@ -388,6 +448,7 @@ void RaftLeader::record_commit_progress() {
 
 void RaftLeader::run_timers() {
   record_commit_progress();
+  confirm_shard_time();
   if (!is_established_) {
     try_establish();
   }
@@ -399,11 +460,9 @@ void RaftLeader::run_timers() {
       append_empty_entry();  // An idle shard has no other entry that could end the lag.
     }
     std::ranges::for_each(streams_, &AppendStream::request_heartbeat);
-    if (is_established_) {
-      context_.clock.steer_to_median(is_sole_voter());
-    }
   }
   check_disk_health();
+  check_clock_rate();
 }
 
 void RaftLeader::append_empty_entry() {

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "replication/append_stream.h"
@@ -17,12 +18,15 @@ class RaftLeader {
  public:
   // Appends the first entry of the term.
   explicit RaftLeader(ReplicationContext& context);
+  RaftLeader(const RaftLeader&) = delete;
+  ~RaftLeader() { context_.clock.end_leading(); }
 
   // Whether an entry of this term is committed and the shard clock is set.
   bool is_established() const { return is_established_; }
   bool is_serving() const { return is_established_ && !handover_; }
   std::string_view describe_unavailability() const;
-  // False if the members that answer cannot commit. The node must then step down.
+  // False if the members that answer cannot commit, or cannot confirm the time. The node must then
+  // step down.
   bool has_active_quorum() const;
   // Whether entries have waited for a commit so long that the node must step down, which lets it
   // answer its clients.
@@ -73,6 +77,8 @@ class RaftLeader {
   void record_commit_progress();
   void postpone_commit_stall();
   void try_establish();
+  void confirm_shard_time();
+  void record_clock_sample(const ReplicationHeader& header, const AppendReply& reply);
   void update_streams();
   void update_trim_index();
   void append_empty_entry();
@@ -86,6 +92,7 @@ class RaftLeader {
   // Whether another member would commit faster, because this node's log writes fail or lag.
   bool is_disk_impaired() const;
   void check_disk_health();
+  void check_clock_rate();
   void flush_streams();
   void advance_handover();
 
@@ -101,6 +108,9 @@ class RaftLeader {
   LogIndex recorded_commit_index_;  // The commit index in the last empty entry.
   bool is_established_ = false;
   bool is_waiting_for_clocks_ = false;
+  std::optional<MonotonicTime> clock_wait_start_time_;  // Set while the time is unconfirmed.
+  // The latest request of each member that arrived in that interval.
+  std::vector<std::pair<ShardPeer, ReadIndexRequest>> deferred_read_indexes_;
   bool is_round_requested_ = false;
   QuorumRound confirmed_round_;
   std::optional<Membership> requested_membership_;

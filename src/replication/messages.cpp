@@ -18,6 +18,12 @@ bool are_times_valid(UnixTime unix_time, std::optional<MonotonicTime> send_time 
          (!send_time || is_in_time_range(send_time->time_since_epoch()));
 }
 
+bool is_valid_echo(const ClockEcho& echo) {
+  return are_times_valid(echo.reading.wall, echo.reading.monotonic) &&
+         are_times_valid(echo.receive_time) && echo.round_trip >= Duration{} &&
+         is_in_time_range(echo.round_trip);
+}
+
 bool read_entries(ByteReader& reader, LogPosition previous, ReplicationMessage& message) {
   while (!reader.is_at_end()) {
     Result<LogEntry> entry = LogEntry::read_from(reader);
@@ -44,11 +50,14 @@ bool read_trailer(ByteReader& reader, ReplicationMessage& message) {
 }  // namespace
 
 bool AppendRequest::is_valid() const {
-  return are_times_valid(shard_time, send_time) && is_in_time_range(election_timeout);
+  return are_times_valid(shard_time, send_time) && is_in_time_range(election_timeout) &&
+         (!clock_echo || is_valid_echo(*clock_echo));
 }
 
 bool AppendReply::is_valid() const {
-  return are_times_valid(wall_time, send_time) && are_times_valid(shard_time);
+  return are_times_valid(wall_time, send_time) && are_times_valid(shard_time) &&
+         (!clock_report || are_times_valid(clock_report->estimate.value_or(UnixTime{}),
+                                           clock_report->monotonic_time));
 }
 
 bool ReadIndexReply::is_valid() const { return are_times_valid(shard_time); }

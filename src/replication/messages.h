@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "replication/clock_messages.h"
 #include "replication/membership.h"
 #include "replication/replication_types.h"
 #include "util/memory_limits.h"
@@ -35,9 +36,11 @@ struct AppendRequest {
   // The recipient's `barrier` completes when it applies this term's entry at `barrier_index`.
   BarrierId barrier;
   LogIndex barrier_index;
-  bool is_clock_confirmed = false;  // The recipient reported a shard time close to the leader's.
+  bool is_clock_confirmed = false;  // For version 1: the recipient's shard time is nearly right.
   bool is_established = false;      // The leader has committed an entry of its term.
   bool should_campaign = false;     // The leader hands leadership to the recipient.
+  static constexpr size_t kVersion1FieldCount = 13;
+  std::optional<ClockEcho> clock_echo;  // In heartbeats only.
 
   bool is_valid() const;
 };
@@ -61,6 +64,8 @@ struct AppendReply {
   bool is_disk_healthy = true;
   bool is_serving = false;
   bool requests_leadership = false;
+  static constexpr size_t kVersion1FieldCount = 17;
+  std::optional<ClockReport> clock_report;  // Accompanies `send_time`.
 
   bool is_valid() const;
 };

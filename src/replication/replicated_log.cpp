@@ -96,8 +96,9 @@ bool ReplicatedLog::is_disk_healthy() const { return context_->is_disk_healthy()
 
 bool ReplicatedLog::has_proposal_capacity() const {
   const LocalLog& log = context_->log;
-  return log.get_entries().count_bytes(log.get_commit().index, log.get_last().index) <
-         context_->config.max_uncommitted_bytes;
+  return is_time_confirmed() &&
+         log.get_entries().count_bytes(log.get_commit().index, log.get_last().index) <
+             context_->config.max_uncommitted_bytes;
 }
 
 bool ReplicatedLog::has_lagging_member() const {
@@ -233,8 +234,17 @@ void ReplicatedLog::advance_shard_time(UnixTime time) { context_->clock.advance_
 
 UnixTime ReplicatedLog::get_shard_time() const { return context_->clock.get_time(); }
 
-std::optional<UnixTime> ReplicatedLog::estimate_primary_time() const {
-  return context_->clock.estimate_leader_time();
+bool ReplicatedLog::is_time_confirmed() const { return context_->clock.is_confirmed(); }
+
+std::optional<UnixTime> ReplicatedLog::compute_max_primary_time() const {
+  const std::optional<UnixTime> bound = context_->clock.compute_upper_bound();
+  // A primary of version 1 sends no echo, so only the wall clock reveals a delayed report.
+  return bound && get_format_version() == kFormatVersion1 ? std::max(*bound, context_->reading.wall)
+                                                          : bound;
+}
+
+UnixTime ReplicatedLog::get_reported_primary_time() const {
+  return context_->clock.get_lower_bound();
 }
 
 ClockHealth ReplicatedLog::get_clock_health() const { return context_->clock.get_health(); }

@@ -66,7 +66,8 @@ class ReplicatedLog : public StoredStateLoader {
 
   // Requests of a kPrimary.
 
-  // False at max_uncommitted_bytes. The caller then stops executing writes.
+  // False at max_uncommitted_bytes, and unless is_time_confirmed. The caller then stops executing
+  // writes.
   bool has_proposal_capacity() const;
   // Whether a working member is far behind. Bulk writes should then slow down: if the faster
   // replica fails, commits wait until this one has caught up.
@@ -147,11 +148,18 @@ class ReplicatedLog : public StoredStateLoader {
   bool is_disk_healthy() const;  // False while log writes fail or stall.
 
   // The shard clock, which is constant within an iteration. It never decreases on a primary. On a
-  // replica it is the primary's last reported time plus the elapsed time.
+  // replica it is an estimate of the primary's time.
   UnixTime get_shard_time() const;
-  // Absent after a restart, while that time may come from a report that was delayed by any amount.
-  // A replica that is too distant to be confirmed adds the round trip of its last barrier.
-  std::optional<UnixTime> estimate_primary_time() const;
+  // False on a primary for one round trip after a pause or a clock step, and while no member
+  // answers. The shard time then stands still, and requests must wait. An entry is appended when it
+  // ends.
+  bool is_time_confirmed() const;
+  // On a replica, a time that the primary has not passed. Absent after a restart or a pause, until
+  // a heartbeat has made a round trip.
+  std::optional<UnixTime> compute_max_primary_time() const;
+  // On a replica, the latest time that a primary has reported. It is no earlier than the primary's
+  // time when a completed barrier was requested, and depends on no local clock.
+  UnixTime get_reported_primary_time() const;
   // Steps a primary's shard clock forward to `time`, if that is later. Call it between batches.
   void advance_shard_time(UnixTime time);
   // The shard time of the last entry that the state includes, whether committed or proposed.

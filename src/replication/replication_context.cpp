@@ -22,7 +22,7 @@ ReplicationContext::ReplicationContext(const ReplicationConfig& initial_config,
       reading(start),
       now(start.monotonic),
       log(state_machine, disk),
-      clock(start),
+      clock(start, config.heartbeat_interval),
       peers_(peers) {}
 
 void ReplicationContext::set_term(Term term, NodeId voted_for) {
@@ -36,7 +36,7 @@ bool ReplicationContext::is_disk_healthy() const {
 }
 
 void ReplicationContext::set_time(ClockReading new_reading) {
-  SLOTKV_CHECK(new_reading.monotonic >= reading.monotonic);
+  SLOTKV_CHECK(new_reading.monotonic >= reading.monotonic);  // MonotonicClock ensures it.
   now += std::min(new_reading.monotonic - reading.monotonic, get_max_sleep(config));
   reading = new_reading;
   clock.set_reading(new_reading);

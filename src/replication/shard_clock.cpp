@@ -5,139 +5,246 @@
 namespace slotkv {
 namespace {
 
-constexpr Duration kWallClockResolution = UnixTime::duration(1);
 constexpr Duration kAgreementTolerance = 500ms;
 // Synchronized wall clocks differ by less than this.
 constexpr Duration kOrdinarySkew = 50ms;
-constexpr Duration kSampleLifetime = 500ms;
-constexpr Duration kStepThreshold = 500ms;
-// A gradual correction changes the clock's rate by one part in this many.
+// Shorter gaps are ordinary scheduling delays, whatever the heartbeat interval.
+constexpr Duration kMinHeartbeatGap = 125ms;
+// Every quorum round yields a sample. Those that follow another within this time are skipped.
+constexpr Duration kMinSampleInterval = 20ms;
+// A shard time that is further ahead does not stand still, but loses one part in kSlewDivisor.
+constexpr Duration kMaxStandstill = 500ms;
 constexpr int kSlewDivisor = 20;
-// Limits the effect of one measurement, which a pause or a delayed message can falsify.
-constexpr Duration kMaxCorrection = 10ms;
+// How far one sample moves the time within its bounds, with a correct and with a faulty local rate.
+constexpr Duration kMaxDriftCorrection = 500us;
+constexpr Duration kMaxRateCorrection = 20ms;
+
+// An estimate that has jumped is discarded: the nearest bound may be a whole round trip ahead.
+bool is_plausible(std::optional<Duration> estimate, TimeInterval bounds) {
+  return estimate && *estimate <= bounds.latest + kOrdinarySkew;
+}
 
 }  // namespace
 
-std::optional<UnixTime> ShardClock::estimate_leader_time() const {
-  if (is_synchronized_) [[likely]] {
-    return UnixTime(std::chrono::floor<Milliseconds>(time_ + suspected_lag_));
-  }
-  if (!max_lag_) {
-    return std::nullopt;
-  }
-  return UnixTime(std::chrono::ceil<Milliseconds>(time_ + *max_lag_ + suspected_lag_));
-}
-
-ClockHealth ShardClock::get_health() const {
-  const Milliseconds offset = is_synchronized_ ? reading_.wall - get_time() : 0ms;
-  return {.wall_offset = offset, .is_wall_faulty = std::chrono::abs(offset) > kAgreementTolerance};
-}
-
-void ShardClock::bound_lag(MonotonicTime request_time) {
-  const Duration round_trip = reading_.monotonic - request_time;
-  max_lag_ = round_trip + round_trip / kSlewDivisor;
-  suspected_lag_ = std::min(suspected_lag_, *max_lag_);
-}
+ShardClock::ShardClock(ClockReading now, Duration heartbeat_interval)
+    : max_heartbeat_gap_(std::max(heartbeat_interval * 5 / 4, kMinHeartbeatGap)),
+      reading_(now),
+      gap_end_time_(now.monotonic) {}
 
 void ShardClock::set_reading(ClockReading now) {
-  // Dividing before subtracting keeps the remainders of short iterations.
-  const Duration max_slew = now.monotonic.time_since_epoch() / kSlewDivisor -
-                            reading_.monotonic.time_since_epoch() / kSlewDivisor;
-  const Duration slew = std::clamp(correction_, -max_slew, max_slew);
-  time_ += now.monotonic - reading_.monotonic + slew;
-  correction_ -= slew;
+  const Duration elapsed = now.monotonic - reading_.monotonic;
+  const Duration max_gap = witnesses_ ? max_heartbeat_gap_ : 2 * max_heartbeat_gap_;
+  // Only the wall clock counts a suspension of the machine.
+  if (elapsed > max_gap || (now.wall - reading_.wall > max_gap && !get_health().is_wall_faulty))
+      [[unlikely]] {
+    is_synchronized_ = is_confirmed_ = false;
+    gap_end_time_ = now.monotonic;
+  } else if (!witnesses_) {
+    time_ += elapsed;
+  }
+  is_confirmed_ = is_confirmed_ && now.monotonic - confirmation_time_ <= 2 * max_heartbeat_gap_;
+  if (excess_ > Duration{}) [[unlikely]] {
+    // Dividing before subtracting keeps the remainders of short iterations.
+    excess_ -= std::min(excess_, now.monotonic.time_since_epoch() / kSlewDivisor -
+                                     reading_.monotonic.time_since_epoch() / kSlewDivisor);
+  }
+  if (estimate_) {
+    *estimate_ += elapsed;
+    time_ = is_confirmed_ ? std::max(time_, *estimate_ + excess_) : time_;
+  }
   reading_ = now;
 }
 
 void ShardClock::advance_to(UnixTime time) {
+  lower_bound_ = std::max(lower_bound_, time);
   time_ = std::max<Duration>(time_, time.time_since_epoch());
 }
 
-void ShardClock::follow_leader(UnixTime reported_time) {
-  // A report that is further behind than a slowed leader could be was delayed on its way.
-  const Duration max_lag =
-      std::min((reading_.monotonic - last_report_time_) * 2 / kSlewDivisor, kMaxCorrection);
-  const Duration extrapolated_time = time_ + suspected_lag_;
-  time_ = std::max<Duration>(reported_time.time_since_epoch(), time_ - max_lag);
-  suspected_lag_ = std::max(extrapolated_time - time_, Duration{});
-  last_report_time_ = reading_.monotonic;
-  correction_ = {};
+ClockHealth ShardClock::get_health() const {
+  const Milliseconds offset = is_tracking_time() ? reading_.wall - get_time() : 0ms;
+  return {.wall_offset = offset,
+          .is_wall_faulty = std::chrono::abs(offset) > kAgreementTolerance,
+          .is_monotonic_faulty = rate_.is_faulty()};
 }
 
-void ShardClock::record_sample(const Sample& sample) {
-  const auto previous = std::ranges::find(samples_, sample.member_id, &Sample::member_id);
-  (previous == samples_.end() ? samples_.emplace_back() : *previous) = sample;
+std::optional<UnixTime> ShardClock::compute_upper_bound() const {
+  if (!echo_ || !is_tracking_time()) {
+    return std::nullopt;
+  }
+  const Duration elapsed = std::max<Duration>(reading_.monotonic - echo_->reading.monotonic,
+                                              reading_.wall - echo_->reading.wall);
+  return std::chrono::ceil<Milliseconds>(
+      std::max(echo_->receive_time + 1ms + elapsed * 5 / 4,
+               lower_bound_ + echo_->round_trip + max_heartbeat_gap_));
 }
 
-// The age counts from the request, because a reply may have waited while this process was paused.
-bool ShardClock::is_fresh(const Sample& sample) const {
-  return reading_.monotonic - sample.request_time < kSampleLifetime;
+ClockReport ShardClock::make_report() const {
+  ClockReport report{.monotonic_time = reading_.monotonic, .is_rate_faulty = rate_.is_faulty()};
+  if (estimate_) {
+    report.estimate = UnixTime(std::chrono::floor<Milliseconds>(*estimate_));
+  }
+  return report;
 }
 
-// A sample was taken at an unknown instant of its round trip, so the samples only bound the median.
-// Within the bounds this takes the value nearest to a plausible local wall clock, or else to the
-// shard time, so that delayed messages cause no correction. Either of two middle clocks may be the
-// wrong one, so every time between them is a median.
-ShardClock::Median ShardClock::compute_median() const {
-  const Duration local_time = reading_.wall.time_since_epoch();
-  std::vector<Duration> lower_bounds{local_time};
-  std::vector<Duration> upper_bounds{local_time + kWallClockResolution};
-  for (const Sample& sample : samples_) {
-    if (is_fresh(sample)) {
-      const Duration wall_time = sample.wall_time.time_since_epoch();
-      lower_bounds.push_back(wall_time + (reading_.monotonic - sample.receive_time));
-      upper_bounds.push_back(wall_time + kWallClockResolution +
-                             (reading_.monotonic - sample.request_time));
+void ShardClock::follow_leader(UnixTime reported_time, const std::optional<ClockEcho>& echo) {
+  lower_bound_ = std::max(lower_bound_, reported_time);
+  if (echo) {
+    adopt_echo(*echo);
+  }
+  time_ = lower_bound_.time_since_epoch();
+  if (estimate_) {
+    estimate_ = std::max(*estimate_, time_);
+    time_ = is_synchronized_ && !rate_.is_faulty() ? *estimate_ : time_;
+  }
+  if (echo) {
+    rate_.record_sample(reading_.monotonic, time_, echo->has_majority);
+  }
+}
+
+void ShardClock::adopt_echo(const ClockEcho& echo) {
+  const Duration age = reading_.monotonic - echo.reading.monotonic;
+  if (age < Duration{} || (echo_ && echo.reading.monotonic < echo_->reading.monotonic)) {
+    return;
+  }
+  echo_ = echo;
+  is_synchronized_ = echo.reading.monotonic >= gap_end_time_;
+  const TimeInterval bounds =
+      TimeInterval::from_reading(echo.receive_time) + TimeInterval{age - echo.round_trip, age};
+  estimate_ = is_plausible(estimate_, bounds) ? bounds.clamp(*estimate_) : bounds.earliest;
+}
+
+void ShardClock::begin_leading() {
+  witnesses_.emplace(max_heartbeat_gap_);
+  time_ = lower_bound_.time_since_epoch();
+}
+
+void ShardClock::end_leading() {
+  lower_bound_ = get_time();
+  if (is_confirmed_) {
+    echo_ = ClockEcho{reading_, lower_bound_};
+  }
+  witnesses_.reset();
+  excess_ = {};
+  is_confirmed_ = is_disputed_ = false;
+}
+
+void ShardClock::record_sample(const ClockSample& sample) {
+  if (!witnesses_ || sample.request_time < gap_end_time_ ||
+      sample.request_time > sample.receive_time) {
+    return;
+  }
+  if (const ClockWitnesses::Member* last = witnesses_->find_member(sample.member_id);
+      last != nullptr && is_confirmed_ &&
+      sample.request_time - last->sample.request_time < kMinSampleInterval &&
+      sample.report.monotonic_time - last->sample.report.monotonic_time < kMinSampleInterval) {
+    return;
+  }
+  ClockWitnesses::Member& member =
+      witnesses_->record_sample(sample, is_confirmed_ ? estimate_ : std::nullopt);
+  const ClockEvidence evidence = witnesses_->collect_evidence(reading_, gap_end_time_);
+  const std::optional<TimeInterval> bounds = bound_time(evidence);
+  const std::optional<Duration> time = bounds ? select_time(evidence, *bounds) : std::nullopt;
+  if (!time) {
+    is_disputed_ = true;
+    return;
+  }
+  confirm_time(*time);
+  member.receive_shard_time = get_time();
+  has_majority_ = excess_ == Duration{} &&
+                  (evidence.remote_wall_clocks.size() > 1 || is_wall_clock_confirmed(evidence));
+  rate_.record_sample(reading_.monotonic, time_, has_majority_);
+}
+
+std::optional<TimeInterval> ShardClock::bound_time(const ClockEvidence& evidence) const {
+  const TimeInterval& median = evidence.wall_median;
+  const std::optional<ClockEvidence::Witness>& witness = evidence.witness;
+  // If a majority has found one of two nodes faulty, the other one is right.
+  if (witness && witness->is_rate_faulty && !rate_.is_faulty()) {
+    return estimate_ ? median : median.clamp(TimeInterval::from_reading(reading_.wall));
+  }
+  if (witness && !witness->is_rate_faulty && rate_.is_faulty()) {
+    return witness->time;
+  }
+  if (witness && estimate_) {
+    return *estimate_ > witness->time.latest ? witness->time
+                                             : TimeInterval{median.earliest, witness->time.latest};
+  }
+  // At most one node has a count.
+  if (estimate_ && evidence.matches_remote_wall(*estimate_, kOrdinarySkew)) {
+    return median;
+  }
+  if (!is_disputed_ && !is_wall_clock_confirmed(evidence)) {
+    return std::nullopt;  // The next sample may bring a third wall clock.
+  }
+  if (witness && witness->is_synchronized) {
+    return witness->time;
+  }
+  if (is_synchronized_) {
+    return median;
+  }
+  return median.get_width() <= kAgreementTolerance ? std::optional(evidence.earlier_middle_clock)
+                                                   : std::nullopt;
+}
+
+bool ShardClock::is_wall_clock_confirmed(const ClockEvidence& evidence) const {
+  return evidence.matches_remote_wall(reading_.wall.time_since_epoch(), kOrdinarySkew);
+}
+
+// `bounds` are as wide as a round trip, so a delayed reply causes no correction.
+std::optional<Duration> ShardClock::select_time(const ClockEvidence& evidence,
+                                                TimeInterval bounds) const {
+  const TimeInterval local_wall = TimeInterval::from_reading(reading_.wall);
+  if (!estimate_ || (!is_confirmed_ && !is_plausible(estimate_, bounds))) {
+    if (bounds.get_width() > kAgreementTolerance) {
+      return std::nullopt;
     }
+    return is_wall_clock_confirmed(evidence) ? bounds.clamp(local_wall.earliest) : bounds.earliest;
   }
-  std::ranges::sort(lower_bounds);
-  std::ranges::sort(upper_bounds);
-  const size_t middle = (lower_bounds.size() - 1) / 2;
-  const Duration lower = lower_bounds[middle];
-  const Duration upper = std::max(lower, upper_bounds[middle]);
-  const Duration bounded_local_time = std::clamp(local_time, lower, upper);
-  const bool is_local_plausible =
-      std::chrono::abs(local_time - bounded_local_time) <= kOrdinarySkew &&
-      local_time <= lower + kAgreementTolerance;
-  const Duration median = is_local_plausible ? std::clamp(time_, bounded_local_time,
-                                                          bounded_local_time + kWallClockResolution)
-                                             : std::clamp(time_, lower, upper);
-  const auto agreeing_count = std::ranges::count_if(lower_bounds, [&](Duration time) {
-    return std::chrono::abs(time - median) <= kAgreementTolerance;
-  });
-  const bool has_two_middles = lower_bounds.size() % 2 == 0;
-  const Duration latest = has_two_middles ? std::max(median, upper_bounds[middle + 1]) : median;
-  return {std::clamp(time_, median, latest), lower_bounds.size(), agreeing_count >= 2};
+  const Duration time = bounds.clamp(*estimate_);
+  Duration target = time;
+  if (evidence.matches_remote_wall(local_wall.earliest, Duration{})) {
+    target = bounds.clamp(local_wall.clamp(time));
+  } else if (rate_.is_faulty() && bounds.get_width() <= kAgreementTolerance) {
+    target = bounds.earliest + bounds.get_width() / 2;
+  }
+  const Duration max_correction = rate_.is_faulty() ? kMaxRateCorrection : kMaxDriftCorrection;
+  return std::clamp(target, time - max_correction, time + max_correction);
 }
 
-bool ShardClock::try_synchronize(bool is_sole_voter) {
-  const Median median = compute_median();
-  if (median.has_agreement || is_sole_voter) {
-    time_ = std::max(time_, median.time);
-    is_synchronized_ = true;
-    return true;
-  }
-  for (const Sample& sample : samples_) {
-    if (sample.shard_time && is_fresh(sample)) {
-      const Duration age = reading_.monotonic - sample.receive_time;
-      time_ = std::max(time_, sample.shard_time->time_since_epoch() + age);
-      is_synchronized_ = true;
-    }
-  }
-  return is_synchronized_;
+void ShardClock::confirm_time(Duration time) {
+  estimate_ = time;
+  confirmation_time_ = reading_.monotonic;
+  time_ = std::max(time_, time);
+  const Duration excess = time_ - time;
+  excess_ = excess - excess_ > kMaxStandstill ? excess : std::min(excess_, excess);
+  is_synchronized_ = is_confirmed_ = true;
+  is_disputed_ = false;
 }
 
-void ShardClock::steer_to_median(bool is_sole_voter) {
-  std::erase_if(samples_, [&](const Sample& sample) { return !is_fresh(sample); });
-  const Median median = compute_median();
-  const Duration error = median.time - time_;
-  correction_ = {};
-  // Even two clocks that disagree show that it is at least as late as the earlier one says.
-  if (error > kStepThreshold && (median.clock_count >= 2 || is_sole_voter)) {
-    time_ = median.time;
-  } else if (median.has_agreement || is_sole_voter) {
-    correction_ = std::clamp(error, -kMaxCorrection, kMaxCorrection);
+void ShardClock::confirm_locally() {
+  const Duration wall_time = reading_.wall.time_since_epoch();
+  const Duration estimate = estimate_.value_or(wall_time);
+  // A wall clock that is behind the last confirmed time cannot have measured the gap.
+  confirm_time(is_synchronized_ || wall_time < time_ - excess_ ? estimate
+                                                               : std::min(estimate, wall_time));
+}
+
+bool ShardClock::is_sample_overdue(NodeId member_id, UnixTime wall_time) const {
+  const ClockWitnesses::Member* member = witnesses_ ? witnesses_->find_member(member_id) : nullptr;
+  return member != nullptr && wall_time - member->sample.wall_time > max_heartbeat_gap_ / 2 &&
+         reading_.monotonic - member->sample.receive_time < max_heartbeat_gap_ / 4;
+}
+
+std::optional<ClockEcho> ShardClock::make_echo(NodeId member_id, uint64_t origin_id) const {
+  const ClockWitnesses::Member* member = witnesses_ ? witnesses_->find_member(member_id) : nullptr;
+  if (member == nullptr || member->sample.origin_id != origin_id || !member->receive_shard_time) {
+    return std::nullopt;
   }
+  const ClockSample& sample = member->sample;
+  return ClockEcho{.reading = {sample.report.monotonic_time, sample.wall_time},
+                   .receive_time = *member->receive_shard_time,
+                   .round_trip = sample.receive_time - sample.request_time,
+                   .has_majority = has_majority_};
 }
 
 }  // namespace slotkv

@@ -1,74 +1,89 @@
 #pragma once
 
-#include <vector>
+#include <optional>
 
+#include "replication/clock_rate_monitor.h"
+#include "replication/clock_witnesses.h"
 #include "replication/replication_types.h"
-#include "util/clock.h"
-#include "util/identifiers.h"
 
 namespace slotkv {
 
-// The shard time. It advances with the monotonic clock. A leader steers it toward the median of the
-// members' wall clocks, so that one wrong clock has no effect, and a follower tracks its leader.
+// The shard time, which no node's clocks can move alone. Each member counts time with its monotonic
+// clock. The leader keeps every count within the median of the wall clocks, and its own count no
+// later than that of one other member. A follower learns bounds of the result from round trips.
+//
+// A gap between two readings is either a pause or a clock step, and only another node can tell
+// which. So the shard time omits a gap until a round trip that began after it has completed.
 class ShardClock {
  public:
-  // A member's clocks, read between `request_time` and `receive_time` of the local monotonic clock.
-  struct Sample {
-    NodeId member_id;
-    UnixTime wall_time;
-    std::optional<UnixTime> shard_time;  // Absent unless the member is synchronized.
-    MonotonicTime request_time;
-    MonotonicTime receive_time;
-  };
-
-  explicit ShardClock(ClockReading now) : reading_(now), last_report_time_(now.monotonic) {}
-
-  UnixTime get_time() const { return UnixTime(std::chrono::floor<Milliseconds>(time_)); }
-  // False until this node has led, or a leader has confirmed its time. Until then the clock may lag
-  // by the time that the node was down, or that a report was delayed.
-  bool is_synchronized() const { return is_synchronized_; }
-  void mark_synchronized() { is_synchronized_ = true; }
-
-  // The shard time plus its known lag behind the leader. Absent while any lag is possible.
-  std::optional<UnixTime> estimate_leader_time() const;
-  // The time that follow_leader has just taken was read at `request_time` or later.
-  void bound_lag(MonotonicTime request_time);
-
-  ClockHealth get_health() const;
+  ShardClock(ClockReading now, Duration heartbeat_interval);
 
   void set_reading(ClockReading now);
+  // `time` was confirmed earlier, in this shard or another.
   void advance_to(UnixTime time);
-  // Takes the time that an established leader reported.
-  void follow_leader(UnixTime reported_time);
 
-  void record_sample(const Sample& sample);
-  // For a leader that is about to serve. Steps forward to the time of two agreeing wall clocks, or
-  // else to that of a synchronized member. Fails if there is neither.
-  bool try_synchronize(bool is_sole_voter);
-  // Corrects small errors gradually, and steps forward over large ones. Never goes backward. Needs
-  // two wall clocks unless `is_sole_voter`.
-  void steer_to_median(bool is_sole_voter);
+  UnixTime get_time() const { return UnixTime(std::chrono::floor<Milliseconds>(time_)); }
+  // Whether this node has learned the time from a round trip, and has seen no gap since.
+  bool is_synchronized() const { return is_synchronized_; }
+  ClockHealth get_health() const;
+
+  // For a follower.
+
+  // The latest time that a leader is known to have reached. It depends on no local clock.
+  UnixTime get_lower_bound() const { return lower_bound_; }
+  // A time that no leader has passed, provided that either local clock runs at 80% of the true rate
+  // or more, or that the leader's messages arrive as punctually as before.
+  std::optional<UnixTime> compute_upper_bound() const;
+  ClockReport make_report() const;
+  // Takes the time that an established leader reported, and its echo for this process, if any.
+  void follow_leader(UnixTime reported_time, const std::optional<ClockEcho>& echo);
+
+  // For a leader.
+
+  void begin_leading();
+  void end_leading();
+  // False at the start of a term, after a gap, and after two heartbeats without a sample. The time
+  // then stands still until a sample confirms it.
+  bool is_confirmed() const { return is_confirmed_; }
+  // Whether the samples since then have not sufficed.
+  bool is_disputed() const { return is_disputed_; }
+  bool is_too_slow_to_lead() const { return rate_.is_too_slow_to_lead(); }
+  void record_sample(const ClockSample& sample);
+  // Whether a member's `wall_time` shows that the local heartbeat timer is late.
+  bool is_sample_overdue(NodeId member_id, UnixTime wall_time) const;
+  // For a sole voter, which takes the earlier of its own two clocks.
+  void confirm_locally();
+  std::optional<ClockEcho> make_echo(NodeId member_id, uint64_t origin_id) const;
 
  private:
-  struct Median {
-    Duration time{};
-    size_t clock_count = 0;
-    bool has_agreement = false;
-  };
+  // Returns the times that two nodes support, or nullopt if there are none.
+  std::optional<TimeInterval> bound_time(const ClockEvidence& evidence) const;
+  std::optional<Duration> select_time(const ClockEvidence& evidence, TimeInterval bounds) const;
+  bool is_wall_clock_confirmed(const ClockEvidence& evidence) const;
+  void confirm_time(Duration time);
+  void adopt_echo(const ClockEcho& echo);
+  // A very fast clock shows a gap at every reading, so only reports keep `time_` current.
+  bool is_tracking_time() const { return is_synchronized_ || rate_.is_faulty(); }
 
-  bool is_fresh(const Sample& sample) const;
-  Median compute_median() const;
-
+  const Duration max_heartbeat_gap_;
   ClockReading reading_;
-  Duration time_{};        // Since the Unix epoch.
-  Duration correction_{};  // What remains to be added gradually.
-  MonotonicTime last_report_time_;
+  MonotonicTime gap_end_time_;
+  Duration time_{};  // Since the Unix epoch.
+  // The time by the local monotonic clock, gaps included. Absent until this process learns it.
+  std::optional<Duration> estimate_;
   bool is_synchronized_ = false;
-  std::optional<Duration> max_lag_;  // From the last round trip.
-  // What follow_leader has subtracted. Either the leader has slowed down, or its reports take
-  // longer.
-  Duration suspected_lag_{};
-  std::vector<Sample> samples_;
+  ClockRateMonitor rate_;
+
+  UnixTime lower_bound_;
+  std::optional<ClockEcho> echo_;
+
+  std::optional<ClockWitnesses> witnesses_;  // Present while this node leads.
+  // How far `time_` is ahead of `estimate_` because it cannot go backward. Shrinks gradually.
+  Duration excess_{};
+  MonotonicTime confirmation_time_;
+  bool is_confirmed_ = false;
+  bool is_disputed_ = false;
+  bool has_majority_ = false;
 };
 
 }  // namespace slotkv

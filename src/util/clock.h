@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 using Duration = std::chrono::microseconds;
 using Milliseconds = std::chrono::milliseconds;
 
-// Time since an arbitrary origin. It never steps, and it includes system suspension.
+// Time since an arbitrary origin. It never decreases, and no time daemon adjusts it.
 using MonotonicTime = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
 // Milliseconds since the Unix epoch: wall clocks, shard time and key deadlines.
@@ -27,7 +27,7 @@ struct ClockReading {
   UnixTime wall;
 };
 
-// Reads CLOCK_BOOTTIME and CLOCK_REALTIME. For the server's event loop and the tools only.
+// Reads CLOCK_MONOTONIC_RAW and CLOCK_REALTIME. For the server's event loop and the tools only.
 MonotonicTime read_monotonic_clock();
 ClockReading read_clocks();
 

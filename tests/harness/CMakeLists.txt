@@ -1,7 +1,9 @@
-# Preloaded ahead of the sanitizer runtime, so it must not depend on that runtime.
-add_library(fault_injection MODULE fault_injection.cpp)
-target_compile_options(fault_injection PRIVATE -fno-sanitize=all)
-target_link_options(fault_injection PRIVATE -fno-sanitize=all)
+# Preloaded ahead of the sanitizer runtime, so they must not depend on that runtime.
+foreach(library fault_injection clock_faults)
+  add_library(${library} MODULE ${library}.cpp)
+  target_compile_options(${library} PRIVATE -fno-sanitize=all)
+  target_link_options(${library} PRIVATE -fno-sanitize=all)
+endforeach()
 
 # The server with glibc's allocator, for clock faults: libfaketime and jemalloc call each other
 # while they initialize, and deadlock.

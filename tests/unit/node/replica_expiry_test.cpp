@@ -62,7 +62,7 @@ TEST_F(ReplicaExpiryTest, DistantRestartedReplicaNeedsBarriersOnlyNearADeadline)
   for (int count = 0; count < 5; ++count) {
     EXPECT_EQ(reader.run_command({"GET", key}), "held");
   }
-  EXPECT_EQ(replica.get_services().statistics.barrier_wait_count, 1);
+  EXPECT_EQ(replica.get_services().statistics.barrier_wait_count, 0);
 
   // The replica's own shard time is 70 ms before the deadline.
   run_until_primary_time(deadline);
@@ -78,6 +78,80 @@ TEST_F(ReplicaExpiryTest, GrowingDelayAndASlowWallClockKeepNoKeyAlive) {
 
   run_until_primary_time(deadline + 2ms);
   EXPECT_EQ(replica_client.run_command({"EXISTS", key}), "0");
+}
+
+TEST_F(ReplicaExpiryTest, ConstantDelayAndSlowClocksKeepNoKeyAlive) {
+  delay_messages(40ms);
+  replica.kill_process();
+  replica.set_wall_clock_error(-10s);
+  replica.start_process();
+  world.run_for(3s);
+  BlockingClient reader = cluster.connect_to(replica);
+  ASSERT_EQ(reader.run_command({"READONLY"}), "OK");
+  for (const double rate : {1.0, 0.917, 0.5, 0.01}) {
+    replica.set_clock_rates({rate, rate});
+    ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "2000"}), "OK");
+    run_until_primary_time(primary.get_services().log.get_state_time() + 2s);
+    EXPECT_EQ(reader.run_command({"EXISTS", key}), "0") << "rate=" << rate;
+  }
+}
+
+TEST_F(ReplicaExpiryTest, KeyspaceCommandsDependOnNoReplicaClock) {
+  ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "2000"}), "OK");
+  const UnixTime deadline = primary.get_services().log.get_state_time() + 2s;
+  replica.set_wall_clock_error(1h);
+  replica.advance_monotonic_clock(3s);
+  const LogIndex last_index = primary.get_services().log.get_last_position().index;
+  world.run_for(300ms);
+  ASSERT_EQ(replica_client.run_command({"DBSIZE"}), "1");
+  replica.advance_monotonic_clock(3s);
+  for (int count = 0; count < 5; ++count) {
+    EXPECT_EQ(replica_client.run_command({"DBSIZE"}), "1");
+  }
+  // Only the first read index of a term needs an entry.
+  EXPECT_LE(primary.get_services().log.get_last_position().index, last_index + 1);
+
+  replica.set_wall_clock_error(-10s);
+  replica.set_clock_rates({0.01, 0});
+  delay_messages(40ms);
+  run_until_primary_time(deadline);
+  EXPECT_EQ(replica_client.run_command({"DBSIZE"}), "0");
+}
+
+TEST_F(ReplicaExpiryTest, LongHoldNeedsNoBarrierWhateverTheReplicaClocksShow) {
+  ASSERT_EQ(client.run_command({"SET", key, "held", "EX", "600"}), "OK");
+  ASSERT_EQ(replica_client.run_command({"READONLY"}), "OK");
+  replica.set_wall_clock_error(1h);
+  replica.advance_monotonic_clock(1h);
+  replica.set_clock_rates({1.083, 1.083});
+  for (int count = 0; count < 20; ++count) {
+    world.run_for(330ms);
+    EXPECT_EQ(replica_client.run_command({"GET", key}), "held");
+  }
+  EXPECT_EQ(replica.get_services().statistics.barrier_wait_count, 0);
+}
+
+using PrimaryExpiryTest = ReplicaExpiryTest;
+
+TEST_F(PrimaryExpiryTest, RequestAtTheInstantOfAClockJumpSeesTheHold) {
+  ASSERT_EQ(client.run_command({"SET", key, "held", "EX", "600"}), "OK");
+  delay_messages(20ms);
+  primary.set_wall_clock_error(1h);
+  primary.advance_monotonic_clock(1h);
+  EXPECT_EQ(client.run_command({"TTL", key}), "600");
+  world.run_for(2s);
+  EXPECT_EQ(client.run_command({"TTL", key}), "598");
+}
+
+TEST_F(PrimaryExpiryTest, KeyThatExpiresDuringAPauseIsNotServed) {
+  delay_messages(5ms);
+  for (BlockingClient* reader : {&client, &replica_client}) {
+    ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "250"}), "OK");
+    ASSERT_EQ(reader->run_command({"DBSIZE"}), "1");
+    primary.pause_process(300ms);
+    world.run_for(290ms);
+    EXPECT_EQ(reader->run_command({"DBSIZE"}), "0");
+  }
 }
 
 }  // namespace

@@ -86,7 +86,7 @@ void SafetyChecker::check_node(size_t node_index, const ReplicatedLog& log,
                         state.get_committed_registers() == history_[index.value].registers,
                     "a node served a state that is not a committed prefix");
   require_condition(log.get_shard_time() <= true_time + 100ms, "the shard clock is ahead");
-  require_condition(role != ServingRole::kPrimary || log.get_shard_time() >= true_time - 1s,
+  require_condition(!log.is_time_confirmed() || log.get_shard_time() >= true_time - 1s,
                     "the shard clock is behind");
 }
 

@@ -135,14 +135,19 @@ TEST_F(ShardClockTest, SlowsDownInsteadOfGoingBackward) {
 }
 
 TEST(ShardClockSampleTest, DelayedSampleOfASlightlySlowerClockCausesNoLag) {
-  const ClockReading now{MonotonicTime(10s), make_unix_time(1'800'000'000'000)};
-  ShardClock clock(now);
+  ClockReading now{MonotonicTime(10s), make_unix_time(1'800'000'000'000)};
+  ShardClock clock(now, /*heartbeat_interval=*/100ms);
+  clock.begin_leading();
+  for (int count = 0; count < 3; ++count) {
+    now = {now.monotonic + 100ms, now.wall + 100ms};
+    clock.set_reading(now);
+  }
   clock.record_sample({.member_id = NodeId{1},
                        .wall_time = now.wall - 315ms,
                        .request_time = now.monotonic - 300ms,
                        .receive_time = now.monotonic});
-  ASSERT_TRUE(clock.try_synchronize(/*is_sole_voter=*/false));
-  EXPECT_EQ((now.wall - clock.get_time()).count(), 14);
+  ASSERT_TRUE(clock.is_confirmed());
+  EXPECT_EQ((now.wall - clock.get_time()).count(), 15);
 }
 
 TEST(ShardClockBootstrapTest, IgnoresTheFoundersWrongWallClock) {

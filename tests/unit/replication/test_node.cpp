@@ -29,9 +29,20 @@ NodeAddress TestNode::get_address() const {
   return {"node", port, port};
 }
 
+Duration TestNode::compute_drift(double rate) const {
+  return std::chrono::floor<Duration>((shard_.get_time() - rate_change_time_) * (rate - 1));
+}
+
+void TestNode::set_clock_rates(double monotonic_rate, double wall_rate) {
+  monotonic_clock_offset_ += compute_drift(std::exchange(monotonic_clock_rate_, monotonic_rate));
+  wall_clock_offset_ += compute_drift(std::exchange(wall_clock_rate_, wall_rate));
+  rate_change_time_ = shard_.get_time();
+}
+
 ClockReading TestNode::read_clocks() const {
-  return {shard_.get_time() + std::chrono::hours(index_),
-          shard_.get_wall_time() + wall_clock_offset_};
+  const Duration wall_error = wall_clock_offset_ + compute_drift(wall_clock_rate_);
+  return {shard_.get_time() + monotonic_clock_offset_ + compute_drift(monotonic_clock_rate_),
+          shard_.get_wall_time() + std::chrono::floor<Milliseconds>(wall_error)};
 }
 
 bool TestNode::is_paused() const { return process_->resume_time > shard_.get_time(); }
@@ -175,8 +186,10 @@ void TestNode::run_iteration(const std::function<void(ReplicatedLog&)>& make_req
   }
   log.flush_output();
   check_safety();
-  process_->wakeup_time = std::max(shard_.get_time() + kIterationTime,
-                                   log.get_next_wakeup() - std::chrono::hours(index_));
+  const auto sleep_time =
+      (log.get_next_wakeup() - read_clocks().monotonic) / std::max(monotonic_clock_rate_, 1e-6);
+  process_->wakeup_time =
+      shard_.get_time() + std::max(kIterationTime, std::chrono::ceil<Duration>(sleep_time));
 }
 
 std::string TestNode::run_request(const std::function<Status(ReplicatedLog&)>& request) {

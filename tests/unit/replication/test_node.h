@@ -53,6 +53,9 @@ class TestNode final : private PeerSender, private DiskQueue {
   // Overrides TestShardOptions::disk_latency.
   void set_disk_latency(Duration latency) { disk_latency_ = latency; }
   void set_wall_clock_offset(Milliseconds offset) { wall_clock_offset_ = offset; }
+  void advance_monotonic_clock(Duration step) { monotonic_clock_offset_ += step; }
+  // In clock seconds per true second. Timers follow the monotonic rate.
+  void set_clock_rates(double monotonic_rate, double wall_rate);
 
   // Runs one loop iteration now, with `make_requests` between run_timers and flush_output.
   void run_iteration(const std::function<void(ReplicatedLog&)>& make_requests = {});
@@ -91,6 +94,7 @@ class TestNode final : private PeerSender, private DiskQueue {
   void send_parts(const Endpoint& recipient, PeerChannel channel,
                   std::span<const std::string_view> parts) override;
   void submit_request(DiskRequest request) override;
+  Duration compute_drift(double rate) const;
   ClockReading read_clocks() const;
   void stop_process();
   void deliver_inputs();
@@ -102,7 +106,12 @@ class TestNode final : private PeerSender, private DiskQueue {
   MemoryMarkerStore marker_;
   MonotonicTime stall_end_time_;
   std::optional<Duration> disk_latency_;
-  Milliseconds wall_clock_offset_{};
+  // The offsets are those at `rate_change_time_`.
+  Duration wall_clock_offset_{};
+  Duration monotonic_clock_offset_ = std::chrono::hours(index_);
+  double wall_clock_rate_ = 1;
+  double monotonic_clock_rate_ = 1;
+  MonotonicTime rate_change_time_;
   uint64_t iteration_count_ = 0;
   uint64_t log_write_count_ = 0;
   uint64_t checkpoint_start_count_ = 0;

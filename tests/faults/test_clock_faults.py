@@ -1,0 +1,103 @@
+"""No fault of one node's clocks moves the shard time or stops the shard."""
+
+import time
+
+import pytest
+
+from harness import wait_until
+from harness.clocks import ClockFault, NodeClocks
+from harness.transfers import migrate_slots
+
+HOLD_KEY = "{b}:hold"
+HOLD_SLOT = 3300
+HOLD_SECONDS = 600
+MAX_ERROR_SECONDS = 0.1
+
+JUMP = ClockFault(step_seconds=3600)
+BACKWARD_STEP = ClockFault(step_seconds=-3600)
+FAST = ClockFault(rate=1.083)
+SLOW = ClockFault(rate=0.917)
+FROZEN = ClockFault(rate=0)
+FAULTS = {
+    "monotonic_jumps": {"monotonic": JUMP},
+    "monotonic_frozen": {"monotonic": FROZEN},
+    "both_jump": {"wall": JUMP, "monotonic": JUMP},
+    "both_step_backward": {"wall": BACKWARD_STEP, "monotonic": BACKWARD_STEP},
+    "both_fast": {"wall": FAST, "monotonic": FAST},
+    "both_slow": {"wall": SLOW, "monotonic": SLOW},
+    "both_frozen": {"wall": FROZEN, "monotonic": FROZEN},
+}
+
+
+class Hold:
+    """A key whose remaining time to live reveals the shard time."""
+
+    def __init__(self, primary):
+        self._earliest_deadline = time.monotonic() + HOLD_SECONDS
+        primary.execute("SET", HOLD_KEY, "held", "EX", HOLD_SECONDS)
+        self._latest_deadline = time.monotonic() + HOLD_SECONDS
+
+    def check_deadline(self, node, duration_seconds):
+        end_time = time.monotonic() + duration_seconds
+        while (start_time := time.monotonic()) < end_time:
+            remaining_seconds = node.execute("PTTL", HOLD_KEY) / 1000
+            assert start_time + remaining_seconds <= self._latest_deadline + MAX_ERROR_SECONDS
+            assert (
+                time.monotonic() + remaining_seconds >= self._earliest_deadline - MAX_ERROR_SECONDS
+            )
+            time.sleep(0.03)
+
+
+def make_primary(shard, node):
+    def try_failover():
+        if shard.wait_for_primary() is node:
+            return True
+        with node.connect() as client:
+            client.try_execute("CLUSTER", "FAILOVER")
+        return False
+
+    wait_until(try_failover, f"{node} is the primary")
+
+
+def control_replica_clocks(shard):
+    node = shard.get_replicas()[0]
+    clocks = NodeClocks(node)
+    shard.wait_until_replicated()
+    return node, clocks
+
+
+@pytest.mark.parametrize(
+    ("fault", "is_member_down"),
+    [(name, False) for name in FAULTS]
+    + [(name, True) for name in ("both_jump", "both_fast", "both_frozen")],
+)
+def test_clock_fault_of_the_primary_does_not_move_a_deadline(
+    start_fault_cluster, choose_size, fault, is_member_down
+):
+    shard = start_fault_cluster(shard_count=1).shards[0]
+    node, clocks = control_replica_clocks(shard)
+    make_primary(shard, node)
+    hold = Hold(node)
+    if is_member_down:
+        shard.get_replicas()[0].kill()
+
+    clocks.inject_faults(**FAULTS[fault])
+
+    hold.check_deadline(node, choose_size(short=4, full=45))
+    assert node.execute("INCR", "counter") == 1
+
+
+@pytest.mark.parametrize("fault", ["monotonic_jumps", "both_jump", "both_frozen"])
+def test_clock_fault_of_a_replica_spreads_through_neither_failover_nor_migration(
+    start_fault_cluster, fault
+):
+    source, target = start_fault_cluster().shards
+    node, clocks = control_replica_clocks(source)
+    hold = Hold(source.wait_for_primary())
+
+    clocks.inject_faults(**FAULTS[fault])
+
+    make_primary(source, node)
+    hold.check_deadline(node, 1)
+    migrate_slots(source, target, range(HOLD_SLOT, HOLD_SLOT + 1))
+    hold.check_deadline(target.wait_for_primary(), 0.3)

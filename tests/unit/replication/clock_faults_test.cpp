@@ -1,0 +1,199 @@
+// Every fault of one node's clocks, in every role. The SafetyChecker also verifies in each
+// iteration that no serving node's shard time is over 100 ms ahead.
+
+#include "unit/replication/shard_fixture.h"
+
+namespace slotkv {
+namespace {
+
+constexpr int64_t kMaxErrorMs = 100;
+
+struct ClockFault {
+  std::string_view name;
+  Duration monotonic_step{};
+  Milliseconds wall_step{};
+  double monotonic_rate = 1;
+  double wall_rate = 1;
+
+  bool slows_both_clocks() const { return monotonic_rate < 1 && wall_rate < 1; }
+};
+
+void PrintTo(const ClockFault& fault, std::ostream* output) { *output << fault.name; }
+
+// A frozen monotonic clock does not reach this layer: see MonotonicClockTest.
+constexpr auto kClockFaults = std::to_array<ClockFault>({
+    {.name = "MonotonicJumpsAnHour", .monotonic_step = 1h},
+    {.name = "MonotonicJumps300Ms", .monotonic_step = 300ms},
+    {.name = "WallJumpsForward", .wall_step = 1h},
+    {.name = "WallJumpsBackward", .wall_step = -1h},
+    {.name = "BothJumpAnHour", .monotonic_step = 1h, .wall_step = 1h},
+    {.name = "BothJump300Ms", .monotonic_step = 300ms, .wall_step = 300ms},
+    {.name = "BothJumpApart", .monotonic_step = 1h, .wall_step = -1h},
+    {.name = "MonotonicFast", .monotonic_rate = 1.083},
+    {.name = "MonotonicSlow", .monotonic_rate = 0.917},
+    {.name = "WallFast", .wall_rate = 3},
+    {.name = "WallSlow", .wall_rate = 0.917},
+    {.name = "WallFrozen", .wall_rate = 0},
+    {.name = "BothFast", .monotonic_rate = 1.083, .wall_rate = 1.083},
+    {.name = "BothSlow", .monotonic_rate = 0.917, .wall_rate = 0.917},
+    {.name = "BothVeryFast", .monotonic_rate = 1.3, .wall_rate = 1.3},
+    {.name = "BothVerySlow", .monotonic_rate = 0.7, .wall_rate = 0.7},
+});
+
+class ClockErrorTest : public ShardFixture {
+ protected:
+  // Returns the largest error of a time at which a primary would run requests. Checks the replicas'
+  // upper bounds meanwhile.
+  int64_t measure_max_error_ms(Duration duration) {
+    constexpr Duration kStep = 7ms;
+    Milliseconds max_error{};
+    int64_t serving_count = 0;
+    for (Duration elapsed{}; elapsed < duration; elapsed += kStep, shard.run_for(kStep)) {
+      TestNode* leader = shard.find_primary();
+      if (leader == nullptr || leader->propose_write() == LogPosition{}) {
+        continue;
+      }
+      ++serving_count;
+      const UnixTime time = leader->get_log().get_shard_time();
+      max_error = std::max(max_error, std::chrono::abs(time - shard.get_wall_time()));
+      for (TestNode& node : shard.get_nodes()) {
+        if (node.has_role(ServingRole::kReplica)) {
+          node.run_iteration();
+          low_bound_count_ +=
+              node.get_log().compute_max_primary_time().value_or(time) < time ? 1 : 0;
+        }
+      }
+    }
+    EXPECT_GE(serving_count, duration / kStep * 3 / 4);
+    return max_error.count();
+  }
+
+  void TearDown() override { EXPECT_EQ(low_bound_count_, 0); }
+
+  void make_primary(TestNode& node) {
+    ASSERT_EQ(
+        send_request(shard.wait_for_primary(), &ReplicatedLog::transfer_leadership, node.get_id()),
+        "OK");
+    ASSERT_TRUE(shard.run_until([&] { return shard.find_primary() == &node; }));
+  }
+
+ private:
+  int low_bound_count_ = 0;
+};
+
+class ClockFaultTest : public ClockErrorTest, public testing::WithParamInterface<ClockFault> {
+ protected:
+  void SetUp() override { shard.run_for(1030ms); }
+
+  static void inject_fault(TestNode& node) {
+    node.advance_monotonic_clock(GetParam().monotonic_step);
+    node.set_wall_clock_offset(GetParam().wall_step);
+    node.set_clock_rates(GetParam().monotonic_rate, GetParam().wall_rate);
+  }
+
+  // Two nodes cannot tell whether one is slow or the other is fast, so the slower one counts.
+  void check_fault_with_one_member_down(TestNode& node) {
+    other_replica.kill_process();
+    shard.run_for(1s);
+    inject_fault(node);
+    if (GetParam().slows_both_clocks()) {
+      EXPECT_LE(measure_max_error_ms(3s), 3000 * (1 - GetParam().wall_rate) + kMaxErrorMs);
+    } else {
+      EXPECT_LE(measure_max_error_ms(45s), kMaxErrorMs);
+    }
+  }
+};
+
+TEST_P(ClockFaultTest, OnThePrimary) {
+  inject_fault(primary);
+  EXPECT_LE(measure_max_error_ms(45s), kMaxErrorMs);
+  EXPECT_EQ(primary.get_log().get_term(), initial_term);
+  EXPECT_EQ(primary.get_log().get_clock_health().is_monotonic_faulty,
+            GetParam().monotonic_rate != 1);
+  EXPECT_FALSE(replica.get_log().get_clock_health().is_faulty());
+}
+
+TEST_P(ClockFaultTest, OnAReplicaThatBecomesPrimaryAtOnce) {
+  inject_fault(replica);
+  make_primary(replica);
+  EXPECT_LE(measure_max_error_ms(5s), kMaxErrorMs);
+}
+
+TEST_P(ClockFaultTest, OnAReplicaThatSurvivesThePrimary) {
+  inject_fault(replica);
+  EXPECT_LE(measure_max_error_ms(5s), kMaxErrorMs);
+  primary.kill_process();
+  shard.run_for(1s);
+  for (TestNode* node : {&replica, &other_replica}) {
+    make_primary(*node);
+    EXPECT_LE(measure_max_error_ms(10s), kMaxErrorMs);
+  }
+}
+
+TEST_P(ClockFaultTest, OnThePrimaryWithOneMemberDown) { check_fault_with_one_member_down(primary); }
+
+TEST_P(ClockFaultTest, OnAReplicaWithOneMemberDown) { check_fault_with_one_member_down(replica); }
+
+TEST_P(ClockFaultTest, AcrossARestartOfEveryNode) {
+  inject_fault(primary);
+  shard.run_for(10s);
+  std::ranges::for_each(shard.get_nodes(), &TestNode::kill_process);
+  shard.run_for(1min);
+  std::ranges::for_each(shard.get_nodes(), &TestNode::start_process);
+  shard.wait_for_primary();
+  EXPECT_LE(measure_max_error_ms(5s), kMaxErrorMs);
+}
+
+TEST_P(ClockFaultTest, OnTheOnlyWitnessOfAPause) {
+  inject_fault(replica);
+  shard.run_for(5s);
+  other_replica.kill_process();
+  shard.run_for(1s);
+  primary.pause_process(300ms);
+  shard.run_for(300ms);
+  EXPECT_LE(measure_max_error_ms(1s), kMaxErrorMs);
+}
+
+INSTANTIATE_TEST_SUITE_P(AllFaults, ClockFaultTest, testing::ValuesIn(kClockFaults),
+                         testing::PrintToStringParamName());
+
+TEST_F(ClockErrorTest, SlewedPrimaryOfADistantShardStaysAccurate) {
+  shard.get_options().network_delay = 40ms;
+  for (const double rate : {1.083, 1.0, 0.917}) {
+    primary.set_clock_rates(rate, rate);
+    EXPECT_LE(measure_max_error_ms(15s), kMaxErrorMs) << "rate=" << rate;
+  }
+}
+
+TEST_F(ClockErrorTest, FastPrimaryWithoutWitnessesStopsItsTime) {
+  shard.run_for(1s);
+  primary.set_clock_rates(1.5, 1.5);
+  shard.isolate_node(primary);
+  shard.run_for(500ms);
+  ASSERT_TRUE(primary.has_role(ServingRole::kPrimary));
+  EXPECT_EQ(primary.propose_write(), LogPosition{});
+  EXPECT_LE(primary.get_log().get_shard_time(), shard.get_wall_time());
+}
+
+TEST_F(ClockErrorTest, BusyPrimaryWhoseTimersNeverFireHandsOver) {
+  shard.run_for(1s);
+  primary.set_clock_rates(0, 0);
+  EXPECT_LE(measure_max_error_ms(5s), 3 * kMaxErrorMs);
+  EXPECT_NE(shard.find_primary(), &primary);
+  EXPECT_LE(measure_max_error_ms(5s), kMaxErrorMs);
+}
+
+TEST_F(ClockErrorTest, RepairedClockIsNoLongerReported) {
+  replica.set_clock_rates(1.083, 1);
+  replica.set_wall_clock_offset(-1h);
+  shard.run_for(5s);
+  EXPECT_TRUE(replica.get_log().get_clock_health().is_monotonic_faulty);
+  EXPECT_TRUE(replica.get_log().get_clock_health().is_wall_faulty);
+  replica.set_clock_rates(1, 1);
+  replica.set_wall_clock_offset({});
+  shard.run_for(5s);
+  EXPECT_FALSE(replica.get_log().get_clock_health().is_faulty());
+}
+
+}  // namespace
+}  // namespace slotkv
