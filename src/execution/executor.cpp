@@ -293,8 +293,8 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
                                                     attempt.max_reply_bytes)};
   } else if (may_write && exceeds_data_limit(admission_state_, *writer_) && outcome.is_granted()) {
     outcome = refuse_for_memory();
-  } else if (!writer_ &&
-             reader_->get_expiry_dependency().earliest_live <= bound_request_time(attempt.progress)) {
+  } else if (!writer_ && reader_->get_expiry_dependency().earliest_live <=
+                             bound_request_time(attempt.progress)) {
     // The key may have expired, or a renewal may be in flight. Only the primary knows which.
     if (Admission admission = admit_after_barrier(BarrierKind::kLogEntry, admission_state_,
                                                   unit.needs, attempt.progress);

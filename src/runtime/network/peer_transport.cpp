@@ -20,6 +20,12 @@ PeerTransport::PeerTransport(Poller& poller, FileDescriptor socket, PeerTranspor
 
 void PeerTransport::handle_events(std::span<const PollEvent> events, MonotonicTime now,
                                   PeerReceiver& receiver) {
+  // A longer gap is a pause or a clock step. Closing active links for it would start an election.
+  if (const Duration excess = now - now_ - 2 * kSweepInterval; excess > Duration{}) [[unlikely]] {
+    for (auto& [id, entry] : links_) {
+      entry.activity_time += excess;
+    }
+  }
   now_ = now;
   receiver_ = &receiver;
   has_advanced_tls_handshake_ = false;

@@ -189,13 +189,23 @@ TEST_F(PeerTransportTest, SimultaneousDialsLoseNothingAndConvergeOnOneLink) {
     ASSERT_TRUE(deliver_message(first, second, "last"));
     ASSERT_TRUE(deliver_message(second, first, "last"));
 
-    now += 61s;
+    for (const MonotonicTime end = now + 61s; now < end; now += 10s) {
+      first.run_iteration(now);
+      second.run_iteration(now);
+    }
     ASSERT_TRUE(wait_for_link_count(0));
     for (TestPeer& peer : peers) {
       EXPECT_THAT(std::exchange(peer.messages, {}), ElementsAre("early", "late", "last"));
       EXPECT_THAT(peer.disconnects, IsEmpty());
     }
   }
+}
+
+TEST_F(PeerTransportTest, ClockJumpClosesNoActiveLink) {
+  ASSERT_TRUE(deliver_message(first, second, "before"));
+  now += 1h;
+  first.run_iteration(now);
+  EXPECT_EQ(first.transport.count_links(), 1);
 }
 
 TEST_F(PeerTransportTest, ReportsResetAndRefusalThenReachesRestartedPeer) {
