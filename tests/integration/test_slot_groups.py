@@ -3,7 +3,7 @@
 import json
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import make_strings, wait_until, write_strings
+from harness import make_strings, run_program, wait_until, write_strings
 from harness.operations import assert_healthy, interrupt_operation, run_operation
 from harness.transfers import get_migration_states, migrate_slots
 
@@ -142,3 +142,22 @@ def test_group_beyond_the_import_budget_is_gathered_and_then_stays(start_cluster
     )
     run_operation(cluster, "remove-shard", owner.nodes[0].address)
     assert get_group_slots(cluster) == [("tour", "0-99,9000-9099")]
+
+
+def test_group_with_reserved_slots_moves_only_with_an_import_of_all_its_slots(start_cluster):
+    cluster = start_cluster(0)
+    addresses = [node.address for node in cluster.start_spare_nodes(6)]
+    run_program("slotkv", "cluster", "create", "--reserve", "0", *addresses)
+    cluster.discover_shards()
+    source, target = cluster.shards
+    run_operation(cluster, "group add", "tour", "--slots", "0,9000-9009")
+    client = target.wait_for_primary().connect()
+
+    client.execute("IMPORT", "BEGIN", "part", "SLOTSRANGE", 0, 0)
+    assert "slot group 'tour'" in str(client.try_execute("IMPORT", "COMMIT", "part", 0))
+    assert 9000 in source.get_slots()
+    client.execute("IMPORT", "BEGIN", "whole", "SLOTSRANGE", 0, 0, 9000, 9009)
+    assert client.execute("IMPORT", "COMMIT", "whole", 0) == "OK"
+
+    assert find_owner(cluster, 0) is find_owner(cluster, 9000) is target
+    assert get_group_slots(cluster) == [("tour", "0,9000-9009")]

@@ -64,3 +64,19 @@ def test_each_node_clause_is_one_job(cluster):
         (f"{slot}-{slot}", "EXPORT", target_id) for slot in slots
     }
     wait_until_transfers_released(cluster)
+
+
+def test_every_member_reports_the_conflicts_of_an_import_after_a_restart(start_cluster):
+    [shard] = start_cluster(1).shards
+    source = ImportSource(shard.wait_for_primary().connect(), range(1))
+    source.client.execute("SET", make_key(0, "seat"), "sold")
+    source.apply_strings({make_key(0, "seat"): "free", make_key(0, "other"): "free"})
+    assert source.try_commit() == "OK"
+
+    for node in shard.nodes:
+        node.restart()
+    shard.wait_until_replicated()
+
+    for node in shard.nodes:
+        status = convert_to_dict(node.execute("IMPORT", "STATUS", "job"))
+        assert (status["conflict_count"], status["conflict_samples"]) == (1, [make_key(0, "seat")])
