@@ -1,37 +1,100 @@
 #include "commands/backup_stream.h"
 
+#include "util/log.h"
+
 namespace slotkv {
 namespace {
 
-constexpr size_t kCopiedBytesPerChunk = 256 * kKiB;
-// The backlog is added to the copied keys, so that the copy advances under any load that fits.
-constexpr size_t kMaxBacklogBytesPerChunk = 8 * kMiB;
+// The stream's debt is added to the first two, so that the copy advances under any write rate.
+constexpr size_t kBackupBytesPerBatch = 256 * kKiB;
+constexpr size_t kBackupBufferBytes = kMiB;
+constexpr size_t kMaxBackupBufferBytes = 4 * kMiB;
+constexpr size_t kBacklogBytesPerBufferByte = 16;
 
 }  // namespace
 
-void BackupStream::prepare_chunk(Keyspace& keyspace, UnixTime shard_time) {
-  if (chunk_ || is_broken()) {
-    return;
+void BackupStream::advance_stream(Keyspace& keyspace, UnixTime state_time) {
+  if (const Status status = get_status(); !status) {
+    return cancel_stream(status.get_error());
   }
   if (!stream_) {
-    stream_.emplace(keyspace, max_backlog_bytes_);
+    stream_ =
+        std::make_unique<SlotStream>(keyspace, options_.max_backlog_bytes, options_.format_version);
   }
-  const size_t backlog_bytes = std::min(stream_->get_backlog_bytes(), kMaxBacklogBytesPerChunk);
-  stream_->read_chunk(backlog_bytes + kCopiedBytesPerChunk, chunk_.emplace().effects);
-  if (stream_->is_caught_up()) {
-    chunk_->snapshot_time = shard_time;
+  const uint64_t debt_bytes = stream_->get_pacer().get_debt_bytes();
+  const size_t capacity = std::min({kBackupBufferBytes + debt_bytes, kMaxBackupBufferBytes,
+                                    options_.max_backlog_bytes / kBacklogBytesPerBufferByte + 1});
+  if (buffer_.size() < capacity) {
+    stream_->read_chunk(std::min(kBackupBytesPerBatch + debt_bytes, capacity - buffer_.size()),
+                        buffer_);
+    buffer_snapshot_time_ = stream_->is_caught_up() ? std::optional(state_time) : std::nullopt;
+  }
+  if (std::exchange(is_pause_pending_, false)) {
+    cut_ = {get_end_offset(), state_time};
   }
 }
 
-void BackupStream::consume_chunk(MonotonicTime now) {
+std::optional<BackupChunk> BackupStream::peek_chunk() const {
+  if (!stream_) {
+    return std::nullopt;
+  }
+  const std::string_view bytes = buffer_.get_view().substr(0, options_.max_chunk_bytes);
+  return BackupChunk{bytes, bytes.size() == buffer_.size() ? buffer_snapshot_time_ : std::nullopt};
+}
+
+void BackupStream::consume_chunk(const BackupChunk& chunk, MonotonicTime now) {
   last_read_time_ = now;
-  chunk_.reset();
+  consumed_bytes_ += chunk.bytes.size();
+  buffer_.consume_front(chunk.bytes.size());
 }
 
-void BackupStream::cancel_stream() {
-  is_cancelled_ = true;
+Status BackupStream::check_can_cut() const {
+  SLOTKV_RETURN_IF_ERROR(get_status());
+  // From then on, every effect lengthens the stream.
+  if (!stream_ || !stream_->has_copied_all_keys()) {
+    return Error{"the stream has not copied all keys yet"};
+  }
+  return {};
+}
+
+Status BackupStream::prepare_cut(MonotonicTime end_time) {
+  SLOTKV_RETURN_IF_ERROR(check_can_cut());
+  stream_->get_pacer().throttle_writers_until(end_time);
+  return {};
+}
+
+Status BackupStream::pause_writes(MonotonicTime end_time) {
+  SLOTKV_RETURN_IF_ERROR(check_can_cut());
+  pause_end_time_ = end_time;
+  is_pause_pending_ = true;
+  cut_.reset();
+  return {};
+}
+
+Result<BackupCut> BackupStream::resume_writes() {
+  pause_end_time_ = MonotonicTime::min();
+  SLOTKV_RETURN_IF_ERROR(prepare_cut(MonotonicTime::min()));
+  const std::optional<BackupCut> cut = std::exchange(cut_, std::nullopt);
+  if (!cut) {
+    return Error{"writes were not paused"};
+  }
+  if (cut->offset != get_end_offset()) {
+    return Error{"the pause has expired, and the shard has changed since"};
+  }
+  return *cut;
+}
+
+Status BackupStream::get_status() const { return stream_ ? stream_->get_status() : status_; }
+
+void BackupStream::cancel_stream(Error reason) {
+  if (status_) {
+    log_warning("the backup stream failed: {}", reason.message);
+    status_ = std::move(reason);
+  }
   stream_.reset();
-  chunk_.reset();
+  buffer_ = {};
+  pause_end_time_ = MonotonicTime::min();
+  is_pause_pending_ = false;
 }
 
 }  // namespace slotkv

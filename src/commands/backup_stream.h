@@ -7,35 +7,76 @@
 namespace slotkv {
 
 struct BackupChunk {
-  ByteBuffer effects;
-  // Present in the last chunk: the shard time of the state that all chunks together recreate.
+  std::string_view bytes;
+  // Present if the chunks so far recreate one state of the shard: the shard time of that state.
   std::optional<UnixTime> snapshot_time;
 };
 
-// A SlotStream of the whole state that a client reads. Commands run inside a batch, where a
-// SlotStream cannot be read, so the node prepares one chunk ahead between batches.
+// The state that the first `offset` bytes of a backup stream recreate.
+struct BackupCut {
+  uint64_t offset = 0;
+  UnixTime snapshot_time;
+};
+
+// A SlotStream of the whole state that a client reads, and the pause of writes with which that
+// client cuts the streams of all shards at one instant. See docs/backup.md.
+//
+// Commands run inside a batch, where a SlotStream cannot be read, so the node reads ahead between
+// batches. Chunks and cuts may include uncommitted effects.
 class BackupStream {
  public:
-  BackupStream(size_t max_backlog_bytes, MonotonicTime now)
-      : max_backlog_bytes_(max_backlog_bytes), last_read_time_(now) {}
+  struct Options {
+    uint64_t id = 0;
+    bool follows_writes = false;  // Otherwise the stream ends once it has caught up.
+    size_t max_backlog_bytes = 0;
+    size_t max_chunk_bytes = SIZE_MAX;  // Splits effects if necessary.
+    FormatVersion format_version = kFormatVersion1;
+  };
 
-  // The open batch of `keyspace` must be empty.
-  void prepare_chunk(Keyspace& keyspace, UnixTime shard_time);
-  // Returns the prepared chunk, if there is one. It may hold uncommitted effects.
-  const std::optional<BackupChunk>& get_chunk() const { return chunk_; }
-  void consume_chunk(MonotonicTime now);
+  BackupStream(const Options& options, MonotonicTime now)
+      : options_(options), last_read_time_(now) {}
 
+  const Options& get_options() const { return options_; }
+
+  // Runs before each batch of a primary. `state_time` is the shard time of the keyspace's state.
+  void advance_stream(Keyspace& keyspace, UnixTime state_time);
+  // Returns nothing before the first advance_stream.
+  std::optional<BackupChunk> peek_chunk() const;
+  void consume_chunk(const BackupChunk& chunk, MonotonicTime now);
   MonotonicTime get_last_read_time() const { return last_read_time_; }
-  bool is_broken() const { return is_cancelled_ || (stream_ && stream_->is_broken()); }
+
+  // Delays heavy writers until `end_time` or resume_writes, so that the node answers promptly.
+  Status prepare_cut(MonotonicTime end_time);
+  // Asks the node to change nothing from its next batch until `end_time`.
+  Status pause_writes(MonotonicTime end_time);
+  // Returns the state at the start of the pause, if it is still the present one. That is decided
+  // by the stream's length, so it does not depend on any clock.
+  Result<BackupCut> resume_writes();
+  MonotonicTime get_pause_end_time() const { return pause_end_time_; }
+  bool is_pause_pending() const { return is_pause_pending_; }
+
+  // Fails if the stream is broken.
+  Status get_status() const;
   // Frees the buffers and breaks the stream.
-  void cancel_stream();
+  void cancel_stream(Error reason);
 
  private:
-  size_t max_backlog_bytes_;
+  Status check_can_cut() const;
+  uint64_t get_end_offset() const {
+    return consumed_bytes_ + buffer_.size() + stream_->get_backlog_bytes();
+  }
+
+  Options options_;
   MonotonicTime last_read_time_;
-  std::optional<SlotStream> stream_;
-  std::optional<BackupChunk> chunk_;
-  bool is_cancelled_ = false;
+  std::unique_ptr<SlotStream> stream_;
+  Status status_;
+  ByteBuffer buffer_;
+  uint64_t consumed_bytes_ = 0;
+  std::optional<UnixTime> buffer_snapshot_time_;  // See BackupChunk::snapshot_time.
+
+  MonotonicTime pause_end_time_ = MonotonicTime::min();
+  bool is_pause_pending_ = false;
+  std::optional<BackupCut> cut_;
 };
 
 }  // namespace slotkv

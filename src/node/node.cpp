@@ -76,6 +76,24 @@ struct Node::Components final : NodeControl {
     membership_check.run_timers(now);
     services.is_membership_check_pending = membership_check.is_pending();
   }
+  // Returns a time in the past unless a backup pauses writes.
+  MonotonicTime get_backup_pause_end() const {
+    const std::shared_ptr<BackupStream> backup = services.backup.lock();
+    return backup ? backup->get_pause_end_time() : MonotonicTime::min();
+  }
+  void advance_backup() {
+    if (const std::shared_ptr<BackupStream> backup = services.backup.lock();
+        backup && log.get_serving_role() == ServingRole::kPrimary) {
+      backup->advance_stream(keyspace, log.get_state_time());
+    }
+    log.set_proposals_paused(services.now.monotonic < get_backup_pause_end());
+  }
+  void pace_streams() {
+    if (keyspace.has_open_streams()) [[unlikely]] {
+      const Duration duration = read_batch_duration();
+      keyspace.pace_streams({services.now.monotonic + duration, duration, pipeline.get_unresolved_entry_bytes()});
+    }
+  }
   bool is_primary() const { return executor.get_admission_state().role == ServingRole::kPrimary; }
   bool can_propose() const { return is_primary() && log.has_proposal_capacity(); }
 
@@ -209,6 +227,7 @@ void Node::run_batch() {
   parts.transfers.finish_client_batch();
   reclaim_expired_keys();
   seal_batch();
+  parts.pace_streams();
 
   parts.transfers.run_jobs();
   seal_batch();
@@ -254,10 +273,7 @@ void Node::begin_batch() {
   Components& parts = *parts_;
   const ReplicatedLog& log = parts.log;
   const bool is_primary = log.get_serving_role() == ServingRole::kPrimary;
-  if (const std::shared_ptr<BackupStream> backup = parts.services.backup.lock();
-      backup && is_primary) {
-    backup->prepare_chunk(parts.keyspace, log.get_state_time());
-  }
+  parts.advance_backup();
   if (is_primary) {
     parts.log.advance_shard_time(parts.transfers.get_required_shard_time());
   }
@@ -313,7 +329,11 @@ MonotonicTime Node::get_next_wakeup() const {
   if (parts.scheduler.has_work()) {
     return parts.services.now.monotonic;
   }
-  return std::min({parts.log.get_next_wakeup(), parts.gossip.get_next_wakeup(),
+  const MonotonicTime pause_end =
+      parts.log.are_proposals_paused()
+          ? std::max(parts.get_backup_pause_end(), parts.services.now.monotonic)
+          : MonotonicTime::max();
+  return std::min({pause_end, parts.log.get_next_wakeup(), parts.gossip.get_next_wakeup(),
                    parts.membership_check.get_next_wakeup(), parts.transfers.get_next_wakeup(),
                    parts.clients.get_next_wakeup(), parts.wait_queue.get_next_wakeup(),
                    parts.pipeline.get_next_wakeup(), parts.reclaimer.get_next_wakeup(),

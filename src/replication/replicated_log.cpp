@@ -96,7 +96,7 @@ bool ReplicatedLog::is_disk_healthy() const { return context_->is_disk_healthy()
 
 bool ReplicatedLog::has_proposal_capacity() const {
   const LocalLog& log = context_->log;
-  return is_time_confirmed() &&
+  return is_time_confirmed() && !are_proposals_paused_ &&
          log.get_entries().count_bytes(log.get_commit().index, log.get_last().index) <
              context_->config.max_uncommitted_bytes;
 }

@@ -66,9 +66,11 @@ class ReplicatedLog : public StoredStateLoader {
 
   // Requests of a kPrimary.
 
-  // False at max_uncommitted_bytes, and unless is_time_confirmed. The caller then stops executing
-  // writes.
+  // False at max_uncommitted_bytes, during a pause, and unless is_time_confirmed. The caller then
+  // stops executing writes.
   bool has_proposal_capacity() const;
+  bool are_proposals_paused() const { return are_proposals_paused_; }
+  void set_proposals_paused(bool is_paused) { are_proposals_paused_ = is_paused; }
   // Whether a working member is far behind. Bulk writes should then slow down: if the faster
   // replica fails, commits wait until this one has caught up.
   bool has_lagging_member() const;
@@ -169,6 +171,7 @@ class ReplicatedLog : public StoredStateLoader {
  private:
   std::unique_ptr<ReplicationContext> context_;
   std::unique_ptr<RaftNode> node_;
+  bool are_proposals_paused_ = false;
 };
 
 }  // namespace slotkv

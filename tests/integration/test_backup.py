@@ -5,6 +5,7 @@ import json
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -20,12 +21,31 @@ from harness.imports import run_failing_import, run_import
 from harness.keys import execute_in_batches
 from harness.programs import get_program
 from harness.reference_servers import REFERENCE_NAMES
-from harness.transfers import ImportSource, migrate_slots
+from harness.transfers import ImportSource, migrate_slots, set_slot_migrating
 
 
 def run_backup(cluster, output_directory, *flags, check=True):
     arguments = ["--seed", cluster.get_seed().address, "--dir", output_directory, *flags]
     return run_program("slotkv", "backup", *arguments, check=check)
+
+
+@contextmanager
+def repeat_in_background(*functions):
+    """Calls each function again and again on a thread of its own."""
+    is_finished = threading.Event()
+
+    def repeat(function):
+        while not is_finished.is_set():
+            function()
+
+    with ThreadPoolExecutor(len(functions)) as executor:
+        futures = [executor.submit(repeat, function) for function in functions]
+        try:
+            yield
+        finally:
+            is_finished.set()
+        for future in futures:
+            future.result()
 
 
 @pytest.fixture
@@ -83,30 +103,22 @@ def test_backup_is_consistent_under_transactions_and_migrations(cluster, load_ba
     moving_slots = range(100)
     accounts = [make_key(slot, "account") for slot in range(100, 8192, 80)]
     values = make_strings(8192, range(8192), value_size=1000) | dict.fromkeys(accounts, "0")
-    is_finished = threading.Event()
+    generator = random.Random(1)
+    directions = itertools.cycle([(first, second), (second, first)])
 
-    def transfer_amounts(client):
-        generator = random.Random(1)
-        while not is_finished.is_set():
-            payer, payee = generator.sample(accounts, 2)
-            assert isinstance(client.execute_transaction(["DECR", payer], ["INCR", payee]), list)
+    def transfer_amount():
+        payer, payee = generator.sample(accounts, 2)
+        assert isinstance(client.execute_transaction(["DECR", payer], ["INCR", payee]), list)
 
     def move_slots():
-        directions = itertools.cycle([(first, second), (second, first)])
-        while not is_finished.is_set():
-            migrate_slots(*next(directions), moving_slots)
+        migrate_slots(*next(directions), moving_slots)
 
     directories = [tmp_path / str(index) for index in range(5)]
-    with first.wait_for_primary().connect() as client, ThreadPoolExecutor() as executor:
+    with first.wait_for_primary().connect() as client:
         write_strings(client, values)
-        futures = [executor.submit(transfer_amounts, client), executor.submit(move_slots)]
-        try:
+        with repeat_in_background(transfer_amount, move_slots):
             for directory in directories:
                 run_backup(cluster, directory, "--parallel", 1)
-        finally:
-            is_finished.set()
-        for future in futures:
-            future.result()
 
     balances = set()
     for contents in map(load_backup, directories):
@@ -114,6 +126,97 @@ def test_backup_is_consistent_under_transactions_and_migrations(cluster, load_ba
         balances.add(tuple(int(contents[account][1]) for account in accounts))
     assert len(balances) > 1
     assert set(map(sum, balances)) == {0}
+
+
+def test_backup_is_one_cut_over_all_shards(cluster, load_backup, tmp_path):
+    seat_key, order_key, ticket_key = make_key(0), make_key(16000), make_key(1)
+    numbers = itertools.count(1)
+    first, second = (shard.wait_for_primary() for shard in cluster.shards)
+
+    def sell_seat():
+        number = next(numbers)
+        seat_client.execute("SET", seat_key, number)
+        order_client.execute("SET", order_key, number)
+        source = ImportSource(seat_client, range(1, 2), "REPLACE", job_id=str(number))
+        source.apply_strings({ticket_key: number})
+        assert get_error_code(source.try_commit()) is None
+
+    directories = [tmp_path / str(index) for index in range(3)]
+    with first.connect() as seat_client, second.connect() as order_client:
+        write_strings(seat_client, make_strings(100, [2], value_size=100_000))
+        write_strings(order_client, make_strings(100, [16001], value_size=100_000))
+        sell_seat()
+        with repeat_in_background(sell_seat):
+            for directory in directories:
+                run_backup(cluster, directory, "--parallel", 1)
+
+    for contents in map(load_backup, directories):
+        seat, order, ticket = (int(contents[key][1]) for key in (seat_key, order_key, ticket_key))
+        assert seat >= order >= ticket >= seat - 1
+
+
+def test_backup_has_slot_that_is_handed_off_and_not_activated(start_cluster, load_backup, tmp_path):
+    cluster = start_cluster(2, fault_injection=True)
+    source, target = cluster.shards
+    cluster.execute("SET", make_key(0), "value")
+    set_slot_migrating(source, target, 0)
+    cluster.network.cut_links(source.nodes, target.nodes)
+    primary = source.wait_for_primary()
+    with primary.connect() as client:
+        client.send_commands([["CLUSTER", "SETSLOT", 0, "NODE", target.nodes[0].get_id()]])
+        wait_until(lambda: primary.execute("DBSIZE") == 0, "the source has handed the slot off")
+
+        run_backup(cluster, tmp_path, "--timeout", 30)
+
+    assert target.wait_for_primary().execute("DBSIZE") == 0
+    assert load_backup(tmp_path) == {make_key(0): ("string", "value", -1)}
+
+
+def test_backup_restores_values_beyond_the_reply_limit(start_cluster, tmp_path):
+    original, restored = start_cluster(1, {"max-output-memory": "8mb"}), start_cluster(1)
+    fields = {str(index): str(index) * 5 * 2**20 for index in range(3)}
+    list_key, items = "k" * 65_000, list(map(str, range(300)))
+    for field in fields.items():
+        original.execute("HSET", "hash", *field)
+    original.execute("RPUSH", list_key, *items)
+
+    run_backup(original, tmp_path, "--timeout", 30)
+    run_import(restored, tmp_path)
+
+    assert {name: restored.execute("HGET", "hash", name) for name in fields} == fields
+    assert restored.execute("LRANGE", list_key, 0, -1) == items
+
+
+def test_backup_times_out_and_names_the_cause(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    with cluster.shards[0].wait_for_primary().connect() as client:
+        client.execute("BACKUP", "BEGIN")
+        result = run_backup(cluster, tmp_path, "--timeout", 2, check=False)
+
+    assert result.returncode == 1
+    assert "timed out after 2 s" in result.stderr
+    assert "another connection is reading a backup" in result.stderr
+    assert not list(tmp_path.iterdir())
+
+
+def test_backup_copies_a_shard_again_if_it_fails_over_before_the_cut(
+    cluster, load_backup, tmp_path
+):
+    failing, delayed = (shard.wait_for_primary() for shard in cluster.shards)
+    with ThreadPoolExecutor() as executor:
+        with delayed.connect() as client:
+            client.execute("BACKUP", "BEGIN", "FOLLOW")
+            with repeat_in_background(lambda: client.execute("BACKUP", "READ")):
+                future = executor.submit(run_backup, cluster, tmp_path)
+                wait_until(
+                    lambda: "cmdstat_backup|read" in failing.get_info(), "the shard is copied"
+                )
+                failing.kill()
+                cluster.shards[0].wait_for_primary()
+                cluster.execute("SET", make_key(0), "value")
+        future.result()
+
+    assert load_backup(tmp_path) == {make_key(0): ("string", "value", -1)}
 
 
 def test_backup_needs_less_memory_than_its_largest_slot(start_cluster, tmp_path):

@@ -421,8 +421,8 @@ class CommandLine {
 
   void define_backup() {
     CLI::App& command =
-        add_seeded_command(app_, "backup", "Write an RDB snapshot of each shard", 120s,
-                           [this](auto& cluster) { return run_backup(cluster, backup_); });
+        add_seeded_command(app_, "backup", "Write all shards, as of one instant, to RDB files",
+                           120s, [this](auto& cluster) { return run_backup(cluster, backup_); });
     command.add_option("--dir", backup_.output_directory, "The output directory")
         ->type_name("DIRECTORY")
         ->required();
@@ -430,6 +430,11 @@ class CommandLine {
         .add_option("--parallel", backup_.parallel_shard_count,
                     "Number of shards that are copied at once")
         ->check(CLI::Range(1, 256))
+        ->capture_default_str();
+    command
+        .add_option("--max-pause-ms", backup_.max_pause_ms,
+                    "Longest pause of writes, if 15 ms is too short to reach all primaries")
+        ->check(CLI::Range(1, 1000))
         ->capture_default_str();
   }
 

@@ -85,7 +85,19 @@ Result<Reply> Connection::run_command(const Command& command) {
 }
 
 Result<Reply> Connection::run_checked_command(const Command& command) {
-  Result<Reply> reply = run_command(command);
+  queue_command(command);
+  return read_checked_reply();
+}
+
+void Connection::send_command(const Command& command) {
+  queue_command(command);
+  if (is_open()) {
+    std::ignore = send_available(stream_, output_);
+  }
+}
+
+Result<Reply> Connection::read_checked_reply() {
+  Result<Reply> reply = read_reply();
   if (reply && reply->is_error()) {
     return make_error("{}: {}", format_endpoint(endpoint_), sanitize_text(reply->text, kKiB));
   }

@@ -48,7 +48,11 @@ class Connection {
   // a pipeline of any size cannot deadlock.
   void queue_command(const Command& command) { append_command(output_, command); }
   void queue_encoded_commands(std::string_view requests) { output_.append(requests); }
+  // Also sends what the socket accepts at once. read_reply reports any failure.
+  void send_command(const Command& command);
   Result<Reply> read_reply();
+  // Also fails for an error reply.
+  Result<Reply> read_checked_reply();
 
   // Sends what the socket accepts, then waits at most `timeout` for bytes to append to get_input.
   // With these two a caller can read a protocol other than RESP replies.

@@ -8,20 +8,37 @@ namespace {
 
 // A node has one stream, which bounds its memory. A new backup replaces one that is idle this long.
 constexpr Duration kBackupIdleTimeout = 10s;
+constexpr size_t kMaxBackupChunkBytes = 4 * kMiB;
+constexpr Duration kCutPreparationTimeout = 500ms;
+constexpr int64_t kMaxBackupPauseMs = 1000;
 
-// BACKUP BEGIN
+// BACKUP BEGIN [FOLLOW]
 void execute_backup_begin(ServerContext& context, ReplyWriter& reply) {
+  const bool follows_writes = context.arguments.size() > 2;
+  if (follows_writes &&
+      (context.arguments.size() > 3 || !equals_ignoring_case(context.arguments[2], "follow"))) {
+    return reply.write_error("ERR syntax error");
+  }
   NodeServices& node = context.node;
   context.session.backup.reset();
   if (const std::shared_ptr<BackupStream> other_backup = node.backup.lock()) {
     if (node.now.monotonic < other_backup->get_last_read_time() + kBackupIdleTimeout) {
       return reply.write_error("ERR another connection is reading a backup of this node");
     }
-    other_backup->cancel_stream();
+    other_backup->cancel_stream({"it was idle, and another backup has replaced it"});
   }
-  node.backup = context.session.backup = std::make_shared<BackupStream>(
-      node.settings.replication.max_backlog_bytes, node.now.monotonic);
-  reply.write_ok();
+  BackupStream::Options options{
+      .id = (node.statistics.run_id + context.session.id.value) & INT64_MAX,
+      .follows_writes = follows_writes,
+      .max_backlog_bytes = node.settings.replication.max_backlog_bytes};
+  if (follows_writes) {
+    options.max_chunk_bytes =
+        std::min(kMaxBackupChunkBytes, node.settings.clients.max_output_bytes / 4);
+    options.format_version = kFormatVersion2;
+  }
+  node.backup = context.session.backup =
+      std::make_shared<BackupStream>(options, node.now.monotonic);
+  follows_writes ? reply.write_integer(static_cast<int64_t>(options.id)) : reply.write_ok();
 }
 
 // BACKUP READ. The reply is held as a read's is, so a client receives only committed effects.
@@ -34,34 +51,102 @@ void execute_backup_read(ServerContext& context, ReplyWriter& reply) {
     backup.reset();
     return reply.write_error("ERR only a primary serves a backup");
   }
-  if (backup->is_broken()) {
+  if (const Status status = backup->get_status(); !status) {
     backup.reset();
-    return reply.write_error("ERR the backup was interrupted by a failover, or read too slowly");
+    return reply.write_error(
+        make_error("ERR the backup was interrupted: {}", status.get_error().message));
   }
-  const std::optional<BackupChunk>& chunk = backup->get_chunk();
+  const std::optional<BackupChunk> chunk = backup->peek_chunk();
   if (!chunk) {
     context.should_retry = true;
     return;
   }
   reply.write_array_header(2);
-  reply.write_bulk_string(chunk->effects.get_view());
+  reply.write_bulk_string(chunk->bytes);
   chunk->snapshot_time ? reply.write_integer(to_unix_ms(*chunk->snapshot_time))
                        : reply.write_null();
-  // After an overflow the command runs again, and must find the same chunk.
-  if (!reply.has_overflowed()) {
-    chunk->snapshot_time ? backup.reset() : backup->consume_chunk(context.node.now.monotonic);
+  if (reply.has_overflowed()) {
+    return;  // The command runs again, and must find the same bytes.
   }
+  backup->consume_chunk(*chunk, context.node.now.monotonic);
+  if (chunk->snapshot_time && !backup->get_options().follows_writes) {
+    backup.reset();
+  }
+}
+
+// Returns the stream whose ID is argument 2, or writes an error and returns null.
+std::shared_ptr<BackupStream> find_backup_stream(ServerContext& context, ReplyWriter& reply) {
+  std::shared_ptr<BackupStream> backup = context.node.backup.lock();
+  if (!backup || context.arguments[2] != std::to_string(backup->get_options().id) ||
+      context.node.log.get_serving_role() != ServingRole::kPrimary) {
+    reply.write_error(make_error("ERR this node is not a primary with backup stream '{}'",
+                                 sanitize_text(context.arguments[2])));
+    return nullptr;
+  }
+  return backup;
+}
+
+void write_cut_status(const Status& status, ReplyWriter& reply) {
+  status ? reply.write_ok() : reply.write_error(make_error("ERR {}", status.get_error().message));
+}
+
+// BACKUP PREPARE id
+void execute_backup_prepare(ServerContext& context, ReplyWriter& reply) {
+  if (const std::shared_ptr<BackupStream> backup = find_backup_stream(context, reply)) {
+    write_cut_status(backup->prepare_cut(context.node.now.monotonic + kCutPreparationTimeout),
+                     reply);
+  }
+}
+
+// BACKUP PAUSE id milliseconds. The reply awaits no commit, since writes wait for its round trip.
+void execute_backup_pause(ServerContext& context, ReplyWriter& reply) {
+  const std::optional<int64_t> duration_ms = parse_int64(context.arguments[3]);
+  if (!duration_ms || *duration_ms < 1 || *duration_ms > kMaxBackupPauseMs) {
+    return reply.write_error(
+        make_error("ERR milliseconds must be an integer from 1 to {}", kMaxBackupPauseMs));
+  }
+  if (const std::shared_ptr<BackupStream> backup = find_backup_stream(context, reply)) {
+    write_cut_status(backup->pause_writes(context.node.now.monotonic + Milliseconds(*duration_ms)),
+                     reply);
+  }
+}
+
+// BACKUP RESUME id. The reply is held as a read's is, so it shows that the cut is committed, and
+// that no later primary had committed anything when the command was sent.
+void execute_backup_resume(ServerContext& context, ReplyWriter& reply) {
+  const std::shared_ptr<BackupStream> backup = find_backup_stream(context, reply);
+  if (!backup) {
+    return;
+  }
+  if (backup->is_pause_pending()) {
+    context.should_retry = true;
+    return;
+  }
+  const Result<BackupCut> cut = backup->resume_writes();
+  if (!cut) {
+    return write_cut_status(cut.get_error(), reply);
+  }
+  reply.write_array_header(2);
+  reply.write_integer(static_cast<int64_t>(cut->offset));
+  reply.write_integer(to_unix_ms(cut->snapshot_time));
 }
 
 constexpr CommandFlags kBackupFlags{
     .is_admin = true, .forbids_transaction = true, .reads_replicated_state = true};
+constexpr CommandFlags kUnconfirmedBackupFlags{.is_admin = true, .forbids_transaction = true};
 
 // clang-format off
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"backup|begin", 2, execute_backup_begin, {}, kBackupFlags,
+    {"backup|begin", -2, execute_backup_begin, {}, kBackupFlags,
      "Opens a stream of the shard's state on this connection, for `slotkv backup`."},
+    {"backup|pause", 4, execute_backup_pause, {}, kUnconfirmedBackupFlags,
+     "Delays writes for at most the given time, to cut the streams of all shards at one instant."},
+    {"backup|prepare", 3, execute_backup_prepare, {}, kUnconfirmedBackupFlags,
+     "Delays the heaviest writers for at most 500 ms, so that a pause can be short."},
     {"backup|read", 2, execute_backup_read, {}, kBackupFlags,
-     "Returns the next chunk of the stream and, with the last one, the shard time."},
+     "Returns the next chunk of the stream and, once it has caught up, the shard time."},
+    {"backup|resume", 3, execute_backup_resume, {}, kBackupFlags,
+     "Ends the pause, and returns the stream offset and shard time of the cut."},
 });
 // clang-format on
 

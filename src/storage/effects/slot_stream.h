@@ -49,6 +49,7 @@ class SlotStream {
   // Forwarded effects that were not read yet.
   size_t get_backlog_bytes() const { return backlog_.size(); }
   bool is_caught_up() const { return has_copied_all_keys() && get_backlog_bytes() == 0; }
+  StreamPacer& get_pacer() { return pacer_; }
   const StreamPacer& get_pacer() const { return pacer_; }
 
   // A broken stream must be discarded: the keyspace was rolled back or cleared, a streamed slot has

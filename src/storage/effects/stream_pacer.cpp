@@ -38,7 +38,8 @@ void StreamPacer::record_batch(const BatchSample& batch, bool is_caught_up) {
     const Duration reserved_time = std::min(kReservedTimeFactor * batch.duration, kMaxReservedTime);
     reserved_until_ = std::max(reserved_until_, batch.end_time + reserved_time);
   }
-  has_reserved_time_ = !is_caught_up && batch.end_time < reserved_until_;
+  has_reserved_time_ =
+      batch.end_time < throttled_until_ || (!is_caught_up && batch.end_time < reserved_until_);
 }
 
 bool StreamPacer::exceeds_debt_limit() const { return debt_bytes_ > kMaxStreamDebtBytes; }

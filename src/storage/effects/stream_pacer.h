@@ -25,6 +25,8 @@ class StreamPacer {
   void record_write(size_t byte_count) { debt_bytes_ += kDebtPerWrittenByte * byte_count; }
   void record_read(size_t byte_count, bool is_caught_up);
   void record_batch(const BatchSample& batch, bool is_caught_up);
+  // Makes is_backlogged true until `end_time`, even if the stream has caught up.
+  void throttle_writers_until(MonotonicTime end_time) { throttled_until_ = end_time; }
 
   // A reader should read this much in addition to its own pace.
   uint64_t get_debt_bytes() const { return debt_bytes_; }
@@ -37,6 +39,7 @@ class StreamPacer {
  private:
   uint64_t debt_bytes_ = 0;
   MonotonicTime reserved_until_;  // The end of the stream's turn after a long batch.
+  MonotonicTime throttled_until_ = MonotonicTime::min();
   bool has_reserved_time_ = false;
   MonotonicTime idle_since_;
   bool has_unrecorded_read_ = true;

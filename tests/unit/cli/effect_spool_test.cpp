@@ -57,40 +57,49 @@ class EffectSpoolTest : public KeyspaceFixture {
     }
   }
 
-  Random random{kSeed};
-};
-
-TEST_F(EffectSpoolTest, PartitionsHoldFinalStateOfChangingKeyspace) {
-  std::cout << "seed=" << kSeed << '\n';
-  for (size_t copy_count = 0; copy_count < 40;) {
-    EffectSpool spool(/*partition_count=*/1 + copy_count % 4);
-    ASSERT_TRUE(is_ok(spool.open_file(testing::TempDir())));
-    SlotStream stream(keyspace, SIZE_MAX);
-    for (size_t step = 0; !stream.is_broken() && (step < 300 || !stream.is_caught_up()); ++step) {
+  // Returns once `stream` has caught up. Splits its chunks at random bytes.
+  void spool_writes(SlotStream& stream, EffectSpool& spool, size_t min_write_count) {
+    for (size_t count = 0; count < min_write_count || !stream.is_caught_up(); ++count) {
       run_random_write();
       ByteBuffer chunk;
       stream.read_chunk(kKiB, chunk);
-      ASSERT_TRUE(is_ok(spool.append_effects(chunk.get_view())));
+      ASSERT_TRUE(is_ok(stream.get_status()));
+      const size_t split_offset = random.draw_below(chunk.size() + 1);
+      ASSERT_TRUE(is_ok(spool.append_bytes(chunk.get_view().substr(0, split_offset))));
+      ASSERT_TRUE(is_ok(spool.append_bytes(chunk.get_view().substr(split_offset))));
     }
-    if (stream.is_broken()) {
-      continue;
-    }
+  }
+
+  Random random{kSeed};
+};
+
+TEST_F(EffectSpoolTest, PartitionsHoldStateOfChangingKeyspaceAtOffset) {
+  std::cout << "seed=" << kSeed << '\n';
+  for (size_t copy_count = 0; copy_count < 40; ++copy_count) {
+    EffectSpool spool(/*partition_count=*/1 + copy_count % 4);
+    ASSERT_TRUE(is_ok(spool.open_file(testing::TempDir())));
+    SlotStream stream(keyspace, SIZE_MAX);
+    spool_writes(stream, spool, /*min_write_count=*/300);
+    const uint64_t offset = spool.get_end_offset();
     Contents expected;
     add_contents(keyspace, expected);
+    spool_writes(stream, spool, /*min_write_count=*/30);
+
     Contents actual;
-    ASSERT_TRUE(is_ok(spool.visit_partitions([&](const Keyspace& partition) {
+    ASSERT_TRUE(is_ok(spool.visit_partitions(offset, [&](const Keyspace& partition) {
       add_contents(partition, actual);
       return Status{};
     })));
     ASSERT_EQ(actual, expected);
-    ++copy_count;
   }
 }
 
 TEST_F(EffectSpoolTest, RejectsTruncatedEffect) {
   writer.set_string(make_key("key"), "value", kNoDeadline);
-  const Status status = EffectSpool(1).append_effects(commit_batch(keyspace).substr(0, 6));
-  EXPECT_EQ(status.get_error().message, "effect 0 of the backup stream is malformed");
+  EffectSpool spool(/*partition_count=*/1);
+  ASSERT_TRUE(is_ok(spool.append_bytes(commit_batch(keyspace).substr(0, 6))));
+  EXPECT_EQ(spool.build_control_state(/*end_offset=*/6).get_error().message,
+            "the effect at offset 0 of the backup stream is incomplete");
 }
 
 }  // namespace

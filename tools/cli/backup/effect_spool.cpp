@@ -1,119 +1,139 @@
 #include "cli/backup/effect_spool.h"
 
+#include <deque>
+#include <map>
 #include <random>
 
-#include "util/slot_filter.h"
-
 namespace slotkv::cli {
+namespace {
 
-// Applies the effects of one partition, with the structural effects at their original positions.
-class EffectSpool::PartitionBuilder {
- public:
-  explicit PartitionBuilder(std::span<const IndexedEffect> structural_effects)
-      : structural_effects_(structural_effects) {}
+constexpr size_t kMaxEncodedEffectBytes = 2 * kMaxValueBytes + 2 * kMaxKeyBytes;
+constexpr size_t kReplayBatchBytes = 64 * kKiB;
 
-  // `index` must increase from call to call.
-  Status add_effect(uint64_t index, std::string_view bytes) {
-    constexpr size_t kBatchBytes = 64 * kKiB;
-    add_structural_effects_before(index);
-    batch_.append(bytes);
-    return batch_.size() >= kBatchBytes ? apply_batch() : Status{};
-  }
+// Calls `visitor` with the sequence index and bytes of each record whose tag is below `end_tag`, in
+// the order of the tags. They must be unique, and increase within each sequence.
+Status merge_sequences(const RecordSpool& spool, const std::set<size_t>& sequences,
+                       uint64_t end_tag,
+                       const std::function<Status(size_t, std::string_view)>& visitor) {
+  struct Input {
+    size_t sequence;
+    RecordReader reader;
+    SpoolRecord record;
 
-  Status finish_partition(const PartitionVisitor& visitor) {
-    add_structural_effects_before(UINT64_MAX);
-    SLOTKV_RETURN_IF_ERROR(apply_batch());
-    return visitor(*keyspace_);
-  }
-
- private:
-  void add_structural_effects_before(uint64_t index) {
-    while (!structural_effects_.empty() && structural_effects_.front().index < index) {
-      batch_.append(structural_effects_.front().bytes);
-      structural_effects_ = structural_effects_.subspan(1);
+    Status read_next_record() {
+      SLOTKV_ASSIGN_OR_RETURN(const bool has_record, reader.read_record(record));
+      record.tag = has_record ? record.tag : UINT64_MAX;
+      return {};
     }
+  };
+  std::deque<Input> inputs;
+  std::multimap<uint64_t, Input*> inputs_by_tag{{end_tag, nullptr}};
+  for (const size_t sequence : sequences) {
+    Input& input = inputs.emplace_back(Input{sequence, RecordReader(spool)});
+    input.reader.add_sequence(sequence);
+    SLOTKV_RETURN_IF_ERROR(input.read_next_record());
+    inputs_by_tag.emplace(input.record.tag, &input);
   }
-
-  Status apply_batch() {
-    Status status = keyspace_->apply_effects(batch_.get_view());
-    batch_.clear();
-    return status;
+  while (inputs_by_tag.begin()->first < end_tag) {
+    Input& input = *inputs_by_tag.extract(inputs_by_tag.begin()).mapped();
+    while (input.record.tag < inputs_by_tag.begin()->first) {
+      SLOTKV_RETURN_IF_ERROR(visitor(input.sequence, input.record.bytes));
+      SLOTKV_RETURN_IF_ERROR(input.read_next_record());
+    }
+    inputs_by_tag.emplace(input.record.tag, &input);
   }
+  return {};
+}
 
-  std::span<const IndexedEffect> structural_effects_;  // Those not yet added.
-  ByteBuffer batch_;
-  std::unique_ptr<Keyspace> keyspace_ = std::make_unique<Keyspace>(std::random_device()());
-};
+}  // namespace
 
 Status EffectSpool::open_file(const std::filesystem::path& directory) {
   return spool_.open_file(directory, "--dir");
 }
 
-Status EffectSpool::append_effects(std::string_view effects) {
-  while (!effects.empty()) {
-    ByteReader reader(effects);
-    Effect effect;
-    if (!decode_effect(reader, effect)) {
-      return make_error("effect {} of the backup stream is malformed", effect_count_);
-    }
-    const size_t byte_count = effects.size() - reader.get_remaining().size();
-    SLOTKV_RETURN_IF_ERROR(append_effect(effect, effects.substr(0, byte_count)));
-    effects.remove_prefix(byte_count);
+Status EffectSpool::append_bytes(std::string_view bytes) {
+  incomplete_effect_.append(bytes);
+  Effect effect;
+  for (ByteReader reader(incomplete_effect_.get_view()); decode_effect(reader, effect);) {
+    const size_t byte_count = incomplete_effect_.size() - reader.get_remaining().size();
+    SLOTKV_RETURN_IF_ERROR(
+        append_effect(effect, incomplete_effect_.get_view().substr(0, byte_count)));
+    incomplete_effect_.consume_front(byte_count);
+  }
+  if (incomplete_effect_.size() > kMaxEncodedEffectBytes) {
+    return make_error("the effect at offset {} of the backup stream is malformed", end_offset_);
+  }
+  if (incomplete_effect_.empty() && incomplete_effect_.capacity() > 4 * bytes.size()) {
+    incomplete_effect_ = {};
   }
   return {};
+}
+
+size_t EffectSpool::select_key_sequence(std::string_view key) const {
+  return kFirstKeySequence +
+         std::hash<std::string_view>()(key) % (spool_.count_sequences() - kFirstKeySequence);
 }
 
 Status EffectSpool::append_effect(const Effect& effect, std::string_view bytes) {
-  const uint64_t index = effect_count_++;
   if (effect.kind == EffectKind::kRenameKey) {
     renamed_keys_.emplace(effect.key);
     renamed_keys_.emplace(effect.name);
-  } else if (effect.kind == EffectKind::kSetSlotStatus) {
-    is_slot_owned_[effect.slot.value] = effect.status.state != SlotState::kAbsent;
   }
+  size_t sequence = kStructuralSequence;
   if (effect.has_key()) {
-    const size_t hash = std::hash<std::string_view>()(effect.key);
-    return spool_.append_record(hash % spool_.count_sequences(), {index, bytes});
+    sequence = select_key_sequence(effect.key);
+  } else if (effect.kind == EffectKind::kSetRecord || effect.kind == EffectKind::kDeleteRecord) {
+    sequence = kRecordSequence;
   }
-  if (effect.kind != EffectKind::kSetRecord && effect.kind != EffectKind::kDeleteRecord) {
-    structural_effects_.push_back({index, std::string(bytes)});
-  }
-  return {};
+  return spool_.append_record(sequence,
+                              {std::exchange(end_offset_, end_offset_ + bytes.size()), bytes});
 }
 
-SlotSet EffectSpool::get_owned_slots() const {
-  return filter_all_slots([this](Slot slot) { return is_slot_owned_[slot.value]; });
+Result<std::unique_ptr<Keyspace>> EffectSpool::build_control_state(uint64_t end_offset) const {
+  return replay_sequences({kRecordSequence}, end_offset, [](std::string_view) { return true; });
 }
 
-Status EffectSpool::visit_partitions(const PartitionVisitor& visitor) const {
-  std::vector<IndexedEffect> deferred_effects;
-  for (size_t index = 0; index < spool_.count_sequences(); ++index) {
-    SLOTKV_RETURN_IF_ERROR(visit_partition(index, visitor, deferred_effects));
+Status EffectSpool::visit_partitions(uint64_t end_offset, const PartitionVisitor& visitor) const {
+  const auto visit_partition = [&](const std::set<size_t>& sequences, bool is_renamed) -> Status {
+    const auto filter = [&](std::string_view bytes) {
+      return has_renamed_key(bytes) == is_renamed;
+    };
+    SLOTKV_ASSIGN_OR_RETURN(const auto keyspace, replay_sequences(sequences, end_offset, filter));
+    return visitor(*keyspace);
+  };
+  for (size_t sequence = kFirstKeySequence; sequence < spool_.count_sequences(); ++sequence) {
+    SLOTKV_RETURN_IF_ERROR(visit_partition({sequence}, /*is_renamed=*/false));
   }
-  std::ranges::sort(deferred_effects, {}, &IndexedEffect::index);
-  PartitionBuilder builder(structural_effects_);
-  for (const IndexedEffect& effect : deferred_effects) {
-    SLOTKV_RETURN_IF_ERROR(builder.add_effect(effect.index, effect.bytes));
+  std::set<size_t> sequences;
+  for (const std::string& key : renamed_keys_) {
+    sequences.insert(select_key_sequence(key));
   }
-  return builder.finish_partition(visitor);
+  return visit_partition(sequences, /*is_renamed=*/true);
 }
 
-Status EffectSpool::visit_partition(size_t partition_index, const PartitionVisitor& visitor,
-                                    std::vector<IndexedEffect>& deferred_effects) const {
-  RecordReader reader(spool_);
-  reader.add_sequence(partition_index);
-  PartitionBuilder builder(structural_effects_);
-  for (SpoolRecord record;;) {
-    SLOTKV_ASSIGN_OR_RETURN(const bool has_record, reader.read_record(record));
-    if (!has_record) {
-      return builder.finish_partition(visitor);
+Result<std::unique_ptr<Keyspace>> EffectSpool::replay_sequences(const std::set<size_t>& sequences,
+                                                                uint64_t end_offset,
+                                                                const EffectFilter& filter) const {
+  if (end_offset > end_offset_) {
+    return make_error("the effect at offset {} of the backup stream is incomplete", end_offset_);
+  }
+  auto keyspace = std::make_unique<Keyspace>(std::random_device()());
+  ByteBuffer batch;
+  const auto add_effect = [&](size_t sequence, std::string_view bytes) -> Status {
+    if (sequence == kStructuralSequence || filter(bytes)) {
+      batch.append(bytes);
     }
-    if (has_renamed_key(record.bytes)) {
-      deferred_effects.push_back({record.tag, std::string(record.bytes)});
-    } else {
-      SLOTKV_RETURN_IF_ERROR(builder.add_effect(record.tag, record.bytes));
+    if (batch.size() >= kReplayBatchBytes) {
+      SLOTKV_RETURN_IF_ERROR(keyspace->apply_effects(batch.get_view()));
+      batch.clear();
     }
-  }
+    return {};
+  };
+  std::set<size_t> all_sequences = sequences;
+  all_sequences.insert(kStructuralSequence);
+  SLOTKV_RETURN_IF_ERROR(merge_sequences(spool_, all_sequences, end_offset, add_effect));
+  SLOTKV_RETURN_IF_ERROR(keyspace->apply_effects(batch.get_view()));
+  return keyspace;
 }
 
 bool EffectSpool::has_renamed_key(std::string_view effect_bytes) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <set>
 
 #include "cli/record_spool.h"
@@ -8,42 +9,48 @@
 
 namespace slotkv::cli {
 
-// Holds a SlotStream of a whole shard on disk, and recreates its state one partition at a time.
+// Holds a SlotStream of a whole shard on disk, and recreates the state at an offset of that stream
+// one partition at a time.
 //
 // Keys are partitioned by hash, so one large slot is divided too. A structural effect acts on each
 // key separately, and is replayed in every partition. Only a rename relates two keys, so the keys
 // of all renames form one further partition.
 class EffectSpool {
  public:
-  using PartitionVisitor = std::function<Status(const Keyspace&)>;
+  using PartitionVisitor = std::function<Status(Keyspace&)>;
 
-  explicit EffectSpool(size_t partition_count) : spool_(partition_count) {}
+  explicit EffectSpool(size_t partition_count) : spool_(kFirstKeySequence + partition_count) {}
 
   Status open_file(const std::filesystem::path& directory);
-  Status append_effects(std::string_view effects);
+  // `bytes` may end inside an effect.
+  Status append_bytes(std::string_view bytes);
+  // The size of the whole effects so far.
+  uint64_t get_end_offset() const { return end_offset_; }
 
-  SlotSet get_owned_slots() const;
-  // Each key of the stream's final state is in exactly one of the visited keyspaces.
-  Status visit_partitions(const PartitionVisitor& visitor) const;
+  // Returns a keyspace with the slot statuses and control records at `end_offset`, and no keys.
+  Result<std::unique_ptr<Keyspace>> build_control_state(uint64_t end_offset) const;
+  // Each key of the state at `end_offset` is in exactly one of the visited keyspaces.
+  Status visit_partitions(uint64_t end_offset, const PartitionVisitor& visitor) const;
 
  private:
-  struct IndexedEffect {
-    uint64_t index = 0;  // In the stream.
-    std::string bytes;
-  };
-  class PartitionBuilder;
+  using EffectFilter = std::function<bool(std::string_view effect_bytes)>;
 
+  static constexpr size_t kStructuralSequence = 0;
+  static constexpr size_t kRecordSequence = 1;
+  static constexpr size_t kFirstKeySequence = 2;
+
+  size_t select_key_sequence(std::string_view key) const;
   Status append_effect(const Effect& effect, std::string_view bytes);
   bool has_renamed_key(std::string_view effect_bytes) const;
-  // Adds the effects on renamed keys to `deferred_effects` instead of applying them.
-  Status visit_partition(size_t partition_index, const PartitionVisitor& visitor,
-                         std::vector<IndexedEffect>& deferred_effects) const;
+  // Applies the structural effects, and those of `sequences` that pass `filter`, in stream order.
+  Result<std::unique_ptr<Keyspace>> replay_sequences(const std::set<size_t>& sequences,
+                                                     uint64_t end_offset,
+                                                     const EffectFilter& filter) const;
 
-  RecordSpool spool_;  // The effects on keys, tagged with their indexes.
-  uint64_t effect_count_ = 0;
-  std::vector<IndexedEffect> structural_effects_;
+  RecordSpool spool_;  // The effects, tagged with their offsets.
+  uint64_t end_offset_ = 0;
+  ByteBuffer incomplete_effect_;
   std::set<std::string, std::less<>> renamed_keys_;
-  std::vector<bool> is_slot_owned_ = std::vector<bool>(kSlotCount);
 };
 
 }  // namespace slotkv::cli

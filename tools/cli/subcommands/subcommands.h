@@ -92,6 +92,7 @@ Status run_unfence(const std::string& url, const client::CredentialOptions& cred
 struct BackupOptions {
   std::string output_directory;
   size_t parallel_shard_count = 4;
+  int64_t max_pause_ms = 1000;
 };
 
 Status run_backup(ClusterClient& cluster, const BackupOptions& options);

@@ -1,0 +1,174 @@
+#include "cli/backup/cluster_cut.h"
+
+#include "rdb/rdb_writer.h"
+#include "storage/key_reader.h"
+#include "transfer/job_table.h"
+
+namespace slotkv::cli {
+namespace {
+
+using ShardReplies = std::map<ShardId, client::Reply>;
+
+// Sends `BACKUP subcommand id [argument]` to every primary before it awaits any reply, and reads
+// all replies even if one is an error.
+Result<ShardReplies> run_on_all_primaries(ShardCopies& copies, const std::string& subcommand,
+                                          std::optional<int64_t> argument = std::nullopt) {
+  for (auto& [shard_id, copy] : copies) {
+    client::Command command{"BACKUP", subcommand, copy.get_stream_id()};
+    if (argument) {
+      command.push_back(std::to_string(*argument));
+    }
+    copy.get_control_connection().send_command(command);
+  }
+  ShardReplies replies;
+  Status status;
+  for (auto& [shard_id, copy] : copies) {
+    if (Result<client::Reply> reply = copy.get_control_connection().read_checked_reply()) {
+      replies.emplace(shard_id, *std::move(reply));
+    } else {
+      status = reply.get_error();
+    }
+  }
+  SLOTKV_RETURN_IF_ERROR(status);
+  return replies;
+}
+
+Status pause_all_primaries(ShardCopies& copies, Milliseconds max_pause) {
+  // The first round awaits the long writes that are running. The second keeps a slow primary from
+  // making the others pause in vain.
+  SLOTKV_RETURN_IF_ERROR(run_on_all_primaries(copies, "PREPARE"));
+  const MonotonicTime start_time = read_monotonic_clock();
+  SLOTKV_RETURN_IF_ERROR(run_on_all_primaries(copies, "PREPARE"));
+  if (const Duration round_trip = read_monotonic_clock() - start_time; round_trip > max_pause) {
+    return make_error(
+        "the round trip to all primaries took {} ms, which exceeds the pause of {} ms",
+        round_trip / 1ms, max_pause.count());
+  }
+  SLOTKV_RETURN_IF_ERROR(run_on_all_primaries(copies, "PAUSE", max_pause.count()));
+  return {};
+}
+
+// What the shards' logs say about one slot.
+struct SlotLocation {
+  SlotEpoch epoch;  // The highest.
+  ShardId owner;
+  bool is_activated = false;  // The owner's own log says so.
+  std::map<std::pair<ShardId, SlotEpoch>, StagingId> prepared_copies;
+};
+
+void add_slot_locations(ShardId shard_id, Keyspace& state, std::span<SlotLocation> locations) {
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    const SlotStatus& status = state.get_slot_status(make_slot(index));
+    const bool is_owned = status.state != SlotState::kAbsent;
+    SlotLocation& location = locations[index];
+    if (std::pair(status.epoch, is_owned) > std::pair(location.epoch, location.is_activated)) {
+      location.epoch = status.epoch;
+      location.owner = is_owned ? shard_id : status.owner;
+      location.is_activated = is_owned;
+    }
+  }
+  JobTable jobs(state);
+  for (const auto& [name, value] : state.get_records()) {
+    jobs.reload_record(name);
+  }
+  for (const IncomingMigration& job : jobs.incoming.get_records()) {
+    if (job.state == TargetState::kPrepared) {
+      for (const Slot slot : job.slots.list_slots()) {
+        locations[slot.value].prepared_copies[{shard_id, job.epoch}] = get_staging_id(job.number);
+      }
+    }
+  }
+}
+
+void activate_staged_slots(const ShardCut& cut, Keyspace& partition) {
+  for (const auto& [slot, staging_id] : cut.staged_slots) {
+    partition.set_slot_status(slot, {SlotState::kStable});
+    partition.publish_staged_slot(staging_id, slot, MergePolicy::kReplaceLiveKeys,
+                                  cut.snapshot_time);
+  }
+}
+
+}  // namespace
+
+Result<ClusterCut> take_cluster_cut(ShardCopies& copies, Milliseconds max_pause) {
+  const Status pause_status = pause_all_primaries(copies, max_pause);
+  const Result<ShardReplies> resume_replies = run_on_all_primaries(copies, "RESUME");
+  SLOTKV_RETURN_IF_ERROR(pause_status);
+  SLOTKV_RETURN_IF_ERROR(resume_replies);
+  ClusterCut cut;
+  for (const auto& [shard_id, reply] : *resume_replies) {
+    if (reply.elements.size() != 2) {
+      return Error{"the reply to BACKUP RESUME is malformed"};
+    }
+    cut[shard_id] = {static_cast<uint64_t>(reply.elements[0].integer),
+                     make_unix_time(reply.elements[1].integer)};
+  }
+  return cut;
+}
+
+Status assign_cut_slots(const ShardCopies& copies, ClusterCut& cut,
+                        std::set<ShardId>& required_shard_ids) {
+  std::vector<SlotLocation> locations(kSlotCount);
+  for (const auto& [shard_id, copy] : copies) {
+    SLOTKV_ASSIGN_OR_RETURN(const auto state, copy.build_control_state(cut.at(shard_id).offset));
+    add_slot_locations(shard_id, *state, locations);
+  }
+  SlotSet missing_slots;
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    const SlotLocation& location = locations[index];
+    const Slot slot = make_slot(index);
+    if (!location.is_activated) {
+      // A source hands a slot off only once its target has prepared an exact copy.
+      const auto prepared_copy = location.prepared_copies.find({location.owner, location.epoch});
+      if (prepared_copy == location.prepared_copies.end()) {
+        missing_slots.insert_slot(slot);
+        required_shard_ids.insert(location.owner);
+        continue;
+      }
+      cut.at(location.owner).staged_slots[slot] = prepared_copy->second;
+    }
+    cut.at(location.owner).slots.insert_slot(slot);
+  }
+  if (!missing_slots.is_empty()) {
+    return make_error("no shard has slots {}", sanitize_text(format_slot_set(missing_slots)));
+  }
+  return {};
+}
+
+Result<BackupFile> write_shard_file(FileSystem& directory, ShardId shard_id, const ShardCut& cut,
+                                    const EffectSpool& spool) {
+  BackupFile file{format_text("shard-{:016x}.rdb", shard_id.value), shard_id, cut.slots,
+                  cut.snapshot_time};
+  SLOTKV_RETURN_IF_ERROR(directory.remove_file(file.name));
+  SLOTKV_ASSIGN_OR_RETURN(const auto output,
+                          directory.open_file(file.name, {.should_create = true}));
+  RdbWriter writer;
+  const auto flush_output = [&] {
+    const ByteBuffer bytes = writer.take_output();
+    return output->write_at(std::exchange(file.byte_count, file.byte_count + bytes.size()),
+                            bytes.get_view());
+  };
+  const auto write_partition = [&](Keyspace& partition) -> Status {
+    activate_staged_slots(cut, partition);
+    KeyReader reader(partition, cut.snapshot_time);
+    for (const Slot slot : cut.slots.list_slots()) {
+      std::vector<const Entry*> entries;
+      reader.scan_slot(slot, 0, SIZE_MAX, {}, entries);
+      file.key_count += entries.size();
+      for (const Entry* entry : entries) {
+        writer.append_entry(*entry);
+        if (writer.count_buffered_bytes() >= kMiB) {
+          SLOTKV_RETURN_IF_ERROR(flush_output());
+        }
+      }
+    }
+    return {};
+  };
+  SLOTKV_RETURN_IF_ERROR(spool.visit_partitions(cut.offset, write_partition));
+  writer.finish_snapshot();
+  SLOTKV_RETURN_IF_ERROR(flush_output());
+  SLOTKV_RETURN_IF_ERROR(output->sync_data());
+  return file;
+}
+
+}  // namespace slotkv::cli

@@ -1,0 +1,36 @@
+#pragma once
+
+// Cuts the backup streams of all shards at one instant. docs/backup.md has the argument.
+
+#include <map>
+
+#include "cli/backup/backup_manifest.h"
+#include "cli/backup/shard_copy.h"
+
+namespace slotkv::cli {
+
+using ShardCopies = std::map<ShardId, ShardCopy>;
+
+struct ShardCut {
+  uint64_t offset = 0;  // In the shard's stream.
+  UnixTime snapshot_time;
+  SlotSet slots;  // Those that the backup takes from this shard.
+  // The slots among them that were handed to the shard, and that it has yet to activate.
+  std::map<Slot, StagingId> staged_slots;
+};
+using ClusterCut = std::map<ShardId, ShardCut>;
+
+// Delays the writes of each shard by at most `max_pause`. Fails unless all were paused at one
+// instant. Every copy must have caught up. Leaves the slots of the result empty.
+Result<ClusterCut> take_cluster_cut(ShardCopies& copies, Milliseconds max_pause);
+
+// Gives each slot to its owner at the cut, which every copy must have spooled. Fails if a slot has
+// none among `copies`, and adds the absent owners to `required_shard_ids`.
+Status assign_cut_slots(const ShardCopies& copies, ClusterCut& cut,
+                        std::set<ShardId>& required_shard_ids);
+
+// Writes and syncs the RDB file of one shard.
+Result<BackupFile> write_shard_file(FileSystem& directory, ShardId shard_id, const ShardCut& cut,
+                                    const EffectSpool& spool);
+
+}  // namespace slotkv::cli

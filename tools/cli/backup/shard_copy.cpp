@@ -1,0 +1,94 @@
+#include "cli/backup/shard_copy.h"
+
+#include "cli/cluster/node_state.h"
+
+namespace slotkv::cli {
+namespace {
+
+constexpr uint64_t kPartitionBytes = 8 * kMiB;
+constexpr uint64_t kMaxPartitionCount = 4096;
+// A stream that has caught up with a chunk below this size is read again after the interval.
+constexpr size_t kMinUnpacedChunkBytes = 512 * kKiB;
+constexpr Duration kFollowInterval = 10ms;
+
+}  // namespace
+
+ShardCopy::ShardCopy(client::ConnectionOptions options, Endpoint primary,
+                     std::filesystem::path spool_directory, Duration reply_timeout)
+    : options_(std::move(options)),
+      primary_(std::move(primary)),
+      spool_directory_(std::move(spool_directory)),
+      reply_timeout_(reply_timeout),
+      thread_([this](const std::stop_token& stop_token) {
+        Status status = copy_stream(stop_token);
+        const std::scoped_lock lock(mutex_);
+        progress_.status = std::move(status);
+      }) {}
+
+ShardCopy::Progress ShardCopy::get_progress() const {
+  const std::scoped_lock lock(mutex_);
+  return progress_;
+}
+
+Result<std::unique_ptr<Keyspace>> ShardCopy::build_control_state(uint64_t end_offset) const {
+  const std::scoped_lock lock(mutex_);
+  return spool_->build_control_state(end_offset);
+}
+
+std::unique_ptr<EffectSpool> ShardCopy::take_spool() {
+  thread_ = {};
+  return std::move(spool_);
+}
+
+Status ShardCopy::copy_stream(const std::stop_token& stop_token) {
+  client::ConnectionOptions options = options_;
+  SLOTKV_ASSIGN_OR_RETURN(auto control_connection, client::Connection::open(primary_, options));
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply state,
+                          control_connection.run_checked_command({"CLUSTER", "NODESTATE"}));
+  control_connection_ = std::make_unique<client::Connection>(std::move(control_connection));
+  const NodeState node = parse_node_state(state);
+  if (node.format_version < kFormatVersion2) {
+    return make_error("{} has format_version={}: finish the upgrade first, or use its own slotkv",
+                      format_endpoint(primary_), static_cast<int>(node.format_version));
+  }
+  {
+    const std::scoped_lock lock(mutex_);
+    progress_.expected_bytes = node.memory_bytes;
+    spool_ = std::make_unique<EffectSpool>(
+        std::min(node.memory_bytes / kPartitionBytes + 1, kMaxPartitionCount));
+    SLOTKV_RETURN_IF_ERROR(record_spool_status(spool_->open_file(spool_directory_)));
+  }
+
+  options.reply_timeout = reply_timeout_;
+  SLOTKV_ASSIGN_OR_RETURN(auto connection, client::Connection::open(primary_, options));
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply id,
+                          connection.run_checked_command({"BACKUP", "BEGIN", "FOLLOW"}));
+  stream_id_ = std::to_string(id.integer);
+  while (!stop_token.stop_requested()) {
+    SLOTKV_ASSIGN_OR_RETURN(const auto chunk, connection.run_checked_command({"BACKUP", "READ"}));
+    if (chunk.elements.size() != 2) {
+      return connection.close_with_error({"the reply to BACKUP READ is malformed"});
+    }
+    const bool is_caught_up = !chunk.elements[1].is_null();
+    SLOTKV_RETURN_IF_ERROR(spool_chunk(chunk.elements[0].text, is_caught_up));
+    if (is_caught_up && chunk.elements[0].text.size() < kMinUnpacedChunkBytes) {
+      std::this_thread::sleep_for(kFollowInterval);
+    }
+  }
+  return {};
+}
+
+Status ShardCopy::spool_chunk(std::string_view bytes, bool is_caught_up) {
+  const std::scoped_lock lock(mutex_);
+  SLOTKV_RETURN_IF_ERROR(record_spool_status(spool_->append_bytes(bytes)));
+  progress_.spooled_bytes = spool_->get_end_offset();
+  progress_.has_caught_up |= is_caught_up;
+  return {};
+}
+
+Status ShardCopy::record_spool_status(Status status) {
+  progress_.has_spool_error = !status;
+  return status;
+}
+
+}  // namespace slotkv::cli
