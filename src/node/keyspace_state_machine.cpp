@@ -7,15 +7,15 @@ namespace {
 
 class KeyspaceSnapshot : public SnapshotSource {
  public:
-  KeyspaceSnapshot(Keyspace& keyspace, size_t max_backlog_bytes)
-      : stream_(keyspace, max_backlog_bytes) {}
+  KeyspaceSnapshot(Keyspace& keyspace, size_t max_backlog_bytes, FormatVersion format_version)
+      : stream_(keyspace, max_backlog_bytes, format_version) {}
 
   void read_chunk(size_t target_bytes, ByteBuffer& chunk) override {
     stream_.read_chunk(target_bytes, chunk);
   }
-  size_t get_backlog_bytes() const override { return stream_.get_backlog_bytes(); }
+  uint64_t get_debt_bytes() const override { return stream_.get_pacer().get_debt_bytes(); }
   bool is_caught_up() const override { return stream_.is_caught_up(); }
-  bool is_broken() const override { return stream_.is_broken(); }
+  Status get_status() const override { return stream_.get_status(); }
 
  private:
   SlotStream stream_;
@@ -46,8 +46,8 @@ uint64_t KeyspaceStateMachine::get_state_bytes() const {
   return usage.served_bytes + usage.staged_bytes;
 }
 
-std::unique_ptr<SnapshotSource> KeyspaceStateMachine::open_snapshot() {
-  return std::make_unique<KeyspaceSnapshot>(keyspace_, config_.max_backlog_bytes);
+std::unique_ptr<SnapshotSource> KeyspaceStateMachine::open_snapshot(FormatVersion format_version) {
+  return std::make_unique<KeyspaceSnapshot>(keyspace_, config_.max_backlog_bytes, format_version);
 }
 
 void KeyspaceStateMachine::clear_state() {

@@ -17,7 +17,7 @@ class KeyspaceStateMachine : public StateMachine {
   Status apply_entry(const LogEntry& entry) override;
   void roll_back_proposals() override;
   uint64_t get_state_bytes() const override;
-  std::unique_ptr<SnapshotSource> open_snapshot() override;
+  std::unique_ptr<SnapshotSource> open_snapshot(FormatVersion format_version) override;
   void clear_state() override;
   Status apply_snapshot_chunk(std::string_view chunk) override;
 

@@ -91,8 +91,11 @@ struct Node::Components final : NodeControl {
   void pace_streams() {
     if (keyspace.has_open_streams()) [[unlikely]] {
       const Duration duration = read_batch_duration();
-      keyspace.pace_streams({services.now.monotonic + duration, duration, pipeline.get_unresolved_entry_bytes()});
+      keyspace.pace_streams(
+          {services.now.monotonic + duration, duration, pipeline.get_unresolved_entry_bytes()});
     }
+    keyspace.set_replica_backlogged(log.has_backlogged_member());
+    log.set_stream_backlogged(keyspace.is_stream_backlogged());
   }
   bool is_primary() const { return executor.get_admission_state().role == ServingRole::kPrimary; }
   bool can_propose() const { return is_primary() && log.has_proposal_capacity(); }

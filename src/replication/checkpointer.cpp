@@ -109,6 +109,10 @@ void Checkpointer::flush_output() {
     close_checkpoint();
   } else if (output_.get_phase() == CheckpointOutput::Phase::kFailed ||
              reader_->get_phase() == SnapshotReader::Phase::kFailed) {
+    log_warning("the checkpoint failed after {} bytes: {}", output_.get_appended_bytes(),
+                reader_->get_phase() == SnapshotReader::Phase::kFailed
+                    ? reader_->get_error().message
+                    : "its file cannot be written");
     backoff_.record_failure(context_.now);
     close_checkpoint();
   }

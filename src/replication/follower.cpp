@@ -188,7 +188,8 @@ void RaftFollower::flush_output(bool is_serving) {
                   .is_disk_healthy = context_.is_disk_healthy(),
                   .is_serving = is_serving,
                   .requests_leadership = context_.now < session_.leadership_request_deadline,
-                  .clock_report = clock_report});
+                  .clock_report = clock_report,
+                  .is_stream_backlogged = context_.is_stream_backlogged});
 }
 
 }  // namespace slotkv

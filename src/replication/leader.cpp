@@ -116,6 +116,13 @@ bool RaftLeader::is_behind_quorum() const {
   return compute_remote_quorum_index() > context_.log.get_writer().get_durable_index();
 }
 
+bool RaftLeader::has_backlogged_member() const {
+  return std::ranges::any_of(streams_, [](const AppendStream& stream) {
+    const std::optional<AppendReply>& reply = stream.get_last_reply();
+    return reply && reply->is_stream_backlogged && reply->is_disk_healthy && stream.is_serving();
+  });
+}
+
 bool RaftLeader::has_lagging_member() const {
   return std::ranges::any_of(streams_, &AppendStream::is_lagging);
 }

@@ -34,6 +34,7 @@ class RaftLeader {
   // Whether a quorum of other members has written entries that this node has not.
   bool is_behind_quorum() const;
   bool has_lagging_member() const;
+  bool has_backlogged_member() const;
 
   QuorumRound request_round();
   QuorumRound get_confirmed_round() const { return confirmed_round_; }

@@ -66,6 +66,7 @@ struct AppendReply {
   bool requests_leadership = false;
   static constexpr size_t kVersion1FieldCount = 17;
   std::optional<ClockReport> clock_report;  // Accompanies `send_time`.
+  bool is_stream_backlogged = false;
 
   bool is_valid() const;
 };

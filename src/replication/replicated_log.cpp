@@ -101,6 +101,15 @@ bool ReplicatedLog::has_proposal_capacity() const {
              context_->config.max_uncommitted_bytes;
 }
 
+bool ReplicatedLog::has_backlogged_member() const {
+  const RaftLeader* leader = node_->find_leader();
+  return leader != nullptr && leader->has_backlogged_member();
+}
+
+void ReplicatedLog::set_stream_backlogged(bool is_backlogged) {
+  context_->is_stream_backlogged = is_backlogged;
+}
+
 bool ReplicatedLog::has_lagging_member() const {
   const RaftLeader* leader = node_->find_leader();
   return leader != nullptr && leader->has_lagging_member();

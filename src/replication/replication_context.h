@@ -61,6 +61,7 @@ struct ReplicationContext {
   LocalLog log;
   ShardClock clock;
   MemoryLimits memory_limits;
+  bool is_stream_backlogged = false;
   LogIndex trim_index;     // No member needs the entries through this index.
   QuorumRound last_round;  // The latest round that this node began, in any term.
 

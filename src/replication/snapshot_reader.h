@@ -16,6 +16,8 @@ class SnapshotReader {
       : log_(log), chunk_bytes_(chunk_bytes), source_(log.open_snapshot()) {}
 
   Phase get_phase() const { return phase_; }
+  // The cause of kFailed.
+  const Error& get_error() const { return error_; }
   // Must run in each iteration before the log is trimmed.
   void update_phase();
   // Requires kReading.
@@ -24,11 +26,14 @@ class SnapshotReader {
   const CheckpointMetadata& get_metadata() const { return metadata_; }
 
  private:
+  void mark_failed(Error error);
+
   const LocalLog& log_;
   size_t chunk_bytes_;
   std::unique_ptr<SnapshotSource> source_;
   Phase phase_ = Phase::kReading;
   CheckpointMetadata metadata_;
+  Error error_;
 };
 
 }  // namespace slotkv

@@ -7,6 +7,8 @@ namespace {
 
 // The transfer fails after this many election timeouts without a reply.
 constexpr int kMaxSilentTimeouts = 10;
+// Keeps chunks with huge elements within the limit of the link's send queue.
+constexpr size_t kMaxSnapshotWindowBytes = 32 * kMiB;
 
 // A recipient that has the base can continue from the log. If its commit position is beyond the
 // base and it still cannot, it has no state, or a forced recovery has abandoned its history.
@@ -48,19 +50,30 @@ void SnapshotSender::handle_reply(const SnapshotReply& reply) {
   if (reply.transfer_id != transfer_id_ || outcome_ != SnapshotOutcome::kInProgress) {
     return;
   }
+  if (reply.outcome == SnapshotOutcome::kFailed) {
+    return fail_transfer("the recipient has restarted, needs none, or could not store it");
+  }
   outcome_ = reply.outcome;
   received_count_ = reply.received_count;
   last_reply_time_ = context_.now;
   while (acknowledged_count_ < reply.written_count && !unacknowledged_.empty()) {
+    unacknowledged_bytes_ -= unacknowledged_.front().size();
     unacknowledged_.pop_front();
     ++acknowledged_count_;
     retransmit_time_ = context_.now + context_.config.election_timeout;
   }
 }
 
+void SnapshotSender::fail_transfer(std::string_view reason) {
+  log_warning("the snapshot to {} failed after {} chunks: {}", format_endpoint(recipient_.endpoint),
+              acknowledged_count_, reason);
+  outcome_ = SnapshotOutcome::kFailed;
+}
+
 bool SnapshotSender::can_read_chunk() const {
   return reader_.get_phase() == SnapshotReader::Phase::kReading &&
-         unacknowledged_.size() < kSnapshotWindowChunks;
+         unacknowledged_.size() < kSnapshotWindowChunks &&
+         unacknowledged_bytes_ < kMaxSnapshotWindowBytes;
 }
 
 void SnapshotSender::send_chunk(size_t offset) {
@@ -93,16 +106,19 @@ void SnapshotSender::flush_output() {
     return;
   }
   reader_.update_phase();
-  if (reader_.get_phase() == SnapshotReader::Phase::kFailed ||
-      context_.now - last_reply_time_ >= context_.config.election_timeout * kMaxSilentTimeouts) {
-    outcome_ = SnapshotOutcome::kFailed;
-    return;
+  if (reader_.get_phase() == SnapshotReader::Phase::kFailed) {
+    return fail_transfer(reader_.get_error().message);
+  }
+  if (const Duration silence = context_.now - last_reply_time_;
+      silence >= context_.config.election_timeout * kMaxSilentTimeouts) {
+    return fail_transfer(format_text("the recipient did not respond for {} ms", silence / 1ms));
   }
   if (context_.now >= retransmit_time_) {
     retransmit_chunks();
   }
   if (can_read_chunk()) {
     unacknowledged_.push_back(reader_.read_chunk());
+    unacknowledged_bytes_ += unacknowledged_.back().size();
     send_chunk(unacknowledged_.size() - 1);
   }
   if (reader_.get_phase() == SnapshotReader::Phase::kComplete && !has_sent_metadata_) {

@@ -29,6 +29,7 @@ class SnapshotSender {
   MonotonicTime get_next_wakeup() const;
 
  private:
+  void fail_transfer(std::string_view reason);
   bool can_read_chunk() const;
   // `offset` counts from the first unacknowledged chunk. The one after the data is the metadata.
   void send_chunk(size_t offset);
@@ -40,6 +41,7 @@ class SnapshotSender {
   ExchangeId transfer_id_;
   SnapshotReader reader_;
   std::deque<ByteBuffer> unacknowledged_;
+  size_t unacknowledged_bytes_ = 0;
   uint64_t acknowledged_count_ = 0;
   uint64_t received_count_ = 0;
   bool has_sent_metadata_ = false;

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "util/byte_buffer.h"
+#include "util/format_version.h"
 #include "wal/log_entry.h"
 
 namespace slotkv {
@@ -17,11 +18,11 @@ class SnapshotSource {
   // Appends about `target_bytes`. Changes made since the last call come first, so the copy only
   // advances if it is read faster than the state changes.
   virtual void read_chunk(size_t target_bytes, ByteBuffer& chunk) = 0;
-  // The size of the changes that were not read yet.
-  virtual size_t get_backlog_bytes() const = 0;
+  // What a reader must add to its own pace, so that the copy outruns the changes.
+  virtual uint64_t get_debt_bytes() const = 0;
   virtual bool is_caught_up() const = 0;
-  // A broken source must be discarded. Rolling back or clearing the state breaks it.
-  virtual bool is_broken() const = 0;
+  // A source that has failed must be discarded. Rolling back or clearing the state fails it.
+  virtual Status get_status() const = 0;
 };
 
 // The state that a ReplicatedLog replicates. These functions do not call back into the log.
@@ -39,7 +40,7 @@ class StateMachine {
 
   // An estimate of the size of the state. It only affects when checkpoints start.
   virtual uint64_t get_state_bytes() const = 0;
-  virtual std::unique_ptr<SnapshotSource> open_snapshot() = 0;
+  virtual std::unique_ptr<SnapshotSource> open_snapshot(FormatVersion format_version) = 0;
   // Empties the state before a snapshot is received, so that a node never holds two copies.
   virtual void clear_state() = 0;
   virtual Status apply_snapshot_chunk(std::string_view chunk) = 0;

@@ -128,10 +128,11 @@ class Keyspace {
   bool has_open_streams() const { return !streams_.is_empty(); }
   // Reports a sealed batch of requests to the pacers of the open streams.
   void pace_streams(const BatchSample& batch) { streams_.record_batch(batch); }
-  // Whether an open stream has fallen behind the writes, so that the heaviest writers should wait.
-  bool is_stream_backlogged() const {
-    return has_open_streams() && streams_.has_backlogged_stream();
+  void set_replica_backlogged(bool is_backlogged) {
+    streams_.set_replica_backlogged(is_backlogged);
   }
+  // Whether a stream here or on a replica has fallen behind, so that heavy writers should wait.
+  bool is_stream_backlogged() const { return streams_.is_backlogged(); }
 
   // Applies committed effects or a chunk of a whole-keyspace stream, without undo records. There
   // must be no unconfirmed batch. Malformed input fails, possibly after a prefix was applied.

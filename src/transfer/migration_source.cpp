@@ -15,6 +15,12 @@ constexpr uint64_t kMaxAttemptCount = 16;
 constexpr size_t kWindowBytesPerBacklogByte = 8;
 constexpr unsigned kMaxFreezeTimeoutDoublings = 6;
 
+// A small debt is left to the paced copy, so that ordinary writes do not widen its window.
+size_t count_unpaced_bytes(const SlotStream& stream) {
+  const StreamPacer& pacer = stream.get_pacer();
+  return pacer.exceeds_debt_limit() ? pacer.get_debt_bytes() : stream.get_backlog_bytes();
+}
+
 KeyCounters sum_slot_counters(const Keyspace& keyspace, const SlotSet& slots) {
   KeyCounters total;
   for (const Slot slot : slots.list_slots()) {
@@ -77,12 +83,18 @@ const OutgoingMigration& MigrationSource::create_job(SlotSet slots, ShardId targ
                                               .epoch = highest_epoch + 1});
 }
 
-void MigrationSource::start_attempt(const OutgoingMigration& job) {
+void MigrationSource::restart_copy(const OutgoingMigration& job, const std::string& reason) {
+  log_warning("attempt {} to copy slots {} to shard {} failed: {}", job.attempt,
+              format_slot_set(job.slots), format_identifier(job.peer_shard_id), reason);
   if (job.attempt == kMaxAttemptCount) {
     return decide_job(
         job, MigrationOutcome::kFailed,
-        format_text("failovers or the write rate interrupted the copy {} times", job.attempt));
+        format_text("the copy was interrupted {} times, last because {}", job.attempt, reason));
   }
+  start_attempt(job);
+}
+
+void MigrationSource::start_attempt(const OutgoingMigration& job) {
   change_slot_states(job.slots, SlotState::kMigrating, SlotState::kStable);
   context_.jobs.outgoing.modify_record(job, [](OutgoingMigration& record) { ++record.attempt; });
   set_state(job, SourceState::kCopying);
@@ -175,7 +187,7 @@ MigrationSource::Session& MigrationSource::get_session(const OutgoingMigration& 
     return position->second;
   }
   if (job.state == SourceState::kCopying || job.state == SourceState::kFrozen) {
-    start_attempt(job);
+    restart_copy(job, "the source shard has a new primary");
   }
   return replace_session(job);
 }
@@ -222,7 +234,7 @@ void MigrationSource::send_chunks() {
     // Pacing applies to the copy alone, so that the copy advances under any rate of forwarded
     // writes.
     const TransferPacer& pacer = context_.pacer;
-    const size_t backlog_bytes = session->stream ? session->stream->get_backlog_bytes() : 0;
+    const size_t backlog_bytes = session->stream ? count_unpaced_bytes(*session->stream) : 0;
     if (window_bytes >= std::min(context_.config.max_window_bytes,
                                  pacer.get_window_bytes(session->is_target_busy) +
                                      kWindowBytesPerBacklogByte * backlog_bytes)) {
@@ -250,7 +262,8 @@ void MigrationSource::send_chunks() {
 bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& session,
                                       size_t target_bytes) {
   if (!session.stream) {
-    session.stream = std::make_unique<SlotStream>(context_.keyspace, job.slots, kMaxBacklogBytes);
+    session.stream = std::make_unique<SlotStream>(context_.keyspace, job.slots, kMaxBacklogBytes,
+                                                  session.target_format_version);
   }
   ByteBuffer effects;
   session.stream->read_chunk(target_bytes, effects);
@@ -310,7 +323,7 @@ void MigrationSource::resume_writes(const OutgoingMigration& job, Session& sessi
 void MigrationSource::run_timers() {
   context_.jobs.outgoing.visit_records([this](const OutgoingMigration& job) {
     if (const Session& session = get_session(job); session.stream && session.stream->is_broken()) {
-      start_attempt(job);
+      restart_copy(job, session.stream->get_status().get_error().message);
     }
     if (!job.is_decided()) {
       run_undecided_timers(job);
@@ -404,6 +417,7 @@ void MigrationSource::handle_message(const TransferSender& sender,
   if (const Status status = check_target(*job, sender); !status) {
     return decide_job(*job, MigrationOutcome::kFailed, status.get_error().message);
   }
+  get_session(*job).target_format_version = sender.format_version;
   handle_acknowledgement(*job, progress);
   if (progress.requested_step == RequestedStep::kCommit && !job->is_decided()) {
     allow_handoff(*job);

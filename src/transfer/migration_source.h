@@ -55,6 +55,7 @@ class MigrationSource {
     TransferRetryTimer retry_timer;
     bool is_accepted = false;  // The target has reserved its budget.
     bool is_target_busy = false;
+    FormatVersion target_format_version = kFormatVersion1;
     std::unique_ptr<SlotStream> stream;
     ChunkWindow window;
     // Once this many chunks are acknowledged, the target is at most one round trip behind.
@@ -63,6 +64,7 @@ class MigrationSource {
     unsigned freeze_timeout_count = 0;
   };
 
+  void restart_copy(const OutgoingMigration& job, const std::string& reason);
   // Restarts the copy if an earlier primary was running it.
   Session& get_session(const OutgoingMigration& job);
   Session& replace_session(const OutgoingMigration& job);

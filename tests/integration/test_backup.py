@@ -3,14 +3,13 @@
 import itertools
 import json
 import random
-import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 from harness import get_error_code, make_key, make_strings, run_program, wait_until, write_strings
+from harness.background import repeat_in_background
 from harness.datasets import (
     assert_equal_contents,
     make_encoding_commands,
@@ -27,25 +26,6 @@ from harness.transfers import ImportSource, migrate_slots, set_slot_migrating
 def run_backup(cluster, output_directory, *flags, check=True):
     arguments = ["--seed", cluster.get_seed().address, "--dir", output_directory, *flags]
     return run_program("slotkv", "backup", *arguments, check=check)
-
-
-@contextmanager
-def repeat_in_background(*functions):
-    """Calls each function again and again on a thread of its own."""
-    is_finished = threading.Event()
-
-    def repeat(function):
-        while not is_finished.is_set():
-            function()
-
-    with ThreadPoolExecutor(len(functions)) as executor:
-        futures = [executor.submit(repeat, function) for function in functions]
-        try:
-            yield
-        finally:
-            is_finished.set()
-        for future in futures:
-            future.result()
 
 
 @pytest.fixture
@@ -261,6 +241,7 @@ def test_node_keeps_one_stream_with_a_bounded_backlog(start_cluster):
         assert "read too slowly" in str(reader.try_execute("BACKUP", "READ"))
         assert "without BACKUP BEGIN" in str(reader.try_execute("BACKUP", "READ"))
         assert other.execute("BACKUP", "BEGIN") == "OK"
+    assert "the backup stream failed: it was read too slowly" in primary.read_log()
     wait_until(lambda: primary.execute("BACKUP", "BEGIN"), "the stream is released", timeout=8)
     with shard.get_replicas()[0].connect() as client:
         replies = client.execute_pipeline([["BACKUP", "BEGIN"], ["BACKUP", "READ"]])

@@ -13,7 +13,7 @@ struct BatchSample {
   size_t uncommitted_bytes = 0;  // Of all batches that await their commit.
 };
 
-// Decides when one stream has fallen behind the writes. See docs/storage.md, "Streams".
+// Decides when one stream has fallen behind the writes. See docs/streams.md.
 //
 // Each written byte may add one byte to the stream, now or when the cursor reaches it. It adds
 // kDebtPerWrittenByte to a debt that reading repays. If writers wait while is_backlogged, a stream

@@ -38,11 +38,17 @@ class StreamRegistry {
   void close_open_batch() { forwarded_open_bytes_ = 0; }
 
   void record_batch(const BatchSample& batch);
-  bool has_backlogged_stream() const;
+  void set_replica_backlogged(bool is_backlogged) { is_replica_backlogged_ = is_backlogged; }
+  bool is_backlogged() const {
+    return is_replica_backlogged_ || (!is_empty() && has_backlogged_stream());
+  }
 
  private:
+  bool has_backlogged_stream() const;
+
   std::vector<SlotStream*> streams_;
   size_t forwarded_open_bytes_ = 0;
+  bool is_replica_backlogged_ = false;
 };
 
 }  // namespace slotkv

@@ -157,11 +157,15 @@ bool LargeValueEncoder::encode_table_piece(const Entry& entry, const Effect& eff
   const LargeCollection& collection = entry.get_large_collection();
   ElementBatchEncoder encoder(effect, format_version_, output);
   std::vector<const Entry*> elements;
-  cursor_ = scan_table_piece(collection.get_table(), hasher_, cursor_, target_bytes,
-                             encoder.get_element_overhead_bytes(), elements);
-  for (const Entry* element : elements) {
-    if (!element->get_key().empty()) {
-      encoder.add_element(element->get_element());
+  // One scan ends with its segment, which may be smaller than the key.
+  while (cursor_ < kEndTablePosition && encoder.count_encoded_bytes() < target_bytes) {
+    cursor_ = scan_table_piece(collection.get_table(), hasher_, cursor_,
+                               target_bytes - encoder.count_encoded_bytes(),
+                               encoder.get_element_overhead_bytes(), elements);
+    for (const Entry* element : elements) {
+      if (!element->get_key().empty()) {
+        encoder.add_element(element->get_element());
+      }
     }
   }
   const bool is_last_piece = cursor_ == kEndTablePosition;

@@ -62,9 +62,11 @@ class RegisterStateMachine::Source final : public SnapshotSource {
                    kFormatVersion1);
     }
   }
-  size_t get_backlog_bytes() const override { return backlog_.size(); }
+  uint64_t get_debt_bytes() const override { return backlog_.size(); }
   bool is_caught_up() const override { return cursor_ == kRegisterCount && backlog_.empty(); }
-  bool is_broken() const override { return is_broken_; }
+  Status get_status() const override {
+    return is_broken_ ? Error{"the state was replaced"} : Status{};
+  }
 
  private:
   RegisterStateMachine& owner_;
@@ -110,7 +112,7 @@ void RegisterStateMachine::roll_back_proposals() {
   break_sources();
 }
 
-std::unique_ptr<SnapshotSource> RegisterStateMachine::open_snapshot() {
+std::unique_ptr<SnapshotSource> RegisterStateMachine::open_snapshot(FormatVersion) {
   return std::make_unique<Source>(*this);
 }
 

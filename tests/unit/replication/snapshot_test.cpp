@@ -37,6 +37,15 @@ TEST_F(SnapshotTest, ReplicaBeyondTheBacklogGetsOneSnapshotUnderLoad) {
   EXPECT_EQ(replica.get_state().get_clear_count(), 1);
 }
 
+TEST_F(SnapshotTest, PrimaryKnowsOfBackloggedReplicaWhileItResponds) {
+  EXPECT_FALSE(primary.get_log().has_backlogged_member());
+  replica.run_iteration([](ReplicatedLog& log) { log.set_stream_backlogged(true); });
+  EXPECT_TRUE(shard.run_until([&] { return primary.get_log().has_backlogged_member(); }));
+  shard.isolate_node(replica);
+  EXPECT_TRUE(shard.run_until([&] { return !primary.get_log().has_backlogged_member(); }));
+  shard.heal_links();
+}
+
 TEST_F(SnapshotTest, RecipientGetsAnotherSnapshotIfTheSenderDies) {
   run_until_replica_discards_state();
   primary.kill_process();

@@ -83,6 +83,19 @@ TEST_F(SlotStreamTest, BreaksWhenBacklogExceedsLimit) {
   commit_batch(keyspace);
   EXPECT_TRUE(stream.is_broken());
   EXPECT_FALSE(stream.is_caught_up());
+  EXPECT_THAT(stream.get_status().get_error().message, testing::HasSubstr("exceeds 100"));
+}
+
+TEST_F(SlotStreamTest, SurvivesOneWriteThatExceedsBacklogLimit) {
+  SlotStream stream(keyspace, slots, kMiB);
+  read_chunk(stream);
+  writer.set_string(make_key("a"), std::string(8 * kMiB, 'v'), kNoDeadline);
+  std::string effects = commit_batch(keyspace);
+  write_keys("{a}", 20);
+  effects += commit_batch(keyspace);
+  EXPECT_TRUE(keyspace.is_stream_backlogged());
+  EXPECT_TRUE(read_chunk(stream) == effects);
+  EXPECT_FALSE(keyspace.is_stream_backlogged());
 }
 
 TEST_F(SlotStreamTest, BreaksWhenSlotLeavesButNotWhenItFreezes) {
