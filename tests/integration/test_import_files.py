@@ -72,6 +72,10 @@ def test_every_path_of_a_log_gives_its_final_state(
         assert import_values(cluster, *arguments) == {"seat": "sold", "sales": "2"}, arguments
     assert import_values(cluster, *paths) == {"seat": "sold", "sales": "2"}
 
+    joined_path = tmp_path / "joined.aof"
+    joined_path.write_bytes(base_path.read_bytes() + incremental_path.read_bytes())
+    assert import_values(cluster, joined_path) == {"seat": "sold", "sales": "2"}
+
     copied_path = shutil.copy(base_path, tmp_path / ("dump.rdb" if preamble == "yes" else ""))
     for path in (copied_path, *directory.glob("*.1.base.*")):
         assert "without the incremental files" in run_failing_import(cluster, path)

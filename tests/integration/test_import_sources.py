@@ -5,7 +5,7 @@ from urllib.parse import quote
 import pytest
 
 from checker.resp import encode_argument
-from harness import SLOT_COUNT, compute_slot
+from harness import SLOT_COUNT, compute_slot, wait_until
 from harness.certificates import create_certificate
 from harness.datasets import (
     assert_equal_contents,
@@ -248,6 +248,17 @@ def test_resharding_source_is_refused(start_cluster, start_source_cluster):
     servers[0].execute("CLUSTER", "SETSLOT", 42, "MIGRATING", servers[1].execute("CLUSTER", "MYID"))
 
     assert "the source is moving slot 42" in run_failing_import(start_cluster(1), servers[1].url)
+
+
+def test_disconnected_replica_is_refused(start_cluster, start_reference):
+    cluster = start_cluster(1)
+    primary, replica = (start_reference("valkey") for _ in range(2))
+    replica.replicate_from(primary)
+    primary.kill()
+    wait_until(lambda: "master_link_status:down" in replica.execute("INFO"), "the link is down")
+
+    assert "NOMASTERLINK" in run_failing_import(cluster, replica.url)
+    assert "may be stale" in run_failing_import(cluster, prepare_source(replica, "scan"))
 
 
 def test_implicit_scan_fails_if_the_source_accepts_writes(cluster, start_reference, start_import):

@@ -139,7 +139,7 @@ Result<ReplayOutcome> replay_append_only_file(ImportContext& context, std::span<
     const Result<bool> result = base.read_snapshot(context, filter);
     SLOTKV_RETURN_IF_ERROR(base.add_path(result ? Status{} : result.get_error()));
   }
-  return ReplayOutcome{server.may_have_unmarked_import()};
+  return ReplayOutcome{server.has_replayed_commands(), server.may_have_unmarked_import()};
 }
 
 uint64_t count_replayed_bytes(std::span<const SourceFile> files) {

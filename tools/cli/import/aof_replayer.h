@@ -5,6 +5,7 @@
 namespace slotkv::cli {
 
 struct ReplayOutcome {
+  bool has_commands = false;
   // Some keys may be the partial copy of a slot, although the handler has received no slot import.
   bool may_have_unmarked_import = false;
 };

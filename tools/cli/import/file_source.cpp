@@ -59,12 +59,15 @@ class SourceMerger final : public RdbKeyRouter {
   Status spool_source(FileSource& source) {
     earlier_slots_ = populated_slots_;
     importing_slots_ = {};
+    SourceFile& file = source.files.front();
     if (source.is_append_only) {
       SLOTKV_ASSIGN_OR_RETURN(const ReplayOutcome outcome,
                               replay_append_only_file(context_, source.files, *this));
+      if (source.is_renamed_base && !outcome.has_commands) {
+        SLOTKV_RETURN_IF_ERROR(file.add_path(context_.report_incomplete(kDetachedAofBaseMessage)));
+      }
       may_have_unmarked_import_ |= outcome.may_have_unmarked_import;
     } else {
-      SourceFile& file = source.files.front();
       SLOTKV_RETURN_IF_ERROR(file.add_path(read_snapshot_file(file)));
     }
     SLOTKV_RETURN_IF_ERROR(report_duplicates(source));

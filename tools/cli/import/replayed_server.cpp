@@ -65,6 +65,7 @@ Result<uint64_t> ReplayedServer::parse_database_index(Arguments arguments, size_
 
 Status ReplayedServer::replay_command(Arguments arguments) {
   const std::string name = to_lower_case(arguments[0]);
+  has_replayed_commands_ = true;
   SLOTKV_RETURN_IF_ERROR(open_database(selected_index_));
   return is_keyless_command(name) ? replay_keyless_command(name, arguments)
                                   : replay_keyed_command(name, arguments);

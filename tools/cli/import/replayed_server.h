@@ -25,6 +25,7 @@ class ReplayedServer {
 
   // Returns the database that has `key` of the base snapshot, unless the key was flushed.
   std::optional<uint64_t> find_final_database(const RdbKey& key) const;
+  bool has_replayed_commands() const { return has_replayed_commands_; }
   // Redis logs neither the slots nor the end of a slot import, but starts it with FUNCTION RESTORE.
   bool may_have_unmarked_import() const { return has_restored_functions_; }
   // Reports the unfinished slot imports, and then the data.
@@ -47,6 +48,7 @@ class ReplayedServer {
   std::map<uint64_t, Database> databases_;
   uint64_t selected_index_ = 0;
   std::map<std::string, SlotSet> slot_imports_;  // By job name.
+  bool has_replayed_commands_ = false;
   bool has_function_library_ = false;
   bool has_restored_functions_ = false;
 };

@@ -90,6 +90,9 @@ Status ShardReader::scan_keyspace(std::string_view reason) {
 
 Result<std::string> ShardReader::fetch_write_counters() {
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_command({"INFO"}));
+  if (client::find_info_field(info.text, "master_link_status") == "down") {
+    return Error{"the source is a replica without a link to its primary, and may be stale"};
+  }
   const auto change_count = client::find_info_field(info.text, "rdb_changes_since_last_save");
   const auto save_time = client::find_info_field(info.text, "rdb_last_save_time");
   return change_count && save_time ? format_text("{} {}", *change_count, *save_time) : "";

@@ -83,8 +83,10 @@ class SourceLister {
           path.string());
     }
     auto fields = file.read_auxiliary_fields();
-    if (path.stem().extension() == ".base" || fields["aof-base"] == "1") {
+    if (path.stem().extension() == ".base") {
       SLOTKV_RETURN_IF_ERROR(file.add_path(context_.report_incomplete(kDetachedAofBaseMessage)));
+    } else {
+      source.is_renamed_base = fields["aof-base"] == "1";
     }
     source.is_append_only = file.starts_with_commands() || fields["aof-base"] == "1" ||
                             fields["aof-preamble"] == "1" ||

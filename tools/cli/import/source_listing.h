@@ -9,6 +9,8 @@ struct FileSource {
   std::filesystem::path path;     // Of the only file, or of the manifest.
   std::vector<SourceFile> files;  // One snapshot, or the parts of an append-only file in order.
   bool is_append_only = false;
+  bool is_renamed_base =
+      false;  // It is complete only if its incremental files were appended to it.
 };
 
 // Opens options.sources: RDB files, backup directories, and append-only files. One of several parts
