@@ -1,0 +1,50 @@
+# Importing files exactly
+
+## Problem
+
+Two inputs gave wrong data with exit status 0. The RDB file of a node that was receiving a set of
+2,000,000 members replaced the owner's copy with 9,856 members. The base of an append-only file (AOF)
+gave the value from before the last rewrite. In both, the reader skipped the one record that said so.
+
+## What the reader skipped
+
+Checked against `rdb.c`, `aof.c`, `cluster_migrateslots.c` and `cluster_asm.c` of Valkey and Redis.
+
+| Record | Safe to skip? | Now |
+|---|---|---|
+| Opcode 243 in Valkey | No: the keys of those slots are partial | They are omitted |
+| Aux `cluster-asm-task` in Redis | No: the same, if its operation is `import` | They are omitted |
+| Aux `cluster-slot-states` in Valkey | No: `MIGRATE` may have moved keys between snapshots | Refused. Only replication snapshots have it |
+| Aux `aof-base`, `aof-preamble` | No: commands follow, in other files or in this one | Replayed, or refused |
+| Aux `repl-id`, `repl-offset` | No: a replica's file revives deleted keys | The highest offset counts |
+| Aux `lua`, `slot-info`, `repl-stream-db`, `ctime`, versions, `used-mem` | Yes | Skipped |
+| Idle time, frequency, table sizes, slot info | Yes | Skipped |
+| Module aux, key metadata, functions | Were already reported as unsupported | Unchanged |
+
+## Where to replay an AOF
+
+| Option | Result |
+|---|---|
+| Send the commands to the target, as `--follow` does | Not built. The spool orders commands only within a slot, and a file offers no server from which to fetch the result of a `RENAME` across slots. The history would also have to fit the import budget |
+| Load everything into a keyspace in the CLI | Not built. Exact, but takes the memory of the data: 222 MiB in the run below |
+| Load only the keys that commands name, and stream the rest of the base | Chosen. It reads the base three times and the commands twice |
+
+With a base of 1,000,000 strings (204 MiB) and 2,000,000 `INCR` on 100,000 keys, the import took 6.4,
+6.8 and 7.3 s with a peak of 102 MiB. The base alone took 3.9 to 4.3 s and 100 MiB with the earlier
+build. The runs alternated on four cores of a loaded machine. `--dry-run` uses the same local keyspace,
+and predicted 222.37 MiB, which is what the server then reported.
+
+A command that cannot be replayed marks its keys instead of failing at once. A HyperLogLog or stream
+that was deleted long ago thus does not prevent the import.
+
+A truncated tail is refused, although a server loads it by default. The CLI cannot tell a crash from an
+interrupted copy, which lacks any number of acknowledged writes.
+
+## Wrong guesses
+
+- "The same command gives the same result." Random logs of Redis 7.0 and 8.8 differed from the replay
+  until ranges by name over unequal scores were excluded. `--follow` had the same fault, which a wider
+  random workload showed. It now fetches those keys.
+- "An AOF records a slot import." Valkey's does. Redis sends that state only to replicas, and its log
+  has just a `FUNCTION RESTORE` before the keys. Comparing keys between logs was not enough, since the
+  receiver can hold keys that the owner has deleted. Logs that share a slot after that marker are refused.
