@@ -96,6 +96,12 @@ def test_pause_is_held_if_the_source_cannot_be_fenced(
         assert client.read_reply() == "OK"
 
 
+def test_fence_of_unselected_slots_is_announced(cluster, start_reference):
+    result = run_import(cluster, start_reference("valkey").url, *FOLLOW_FLAGS, "--slots", "0-99")
+
+    assert "also stops the source's writes to slots 100-16383" in result.stderr
+
+
 def test_source_without_a_fence_accepts_writes_after_the_pause(cluster, start_reference):
     source = start_reference("valkey")
 

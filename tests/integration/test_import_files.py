@@ -250,7 +250,8 @@ def test_partial_copy_of_a_migrating_slot_is_never_published(
     wait_until(lambda: "db0:" not in owner.execute("INFO", "keyspace"), "the slot has moved")
 
     assert import_values(cluster, *log_paths) == {keys[0]: "final"}
-    error = run_failing_import(cluster, owner.save_snapshot(), partial_path)
+    later_path = wait_until(owner.save_snapshot, "the child process of the migration has exited")
+    error = run_failing_import(cluster, later_path, partial_path)
     assert "slots 0 were migrating" in error
 
 

@@ -249,3 +249,32 @@ def test_reserved_slots_are_served_after_the_import_even_if_empty(start_cluster,
 
     values = [cluster.execute("GET", make_key(slot)) for slot in (5, 6, 300)]
     assert values == ["imported", None, None]
+
+
+def test_to_shard_moves_a_slot_group_in_one_job(start_cluster, source):
+    cluster = start_cluster(2, {"import-budget": "2mb"})
+    run_program(
+        "slotkv",
+        "cluster",
+        "group",
+        "add",
+        "tour",
+        "--slots",
+        "0,99",
+        "--seed",
+        cluster.get_seed().address,
+    )
+    source.execute_all([["SET", make_key(slot), "x" * 50_000] for slot in range(100)])
+    destination = cluster.shards[1].wait_for_primary()
+    flags = ["--to-shard", destination.address, "--slots"]
+
+    assert "tour" in run_failing_import(cluster, source.url, *flags, "0-98")
+    assert destination.execute("IMPORT", "LIST") == []
+    assert (
+        "largest slot group (0,99)"
+        in run_import(cluster, source.url, *flags, "0-99", "--dry-run").stdout
+    )
+    run_import(cluster, source.url, *flags, "0-99")
+
+    assert len(destination.execute("IMPORT", "LIST")) > 1
+    assert_equal_contents(read_contents(destination), read_contents(source))

@@ -14,27 +14,30 @@ constexpr uint64_t kMinInputLimitBytes = 2 * kMiB;
 struct ShardDemand {
   uint64_t key_count = 0;
   uint64_t memory_bytes = 0;
-  Slot largest_slot;
-  uint64_t largest_slot_bytes = 0;
+  SlotSet largest_unit;
+  uint64_t largest_unit_bytes = 0;
   uint64_t largest_request_bytes = 0;
 };
 
-// Builds the slot in the server's own data structures, since their size depends on the encodings.
-Status measure_slot(const CommandSpool& spool, Slot slot, uint64_t moved_bytes,
+// Builds each slot in the server's own data structures, since their size depends on the encodings.
+Status measure_unit(const CommandSpool& spool, const SlotSet& unit, NodeCounters& moved_slots,
                     LocalDatabase& database, ShardDemand& demand) {
-  SLOTKV_RETURN_IF_ERROR(spool.visit_commands(slot, [&](Arguments arguments) {
-    demand.largest_request_bytes =
-        std::max<uint64_t>(demand.largest_request_bytes, count_request_bytes(arguments));
-    return database.execute_command(arguments);
-  }));
-  const KeyCounters counters = database.get_slot_counters(slot);
-  database.clear_slots({{{slot, slot}}});
-  const uint64_t slot_bytes = counters.memory_bytes + moved_bytes;
-  demand.key_count += counters.key_count;
-  demand.memory_bytes += slot_bytes;
-  if (slot_bytes > demand.largest_slot_bytes) {
-    demand.largest_slot = slot;
-    demand.largest_slot_bytes = slot_bytes;
+  uint64_t unit_bytes = 0;
+  for (const Slot slot : unit.list_slots()) {
+    SLOTKV_RETURN_IF_ERROR(spool.visit_commands(slot, [&](Arguments arguments) {
+      demand.largest_request_bytes =
+          std::max<uint64_t>(demand.largest_request_bytes, count_request_bytes(arguments));
+      return database.execute_command(arguments);
+    }));
+    const KeyCounters counters = database.get_slot_counters(slot);
+    database.clear_slots({{{slot, slot}}});
+    demand.key_count += counters.key_count;
+    unit_bytes += counters.memory_bytes + moved_slots[slot].memory_bytes;
+  }
+  demand.memory_bytes += unit_bytes;
+  if (unit_bytes > demand.largest_unit_bytes) {
+    demand.largest_unit = unit;
+    demand.largest_unit_bytes = unit_bytes;
   }
   return {};
 }
@@ -75,8 +78,10 @@ Result<bool> report_shard_fit(ClusterClient& cluster, ShardId shard_id, const Sh
                subtract_saturating(serving_bytes - serving_bytes / 10, state.memory_bytes),
                "available serving memory", "maxmemory");
   if (demand.memory_bytes > 0) {
-    report_limit(format_text("largest slot ({})", demand.largest_slot.value),
-                 demand.largest_slot_bytes, state.import_budget_bytes - input_bytes,
+    report_limit(format_text("largest {} ({})",
+                             demand.largest_unit.count_slots() == 1 ? "slot" : "slot group",
+                             sanitize_text(format_slot_set(demand.largest_unit))),
+                 demand.largest_unit_bytes, state.import_budget_bytes - input_bytes,
                  "import budget for staging", "import-budget");
     report_limit("largest request", demand.largest_request_bytes,
                  std::max(input_bytes, kMinInputLimitBytes), "import budget for input",
@@ -98,10 +103,10 @@ Status report_import_fit(ImportContext& context, ClusterClient& cluster,
       SLOTKV_ASSIGN_OR_RETURN(moved_slots, parse_slot_counters(cluster.run_on_primary(
                                                owner_id, make_slot_counters_command())));
     }
-    for (const Slot slot : slots.list_slots()) {
+    for (const SlotSet& unit : context.list_job_units(slots)) {
       SLOTKV_RETURN_IF_ERROR(context.tasks.check_cancellation());
-      SLOTKV_RETURN_IF_ERROR(measure_slot(context.spool, slot, moved_slots[slot].memory_bytes,
-                                          *database, demands[shard_id]));
+      SLOTKV_RETURN_IF_ERROR(
+          measure_unit(context.spool, unit, moved_slots, *database, demands[shard_id]));
     }
   }
   ShardDemand total;

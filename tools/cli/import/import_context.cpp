@@ -22,6 +22,21 @@ Status ImportContext::report_incomplete(std::string_view message) const {
   return {};
 }
 
+std::vector<SlotSet> ImportContext::list_job_units(const SlotSet& selected_slots) const {
+  std::vector<SlotSet> units;
+  SlotSet ungrouped_slots = selected_slots;
+  for (const SlotGroup& group : moving_groups) {
+    if (group.slots.overlaps(selected_slots)) {
+      units.push_back(group.slots);
+      ungrouped_slots.erase_set(group.slots);
+    }
+  }
+  for (const Slot slot : ungrouped_slots.list_slots()) {
+    units.emplace_back().insert_slot(slot);
+  }
+  return units;
+}
+
 void ConflictReport::add_job(const client::Reply& job_status) {
   const std::scoped_lock lock(mutex_);
   const client::Reply& count = job_status.get_field("conflict_count");

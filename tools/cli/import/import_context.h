@@ -6,6 +6,7 @@
 #include "cli/import/replication_offsets.h"
 #include "cli/task_group.h"
 #include "client/reply.h"
+#include "placement/slot_group.h"
 
 namespace slotkv::cli {
 
@@ -41,10 +42,13 @@ struct ImportContext {
   Status report_unsupported(std::string_view subject, std::string_view description);
   // Fails with `message`, which says why a file may lack writes, or warns if that is allowed.
   Status report_incomplete(std::string_view message) const;
+  // Splits `selected_slots` into the smallest sets that a job can publish: slots and moving groups.
+  std::vector<SlotSet> list_job_units(const SlotSet& selected_slots) const;
 
   const ImportOptions& options;
   Duration timeout;
-  SlotSet slots;  // Those of the options that no earlier run has finished.
+  SlotSet slots;                         // Those of the options that no earlier run has finished.
+  std::vector<SlotGroup> moving_groups;  // Those that --to-shard takes from another shard.
   CommandSpool spool;
   ImportCounters counters;
   ConflictReport conflicts;

@@ -241,12 +241,12 @@ Status JobSender::prepare_retry(const Result<client::Reply>& reply) {
   return {};
 }
 
-// A job of one slot waits for other jobs to end, unless it fills the budget by itself.
+// A job of one unit waits for other jobs to end, unless it fills the budget by itself.
 bool JobSender::should_split(std::string_view full_error) {
   if (contains_text(full_error, "of serving memory")) {
     return false;
   }
-  if (plan_.slots.count_slots() > 1) {
+  if (plan_.unit_count > 1) {
     return true;
   }
   const auto summary = target_.run_on_primary(plan_.shard_id, {"IMPORT", "STATUS", id_});

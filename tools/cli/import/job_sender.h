@@ -9,6 +9,7 @@ namespace slotkv::cli {
 struct JobPlan {
   ShardId shard_id;
   SlotSet slots;
+  size_t unit_count = 0;  // Of ImportContext::list_job_units. A job of one cannot be split.
   uint64_t estimated_bytes = 0;
   uint64_t budget_bytes = 0;  // The shard's import budget.
 };

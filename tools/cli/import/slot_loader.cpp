@@ -61,17 +61,20 @@ Result<JobPlan> SlotLoader::plan_job() {
       std::min(max_job_bytes_, precedes_cutover ? share_bytes * 3 / 4
                                                 : std::min(share_bytes / 2, kPreferredJobBytes));
   uint64_t deferred_bytes = 0;
-  for (const Slot slot : owned_slots.list_slots()) {
-    const auto moved = moved_slots.find(slot);
-    const uint64_t slot_bytes =
-        context_.spool.estimate_staged_bytes(slot) +
-        (moved == moved_slots.end() ? 0 : moved->second.memory_bytes * 5 / 4);
+  for (const SlotSet& unit : context_.list_job_units(owned_slots)) {
+    uint64_t unit_bytes = 0;
+    for (const Slot slot : unit.list_slots()) {
+      const auto moved = moved_slots.find(slot);
+      unit_bytes += context_.spool.estimate_staged_bytes(slot) +
+                    (moved == moved_slots.end() ? 0 : moved->second.memory_bytes * 5 / 4);
+    }
     if (plan.slots.is_empty() ||
-        (deferred_bytes == 0 && plan.estimated_bytes + slot_bytes <= limit_bytes)) {
-      plan.slots.insert_slot(slot);
-      plan.estimated_bytes += slot_bytes;
+        (deferred_bytes == 0 && plan.estimated_bytes + unit_bytes <= limit_bytes)) {
+      plan.slots.insert_set(unit);
+      ++plan.unit_count;
+      plan.estimated_bytes += unit_bytes;
     } else {
-      deferred_bytes += slot_bytes;
+      deferred_bytes += unit_bytes;
     }
   }
   deferred_bytes_ = deferred_bytes;
@@ -118,11 +121,12 @@ Status SlotLoader::record_drained_offsets(const JobPlan& plan) {
 Status SlotLoader::prepare_recovery(const JobPlan& plan, JobRecovery recovery, const Error& error) {
   const std::string slots = sanitize_text(format_slot_set(plan.slots));
   if (recovery == JobRecovery::kSplit) {
-    if (plan.slots.count_slots() == 1) {
+    if (plan.unit_count == 1) {
       return make_error(
-          "slot {} does not fit in the import budget of shard {}. Run CONFIG SET import-budget on "
+          "{} {} does not fit in the import budget of shard {}. Run CONFIG SET import-budget on "
           "each of its nodes: {}",
-          slots, abbreviate_id(plan.shard_id), error.message);
+          plan.slots.count_slots() == 1 ? "slot" : "slot group", slots,
+          abbreviate_id(plan.shard_id), error.message);
     }
     // A followed source may have added to the slots since the plan was made.
     uint64_t spooled_bytes = 0;

@@ -2,6 +2,7 @@
 // corrupt or unsupported source publishes nothing, however many jobs it would need.
 
 #include "cli/cluster/selector.h"
+#include "cli/cluster/slot_groups.h"
 #include "cli/console.h"
 #include "cli/import/file_source.h"
 #include "cli/import/fit_report.h"
@@ -35,7 +36,9 @@ class Importer {
       // Reports stale slots before the source forks or pauses. The cut-over verifies them again.
       SLOTKV_RETURN_IF_ERROR(cutover_.verify_finished_slots());
       SLOTKV_RETURN_IF_ERROR(check_no_earlier_copy());
+      warn_of_unselected_fenced_slots();
     }
+    SLOTKV_RETURN_IF_ERROR(find_moving_groups());
     SLOTKV_RETURN_IF_ERROR(inspect_target());
     SLOTKV_RETURN_IF_ERROR(context_.spool.open_file(options_.spool_directory));
 
@@ -151,6 +154,33 @@ class Importer {
       if (shard.slots.overlaps(options_.follows_source ? options_.slots : context_.slots)) {
         readers_.emplace_back(context_, shard, source_options_);
       }
+    }
+  }
+
+  Status find_moving_groups() {
+    if (!destination_id_) {
+      return {};
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const std::vector<OwnedSlotGroup> groups, fetch_slot_groups(cluster_));
+    for (const OwnedSlotGroup& group : groups) {
+      if (group.owner != destination_id_) {
+        context_.moving_groups.push_back({group.name, group.slots});
+      }
+    }
+    return check_moves_whole_groups(context_.moving_groups, context_.slots);
+  }
+
+  void warn_of_unselected_fenced_slots() const {
+    SlotSet slots;
+    for (const ShardReader& reader : readers_) {
+      slots.insert_set(reader.get_shard().slots);
+    }
+    slots.erase_set(options_.slots);
+    if (!slots.is_empty() && !options_.skips_fence) {
+      print_warning(
+          "the cut-over fences whole nodes, which also stops the source's writes to slots {}. "
+          "--no-fence only pauses them",
+          sanitize_text(format_slot_set(slots)));
     }
   }
 
