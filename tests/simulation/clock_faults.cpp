@@ -4,6 +4,11 @@
 #include "util/log.h"
 
 namespace slotkv::simulation {
+namespace {
+
+constexpr double kMaxDaemonSlew = 1.0 / 12;
+
+}  // namespace
 
 void FaultInjector::step_wall_clock(Machine& machine) {
   constexpr std::array<Duration, 4> kErrors{-1h, -3s, 3s, 1h};
@@ -34,17 +39,25 @@ void FaultInjector::step_monotonic_clock(Machine& machine) {
   }
 }
 
-// A time daemon slews by up to a twelfth.
 void FaultInjector::slew_clocks(Machine& machine) {
-  constexpr std::array kRates{0.5, 11.0 / 12, 13.0 / 12, 1.5};
-  change_clock_rates(machine, world_.draw_element(kRates));
+  const double fast = random_.draw_boolean(0.5) ? 1 + kMaxDaemonSlew : 1.5;
+  const double slow = 2 - fast;
+  const auto choices =
+      std::to_array<ClockRates>({{fast, fast}, {fast, 1}, {1, fast}, {slow, 1}, {1, slow}});
+  change_clock_rates(machine, world_.draw_element(choices));
 }
 
-void FaultInjector::freeze_clocks(Machine& machine) { change_clock_rates(machine, 0); }
+void FaultInjector::freeze_clocks(Machine& machine) {
+  constexpr auto kChoices = std::to_array<ClockRates>({{0, 0}, {0, 1}, {1, 0}});
+  change_clock_rates(machine, world_.draw_element(kChoices));
+}
 
-void FaultInjector::change_clock_rates(Machine& machine, double rate) {
-  const std::array<ClockRates, 3> choices{{{rate, 1}, {1, rate}, {rate, rate}}};
-  const ClockRates rates = world_.draw_element(choices);
+void FaultInjector::slow_both_clocks(Machine& machine) {
+  const double rate = random_.draw_boolean(0.5) ? 1 - kMaxDaemonSlew : 0.5;
+  change_clock_rates(machine, {rate, rate});
+}
+
+void FaultInjector::change_clock_rates(Machine& machine, ClockRates rates) {
   Machine& faulty = begin_clock_fault(machine);
   log_info("the clock rates of {} change: monotonic={:.3f} wall={:.3f}", faulty.get_name(),
            rates.monotonic, rates.wall);

@@ -30,6 +30,7 @@ std::span<const FaultInjector::Fault> FaultInjector::list_faults() {
       {kSkewWallClock, &FaultInjector::skew_wall_clock},
       {kStepMonotonicClock, &FaultInjector::step_monotonic_clock},
       {kSlewClocks, &FaultInjector::slew_clocks},
+      {kSlowBothClocks, &FaultInjector::slow_both_clocks},
       {kFreezeClocks, &FaultInjector::freeze_clocks},
   });
   return kFaults;

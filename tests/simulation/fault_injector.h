@@ -82,8 +82,8 @@ class FaultInjector final : public Actor {
   void step_monotonic_clock(Machine& machine);
   void slew_clocks(Machine& machine);
   void freeze_clocks(Machine& machine);
-  // Sets the rate of the monotonic clock, the wall clock or both.
-  void change_clock_rates(Machine& machine, double rate);
+  void slow_both_clocks(Machine& machine);
+  void change_clock_rates(Machine& machine, ClockRates rates);
   // Returns the machine of the same shard as `candidate` whose clocks may be wrong. Schedules the
   // end of the fault and, at random, a failover to that machine.
   Machine& begin_clock_fault(Machine& candidate);

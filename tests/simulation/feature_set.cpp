@@ -21,7 +21,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kAllCommands, "all-commands"},
     {kImport, "import", 0.7},
     {kManualMove, "manual-move", 0.25},
-    {kReadAtDeadline, "read-at-deadline", 0},
+    {kReadAtDeadline, "read-at-deadline"},
     {kReplaceNode, "replace-node"},
     {kScan, "scan", 0},
     {kUpgrade, "upgrade", 0.15},
@@ -35,7 +35,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kCutRandomLinks, "cut-random-links"},
     {kCutMemberLink, "cut-member-link"},
     {kCutShardLink, "cut-shard-link"},
-    {kDelayLinks, "delay-links", 0},
+    {kDelayLinks, "delay-links"},
     {kDegradeNetwork, "degrade-network"},
     {kOldDisk, "old-disk"},
     {kOldDiskAndMarker, "old-disk-and-marker", 0},
@@ -44,10 +44,12 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kFailDisk, "fail-disk"},
     {kStallDisk, "stall-disk"},
     {kStepWallClock, "step-wall-clock"},
-    {kSkewWallClock, "skew-wall-clock", 0},
-    {kStepMonotonicClock, "step-monotonic-clock", 0},
+    {kStepMonotonicClock, "step-monotonic-clock"},
+    // These are rarer because, among other faults, they widen the tolerance for a late shard time.
+    {kSkewWallClock, "skew-wall-clock", 0.1},
+    {kSlowBothClocks, "slow-both-clocks", 0},
     {kSlewClocks, "slew-clocks", 0},
-    {kFreezeClocks, "freeze-clocks", 0},
+    {kFreezeClocks, "freeze-clocks", 0.1},
 });
 static_assert(kFeatures.size() == static_cast<size_t>(kCount));
 

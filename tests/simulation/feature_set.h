@@ -48,6 +48,7 @@ enum class Feature : uint8_t {
   kSkewWallClock,
   kStepMonotonicClock,
   kSlewClocks,
+  kSlowBothClocks,
   kFreezeClocks,
   kForcedRecovery,
 

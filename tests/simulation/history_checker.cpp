@@ -10,14 +10,15 @@ namespace {
 
 using Violations = std::vector<std::string>;
 
-void check_reported_time(const Operation& operation, Duration tolerance, Violations& violations) {
+void check_reported_time(const Operation& operation, ClockTolerance tolerance,
+                         Violations& violations) {
   const std::optional<UnixTime> time = find_reported_time(operation);
   if (!time) {
     return;
   }
   const Milliseconds error = *time - std::clamp(*time, World::to_wall_time(operation.start_time),
                                                 World::to_wall_time(operation.end_time));
-  if (std::chrono::abs(error) > tolerance) {
+  if (error > tolerance.ahead || -error > tolerance.behind) {
     violations.push_back(format_text("clock: the time of shard {} was off by {} ms: {}",
                                      operation.shard_id.value, error.count(),
                                      describe_operation(operation)));
@@ -27,7 +28,7 @@ void check_reported_time(const Operation& operation, Duration tolerance, Violati
 // Checks the operations on one group against the order in its final journal.
 class GroupChecker {
  public:
-  GroupChecker(const History& history, size_t group_index, Duration clock_tolerance,
+  GroupChecker(const History& history, size_t group_index, ClockTolerance clock_tolerance,
                Violations& violations)
       : history_(history),
         group_index_(group_index),
@@ -46,7 +47,7 @@ class GroupChecker {
       replay_operations();
     } else if (const Status status =
                    check_against_reference(group, history_.final_time_journal, applied_writes_,
-                                           list_reads_by_version(), clock_tolerance_);
+                                           list_reads_by_version(), clock_tolerance_.ahead);
                !status) {
       violations_.push_back(status.get_error().message);
     }
@@ -168,10 +169,11 @@ class GroupChecker {
       return earliest_time;
     }
     if (operation.outcome == Outcome::kSucceeded &&
-        *time > World::to_wall_time(operation.end_time + clock_tolerance_)) {
+        *time > World::to_wall_time(operation.end_time + clock_tolerance_.ahead)) {
       report_violation("P1: a key expired early", operation);
     }
-    if (const UnixTime start_time = World::to_wall_time(operation.start_time - clock_tolerance_);
+    if (const UnixTime start_time =
+            World::to_wall_time(operation.start_time - clock_tolerance_.behind);
         start_time > *time && !matches_model(operation, start_time)) {
       report_violation("P3: a key was live after its deadline", operation);
     }
@@ -194,7 +196,7 @@ class GroupChecker {
 
   const History& history_;
   size_t group_index_;
-  Duration clock_tolerance_;
+  ClockTolerance clock_tolerance_;
   Violations& violations_;
   std::vector<const Operation*> applied_writes_;
   std::vector<const Operation*> succeeded_;  // By start time.
@@ -259,7 +261,7 @@ void check_listing(const History& history, const Listing& listing, Violations& v
 
 }  // namespace
 
-std::vector<std::string> check_history(const History& history, Duration clock_tolerance) {
+std::vector<std::string> check_history(const History& history, ClockTolerance clock_tolerance) {
   Violations violations;
   for (const KeyGroup& group : history.groups) {
     GroupChecker(history, group.index, clock_tolerance, violations).check_group();

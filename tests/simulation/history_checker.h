@@ -7,8 +7,13 @@
 
 namespace slotkv::simulation {
 
-// Returns the violations in `history`, each starting with the promise that it breaks. Shard time
-// may differ from true time by `clock_tolerance`.
-std::vector<std::string> check_history(const History& history, Duration clock_tolerance);
+// How far shard time may be from true time.
+struct ClockTolerance {
+  Duration ahead = 100ms;
+  Duration behind = 100ms;
+};
+
+// Returns the violations in `history`, each starting with the promise that it breaks.
+std::vector<std::string> check_history(const History& history, ClockTolerance clock_tolerance);
 
 }  // namespace slotkv::simulation

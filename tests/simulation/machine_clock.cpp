@@ -7,13 +7,20 @@ Duration MachineClock::Counter::read_value(Duration now) const {
 }
 
 ClockReading MachineClock::read_clocks() const {
+  return {read_monotonic_time(), World::to_wall_time(wall_.read_value(world_.get_elapsed()))};
+}
+
+MonotonicTime MachineClock::read_monotonic_time() const {
   const Duration now = world_.get_elapsed();
-  return {MonotonicTime(monotonic_.read_value(now)), World::to_wall_time(wall_.read_value(now))};
+  const auto read_raw = [&] { return monotonic_.read_value(now); };
+  const auto read_ticks = [&] { return now - now % MonotonicClock::kTickInterval; };
+  return tick_fallback_ ? tick_fallback_->read_time(read_raw, read_ticks)
+                        : MonotonicTime(read_raw());
 }
 
 Duration MachineClock::to_true_duration(Duration duration) const {
   constexpr Duration kMaxDuration = 1h;
-  if (duration == Duration{}) {
+  if (duration == Duration{} || tick_fallback_) {
     return duration;
   }
   return duration < kMaxDuration * monotonic_.rate
@@ -23,6 +30,11 @@ Duration MachineClock::to_true_duration(Duration duration) const {
 
 void MachineClock::set_monotonic_time(MonotonicTime time) {
   monotonic_ = {world_.get_elapsed(), time.time_since_epoch(), monotonic_.rate};
+  tick_fallback_.reset();
+  if (monotonic_.rate == 0) {
+    tick_fallback_.emplace();
+    read_monotonic_time();  // The first reading relates the two counters.
+  }
 }
 
 void MachineClock::set_wall_error(Duration error) {
@@ -31,7 +43,9 @@ void MachineClock::set_wall_error(Duration error) {
 
 void MachineClock::set_rates(ClockRates rates) {
   const Duration now = world_.get_elapsed();
-  monotonic_ = {now, monotonic_.read_value(now), rates.monotonic};
+  const MonotonicTime monotonic_time = read_monotonic_time();
+  monotonic_.rate = rates.monotonic;
+  set_monotonic_time(monotonic_time);
   wall_ = {now, wall_.read_value(now), rates.wall};
 }
 

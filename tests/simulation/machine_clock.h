@@ -1,6 +1,9 @@
 #pragma once
 
+#include <optional>
+
 #include "simulation/world.h"
+#include "util/monotonic_clock.h"
 
 namespace slotkv::simulation {
 
@@ -34,9 +37,13 @@ class MachineClock {
     Duration read_value(Duration now) const;
   };
 
+  MonotonicTime read_monotonic_time() const;
+
   const World& world_;
   Counter monotonic_;
   Counter wall_;
+  // While the monotonic clock is frozen, a process continues it on the kernel's tick counter.
+  mutable std::optional<MonotonicClock> tick_fallback_;
 };
 
 }  // namespace slotkv::simulation

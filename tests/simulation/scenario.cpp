@@ -21,7 +21,6 @@ namespace {
 constexpr Duration kFaultPhase = 8s;
 constexpr Duration kRecoveryTimeout = 40s;
 constexpr Duration kMaxClockSkew = 10ms;
-constexpr Duration kClockTolerance = 100ms;
 constexpr size_t kGroupCount = 3;
 constexpr size_t kDataClientCount = 3;
 constexpr size_t kImportSourceCount = 2;
@@ -84,6 +83,26 @@ std::vector<KeyGroup> create_groups(const Cluster& cluster, const FeatureSet& fe
   groups.front().is_table_driven =
       features.contains(Feature::kFlush) || features.contains(Feature::kAllCommands);
   return groups;
+}
+
+// If both clocks of a node are slow while it reaches only one other node, or none, nothing shows
+// which time is right. The shard takes the earlier one, so that no key expires early.
+bool can_lose_time(const FeatureSet& features) {
+  return features.contains(Feature::kSlowBothClocks) && !features.contains(Feature::kSingleFault);
+}
+
+ClockTolerance select_clock_tolerance(const FeatureSet& features) {
+  using enum Feature;
+  ClockTolerance tolerance;
+  if (can_lose_time(features)) {
+    tolerance.behind += kFaultPhase;
+  } else if (!features.contains(kSingleFault) &&
+             (features.contains(kSkewWallClock) || features.contains(kSlewClocks) ||
+              features.contains(kFreezeClocks))) {
+    // Two restarted nodes take the earlier of their wall clocks if those differ by less than this.
+    tolerance.behind += 500ms;
+  }
+  return tolerance;
 }
 
 // Reads every key back from the converged cluster.
@@ -176,8 +195,9 @@ class Scenario {
     } else {
       world_.report_violation("the cluster does not recover: " + status.get_error().message);
     }
-    return {world_.get_violations().empty() ? check_history(history_, kClockTolerance)
-                                            : world_.get_violations(),
+    return {world_.get_violations().empty()
+                ? check_history(history_, select_clock_tolerance(features_))
+                : world_.get_violations(),
             measure_coverage(), world_.get_trace_digest()};
   }
 
@@ -210,7 +230,7 @@ class Scenario {
     if (features_.contains(Feature::kScan)) {
       scan_client_.emplace(cluster_, end_time, get_scanned_slot());
     }
-    if (features_.contains(Feature::kReadAtDeadline)) {
+    if (features_.contains(Feature::kReadAtDeadline) && !can_lose_time(features_)) {
       expiry_probe_.emplace(cluster_, end_time);
     }
   }

@@ -44,7 +44,7 @@ class HistoryCheckerTest : public testing::Test {
         {"SET", "key", "a", "PXAT", std::to_string(to_unix_ms(World::to_wall_time(deadline)))});
   }
 
-  std::vector<std::string> list_violations() const { return check_history(history, 100ms); }
+  std::vector<std::string> list_violations() const { return check_history(history, {}); }
 
   History history{.groups = {KeyGroup{}}, .final_journals = {""}};
   Duration now{};
