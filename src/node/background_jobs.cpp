@@ -1,12 +1,13 @@
 #include "node/background_jobs.h"
 
+#include "storage/memory_budget.h"
+
 namespace slotkv {
 namespace {
 
 constexpr size_t kMarkUnitsPerStep = 512;
 constexpr size_t kForecastUnitsPerStep = 8192;
 constexpr size_t kMaintenanceUnitsPerStep = 2048;
-constexpr uint64_t kMinCompactionBytes = 16 * kMiB;
 
 }  // namespace
 
@@ -26,26 +27,16 @@ void BackgroundJobs::run_jobs(bool is_reclaiming) {
 }
 
 bool BackgroundJobs::run_memory_step() {
+  const MemoryBudget budget(keyspace_, node_.log.get_shard_memory_limits(),
+                            node_.transfers.get_reserved_serving_bytes());
+  is_growth_delayed_ |= budget.must_delay_growth();
   const bool has_work =
       keyspace_.run_maintenance(kMaintenanceUnitsPerStep) ||
-      keyspace_.compact_memory(get_compaction_threshold(), kMaintenanceUnitsPerStep);
-  if (std::exchange(has_memory_work_, has_work) && !has_work) {
+      keyspace_.compact_memory(budget.get_compaction_threshold(), kMaintenanceUnitsPerStep);
+  if (std::exchange(is_growth_delayed_, budget.must_delay_growth()) && !is_growth_delayed_) {
     wait_queue_.handle_progress();
   }
   return has_work;
-}
-
-// A pass visits every key, so it waits for a proportional gain unless memory is short.
-uint64_t BackgroundJobs::get_compaction_threshold() const {
-  const uint64_t fragmented_bytes = keyspace_.get_fragmented_bytes();
-  if (fragmented_bytes < kMinCompactionBytes) [[likely]] {
-    return kMinCompactionBytes;
-  }
-  const uint64_t served_bytes = keyspace_.get_memory_usage().served_bytes;
-  const uint64_t free_bytes = subtract_saturating(
-      node_.log.get_shard_memory_limits().get_serving_bytes(),
-      served_bytes + fragmented_bytes + node_.transfers.get_reserved_serving_bytes());
-  return kMinCompactionBytes + std::min(served_bytes / 4, free_bytes);
 }
 
 }  // namespace slotkv

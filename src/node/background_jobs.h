@@ -18,7 +18,6 @@ class BackgroundJobs {
 
  private:
   bool run_memory_step();
-  uint64_t get_compaction_threshold() const;
 
   const NodeServices& node_;
   Keyspace& keyspace_;
@@ -27,7 +26,7 @@ class BackgroundJobs {
   TimeAccount marking_account_;
   TimeAccount forecast_account_;
   TimeAccount memory_account_;
-  bool has_memory_work_ = false;
+  bool is_growth_delayed_ = false;
 };
 
 }  // namespace slotkv

@@ -38,6 +38,7 @@ struct Node::Components final : NodeControl {
         membership_check(cluster_map, io.peers),
         transfers(settings.transfer, keyspace, cluster_map, pipeline, io.peers, random()),
         services{settings, statistics, keyspace, log, cluster_map, transfers, scripts, *this, now} {
+    keyspace.set_max_memory_bytes(settings.memory.max_memory_bytes);
   }
 
   std::vector<ClientSummary> list_clients() const override { return clients.list_clients(); }
@@ -141,6 +142,7 @@ void Node::set_time(ClockReading now) {
   parts_->services.now = now;
   parts_->log.set_time(now);
   parts_->log.set_memory_limits(parts_->settings.memory);
+  parts_->keyspace.set_max_memory_bytes(parts_->settings.memory.max_memory_bytes);
   parts_->clients.set_time(now.monotonic);
 }
 
@@ -285,7 +287,8 @@ void Node::begin_batch() {
   }
   parts.clients.get_import_flow().release_former_sources(parts.transfers);
   const bool can_run_transfers =
-      is_primary && log.has_proposal_capacity() && !log.has_single_voter();
+      is_primary && log.has_proposal_capacity() && !log.has_single_voter() &&
+      parts.keyspace.get_undo_bytes() < parts.settings.replication.max_uncommitted_bytes;
   parts.transfers.begin_batch(
       {.now = parts.services.now.monotonic,
        .shard_time = log.get_shard_time(),

@@ -22,6 +22,9 @@ void ReplyWriter::write_double(double value) {
   if (!is_resp3()) {
     return write_bulk_string(text.get_view());
   }
+  if (!admit_bytes(text.get_view().size())) {
+    return;
+  }
   char* begin = output_.prepare_append(text.get_view().size() + 3);
   *begin = ',';
   output_.commit_append(encode_line(begin + 1, text.get_view()) - begin);
@@ -34,8 +37,8 @@ void ReplyWriter::write_shared_bulk_string(SharedBytes bytes) {
   if (!admit_bytes(bytes->size())) {
     return;
   }
-  max_output_size_ -= bytes->size();
   write_header('$', static_cast<int64_t>(bytes->size()));
+  max_output_size_ -= bytes->size();
   shared_values_->push_back({output_.size(), std::move(bytes)});
   output_.append("\r\n");
 }

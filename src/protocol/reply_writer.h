@@ -16,6 +16,8 @@ enum class RespVersion : uint8_t { kResp2 = 2, kResp3 = 3 };
 // Appends one command's reply to `output`, using the RESP2 equivalents of RESP3 types as needed.
 class ReplyWriter {
  public:
+  static constexpr size_t kMinBulkFramingBytes = 6;
+
   // `shared_values` receives what write_shared_bulk_string leaves out of `output`.
   ReplyWriter(ByteBuffer& output, RespVersion version, size_t max_output_size = SIZE_MAX,
               std::vector<SharedValue>* shared_values = nullptr)
@@ -29,9 +31,23 @@ class ReplyWriter {
   void set_version(RespVersion version) { version_ = version; }
   // Whether write_error was called, which fails the command.
   bool has_error() const { return has_error_; }
-  // Whether a string was dropped because `output` would have exceeded `max_output_size`. The
+  // Whether a part was dropped because `output` would have exceeded `max_output_size`. The
   // reply is then malformed and must be discarded.
   bool has_overflowed() const { return has_overflowed_; }
+
+  size_t get_available_bytes() const {
+    return max_output_size_ - std::min(max_output_size_, output_.size());
+  }
+  // Returns whether `byte_count` more bytes fit. Otherwise the reply overflows, and the writer
+  // drops all further strings, numbers and headers.
+  bool admit_bytes(size_t byte_count) {
+    if (output_.size() + byte_count > max_output_size_) [[unlikely]] {
+      has_overflowed_ = true;
+      max_output_size_ = 0;
+      return false;
+    }
+    return true;
+  }
 
   void write_ok() { output_.append("+OK\r\n"); }
   // `text` must not contain a line break.
@@ -59,11 +75,13 @@ class ReplyWriter {
   // Copies `bytes` only if there is no `shared_values`. They count toward `max_output_size`.
   void write_shared_bulk_string(SharedBytes bytes);
   // Allocates at once for about `count` bulk strings of `byte_count` bytes in all. Growing a large
-  // reply by doubling takes twice the page faults.
+  // reply by doubling takes twice the page faults. If they cannot fit, the reply overflows at once.
   void reserve_bulk_strings(size_t count, size_t byte_count) {
     constexpr size_t kTypicalFramingBytes = 9;
-    output_.prepare_append(
-        std::min(byte_count + count * kTypicalFramingBytes + kMaxHeaderBytes, max_output_size_));
+    if (count > 0 && admit_bytes(byte_count + (count - 1) * kMinBulkFramingBytes)) {
+      output_.prepare_append(
+          std::min(byte_count + count * kTypicalFramingBytes + kMaxHeaderBytes, max_output_size_));
+    }
   }
   // Writes the decimal digits of `value` as a bulk string, as cursors are sent.
   void write_bulk_unsigned(uint64_t value);
@@ -119,14 +137,10 @@ class ReplyWriter {
     return encode_line_end(cursor + 1);
   }
 
-  bool admit_bytes(size_t byte_count) {
-    if (output_.size() + byte_count > max_output_size_) [[unlikely]] {
-      has_overflowed_ = true;
-      return false;
-    }
-    return true;
-  }
   void write_header(char type, int64_t value) {
+    if (!admit_bytes(1)) [[unlikely]] {
+      return;
+    }
     char* begin = output_.prepare_append(kMaxHeaderBytes);
     output_.commit_append(encode_header(begin, type, value) - begin);
   }

@@ -67,22 +67,21 @@ class KeyWriter::ElementWriter {
 
 inline void KeyWriter::enforce_limits() const {
   if (keyspace_.open_effects_.size() > max_effect_bytes_ ||
-      get_reachable_bytes() > max_reachable_bytes_ ||
-      get_reachable_bytes() + keyspace_.get_undo_record_bytes() > max_total_bytes_) [[unlikely]] {
+      get_reachable_bytes() > max_reachable_bytes_ || get_total_bytes() > max_total_bytes_)
+      [[unlikely]] {
     throw_limit_error();
   }
 }
 
 void KeyWriter::throw_limit_error() const {
   if (keyspace_.open_effects_.size() > max_effect_bytes_) {
-    throw LimitExceeded(
-        format_text("ERR the changes exceed the limit of {} bytes", kMaxUnitEffectBytes));
+    throw LimitExceeded(make_effect_limit_error().message);
   }
-  throw LimitExceeded(
-      format_text("OOM command not allowed when its changes and their undo data need more than "
-                  "available_bytes={}",
-                  get_reachable_bytes() > max_reachable_bytes_ ? limits_.max_value_bytes
-                                                               : limits_.max_total_bytes));
+  throw LimitExceeded(format_text(
+      "OOM command not allowed when its changes, undo records and log data need more than "
+      "available_bytes={}",
+      get_reachable_bytes() > max_reachable_bytes_ ? limits_.max_value_bytes
+                                                   : limits_.max_total_bytes));
 }
 
 bool KeyWriter::execute_effect(const SlotKey& key, Effect&& effect) {

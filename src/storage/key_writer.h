@@ -12,7 +12,7 @@ namespace slotkv {
 // it replaces or deletes until it commits, so removing data does not offset its allocations.
 struct UnitLimits {
   uint64_t max_value_bytes = 0;  // Keys, values and tables.
-  uint64_t max_total_bytes = 0;  // Those and the undo records.
+  uint64_t max_total_bytes = 0;  // Those, the undo records and the copies of the effects.
 };
 
 // The primitives that change keys. Each one records an effect and an undo record in the Keyspace,
@@ -33,8 +33,7 @@ class KeyWriter : public KeyReader {
     limits_ = limits;
     max_effect_bytes_ = keyspace_.open_effects_.size() + kMaxUnitEffectBytes;
     max_reachable_bytes_ = get_reachable_bytes() + limits.max_value_bytes;
-    max_total_bytes_ =
-        get_reachable_bytes() + keyspace_.get_undo_record_bytes() + limits.max_total_bytes;
+    max_total_bytes_ = get_total_bytes() + limits.max_total_bytes;
     initial_served_bytes_ = get_served_bytes();
   }
   // Calls `write`, and unwinds it from the first primitive that exceeds a limit of the unit. The
@@ -108,6 +107,11 @@ class KeyWriter : public KeyReader {
   uint64_t get_served_bytes() const { return keyspace_.get_served_counters().memory_bytes; }
   uint64_t get_reachable_bytes() const {
     return keyspace_.get_allocated_bytes() - keyspace_.state_.undo_log.get_garbage_bytes();
+  }
+  uint64_t get_total_bytes() const {
+    constexpr size_t kEffectCopyCount = 3;  // The open batch, the log entry and the disk write.
+    return get_reachable_bytes() + keyspace_.get_undo_record_bytes() +
+           kEffectCopyCount * keyspace_.open_effects_.size();
   }
   void enforce_limits() const;
   [[noreturn, gnu::cold]] void throw_limit_error() const;

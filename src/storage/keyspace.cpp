@@ -127,11 +127,13 @@ void Keyspace::compact_excess_memory(size_t max_steps) {
   constexpr size_t kSliceStepCount = 256;
   const auto has_excess = [this] {
     const uint64_t byte_count =
-        subtract_saturating(get_free_block_bytes(), kMaxUnchargedFreeBlockBytes);
+        subtract_saturating(get_free_block_bytes(), kMaxUnchargedFreeBlockBytes) +
+        state_.context.allocator.get_surplus_slab_bytes();
     return byte_count > 0 && get_allocated_bytes() + byte_count > max_memory_bytes_;
   };
   while (max_steps > 0 && has_excess() &&
-         (run_maintenance(kSliceStepCount) || compact_memory(0, kSliceStepCount))) {
+         (run_maintenance(kSliceStepCount) ||
+          compact_memory(kMaxUnchargedFreeBlockBytes, kSliceStepCount))) {
     max_steps -= std::min(max_steps, kSliceStepCount);
   }
 }

@@ -43,6 +43,10 @@ struct Savepoint {
 // Bounds what one command or transaction adds to a log entry, which must fit in one peer message.
 inline constexpr size_t kMaxUnitEffectBytes = 256 * kMiB;
 
+inline Error make_effect_limit_error() {
+  return make_error("ERR the changes exceed the limit of {} bytes", kMaxUnitEffectBytes);
+}
+
 // The whole replicated state of a shard: served keys, staging areas, slot statuses and control
 // records. Performs no I/O and is not thread-safe.
 //

@@ -108,6 +108,21 @@ def test_repeated_store_command_leaves_bounded_garbage(start_shard, choose_size)
     assert measure_peak_rss_bytes(shard) < OVERHEAD_BYTES
 
 
+def test_oversized_replies_are_refused_without_allocating(start_cluster):
+    [shard] = start_cluster(1, {"max-output-memory": "64mb"}).shards
+    primary = shard.wait_for_primary()
+    client = primary.connect()
+    for _ in range(64):
+        client.execute("RPUSH", "list", "v" * MIB)
+    initial_peak_bytes = read_peak_rss_bytes(primary)
+
+    for command in (("DUMP", "list"), ("LRANGE", "list", 0, -1), ("LPOP", "list", 60)):
+        assert "the reply exceeds the limit" in str(client.try_execute(*command))
+
+    assert read_peak_rss_bytes(primary) < initial_peak_bytes + 24 * MIB
+    assert client.execute("LLEN", "list") == 64
+
+
 def test_memory_of_deleted_hash_fields_serves_other_sizes(start_shard, choose_size):
     max_memory_mib = choose_size(short=96, full=256)
     shard, client = start_shard(max_memory_mib)

@@ -8,6 +8,7 @@
 #include "commands/command_context.h"
 #include "commands/command_errors.h"
 #include "commands/command_families.h"
+#include "commands/data/size_limits.h"
 #include "storage/collections/large_string.h"
 
 namespace slotkv {

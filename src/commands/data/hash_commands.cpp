@@ -20,8 +20,9 @@ size_t count_fields(const Entry* entry) {
   return entry != nullptr ? entry->get_hash().count_fields() : 0;
 }
 
-void visit_fields(const Entry* entry, const auto& visitor) {
-  if (entry != nullptr) {
+void visit_fields(const Entry* entry, ElementEncoding encoding, ReplyWriter& reply,
+                  const std::function<void(HashField)>& visitor) {
+  if (entry != nullptr && admit_value(*entry, encoding, reply)) {
     entry->get_hash().visit_fields(visitor);
   }
 }
@@ -151,7 +152,9 @@ void execute_hlen(ReadContext& context, ReplyWriter& reply) {
 void execute_hgetall(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
   reply.write_map_header(count_fields(entry));
-  visit_fields(entry, [&reply](HashField field) {
+  constexpr ElementEncoding kEncoding{.includes_value = true,
+                                      .min_overhead_bytes = 2 * ReplyWriter::kMinBulkFramingBytes};
+  visit_fields(entry, kEncoding, reply, [&reply](HashField field) {
     reply.write_bulk_string(field.name);
     reply.write_bulk_string(field.value);
   });
@@ -161,14 +164,16 @@ void execute_hgetall(ReadContext& context, ReplyWriter& reply) {
 void execute_hkeys(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
   reply.write_array_header(count_fields(entry));
-  visit_fields(entry, [&reply](HashField field) { reply.write_bulk_string(field.name); });
+  visit_fields(entry, {}, reply,
+               [&reply](HashField field) { reply.write_bulk_string(field.name); });
 }
 
 // HVALS key
 void execute_hvals(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
   reply.write_array_header(count_fields(entry));
-  visit_fields(entry, [&reply](HashField field) { reply.write_bulk_string(field.value); });
+  visit_fields(entry, {.includes_name = false, .includes_value = true}, reply,
+               [&reply](HashField field) { reply.write_bulk_string(field.value); });
 }
 
 // HSCAN key cursor [MATCH pattern] [COUNT count] [NOVALUES]
@@ -194,8 +199,8 @@ void execute_hscan(ReadContext& context, ReplyWriter& reply) {
   }
 }
 
-std::vector<HashField> sample_fields(const HashView& hash, const SampleRequest& request,
-                                     Random& random) {
+Result<std::vector<HashField>> sample_fields(const HashView& hash, const SampleRequest& request,
+                                             Random& random) {
   const auto list_fields = [&hash] {
     std::vector<HashField> fields;
     hash.visit_fields([&fields](HashField field) { fields.push_back(field); });
@@ -219,7 +224,8 @@ void execute_hrandfield(ReadContext& context, ReplyWriter& reply) {
   if (entry == nullptr) {
     return reply.write_array_header(0);
   }
-  const std::vector<HashField> fields = sample_fields(entry->get_hash(), request, context.random);
+  SLOTKV_ASSIGN_OR_REPLY(const std::vector<HashField> fields,
+                         sample_fields(entry->get_hash(), request, context.random), reply);
   write_pair_array_header(fields.size(), request.includes_values, reply);
   for (const HashField& field : fields) {
     write_pair_name(field.name, request.includes_values, reply);

@@ -20,9 +20,13 @@ size_t count_items(const Entry* entry) {
   return entry != nullptr ? entry->get_list().count_items() : 0;
 }
 
-void write_items(const ListView& list, IndexRange range, VisitOrder order, ReplyWriter& reply) {
+void write_items(const Entry& entry, IndexRange range, VisitOrder order, ReplyWriter& reply) {
   constexpr size_t kMinReservedItemCount = 10'000;
   reply.write_array_header(range.count);
+  if (!admit_range(entry, range, {}, reply)) {
+    return;
+  }
+  const ListView list = entry.get_list();
   if (range.count >= kMinReservedItemCount) {
     size_t byte_count = 0;
     list.visit_items(range.first, range.count, order, [&byte_count](std::string_view item) {
@@ -44,7 +48,8 @@ struct ItemSearch {
   size_t max_examined_count = SIZE_MAX;
 };
 
-// Returns the indexes of the items equal to `target`, in the order of the search.
+// Returns the indexes of the items equal to `target`, in the order of the search. Stops once
+// they exceed kMaxCollectedElementCount.
 std::vector<size_t> find_items(const ListView& list, std::string_view target, ItemSearch search) {
   const IndexRange range =
       get_leading_range(search.order, search.max_examined_count, list.count_items());
@@ -56,7 +61,7 @@ std::vector<size_t> find_items(const ListView& list, std::string_view target, It
       indexes.push_back(range.get_part(search.order, examined_count, 1).first);
     }
     ++examined_count;
-    return indexes.size() < search.max_match_count;
+    return indexes.size() < std::min(search.max_match_count, kMaxCollectedElementCount + 1);
   });
   return indexes;
 }
@@ -78,7 +83,7 @@ void execute_push(WriteContext& context, ReplyWriter& reply) {
 // Removes up to `pop.max_count` items and replies with an array of them.
 void pop_items(WriteContext& context, const MultiPop& pop, ReplyWriter& reply) {
   const IndexRange range = get_leading_range(pop.order, pop.max_count, count_items(pop.entry));
-  write_items(pop.entry->get_list(), range, pop.order, reply);
+  write_items(*pop.entry, range, pop.order, reply);
   if (range.count > 0) {
     context.writer.erase_list_items(*pop.key, range.first, range.count);
   }
@@ -193,9 +198,16 @@ void execute_lrem(WriteContext& context, ReplyWriter& reply) {
   const ItemSearch search{.order = count < 0 ? kRight : kLeft,
                           .max_match_count = convert_zero_to_unlimited(std::abs(count))};
   std::vector<size_t> indexes = find_items(entry->get_list(), context.arguments[3], search);
+  SLOTKV_REPLY_IF_ERROR(check_collected_count(indexes.size()), reply);
   std::ranges::sort(indexes, std::greater());  // Erasing shifts the later indexes.
-  for (const size_t index : indexes) {
-    context.writer.erase_list_items(context.keys[0], index, 1);
+  // Adjacent items share one effect and one undo record.
+  size_t run_length = 0;
+  for (size_t position = 0; position < indexes.size(); ++position) {
+    ++run_length;
+    if (position + 1 == indexes.size() || indexes[position + 1] + 1 != indexes[position]) {
+      context.writer.erase_list_items(context.keys[0], indexes[position],
+                                      std::exchange(run_length, 0));
+    }
   }
   reply.write_count(indexes.size());
 }
@@ -242,7 +254,7 @@ void execute_lrange(ReadContext& context, ReplyWriter& reply) {
   if (entry == nullptr) {
     return reply.write_array_header(0);
   }
-  write_items(entry->get_list(), clamp_index_range(first, last, count_items(entry)), kLeft, reply);
+  write_items(*entry, clamp_index_range(first, last, count_items(entry)), kLeft, reply);
 }
 
 struct PositionQuery {
@@ -288,6 +300,7 @@ void execute_lpos(ReadContext& context, ReplyWriter& reply) {
   if (!query.returns_array) {
     return indexes.empty() ? reply.write_null() : reply.write_count(indexes[0]);
   }
+  SLOTKV_REPLY_IF_ERROR(check_collected_count(indexes.size()), reply);
   reply.write_array_header(indexes.size());
   for (const size_t index : indexes) {
     reply.write_count(index);

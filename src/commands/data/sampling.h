@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "commands/command_table.h"
+#include "commands/data/size_limits.h"
 #include "util/random.h"
 
 namespace slotkv {
@@ -36,10 +37,13 @@ struct SampleSource {
 
 // Takes expected time proportional to the size of the result.
 template <typename Element>
-std::vector<Element> draw_samples(const SampleSource<Element>& source, const SampleRequest& request,
-                                  Random& random) {
+Result<std::vector<Element>> draw_samples(const SampleSource<Element>& source,
+                                          const SampleRequest& request, Random& random) {
   // Rejection sampling slows down as the sample approaches the whole collection.
-  if (!request.allows_repeats && request.count > source.element_count / 3) {
+  const bool lists_elements = !request.allows_repeats && request.count > source.element_count / 3;
+  SLOTKV_RETURN_IF_ERROR(
+      check_collected_count(lists_elements ? source.element_count : request.count));
+  if (lists_elements) {
     std::vector<Element> elements = source.list_elements();
     while (elements.size() > request.count) {
       elements[random.draw_below(elements.size())] = elements.back();

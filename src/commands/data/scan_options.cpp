@@ -13,7 +13,7 @@ Status consume_scan_option(OptionReader& reader, std::optional<ValueType> collec
                            ScanOptions& options) {
   if (reader.consume_keyword("count", 1)) {
     SLOTKV_ASSIGN_OR_RETURN(const int64_t count, parse_integer(reader.consume_argument()));
-    options.count = count;
+    options.count = std::min<size_t>(count, kMaxCollectedElementCount);
     return count >= 1 ? Status() : make_error(kSyntaxError);
   }
   if (reader.consume_keyword("match", 1)) {

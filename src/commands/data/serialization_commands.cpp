@@ -10,8 +10,11 @@ namespace {
 // DUMP key
 void execute_dump(ReadContext& context, ReplyWriter& reply) {
   const Entry* entry = context.reader.find_key(context.keys[0]);
-  entry != nullptr ? reply.write_bulk_string(encode_dump_payload(*entry).get_view())
-                   : reply.write_null();
+  if (entry == nullptr) {
+    reply.write_null();
+  } else if (admit_value(*entry, {.includes_value = true, .min_overhead_bytes = 1}, reply)) {
+    reply.write_bulk_string(encode_dump_payload(*entry).get_view());
+  }
 }
 
 struct RestoreOptions {

@@ -6,6 +6,8 @@
 #include <functional>
 #include <map>
 
+#include "commands/data/size_limits.h"
+
 namespace slotkv {
 namespace {
 
@@ -77,6 +79,7 @@ struct MemberHash {
   KeyHasher hasher;
 };
 
+// This and the other compute functions may stop once the result exceeds kMaxCollectedElementCount.
 std::vector<ScoredMember> compute_union(const SetExpression& expression, const KeyHasher& hasher) {
   std::vector<ScoredMember> members;
   boost::unordered_flat_map<std::string_view, size_t, MemberHash> member_indexes(
@@ -84,11 +87,15 @@ std::vector<ScoredMember> compute_union(const SetExpression& expression, const K
   members.reserve(count_members(expression.operands.back()));
   for (const SetOperand& operand : expression.operands) {
     // Sequential insertions would overflow the first buckets of a map that is still growing.
-    if (const size_t count = members.size() + count_members(operand);
+    if (const size_t count =
+            std::min(members.size() + count_members(operand), kMaxCollectedElementCount + 1);
         count > member_indexes.max_load()) {
       member_indexes.reserve(count);
     }
     scan_members(operand, 0, SIZE_MAX, [&](ScoredMember member) {
+      if (members.size() > kMaxCollectedElementCount) {
+        return;
+      }
       member.score = replace_nan(member.score * operand.weight);
       const auto [position, is_new] = member_indexes.try_emplace(member.name, members.size());
       if (is_new) {
@@ -102,18 +109,20 @@ std::vector<ScoredMember> compute_union(const SetExpression& expression, const K
   return members;
 }
 
-// Returns at most `max_count` members of the first operand for which `should_keep` is true. That
-// function looks the member up in the other operands, and may change its score.
-std::vector<ScoredMember> filter_members(std::span<const SetOperand> operands, size_t max_count,
-                                         const auto& should_keep) {
+// Visits at most `max_count` members of the first operand for which `should_keep` is true, and
+// returns their number. `should_keep` looks a member up in the other operands, and may change its
+// score.
+size_t filter_members(std::span<const SetOperand> operands, size_t max_count,
+                      const auto& should_keep, const auto& visitor) {
   constexpr size_t kMinScanCount = 32;
   constexpr size_t kMaxScanCount = 4096;
-  std::vector<ScoredMember> members;
+  size_t member_count = 0;
   const auto filter_group = [&](std::span<const ScoredMember> group) {
     prefetch_members(operands.size() > 1 ? operands[1].entry : nullptr, group);
     for (ScoredMember member : group) {
-      if (members.size() < max_count && should_keep(member)) {
-        members.push_back(member);
+      if (member_count < max_count && should_keep(member)) {
+        ++member_count;
+        visitor(member);
       }
     }
   };
@@ -126,13 +135,13 @@ std::vector<ScoredMember> filter_members(std::span<const SetOperand> operands, s
                           [&](ScoredMember member) { candidates.push_back(member); });
     visit_member_groups(candidates, std::ref(filter_group));
     scan_count = std::min(2 * scan_count, kMaxScanCount);
-  } while (cursor != 0 && members.size() < max_count);
-  return members;
+  } while (cursor != 0 && member_count < max_count);
+  return member_count;
 }
 
-std::vector<ScoredMember> compute_intersection(const SetExpression& expression) {
+size_t visit_intersection(const SetExpression& expression, const auto& visitor) {
   const std::span operands(expression.operands);
-  return filter_members(operands, expression.max_member_count, [&](ScoredMember& member) {
+  const auto is_common = [&](ScoredMember& member) {
     member.score = replace_nan(member.score * operands.front().weight);
     for (const SetOperand& operand : operands.subspan(1)) {
       const std::optional<double> score = find_score(operand, member.name);
@@ -142,15 +151,28 @@ std::vector<ScoredMember> compute_intersection(const SetExpression& expression) 
       member.score = aggregate_scores(expression.aggregate, member.score, *score * operand.weight);
     }
     return true;
-  });
+  };
+  return filter_members(operands, expression.max_member_count, is_common, visitor);
+}
+
+std::vector<ScoredMember> compute_intersection(SetExpression expression) {
+  expression.max_member_count =
+      std::min(expression.max_member_count, kMaxCollectedElementCount + 1);
+  std::vector<ScoredMember> members;
+  visit_intersection(expression, [&members](ScoredMember member) { members.push_back(member); });
+  return members;
 }
 
 std::vector<ScoredMember> compute_difference(std::span<const SetOperand> operands) {
-  return filter_members(operands, SIZE_MAX, [&](const ScoredMember& member) {
+  const auto is_exclusive = [&](const ScoredMember& member) {
     return std::ranges::none_of(operands.subspan(1), [&](const SetOperand& operand) {
       return find_score(operand, member.name).has_value();
     });
-  });
+  };
+  std::vector<ScoredMember> members;
+  filter_members(operands, kMaxCollectedElementCount + 1, is_exclusive,
+                 [&members](ScoredMember member) { members.push_back(member); });
+  return members;
 }
 
 // Takes each member from the last operand that has it, with that operand's score.
@@ -159,6 +181,9 @@ std::vector<ScoredMember> compute_union_by_lookup(std::span<const SetOperand> op
   for (; operands.size() > 1; operands = operands.subspan(1)) {
     const std::vector<ScoredMember> difference = compute_difference(operands);
     members.insert(members.end(), difference.begin(), difference.end());
+    if (members.size() > kMaxCollectedElementCount) {
+      return members;
+    }
   }
   members.reserve(members.size() + count_members(operands.front()));
   scan_members(operands.front(), 0, SIZE_MAX,
@@ -166,21 +191,35 @@ std::vector<ScoredMember> compute_union_by_lookup(std::span<const SetOperand> op
   return members;
 }
 
-}  // namespace
-
-std::vector<ScoredMember> evaluate_expression(SetExpression expression, const KeyReader& reader) {
+Result<std::vector<ScoredMember>> compute_members(SetExpression expression,
+                                                  const KeyReader& reader) {
   if (expression.operation == SetOperation::kDifference) {
     return compute_difference(expression.operands);
   }
   // Valkey adds scores in this order too, so sums are rounded alike.
   sort_by_size(expression.operands);
-  if (expression.operation == SetOperation::kUnion && !expression.needs_scores &&
-      expression.operands.size() <= kMaxLookupUnionOperandCount) {
-    return compute_union_by_lookup(expression.operands);
+  if (expression.operation == SetOperation::kIntersection) {
+    return compute_intersection(std::move(expression));
   }
-  return expression.operation == SetOperation::kUnion
-             ? compute_union(expression, reader.get_keyspace().get_hasher())
-             : compute_intersection(expression);
+  SLOTKV_RETURN_IF_ERROR(check_collected_count(count_members(expression.operands.back())));
+  return !expression.needs_scores && expression.operands.size() <= kMaxLookupUnionOperandCount
+             ? compute_union_by_lookup(expression.operands)
+             : compute_union(expression, reader.get_keyspace().get_hasher());
+}
+
+}  // namespace
+
+Result<std::vector<ScoredMember>> evaluate_expression(SetExpression expression,
+                                                      const KeyReader& reader) {
+  SLOTKV_ASSIGN_OR_RETURN(std::vector<ScoredMember> members,
+                          compute_members(std::move(expression), reader));
+  SLOTKV_RETURN_IF_ERROR(check_collected_count(members.size()));
+  return members;
+}
+
+size_t count_intersection(SetExpression expression) {
+  sort_by_size(expression.operands);
+  return visit_intersection(expression, [](ScoredMember /*member*/) {});
 }
 
 void sort_by_rank(std::span<ScoredMember> members) {
@@ -200,9 +239,13 @@ size_t count_name_bytes(std::span<const ScoredMember> members) {
   return byte_count;
 }
 
-ByteBuffer copy_member_names(std::span<ScoredMember> members) {
+Result<ByteBuffer> copy_member_names(std::span<ScoredMember> members) {
+  const size_t byte_count = count_name_bytes(members);
+  if (byte_count > kMaxUnitEffectBytes) {
+    return make_effect_limit_error();
+  }
   ByteBuffer names;
-  names.prepare_append(count_name_bytes(members));
+  names.prepare_append(byte_count);
   visit_member_groups(members, [&names](std::span<const ScoredMember> group) {
     for (const ScoredMember& member : group) {
       names.append(member.name);
@@ -217,12 +260,16 @@ ByteBuffer copy_member_names(std::span<ScoredMember> members) {
 }
 
 void store_members(KeyWriter& writer, const SlotKey& key, ValueType type,
-                   std::vector<ScoredMember> members) {
-  const ByteBuffer names = copy_member_names(members);
+                   std::vector<ScoredMember> members, ReplyWriter& reply) {
+  const Result<ByteBuffer> names = copy_member_names(members);
+  if (!names) {
+    return reply.write_error(names.get_error());
+  }
   if (type == ValueType::kSortedSet) {
     sort_by_rank(members);
   }
   writer.set_members(key, type, members);
+  reply.write_count(members.size());
 }
 
 }  // namespace slotkv

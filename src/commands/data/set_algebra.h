@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/reply_writer.h"
 #include "storage/key_writer.h"
 
 namespace slotkv {
@@ -26,16 +27,20 @@ struct SetExpression {
 };
 
 // Returns the members in no particular order. Their names point into the operands.
-std::vector<ScoredMember> evaluate_expression(SetExpression expression, const KeyReader& reader);
+// Fails beyond kMaxCollectedElementCount.
+Result<std::vector<ScoredMember>> evaluate_expression(SetExpression expression,
+                                                      const KeyReader& reader);
+size_t count_intersection(SetExpression expression);
 
 void sort_by_rank(std::span<ScoredMember> members);
 size_t count_name_bytes(std::span<const ScoredMember> members);
 // Makes the names point into the result, so that they survive mutations of the keyspace.
-[[nodiscard]] ByteBuffer copy_member_names(std::span<ScoredMember> members);
+// Fails if their effects would exceed kMaxUnitEffectBytes.
+Result<ByteBuffer> copy_member_names(std::span<ScoredMember> members);
 
 // Replaces `key` with a persistent set or sorted set of `members`, or deletes it if there are none.
-// The names may point into any entry.
+// The names may point into any entry. Replies with their number.
 void store_members(KeyWriter& writer, const SlotKey& key, ValueType type,
-                   std::vector<ScoredMember> members);
+                   std::vector<ScoredMember> members, ReplyWriter& reply);
 
 }  // namespace slotkv

@@ -8,13 +8,19 @@ namespace {
 
 using enum SetOperation;
 
-Result<std::vector<ScoredMember>> combine_sets(KeyReader& reader, std::span<const SlotKey> keys,
-                                               SetExpression expression) {
+Result<SetExpression> add_set_operands(KeyReader& reader, std::span<const SlotKey> keys,
+                                       SetExpression expression) {
   for (const SlotKey& key : keys) {
     SLOTKV_ASSIGN_OR_RETURN(const Entry* entry, find_typed_key(reader, key, ValueType::kSet));
     expression.operands.push_back({entry});
   }
   expression.needs_scores = false;
+  return expression;
+}
+
+Result<std::vector<ScoredMember>> combine_sets(KeyReader& reader, std::span<const SlotKey> keys,
+                                               SetOperation operation) {
+  SLOTKV_ASSIGN_OR_RETURN(SetExpression expression, add_set_operands(reader, keys, {operation}));
   return evaluate_expression(std::move(expression), reader);
 }
 
@@ -22,7 +28,7 @@ Result<std::vector<ScoredMember>> combine_sets(KeyReader& reader, std::span<cons
 template <SetOperation kOperation>
 void execute_combine(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const std::vector<ScoredMember> members,
-                         combine_sets(context.reader, context.keys, {kOperation}), reply);
+                         combine_sets(context.reader, context.keys, kOperation), reply);
   reply.write_set_header(members.size());
   reply.reserve_bulk_strings(members.size(), count_name_bytes(members));
   visit_member_groups(members, [&reply](std::span<const ScoredMember> group) {
@@ -36,10 +42,8 @@ void execute_combine(ReadContext& context, ReplyWriter& reply) {
 template <SetOperation kOperation>
 void execute_store(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(std::vector<ScoredMember> members,
-                         combine_sets(context.writer, context.keys.subspan(1), {kOperation}),
-                         reply);
-  reply.write_count(members.size());
-  store_members(context.writer, context.keys[0], ValueType::kSet, std::move(members));
+                         combine_sets(context.writer, context.keys.subspan(1), kOperation), reply);
+  store_members(context.writer, context.keys[0], ValueType::kSet, std::move(members), reply);
 }
 
 // SINTERCARD numkeys key [key ...] [LIMIT limit]
@@ -56,9 +60,9 @@ void execute_sintercard(ReadContext& context, ReplyWriter& reply) {
     SLOTKV_ASSIGN_OR_REPLY(expression.max_member_count,
                            parse_limit(reader.consume_argument(), "LIMIT"), reply);
   }
-  SLOTKV_ASSIGN_OR_REPLY(const std::vector<ScoredMember> members,
-                         combine_sets(context.reader, context.keys, expression), reply);
-  reply.write_count(members.size());
+  SLOTKV_ASSIGN_OR_REPLY(expression, add_set_operands(context.reader, context.keys, expression),
+                         reply);
+  reply.write_count(count_intersection(std::move(expression)));
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({

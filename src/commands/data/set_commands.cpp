@@ -21,10 +21,10 @@ size_t count_members(const Entry* entry) {
   return entry != nullptr ? entry->get_set().count_members() : 0;
 }
 
-std::vector<std::string_view> sample_members(const Entry* entry, const SampleRequest& request,
-                                             Random& random) {
+Result<std::vector<std::string_view>> sample_members(const Entry* entry,
+                                                     const SampleRequest& request, Random& random) {
   if (entry == nullptr) {
-    return {};
+    return std::vector<std::string_view>();
   }
   const SetView set = entry->get_set();
   const auto list_members = [&set] {
@@ -97,13 +97,14 @@ void execute_spop(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const size_t count,
                          parse_count(context.arguments[2], 0, kNegativeCountError), reply);
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_set(context), reply);
-  const std::vector<std::string_view> names = sample_members(entry, {count}, context.random);
+  SLOTKV_ASSIGN_OR_REPLY(const std::vector<std::string_view> names,
+                         sample_members(entry, {count}, context.random), reply);
   reply.write_set_header(names.size());
   write_names(names, reply);
   std::vector<ScoredMember> members(names.size());
   std::ranges::transform(names, members.begin(),
                          [](std::string_view name) { return ScoredMember{name}; });
-  const ByteBuffer copied_names = copy_member_names(members);
+  SLOTKV_ASSIGN_OR_REPLY(const ByteBuffer copied_names, copy_member_names(members), reply);
   context.writer.delete_members(context.keys[0], ValueType::kSet, members);
 }
 
@@ -120,7 +121,8 @@ void execute_srandmember(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const SampleRequest request, parse_sample_request(context.arguments, ""),
                          reply);
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_set(context), reply);
-  const std::vector<std::string_view> names = sample_members(entry, request, context.random);
+  SLOTKV_ASSIGN_OR_REPLY(const std::vector<std::string_view> names,
+                         sample_members(entry, request, context.random), reply);
   reply.write_array_header(names.size());
   write_names(names, reply);
 }
@@ -150,7 +152,7 @@ void execute_smismember(ReadContext& context, ReplyWriter& reply) {
 void execute_smembers(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_set(context), reply);
   reply.write_set_header(count_members(entry));
-  if (entry != nullptr) {
+  if (entry != nullptr && admit_value(*entry, {}, reply)) {
     entry->get_set().visit_members(
         [&reply](std::string_view name) { reply.write_bulk_string(name); });
   }

@@ -87,7 +87,12 @@ void execute_combine(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const CombineRequest request,
                          prepare_request(context, context.reader, kOperation, ResultUse::kReply),
                          reply);
-  std::vector<ScoredMember> members = evaluate_expression(request.expression, context.reader);
+  SLOTKV_ASSIGN_OR_REPLY(std::vector<ScoredMember> members,
+                         evaluate_expression(request.expression, context.reader), reply);
+  reply.reserve_bulk_strings(members.size(), count_name_bytes(members));
+  if (reply.has_overflowed()) {
+    return;
+  }
   sort_by_rank(members);
   write_scored_members(members, request.includes_scores, reply);
 }
@@ -98,9 +103,9 @@ void execute_store(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const CombineRequest request,
                          prepare_request(context, context.writer, kOperation, ResultUse::kStore),
                          reply);
-  std::vector<ScoredMember> members = evaluate_expression(request.expression, context.writer);
-  reply.write_count(members.size());
-  store_members(context.writer, context.keys[0], ValueType::kSortedSet, std::move(members));
+  SLOTKV_ASSIGN_OR_REPLY(std::vector<ScoredMember> members,
+                         evaluate_expression(request.expression, context.writer), reply);
+  store_members(context.writer, context.keys[0], ValueType::kSortedSet, std::move(members), reply);
 }
 
 // ZINTERCARD numkeys key [key ...] [LIMIT limit]
@@ -108,7 +113,7 @@ void execute_zintercard(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const CombineRequest request,
                          prepare_request(context, context.reader, kIntersection, ResultUse::kCount),
                          reply);
-  reply.write_count(evaluate_expression(request.expression, context.reader).size());
+  reply.write_count(count_intersection(request.expression));
 }
 
 constexpr KeyPositions kStoreKeys{.first = 1, .count_index = 2};

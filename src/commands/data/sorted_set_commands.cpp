@@ -193,8 +193,8 @@ void execute_zscan(ReadContext& context, ReplyWriter& reply) {
   }
 }
 
-std::vector<ScoredMember> sample_members(const SortedSetView& set, const SampleRequest& request,
-                                         Random& random) {
+Result<std::vector<ScoredMember>> sample_members(const SortedSetView& set,
+                                                 const SampleRequest& request, Random& random) {
   const auto list_members = [&set] { return list_scored_members(set, {0, set.count_members()}); };
   const auto draw_member = [&] { return set.sample_member(random); };
   return draw_samples<ScoredMember>(
@@ -215,8 +215,9 @@ void execute_zrandmember(ReadContext& context, ReplyWriter& reply) {
   if (entry == nullptr) {
     return reply.write_array_header(0);
   }
-  write_scored_members(sample_members(entry->get_sorted_set(), request, context.random),
-                       request.includes_values, reply);
+  SLOTKV_ASSIGN_OR_REPLY(const std::vector<ScoredMember> members,
+                         sample_members(entry->get_sorted_set(), request, context.random), reply);
+  write_scored_members(members, request.includes_values, reply);
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({

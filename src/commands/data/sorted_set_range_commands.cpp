@@ -91,6 +91,9 @@ Selection select_leading_members(const Entry* entry, VisitOrder order, size_t ma
 
 void write_selection(const Selection& selection, ReplyWriter& reply) {
   write_pair_array_header(selection.ranks.count, selection.includes_scores, reply);
+  if (selection.entry != nullptr && !admit_range(*selection.entry, selection.ranks, {}, reply)) {
+    return;
+  }
   selection.visit_members(
       [&](ScoredMember member) { write_scored_member(member, selection.includes_scores, reply); });
 }
@@ -101,11 +104,20 @@ void delete_selection(KeyWriter& writer, const SlotKey& key, const Selection& se
     writer.delete_key(key);
     return;
   }
-  std::vector<ScoredMember> members;
-  members.reserve(selection.ranks.count);
-  selection.visit_members([&](ScoredMember member) { members.push_back(member); });
-  const ByteBuffer names = copy_member_names(members);
-  writer.delete_members(key, ValueType::kSortedSet, members);
+  // Groups bound the working memory.
+  constexpr size_t kGroupSize = 4096;
+  for (size_t remaining_count = selection.ranks.count; remaining_count > 0;) {
+    std::vector<ScoredMember> members =
+        list_scored_members(writer.find_key(key)->get_sorted_set(),
+                            {selection.ranks.first, std::min(remaining_count, kGroupSize)});
+    while (count_name_bytes(members) > kMaxValueBytes) {
+      members.resize(members.size() / 2);
+    }
+    const Result<ByteBuffer> names = copy_member_names(members);
+    SLOTKV_CHECK(names);
+    writer.delete_members(key, ValueType::kSortedSet, members);
+    remaining_count -= members.size();
+  }
 }
 
 // ZRANGE key start stop [BYSCORE | BYLEX] [REV] [LIMIT offset count] [WITHSCORES]
@@ -125,12 +137,12 @@ void execute_preset_range(ReadContext& context, ReplyWriter& reply) {
 void execute_zrangestore(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Selection selection, select_range(context, {.is_stored = true}),
                          reply);
+  SLOTKV_REPLY_IF_ERROR(check_collected_count(selection.ranks.count), reply);
   std::vector<ScoredMember> members;
   if (selection.entry != nullptr) {
     members = list_scored_members(selection.entry->get_sorted_set(), selection.ranks);
   }
-  reply.write_count(members.size());
-  store_members(context.writer, context.keys[0], ValueType::kSortedSet, std::move(members));
+  store_members(context.writer, context.keys[0], ValueType::kSortedSet, std::move(members), reply);
 }
 
 // ZCOUNT and ZLEXCOUNT: key min max

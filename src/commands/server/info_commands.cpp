@@ -66,8 +66,8 @@ void add_memory_section(const NodeServices& node, InfoText& info) {
   const size_t client_bytes = node.control.get_client_totals().buffer_bytes;
   const ScriptCache& script_cache = node.scripts.get_cache();
   const size_t lua_bytes = node.scripts.get_interpreter_bytes();
-  info.add_size("used_memory", usage.get_total_bytes() + client_bytes + lua_bytes +
-                                   script_cache.get_memory_bytes());
+  info.add_size("used_memory", usage.get_total_bytes() + node.keyspace.get_undo_record_bytes() +
+                                   client_bytes + lua_bytes + script_cache.get_memory_bytes());
   const ProcessUsage process = node.control.read_process_usage();
   info.add_size("used_memory_rss", process.resident_bytes);
   info.add_number("used_memory_dataset", usage.served_bytes);
@@ -82,6 +82,7 @@ void add_memory_section(const NodeServices& node, InfoText& info) {
   info.add_number("mem_cluster_slot_import", usage.staged_bytes);
   info.add_number("allocator_allocated", process.heap_bytes);
   info.add_number("allocator_frag_bytes", node.keyspace.get_fragmented_bytes());
+  info.add_number("mem_undo_records", node.keyspace.get_undo_record_bytes());
   info.add_number("mem_pending_free", usage.dropped_served_bytes + usage.dropped_staged_bytes);
 }
 

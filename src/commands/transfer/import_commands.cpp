@@ -14,7 +14,7 @@ namespace {
 Status execute_staged_write(const Request& request, KeyWriter& writer, UnixTime now,
                             Random& random) {
   ByteBuffer output;
-  ReplyWriter reply(output, RespVersion::kResp2);
+  ReplyWriter reply(output, RespVersion::kResp2, /*max_output_size=*/0);
   WriteContext context{{request.arguments, request.keys, now, random}, writer};
   std::get<WriteHandler>(request.command->handler)(context, reply);
   if (reply.has_error()) {

@@ -199,6 +199,10 @@ void* SlabAllocator::compact_block(void* block, size_t byte_count) {
   return block;
 }
 
+uint64_t SlabAllocator::get_surplus_slab_bytes() const {
+  return subtract_saturating(empty_slab_count_, kMaxResidentEmptySlabCount) * kSlabBytes;
+}
+
 bool SlabAllocator::discard_empty_slab() {
   static_assert(sizeof(Chunk) <= 4 * kKiB);
   if (empty_slab_count_ <= kMaxResidentEmptySlabCount) {

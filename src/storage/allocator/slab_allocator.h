@@ -81,6 +81,7 @@ class SlabAllocator {
     }
     return object;
   }
+  uint64_t get_surplus_slab_bytes() const;
   // Returns the pages of one surplus empty slab to the kernel, or false if there is none.
   bool discard_empty_slab();
   // Returns surplus prefaulted chunks to the kernel once the heap has stopped growing quickly.

@@ -112,11 +112,13 @@ Status Keyspace::apply_effects(std::string_view effects) {
     return {};
   };
   streams_.begin_batch(effects.size());
+  const uint64_t initial_allocated_bytes = get_allocated_bytes();
   state_.undo_log.set_recording(false);
   Status status = decode_in_windows(effects, get_hasher(), apply_window);
   state_.undo_log.set_recording(true);
   // A replica cannot make writes wait for compaction, and a loading node runs no background work.
-  compact_excess_memory(std::min(effects.size(), kMaxCompactionStepCount));
+  const size_t added_bytes = subtract_saturating(get_allocated_bytes(), initial_allocated_bytes);
+  compact_excess_memory(std::min(effects.size() + added_bytes, kMaxCompactionStepCount));
   return status;
 }
 

@@ -54,12 +54,13 @@ TEST_F(UnitLimitTest, OverwrittenBytesOfAStringCountAsUndoMemory) {
   const std::string value(100 * kKiB, 'v');
   writer.set_string(make_key("key"), value, kNoDeadline);
   commit_batch(keyspace);
-  writer.begin_unit({.max_value_bytes = 0, .max_total_bytes = kMiB});
+  writer.begin_unit({.max_value_bytes = 0, .max_total_bytes = 4 * kMiB});
   EXPECT_FALSE(writer.run_within_limits([&] {
     for (int count = 0; count < 100; ++count) {
       writer.write_string_range(make_key("key"), 0, value);
     }
   }));
+  // The copies of the effects take the other three quarters.
   EXPECT_NEAR(keyspace.get_undo_bytes(), kMiB, value.size());
   keyspace.roll_back_batches();
   EXPECT_EQ(keyspace.get_undo_bytes(), 0);

@@ -354,6 +354,17 @@ TEST_F(MigrationTest, FailsIfSlotsOutgrowBudgetDuringCopy) {
   EXPECT_EQ(count_keys(source), 3000);
 }
 
+TEST_F(MigrationTest, FailsIfSlotsOutgrowServingMemoryDuringCopy) {
+  target.memory_limits.max_memory_bytes = target.memory_limits.import_budget_bytes + 200'000;
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  cluster.run_step();
+  fill_slot(0, 3000);
+
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_THAT(get_latest_migration(source).message, HasSubstr("95% of serving memory"));
+  EXPECT_EQ(count_keys(source), 3000);
+}
+
 TEST_F(MigrationTest, RetiredShardAcceptsNoSlots) {
   target.get_keyspace().set_record(kRetiredRecordName, "");
   ASSERT_EQ(start_migration(0, 0), "OK");

@@ -1,0 +1,36 @@
+#pragma once
+
+// Checks that refuse a command before it builds an oversized reply or intermediate result.
+
+#include "commands/data/index_range.h"
+#include "protocol/reply_writer.h"
+#include "storage/table/entry.h"
+
+namespace slotkv {
+
+// The most elements that one command collects in its working memory, at 24 bytes each.
+inline constexpr size_t kMaxCollectedElementCount = size_t{1} << 23;
+
+inline Status check_collected_count(size_t element_count) {
+  if (element_count > kMaxCollectedElementCount) {
+    return make_error("ERR the result exceeds the limit of {} elements", kMaxCollectedElementCount);
+  }
+  return {};
+}
+
+// What a reply contains for each element of a collection.
+struct ElementEncoding {
+  bool includes_name = true;
+  bool includes_value = false;
+  size_t min_overhead_bytes = ReplyWriter::kMinBulkFramingBytes;
+};
+
+// Both return whether the elements can fit in `reply`, and otherwise make it overflow. They read
+// elements only if the value is large enough to exceed the limit, and only up to the limit.
+//
+// The first takes a value of any type, and the second a list or sorted set.
+bool admit_value(const Entry& entry, ElementEncoding encoding, ReplyWriter& reply);
+bool admit_range(const Entry& entry, IndexRange range, ElementEncoding encoding,
+                 ReplyWriter& reply);
+
+}  // namespace slotkv
