@@ -8,6 +8,11 @@ namespace {
 
 constexpr double kMaxDaemonSlew = 1.0 / 12;
 
+void correct_clocks(Machine& machine) {
+  machine.set_clock_rates({});
+  machine.set_wall_clock_error({});
+}
+
 }  // namespace
 
 void FaultInjector::step_wall_clock(Machine& machine) {
@@ -40,6 +45,9 @@ void FaultInjector::step_monotonic_clock(Machine& machine) {
 }
 
 void FaultInjector::slew_clocks(Machine& machine) {
+  if (!cluster_.is_upgraded()) {
+    return;  // Version 1 replies have no monotonic count with which to check a rate.
+  }
   const double fast = random_.draw_boolean(0.5) ? 1 + kMaxDaemonSlew : 1.5;
   const double slow = 2 - fast;
   const auto choices =
@@ -69,6 +77,7 @@ Machine& FaultInjector::begin_clock_fault(Machine& candidate) {
       is_single_fault_
           ? candidate
           : *faulty_clocks_.emplace(cluster_.get_shard_of(candidate).id, &candidate).first->second;
+  correct_clocks(machine);
   const Duration outage = draw_outage();
   if (random_.draw_boolean(0.3)) {
     schedule_before_end(world_.draw_duration({}, outage), [this, &machine] {
@@ -78,8 +87,7 @@ Machine& FaultInjector::begin_clock_fault(Machine& candidate) {
   if (is_single_fault_ || random_.draw_boolean(0.5)) {
     schedule_before_end(outage, [&machine] {
       log_info("correcting the clocks of {}", machine.get_name());
-      machine.set_clock_rates({});
-      machine.set_wall_clock_error({});
+      correct_clocks(machine);
     });
   }
   return machine;

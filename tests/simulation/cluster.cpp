@@ -68,6 +68,12 @@ Machine* Cluster::find_owner(Slot slot) const {
   return nullptr;
 }
 
+bool Cluster::is_upgraded() const {
+  return std::ranges::all_of(machines_, [](const Machine& machine) {
+    return machine.get_format_version() == kLatestFormatVersion;
+  });
+}
+
 Machine& Cluster::get_machine_at(std::string_view host) {
   const auto machine = std::ranges::find(machines_, host, &Machine::get_name);
   SLOTKV_CHECK(machine != machines_.end());

@@ -43,6 +43,8 @@ class Cluster {
   static Machine* find_primary(const Shard& shard);
   // Returns a primary whose state owns `slot`, or null.
   Machine* find_owner(Slot slot) const;
+  // Whether every machine has a program of the latest format version.
+  bool is_upgraded() const;
   Machine& get_machine_at(std::string_view host);
   // Returns the machines in the committed membership of `primary`.
   std::vector<Machine*> list_members(const Machine& primary);

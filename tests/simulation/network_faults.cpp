@@ -40,10 +40,7 @@ void FaultInjector::cut_shard_link(Machine& machine) {
            (!moving.empty() && shard.id != moving.front().move.peer_shard_id);
   });
   // Version 1 has no relay, so the liveness bound holds only after an upgrade.
-  const bool has_outdated_machine = std::ranges::any_of(
-      cluster_.get_machines(),
-      [](const Machine& other) { return other.get_format_version() < kFormatVersion2; });
-  if (shards.empty() || (is_single_fault_ && has_outdated_machine)) {
+  if (shards.empty() || (is_single_fault_ && !cluster_.is_upgraded())) {
     return;
   }
   const Shard& shard = world_.draw_element(shards);
