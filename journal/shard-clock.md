@@ -1,23 +1,65 @@
 # Shard clock
 
-One wrong wall clock must neither expire holds early nor keep them alive. The primary's own wall clock fails
-that at once, and a purely monotonic clock ignores outages. So the shard time is monotonic and steered toward
-the median of the members' wall clocks. The first version was wrong in several ways.
+One node's wrong clocks must neither expire holds early nor keep them alive. The first design let the
+primary's monotonic clock drive the shard time, and steered it by up to 5% toward the median of the wall clocks.
+That survived one wrong wall clock, but trusted every monotonic clock, and a time daemon slews by 8.3%.
 
-| Wrong guess | Evidence | Now |
+The table shows how late a 45 s hold ended after a fault of the primary's clocks. Each figure is one run on real
+processes with `tests/harness/clock_faults.cpp`, on a loaded machine.
+
+| Fault | First design | Two witnesses |
 |---|---|---|
-| If two clocks disagree after a restart, the earlier one is safe | It never expires a hold early, but holds outlived their deadline in 4 of 1,000 whole-cluster seeds | Take the time of a member that kept it, or wait until two wall clocks agree |
-| A replica that has heard from a primary knows the time | In 1 of 6,000 seeds a primary's clock lagged by over a second. A report can be delayed by any amount | A replica counts only after the primary has confirmed its estimate to within 100 ms |
-| A sample is the member's clock at its receipt | At 400,000 operations/s with three correct clocks, a hold was read 26 ms after its deadline: both replies had queued, so both replicas looked slow | A sample is an interval as long as its round trip, and nothing is corrected within it |
-| A sample is fresh when it has just been read | In 2 of 51,000 seeds a new leader was paused, and then set its clock from two old replies that agreed | A sample expires 500 ms after its request |
-| A local clock outside a sample's interval is wrong | In 1 of about 10,000 whole-cluster seeds, a reply was delayed by 290 ms and a hold then outlived its deadline. A leader whose clock is a few milliseconds ahead of the interval took its other end | A local clock within 50 ms of the interval selects its nearest point |
-| Of two clocks that agree within 500 ms, the earlier one is as good as a median | On machines without time synchronization, the history checker found holds 26 to 52 ms late while a member was down. That was first blamed on the machines. In a unit test, one clock that was 400 ms slow delayed the shard by 399 ms | No correction while the shard time lies between the two |
-| The later of its wall clock and the last report is a safe estimate for a replica | In 1 of 3,000 seeds, a restarted replica got a delayed heartbeat of a dead primary. Its wall clock then stepped back, and it returned an expired hold | Until its clock is confirmed, a replica takes a barrier for every key with a deadline |
-| Every replica is eventually confirmed | The primary measures the lag plus the reply's delay, a whole round trip. At 140 ms, five reads of a hold took five barriers | An unconfirmed replica times its barriers, and adds the last round trip to its estimate: one barrier for five reads. A larger tolerance would have let it return expired holds. As a new leader, it still needs two agreeing wall clocks or a confirmed member |
-| A confirmed replica stays close to its primary | A mistake in the test of the previous row showed it: the replica took a growing delay for a slowed primary, and followed it. With a slow wall clock, it returned a hold for that delay after its deadline | Its estimate keeps what it has subtracted, until a barrier's round trip disproves that much lag |
+| Both clocks 8.3% fast | -1,269 ms | 7 ms |
+| The same, one member down | -3,200 ms | 3 ms |
+| Both 8.3% slow | 194 ms | 5 ms |
+| The same, one member down | 4,073 ms | 4,076 ms |
+| Both frozen | Still held 7 s later | 12 ms |
+| Both step an hour back | The node crashed | 1 ms |
+| Both jump an hour | The primary was deposed | 5 ms |
+| A replica's wall clock is 10 s behind, at 80 ms delay: its last read that saw the key began | 27 ms after the deadline | 48 ms before |
+| The same with both clocks frozen | 161 ms after | 42 ms before |
 
-Waiting costs availability only if two nodes restart, the third is down, and a clock is wrong, or if all three
-wall clocks differ by more than 500 ms when the shard starts. A cold start also needs round trips below 500 ms.
+## Options
+
+Only the chosen ones were built; the others were rejected by argument.
+
+| Option | Outcome |
+|---|---|
+| Steer faster | Any limit fails at some rate, and a jump is used before the next heartbeat. Now a correction is immediate, and the time stands still while it is ahead |
+| A lease: run at most one heartbeat past the last confirmed time | A jump uses the whole lease, which is 100 ms plus a round trip. Now a gap advances the time by nothing until it is confirmed |
+| Confirm the time of every batch | A round trip before each batch |
+| Call a step real if both local clocks show it | Both can jump together |
+| Leave the primary role during a gap | It would end import sessions after every slow command. Requests wait in admission instead |
+| Hand over whenever a clock is wrong | A failover for a fault that has no effect. Only a clock too slow to time heartbeats causes one |
+| `CLOCK_MONOTONIC_RAW` instead of `CLOCK_BOOTTIME` | Chosen. A daemon's slew becomes a fault of the wall clock alone, which even two members outvote. It omits suspension, so a jump of a correct wall clock is a gap too |
+| Continue a frozen clock on the tick counter | Chosen, because every timer of the process needs it. If the kernel's ticks stop too, the replicas' replies trigger heartbeats until the primary hands over |
+| A replica bounds the delay with its barriers' round trips | A replica without barriers has no bound. An echo in the heartbeat needs no message |
+
+## What cannot be decided
+
+With two members, "both clocks of A run slow" looks exactly like "both clocks of B run fast". The slower node
+counts, because a late hold is the smaller harm. A verdict reached while the third member was up still holds.
+
+If one of the two has also restarted, its only evidence is a wall clock. The other's count then wins if it has no
+gap, and no rate below twice the true one explains its lead. Letting it always win expired keys up to 347 ms
+early in 11 of 500 seeds. Otherwise the earlier wall clock
+counts if they agree within 500 ms, and else the shard waits for the third member.
+
+## Wrong guesses
+
+| Guess | Evidence | Now |
+|---|---|---|
+
+| A replica that has heard from a primary knows the time | In 1 of 6,000 seeds a primary lagged by over a second, and in 1 of 3,000 a restarted replica returned an expired hold after a delayed heartbeat | Only a round trip counts |
+| A replica can be confirmed when its lag is under 100 ms | At a round trip of 140 ms, five reads of a hold took five barriers. A confirmed replica took a growing delay for a slowed primary | The echo bounds the time at any delay |
+| A sample is fresh when it has just been read | In 2 of 51,000 seeds a paused leader set its clock from two old replies | Its request must follow the last gap |
+| Of two clocks within 500 ms, the earlier one is as good as a median | Holds were 26 to 52 ms late while a member was down, which was first blamed on the machines | No correction between the two |
+| A primary without replies steps down before it drifts far | One stayed in office for 1.8 s at 1.5 times the rate, got 880 ms ahead, and passed that to another shard in a handoff | Its time stops 250 ms after the last sample |
+| A new primary's count outside its bounds is worthless | One that was a few milliseconds outside was replaced by a wall clock 139 ms behind | It is discarded only beyond 50 ms |
+| A version 1 primary's report and the local wall clock can stand in for an echo | A replica whose clocks had both jumped confirmed itself, and moved the shard by an hour | The wall clock raises only the bound for reads |
+| A replica can measure its rate against the reports that arrive | With loops blocked for 600 ms at a time, a correct clock was judged to run at 0.517 | It uses echoes, and allows for their round trips |
+| The wall clock may also end a replica's read timeout | A wall clock step made the replica refuse `CLUSTER FAILOVER` | Monotonic only |
+| Only the shard time suffers from a jump | Every peer link looked idle and closed, which deposed the primary. Import leases would end too | Both omit gaps |
 
 A shard's first entries do not use the founder's wall clock. The time never goes backward, so a founder that
 was an hour ahead would need 20 hours to slew back.

@@ -13,6 +13,7 @@ struct ClockReport {
   MonotonicTime monotonic_time;
   // The shard time by that monotonic clock. Absent if the process has never known the time.
   std::optional<UnixTime> estimate;
+  UnixTime confirmed_time;  // The latest time that it knows a leader to have reached.
   bool is_rate_faulty = false;
 };
 

@@ -10,31 +10,36 @@ namespace {
 
 constexpr Duration kWindowDuration = 1s;
 constexpr double kMaxRateError = 0.02;
+constexpr double kMaxRateUncertainty = 0.04;
 constexpr double kMinLeaderRate = 0.6;
 constexpr int kFaultyScore = 3;
 
 }  // namespace
 
-void ClockRateMonitor::record_sample(MonotonicTime now, Duration shard_time, bool has_majority) {
+void ClockRateMonitor::record_sample(const Sample& sample, bool has_majority) {
   if (window_start_) {
-    const Duration elapsed = shard_time - window_start_shard_time_;
-    if (elapsed < kWindowDuration) {
+    const std::chrono::duration<double> elapsed = sample.shard_time - window_start_->shard_time;
+    const Duration uncertainty = std::max(sample.uncertainty, window_start_->uncertainty);
+    if (elapsed < kWindowDuration || uncertainty > kMaxRateUncertainty * elapsed) {
       return;
     }
-    rate_ = std::chrono::duration<double>(now - *window_start_) / elapsed;
-    if (std::abs(rate_ - 1) <= kMaxRateError) {
-      score_ -= std::clamp(score_, -1, 1);
-    } else if (has_majority) {
-      score_ = std::clamp(score_ + (rate_ > 1 ? 1 : -1), -kFaultyScore, kFaultyScore);
-    }
-    if (!is_faulty_ && std::abs(score_) == kFaultyScore) {
-      log_warning("the monotonic clock runs at {:.3f} times the rate of the shard time", rate_);
-      is_faulty_ = true;
-    }
-    is_faulty_ = is_faulty_ && score_ != 0;
+    rate_ = (sample.local_time - window_start_->local_time) / elapsed;
+    record_window(kMaxRateError + uncertainty / elapsed, has_majority);
   }
-  window_start_ = now;
-  window_start_shard_time_ = shard_time;
+  window_start_ = sample;
+}
+
+void ClockRateMonitor::record_window(double tolerance, bool has_majority) {
+  if (std::abs(rate_ - 1) <= tolerance) {
+    score_ -= std::clamp(score_, -1, 1);
+  } else if (has_majority) {
+    score_ = std::clamp(score_ + (rate_ > 1 ? 1 : -1), -kFaultyScore, kFaultyScore);
+  }
+  if (!is_faulty_ && std::abs(score_) == kFaultyScore) {
+    log_warning("the monotonic clock runs at {:.3f} times the rate of the shard time", rate_);
+    is_faulty_ = true;
+  }
+  is_faulty_ = is_faulty_ && score_ != 0;
 }
 
 bool ClockRateMonitor::is_too_slow_to_lead() const { return is_faulty_ && rate_ < kMinLeaderRate; }

@@ -84,7 +84,8 @@ ClockEvidence ClockWitnesses::collect_evidence(ClockReading now, MonotonicTime m
     const TimeInterval age = sample.get_age(now.monotonic);
     sample_time = (evidence.wall_median - age).clamp(*sample_time);
     const ClockEvidence::Witness witness{evidence.wall_median.clamp(*sample_time + age),
-                                         sample.is_synchronized, sample.report.is_rate_faulty};
+                                         sample.report.confirmed_time, sample.is_synchronized,
+                                         sample.report.is_rate_faulty};
     if (!evidence.witness || rank_witness(witness) > rank_witness(*evidence.witness)) {
       evidence.witness = witness;
     }

@@ -49,6 +49,7 @@ struct ClockSample {
 struct ClockEvidence {
   struct Witness {
     TimeInterval time;  // By its monotonic clock, within `wall_median`.
+    UnixTime confirmed_time;
     bool is_synchronized = false;
     bool is_rate_faulty = false;
   };

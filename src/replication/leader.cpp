@@ -227,7 +227,8 @@ void RaftLeader::record_clock_sample(const ReplicationHeader& header, const Appe
   // A member of version 1 reports only its shard time, which advances with its monotonic clock.
   const ClockReport derived_report{
       MonotonicTime(reply.shard_time.time_since_epoch()),
-      reply.is_clock_synchronized ? std::optional(reply.shard_time) : std::nullopt};
+      reply.is_clock_synchronized ? std::optional(reply.shard_time) : std::nullopt,
+      reply.shard_time};
   context_.clock.record_sample(
       {.member_id = header.sender_id,
        .origin_id = reply.clock_report ? header.sender_incarnation.value : 0,

@@ -24,6 +24,14 @@ bool is_plausible(std::optional<Duration> estimate, TimeInterval bounds) {
   return estimate && *estimate <= bounds.latest + kOrdinarySkew;
 }
 
+// Whether one node's `count` stands against the other's `wall_time`. A wall clock that is behind
+// may be right, unless the count would have had to run twice too fast since `confirmed_time`, which
+// may itself include an extrapolation.
+bool is_count_credible(Duration count, Duration confirmed_time, Duration wall_time) {
+  return count <= wall_time + kOrdinarySkew ||
+         wall_time < (confirmed_time - kMinHeartbeatGap + count) / 2;
+}
+
 }  // namespace
 
 ShardClock::ShardClock(ClockReading now, Duration heartbeat_interval)
@@ -79,7 +87,9 @@ std::optional<UnixTime> ShardClock::compute_upper_bound() const {
 }
 
 ClockReport ShardClock::make_report() const {
-  ClockReport report{.monotonic_time = reading_.monotonic, .is_rate_faulty = rate_.is_faulty()};
+  ClockReport report{.monotonic_time = reading_.monotonic,
+                     .confirmed_time = lower_bound_,
+                     .is_rate_faulty = rate_.is_faulty()};
   if (estimate_) {
     report.estimate = UnixTime(std::chrono::floor<Milliseconds>(*estimate_));
   }
@@ -97,7 +107,9 @@ void ShardClock::follow_leader(UnixTime reported_time, const std::optional<Clock
     time_ = is_synchronized_ && !rate_.is_faulty() ? *estimate_ : time_;
   }
   if (echo) {
-    rate_.record_sample(reading_.monotonic, time_, echo->has_majority);
+    rate_.record_sample(
+        {echo->reading.monotonic, echo->receive_time.time_since_epoch(), echo->round_trip},
+        echo->has_majority);
   }
 }
 
@@ -152,7 +164,7 @@ void ShardClock::record_sample(const ClockSample& sample) {
   member.receive_shard_time = get_time();
   has_majority_ = excess_ == Duration{} &&
                   (evidence.remote_wall_clocks.size() > 1 || is_wall_clock_confirmed(evidence));
-  rate_.record_sample(reading_.monotonic, time_, has_majority_);
+  rate_.record_sample({reading_.monotonic, time_}, has_majority_);
 }
 
 std::optional<TimeInterval> ShardClock::bound_time(const ClockEvidence& evidence) const {
@@ -176,10 +188,13 @@ std::optional<TimeInterval> ShardClock::bound_time(const ClockEvidence& evidence
   if (!is_disputed_ && !is_wall_clock_confirmed(evidence)) {
     return std::nullopt;  // The next sample may bring a third wall clock.
   }
-  if (witness && witness->is_synchronized) {
+  if (witness && witness->is_synchronized &&
+      is_count_credible(witness->time.earliest, witness->confirmed_time.time_since_epoch(),
+                        reading_.wall.time_since_epoch())) {
     return witness->time;
   }
-  if (is_synchronized_) {
+  if (is_synchronized_ && estimate_ &&
+      is_count_credible(*estimate_, time_, evidence.remote_wall_clocks.front().latest)) {
     return median;
   }
   return median.get_width() <= kAgreementTolerance ? std::optional(evidence.earlier_middle_clock)

@@ -175,12 +175,46 @@ TEST_F(ClockErrorTest, FastPrimaryWithoutWitnessesStopsItsTime) {
   EXPECT_LE(primary.get_log().get_shard_time(), shard.get_wall_time());
 }
 
+TEST_F(ClockErrorTest, FastSurvivorDoesNotOverruleARestartedMember) {
+  for (TestNode* survivor : {&primary, &replica, &other_replica}) {
+    shard.run_for(5s);
+    std::vector<TestNode*> stopped_nodes{&primary, &replica, &other_replica};
+    std::erase(stopped_nodes, survivor);
+    std::ranges::for_each(stopped_nodes, &TestNode::kill_process);
+    shard.run_for(6s);  // It stops serving reads.
+    survivor->set_clock_rates(1.083, 1.083);
+    shard.run_for(4s);
+    stopped_nodes[0]->start_process();
+    shard.wait_for_primary();
+    EXPECT_LE(measure_max_error_ms(1s), kMaxErrorMs);
+    survivor->set_clock_rates(1, 1);
+    survivor->set_wall_clock_offset({});
+    stopped_nodes[1]->start_process();
+  }
+}
+
 TEST_F(ClockErrorTest, BusyPrimaryWhoseTimersNeverFireHandsOver) {
   shard.run_for(1s);
   primary.set_clock_rates(0, 0);
   EXPECT_LE(measure_max_error_ms(5s), 3 * kMaxErrorMs);
   EXPECT_NE(shard.find_primary(), &primary);
   EXPECT_LE(measure_max_error_ms(5s), kMaxErrorMs);
+}
+
+TEST_F(ClockErrorTest, StallsAndGrowingDelayAreNoClockFault) {
+  shard.set_message_filter([&](const TestNode& sender, const TestNode& recipient,
+                               const ReplicationMessage& /*message*/, std::string_view bytes) {
+    if (&recipient == &replica) {
+      const MonotonicTime now = shard.get_time();
+      replica.enqueue_message(now + now.time_since_epoch() / 4, sender, std::string(bytes));
+    }
+    return &recipient != &replica;
+  });
+  for (int count = 0; count < 30; ++count) {
+    replica.pause_process(300ms);
+    shard.run_for(310ms);
+    ASSERT_FALSE(replica.get_log().get_clock_health().is_faulty());
+  }
 }
 
 TEST_F(ClockErrorTest, RepairedClockIsNoLongerReported) {
