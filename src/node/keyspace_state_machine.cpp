@@ -1,6 +1,7 @@
 #include "node/keyspace_state_machine.h"
 
 #include "storage/effects/slot_stream.h"
+#include "util/sha1.h"
 
 namespace slotkv {
 namespace {
@@ -23,6 +24,18 @@ class KeyspaceSnapshot : public SnapshotSource {
 
 }  // namespace
 
+uint64_t derive_hash_seed(std::string_view cluster_secret, ShardId shard_id) {
+  return KeyHasher(0).hash_bytes(
+      compute_sha1(format_text("hash seed {} {}", format_identifier(shard_id), cluster_secret)));
+}
+
+Status KeyspaceStateMachine::apply_effects(std::string_view effects) {
+  if (!std::exchange(has_hash_seed_, true)) [[unlikely]] {
+    keyspace_.set_hash_seed(get_hash_seed_());
+  }
+  return keyspace_.apply_effects(effects);
+}
+
 void KeyspaceStateMachine::confirm_proposal(const LogEntry& entry) {
   keyspace_.confirm_oldest_batch();
   pipeline_.handle_committed_entry(entry.get_position());
@@ -33,7 +46,7 @@ Status KeyspaceStateMachine::apply_entry(const LogEntry& entry) {
   if (entry.get_header().type != LogEntryType::kEffects || entry.get_payload().empty()) {
     return {};
   }
-  return keyspace_.apply_effects(entry.get_payload());
+  return apply_effects(entry.get_payload());
 }
 
 void KeyspaceStateMachine::roll_back_proposals() {
@@ -52,11 +65,12 @@ std::unique_ptr<SnapshotSource> KeyspaceStateMachine::open_snapshot(FormatVersio
 
 void KeyspaceStateMachine::clear_state() {
   keyspace_.clear();
+  has_hash_seed_ = false;
   pipeline_.handle_skipped_entries();
 }
 
 Status KeyspaceStateMachine::apply_snapshot_chunk(std::string_view chunk) {
-  return keyspace_.apply_effects(chunk);
+  return apply_effects(chunk);
 }
 
 }  // namespace slotkv

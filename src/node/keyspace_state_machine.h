@@ -1,17 +1,27 @@
 #pragma once
 
+#include <functional>
+
 #include "node/commit_pipeline.h"
 #include "replication/state_machine.h"
 #include "storage/keyspace.h"
 
 namespace slotkv {
 
+// Equal for all processes of a shard, so that they order keys alike and accept each other's scan
+// cursors. Without `cluster_secret`, nobody can choose keys that collide.
+uint64_t derive_hash_seed(std::string_view cluster_secret, ShardId shard_id);
+
 // Presents the keyspace to the replicated log, and tells the commit pipeline what the log decides.
 class KeyspaceStateMachine : public StateMachine {
  public:
+  // `get_hash_seed` is called before the first change of an empty keyspace.
   KeyspaceStateMachine(const ReplicationConfig& config, Keyspace& keyspace,
-                       CommitPipeline& pipeline)
-      : config_(config), keyspace_(keyspace), pipeline_(pipeline) {}
+                       CommitPipeline& pipeline, std::function<uint64_t()> get_hash_seed)
+      : config_(config),
+        keyspace_(keyspace),
+        pipeline_(pipeline),
+        get_hash_seed_(std::move(get_hash_seed)) {}
 
   void confirm_proposal(const LogEntry& entry) override;
   Status apply_entry(const LogEntry& entry) override;
@@ -22,9 +32,13 @@ class KeyspaceStateMachine : public StateMachine {
   Status apply_snapshot_chunk(std::string_view chunk) override;
 
  private:
+  Status apply_effects(std::string_view effects);
+
   const ReplicationConfig& config_;
   Keyspace& keyspace_;
   CommitPipeline& pipeline_;
+  std::function<uint64_t()> get_hash_seed_;
+  bool has_hash_seed_ = false;
 };
 
 }  // namespace slotkv

@@ -112,7 +112,9 @@ struct Node::Components final : NodeControl {
   bool has_stored_shard = true;  // Until a batch finds the node outside any shard.
   ClientTable clients;
   CommitPipeline pipeline;
-  KeyspaceStateMachine state_machine{settings.replication, keyspace, pipeline};
+  KeyspaceStateMachine state_machine{
+      settings.replication, keyspace, pipeline,
+      [this] { return derive_hash_seed(settings.cluster_secret, log.get_shard_id()); }};
   ReplicatedLog log;
   Gossip gossip;
   MembershipCheck membership_check;

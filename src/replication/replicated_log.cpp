@@ -47,6 +47,7 @@ Status ReplicatedLog::load_entry(LogEntry entry) {
 }
 
 void ReplicatedLog::finish_loading(const HardState& hard_state, DiskTrust trust) {
+  loading_shard_id_ = {};
   node_->finish_loading(hard_state, trust);
 }
 
@@ -196,7 +197,7 @@ std::string ReplicatedLog::describe_unavailability() const {
 NodeId ReplicatedLog::get_node_id() const { return node_->get_node_id(); }
 
 ShardId ReplicatedLog::get_shard_id() const {
-  return node_->is_configured() ? context_->get_hard_state().shard_id : ShardId{};
+  return node_->is_configured() ? context_->get_hard_state().shard_id : loading_shard_id_;
 }
 
 Term ReplicatedLog::get_term() const { return context_->get_term(); }

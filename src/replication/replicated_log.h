@@ -34,6 +34,7 @@ class ReplicatedLog : public StoredStateLoader {
                 PeerSender& peers, DiskQueue& disk, ClockReading now, uint64_t random_seed);
   ~ReplicatedLog() override;
 
+  void begin_loading(ShardId shard_id) override { loading_shard_id_ = shard_id; }
   Status load_checkpoint_chunk(std::string_view chunk) override;
   Status load_checkpoint_metadata(const CheckpointMetadata& metadata) override;
   Status load_entry(LogEntry entry) override;
@@ -176,6 +177,7 @@ class ReplicatedLog : public StoredStateLoader {
   std::unique_ptr<ReplicationContext> context_;
   std::unique_ptr<RaftNode> node_;
   bool are_proposals_paused_ = false;
+  ShardId loading_shard_id_;  // Zero once the data directory is loaded.
 };
 
 }  // namespace slotkv

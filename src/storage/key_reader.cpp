@@ -89,6 +89,12 @@ uint64_t KeyReader::scan_table(const EntryTable& table, uint64_t position, size_
 // A cursor is slot * 2^32 + position, which is below 2^46.
 uint64_t KeyReader::scan_keys(uint64_t cursor, size_t count, const KeyFilter& filter,
                               std::vector<const Entry*>& entries) {
+  if (const std::optional<Slot> slot = find_pattern_slot(filter.pattern.value_or(""))) {
+    const uint64_t slot_cursor = slot->value * kEndTablePosition;
+    const uint64_t position =
+        scan_slot(*slot, subtract_saturating(cursor, slot_cursor), count, filter, entries);
+    return position == 0 ? 0 : slot_cursor + position;
+  }
   depend_on_marks();
   count = std::max<size_t>(count, 1);
   const SlotSummaryTree& summaries = get_tables().get_summary_tree();

@@ -59,6 +59,11 @@ class Keyspace {
   Keyspace& operator=(const Keyspace&) = delete;
   ~Keyspace();
 
+  // The keyspace must be empty.
+  void set_hash_seed(uint64_t hash_seed) {
+    SLOTKV_CHECK(get_served_counters().key_count == 0 && state_.tables.get_staged_bytes() == 0);
+    state_.context.hasher = KeyHasher(hash_seed);
+  }
   const KeyHasher& get_hasher() const { return state_.context.hasher; }
   const SlotStatus& get_slot_status(Slot slot) const { return state_.tables.get_slot_status(slot); }
   // Equals get_slot_status(slot).state, with fewer cache misses.

@@ -44,7 +44,7 @@ struct SlotKeyEqual {
   }
 };
 
-// Hashes keys with a seed that is private to one process. No stored or sent byte depends on it.
+// Hashes keys with a secret seed. Scan cursors depend on it, but no log, checkpoint or message.
 class KeyHasher {
  public:
   explicit KeyHasher(uint64_t seed) : seed_(seed) {}

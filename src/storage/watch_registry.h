@@ -56,7 +56,7 @@ class WatchRegistry {
 
   void increment_version(const SlotKey& key);
 
-  KeyHasher hasher_;
+  const KeyHasher& hasher_;
   UndoLog& undo_log_;
   std::vector<KeyList> keys_by_slot_;  // Empty until first used.
   boost::unordered_flat_set<KeyOwner, SlotKeyHash, SlotKeyEqual> keys_;

@@ -74,4 +74,14 @@ bool matches_glob(std::string_view pattern, std::string_view text) {
   return pattern.find_first_not_of('*', pattern_index) == std::string_view::npos;
 }
 
+std::optional<Slot> find_pattern_slot(std::string_view pattern) {
+  const std::string_view prefix = pattern.substr(0, pattern.find_first_of("*?[\\"));
+  const size_t tag_begin = prefix.find('{');
+  const size_t tag_end = prefix.find('}', tag_begin);
+  if (tag_end == std::string_view::npos || tag_end == tag_begin + 1) {
+    return std::nullopt;
+  }
+  return compute_slot(prefix);
+}
+
 }  // namespace slotkv

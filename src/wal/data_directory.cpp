@@ -89,6 +89,7 @@ Status DataDirectory::load_files(std::span<const std::string> names, StoredState
   if (state.log_start.segment_number == 0) {
     SLOTKV_RETURN_IF_ERROR(create_log());
   }
+  loader.begin_loading(state.hard_state.shard_id);
   if (state.checkpoint) {
     SLOTKV_RETURN_IF_ERROR(require_file(kCheckpointFile, state.checkpoint->file_number, names));
     SLOTKV_RETURN_IF_ERROR(load_checkpoint(file_system_, *state.checkpoint, loader));

@@ -20,6 +20,8 @@ class StoredStateLoader {
  public:
   virtual ~StoredStateLoader() = default;
 
+  // `shard_id` is the shard to which the data belongs, or zero.
+  virtual void begin_loading(ShardId /*shard_id*/) {}
   virtual Status load_checkpoint_chunk(std::string_view chunk) = 0;
   // Called once, if there is a checkpoint.
   virtual Status load_checkpoint_metadata(const CheckpointMetadata& metadata) = 0;

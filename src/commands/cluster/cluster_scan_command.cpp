@@ -2,13 +2,15 @@
 //
 // A cursor has the form "<fingerprint>-{<hash tag>}-<table cursor>". The hash tag routes it like a
 // key of its slot. A table cursor is valid for one hash seed only, which the fingerprint
-// identifies. So after a migration or a failover the current slot is scanned again from its start.
+// identifies. So after a migration the current slot is scanned again from its start.
 
 #include <algorithm>
 #include <array>
 
 #include "commands/data/family_support.h"
+#include "commands/data/scan_cursor.h"
 #include "commands/data/scan_options.h"
+#include "util/glob.h"
 #include "util/slot_tags.h"
 
 namespace slotkv {
@@ -26,13 +28,12 @@ struct ClusterScanOptions {
   std::optional<Slot> slot;
 };
 
-std::string compute_fingerprint(const KeyReader& reader) {
-  // The truncated hash does not determine the seed.
-  return format_text("{:012x}", reader.get_keyspace().get_hasher().hash_bytes("fingerprint") >> 16);
+std::string format_fingerprint(const KeyReader& reader) {
+  return format_text("{:012x}", compute_seed_fingerprint(reader));
 }
 
 std::string format_cursor(const KeyReader& reader, ScanPosition position) {
-  return format_text("{}-{{{}}}-{}", position.table_cursor == 0 ? "0" : compute_fingerprint(reader),
+  return format_text("{}-{{{}}}-{}", position.table_cursor == 0 ? "0" : format_fingerprint(reader),
                      get_slot_hash_tag(make_slot(position.slot_index)), position.table_cursor);
 }
 
@@ -45,7 +46,7 @@ Result<ScanPosition> parse_cursor(const ReadContext& context) {
   if (!table_cursor) {
     return make_error("ERR Invalid cursor");
   }
-  const bool has_same_seed = text.substr(0, tag_begin) == compute_fingerprint(context.reader);
+  const bool has_same_seed = text.substr(0, tag_begin) == format_fingerprint(context.reader);
   return ScanPosition{context.keys[0].get_slot().value, has_same_seed ? *table_cursor : 0};
 }
 
@@ -66,28 +67,19 @@ Result<ClusterScanOptions> parse_options(Arguments arguments) {
   return options;
 }
 
-// Returns the slot of all keys that match `pattern`, if it has a hash tag before any wildcard.
-std::optional<Slot> find_pattern_slot(std::string_view pattern) {
-  const std::string_view prefix = pattern.substr(0, pattern.find_first_of("*?[\\"));
-  const size_t tag_begin = prefix.find('{');
-  const size_t tag_end = prefix.find('}', tag_begin);
-  if (tag_end == std::string_view::npos || tag_end == tag_begin + 1) {
-    return std::nullopt;
-  }
-  return compute_slot(prefix);
-}
-
 // Examines about `options.count` keys. Stops at `end_index` or at a slot of another shard.
-ScanPosition scan_owned_slots(KeyReader& reader, ScanPosition position, size_t end_index,
+ScanPosition scan_owned_slots(ReadContext& context, ScanPosition position, size_t end_index,
                               const ScanOptions& options, std::vector<const Entry*>& entries) {
-  const Keyspace& keyspace = reader.get_keyspace();
+  const Keyspace& keyspace = context.reader.get_keyspace();
   for (uint64_t budget = options.count; budget > 0 && position.slot_index < end_index;) {
     const Slot slot = make_slot(position.slot_index);
     if (keyspace.get_slot_status(slot).state == SlotState::kAbsent) {
       break;
     }
-    position.table_cursor =
-        reader.scan_slot(slot, position.table_cursor, budget, options.filter, entries);
+    position.table_cursor = finish_slot_during_upgrade(
+        context, slot,
+        context.reader.scan_slot(slot, position.table_cursor, budget, options.filter, entries),
+        options.filter, entries);
     if (position.table_cursor != 0) {
       break;
     }
@@ -112,7 +104,7 @@ void execute_clusterscan(ReadContext& context, ReplyWriter& reply) {
     if (options.slot && options.slot->value != position.slot_index) {
       return reply.write_error("ERR Cursor slot mismatch with SLOT argument");
     }
-    position = scan_owned_slots(context.reader, position, end_index, options.scan, entries);
+    position = scan_owned_slots(context, position, end_index, options.scan, entries);
   }
   if (options.scan.has_unsupported_type) {
     entries.clear();

@@ -190,7 +190,8 @@ void execute_hscan(ReadContext& context, ReplyWriter& reply) {
           fields.push_back(field);
         }
       });
-  write_scan_header(next_cursor, fields.size() * (scan.options.omits_values ? 1 : 2), reply);
+  write_scan_header(kElementCursorCodec.encode_cursor(context.reader, next_cursor),
+                    fields.size() * (scan.options.omits_values ? 1 : 2), reply);
   for (const HashField& field : fields) {
     reply.write_bulk_string(field.name);
     if (!scan.options.omits_values) {

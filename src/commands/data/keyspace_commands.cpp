@@ -24,9 +24,16 @@ void execute_scan(ReadContext& context, ReplyWriter& reply) {
     return write_scan_header(0, 0, reply);
   }
   std::vector<const Entry*> entries;
-  const uint64_t next_cursor =
-      context.reader.scan_keys(cursor, options.count, options.filter, entries);
-  write_scan_header(next_cursor, entries.size(), reply);
+  uint64_t position =
+      context.reader.scan_keys(kKeyCursorCodec.decode_cursor(context.reader, cursor), options.count,
+                               options.filter, entries);
+  if (const uint64_t table_cursor = position % kEndTablePosition; table_cursor != 0) {
+    const uint64_t next_table_cursor = finish_slot_during_upgrade(
+        context, make_slot(position / kEndTablePosition), table_cursor, options.filter, entries);
+    position += (next_table_cursor == 0 ? kEndTablePosition : next_table_cursor) - table_cursor;
+    position %= kKeyCursorCodec.end_position;
+  }
+  write_scan_header(kKeyCursorCodec.encode_cursor(context.reader, position), entries.size(), reply);
   write_key_names(entries, reply);
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "commands/command_context.h"
+#include "commands/data/scan_cursor.h"
 
 namespace slotkv {
 
@@ -29,7 +30,7 @@ void write_scan_header(uint64_t next_cursor, size_t element_count, ReplyWriter& 
 // A request such as HSCAN key cursor [option ...].
 struct CollectionScan {
   const Entry* entry = nullptr;  // Null if the key is absent. The options are then ignored.
-  uint64_t cursor = 0;
+  uint64_t cursor = 0;           // Decoded by kElementCursorCodec.
   ScanOptions options;
 };
 

@@ -172,7 +172,8 @@ void execute_sscan(ReadContext& context, ReplyWriter& reply) {
           names.push_back(name);
         }
       });
-  write_scan_header(next_cursor, names.size(), reply);
+  write_scan_header(kElementCursorCodec.encode_cursor(context.reader, next_cursor), names.size(),
+                    reply);
   write_names(names, reply);
 }
 

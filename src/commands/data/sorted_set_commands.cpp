@@ -184,7 +184,8 @@ void execute_zscan(ReadContext& context, ReplyWriter& reply) {
           members.push_back(member);
         }
       });
-  write_scan_header(next_cursor, members.size() * (scan.options.omits_values ? 1 : 2), reply);
+  write_scan_header(kElementCursorCodec.encode_cursor(context.reader, next_cursor),
+                    members.size() * (scan.options.omits_values ? 1 : 2), reply);
   for (const ScoredMember& member : members) {
     reply.write_bulk_string(member.name);
     if (!scan.options.omits_values) {
