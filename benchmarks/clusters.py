@@ -17,6 +17,7 @@ HOST = "127.0.0.1"
 NODES_PER_SHARD = 3
 PEER_PORT_OFFSET = 10000
 SLOT_COUNT = 16384
+INFO_LOG_MARKER = " info: "
 BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build"
 SLOTKV_PROGRAM_DIRECTORY = BUILD_DIRECTORY / "release" / "bin"
 
@@ -83,6 +84,9 @@ def run_program(*arguments: object) -> str:
         raise BenchmarkError(
             f"'{' '.join(command)}' exited with {result.returncode}\n{result.stdout}{result.stderr}"
         )
+    for line in result.stderr.splitlines():
+        if line.startswith("slotkv-bench: "):  # An error that broke no guarantee.
+            print(line, file=sys.stderr)
     return result.stdout
 
 
@@ -111,6 +115,14 @@ def find_free_ports(first_port: int, shard_count: int) -> range:
     raise BenchmarkError(f"found no {node_count} consecutive free ports from {first_port}")
 
 
+def _print_log_problems(directory: Path, max_line_count: int = 10) -> None:
+    """Prints the last lines of each node's log that are not informational."""
+    for path in sorted(directory.glob("*/slotkv.log")):
+        lines = path.read_text(errors="replace").splitlines()
+        for line in [line for line in lines if INFO_LOG_MARKER not in line][-max_line_count:]:
+            print(f"node {path.parent.name}: {line}", file=sys.stderr)
+
+
 @contextmanager
 def run_slotkv_cluster(
     program_directory: Path, directory: Path, ports: range, server_flags: Sequence[str] = ()
@@ -122,6 +134,9 @@ def run_slotkv_cluster(
         yield LocalCluster(
             ports, [int((directory / str(port) / "slotkv.pid").read_text()) for port in ports]
         )
+    except Exception:
+        _print_log_problems(directory)  # The caller is about to delete the logs.
+        raise
     finally:
         subprocess.run([cli, "local", "stop", "--dir", directory], stdout=subprocess.DEVNULL)
 
@@ -168,12 +183,18 @@ def _join_peer_nodes(cli: Path, ports: range) -> None:
     def wait_for_reply(port: int, command: str, expected_text: str, count: int = 1) -> None:
         """Repeats `command` until its reply contains `expected_text` `count` times."""
         arguments = [str(cli), "-p", str(port), *command.split()]
+        reply = ""
 
         def has_expected_reply() -> bool:
-            reply = subprocess.run(arguments, capture_output=True, text=True).stdout
-            return reply.count(expected_text) >= count
+            nonlocal reply
+            result = subprocess.run(arguments, capture_output=True, text=True)
+            reply = result.stdout + result.stderr
+            return result.stdout.count(expected_text) >= count
 
-        wait_until(has_expected_reply, f"'{command}' on port {port} returns '{expected_text}'")
+        try:
+            wait_until(has_expected_reply, f"'{command}' on port {port} returns '{expected_text}'")
+        except BenchmarkError as error:
+            raise BenchmarkError(f"{error}; last reply: {reply}") from None
 
     primaries = ports[::NODES_PER_SHARD]
     for index, primary in enumerate(primaries):

@@ -32,8 +32,11 @@ def measure_stall_ms(cluster: LocalCluster, fault: signal.Signals, rate: int) ->
         command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
     ) as generator:
         assert generator.stderr is not None
-        if not any("Starting the on-sale" in line for line in generator.stderr):
-            raise BenchmarkError(f"'{' '.join(command)}' exited before the on-sale")
+        startup_log = ""
+        while "Starting the on-sale" not in startup_log:
+            if not (line := generator.stderr.readline()):
+                raise BenchmarkError(f"slotkv-bench exited before the on-sale\n{startup_log}")
+            startup_log += line
         time.sleep(1.5)
         process_id = cluster.get_process_id(cluster.wait_for_primaries()[0])
         os.kill(process_id, fault)

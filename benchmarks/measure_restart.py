@@ -72,7 +72,8 @@ def run_measurements(options: argparse.Namespace) -> None:
             os.kill(process_id, signal.SIGKILL)
             time.sleep(EXIT_SECONDS)
             start_time = time.monotonic()
-            process = subprocess.Popen(["taskset", "-c", core, *command], stderr=subprocess.DEVNULL)
+            with Path(directory, str(ports[-1]), "slotkv.log").open("ab") as log:
+                process = subprocess.Popen(["taskset", "-c", core, *command], stderr=log)
             process_id = process.pid
             refusal_count = asyncio.run(run_clients(ports[-1], client_count))
             seconds = time.monotonic() - start_time

@@ -124,8 +124,10 @@ def encode_import(job_id: str, commands: Iterable[Sequence[Argument]]) -> bytes:
 def run_pipeline(client: Client, requests: bytes, request_count: int) -> None:
     with ThreadPoolExecutor(1) as executor, client.socket.makefile("rb") as replies:
         executor.submit(client.socket.sendall, requests)
-        if replies.read(len(OK_REPLY) * request_count) != OK_REPLY * request_count:
-            raise BenchmarkError("a pipelined request failed: do --keys values fit in memory?")
+        received = replies.read(len(OK_REPLY) * request_count)
+        if received != OK_REPLY * request_count:
+            unexpected = received.replace(OK_REPLY, b"")[:200]
+            raise BenchmarkError(f"a pipelined request failed: {unexpected!r}")
 
 
 def migrate_slots(source: Client, target: Client) -> None:

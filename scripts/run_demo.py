@@ -18,9 +18,9 @@ from benchmarks.clusters import (
     BenchmarkError,
     LocalCluster,
     find_free_ports,
+    run_program,
     run_script,
     run_slotkv_cluster,
-    wait_until,
 )
 
 SHARD_COUNT = 3
@@ -57,11 +57,7 @@ def restart_node(programs: Path, node_directory: Path) -> subprocess.Popen[bytes
 
 
 def check_cluster(programs: Path, cluster: LocalCluster) -> None:
-    command = [str(programs / "slotkv"), "cluster", "check", "--seed", cluster.seed]
-    wait_until(
-        lambda: subprocess.run(command, capture_output=True).returncode == 0,
-        "'slotkv cluster check' passes",
-    )
+    run_program(programs / "slotkv", "cluster", "check", "--seed", cluster.seed, "--timeout", 60)
     print_step("The restarted node has rejoined, and 'slotkv cluster check' passes")
 
 

@@ -72,9 +72,10 @@ def measure_restart(shard: Shard, case: str, keeps_data: bool) -> Iterator[Sampl
         shutil.rmtree(shard.directory / str(port) / "data")
 
     start_time = time.monotonic()
-    process = subprocess.Popen(
-        ["taskset", "--cpu-list", cores, *command], cwd=working_directory, stderr=subprocess.DEVNULL
-    )
+    with (shard.directory / str(port) / "slotkv.log").open("ab") as log:
+        process = subprocess.Popen(
+            ["taskset", "--cpu-list", cores, *command], cwd=working_directory, stderr=log
+        )
     shard.cleanup.enter_context(process)
     shard.cleanup.callback(process.kill)
     shard.cluster.process_ids[shard.cluster.ports.index(port)] = process.pid

@@ -58,11 +58,13 @@ groups:
   - name: slotkv-latency
     rules:
       - alert: SlotkvDiskFailing
-        expr: slotkv_disk_healthy == 0
-        for: 1m
+        # The counter also shows a fault that falls between two scrapes.
+        expr: |
+          increase(slotkv_disk_errors_total[5m]) > 0
+          or sum without (kind) (avg_over_time(slotkv_health_problems{kind="log_writes"}[2m])) > 0.3
         labels: {severity: critical}
         annotations:
-          summary: "Log writes fail or stall on {{ $labels.instance }}. Check its free disk space."
+          summary: "Disk writes fail or stall on {{ $labels.instance }}. Check its free disk space."
       - alert: SlotkvSlowCommits
         expr: histogram_quantile(0.99, rate(slotkv_commit_duration_seconds_bucket[5m])) > 0.02
         for: 5m
@@ -117,3 +119,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps answering {{ $labels.code }}."
+
+  - name: slotkv-health
+    rules:
+      - alert: SlotkvCheckpointsFailing
+        expr: slotkv_health_problems{kind="checkpoints"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot finish a checkpoint or snapshot. See its log."
+      - alert: SlotkvClockWrong
+        expr: slotkv_health_problems{kind="clock"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A clock of {{ $labels.instance }} disagrees with its shard. Repair it."
+      - alert: SlotkvReplicaLogStale
+        expr: slotkv_health_problems{kind="replica_lag"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A replica of {{ $labels.instance }} lags by over 5 s. Run slotkv cluster check."
+      - alert: SlotkvTransferStalled
+        expr: slotkv_health_problems{kind="transfer"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A migration of {{ $labels.instance }} has stalled. Run slotkv cluster check."

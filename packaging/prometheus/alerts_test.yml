@@ -125,17 +125,24 @@ tests:
 
   - interval: 1m
     input_series:
-      - series: 'slotkv_disk_healthy{instance="a"}'
-        values: "0x20"
-      - series: 'slotkv_disk_healthy{instance="b"}'
+      - series: 'slotkv_health_problems{instance="a",kind="log_writes"}'
         values: "1x20"
+      - series: 'slotkv_health_problems{instance="b",kind="log_writes"}'
+        values: "0x20"
+      - series: 'slotkv_disk_errors_total{instance="b"}'
+        values: "0 12x19"
+      - series: 'slotkv_disk_errors_total{instance="brief"}'
+        values: "0x17 12x2"
     alert_rule_test:
       - alertname: SlotkvDiskFailing
         eval_time: 20m
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations:
-              summary: Log writes fail or stall on a. Check its free disk space.
+              summary: Disk writes fail or stall on a. Check its free disk space.
+          - exp_labels: {severity: critical, instance: brief}
+            exp_annotations:
+              summary: Disk writes fail or stall on brief. Check its free disk space.
 
   - interval: 1m
     input_series:
@@ -284,3 +291,59 @@ tests:
           - exp_labels: {severity: warning, instance: a, code: WRONGPASS}
             exp_annotations:
               summary: a keeps answering WRONGPASS.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_health_problems{instance="a",kind="checkpoints"}'
+        values: "1x20"
+      - series: 'slotkv_health_problems{instance="b",kind="checkpoints"}'
+        values: "0x19 1"
+    alert_rule_test:
+      - alertname: SlotkvCheckpointsFailing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, kind: checkpoints}
+            exp_annotations:
+              summary: a cannot finish a checkpoint or snapshot. See its log.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_health_problems{instance="a",kind="clock"}'
+        values: "1x20"
+      - series: 'slotkv_health_problems{instance="b",kind="clock"}'
+        values: "0x19 1"
+    alert_rule_test:
+      - alertname: SlotkvClockWrong
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, kind: clock}
+            exp_annotations:
+              summary: A clock of a disagrees with its shard. Repair it.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_health_problems{instance="a",kind="replica_lag"}'
+        values: "1x20"
+      - series: 'slotkv_health_problems{instance="b",kind="replica_lag"}'
+        values: "0x19 1"
+    alert_rule_test:
+      - alertname: SlotkvReplicaLogStale
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, kind: replica_lag}
+            exp_annotations:
+              summary: A replica of a lags by over 5 s. Run slotkv cluster check.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_health_problems{instance="a",kind="transfer"}'
+        values: "1x20"
+      - series: 'slotkv_health_problems{instance="b",kind="transfer"}'
+        values: "0x19 1"
+    alert_rule_test:
+      - alertname: SlotkvTransferStalled
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, kind: transfer}
+            exp_annotations:
+              summary: A migration of a has stalled. Run slotkv cluster check.

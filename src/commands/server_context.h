@@ -9,6 +9,7 @@
 #include "commands/session.h"
 #include "commands/slow_log.h"
 #include "config/node_settings.h"
+#include "metrics/health_problem.h"
 #include "metrics/node_statistics.h"
 #include "util/process_monitor.h"
 #include "util/slot_set.h"
@@ -41,6 +42,7 @@ class NodeControl {
   virtual ClientTotals get_client_totals() const = 0;
   // Closes the connection at the end of the batch.
   virtual void kill_client(ClientId id) = 0;
+  virtual std::vector<HealthProblem> list_health_problems() const = 0;
   virtual ProcessUsage read_process_usage() = 0;
   // The time for which the present batch has been running.
   virtual Duration read_batch_duration() = 0;

@@ -9,19 +9,26 @@
 
 namespace slotkv {
 
+inline constexpr std::string_view kRedactedArgument = "(redacted)";
+
+struct SlowLogArgument {
+  std::string text;
+  bool may_be_value = false;  // It is neither the name of a command nor a key.
+};
+
 struct SlowLogEntry {
   UnixTime time;
   Duration duration{};
-  std::vector<std::string> arguments;
+  std::vector<SlowLogArgument> arguments;
   std::string client_address;
   std::string client_name;
   uint64_t id = 0;  // Set by SlowLog.
 };
 
 // Returns a bounded copy of the arguments of `request`, without those that can be secrets.
-std::vector<std::string> summarize_request(const Request& request);
+std::vector<SlowLogArgument> summarize_request(const Request& request);
 // Returns "EXEC", followed by the name and first key of a bounded number of `requests`.
-std::vector<std::string> summarize_transaction(const RequestList& requests);
+std::vector<SlowLogArgument> summarize_transaction(const RequestList& requests);
 
 class SlowLog {
  public:

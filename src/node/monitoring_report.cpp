@@ -98,6 +98,20 @@ void add_log_metrics(const NodeServices& node, PrometheusText& text) {
   text.add_gauge("disk_healthy", "0 while log writes fail or stall.", log.is_disk_healthy());
 }
 
+void add_health_metrics(const NodeServices& node, PrometheusText& text) {
+  std::array<uint64_t, kHealthProblemNames.size()> counts{};
+  for (const HealthProblem& problem : node.control.list_health_problems()) {
+    ++counts[static_cast<size_t>(problem.kind)];
+  }
+  text.begin_gauge("health_problems", "Problems that slotkv cluster check describes.");
+  for (size_t index = 0; index < counts.size(); ++index) {
+    text.add_sample(format_metric_label("kind", kHealthProblemNames[index]), counts[index]);
+  }
+  text.add_counter("disk_errors_total", "Failed disk requests.", node.statistics.disk_error_count);
+  text.begin_gauge("clock_offset_seconds", "The wall clock minus the shard's time.");
+  text.add_sample("", Duration(node.log.get_clock_health().wall_offset));
+}
+
 void add_keyspace_metrics(const NodeServices& node, PrometheusText& text) {
   const KeyCounters keys = node.keyspace.get_served_counters();
   text.add_gauge("keys", "Keys, including expired ones that await deletion.", keys.key_count);
@@ -170,6 +184,7 @@ MonitoringReport build_monitoring_report(const NodeServices& node) {
   add_request_metrics(node.statistics, text);
   add_log_metrics(node, text);
   add_replica_metrics(node.log, text);
+  add_health_metrics(node, text);
   add_keyspace_metrics(node, text);
   add_transfer_metrics(node, text);
   add_memory_metrics(node, text);

@@ -4,6 +4,7 @@
 
 #include "commands/backup_stream.h"
 #include "node/background_jobs.h"
+#include "node/health_monitor.h"
 #include "node/keyspace_state_machine.h"
 #include "node/request_runner.h"
 #include "node/topology_publisher.h"
@@ -32,8 +33,8 @@ struct Node::Components final : NodeControl {
         keyspace(random(), io.prefault_handler),
         clients(settings, statistics, io.clients),
         pipeline(settings, statistics, clients, io.peers, cluster_map),
-        log(settings.replication, settings.address, state_machine, io.peers, io.disk, now,
-            random()),
+        disk(io.disk, services.now.monotonic, settings.replication.disk_stall_timeout),
+        log(settings.replication, settings.address, state_machine, io.peers, disk, now, random()),
         gossip(cluster_map, io.peers, random()),
         membership_check(cluster_map, io.peers),
         transfers(settings.transfer, keyspace, cluster_map, pipeline, io.peers, random()),
@@ -49,6 +50,9 @@ struct Node::Components final : NodeControl {
     return totals;
   }
   void kill_client(ClientId id) override { clients.abort_connection(id); }
+  std::vector<HealthProblem> list_health_problems() const override {
+    return health.list_problems();
+  }
   ProcessUsage read_process_usage() override { return process.read_process_usage(); }
   Duration read_batch_duration() override { return process.read_time() - services.now.monotonic; }
   Status bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots) override {
@@ -115,10 +119,12 @@ struct Node::Components final : NodeControl {
   KeyspaceStateMachine state_machine{
       settings.replication, keyspace, pipeline,
       [this] { return derive_hash_seed(settings.cluster_secret, log.get_shard_id()); }};
+  ObservedDiskQueue disk;
   ReplicatedLog log;
   Gossip gossip;
   MembershipCheck membership_check;
   TransferManager transfers;
+  HealthMonitor health{disk, log, transfers};
   TopologyPublisher topology{keyspace, log, cluster_map};
   ScriptEngine scripts{create_lua_interpreter};
   NodeServices services;
@@ -209,6 +215,8 @@ void Node::handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) {
 }
 
 void Node::handle_disk_completion(const DiskCompletion& completion) {
+  parts_->disk.record_completion(completion);
+  parts_->statistics.disk_error_count += completion.status ? 0 : 1;
   parts_->log.handle_disk_completion(completion);
 }
 
@@ -218,6 +226,7 @@ void Node::run_batch() {
 
   ++parts.statistics.batch_count;
   parts.statistics.sample_call_count(now);
+  parts.health.sample_commit_index(now);
   parts.topology.discard_if_removed();
   parts.log.run_timers();
   adopt_state_changes();

@@ -6,6 +6,8 @@
 #include <csignal>
 #include <fstream>
 
+#include "util/text_file.h"
+
 // Null in programs that are linked without jemalloc.
 extern "C" [[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size,
                                      void* new_value, size_t new_size);
@@ -87,10 +89,8 @@ ProcessUsage SystemProcessMonitor::read_process_usage() {
 }
 
 Status write_pid_file(const std::string& path) {
-  const std::string temporary_path = path + ".tmp";
-  if (!(std::ofstream(temporary_path) << ::getpid() << '\n').flush() ||
-      ::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return make_system_error("cannot write pid-file " + path);
+  if (const Status status = replace_text_file(path, format_text("{}\n", ::getpid())); !status) {
+    return make_error("pid-file: {}", status.get_error().message);
   }
   return {};
 }

@@ -80,7 +80,10 @@ Result<Request> resolve_call(lua_State* lua, LuaRuntime& runtime) {
   if (command == nullptr) {
     command = find_requested_command(arguments);
     if (command == nullptr) {
-      return Error{"ERR Unknown command called from script"};
+      const bool has_subcommand = arguments.size() > 1 && !find_subcommands(arguments[0]).empty();
+      return make_error("ERR Unknown command called from script: '{}{}'",
+                        sanitize_text(arguments[0]),
+                        has_subcommand ? " " + sanitize_text(arguments[1]) : "");
     }
     return command->accepts_argument_count(arguments.size())
                ? describe_invalid_request(arguments)

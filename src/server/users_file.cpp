@@ -68,6 +68,11 @@ Result<std::vector<UserCredential>> load_user_credentials(const std::string& pas
                                                           const std::string& users_file) {
   std::vector<UserCredential> credentials;
   SLOTKV_ASSIGN_OR_RETURN(std::string password, read_secret_file(password_file));
+  // A user who types the password omits whitespace that the file has by accident.
+  if (const std::string_view trimmed = trim_secret(password);
+      !trimmed.empty() && trimmed != password) {
+    credentials.push_back({std::string(kDefaultUserName), &get_admin_role(), std::string(trimmed)});
+  }
   if (!password.empty()) {
     credentials.push_back({std::string(kDefaultUserName), &get_admin_role(), std::move(password)});
   }

@@ -3,6 +3,7 @@
 #include "transfer/import_jobs.h"
 #include "transfer/import_supervisor.h"
 #include "transfer/migration_control.h"
+#include "transfer/stalled_migrations.h"
 
 namespace slotkv {
 namespace {
@@ -238,6 +239,11 @@ std::vector<MovingSlot> TransferManager::list_moving_slots() const {
 
 bool TransferManager::has_unfinished_jobs() const {
   return components_->context.jobs.has_running_jobs();
+}
+
+std::vector<std::string> TransferManager::describe_stalled_jobs() const {
+  const TransferContext& context = components_->context;
+  return describe_stalled_migrations(context.jobs, context.environment.shard_time);
 }
 
 ImportJobs& TransferManager::get_imports() { return components_->imports; }

@@ -98,6 +98,7 @@ class TransferManager {
   std::vector<MovingSlot> list_moving_slots() const;
   // Whether a job runs, or a decision is not yet confirmed by its target.
   bool has_unfinished_jobs() const;
+  std::vector<std::string> describe_stalled_jobs() const;
 
   // The operations behind the client commands.
   ImportJobs& get_imports();

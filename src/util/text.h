@@ -14,6 +14,8 @@ std::string format_erased(fmt::string_view pattern, fmt::format_args arguments);
 // fmt::format, with the formatting engine compiled once instead of in each translation unit.
 template <typename... Arguments>
 std::string format_text(fmt::format_string<Arguments...> pattern, Arguments&&... arguments) {
+  static_assert((!std::is_same_v<std::remove_cvref_t<Arguments>, long double> && ...),
+                "fmt 9 misformats a long double, such as `duration / 1.0s`");
   return format_erased(pattern, fmt::make_format_args(arguments...));
 }
 

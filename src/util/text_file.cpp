@@ -1,8 +1,10 @@
 #include "util/text_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <array>
+#include <fstream>
 
 #include "util/byte_size.h"
 #include "util/file_descriptor.h"
@@ -31,6 +33,27 @@ Result<std::string> read_text_file(const std::string& path) {
     return make_error("{} contains zero bytes: save it as UTF-8 text", path);
   }
   return text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text;
+}
+
+Status replace_text_file(const std::string& path, std::string_view text) {
+  const std::string temporary_path = path + ".tmp";
+  for (const std::string& replaced_path : {path, temporary_path}) {
+    struct stat status = {};
+    if (::lstat(replaced_path.c_str(), &status) == 0 && !S_ISREG(status.st_mode)) {
+      return make_error("cannot replace {}: it is not a regular file", replaced_path);
+    }
+  }
+  if (!(std::ofstream(temporary_path) << text << std::flush) ||
+      ::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_system_error("cannot write " + path);
+  }
+  return {};
+}
+
+std::string_view trim_secret(std::string_view secret) {
+  constexpr std::string_view kWhitespace = " \t\r\n";
+  secret = secret.substr(0, secret.find_last_not_of(kWhitespace) + 1);
+  return secret.substr(std::min(secret.find_first_not_of(kWhitespace), secret.size()));
 }
 
 Result<std::string> read_secret_file(const std::string& path) {

@@ -9,8 +9,14 @@ namespace slotkv {
 // Reads a UTF-8 file of at most 1 MiB, and drops its byte order mark.
 Result<std::string> read_text_file(const std::string& path);
 
+// Atomically creates or replaces a regular file. Fails if `path` names any other kind of file.
+Status replace_text_file(const std::string& path, std::string_view text);
+
 // Reads a password or other secret, without trailing line breaks. An empty `path` gives an empty
 // secret, and an empty file is an error.
 Result<std::string> read_secret_file(const std::string& path);
+
+// Returns `secret` without leading and trailing whitespace, which a user rarely intends.
+std::string_view trim_secret(std::string_view secret);
 
 }  // namespace slotkv

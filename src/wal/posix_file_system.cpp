@@ -260,6 +260,10 @@ class PosixFileSystem final : public FileSystem {
     if (!descriptor) {
       return make_file_error("open", name);
     }
+    if (struct stat status = {};
+        ::fstat(descriptor.get(), &status) == 0 && !S_ISREG(status.st_mode)) {
+      return make_error("{} is not a regular file", (path_ / name).native());
+    }
     // File systems without direct I/O refuse the flag.
     if (options.is_direct && ::fcntl(descriptor.get(), F_SETFL, O_DIRECT) == 0) {
       return {std::make_unique<DirectFile>(std::move(descriptor), path_ / name)};

@@ -52,7 +52,6 @@ return {xpcall(function() redis.call('INCR', 'h') end, function(e) return type(e
 return redis.call()
 return redis.call('GET', {})
 return redis.call('GET')
-return redis.call('NOTHING')
 return redis.call('MULTI')
 return {redis.pcall('EVAL', 'return 1', 0), redis.pcall('SCRIPT', 'FLUSH'), redis.pcall('QUIT')}
 return {redis.pcall('UNWATCH'), redis.pcall('CONFIG', 'GET', 'x'), redis.pcall('AUTH', 'x')}

@@ -37,12 +37,17 @@ class OnsaleRun:
 
     def wait_for_report(self, timeout: float = 180) -> dict[str, Any]:
         """Returns the JSON report. Fails the test if the run failed or found a violation."""
-        exit_status = self.process.wait(timeout)
+        try:
+            exit_status = self.process.wait(timeout)
+        except subprocess.TimeoutExpired as error:
+            raise AssertionError(f"{error}:\n{self._log_path.read_text()}") from None
         report_text = self._report_path.read_text()
         if exit_status != 0:
             log = self._log_path.read_text()
             raise AssertionError(f"slotkv-bench exited with {exit_status}:\n{log}{report_text}")
         report: dict[str, Any] = json.loads(report_text)
+        for example in report["error_examples"]:
+            print(f"on-sale error: {example}")
         return report
 
     def close(self) -> None:

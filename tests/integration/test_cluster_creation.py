@@ -1,5 +1,7 @@
 """`slotkv cluster create`, `status` and `check`."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import pytest
 
 from harness import ReplyError, make_key, run_program
@@ -77,7 +79,7 @@ def test_create_refuses_unsuitable_nodes_and_changes_nothing(start_cluster):
         ([first, second, member], f"{member.address} already belongs to a cluster"),
         ([first, second, stopped], f"{stopped.address}: connect"),
     ]:
-        result = create_cluster(nodes, check=False)
+        result = create_cluster(nodes, "--timeout", 1, check=False)
         assert result.returncode == 1
         assert expected_text in result.stderr
     assert [get_node_state(node)["role"] for node in (first, second)] == ["unconfigured"] * 2
@@ -102,3 +104,39 @@ def test_status_needs_the_password(start_cluster):
     assert "NOAUTH" in run_operation(cluster, "status", check=False).stderr
     output = run_operation(cluster, "status", "--password-file", cluster.password_path).stdout
     assert "16384 slots (0-16383), 0 keys" in output
+
+
+def test_check_waits_for_a_seed_that_is_starting(start_cluster):
+    seed = start_cluster(1).nodes[0]
+    seed.terminate()
+    command = ["slotkv", "cluster", "check", "--seed", seed.address, "--timeout", 60]
+    with ThreadPoolExecutor() as executor:
+        check = executor.submit(run_program, *command)
+        assert wait([check], timeout=0.5).not_done
+        seed.start()
+        assert "OK: all 16384 slots" in check.result().stdout
+
+
+def test_create_names_secrets_that_differ_by_a_space(start_cluster, tmp_path):
+    nodes = start_cluster(0).start_spare_nodes(4)
+    secrets = [b"secret\n", b"\xef\xbb\xbfsecret\r\n", b"secret", b"secret \n"]
+    for node, secret in zip(nodes, secrets, strict=True):
+        (tmp_path / str(node.port)).write_bytes(secret)
+        node.update_config({"cluster-secret-file": tmp_path / str(node.port)})
+        node.restart()
+
+    result = create_cluster(nodes[1:], check=False)
+    assert f"{nodes[3].address} have different cluster secrets" in result.stderr
+    assert "whitespace" in nodes[3].read_log()
+    create_cluster(nodes[:3])
+
+
+def test_whitespace_around_a_password_is_optional_or_named(start_cluster, tmp_path):
+    cluster = start_cluster(1, password="secret ")
+    path = tmp_path / "password"
+    path.write_text("secret")
+    run_operation(cluster, "check", "--password-file", path)
+
+    path.write_text("secret\t")
+    result = run_operation(cluster, "check", "--password-file", path, "--timeout", 600, check=False)
+    assert "trailing whitespace" in result.stderr

@@ -8,6 +8,8 @@ import pytest
 
 from harness import REPOSITORY_ROOT, find_optional_program, make_key, run_program, wait_until
 from harness.metrics import fetch_metrics, fetch_path, get_metrics_port
+from harness.operations import assert_healthy, get_status, run_operation
+from harness.transfers import run_setslot, set_slot_migrating
 
 RULES_DIRECTORY = REPOSITORY_ROOT / "packaging/prometheus"
 
@@ -170,3 +172,24 @@ def test_invalid_and_idle_connections_do_not_block_the_port(start_monitored, cle
     assert exchange_bytes(b"GET /hea", b"lthz HTTP/1.1\r\n", b"\r\n").endswith(b"\r\n\r\nok\n")
     assert exchange_bytes(b"\x16\x03\xff\x00\r\n\r\n").startswith(b"HTTP/1.1 400 Bad Request")
     assert exchange_bytes(b"GET /" + b"x" * 100_000).endswith(b"header limit exceeded\n")
+
+
+def test_check_and_metrics_report_problems_of_serving_nodes(start_monitored):
+    cluster = start_monitored(2, fault_injection=True)
+    source, target = cluster.shards
+    primary, replica = source.wait_for_primary(), source.get_replicas()[0]
+    replica.set_disk_fault("disk_full")
+    set_slot_migrating(source, target, 1)
+
+    wait_until(lambda: fetch_metrics(replica)["slotkv_disk_errors_total"], "a write has failed")
+    assert fetch_metrics(replica)['slotkv_health_problems{kind="log_writes"}'] == 1
+    assert fetch_metrics(primary)['slotkv_health_problems{kind="transfer"}'] == 1
+    result = run_operation(cluster, "check", "--timeout", 0, check=False)
+    assert result.returncode == 1
+    assert re.search(f"{replica.address}: log writes fail: .*No space left", result.stdout)
+    assert re.search(f"{primary.address}: the migration of slots 1 .* MIGRATING", result.stdout)
+    assert not get_status(cluster)["is_healthy"]
+
+    replica.clear_disk_fault("disk_full")
+    run_setslot(source, 1, "STABLE")
+    assert_healthy(cluster)

@@ -259,3 +259,10 @@ def test_cache_is_bounded_and_evicts_loaded_scripts_last(start_cluster):
     info = node.get_info("memory")
     assert info["number_of_cached_scripts"] == 6
     assert info["used_memory_lua"] <= 8 * 2**20
+
+
+def test_unknown_command_of_a_script_is_named(shard):
+    with shard.wait_for_primary().connect() as client:
+        for call, name in ((["NOSUCH", "key"], "NOSUCH"), (["CLUSTER", "NO"], "CLUSTER NO")):
+            reply = client.try_execute("EVAL", CALL_ARGUMENTS, 0, *call)
+            assert f"Unknown command called from script: '{name}'" in str(reply)

@@ -1,5 +1,6 @@
 """A server that cannot start names the cause and disturbs nothing."""
 
+import os
 import re
 import shutil
 import socket
@@ -64,6 +65,14 @@ def test_data_directory_that_is_a_file_is_named_and_preserved(run_failing_server
 
     assert str(path) in run_failing_server({"data-dir": path})
     assert path.read_text() == "content"
+
+
+@pytest.mark.parametrize("name", ["pid", "pid.tmp"])
+def test_pid_file_replaces_no_special_file(run_failing_server, tmp_path, name):
+    os.mkfifo(tmp_path / name)
+
+    assert f"{name}: it is not a regular file" in run_failing_server({"pid-file": tmp_path / "pid"})
+    assert (tmp_path / name).is_fifo()
 
 
 @pytest.mark.parametrize("flag", ["port", "peer-port"])

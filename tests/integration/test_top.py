@@ -39,18 +39,22 @@ def test_hot_slots_are_those_accessed_in_the_interval(cluster, cleanup):
 
 def test_report_shows_transfers_and_a_stopped_node(cluster, cleanup):
     source, target = cluster.shards
-    set_slot_migrating(source, target, 7)
-    client = cleanup.enter_context(target.wait_for_primary().connect())
-    client.execute("IMPORT", "BEGIN", "catalog", "SLOTSRANGE", 9000, 9009)
     replica = target.get_replicas()[0]
     replica.kill()
 
     output = run_program("slotkv", *make_top_arguments(cluster)).stdout
-
     rows = [line.split() for line in output.splitlines() if line]
     assert "1 of 2 shards healthy" in output
     assert f"{replica.address} is unreachable: " in output
     assert [row[2] for row in rows if "8192" in row] == ["2/3", "3/3"]
+
+    set_slot_migrating(source, target, 7)
+    client = cleanup.enter_context(target.wait_for_primary().connect())
+    client.execute("IMPORT", "BEGIN", "catalog", "SLOTSRANGE", 9000, 9009)
+
+    output = run_program("slotkv", *make_top_arguments(cluster)).stdout
+    rows = [line.split() for line in output.splitlines() if line]
+    assert "0 of 2 shards healthy" in output
     transfers = [(row[0], row[-1]) for row in rows[-2:]]
     assert transfers == [("migration", "7-7"), ("import", "9000-9009")]
     assert "\x1b" not in output

@@ -258,3 +258,25 @@ def test_no_output_contains_a_secret(start_cluster, users_path, reserve_ports):
     assert "['AUTH', '(redacted)', '(redacted)']" in str(outputs)
     assert "s3cr3t" not in str(outputs)
     assert cluster_secret.strip() not in str(outputs)
+
+
+def test_monitor_sees_no_values(connect_as):
+    admin, monitor = connect_as("ops"), connect_as("exporter")
+    admin.execute("CONFIG", "SET", "slowlog-log-slower-than", 0)
+    commands = [
+        ["MSET", "a", "v4lue", "b", "v4lue"],
+        ["HSET", "hash", "v4lue", "v4lue" * 100],
+        ["SADD", "set", *(f"v4lue{index}" for index in range(50))],
+        ["EVAL", "return 'v4lue'", 1, "a", "v4lue"],
+        ["ECHO", "v4lue"],
+    ]
+    admin.execute_pipeline([*commands, ["MULTI"], *commands, ["EXEC"]])
+    admin.execute("IMPORT", "BEGIN", "job", "SLOTSRANGE", 0, 16383)
+    admin.execute("IMPORT", "APPLY", "job", "source", 1, "SET", "c", "v4lue")
+
+    reports = [name.split("|") for name in sorted(INSPECTING_COMMANDS)]
+    reports += [["SLOWLOG", "GET", -1], ["INFO", "everything"], ["IMPORT", "STATUS", "job"]]
+    output = str(monitor.execute_pipeline(reports))
+    assert "v4lue" not in output
+    assert "['MSET', 'a', '(redacted)', 'b', '(redacted)']" in output
+    assert str(commands[0]) in str(admin.execute("SLOWLOG", "GET", -1))

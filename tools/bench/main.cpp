@@ -60,6 +60,12 @@ Result<int> run_program(std::vector<std::string> arguments) {
   if (std::fputs(text.c_str(), stdout) == EOF || std::fflush(stdout) != 0) {
     return make_system_error("cannot write the report");
   }
+  if (command_line->prints_json) {
+    // A script may keep only some figures of the report.
+    for (const std::string& error : report->statistics.error_examples) {
+      std::fprintf(stderr, "slotkv-bench: %s\n", error.c_str());
+    }
+  }
   return report->has_passed() ? kExitPassed : kExitCheckFailed;
 }
 

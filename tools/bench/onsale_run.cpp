@@ -137,7 +137,11 @@ class OnsaleRun {
     for (const Worker& worker : workers_) {
       if (const Statistics& statistics = worker.get_statistics();
           statistics[Metric::kFailedOperations] > 0) {
-        return make_error("the preload failed: {}", statistics.error_examples.back());
+        Error error{"the preload failed"};
+        for (const std::string& example : statistics.error_examples) {
+          error.message += ": " + example;
+        }
+        return error;
       }
     }
     return {};

@@ -128,7 +128,7 @@ class CommandLine {
                                const std::string& seed_flag = "--seed") {
     CLI::App& command = add_node_command(parent, name, help, default_timeout,
                                          [=, this](ClusterClient& cluster) -> Status {
-                                           SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(endpoint_));
+                                           SLOTKV_RETURN_IF_ERROR(cluster.wait_for_seed(endpoint_));
                                            return operation(cluster);
                                          });
     add_endpoint_option(command, seed_flag, endpoint_, "Any node of the cluster");

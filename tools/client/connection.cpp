@@ -4,6 +4,7 @@
 
 #include "runtime/socket/tcp_socket.h"
 #include "util/byte_size.h"
+#include "util/text_file.h"
 
 namespace slotkv::client {
 namespace {
@@ -61,8 +62,11 @@ Status Connection::authenticate_user(const Credentials& credentials) {
     return {};
   }
   // A server that does not know AUTH quotes its arguments.
-  return close_with_error(
-      {sanitize_text(reply.text.substr(0, reply.text.find_first_of("'`")), kKiB)});
+  const std::string cause =
+      sanitize_text(reply.text.substr(0, reply.text.find_first_of("'`")), kKiB);
+  const bool has_whitespace = trim_secret(credentials.password) != credentials.password;
+  return close_with_error(make_error(
+      "{}{}", cause, has_whitespace ? " (the password has leading or trailing whitespace)" : ""));
 }
 
 Status Connection::connect_socket(Duration timeout, const TlsContext& tls) {

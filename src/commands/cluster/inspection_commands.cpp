@@ -7,6 +7,7 @@
 #include "commands/reply_fields.h"
 #include "replication/replicated_log.h"
 #include "transfer/transfer_manager.h"
+#include "util/sha1.h"
 #include "util/slot_filter.h"
 
 namespace slotkv {
@@ -47,12 +48,26 @@ void write_members(const std::vector<MemberProgress>& members, ReplyWriter& repl
   }
 }
 
+void write_problems(const std::vector<HealthProblem>& problems, ReplyWriter& reply) {
+  reply.write_array_header(problems.size());
+  for (const HealthProblem& problem : problems) {
+    reply.write_bulk_string(problem.description);
+  }
+}
+
+// Its 16 bits let an admin compare the secrets of two nodes, but do not identify a secret.
+std::string compute_secret_checksum(const ServerContext& context) {
+  return context.session.permissions.contains(Permission::kAdminister)
+             ? compute_sha1("checksum " + context.node.settings.cluster_secret).substr(0, 4)
+             : "";
+}
+
 // CLUSTER NODESTATE. Answers in every role and without a quorum, so it may show uncommitted state.
 void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   const NodeServices& node = context.node;
   const KeyCounters counters = node.keyspace.get_served_counters();
   const ImportGauges gauges = node.transfers.get_import_gauges();
-  reply.write_map_header(23);
+  reply.write_map_header(25);
   write_field(reply, "id", format_identifier(node.log.get_node_id()));
   write_field(reply, "shard_id", format_identifier(node.log.get_shard_id()));
   write_field(reply, "cluster_id", format_identifier(node.cluster_map.get_cluster_id()));
@@ -75,6 +90,9 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "key_count", counters.key_count);
   write_field(reply, "memory_bytes", counters.memory_bytes);
   write_field(reply, "import_budget_bytes", gauges.import_budget_bytes);
+  write_field(reply, "secret_checksum", compute_secret_checksum(context));
+  reply.write_bulk_string("problems");
+  write_problems(node.control.list_health_problems(), reply);
   reply.write_bulk_string("members");
   write_members(node.log.list_member_progress(), reply);
 }

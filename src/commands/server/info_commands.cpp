@@ -96,6 +96,7 @@ void add_persistence_section(const NodeServices& node, InfoText& info) {
 
 void add_stats_section(const NodeServices& node, InfoText& info) {
   const NodeStatistics& statistics = node.statistics;
+  info.add_number("health_problems", node.control.list_health_problems().size());
   info.add_number("total_connections_received", statistics.accepted_connection_count);
   info.add_number("total_commands_processed", statistics.count_calls());
   info.add_number("instantaneous_ops_per_sec",

@@ -13,14 +13,15 @@
 namespace slotkv {
 namespace {
 
-void write_entry(const SlowLogEntry& entry, ReplyWriter& reply) {
+void write_entry(const SlowLogEntry& entry, bool shows_values, ReplyWriter& reply) {
   reply.write_array_header(6);
   reply.write_count(entry.id);
   reply.write_integer(entry.time.time_since_epoch() / 1s);
   reply.write_integer(entry.duration / 1us);
   reply.write_array_header(entry.arguments.size());
-  for (const std::string& argument : entry.arguments) {
-    reply.write_bulk_string(argument);
+  for (const SlowLogArgument& argument : entry.arguments) {
+    reply.write_bulk_string(argument.may_be_value && !shows_values ? kRedactedArgument
+                                                                   : argument.text);
   }
   reply.write_bulk_string(entry.client_address);
   reply.write_bulk_string(entry.client_name);
@@ -44,7 +45,7 @@ void execute_slowlog_get(ServerContext& context, ReplyWriter& reply) {
   const size_t entry_count = *count < 0 ? entries.size() : std::min<size_t>(*count, entries.size());
   reply.write_array_header(entry_count);
   for (size_t index = 0; index < entry_count; ++index) {
-    write_entry(entries[index], reply);
+    write_entry(entries[index], context.session.permissions.contains(Permission::kRead), reply);
   }
 }
 

@@ -40,6 +40,14 @@ TEST_F(HealthTest, AcceptsConsistentCluster) {
   EXPECT_THAT(find_problems(make_snapshot()), ElementsAre());
 }
 
+TEST_F(HealthTest, AcceptsADifferingMapOnlyWhileItChanges) {
+  const ClusterSnapshot earlier = make_snapshot();
+  ClusterSnapshot snapshot = earlier;
+  snapshot.states.at(NodeId{2})->map_digest = "other";
+  EXPECT_THAT(find_problems(snapshot, &earlier), ElementsAre());
+  EXPECT_THAT(find_problems(snapshot, &snapshot), ElementsAre(HasSubstr("map differs")));
+}
+
 TEST_F(HealthTest, ReportsUnownedSlots) {
   slots.first = Slot{10};
   EXPECT_THAT(find_problems(make_snapshot()), ElementsAre("slots 0-9 have no owner"));

@@ -16,6 +16,7 @@ class SlowBatchControl final : public NodeControl {
   std::vector<ClientSummary> list_clients() const override { return {}; }
   ClientTotals get_client_totals() const override { return {}; }
   void kill_client(ClientId /*id*/) override {}
+  std::vector<HealthProblem> list_health_problems() const override { return {}; }
   ProcessUsage read_process_usage() override { return {}; }
   Status bootstrap_shard(const ClusterMap& /*map*/, const SlotSet& /*reserved_slots*/) override {
     return {};

@@ -61,7 +61,9 @@ ClusterClient::ConnectionPool& ClusterClient::get_pool(NodeIndex node, Route rou
 
 void ClusterClient::dispatch_operation(Operation& operation) {
   if (now_ > operation.deadline) {
-    statistics_.record_error("an operation was not served within --operation-timeout-ms");
+    statistics_.record_error(format_text(
+        "an operation was not served within --operation-timeout-ms; latest cause of a retry: {}",
+        last_retry_cause_));
     return abandon_operation(operation);
   }
   const ShardIndex shard = routing_.get_slot_shard(operation.slot);
@@ -200,6 +202,10 @@ void ClusterClient::handle_attempt(const PipelinedConnection::FinishedAttempt& a
     return handle_probe_reply(attempt.response.reply, node);
   }
   if (attempt.response.reply.is_error() && handle_routing_error(operation, attempt.error, node)) {
+    // Without the slot, repeated redirects make one example.
+    last_retry_cause_ = client::parse_redirect(attempt.error)
+                            ? client::get_error_code(attempt.error)
+                            : attempt.error;
     return retry_operation(operation);
   }
   const ReplyAction action = handler_.handle_response(operation, attempt.response);

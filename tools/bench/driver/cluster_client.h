@@ -112,6 +112,7 @@ class ClusterClient {
 
   std::deque<Operation> operations_;
   OperationQueue free_operations_;
+  std::string last_retry_cause_ = "none";
   OperationQueue delayed_retries_;
   std::deque<PipelinedConnection> connections_;
   std::vector<std::unique_ptr<NodeState>> nodes_;

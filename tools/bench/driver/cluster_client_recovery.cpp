@@ -110,6 +110,9 @@ void ClusterClient::close_connection(PipelinedConnection& connection) {
     return;
   }
   statistics_[Metric::kReconnects] += was_established ? 1 : 0;
+  last_retry_cause_ =
+      format_text("{} {}", was_established ? "lost the connection to" : "cannot connect to",
+                  format_endpoint(routing_.get_endpoint(node)));
   suspect_node(node);
   unanswered.clear_and_dispose([this](Operation* operation) { retry_operation(*operation); });
   redispatch_operations(pool.waiting);

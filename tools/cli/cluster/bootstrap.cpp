@@ -33,17 +33,15 @@ std::optional<ShardRecord> update_node_ids(const ShardRecord& planned,
 
 Result<std::vector<NodeState>> fetch_distinct_nodes(ClusterClient& cluster,
                                                     std::span<const Endpoint> endpoints) {
-  std::vector<NodeState> nodes;
+  SLOTKV_ASSIGN_OR_RETURN(std::vector<NodeState> nodes, cluster.wait_for_nodes(endpoints));
   std::map<NodeAddress, Endpoint> endpoints_by_address;
-  for (Result<NodeState>& state : cluster.fetch_node_states(endpoints)) {
-    SLOTKV_RETURN_IF_ERROR(state);
-    const Endpoint& endpoint = endpoints[nodes.size()];
-    if (const auto [entry, is_new] = endpoints_by_address.emplace(state->address, endpoint);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const NodeAddress& address = nodes[index].address;
+    if (const auto [entry, is_new] = endpoints_by_address.emplace(address, endpoints[index]);
         !is_new) {
       return make_error("{} and {} announce the same address, {}", format_endpoint(entry->second),
-                        format_endpoint(endpoint), format_address(state->address));
+                        format_endpoint(endpoints[index]), format_address(address));
     }
-    nodes.push_back(*std::move(state));
   }
   return nodes;
 }

@@ -1,6 +1,9 @@
 #include "cli/cluster/cluster_client.h"
 
 #include <algorithm>
+#include <array>
+
+#include "cli/retry.h"
 
 namespace slotkv::cli {
 namespace {
@@ -10,6 +13,17 @@ client::Command make_state_command() { return {"CLUSTER", "NODESTATE"}; }
 Result<NodeState> to_node_state(const Result<client::Reply>& reply) {
   SLOTKV_RETURN_IF_ERROR(reply);
   return parse_node_state(*reply);
+}
+
+// A node closes the connections that it has accepted while loading. So does one that differs in
+// whether it uses TLS, which is why that counts only if `was_starting`.
+bool is_startup_error(const Error& error, bool was_starting) {
+  const auto contains = [&](std::string_view text) {
+    return error.message.find(text) != std::string::npos;
+  };
+  return std::ranges::any_of(std::array{"connect: ", "timed out", "CLUSTERDOWN"}, contains) ||
+         (was_starting &&
+          std::ranges::any_of(std::array{"closed", "reset", "Broken pipe"}, contains));
 }
 
 }  // namespace
@@ -59,6 +73,57 @@ std::vector<Result<NodeState>> ClusterClient::fetch_node_states(
   std::ranges::transform(connections_.broadcast_command(endpoints, make_state_command()),
                          std::back_inserter(states), to_node_state);
   return states;
+}
+
+Result<std::vector<NodeState>> ClusterClient::wait_for_nodes(std::span<const Endpoint> endpoints) {
+  std::vector<Result<NodeState>> states;
+  bool was_starting = false;
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout_, [&]() -> Status {
+    states = fetch_node_states(endpoints);
+    const auto failed = std::ranges::find_if(states, [](const auto& state) { return !state; });
+    was_starting = timeout_ > Duration{} && failed != states.end() &&
+                   is_startup_error(failed->get_error(), was_starting);
+    return was_starting ? failed->get_error() : Status();
+  }));
+  std::vector<NodeState> nodes;
+  for (Result<NodeState>& state : states) {
+    SLOTKV_RETURN_IF_ERROR(state);
+    SLOTKV_RETURN_IF_ERROR(check_secret(*state));
+    nodes.push_back(*std::move(state));
+  }
+  return nodes;
+}
+
+Status ClusterClient::wait_for_seed(const Endpoint& seed) {
+  // A member with an emptied disk is unconfigured until its primary has connected again.
+  constexpr Duration kMaxRejoinDelay = 2s;
+  SLOTKV_RETURN_IF_ERROR(wait_for_nodes({&seed, 1}));
+  const MonotonicTime rejoin_deadline =
+      read_monotonic_clock() + std::min(timeout_, kMaxRejoinDelay);
+  Status status;
+  return retry_until_success(
+      timeout_, [&] { return status = fetch_map(seed); },
+      [&] {
+        const Result<NodeState> state = fetch_node_state(seed);
+        const bool is_unconfigured = state && state->role == NodeRole::kUnconfigured;
+        return is_unconfigured && read_monotonic_clock() >= rejoin_deadline ? status : Status();
+      });
+}
+
+Status ClusterClient::check_secret(const NodeState& node) {
+  if (node.secret_checksum.empty()) {
+    return {};
+  }
+  if (!secret_reference_) {
+    secret_reference_ = node;
+  }
+  if (node.secret_checksum != secret_reference_->secret_checksum) {
+    return make_error(
+        "{} and {} have different cluster secrets; their --cluster-secret-file must have the same "
+        "contents, including leading and trailing spaces",
+        format_address(secret_reference_->address), format_address(node.address));
+  }
+  return {};
 }
 
 Result<client::Reply> ClusterClient::run_on_primary(ShardId shard_id,

@@ -30,17 +30,25 @@ class ClusterClient {
   // The results are parallel to `endpoints`.
   std::vector<Result<NodeState>> fetch_node_states(std::span<const Endpoint> endpoints);
 
+  // For the nodes that a user names. Waits while one is not listening or is loading its data. Fails
+  // if the cluster secrets of the nodes of all calls differ.
+  Result<std::vector<NodeState>> wait_for_nodes(std::span<const Endpoint> endpoints);
+  // Also waits while the node recovers its map from its peers, and then fetches that.
+  Status wait_for_seed(const Endpoint& seed);
+
   // Both address the primary that the map names, and fail if that is out of date.
   Result<client::Reply> run_on_primary(ShardId shard_id, const client::Command& command);
   Result<NodeState> fetch_primary_state(ShardId shard_id);
 
  private:
   Status fetch_current_map(const Endpoint& source);
+  Status check_secret(const NodeState& node);
 
   ConnectionPool connections_;
   Duration timeout_;
   ClusterMap map_;
   Endpoint map_source_;
+  std::optional<NodeState> secret_reference_;  // The first node that reported a secret checksum.
 };
 
 // The client endpoints of all nodes, in the order of the shards and of their nodes.

@@ -5,6 +5,7 @@
 
 #include "cli/console.h"
 #include "cli/retry.h"
+#include "util/byte_size.h"
 #include "util/slot_filter.h"
 
 namespace slotkv::cli {
@@ -56,11 +57,20 @@ void check_members(const ClusterSnapshot& snapshot, const ShardRecord& shard, Pr
   }
 }
 
-void check_slot_ownership(const ClusterSnapshot& snapshot, Problems& problems) {
+bool has_map_changed(const NodeState& node, const ClusterSnapshot* earlier) {
+  const NodeState* earlier_node = earlier != nullptr && earlier->states.contains(node.id)
+                                      ? earlier->find_state(node.id)
+                                      : nullptr;
+  return earlier_node != nullptr && earlier_node->map_digest != node.map_digest;
+}
+
+void check_slot_ownership(const ClusterSnapshot& snapshot, const ClusterSnapshot* earlier,
+                          Problems& problems) {
   std::map<ShardId, SlotSet> slots_by_owner = snapshot.map.group_slots_by_owner();
   for (const auto& [id, shard] : snapshot.map.get_shards()) {
     const NodeState* primary = snapshot.find_state(shard.primary_id);
-    if (primary != nullptr && primary->is_serving() && primary->owned_slots != slots_by_owner[id]) {
+    if (primary != nullptr && primary->is_serving() && primary->owned_slots != slots_by_owner[id] &&
+        !has_map_changed(*primary, earlier)) {
       problems.push_back(format_text("shard {}: its log has slots [{}], but the map has [{}]",
                                      abbreviate_id(id), format_slot_set(primary->owned_slots),
                                      format_slot_set(slots_by_owner[id])));
@@ -68,11 +78,13 @@ void check_slot_ownership(const ClusterSnapshot& snapshot, Problems& problems) {
   }
 }
 
-void check_map_agreement(const ClusterSnapshot& snapshot, Problems& problems) {
+void check_map_agreement(const ClusterSnapshot& snapshot, const ClusterSnapshot* earlier,
+                         Problems& problems) {
   const std::string expected_digest = snapshot.map.get_digest().format_root();
   std::vector<const NodeState*> differing_nodes;
   for (const auto& [id, state] : snapshot.states) {
-    if (state && state->is_serving() && state->map_digest != expected_digest) {
+    if (state && state->is_serving() && state->map_digest != expected_digest &&
+        !has_map_changed(*state, earlier)) {
       differing_nodes.push_back(&*state);
     }
   }
@@ -80,6 +92,29 @@ void check_map_agreement(const ClusterSnapshot& snapshot, Problems& problems) {
     problems.push_back(format_text("the cluster map differs on {} of {} nodes, including {}",
                                    differing_nodes.size(), snapshot.states.size(),
                                    format_address(differing_nodes.front()->address)));
+  }
+}
+
+Problems find_topology_problems(const ClusterSnapshot& snapshot, const ClusterSnapshot* earlier) {
+  Problems problems;
+  check_slot_coverage(snapshot.map, problems);
+  for (const auto& [id, shard] : snapshot.map.get_shards()) {
+    check_members(snapshot, shard, problems);
+  }
+  check_slot_ownership(snapshot, earlier, problems);
+  check_map_agreement(snapshot, earlier, problems);
+  return problems;
+}
+
+void collect_reported_problems(const ClusterSnapshot& snapshot, const ShardRecord& shard,
+                               Problems& problems) {
+  for (const NodeRecord& node : shard.nodes) {
+    if (const NodeState* state = snapshot.find_state(node.id)) {
+      for (const std::string& problem : state->problems) {
+        problems.push_back(format_text("shard {}: {}: {}", abbreviate_id(shard.id),
+                                       format_address(node.address), sanitize_text(problem, kKiB)));
+      }
+    }
   }
 }
 
@@ -106,14 +141,12 @@ ClusterSnapshot fetch_snapshot(ClusterClient& cluster) {
   return snapshot;
 }
 
-std::vector<std::string> find_problems(const ClusterSnapshot& snapshot) {
-  Problems problems;
-  check_slot_coverage(snapshot.map, problems);
+std::vector<std::string> find_problems(const ClusterSnapshot& snapshot,
+                                       const ClusterSnapshot* earlier) {
+  Problems problems = find_topology_problems(snapshot, earlier);
   for (const auto& [id, shard] : snapshot.map.get_shards()) {
-    check_members(snapshot, shard, problems);
+    collect_reported_problems(snapshot, shard, problems);
   }
-  check_slot_ownership(snapshot, problems);
-  check_map_agreement(snapshot, problems);
   return problems;
 }
 
@@ -176,7 +209,7 @@ void print_health(const ClusterMap& map, const std::vector<std::string>& problem
 
 Status check_health(ClusterClient& cluster) {
   SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
-  return to_status(find_problems(fetch_snapshot(cluster)));
+  return to_status(find_topology_problems(fetch_snapshot(cluster), /*earlier=*/nullptr));
 }
 
 Status wait_until_healthy(ClusterClient& cluster) {

@@ -20,8 +20,13 @@ struct ClusterSnapshot {
 // Uses the client's present map.
 ClusterSnapshot fetch_snapshot(ClusterClient& cluster);
 
-// Empty if every slot is served, every shard has three serving voters, and all nodes agree.
-std::vector<std::string> find_problems(const ClusterSnapshot& snapshot);
+// Empty if every slot is served, every shard has three serving voters, all nodes agree, and no
+// node reports a problem with its disk, clocks, replicas or transfers.
+//
+// While slots move continuously, the nodes may agree at no instant. So a node whose map has changed
+// since an `earlier` snapshot need not agree.
+std::vector<std::string> find_problems(const ClusterSnapshot& snapshot,
+                                       const ClusterSnapshot* earlier = nullptr);
 
 // Fails if a member accepts connections but has not reported its state, as a process does that is
 // loading or paused. Such a member may hold acknowledged writes, so a repair must not discard it.
@@ -35,7 +40,8 @@ size_t count_colocated_shards(const ClusterMap& map);
 // Prints the problems or a line that says there are none, and any warning.
 void print_health(const ClusterMap& map, const std::vector<std::string>& problems);
 
-// Refreshes the map, and fails with the first problem.
+// Refreshes the map, and fails with the first problem. These three ignore the problems that nodes
+// report while they serve, which must not block an operation.
 Status check_health(ClusterClient& cluster);
 Status wait_until_healthy(ClusterClient& cluster);
 // Waits until the map lists the shard and all its members are serving. Ignores other shards.

@@ -76,7 +76,10 @@ NodeState parse_node_state(const Reply& reply) {
       .key_count = read_count(reply, "key_count"),
       .memory_bytes = read_count(reply, "memory_bytes"),
       .import_budget_bytes = read_count(reply, "import_budget_bytes"),
+      .secret_checksum = reply.get_field("secret_checksum").text,
   };
+  std::ranges::transform(reply.get_field("problems").elements, std::back_inserter(state.problems),
+                         &Reply::text);
   std::ranges::transform(reply.get_field("members").elements, std::back_inserter(state.members),
                          parse_member);
   return state;

@@ -6,6 +6,7 @@
 
 #include "util/config_file.h"
 #include "util/file_descriptor.h"
+#include "util/text_file.h"
 
 namespace slotkv::cli {
 
@@ -87,13 +88,7 @@ Status write_node_config(const LocalNode& node, ServerConfig config) {
   if (fs::create_directories(node.get_directory(), error); error) {
     return make_error("cannot create {}: {}", node.get_directory().native(), error.message());
   }
-  const fs::path path = node.get_config_path();
-  const std::string temporary_path = path.native() + ".tmp";
-  if (!(std::ofstream(temporary_path) << text << std::flush) ||
-      std::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return make_system_error(format_text("cannot write {}", path.native()));
-  }
-  return {};
+  return replace_text_file(node.get_config_path(), text);
 }
 
 }  // namespace slotkv::cli

@@ -1,14 +1,28 @@
 #include "cli/cluster/health.h"
 #include "cli/console.h"
+#include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
 
 namespace slotkv::cli {
 
 Status run_check(ClusterClient& cluster) {
+  constexpr Duration kComparisonInterval = 1s;
+  ClusterSnapshot earlier;  // One or two intervals old, or the first.
+  std::optional<ClusterSnapshot> next_earlier;
+  MonotonicTime rotation_time;
+  ClusterSnapshot snapshot;
   // The nodes are not read at one instant, so a change that is spreading looks like a problem.
-  const std::vector<std::string> problems = wait_until_healthy(cluster)
-                                                ? std::vector<std::string>()
-                                                : find_problems(fetch_snapshot(cluster));
+  std::ignore = retry_until_success(cluster.get_timeout(), [&]() -> Status {
+    const Status refresh_status = cluster.refresh_map();
+    snapshot = fetch_snapshot(cluster);
+    if (const MonotonicTime now = read_monotonic_clock(); now >= rotation_time) {
+      rotation_time = now + kComparisonInterval;
+      earlier = std::exchange(next_earlier, snapshot).value_or(snapshot);
+    }
+    const std::vector<std::string> problems = find_problems(snapshot);
+    return problems.empty() ? refresh_status : Error{problems.front()};
+  });
+  const std::vector<std::string> problems = find_problems(snapshot, &earlier);
   print_health(cluster.get_map(), problems);
   if (!problems.empty()) {
     return make_error("the cluster is not healthy: problem_count={}", problems.size());

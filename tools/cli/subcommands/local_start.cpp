@@ -187,6 +187,10 @@ class ClusterLauncher {
         return make_error("the node on port {} is still starting", node.port);
       }
     }
+    // The caller does the waiting, because it notices a process that exits.
+    for (const Result<NodeState>& state : cluster.fetch_node_states(endpoints_)) {
+      SLOTKV_RETURN_IF_ERROR(state);
+    }
     SLOTKV_ASSIGN_OR_RETURN(states_, fetch_distinct_nodes(cluster, endpoints_));
     return {};
   }

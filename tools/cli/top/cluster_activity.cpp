@@ -105,6 +105,7 @@ ShardActivity compute_shard_activity(const ShardRecord& record, const ClusterSam
     shard.nodes.push_back(node);
     shard.command_rate += node.command_rate;
     shard.redirect_rate += change.get_rate("total_redirects");
+    shard.problem_count += sample.get_number("health_problems");
     shard.client_count += node.client_count;
     shard.serving_node_count += node.role == "primary" || node.role == "replica" ? 1 : 0;
     if (node.role == "primary") {

@@ -23,6 +23,7 @@ struct ShardActivity {
   std::vector<Node> nodes;
   std::string primary_address;  // Empty if no node serves as the primary.
   size_t serving_node_count = 0;
+  uint64_t problem_count = 0;  // That its nodes report.
   double command_rate = 0;
   double redirect_rate = 0;
   uint64_t client_count = 0;
@@ -40,7 +41,7 @@ struct ShardActivity {
     return {slots.is_empty() ? kSlotCount : slots.ranges.front().first.value, id};
   }
   bool is_healthy() const {
-    return !primary_address.empty() && serving_node_count >= kNodesPerShard;
+    return !primary_address.empty() && serving_node_count >= kNodesPerShard && problem_count == 0;
   }
 };
 
