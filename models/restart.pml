@@ -8,22 +8,26 @@
 // entry per index.
 //
 // check passes: -DREMOVE_VOTER
-// check passes: -DREPLACE_VOTER
+// check passes: -DADD_THEN_REMOVE_VOTER
 // check passes: -DADD_FOURTH_VOTER
+// check passes: -DSWAP_ONE_OF_TWO_VOTERS
+// check passes: -DSWAP_ONE_OF_THREE_VOTERS
 // check fails: -DREMOVE_VOTER -DBUG_VOTES_BELOW_FLOOR
 // check fails: -DREMOVE_VOTER -DBUG_VOTES_AGAIN_IN_FLOOR_TERM
 // check fails: -DREMOVE_VOTER -DBUG_PROBES_ONLY_A_MAJORITY
 // check fails: -DREMOVE_VOTER -DBUG_PROBES_ONLY_LATEST_VOTERS
-// check fails: -DREPLACE_VOTER -DBUG_IGNORES_REPORTED_MEMBERSHIP
-// check fails: -DREPLACE_VOTER -DBUG_QUORUM_OF_LATEST_VOTERS_ONLY
+// check fails: -DADD_THEN_REMOVE_VOTER -DBUG_IGNORES_REPORTED_MEMBERSHIP
+// check fails: -DADD_THEN_REMOVE_VOTER -DBUG_QUORUM_OF_LATEST_VOTERS_ONLY
 // check fails: -DADD_FOURTH_VOTER -DBUG_UNCOMMITTED_VOTER_CAMPAIGNS
+// check fails: -DSWAP_ONE_OF_THREE_VOTERS -DBUG_QUORUM_OF_LATEST_VOTERS_ONLY
+// check fails: -DSWAP_ONE_OF_THREE_VOTERS -DBUG_PROBES_NO_SWAPPING_LEARNER
 
 // VOTERS is the bit mask of the voters after `change_count` membership entries.
 #if defined(REMOVE_VOTER)
 #define NODE_COUNT 3
 #define MAX_CHANGES 1
 #define VOTERS(change_count) (((change_count) == 0 -> 7 : 3))
-#elif defined(REPLACE_VOTER)
+#elif defined(ADD_THEN_REMOVE_VOTER)
 #define NODE_COUNT 3
 #define MAX_CHANGES 2
 #define VOTERS(change_count) (((change_count) == 0 -> 3 : ((change_count) == 1 -> 7 : 5)))
@@ -32,6 +36,30 @@
 #define MAX_CHANGES 1
 #define MAX_INDEX 1
 #define VOTERS(change_count) (((change_count) == 0 -> 7 : 15))
+#elif defined(SWAP_ONE_OF_TWO_VOTERS)
+// All steps of a replacement: set is_swapping, exchange the roles, remove the old member.
+#define NODE_COUNT 3
+#define MAX_CHANGES 3
+#define MAX_INDEX 3
+#define VOTERS(change_count) (((change_count) < 2 -> 3 : 5))
+#define POSSIBLE_LEADERS(change_count) (((change_count) % 3 == 0 -> VOTERS(change_count) : 7))
+#elif defined(SWAP_ONE_OF_THREE_VOTERS)
+// The exchange of roles alone.
+#define NODE_COUNT 4
+#define MAX_CHANGES 1
+#define MAX_INDEX 1
+#define VOTERS(change_count) (((change_count) == 0 -> 7 : 11))
+#define POSSIBLE_LEADERS(change_count) 15
+#endif
+
+// The voters, and both members of a replacement that is swapping.
+#ifndef POSSIBLE_LEADERS
+#define POSSIBLE_LEADERS(change_count) VOTERS(change_count)
+#endif
+#ifdef BUG_PROBES_NO_SWAPPING_LEARNER
+#define PROBED_NODES(change_count) VOTERS(change_count)
+#else
+#define PROBED_NODES(change_count) POSSIBLE_LEADERS(change_count)
 #endif
 
 #ifndef MAX_TERM
@@ -294,14 +322,14 @@ inline probe_peer() {
 }
 
 inline find_possible_voters() {
-  voters = VOTERS(recovery.committed_changes);
+  voters = PROBED_NODES(recovery.committed_changes);
   for (other : 1 .. MAX_CHANGES) {
     if
     :: recovery.change_positions[other] > recovery.commit_position ->
 #ifdef BUG_PROBES_ONLY_LATEST_VOTERS
-      voters = VOTERS(other)
+      voters = PROBED_NODES(other)
 #else
-      voters = voters | VOTERS(other)
+      voters = voters | PROBED_NODES(other)
 #endif
     :: else
     fi
@@ -352,7 +380,9 @@ inline complete_recovery() {
 #ifdef BUG_UNCOMMITTED_VOTER_CAMPAIGNS
 #define IS_ELIGIBLE(id) HAS(VOTERS(LATEST_CHANGES(id)), id)
 #else
-#define IS_ELIGIBLE(id) HAS(VOTERS(LATEST_CHANGES(id)) & VOTERS(COMMITTED_CHANGES(id)), id)
+#define IS_ELIGIBLE(id) \
+  HAS(POSSIBLE_LEADERS(LATEST_CHANGES(id)) & POSSIBLE_LEADERS(COMMITTED_CHANGES(id)) & \
+      (VOTERS(LATEST_CHANGES(id)) | VOTERS(COMMITTED_CHANGES(id))), id)
 #endif
 
 #ifdef BUG_VOTES_BELOW_FLOOR
@@ -367,7 +397,7 @@ inline complete_recovery() {
 #define CAN_APPEND(id) (nodes[id].role == LEADER && nodes[id].last_index < MAX_INDEX)
 #define CAN_CHANGE_MEMBERSHIP(id) \
   (CAN_APPEND(id) && IS_ESTABLISHED(id) && LATEST_CHANGES(id) == COMMITTED_CHANGES(id) && \
-   LATEST_CHANGES(id) < MAX_CHANGES && HAS(VOTERS(LATEST_CHANGES(id) + 1), id))
+   LATEST_CHANGES(id) < MAX_CHANGES && HAS(POSSIBLE_LEADERS(LATEST_CHANGES(id) + 1), id))
 #define HAS_UNCOMMITTED_ENTRY(id) \
   (nodes[id].role == LEADER && nodes[id].commit_index < nodes[id].last_index && \
    nodes[id].terms[nodes[id].last_index] == nodes[id].term)

@@ -197,7 +197,13 @@ Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
   if (state.role == ServingRole::kUnavailable) [[unlikely]] {
     return admit_while_unavailable(state, needs, progress);
   }
-  if (state.is_membership_check_pending || state.is_time_unconfirmed) [[unlikely]] {
+  if (state.is_membership_check_pending) [[unlikely]] {
+    return progress.waited < state.settings.unavailable_timeout
+               ? Admission{WaitReason::kRouting}
+               : refuse_request(
+                     "CLUSTERDOWN This node has restarted and its membership is not confirmed");
+  }
+  if (state.is_time_unconfirmed) [[unlikely]] {
     return {WaitReason::kLog};
   }
 

@@ -175,7 +175,8 @@ void add_connection_metrics(const NodeServices& node, PrometheusText& text) {
 
 MonitoringReport build_monitoring_report(const NodeServices& node) {
   const ServingRole role = node.log.get_serving_role();
-  const bool is_ready = role == ServingRole::kPrimary || role == ServingRole::kReplica;
+  const std::string unavailable_reason = node.control.describe_unavailability();
+  const bool is_ready = unavailable_reason.empty();
   PrometheusText text;
   text.add_gauge("ready", "1 on a serving primary or replica.", is_ready);
   text.add_gauge("configured", "1 on a member of a shard.", role != ServingRole::kUnconfigured);
@@ -189,7 +190,7 @@ MonitoringReport build_monitoring_report(const NodeServices& node) {
   add_transfer_metrics(node, text);
   add_memory_metrics(node, text);
   add_connection_metrics(node, text);
-  return {is_ready ? Status() : Error{node.log.describe_unavailability()}, text.take_text()};
+  return {is_ready ? Status() : Error{unavailable_reason}, text.take_text()};
 }
 
 }  // namespace slotkv

@@ -6,13 +6,12 @@
 #include "node/background_jobs.h"
 #include "node/health_monitor.h"
 #include "node/keyspace_state_machine.h"
+#include "node/membership_check.h"
 #include "node/request_runner.h"
 #include "node/topology_publisher.h"
-#include "replication/recovery.h"
 #include "scripting/interpreter_factory.h"
 #include "storage/expiry/expiry_reclaimer.h"
 #include "topology/gossip.h"
-#include "topology/membership_check.h"
 #include "util/log.h"
 
 namespace slotkv {
@@ -36,7 +35,7 @@ struct Node::Components final : NodeControl {
         disk(io.disk, services.now.monotonic, settings.replication.disk_stall_timeout),
         log(settings.replication, settings.address, state_machine, io.peers, disk, now, random()),
         gossip(cluster_map, io.peers, random()),
-        membership_check(cluster_map, io.peers),
+        membership_check(log, cluster_map, io.peers, statistics.run_id),
         transfers(settings.transfer, keyspace, cluster_map, pipeline, io.peers, random()),
         services{settings, statistics, keyspace, log, cluster_map, transfers, scripts, *this, now} {
     keyspace.set_max_memory_bytes(settings.memory.max_memory_bytes);
@@ -59,6 +58,19 @@ struct Node::Components final : NodeControl {
     return topology.bootstrap_shard(map, reserved_slots);
   }
   void retire_shard() override { topology.retire_shard(); }
+  Status force_recovery(std::vector<NodeId> running_ids) override {
+    if (!membership_check.is_pending() || log.find_primary() == nullptr) {
+      return log.force_recovery(std::move(running_ids));
+    }
+    membership_check.confirm_membership();
+    return {};
+  }
+  std::string describe_unavailability() const override {
+    const std::string reason = log.describe_unavailability();
+    return reason.empty() && membership_check.is_pending()
+               ? membership_check.describe_missing_answers()
+               : reason;
+  }
 
   // Returns the owners of the slots whose status has changed since the last call.
   std::vector<SlotFact> take_slot_facts() {
@@ -72,14 +84,14 @@ struct Node::Components final : NodeControl {
     return facts;
   }
   void run_membership_check() {
-    const MonotonicTime now = services.now.monotonic;
-    has_stored_shard &= static_cast<bool>(log.get_shard_id());
-    if (has_stored_shard) {
-      membership_check.start_check(log.get_shard_id(), log.get_node_id(),
-                                   now + settings.unavailable_timeout);
+    membership_check.run_timers(services.now.monotonic);
+    const bool is_pending = membership_check.is_pending();
+    if (std::exchange(services.is_membership_check_pending, is_pending) != is_pending) {
+      wait_queue.handle_slot_change();
     }
-    membership_check.run_timers(now);
-    services.is_membership_check_pending = membership_check.is_pending();
+  }
+  bool is_confirmed_primary() const {
+    return log.get_serving_role() == ServingRole::kPrimary && !services.is_membership_check_pending;
   }
   // Returns a time in the past unless a backup pauses writes.
   MonotonicTime get_backup_pause_end() const {
@@ -113,7 +125,6 @@ struct Node::Components final : NodeControl {
   ExpiryReclaimer reclaimer{keyspace};
   ClusterMap cluster_map;
   size_t queued_transaction_bytes = 0;
-  bool has_stored_shard = true;  // Until a batch finds the node outside any shard.
   ClientTable clients;
   CommitPipeline pipeline;
   KeyspaceStateMachine state_machine{
@@ -187,8 +198,11 @@ void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
     case PeerChannel::kSnapshot:
       return parts_->log.handle_message(sender, message);
     case PeerChannel::kGossip:
-      parts_->gossip.handle_message(sender, message, parts_->services.now.monotonic);
-      return parts_->membership_check.handle_message(sender, message);
+      if (const std::optional<GossipMessage> decoded =
+              parts_->gossip.handle_message(sender, message, parts_->services.now.monotonic)) {
+        parts_->membership_check.handle_message(sender, decoded->body);
+      }
+      return;
     case PeerChannel::kTransfer:
       return parts_->transfers.handle_message(sender, message);
   }
@@ -234,7 +248,8 @@ void Node::run_batch() {
   begin_batch();
   parts.pipeline.resolve_batches(parts.log, parts.executor.get_admission_state(), now);
   parts.topology.publish_changes(now);
-  if (parts.log.get_term().value >= kForcedTermIncrement && parts.is_primary()) [[unlikely]] {
+  if (parts.log.get_recovery_epoch() > RecoveryEpoch{} && parts.is_confirmed_primary())
+      [[unlikely]] {
     parts.transfers.restore_lost_handoffs();
   }
   parts.wait_queue.wake_connections();
@@ -288,7 +303,7 @@ void Node::adopt_state_changes() {
 void Node::begin_batch() {
   Components& parts = *parts_;
   const ReplicatedLog& log = parts.log;
-  const bool is_primary = log.get_serving_role() == ServingRole::kPrimary;
+  const bool is_primary = parts.is_confirmed_primary();
   parts.advance_backup();
   if (is_primary) {
     parts.log.advance_shard_time(parts.transfers.get_required_shard_time());

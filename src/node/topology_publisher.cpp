@@ -111,7 +111,8 @@ void TopologyPublisher::publish_changes(MonotonicTime now) {
   const ServingRole role = log_.get_serving_role();
   const bool is_new_primary =
       role == ServingRole::kPrimary && log_.get_term().value != published_record_.term;
-  if (now < next_publish_time_ && !is_new_primary) {
+  if (now < next_publish_time_ && !is_new_primary &&
+      !(role == ServingRole::kPrimary && has_unstored_shard())) {
     return;
   }
   next_publish_time_ = now + kPublishInterval;
@@ -155,17 +156,25 @@ void TopologyPublisher::publish_retirement() {
   }
 }
 
+// MembershipCheck relies on the shards and tombstones in the stored map, so they are not delayed.
+bool TopologyPublisher::has_unstored_shard() const {
+  return cluster_map_.get_shards().size() != stored_map_.shard_count ||
+         cluster_map_.get_removed_shard_ids().size() != stored_map_.tombstone_count;
+}
+
 void TopologyPublisher::store_map(MonotonicTime now) {
   const bool has_same_members =
       cluster_map_.get_membership_version() == stored_map_.membership_version;
   const Duration interval = std::max(
       kMinStoreInterval, kStoreIntervalPerByte * (has_same_members ? stored_map_.byte_count : 0));
-  if (cluster_map_.get_version() == stored_map_.version || now < stored_map_.time + interval) {
+  if (cluster_map_.get_version() == stored_map_.version ||
+      (now < stored_map_.time + interval && !has_unstored_shard())) {
     return;
   }
   const std::string encoded_map = cluster_map_.encode_map();
-  stored_map_ = {cluster_map_.get_version(), cluster_map_.get_membership_version(),
-                 std::ssize(encoded_map), now};
+  stored_map_ = {cluster_map_.get_version(),       cluster_map_.get_membership_version(),
+                 cluster_map_.get_shards().size(), cluster_map_.get_removed_shard_ids().size(),
+                 std::ssize(encoded_map),          now};
   keyspace_.set_record(kMapRecordName, encoded_map);
 }
 

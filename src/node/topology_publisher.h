@@ -33,6 +33,8 @@ class TopologyPublisher {
   struct StoredMap {
     uint64_t version = 0;
     uint64_t membership_version = 0;
+    size_t shard_count = 0;
+    size_t tombstone_count = 0;
     int64_t byte_count = 0;
     MonotonicTime time = MonotonicTime::min();
   };
@@ -41,6 +43,7 @@ class TopologyPublisher {
   void merge_stored_map(std::string_view encoded_map);
   void publish_members();
   void publish_retirement();
+  bool has_unstored_shard() const;
   void store_map(MonotonicTime now);
 
   Keyspace& keyspace_;

@@ -33,6 +33,7 @@ LogRecovery::LogRecovery(ReplicationContext& context, bool is_damaged)
     : context_(context),
       is_damaged_(is_damaged),
       status_("probing the other voters"),
+      start_time_(context.now),
       probe_time_(context.now),
       fetch_time_(context.now) {}
 
@@ -145,6 +146,29 @@ void LogRecovery::set_status(std::string status) {
   }
 }
 
+Status LogRecovery::check_expected_reports(std::span<const RecoveryReport> reports,
+                                           const Membership& possible) const {
+  for (const NodeId id : running_ids_) {
+    if (const Member* member = possible.find_member(id);
+        member != nullptr && !has_report(reports, id)) {
+      return make_error(
+          "waiting for an answer from {}, which is running; restore the link to it, or stop it and "
+          "repeat `slotkv shard recover`",
+          format_endpoint(member->address.get_client_endpoint()));
+    }
+  }
+  // An old disk may name only voters that were replaced since, and an emptied one knows no better.
+  // The present members contact this node within an election timeout.
+  const auto is_reported = [&](bool ProbeReply::* flag) {
+    return std::ranges::any_of(reports, flag, &RecoveryReport::reply);
+  };
+  if (is_reported(&ProbeReply::is_damaged) && !is_reported(&ProbeReply::is_leader) &&
+      context_.now < start_time_ + 2 * context_.config.election_timeout) {
+    return make_error("waiting for members that no reported log names");
+  }
+  return {};
+}
+
 // Any complete set of reports gives a valid floor, so a later one replaces an unreachable one.
 void LogRecovery::update_floor() {
   const std::vector<RecoveryReport> reports = collect_reports();
@@ -156,21 +180,14 @@ void LogRecovery::update_floor() {
       add_contact({member.id, member.address.get_peer_endpoint()});
     }
   }
-  for (const NodeId id : running_ids_) {
-    const Member* member = possible.find_member(id);
-    if (member != nullptr && !has_report(reports, id)) {
-      floor_.reset();
-      return set_status(
-          format_text("waiting for an answer from {}, which is running; restore the link to it, or "
-                      "stop it and repeat `slotkv shard recover`",
-                      format_endpoint(member->address.get_client_endpoint())));
-    }
-  }
   const Result<RecoveryFloor> floor =
       compute_recovery_floor(reports, force_time_ && context_.now >= *force_time_);
   if (!floor) {
     set_status(floor.get_error().message);
     return;
+  }
+  if (const Status status = check_expected_reports(reports, possible); !status) {
+    return set_status(status.get_error().message);
   }
   if (!floor_ || floor->term > context_.get_term()) {
     record_start();

@@ -9,8 +9,6 @@
 
 namespace slotkv {
 
-inline constexpr uint64_t kForcedTermIncrement = 1 << 20;
-
 // The restart protocol of a node that does not trust its disk. It probes the other voters for a
 // floor, and then gets the log from the leader or, if there is none, fetches it from a peer.
 // Without a floor the node takes no part in Raft. With one it follows a leader but does not vote.
@@ -54,6 +52,9 @@ class LogRecovery {
 
   Contact& find_or_add_contact(const ShardPeer& peer);
   std::vector<RecoveryReport> collect_reports() const;
+  // Fails, with what the node is waiting for, while a report that is not required may still come.
+  Status check_expected_reports(std::span<const RecoveryReport> reports,
+                                const Membership& possible) const;
   void update_floor();
   void set_status(std::string status);
   void send_fetch_request();
@@ -69,6 +70,7 @@ class LogRecovery {
   bool is_removed_ = false;  // The reports name a membership, and it excludes this node.
   std::optional<LogPosition> floor_;
   std::string status_;
+  MonotonicTime start_time_;
   MonotonicTime probe_time_;
   MonotonicTime fetch_time_;
   LogPosition fetched_;

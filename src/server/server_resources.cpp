@@ -34,7 +34,8 @@ Result<ServerResources> acquire_server_resources(const NodeSettings& settings) {
   resources.peer_options.dialing_tls = resources.tls.dialed_peers;
   SLOTKV_ASSIGN_OR_RETURN(resources.file_system, open_posix_file_system(settings.data_directory));
   SLOTKV_ASSIGN_OR_RETURN(resources.marker_store,
-                          open_marker_file(settings.marker_directory, settings.data_directory));
+                          open_marker_store(settings.marker_directory, settings.data_directory,
+                                            settings.address.get_peer_endpoint()));
   SLOTKV_ASSIGN_OR_RETURN(resources.client_socket,
                           bind_endpoint({settings.bind_host, settings.address.client_port}));
   SLOTKV_ASSIGN_OR_RETURN(resources.peer_socket,

@@ -83,24 +83,26 @@ std::vector<Endpoint> select_neighbors(const ClusterMap& map, NodeId local_node_
 
 }  // namespace
 
-void Gossip::handle_message(const Endpoint& sender, std::string_view message, MonotonicTime now) {
-  const std::optional<GossipMessage> decoded = decode_value<GossipMessage>(message);
+std::optional<GossipMessage> Gossip::handle_message(const Endpoint& sender,
+                                                    std::string_view message, MonotonicTime now) {
+  std::optional<GossipMessage> decoded = decode_value<GossipMessage>(message);
   if (!decoded || !map_.get_cluster_id() || decoded->cluster_id != map_.get_cluster_id()) {
-    return;
+    return std::nullopt;
   }
   Reply reply = std::visit(
       [&]<typename Body>(const Body& body) -> Reply {
         if constexpr (std::is_same_v<Body, GossipMessage::ClockReport>) {
           clock_.merge_time(body.time, now);
-          return std::nullopt;
-        } else {
+        } else if constexpr (requires { handle_body(map_, body); }) {
           return handle_body(map_, body);
         }
+        return std::nullopt;
       },
       decoded->body);
   if (reply) {
     peers_.send_message(sender, PeerChannel::kGossip, encode_message(map_, std::move(*reply)));
   }
+  return decoded;
 }
 
 void Gossip::flush_output(NodeId local_node_id, MonotonicTime now) {

@@ -5,6 +5,7 @@
 
 #include "topology/cluster_map.h"
 #include "topology/gossip_clock.h"
+#include "topology/gossip_messages.h"
 #include "util/clock.h"
 #include "util/peer_sender.h"
 #include "util/random.h"
@@ -38,7 +39,9 @@ class Gossip {
 
   // Takes a message of PeerChannel::kGossip, and may send a reply. Drops a malformed or foreign
   // one, and every message while the map has no cluster ID.
-  void handle_message(const Endpoint& sender, std::string_view message, MonotonicTime now);
+  // Returns the decoded message, unless it was dropped.
+  std::optional<GossipMessage> handle_message(const Endpoint& sender, std::string_view message,
+                                              MonotonicTime now);
   // Sends the changes and digests that are due. Returns at once if there are none.
   void flush_output(NodeId local_node_id, MonotonicTime now);
   // May be in the past. MonotonicTime::max() while the map has no cluster ID.

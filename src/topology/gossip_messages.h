@@ -40,7 +40,21 @@ struct GossipMessage {
 
     bool is_valid() const { return time >= Duration::zero() && time < Duration::max() / 4; }
   };
-  using Body = std::variant<MapDelta, RootDigest, BucketDigests, BucketContents, ClockReport>;
+  // From a process that needs proof that its node was not discarded (node/membership_check.h).
+  struct MembershipQuery {
+    ShardId shard_id;
+    NodeId node_id;
+    uint64_t term = 0;
+    uint64_t nonce = 0;
+  };
+  // Sent only by a node that knows of no such repair. A version 1 node drops both messages.
+  struct MembershipReply {
+    uint64_t nonce = 0;
+    NodeId sender_id;
+    bool is_confirmed_member = false;  // The sender is in the same shard and has its own proof.
+  };
+  using Body = std::variant<MapDelta, RootDigest, BucketDigests, BucketContents, ClockReport,
+                            MembershipQuery, MembershipReply>;
 
   ClusterId cluster_id;
   Body body;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "util/endpoint.h"
 #include "util/result.h"
 
 namespace slotkv {
@@ -19,7 +20,7 @@ struct Marker {
   friend bool operator==(const Marker&, const Marker&) = default;
 };
 
-// Holds a Marker outside the data directory. It survives the process, but not a reboot.
+// Holds a Marker where no file copy includes it. It survives the process, but not a reboot.
 class MarkerStore {
  public:
   virtual ~MarkerStore() = default;
@@ -29,9 +30,11 @@ class MarkerStore {
   virtual Status remove_marker() = 0;
 };
 
-// Returns a store that maps a file in `marker_directory`, so that an update needs no system call.
-// The file is named after the canonical path of `data_directory`, which must exist.
-Result<std::unique_ptr<MarkerStore>> open_marker_file(const std::string& marker_directory,
-                                                      const std::string& data_directory);
+// Returns a store that keeps the marker in the MarkerSegment of `peer_endpoint`. The marker counts
+// only while an empty file in `marker_directory` exists, which is named after the canonical path of
+// `data_directory`. Both directories must exist.
+Result<std::unique_ptr<MarkerStore>> open_marker_store(const std::string& marker_directory,
+                                                       const std::string& data_directory,
+                                                       const Endpoint& peer_endpoint);
 
 }  // namespace slotkv

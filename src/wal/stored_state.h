@@ -7,7 +7,7 @@
 
 namespace slotkv {
 
-// What the marker file says about the data directory at startup.
+// What the marker says about the data directory at startup.
 enum class DiskTrust : uint8_t {
   kEmpty,       // No identity is stored: a new node, or a lost disk.
   kVerified,    // The disk is at or beyond the marker: only the process died.

@@ -5,7 +5,15 @@ import time
 
 import pytest
 
-from harness import get_error_code, make_key, make_redirect, run_program, wait_until
+from harness import (
+    Shard,
+    assert_shard_contents,
+    get_error_code,
+    make_key,
+    make_redirect,
+    run_program,
+    wait_until,
+)
 from harness.operations import get_node_state
 from harness.ports import HOST
 from harness.transfers import run_setslot, set_slot_migrating
@@ -30,9 +38,12 @@ def kill_nodes_for_repair(cluster, repair):
 
 
 @pytest.mark.parametrize("repair", ["recover", "recreate"])
-def test_repair_refuses_unreachable_members_unless_they_are_fenced(cluster, cleanup, repair):
+@pytest.mark.parametrize("unreachable_count", [1, 2])
+def test_repair_refuses_unreachable_members_unless_they_are_fenced(
+    cluster, cleanup, repair, unreachable_count
+):
     lost_nodes, arguments = kill_nodes_for_repair(cluster, repair)
-    for node in lost_nodes:
+    for node in lost_nodes[:unreachable_count]:
         # A listener with a full accept queue drops connection attempts, as a partition does.
         cleanup.enter_context(socket.create_server((HOST, node.port), backlog=0))
         cleanup.enter_context(socket.create_connection((HOST, node.port)))
@@ -112,6 +123,54 @@ def test_discarded_node_stays_discarded_behind_a_partition(start_cluster, repair
         with node.connect() as client:
             reply = client.try_execute("SET", KEY, "lost")
         assert get_error_code(reply) == ("MOVED" if repair == "recover" else "CLUSTERDOWN")
+
+
+@pytest.mark.parametrize(
+    ("repair", "shard_count"), [("recover", 1), ("recover", 2), ("recreate", 2)]
+)
+def test_discarded_quorum_that_reaches_nobody_else_never_serves(start_cluster, repair, shard_count):
+    cluster = start_cluster(shard_count, {"unavailable-timeout-ms": 200}, fault_injection=True)
+    lost_nodes, arguments = kill_nodes_for_repair(cluster, repair)
+    run_program("slotkv", *arguments)
+    cluster.network.isolate_nodes(*lost_nodes)
+    for node in lost_nodes:
+        node.start()
+
+    with Shard(lost_nodes).wait_for_primary().connect() as client:
+        for command in [["SET", KEY, "lost"], ["GET", KEY]] * 4:
+            assert get_error_code(client.try_execute(*command)) == "CLUSTERDOWN"
+        assert "slotkv shard recover" in client.get_info("replication")["unavailable_reason"]
+
+    cluster.network.heal_links()
+    for node in lost_nodes:
+        wait_until_discarded(node)
+
+
+def test_recover_confirms_two_restarted_nodes_and_keeps_the_third(shard):
+    shard.wait_for_primary().execute("SET", KEY, "sold")
+    for node in shard.nodes:
+        node.kill()
+    for node in shard.nodes[:2]:
+        node.start()
+    primary = shard.wait_for_primary()
+    wait_until(lambda: shard.nodes[2].address in get_node_state(primary)["reason"], "it waits")
+
+    run_program("slotkv", "shard", "recover", "--node", primary.address)
+
+    assert primary.execute("APPEND", KEY, "!") == 5
+    shard.nodes[2].start()
+    assert_shard_contents(shard, {KEY: "sold!"})
+
+
+def test_recover_refuses_a_node_that_is_cut_off_from_a_serving_primary(start_cluster):
+    cluster = start_cluster(1, fault_injection=True)
+    node = cluster.shards[0].get_replicas()[0]
+    cluster.network.isolate_nodes(node)
+    wait_until(lambda: not get_node_state(node)["has_primary"], "the replica is cut off")
+
+    result = run_program("slotkv", "shard", "recover", "--node", node.address, check=False)
+
+    assert "is serving as the primary" in result.stderr
 
 
 def test_discarded_node_rejoins_only_with_an_empty_data_directory(cluster):

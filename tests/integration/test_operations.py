@@ -180,25 +180,6 @@ def test_interrupted_replace_node_finishes_when_run_again(cluster, run_onsale, i
         run_operation(cluster, "failover", "--to", new_node.address)
 
 
-def test_replace_node_keeps_a_voter_that_the_quorum_needs(start_cluster):
-    cluster = start_cluster(1)
-    old_node, dead_node = cluster.shards[0].get_replicas()
-    [new_node] = cluster.start_spare_nodes(1)
-    dead_node.kill()
-    wait_until(lambda: ",fail" in old_node.execute("CLUSTER", "NODES"), "the failure is known")
-
-    arguments = ["--old", old_node.address, "--new", new_node.address, "--timeout", 1]
-    wait_until(
-        lambda: (
-            "no quorum" in run_operation(cluster, "replace-node", *arguments, check=False).stderr
-        ),
-        "the learner has caught up and the removal is refused",
-    )
-    assert cluster.execute("SET", "seat", "sold") == "OK"
-    run_operation(cluster, "replace-node", "--old", dead_node.address, "--new", new_node.address)
-    assert_shard_contents(Shard(cluster.nodes), {"seat": "sold"})
-
-
 def test_failover_moves_leadership_to_each_node(cluster, run_onsale):
     shard = cluster.shards[0]
     with run_onsale(cluster):

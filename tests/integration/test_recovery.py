@@ -1,5 +1,7 @@
 """Catch-up, checkpoints, and restarts with old, empty and corrupt disks."""
 
+import shutil
+
 import pytest
 
 from harness import (
@@ -167,6 +169,33 @@ def test_damaged_node_forms_no_quorum_with_a_lagging_replica(shard, disk, is_reb
 
     primary.start()
     assert_shard_contents(shard, {"seat": "sold-to-cart-7"})
+
+
+def test_restored_directory_and_marker_file_do_not_pass_for_a_process_restart(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(1)
+    [shard] = cluster.shards
+    primary = shard.wait_for_primary()
+    current_replica, lagging_replica = shard.get_replicas()
+    primary.pause()
+    primary.save_disk()
+    marker_copy = shutil.copytree(cluster.marker_directory, tmp_path / "marker_copy")
+    primary.resume()
+    lagging_replica.kill()
+    primary.execute("SET", "seat", "sold")
+    primary.kill()
+    current_replica.pause()
+    primary.restore_disk()
+    shutil.copytree(marker_copy, cluster.marker_directory, dirs_exist_ok=True)
+
+    primary.start()
+    lagging_replica.start()
+
+    assert "data directory is an old copy" in primary.read_log()
+    assert_serves_no_data(primary)
+    current_replica.resume()
+    assert_shard_contents(shard, {"seat": "sold"})
 
 
 @pytest.mark.parametrize("settings", [{}, SMALL_LOG], ids=["log", "checkpoint"])

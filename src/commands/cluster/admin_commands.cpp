@@ -105,7 +105,7 @@ Status force_recovery(ServerContext& context) {
     SLOTKV_ASSIGN_OR_RETURN(const NodeId id, parse_node_id(argument));
     running_ids.push_back(id);
   }
-  return context.node.log.force_recovery(std::move(running_ids));
+  return context.node.control.force_recovery(std::move(running_ids));
 }
 
 Status retire_shard(ServerContext& context) {

@@ -6,7 +6,8 @@ namespace slotkv {
 
 bool is_node_serving(const NodeServices& node) {
   const ServingRole role = node.log.get_serving_role();
-  return role == ServingRole::kPrimary || role == ServingRole::kReplica;
+  return (role == ServingRole::kPrimary || role == ServingRole::kReplica) &&
+         !node.is_membership_check_pending;
 }
 
 ClusterView::ClusterView(const NodeServices& node)

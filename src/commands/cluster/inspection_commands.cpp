@@ -78,7 +78,7 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "format_version", int{kLatestFormatVersion});
   write_field(reply, "shard_format_version", int{node.log.get_format_version()});
   write_field(reply, "role", get_role_name(node.log.get_serving_role()));
-  write_field(reply, "reason", is_node_serving(node) ? "" : node.log.describe_unavailability());
+  write_field(reply, "reason", node.control.describe_unavailability());
   write_field(reply, "has_primary", node.log.find_primary() != nullptr);
   write_field(reply, "term", node.log.get_term().value);
   write_field(reply, "commit_index", node.log.get_commit_index().value);

@@ -153,8 +153,8 @@ void add_replication_section(const NodeServices& node, InfoText& info) {
   info.add_text("master_replid", format_identifier(log.get_shard_id()));
   info.add_number("master_repl_offset", log.get_commit_index().value);
   info.add_text("serving_role", kRoleNames[static_cast<size_t>(role)]);
-  if (role == ServingRole::kUnconfigured || role == ServingRole::kUnavailable) {
-    info.add_text("unavailable_reason", log.describe_unavailability());
+  if (const std::string reason = node.control.describe_unavailability(); !reason.empty()) {
+    info.add_text("unavailable_reason", reason);
   }
   info.add_number("term", log.get_term().value);
   info.add_number("last_log_index", log.get_last_position().index.value);

@@ -29,13 +29,15 @@ TEST_F(ReplicaExpiryTest, RestartedReplicaDoesNotTrustTheTimeOfADelayedHeartbeat
         return true;
       });
   world.run_for(500ms);
-  network.set_message_filter({});
-  network.isolate_machine(replica);
+  network.set_message_filter([&](const Endpoint& recipient, PeerChannel channel, std::string&) {
+    return recipient.host != replica.get_name() || channel == PeerChannel::kGossip;
+  });
   replica.kill_process();
   replica.set_wall_clock_error(-1h);
   world.run_for(3s);
   replica.start_process();
-  world.run_for(1200ms);  // Its check of the cluster's membership times out.
+  world.run_for(1200ms);  // A member confirms its membership.
+  network.isolate_machine(replica);
 
   replica.post_input([&](Node& node) {
     node.handle_peer_message({primary.get_name(), primary.get_address().peer_port},

@@ -143,6 +143,36 @@ TEST(ReplacementSupersessionTest, LaterRequestDropsTheFormerLearner) {
   EXPECT_TRUE(wait_for_members(shard, "014"));
 }
 
+// Every voter that the old disk names answers, and none of them knows of the replacements.
+TEST(ReplacedVotersTest, OldDiskFormsNoShardWithAnEmptiedAndAnUninformedFormerVoter) {
+  TestShard shard({.node_count = 5});
+  shard.bootstrap_shard();
+  TestNode& primary = shard.get_node(0);
+  TestNode& emptied = shard.get_node(1);
+  const MemoryFileSystem old_disk = primary.get_disk();
+  shard.isolate_node(shard.get_node(2));
+  ASSERT_EQ(request_replacement(primary, shard.get_node(2).get_id(), shard.get_node(3)), "OK");
+  ASSERT_TRUE(wait_for_members(shard, "013"));
+  ASSERT_EQ(request_replacement(primary, emptied.get_id(), shard.get_node(4)), "OK");
+  ASSERT_TRUE(wait_for_members(shard, "034"));
+  shard.commit_writes(3);
+  shard.run_for(1s);
+  const Registers committed = primary.get_state().get_registers();
+
+  emptied.kill_process();
+  emptied.wipe_disk();
+  emptied.start_process();
+  primary.lose_power();
+  primary.restore_disk(old_disk);
+  primary.start_process();
+  shard.heal_links();
+  shard.run_for(5s);
+
+  ASSERT_TRUE(shard.has_converged()) << shard.describe_nodes();
+  EXPECT_EQ(primary.get_state().get_registers(), committed);
+  EXPECT_FALSE(emptied.is_serving());
+}
+
 TEST_F(ReplacementTest, NewNodeAtTheSameAddressTakesOverTheIdentity) {
   const NodeId old_id = replica.get_id();
   shard.commit_writes(3);

@@ -21,6 +21,8 @@ class SlowBatchControl final : public NodeControl {
   Status bootstrap_shard(const ClusterMap& /*map*/, const SlotSet& /*reserved_slots*/) override {
     return {};
   }
+  Status force_recovery(std::vector<NodeId> /*running_ids*/) override { return {}; }
+  std::string describe_unavailability() const override { return {}; }
   void retire_shard() override {}
 };
 

@@ -6,7 +6,6 @@
 #include "support/temporary_directory.h"
 #include "util/byte_size.h"
 #include "util/random.h"
-#include "wal/marker_store.h"
 
 namespace slotkv {
 namespace {
@@ -69,29 +68,6 @@ INSTANTIATE_TEST_SUITE_P(Modes, PosixWriteTest,
                                          OpenOptions{.should_create = true, .is_direct = true},
                                          OpenOptions{.should_create = true,
                                                      .is_sequential = true}));
-
-TEST(MarkerFileTest, SurvivesReopeningUnderAnotherPathOfSameDirectory) {
-  const TemporaryDirectory markers;
-  const TemporaryDirectory data;
-  const auto open_store = [&](const std::string& data_path) {
-    return *open_marker_file(markers.get_path(), data_path);
-  };
-  EXPECT_EQ(*open_store(data.get_path())->read_marker(), std::nullopt);
-  ASSERT_TRUE(open_store(data.get_path())->write_marker({1, 2, 3}));
-  EXPECT_EQ(*open_store(data.get_path() + "/./")->read_marker(), (Marker{1, 2, 3}));
-  EXPECT_EQ(*open_store(markers.get_path())->read_marker(), std::nullopt);
-  ASSERT_TRUE(open_store(data.get_path())->remove_marker());
-  EXPECT_TRUE(std::filesystem::is_empty(markers.get_path()));
-}
-
-TEST(MarkerFileTest, IgnoresMarkerOfAnotherBoot) {
-  const TemporaryDirectory markers;
-  const std::string& path = markers.get_path();
-  ASSERT_TRUE((*open_marker_file(path, path))->write_marker({1, 2, 3}));
-  markers.write_file(std::filesystem::directory_iterator(path)->path().filename(),
-                     std::string(32, 'x'));
-  EXPECT_EQ(*(*open_marker_file(path, path))->read_marker(), std::nullopt);
-}
 
 }  // namespace
 }  // namespace slotkv

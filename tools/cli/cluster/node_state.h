@@ -51,7 +51,9 @@ struct NodeState {
   std::vector<std::string> problems;
   std::vector<MemberState> members;  // Empty unless the node leads its shard.
 
-  bool is_serving() const { return role == NodeRole::kPrimary || role == NodeRole::kReplica; }
+  bool is_serving() const {
+    return (role == NodeRole::kPrimary || role == NodeRole::kReplica) && reason.empty();
+  }
   const MemberState* find_member(const Endpoint& endpoint) const;
 };
 

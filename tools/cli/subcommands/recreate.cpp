@@ -8,6 +8,7 @@
 #include "cli/cluster/placement.h"
 #include "cli/cluster/selector.h"
 #include "cli/console.h"
+#include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
 
 namespace slotkv::cli {
@@ -60,6 +61,22 @@ Result<ShardId> create_substitute(ClusterClient& cluster, ShardId lost_id,
   return new_shard.id;
 }
 
+// A majority of any other shard without the tombstone would let the lost shard's nodes serve again.
+Status check_tombstone_committed(ClusterClient& cluster, ShardId shard_id, ShardId lost_id) {
+  SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
+  SLOTKV_RETURN_IF_ERROR(cluster.fetch_primary_state(shard_id));
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
+                          cluster.run_on_primary(shard_id, {"CLUSTER", "GETMAP"}));
+  ClusterMap map;
+  SLOTKV_RETURN_IF_ERROR(map.merge_encoded(reply.text));
+  if (!map.is_shard_removed(lost_id)) {
+    return make_error("shard {} has not heard of the removal", abbreviate_id(shard_id));
+  }
+  // A primary logs a tombstone at once, and answers a read only after all before it has committed.
+  SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(shard_id, {"DBSIZE"}));
+  return {};
+}
+
 }  // namespace
 
 Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
@@ -79,6 +96,12 @@ Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
     return make_error("shard {} is already removed", abbreviate_id(lost_id));
   }
   SLOTKV_RETURN_IF_ERROR(wait_until_shard_healthy(cluster, new_id));
+  const ClusterMap map = cluster.get_map();
+  for (const auto& entry : map.get_shards()) {
+    SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&] {
+      return check_tombstone_committed(cluster, entry.first, lost_id);
+    }));
+  }
   print_line("Shard {} has replaced shard {}, whose data directories must never be started again.",
              abbreviate_id(new_id), abbreviate_id(lost_id));
   print_line("If the lost shard had slot groups, repeat their 'slotkv cluster group add'.");

@@ -1,5 +1,4 @@
-// Replaces a member in three membership changes: add the new node as a learner, remove the old
-// voter once the learner has caught up, and promote the learner.
+// Asks the primary to replace a member, or adds a missing one, and waits for the result.
 
 #include <algorithm>
 
@@ -15,12 +14,11 @@ namespace {
 
 struct Replacement {
   ShardId shard_id;
-  std::optional<Endpoint> old_endpoint;  // Empty if the shard is already missing a voter.
+  std::optional<NodeRecord> old_member;  // Empty if the shard is already missing a voter.
   NodeState new_node;
 
-  const MemberState* find_new_member(const NodeState& primary) const {
-    return primary.find_member(new_node.address.get_client_endpoint());
-  }
+  // The new node then takes over the identity of the old one, and the membership does not change.
+  bool reuses_address() const { return old_member && old_member->address == new_node.address; }
 };
 
 size_t count_voters(const ClusterMap& map, ShardId shard_id) {
@@ -31,16 +29,11 @@ size_t count_voters(const ClusterMap& map, ShardId shard_id) {
 Status check_new_node(const ClusterMap& map, const Replacement& plan,
                       const Result<SelectedNode>& new_member) {
   const std::string address = format_address(plan.new_node.address);
-  if (plan.old_endpoint == plan.new_node.address.get_client_endpoint()) {
-    return make_error(
-        "--old and --new are both {}; a node that restarts at its address rejoins by itself, even "
-        "with an empty data directory",
-        address);
-  }
   const ShardId present_shard_id = new_member ? new_member->shard_id : plan.new_node.shard_id;
   if ((present_shard_id && present_shard_id != plan.shard_id) ||
       is_node_discarded(map, plan.new_node) ||
-      (plan.old_endpoint && new_member && new_member->record.is_voter)) {
+      (plan.old_member && !plan.reuses_address() && new_member &&
+       new_member->record.address == plan.new_node.address && new_member->record.is_voter)) {
     return make_error("{} already belongs to shard {}; a new node needs an empty data directory",
                       address, abbreviate_id(present_shard_id));
   }
@@ -59,7 +52,7 @@ Result<Replacement> plan_replacement(ClusterClient& cluster, const ReplaceNodeOp
   } else if (const Result<SelectedNode> old_member = select_node(cluster, options.old_selector)) {
     plan.shard_id = old_member->shard_id;
     if (old_member->record.is_voter) {
-      plan.old_endpoint = old_member->record.address.get_client_endpoint();
+      plan.old_member = old_member->record;
     }
   } else if (new_member) {
     plan.shard_id = new_member->shard_id;  // An earlier run has removed the old node.
@@ -67,7 +60,7 @@ Result<Replacement> plan_replacement(ClusterClient& cluster, const ReplaceNodeOp
     return old_member.get_error();
   }
   SLOTKV_RETURN_IF_ERROR(check_new_node(cluster.get_map(), plan, new_member));
-  const bool adds_voter = !plan.old_endpoint && !(new_member && new_member->record.is_voter);
+  const bool adds_voter = !plan.old_member && !(new_member && new_member->record.is_voter);
   if (adds_voter && count_voters(cluster.get_map(), plan.shard_id) >= kNodesPerShard) {
     return make_error("shard {} already has {} voters; pass one of them as --old",
                       abbreviate_id(plan.shard_id), kNodesPerShard);
@@ -75,81 +68,91 @@ Result<Replacement> plan_replacement(ClusterClient& cluster, const ReplaceNodeOp
   return plan;
 }
 
-// Each of the following steps succeeds if `primary` shows its result. Otherwise it requests the
-// change and fails, to be called again.
-
+// Fails even if the primary accepts `command`, so that the caller checks the result and repeats.
 Status request_change(ClusterClient& cluster, ShardId shard_id, const client::Command& command) {
   SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(shard_id, command));
   return make_error("shard {} has not applied CLUSTER {}", abbreviate_id(shard_id), command[1]);
 }
 
-// Another learner is left from an abandoned replacement.
-Status remove_other_learners(ClusterClient& cluster, const Replacement& plan,
-                             const NodeState& primary) {
-  for (const MemberState& member : primary.members) {
-    if (!member.is_voter && &member != plan.find_new_member(primary)) {
-      return request_change(cluster, plan.shard_id,
-                            {"CLUSTER", "REMOVEMEMBER", format_identifier(member.id)});
-    }
-  }
-  return {};
+client::Command append_address(client::Command command, const NodeAddress& address) {
+  command.push_back(format_address(address));
+  command.push_back(std::to_string(address.peer_port));
+  return command;
 }
 
-Status add_learner(ClusterClient& cluster, const Replacement& plan, const NodeState& primary) {
-  const NodeAddress& address = plan.new_node.address;
-  const MemberState* member = plan.find_new_member(primary);
-  if (member == nullptr) {
+// For a shard without an old member, or whose format has no replacement record. It promotes before
+// it removes, so the number of voters never falls.
+Status request_single_change(ClusterClient& cluster, const Replacement& plan,
+                             const NodeState& primary, const NodeRecord* new_member) {
+  if (new_member == nullptr) {
+    return request_change(
+        cluster, plan.shard_id,
+        append_address({"CLUSTER", "ADDLEARNER", format_identifier(plan.new_node.id)},
+                       plan.new_node.address));
+  }
+  if (!new_member->is_voter) {
     return request_change(cluster, plan.shard_id,
-                          {"CLUSTER", "ADDLEARNER", format_identifier(plan.new_node.id),
-                           format_address(address), std::to_string(address.peer_port)});
+                          {"CLUSTER", "PROMOTELEARNER", format_identifier(new_member->id)});
   }
-  if (!member->is_serving) {
-    return make_error("{} has not caught up: match_index={} commit_index={}",
-                      format_address(address), member->match_index, primary.commit_index);
-  }
-  return {};
-}
-
-Status remove_old_voter(ClusterClient& cluster, const Replacement& plan, const NodeState& primary) {
-  const MemberState* old_member =
-      plan.old_endpoint ? primary.find_member(*plan.old_endpoint) : nullptr;
-  if (old_member == nullptr) {
-    return {};
-  }
-  for (const MemberState& member : primary.members) {
-    if (&member != old_member && member.is_voter && !member.is_serving) {
-      return make_error("{} is not serving, so the shard would have no quorum without {}",
-                        format_endpoint(member.endpoint), format_endpoint(old_member->endpoint));
-    }
-  }
-  if (old_member->id == primary.id) {
+  if (plan.old_member->id == primary.id) {
     SLOTKV_ASSIGN_OR_RETURN(const Endpoint successor, choose_successor(primary));
     SLOTKV_RETURN_IF_ERROR(request_failover(cluster, successor));
-    return make_error("{} is still the primary", format_endpoint(old_member->endpoint));
+    return make_error("{} is still the primary", format_address(primary.address));
   }
   return request_change(cluster, plan.shard_id,
-                        {"CLUSTER", "REMOVEMEMBER", format_identifier(old_member->id)});
+                        {"CLUSTER", "REMOVEMEMBER", format_identifier(plan.old_member->id)});
 }
 
-Status promote_learner(ClusterClient& cluster, const Replacement& plan, const NodeState& primary) {
-  const NodeId id = plan.find_new_member(primary)->id;
-  // Unlike the primary's state, the map holds committed changes only.
-  const NodeRecord* record = cluster.get_map().find_shard(plan.shard_id)->find_node(id);
-  if (record != nullptr && record->is_voter) {
-    return {};
-  }
-  return request_change(cluster, plan.shard_id,
-                        {"CLUSTER", "PROMOTELEARNER", format_identifier(id)});
+Status request_replacement(ClusterClient& cluster, const Replacement& plan,
+                           const NodeState& primary, NodeId new_id) {
+  const NodeAddress& address = plan.new_node.address;
+  SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(
+      plan.shard_id,
+      append_address({"CLUSTER", "REPLACEMEMBER", format_identifier(plan.old_member->id),
+                      format_identifier(new_id)},
+                     address)));
+  const MemberState* progress = primary.find_member(address.get_client_endpoint());
+  return make_error(
+      "the primary finishes the replacement once {} has caught up: match_index={} commit_index={}",
+      format_address(address), progress != nullptr ? progress->match_index : 0,
+      primary.commit_index);
 }
 
-// A failover may discard an uncommitted change, so every attempt starts with the first step.
+// Succeeds once the map, which holds committed changes only, shows the result. A failover may
+// discard a request, so every attempt repeats it.
 Status advance_replacement(ClusterClient& cluster, const Replacement& plan) {
   SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
   SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(plan.shard_id));
-  SLOTKV_RETURN_IF_ERROR(remove_other_learners(cluster, plan, primary));
-  SLOTKV_RETURN_IF_ERROR(add_learner(cluster, plan, primary));
-  SLOTKV_RETURN_IF_ERROR(remove_old_voter(cluster, plan, primary));
-  return promote_learner(cluster, plan, primary);
+  if (plan.new_node.format_version < primary.shard_format_version) {
+    return make_error("{} has format_version={}, but the shard needs {}; upgrade it first",
+                      format_address(plan.new_node.address), plan.new_node.format_version,
+                      primary.shard_format_version);
+  }
+  const ShardRecord shard = *cluster.get_map().find_shard(plan.shard_id);
+  const NodeId old_id = plan.old_member && !plan.reuses_address() ? plan.old_member->id : NodeId{};
+  const NodeRecord* new_member = nullptr;
+  for (const NodeRecord& node : shard.nodes) {
+    if (node.address == plan.new_node.address) {
+      new_member = &node;
+    } else if (!node.is_voter && node.id != old_id) {  // Left from an abandoned replacement.
+      return request_change(cluster, plan.shard_id,
+                            {"CLUSTER", "REMOVEMEMBER", format_identifier(node.id)});
+    }
+  }
+  const bool has_old_member = shard.find_node(old_id) != nullptr;
+  if (has_old_member && primary.shard_format_version >= kFormatVersion2) {
+    return request_replacement(cluster, plan, primary,
+                               new_member != nullptr ? new_member->id : plan.new_node.id);
+  }
+  if (has_old_member || new_member == nullptr || !new_member->is_voter) {
+    return request_single_change(cluster, plan, primary, new_member);
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const NodeState state,
+                          cluster.fetch_node_state(new_member->address.get_client_endpoint()));
+  if (!state.is_serving()) {
+    return make_error("{} is not serving: {}", format_address(state.address), state.reason);
+  }
+  return {};
 }
 
 }  // namespace
@@ -162,8 +165,9 @@ Status run_replace_node(ClusterClient& cluster, const ReplaceNodeOptions& option
                                              [&] { return advance_replacement(cluster, plan); }));
   print_line("{} is one of the {} voters of shard {}.", new_address,
              count_voters(cluster.get_map(), plan.shard_id), abbreviate_id(plan.shard_id));
-  if (plan.old_endpoint) {
-    print_line("{} is no longer a member and can be stopped.", format_endpoint(*plan.old_endpoint));
+  if (plan.old_member && !plan.reuses_address()) {
+    print_line("{} is no longer a member and can be stopped.",
+               format_address(plan.old_member->address));
   }
   return {};
 }

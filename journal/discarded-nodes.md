@@ -1,0 +1,49 @@
+# Discarded nodes, the marker and the recovery epoch
+
+## Restarted discarded nodes
+
+Kill B and C, recover A, and start B and C where they cannot reach A. On c155f7c they answered `OK`, because
+the membership check gave up after `unavailable-timeout-ms`. To B and C, this history is the same as one in
+which A merely died, so any safe rule makes them wait in both.
+
+| Option | Verdict |
+|---|---|
+| Treat every restart as a reboot | One dead node and one process restart would stop the shard |
+| Accept any node, or a majority, of another shard | Useless with one shard. Unsafe if A was cut off when it recovered (`BUG_OTHER_SHARD_SUFFICES` in `models/discard.pml`) |
+| The same, and refuse `recover` until every other shard has committed it | Two dead hosts take the quorum of many shards at once, and none could go first |
+| A lease that a running member loses without a quorum | Would make `--fenced` unnecessary, but a restart that loads for longer than the lease would stop a shard with one dead node |
+| One confirmed member, or all members and a majority of another shard | Chosen |
+
+The chosen rule costs availability in two cases, which `slotkv shard recover` ends without any loss: one dead
+node while both others restart at once, and a restart of a whole shard while every other shard is down.
+
+It holds only if no running node is discarded (`BUG_DISCARDS_ONE_RUNNING_MEMBER`). `recover` had two such
+paths: it accepted one unreachable member without `--fenced`, and it discarded members that answered the
+command but not the survivor, even a serving primary.
+
+The check gates clients and transfers, not elections. Gating elections deadlocks a restart of the whole cluster,
+because a witness knows that its stored map is current only once its shard has a primary. A node that recovers
+from an empty disk runs the check too: otherwise it would confirm the two discarded nodes that it copied from.
+
+## The marker
+
+A restored copy of a directory and its marker file passed for a process restart.
+
+| Option | Verdict |
+|---|---|
+| Store the file's inode number and change time in it | Renaming the marker directory away and back keeps both |
+| Kernel keyring | A system call for each log write, and a quota for each user |
+| A descriptor that a supervisor holds | Needs a supervisor |
+| System V shared memory | Chosen. Updates stay plain stores |
+
+The key is the peer address, not the path: with a path, a node that ran from a copy elsewhere and then
+returned to its first directory would match its old marker. Segments outlive their nodes and the kernel
+allows 4,096, so each start trims the detached ones to 1,024. Losing one is always safe. A version 1 marker
+file is not trusted, so the first start after an upgrade needs both other voters.
+
+## The recovery epoch
+
+A forced recovery added 2^20 to the term, and three places compared differences with 2^19. A separate epoch
+field would still need that jump, since a log position must not repeat one that an absent voter holds, and
+version 1 nodes would drop every gossip message with the new field. So the epoch is the term's upper bits, a
+recovery starts at the first term of the next epoch, and comparisons are exact. Version 1 terms need no conversion.

@@ -1,0 +1,49 @@
+# Member replacement
+
+## Problem
+
+`replace-node` added a learner, removed the old voter and promoted the learner. Between the last two steps
+the shard had two voters, so a failed disk on the other replica stopped it, and a killed command left it so.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Promote, then remove, from the command | Four voters need three, and a killed command leaves them. Kept only for shards of format version 1, where a dead member blocks the upgrade |
+| Raft's two entries, joint and new | Quorums already need both majorities while a membership is uncommitted, so the joint entry adds nothing |
+| One entry that swaps the voters | Safe, but deadlocks after one fault, as below |
+| That entry between two that set and clear `is_swapping` | Chosen |
+
+## Why one entry was not enough
+
+D replaces C among A, B and C. A appends the swap and dies. The cases were found on paper:
+
+1. Only C has the entry. C refuses B's shorter log, and could not campaign, being no voter of its latest
+   membership.
+2. D has the longest log. It refuses B, and could not campaign, because its promotion is uncommitted.
+3. Only C knows that the entry is committed. B and D still ask for an old majority, and C refuses them.
+
+Letting C and D campaign breaks the restart rule: a voter that loses its disk finds its lost vote only by
+probing the candidate. `models/restart.pml` shows two leaders in a term with `BUG_PROBES_NO_SWAPPING_LEARNER`.
+Probing D for the whole replacement would let a dead new node block every reboot, so the flag limits that
+to three commits. For the third case, a vote reply carries the position of the committed membership.
+
+`ReplacementFaultTest` fails one node at a random step, in 1,500 seeds. Without the rule for the first case it
+fails at seed 563, and without either of the others at seed 72.
+
+## What the random faults found
+
+Three of 45,000 seeds had two leaders in a term. A node restarted with a disk so old that all its other voters
+had been removed since. One of them had been emptied and took its former identity from the probe, and any
+other had missed its removal. Together they look like a reboot beside one lost disk, and they finished
+recovery within 20 ms, before the present members timed out and made contact. No rule over the replies can
+tell the cases apart. Recovery without a leader and with a damaged voter now waits two election timeouts,
+which fixes those three. It is no proof: seeds 203108 and 314607 of the same 45,000 then failed in this way, with an
+old disk restored repeatedly and no present member making contact. `docs/replication.md` states the limit.
+Closing it needs an identity that an empty node does not take from a peer's word.
+
+## Memory limits
+
+The primary took the minimum over every member's last reply, so a dead member's limit stayed for good.
+Dropping it with the link would let a short pause admit an import that the member cannot hold, so it expires
+after 2 s of silence.

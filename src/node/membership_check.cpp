@@ -1,0 +1,180 @@
+#include "node/membership_check.h"
+
+#include <algorithm>
+
+#include "util/log.h"
+#include "util/serialization.h"
+
+namespace slotkv {
+namespace {
+
+constexpr size_t kMaxWitnessShardCount = 2;
+// After the initial queries the check logs a warning, slows down, and asks each shard in turn.
+constexpr uint64_t kInitialQueryCount = 50;
+constexpr Duration kInitialQueryInterval = 20ms;
+constexpr Duration kQueryInterval = 100ms;
+
+}  // namespace
+
+bool MembershipCheck::is_in_live_shard() const {
+  return log_.get_shard_id() && !map_.is_shard_removed(log_.get_shard_id()) &&
+         !log_.find_removal_record();
+}
+
+bool MembershipCheck::has_current_state() const {
+  const ServingRole role = log_.get_serving_role();
+  return role == ServingRole::kPrimary || role == ServingRole::kReplica;
+}
+
+bool MembershipCheck::can_attest(const GossipMessage::MembershipQuery& query) const {
+  if (!is_in_live_shard() || map_.is_member_discarded(query.shard_id, query.node_id, query.term)) {
+    return false;
+  }
+  if (query.shard_id != log_.get_shard_id()) {
+    return stage_ != Stage::kAskingMembers && has_current_state();
+  }
+  return !log_.is_forcing_recovery() &&
+         std::ranges::count(log_.list_members(), query.node_id, &Member::id) > 0;
+}
+
+void MembershipCheck::record_reply(const GossipMessage::MembershipReply& reply) {
+  if (reply.nonce == nonce_) {
+    attesting_ids_.insert(reply.sender_id);
+    if (reply.is_confirmed_member) {
+      confirm_membership();
+    }
+  }
+}
+
+// A version 1 node answers only with its record of this shard.
+void MembershipCheck::record_version1_reply(const Endpoint& sender) {
+  for (const auto& [shard_id, shard] : map_.get_shards()) {
+    for (const NodeRecord& node : shard.nodes) {
+      if (node.address.get_peer_endpoint() == sender) {
+        record_reply({nonce_, node.id, shard_id == log_.get_shard_id()});
+      }
+    }
+  }
+}
+
+void MembershipCheck::handle_message(const Endpoint& sender, const GossipMessage::Body& body) {
+  if (const auto* query = std::get_if<GossipMessage::MembershipQuery>(&body)) {
+    if (can_attest(*query)) {
+      const GossipMessage::MembershipReply reply{
+          query->nonce, log_.get_node_id(),
+          query->shard_id == log_.get_shard_id() && stage_ == Stage::kConfirmed};
+      peers_.send_message(sender, PeerChannel::kGossip,
+                          encode_value(GossipMessage{map_.get_cluster_id(), reply}));
+    }
+  } else if (const auto* reply = std::get_if<GossipMessage::MembershipReply>(&body)) {
+    record_reply(*reply);
+  } else if (is_pending() && std::holds_alternative<GossipMessage::BucketContents>(body) &&
+             peers_.find_peer_version(sender) == kFormatVersion1) {
+    record_version1_reply(sender);
+  }
+}
+
+std::vector<Member> MembershipCheck::list_silent_members() const {
+  std::vector<Member> members = log_.list_members();
+  std::erase_if(members, [&](const Member& member) {
+    return member.id == log_.get_node_id() || attesting_ids_.contains(member.id);
+  });
+  return members;
+}
+
+bool MembershipCheck::has_witness_majority() const {
+  const auto has_attested = [&](const NodeRecord& node) {
+    return node.is_voter && attesting_ids_.contains(node.id);
+  };
+  return std::ranges::any_of(map_.get_shards(), [&](const auto& entry) {
+    const std::vector<NodeRecord>& nodes = entry.second.nodes;
+    return entry.first != log_.get_shard_id() &&
+           2 * std::ranges::count_if(nodes, has_attested) >
+               std::ranges::count_if(nodes, &NodeRecord::is_voter);
+  });
+}
+
+void MembershipCheck::advance_stage() {
+  if (stage_ == Stage::kAskingMembers && has_current_state() && list_silent_members().empty()) {
+    stage_ = Stage::kAskingOtherShards;
+  }
+  const bool has_proof = stage_ == Stage::kAskingOtherShards &&
+                         (map_.get_shards().size() == 1 || has_witness_majority());
+  if (has_proof || log_.is_founding_process() || log_.is_forcing_recovery()) {
+    confirm_membership();
+  }
+}
+
+std::string MembershipCheck::describe_missing_answers() const {
+  const std::vector<Member> silent_members = list_silent_members();
+  return format_text(
+      "waiting for {} to confirm that no repair has discarded this node since its last run; if "
+      "that cannot happen "
+      "and none has, run `slotkv shard recover`",
+      stage_ == Stage::kAskingMembers && !silent_members.empty()
+          ? format_endpoint(silent_members.front().address.get_client_endpoint())
+          : "a majority of another shard");
+}
+
+void MembershipCheck::select_next_witnesses() {
+  const std::map<ShardId, ShardRecord>& shards = map_.get_shards();
+  const ShardId own_id = log_.get_shard_id();
+  witnesses_.clear();
+  size_t remaining_count = std::min(shards.size() - shards.count(own_id), kMaxWitnessShardCount);
+  while (remaining_count > 0) {
+    const auto next = shards.upper_bound(last_witness_shard_id_);
+    const ShardRecord& shard = (next == shards.end() ? shards.begin() : next)->second;
+    last_witness_shard_id_ = shard.id;
+    if (shard.id != own_id) {
+      --remaining_count;
+      for (const NodeRecord& node : shard.nodes) {
+        witnesses_.push_back(node.address.get_peer_endpoint());
+      }
+    }
+  }
+}
+
+// The first message fetches this shard's record or tombstone, which tells a discarded node what it
+// is: a digest that matches no bucket makes the receiver answer with the bucket's contents.
+void MembershipCheck::send_queries() {
+  const size_t bucket_index = get_shard_bucket(log_.get_shard_id());
+  const BucketDigest digest{static_cast<uint8_t>(bucket_index),
+                            ~map_.get_digest().get_bucket(bucket_index)};
+  const GossipMessage::MembershipQuery query{log_.get_shard_id(), log_.get_node_id(),
+                                             log_.get_term().value, nonce_};
+  std::vector<Endpoint> recipients = witnesses_;
+  for (const Member& member : log_.list_members()) {
+    if (member.id != query.node_id) {
+      recipients.push_back(member.address.get_peer_endpoint());
+    }
+  }
+  for (const GossipMessage::Body& body :
+       {GossipMessage::Body(GossipMessage::BucketDigests{{digest}}), GossipMessage::Body(query)}) {
+    const std::string message = encode_value(GossipMessage{map_.get_cluster_id(), body});
+    for (const Endpoint& recipient : recipients) {
+      peers_.send_message(recipient, PeerChannel::kGossip, message);
+    }
+  }
+}
+
+void MembershipCheck::run_timers(MonotonicTime now) {
+  if (!is_pending()) [[likely]] {
+    return;
+  }
+  advance_stage();
+  if (!is_pending() || !map_.get_cluster_id() || now < next_query_time_) {
+    return;
+  }
+  if (++query_count_ == kInitialQueryCount && has_current_state()) {
+    log_warning("{}", describe_missing_answers());
+  }
+  const bool is_initial = query_count_ < kInitialQueryCount;
+  if (is_initial) {
+    last_witness_shard_id_ = log_.get_shard_id();
+  }
+  select_next_witnesses();
+  send_queries();
+  next_query_time_ = now + (is_initial ? kInitialQueryInterval : kQueryInterval);
+}
+
+}  // namespace slotkv

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "replication/replicated_log.h"
+#include "topology/cluster_map.h"
+#include "topology/gossip_messages.h"
+
+namespace slotkv {
+
+// Keeps a new process from serving until it has proof that no repair discarded its node while it
+// was stopped. Its own log cannot show that, and the discarded nodes are a quorum of their own.
+// No repair discards a running member, so either of these is proof (models/discard.pml):
+//
+//   - A member whose own process has such proof lists this node.
+//   - Every other member lists it, which excludes `slotkv shard recover`, and a majority of one
+//     other shard, if there is any, has no tombstone for its shard, which excludes `recreate`.
+class MembershipCheck {
+ public:
+  // `nonce` must differ between processes.
+  MembershipCheck(const ReplicatedLog& log, const ClusterMap& map, PeerSender& peers,
+                  uint64_t nonce)
+      : log_(log), map_(map), peers_(peers), nonce_(nonce) {}
+
+  // Takes each message of PeerChannel::kGossip after Gossip has merged it.
+  void handle_message(const Endpoint& sender, const GossipMessage::Body& body);
+  void run_timers(MonotonicTime now);
+  MonotonicTime get_next_wakeup() const {
+    return is_pending() && map_.get_cluster_id() ? next_query_time_ : MonotonicTime::max();
+  }
+
+  // Accepts an operator's decision in place of the proof.
+  void confirm_membership() { stage_ = Stage::kConfirmed; }
+  bool is_pending() const { return stage_ != Stage::kConfirmed && is_in_live_shard(); }
+  // Says whose answer a pending check lacks.
+  std::string describe_missing_answers() const;
+
+ private:
+  enum class Stage : uint8_t { kAskingMembers, kAskingOtherShards, kConfirmed };
+
+  bool is_in_live_shard() const;
+  // Whether the membership and the stored map include all that the shard has committed.
+  bool has_current_state() const;
+  bool can_attest(const GossipMessage::MembershipQuery& query) const;
+  void record_reply(const GossipMessage::MembershipReply& reply);
+  void record_version1_reply(const Endpoint& sender);
+  std::vector<Member> list_silent_members() const;
+  bool has_witness_majority() const;
+  void advance_stage();
+  void select_next_witnesses();
+  void send_queries();
+
+  const ReplicatedLog& log_;
+  const ClusterMap& map_;
+  PeerSender& peers_;
+  uint64_t nonce_;
+
+  Stage stage_ = Stage::kAskingMembers;
+  std::set<NodeId> attesting_ids_;
+  std::vector<Endpoint> witnesses_;  // The nodes of the other shards that are being asked.
+  ShardId last_witness_shard_id_;
+  uint64_t query_count_ = 0;
+  MonotonicTime next_query_time_;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,124 @@
+#include <algorithm>
+
+#include "unit/node/shard_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+void restart_processes(const std::vector<Machine*>& machines) {
+  std::ranges::for_each(machines, &Machine::kill_process);
+  std::ranges::for_each(machines, &Machine::start_process);
+}
+
+// Waits well beyond every timeout, and returns the one of `machines` that they have elected.
+Machine& elect_primary(World& world, const std::vector<Machine*>& machines) {
+  world.run_for(20s);
+  Machine* primary = Cluster::find_primary({.machines = machines});
+  SLOTKV_CHECK(primary != nullptr);
+  return *primary;
+}
+
+std::string run_write(Cluster& cluster, Machine& machine) {
+  return cluster.connect_to(machine).run_command({"SET", get_hash_tag(Slot{1}), "value"});
+}
+
+std::string describe_unavailability(const Machine& machine) {
+  return machine.get_services().control.describe_unavailability();
+}
+
+TEST(DiscardedNodeTest, RestartedQuorumAcknowledgesNothingWhileTheSurvivorIsUnreachable) {
+  for (const size_t shard_count : {1, 2}) {
+    Cluster cluster({.shard_count = shard_count});
+    const std::vector<Machine*>& machines = cluster.get_shards()[0].machines;
+    const std::vector discarded = {machines[1], machines[2]};
+    std::ranges::for_each(discarded, &Machine::kill_process);
+    cluster.get_network().isolate_machine(*machines[0]);  // No other shard hears of the recovery.
+    cluster.get_world().run_for(2s);
+    ASSERT_EQ(cluster.connect_to(*machines[0]).run_command({"CLUSTER", "RECOVER"}), "OK");
+    elect_primary(cluster.get_world(), {machines[0]});
+
+    restart_processes(discarded);
+    Machine& false_primary = elect_primary(cluster.get_world(), discarded);
+
+    EXPECT_THAT(run_write(cluster, false_primary), StartsWith("-CLUSTERDOWN"));
+    EXPECT_THAT(describe_unavailability(false_primary), HasSubstr(machines[0]->get_name()));
+    cluster.get_network().restore_all_links();
+    cluster.get_world().run_for(1s);
+    EXPECT_THAT(describe_unavailability(false_primary), HasSubstr("was removed"));
+  }
+}
+
+class MembershipCheckTest : public ShardTest {
+ protected:
+  void cut_off_from_shard(const Machine& outsider) {
+    for (const Machine* member : members) {
+      network.cut_link(outsider, *member);
+      network.cut_link(*member, outsider);
+    }
+  }
+
+  const std::vector<Machine*> members = {&primary, &replica, &other_replica};
+  const std::vector<Machine*>& foreign_machines = cluster.get_shards()[1].machines;
+};
+
+TEST_F(MembershipCheckTest, RunningMemberConfirmsARestartWhileEveryOtherNodeIsDead) {
+  std::ranges::for_each(foreign_machines, &Machine::kill_process);
+  other_replica.kill_process();
+  for (Machine* machine : {&primary, &replica, &primary}) {
+    restart_processes({machine});
+    ASSERT_TRUE(world.run_until([&] { return describe_unavailability(*machine).empty(); }, 2s));
+  }
+  EXPECT_EQ(run_write(cluster, elect_primary(world, members)), "OK");
+}
+
+TEST_F(MembershipCheckTest, OperatorConfirmsTwoRestartsBesideADeadMember) {
+  other_replica.kill_process();
+  restart_processes({&primary, &replica});
+  Machine& elected = elect_primary(world, members);
+  ASSERT_THAT(run_write(cluster, elected), StartsWith("-CLUSTERDOWN"));
+
+  Machine& follower = &elected == &primary ? replica : primary;
+  ASSERT_EQ(cluster.connect_to(follower).run_command({"CLUSTER", "RECOVER"}), "OK");
+
+  EXPECT_EQ(run_write(cluster, elected), "OK");
+  EXPECT_EQ(elected.get_services().log.get_recovery_epoch(), RecoveryEpoch{});
+}
+
+// A minority of another shard may have missed the tombstone of `slotkv shard recreate`.
+TEST_F(MembershipCheckTest, RestartOfAllMembersNeedsAMajorityOfAnotherShard) {
+  cut_off_from_shard(*foreign_machines[0]);
+  cut_off_from_shard(*foreign_machines[1]);
+  restart_processes(members);
+  Machine& elected = elect_primary(world, members);
+  EXPECT_THAT(run_write(cluster, elected), StartsWith("-CLUSTERDOWN"));
+  EXPECT_THAT(describe_unavailability(elected), HasSubstr("a majority of another shard"));
+
+  network.restore_all_links();
+  EXPECT_EQ(run_write(cluster, elected), "OK");
+}
+
+TEST_F(MembershipCheckTest, NodesThatMayBeDiscardedAreNoWitnesses) {
+  foreign_machines[0]->kill_process();
+  restart_processes({foreign_machines[1], foreign_machines[2]});
+  restart_processes(members);
+  Machine& elected = elect_primary(world, members);
+  EXPECT_THAT(run_write(cluster, elected), StartsWith("-CLUSTERDOWN"));
+
+  foreign_machines[0]->start_process();
+  EXPECT_EQ(run_write(cluster, elect_primary(world, members)), "OK");
+}
+
+TEST_F(MembershipCheckTest, MemberWithAnEmptyDiskConfirmsNobody) {
+  std::ranges::for_each(foreign_machines, &Machine::kill_process);
+  replica.kill_process();
+  replica.get_disk() = MemoryFileSystem(/*random_seed=*/1);
+  restart_processes(members);
+  Machine& elected = elect_primary(world, members);
+  ASSERT_TRUE(replica.is_serving());
+  EXPECT_THAT(run_write(cluster, elected), StartsWith("-CLUSTERDOWN"));
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
