@@ -118,6 +118,54 @@ SEEDED_BUGS = (
         "    forward_key_effect(effect, *key);",
         "",
     ),
+    SeededBug(
+        "stream-forwards-rename-blindly",
+        "src/storage/effects/slot_stream_forwarding.cpp",
+        "    forward_rename(effect, *key);",
+        "forward_key_effect(effect, *key);",
+    ),
+    SeededBug(
+        "migration-drops-flush",
+        "src/storage/effects/slot_stream_forwarding.cpp",
+        "if (effect.kind == EffectKind::kDeleteAllKeys) {",
+        "if (false) {",
+    ),
+    SeededBug(
+        "watch-survives-migration",
+        "src/storage/effects/structural_mutation.cpp",
+        "state.watches.signal_slot(",
+        "if (false) state.watches.signal_slot(",
+    ),
+    SeededBug(
+        "time-trusts-a-clock-step",
+        "src/replication/shard_clock.cpp",
+        "const std::optional<TimeInterval> bounds = bound_time(evidence);",
+        "const auto bounds = estimate_ && !is_confirmed_ ? TimeInterval{*estimate_, *estimate_} : bound_time(evidence);",
+    ),
+    SeededBug(
+        "time-trusts-a-clock-rate",
+        "src/replication/shard_clock.cpp",
+        "const std::optional<TimeInterval> bounds = bound_time(evidence);",
+        "const auto bounds = is_confirmed_ ? TimeInterval{*estimate_, *estimate_} : bound_time(evidence);",
+    ),
+    SeededBug(
+        "replica-ignores-message-delay",
+        "src/replication/replicated_log.cpp",
+        "bound = context_->clock.compute_upper_bound();",
+        "bound = context_->clock.compute_upper_bound() ? std::optional(std::max(get_shard_time(), context_->reading.wall)) : std::nullopt;",
+    ),
+    SeededBug(
+        "replacement-removes-first",
+        "src/replication/membership_change.cpp",
+        "  target.replacement = MemberReplacement{old_id, new_id};",
+        "target.replacement = MemberReplacement{old_id, new_id}; std::ranges::find(target.members, old_id, &Member::id)->is_voter = false;",
+    ),
+    SeededBug(
+        "handoff-without-relay",
+        "src/transfer/shard_messenger.cpp",
+        "    relay_message(sender, bytes);",
+        "",
+    ),
 )
 
 
