@@ -50,8 +50,10 @@ void FaultInjector::slew_clocks(Machine& machine) {
   }
   const double fast = random_.draw_boolean(0.5) ? 1 + kMaxDaemonSlew : 1.5;
   const double slow = 2 - fast;
-  const auto choices =
-      std::to_array<ClockRates>({{fast, fast}, {fast, 1}, {1, fast}, {slow, 1}, {1, slow}});
+  std::vector<ClockRates> choices{{fast, fast}, {fast, 1}, {1, fast}, {slow, 1}, {1, slow}};
+  if (is_single_fault_) {
+    choices.push_back({1 - kMaxDaemonSlew, 1 - kMaxDaemonSlew});
+  }
   change_clock_rates(machine, world_.draw_element(choices));
 }
 

@@ -23,7 +23,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kManualMove, "manual-move", 0.25},
     {kReadAtDeadline, "read-at-deadline"},
     {kReplaceNode, "replace-node"},
-    {kScan, "scan", 0},
+    {kScan, "scan"},
     {kUpgrade, "upgrade", 0.15},
     {kKillProcess, "kill-process"},
     {kStopProcess, "stop-process"},
@@ -47,8 +47,8 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kStepMonotonicClock, "step-monotonic-clock"},
     // These are rarer because, among other faults, they widen the tolerance for a late shard time.
     {kSkewWallClock, "skew-wall-clock", 0.1},
-    {kSlowBothClocks, "slow-both-clocks", 0},
-    {kSlewClocks, "slew-clocks", 0},
+    {kSlowBothClocks, "slow-both-clocks", 0.1},
+    {kSlewClocks, "slew-clocks", 0.15},
     {kFreezeClocks, "freeze-clocks", 0.1},
 });
 static_assert(kFeatures.size() == static_cast<size_t>(kCount));

@@ -85,22 +85,28 @@ std::vector<KeyGroup> create_groups(const Cluster& cluster, const FeatureSet& fe
   return groups;
 }
 
-// If both clocks of a node are slow while it reaches only one other node, or none, nothing shows
-// which time is right. The shard takes the earlier one, so that no key expires early.
-bool can_lose_time(const FeatureSet& features) {
-  return features.contains(Feature::kSlowBothClocks) && !features.contains(Feature::kSingleFault);
-}
-
+// Widens the tolerance for the combinations of faults in which the time cannot be known.
 ClockTolerance select_clock_tolerance(const FeatureSet& features) {
   using enum Feature;
   ClockTolerance tolerance;
-  if (can_lose_time(features)) {
+  if (features.contains(kSingleFault)) {
+    // A primary with two very slow clocks takes samples too rarely, until it hands over.
+    tolerance.behind += features.contains(kSlowBothClocks) ? 450ms : 0ms;
+    return tolerance;
+  }
+  if (features.contains(kSlowBothClocks)) {
+    // While only two nodes run, the shard takes the earlier time, so that no key expires early.
     tolerance.behind += kFaultPhase;
-  } else if (!features.contains(kSingleFault) &&
-             (features.contains(kSkewWallClock) || features.contains(kSlewClocks) ||
-              features.contains(kFreezeClocks))) {
+  }
+  if (features.contains(kSkewWallClock) || features.contains(kSlewClocks) ||
+      features.contains(kFreezeClocks)) {
     // Two restarted nodes take the earlier of their wall clocks if those differ by less than this.
     tolerance.behind += 500ms;
+  }
+  if (features.contains(kSlewClocks) && features.contains(kDelayLinks)) {
+    // A sample bounds a clock only to within its round trip.
+    tolerance.ahead += 200ms;
+    tolerance.behind += 200ms;
   }
   return tolerance;
 }
@@ -230,7 +236,10 @@ class Scenario {
     if (features_.contains(Feature::kScan)) {
       scan_client_.emplace(cluster_, end_time, get_scanned_slot());
     }
-    if (features_.contains(Feature::kReadAtDeadline) && !can_lose_time(features_)) {
+    // A replica that is cut off needs one clock that is not slow.
+    if (features_.contains(Feature::kReadAtDeadline) &&
+        (features_.contains(Feature::kSingleFault) ||
+         !features_.contains(Feature::kSlowBothClocks))) {
       expiry_probe_.emplace(cluster_, end_time);
     }
   }
