@@ -5,9 +5,15 @@
 #include "commands/server_context.h"
 
 namespace slotkv {
+namespace {
 
-EventLoop::EventLoop(Node& node, LoopHost& host)
+constexpr Duration kFlushTimeout = 3s;
+
+}  // namespace
+
+EventLoop::EventLoop(Node& node, AgentClient& agent, LoopHost& host)
     : node_(node),
+      agent_(agent),
       host_(host),
       services_(node.get_services()),
       monitor_(services_.settings.replication.heartbeat_interval, services_.settings.busy_timeout) {
@@ -15,27 +21,36 @@ EventLoop::EventLoop(Node& node, LoopHost& host)
 
 // While clients wait for the next batch, so do the timers that are not due yet.
 PollPlan EventLoop::plan_poll(MonotonicTime host_wakeup) {
-  const MonotonicTime wakeup = std::min(node_.get_next_wakeup(), host_wakeup);
+  MonotonicTime wakeup = std::min({node_.get_next_wakeup(), agent_.get_next_wakeup(), host_wakeup});
   const MonotonicTime now = host_.read_clocks().monotonic;
+  if (wakeup > now && agent_.is_attached() && !agent_.prepare_to_sleep(node_.get_sleep_reasons())) {
+    wakeup = now;
+  }
   if (const Duration delay = monitor_.get_overdue_time(now);
       delay >= services_.settings.replication.election_timeout) [[unlikely]] {
     warnings_.write_warning(now, format_text("the event loop was delayed by {} ms", delay / 1ms));
   }
   monitor_.begin_wait(wakeup);
-  const MonotonicTime client_time = now + pacer_.get_delay(now);
+  const MonotonicTime client_time =
+      agent_.is_ticked() ? std::max(now, agent_.get_tick_deadline())
+                         : now + (agent_.is_sharing() ? Duration{} : pacer_.get_delay(now));
   return {now, wakeup > now ? std::max(wakeup, client_time) : now, client_time};
 }
 
 void EventLoop::run_iteration() {
   const ClockReading now = host_.read_clocks();
   monitor_.begin_iteration(now.monotonic);
+  agent_.begin_iteration(now.monotonic, {services_.statistics.request_count,
+                                         services_.statistics.lockstep_request_count});
   node_.set_time(now);
   node_.set_timeout_extension(monitor_.get_timeout_extension());
 
-  for (const DiskCompletion& completion : host_.take_disk_completions()) {
+  for (const DiskCompletion& completion :
+       agent_.get_log().collect_completions(host_.take_disk_completions(), now.monotonic)) {
     node_.handle_disk_completion(completion);
   }
   host_.flush_peer_messages();  // A replica acknowledges its write before it applies more entries.
+  agent_.get_links().deliver_messages(*this);
   host_.deliver_peer_events(*this, now.monotonic);
   host_.deliver_client_events(node_, now.monotonic);
 
@@ -46,6 +61,16 @@ void EventLoop::run_iteration() {
   host_.flush_peer_messages();  // Closing a connection can produce messages.
 
   pace_next_batch(now.monotonic);
+  agent_.finish_iteration(services_.statistics.request_count);
+  if (node_.is_stopping() && !flush_deadline_) [[unlikely]] {
+    agent_.begin_shutdown();
+    flush_deadline_ = now.monotonic + kFlushTimeout;
+  }
+}
+
+bool EventLoop::is_finished() const {
+  return flush_deadline_ && node_.is_shutdown_complete() &&
+         (agent_.get_log().is_directory_complete() || services_.now.monotonic >= *flush_deadline_);
 }
 
 // Only new input starts a delay. Requests that were left over would otherwise renew it for ever.
@@ -72,6 +97,9 @@ void EventLoop::pace_next_batch(MonotonicTime start_time) {
 
 void EventLoop::handle_peer_message(const Endpoint& sender, PeerChannel channel,
                                     std::string_view message) {
+  if (agent_.get_links().handle_announcement(sender, channel, message)) [[unlikely]] {
+    return;
+  }
   node_.set_time(host_.read_clocks());
   node_.handle_peer_message(sender, channel, message);
 }

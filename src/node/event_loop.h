@@ -24,7 +24,8 @@ class LoopHost {
 };
 
 // When the next iteration starts: at `deadline`, or earlier at any event. Until `client_time`, the
-// events of client connections are neither awaited nor delivered.
+// events of client connections are neither awaited nor delivered, unless EventLoop::take_tick says
+// so.
 struct PollPlan {
   MonotonicTime now;
   MonotonicTime deadline;
@@ -35,11 +36,15 @@ struct PollPlan {
 // follows the plan, and run_iteration.
 class EventLoop final : private PeerReceiver {
  public:
-  EventLoop(Node& node, LoopHost& host);
+  EventLoop(Node& node, AgentClient& agent, LoopHost& host);
 
   // `host_wakeup` is the host's own next timer.
   PollPlan plan_poll(MonotonicTime host_wakeup = MonotonicTime::max());
+  // Call it after a poll without clients. If it returns true, poll them too.
+  bool take_tick() { return agent_.is_ticked() && agent_.take_tick(); }
   void run_iteration();
+  // Whether the node has stopped, and its data directory is complete or has had time enough.
+  bool is_finished() const;
 
   // The host samples it, concurrently with the iterations.
   LoopMonitor& get_monitor() { return monitor_; }
@@ -54,11 +59,13 @@ class EventLoop final : private PeerReceiver {
   void handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) override;
 
   Node& node_;
+  AgentClient& agent_;
   LoopHost& host_;
   const NodeServices& services_;
   LoopMonitor monitor_;
   BatchPacer pacer_;
   BatchSummary paced_totals_;  // The node's counters at the last batch that the pacer has seen.
+  std::optional<MonotonicTime> flush_deadline_;
   WarningThrottle warnings_;
 };
 

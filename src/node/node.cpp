@@ -372,11 +372,23 @@ MonotonicTime Node::get_next_wakeup() const {
                    shutdown_deadline_.value_or(MonotonicTime::max())});
 }
 
+SleepReasons Node::get_sleep_reasons() const {
+  const ReplicatedLog& log = parts_->log;
+  const bool is_idle_primary = parts_->is_primary() && parts_->pipeline.is_empty() &&
+                               log.get_commit_index() == log.get_last_position().index;
+  return {.is_primary = parts_->is_primary(),
+          .awaits_messages = !is_idle_primary,
+          .awaits_write = log.awaits_write_completion()};
+}
+
 Duration Node::get_gossip_time(MonotonicTime now) const {
   return parts_->gossip.get_clock().get_time(now);
 }
 
 void Node::begin_shutdown() {
+  if (is_stopping()) {
+    return;
+  }
   const bool is_primary = parts_->log.get_serving_role() == ServingRole::kPrimary;
   shutdown_deadline_ =
       parts_->services.now.monotonic + (is_primary ? kShutdownTimeout : Duration{});

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "agent/agent_client.h"
 #include "config/node_settings.h"
 #include "node/node_io.h"
 #include "wal/stored_state.h"
@@ -60,10 +61,12 @@ class Node final : public ClientReceiver {
   // The latest time for the next iteration if no input arrives.
   MonotonicTime get_next_wakeup() const;
 
+  SleepReasons get_sleep_reasons() const;
   Duration get_gossip_time(MonotonicTime now) const;
 
   // Starts an orderly stop: a primary hands over leadership, and held replies are resolved.
   void begin_shutdown();
+  bool is_stopping() const { return shutdown_deadline_.has_value(); }
   // Becomes true within a bounded time after begin_shutdown.
   bool is_shutdown_complete() const;
 

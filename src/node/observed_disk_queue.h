@@ -18,6 +18,7 @@ class ObservedDiskQueue final : public DiskQueue {
       : disk_(disk), now_(now), stall_timeout_(stall_timeout) {}
 
   void submit_request(DiskRequest request) override;
+  bool is_write_shared() const override { return disk_.is_write_shared(); }
   void record_completion(const DiskCompletion& completion);
   void collect_problems(std::vector<HealthProblem>& problems) const;
 

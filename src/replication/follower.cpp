@@ -151,13 +151,22 @@ void RaftFollower::track_lag(LogIndex leader_commit_index) {
   }
 }
 
+// The agent sends the acknowledgement of a shared write after its sync, which saves this node a
+// wake-up.
+std::optional<LogIndex> RaftFollower::find_index_for_held_reply() const {
+  const std::optional<LogIndex> index = context_.log.get_writer().find_shared_write_index();
+  const bool is_new = index && std::min(*index, session_.match_index) > session_.reported_index;
+  return is_new && context_.is_link_shared(session_.leader) ? index : std::nullopt;
+}
+
 void RaftFollower::flush_output(bool is_serving) {
   const LocalLog& log = context_.log;
   if (find_leader() == nullptr || !log.get_writer().is_hard_state_durable()) {
     return;
   }
   request_read_index(is_serving);
-  const LogIndex durable_index = log.get_writer().get_durable_index();
+  const std::optional<LogIndex> held_index = find_index_for_held_reply();
+  const LogIndex durable_index = held_index.value_or(log.get_writer().get_durable_index());
   const LogIndex match_index = std::min(session_.match_index, durable_index);
   const bool is_due = session_.needs_reply || match_index > session_.reported_index ||
                       entry_barriers_.needs_message();
@@ -166,30 +175,31 @@ void RaftFollower::flush_output(bool is_serving) {
   }
   session_.needs_reply = false;
   session_.last_reply_time = context_.now;
-  session_.reported_index = match_index;
+  session_.reported_index = std::max(session_.reported_index, match_index);
   const std::optional<ClockReport> clock_report =
       session_.send_time ? std::optional(context_.clock.make_report()) : std::nullopt;
-  context_.send_message(
-      session_.leader,
-      AppendReply{.stream_id = session_.stream_id,
-                  .is_rejected = std::exchange(session_.is_rejected, false),
-                  .match_index = match_index,
-                  .durable_index = durable_index,
-                  .last = log.get_last(),
-                  .commit = log.get_commit(),
-                  .round = session_.round,
-                  .send_time = std::exchange(session_.send_time, std::nullopt),
-                  .barrier = entry_barriers_.report_barrier(),
-                  .wall_time = context_.reading.wall,
-                  .shard_time = context_.clock.get_time(),
-                  .is_clock_synchronized = context_.clock.is_synchronized(),
-                  .memory_limits = context_.memory_limits,
-                  .has_state = log.has_state(),
-                  .is_disk_healthy = context_.is_disk_healthy(),
-                  .is_serving = is_serving,
-                  .requests_leadership = context_.now < session_.leadership_request_deadline,
-                  .clock_report = clock_report,
-                  .is_stream_backlogged = context_.is_stream_backlogged});
+  const AppendReply reply{
+      .stream_id = session_.stream_id,
+      .is_rejected = std::exchange(session_.is_rejected, false),
+      .match_index = match_index,
+      .durable_index = durable_index,
+      .last = log.get_last(),
+      .commit = log.get_commit(),
+      .round = session_.round,
+      .send_time = std::exchange(session_.send_time, std::nullopt),
+      .barrier = entry_barriers_.report_barrier(),
+      .wall_time = context_.reading.wall,
+      .shard_time = context_.clock.get_time(),
+      .is_clock_synchronized = context_.clock.is_synchronized(),
+      .memory_limits = context_.memory_limits,
+      .has_state = log.has_state(),
+      .is_disk_healthy = context_.is_disk_healthy(),
+      .is_serving = is_serving,
+      .requests_leadership = context_.now < session_.leadership_request_deadline,
+      .clock_report = clock_report,
+      .is_stream_backlogged = context_.is_stream_backlogged};
+  held_index ? context_.send_after_write(session_.leader, reply)
+             : context_.send_message(session_.leader, reply);
 }
 
 }  // namespace slotkv

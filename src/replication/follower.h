@@ -23,6 +23,8 @@ class RaftFollower {
   // Entries from another node may have replaced those that matched the leader's.
   void reset_match() { session_.match_index = session_.reported_index = {}; }
 
+  bool owes_acknowledgement() const { return session_.reported_index < session_.match_index; }
+
   BarrierId request_barrier(BarrierKind kind);
   BarrierId get_completed_barrier(BarrierKind kind) const;
   void request_leadership();
@@ -67,6 +69,7 @@ class RaftFollower {
   std::optional<ClockEcho> find_clock_echo(const AppendRequest& request,
                                            const ReplicationMessage& message) const;
   void complete_barriers();
+  std::optional<LogIndex> find_index_for_held_reply() const;
   void request_read_index(bool is_serving);
 
   ReplicationContext& context_;

@@ -537,8 +537,9 @@ void RaftLeader::flush_streams() {
     const bool is_in_quorum =
         missing_count > 0 && stream.is_replicating() && membership.has_voter(get_member_id(stream));
     missing_count -= is_in_quorum ? 1 : 0;
-    stream.set_eager(is_in_quorum || needs_every_member,
-                     missing_count == 0 ? hedge_time : context_.now);
+    stream.set_eager(
+        is_in_quorum || needs_every_member || context_.is_link_shared(stream.get_peer()),
+        missing_count == 0 ? hedge_time : context_.now);
     stream.flush_output(is_established_, handover_ && handover_->is_successor_ready &&
                                              handover_->successor_id == get_member_id(stream));
     if (const auto start_time = stream.get_wait_start_time(); is_in_quorum && start_time) {

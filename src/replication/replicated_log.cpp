@@ -65,6 +65,16 @@ void ReplicatedLog::handle_message(const Endpoint& sender, std::string_view mess
   }
 }
 
+bool ReplicatedLog::awaits_write_completion() const {
+  const ServingRole role = get_serving_role();
+  if (context_->log.get_writer().has_queued_work()) {
+    return true;
+  }
+  return role == ServingRole::kPrimary
+             ? node_->find_leader()->is_behind_quorum() || has_single_voter()
+             : role != ServingRole::kReplica || node_->get_follower().owes_acknowledgement();
+}
+
 void ReplicatedLog::handle_peer_disconnect(const Endpoint& peer) {
   node_->handle_peer_disconnect(peer);
 }

@@ -65,6 +65,10 @@ class ReplicatedLog : public StoredStateLoader {
   // The latest time for the next iteration if no input arrives.
   MonotonicTime get_next_wakeup() const;
 
+  // False if the completion of the log write in progress would cause nothing before the next
+  // message.
+  bool awaits_write_completion() const;
+
   // Requests of a kPrimary.
 
   // False at max_uncommitted_bytes, during a pause, and unless is_time_confirmed. The caller then

@@ -90,7 +90,8 @@ void ReplicationContext::send_entries(const ShardPeer& recipient, const Replicat
   send_parts(recipient, body);
 }
 
-void ReplicationContext::send_parts(const ShardPeer& recipient, const ReplicationBody& body) {
+std::string_view ReplicationContext::encode_message(const ShardPeer& recipient,
+                                                    const ReplicationBody& body) {
   const ReplicationHeader header{.shard_id = get_hard_state().shard_id,
                                  .sender_id = get_node_id(),
                                  .recipient_id = recipient.id,
@@ -100,7 +101,15 @@ void ReplicationContext::send_parts(const ShardPeer& recipient, const Replicatio
   encoded_message_.clear();
   encode_replication_message(header, body, get_message_version(recipient.endpoint),
                              encoded_message_);
-  message_parts_.front() = encoded_message_.get_view();
+  return encoded_message_.get_view();
+}
+
+void ReplicationContext::send_after_write(const ShardPeer& recipient, const ReplicationBody& body) {
+  peers_.send_after_write(recipient.endpoint, encode_message(recipient, body));
+}
+
+void ReplicationContext::send_parts(const ShardPeer& recipient, const ReplicationBody& body) {
+  message_parts_.front() = encode_message(recipient, body);
   const bool is_snapshot =
       std::holds_alternative<SnapshotChunk>(body) || std::holds_alternative<SnapshotReply>(body);
   peers_.send_parts(recipient.endpoint,

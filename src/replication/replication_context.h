@@ -46,6 +46,9 @@ struct ReplicationContext {
   FormatVersion get_message_version(const Endpoint& peer) const;
   void send_message(const ShardPeer& recipient, const ReplicationBody& body,
                     std::string_view chunk_data = {});
+  bool is_link_shared(const ShardPeer& peer) const { return peers_.is_link_shared(peer.endpoint); }
+  // See PeerSender::send_after_write.
+  void send_after_write(const ShardPeer& recipient, const ReplicationBody& body);
   // Sends `body` followed by the entries in (`previous`, `last`].
   void send_entries(const ShardPeer& recipient, const ReplicationBody& body, LogIndex previous,
                     LogIndex last);
@@ -66,6 +69,7 @@ struct ReplicationContext {
   QuorumRound last_round;  // The latest round that this node began, in any term.
 
  private:
+  std::string_view encode_message(const ShardPeer& recipient, const ReplicationBody& body);
   void send_parts(const ShardPeer& recipient, const ReplicationBody& body);
 
   PeerSender& peers_;

@@ -28,7 +28,7 @@ Status DiskThreads::start_threads(Poller& poller) {
     return make_system_error("eventfd");
   }
   SLOTKV_RETURN_IF_ERROR(
-      poller.add_descriptor(wakeup_event_, {EventSource::kDisk}, EPOLLIN | EPOLLET));
+      poller.add_descriptor(wakeup_event_, {EventSource::kWakeup}, EPOLLIN | EPOLLET));
   for (const DiskLane kind : {DiskLane::kLog, DiskLane::kBulk}) {
     Lane& lane = lanes_[static_cast<size_t>(kind)];
     lane.thread = std::thread([this, kind, &lane] {

@@ -34,12 +34,14 @@ void Poller::change_interest(const FileDescriptor& descriptor, PollToken token, 
 }
 
 std::span<const PollEvent> Poller::wait_for_events(Duration timeout, PollScope scope) {
+  const bool has_timeout = timeout != Duration::max();
   timeout = std::clamp(timeout, Duration::zero(), kMaxTimeout);
   std::array<epoll_event, kMaxEventCount> ready;
   int result = 0;
   if (has_precise_timeout_) {
     const timespec time = {.tv_sec = timeout / 1s, .tv_nsec = timeout % 1s / 1ns};
-    result = ::epoll_pwait2(get_instance(scope), ready.data(), ready.size(), &time, nullptr);
+    result = ::epoll_pwait2(get_instance(scope), ready.data(), ready.size(),
+                            has_timeout ? &time : nullptr, nullptr);
     has_precise_timeout_ = result >= 0 || errno == EINTR;
   } else {
     result = ::epoll_wait(get_instance(scope), ready.data(), ready.size(),

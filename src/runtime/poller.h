@@ -16,7 +16,9 @@ enum class EventSource : uint8_t {
   kClientListener,
   kPeerLink,
   kPeerListener,
-  kDisk,
+  kWakeup,  // Only interrupts the poll.
+  kTimer,
+  kAgentSocket,
   kSignal,
   kMonitoring,
   kHttp,

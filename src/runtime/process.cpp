@@ -54,6 +54,12 @@ Result<DescriptorBudget> divide_descriptors(uint64_t descriptor_limit) {
                           .max_peer_link_count = peer_link_count};
 }
 
+uint64_t generate_random_seed() {
+  uint64_t seed = 0;
+  SLOTKV_CHECK(::getentropy(&seed, sizeof(seed)) == 0);
+  return seed;
+}
+
 void block_hangup_signal() {
   const sigset_t signals = make_signal_set({SIGHUP});
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
@@ -75,7 +81,7 @@ std::jthread start_thread_with_blocked_signals(std::function<void(const std::sto
   return thread;
 }
 
-ProcessUsage SystemProcessMonitor::read_process_usage() {
+ProcessUsage read_process_usage() {
   rusage usage = {};
   ::getrusage(RUSAGE_SELF, &usage);
   uint64_t virtual_page_count = 0;

@@ -20,6 +20,8 @@ struct DescriptorBudget {
 
 Result<DescriptorBudget> divide_descriptors(uint64_t descriptor_limit);
 
+uint64_t generate_random_seed();
+
 // Blocks SIGHUP, which would end the process. Call it before starting threads.
 void block_hangup_signal();
 void wait_for_hangup_signal();
@@ -27,11 +29,7 @@ void wait_for_hangup_signal();
 // For a thread that starts before block_termination_signals, and must never receive SIGTERM.
 std::jthread start_thread_with_blocked_signals(std::function<void(const std::stop_token&)> run);
 
-class SystemProcessMonitor final : public ProcessMonitor {
- public:
-  ProcessUsage read_process_usage() override;
-  MonotonicTime read_time() override { return read_monotonic_clock(); }
-};
+ProcessUsage read_process_usage();
 
 // Replaces the file atomically, so that a reader never finds it empty.
 Status write_pid_file(const std::string& path);

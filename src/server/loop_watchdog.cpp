@@ -5,21 +5,12 @@
 #include <ctime>
 #include <utility>
 
+#include "runtime/cpu_control.h"
 #include "runtime/interruptible_sleep.h"
 #include "runtime/time_slice.h"
 #include "util/check.h"
 
 namespace slotkv {
-namespace {
-
-Duration read_cpu_time(clockid_t clock_id) {
-  timespec time{};
-  ::clock_gettime(clock_id, &time);
-  return std::chrono::seconds(time.tv_sec) +
-         std::chrono::duration_cast<Duration>(std::chrono::nanoseconds(time.tv_nsec));
-}
-
-}  // namespace
 
 std::jthread start_loop_watchdog(LoopMonitor& monitor, std::function<void()> send_busy_signals) {
   clockid_t cpu_clock_id = 0;

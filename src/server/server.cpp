@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "commands/server_context.h"
+#include "runtime/agent/stream_recovery.h"
 #include "runtime/termination_signals.h"
 #include "runtime/time_slice.h"
 #include "server/loading_responder.h"
@@ -10,15 +11,6 @@
 #include "util/log.h"
 
 namespace slotkv {
-namespace {
-
-uint64_t generate_random_seed() {
-  uint64_t seed = 0;
-  SLOTKV_CHECK(::getentropy(&seed, sizeof(seed)) == 0);
-  return seed;
-}
-
-}  // namespace
 
 Server::Server(NodeSettings settings, ServerResources resources)
     : settings_(std::move(settings)),
@@ -32,6 +24,11 @@ Server::Server(NodeSettings settings, ServerResources resources)
       clients_(poller_, std::move(resources.client_socket), std::move(resources.tls.clients),
                resources.max_client_count),
       peers_(poller_, std::move(resources.peer_socket), std::move(resources.peer_options)),
+      agent_connection_(
+          poller_, settings_.agent_directory,
+          {.peer_port = settings_.address.peer_port, .durability = settings_.durability}),
+      agent_(agent_connection_, disk_, peers_, settings_.address.get_peer_endpoint(),
+             generate_random_seed()),
       metrics_socket_(std::move(resources.metrics_socket)) {}
 
 Status Server::run_until_stopped() {
@@ -42,7 +39,7 @@ Status Server::run_until_stopped() {
   SLOTKV_RETURN_IF_ERROR(load_node());
   SLOTKV_RETURN_IF_ERROR(start_serving());
   request_time_slice(kEventLoopTimeSlice);
-  while (!node_->is_shutdown_complete()) {
+  while (!loop_->is_finished()) {
     wait_for_events();
     loop_->run_iteration();
   }
@@ -59,9 +56,14 @@ Status Server::load_node() {
   const auto prefault_handler = std::bind_front(&MemoryPrefaulter::request_prefault, &prefaulter_);
   // The second attempt follows a quarantine, and finds an empty directory.
   for (int attempt = 0; attempt < 2; ++attempt) {
-    node_.emplace(settings_, NodeIo{clients_, peers_, disk_, process_monitor_, prefault_handler},
+    node_.emplace(settings_,
+                  NodeIo{clients_, agent_.get_links(), agent_.get_log(), *this, prefault_handler},
                   read_clocks(), generate_random_seed());
-    const Result<LoadOutcome> outcome = directory_.load_contents(node_->get_loader());
+    const Result<LoadOutcome> outcome =
+        directory_.load_contents(node_->get_loader(), [this](SharedStreamId id) {
+          agent_.get_log().discard_stream(id);
+          return recover_shared_stream(settings_.agent_directory, settings_.marker_directory, id);
+        });
     if (!outcome) {
       return make_error("cannot load data directory {}: {}", settings_.data_directory,
                         outcome.get_error().message);
@@ -76,7 +78,7 @@ Status Server::load_node() {
 }
 
 Status Server::start_serving() {
-  loop_.emplace(*node_, static_cast<LoopHost&>(*this));
+  loop_.emplace(*node_, agent_, static_cast<LoopHost&>(*this));
   block_termination_signals();
   SLOTKV_RETURN_IF_ERROR(disk_.start_threads(poller_));
   prefaulter_.start_threads();
@@ -92,16 +94,32 @@ Status Server::start_serving() {
 }
 
 void Server::wait_for_events() {
-  const PollPlan plan =
-      loop_->plan_poll(std::min(peers_.get_next_wakeup(), clients_.get_next_wakeup()));
+  const PollPlan plan = loop_->plan_poll(std::min(
+      {peers_.get_next_wakeup(), clients_.get_next_wakeup(), agent_connection_.get_next_wakeup()}));
+  events_ = follow_plan(plan);
+  agent_connection_.handle_events(events_, plan.now, agent_);
+}
+
+std::span<const PollEvent> Server::follow_plan(const PollPlan& plan) {
   if (plan.client_time > plan.now) {
     const Duration timeout = prepare_poll(plan.now, std::min(plan.deadline, plan.client_time));
-    events_ = poller_.wait_for_events(timeout, PollScope::kWithoutClients);
-    if (timeout == Duration::zero() || !events_.empty()) {
-      return;
+    const std::span<const PollEvent> events =
+        poller_.wait_for_events(timeout, PollScope::kWithoutClients);
+    if (loop_->take_tick()) {
+      return poller_.wait_for_events({});
+    }
+    if (timeout == Duration::zero() || !events.empty()) {
+      return events;
     }
   }
-  events_ = poller_.wait_for_events(prepare_poll(plan.client_time, plan.deadline));
+  return poller_.wait_for_events(prepare_poll(plan.client_time, plan.deadline));
+}
+
+ProcessUsage Server::read_process_usage() {
+  ProcessUsage usage = slotkv::read_process_usage();
+  usage.user_cpu_time += agent_.get_agent_user_time();
+  usage.system_cpu_time += agent_.get_agent_system_time();
+  return usage;
 }
 
 Duration Server::prepare_poll(MonotonicTime now, MonotonicTime deadline) {

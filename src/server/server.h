@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "node/event_loop.h"
+#include "runtime/agent/agent_connection.h"
 #include "runtime/disk_threads.h"
 #include "runtime/memory_prefaulter.h"
 #include "runtime/network/client_transport.h"
@@ -14,7 +15,7 @@
 namespace slotkv {
 
 // Connects a Node to sockets, a disk, clocks and signals, and runs its event loop.
-class Server final : private LoopHost {
+class Server final : private LoopHost, private ProcessMonitor {
  public:
   Server(NodeSettings settings, ServerResources resources);
 
@@ -26,8 +27,11 @@ class Server final : private LoopHost {
   Status load_node();
   Status start_serving();
   void wait_for_events();
+  std::span<const PollEvent> follow_plan(const PollPlan& plan);
   Duration prepare_poll(MonotonicTime now, MonotonicTime deadline);
 
+  ProcessUsage read_process_usage() override;
+  MonotonicTime read_time() override { return read_monotonic_clock(); }
   ClockReading read_clocks() override { return slotkv::read_clocks(); }
   std::span<const DiskCompletion> take_disk_completions() override {
     return disk_.take_completions();
@@ -46,7 +50,8 @@ class Server final : private LoopHost {
   DiskThreads disk_;
   ClientTransport clients_;
   PeerTransport peers_;
-  SystemProcessMonitor process_monitor_;
+  AgentConnection agent_connection_;
+  AgentClient agent_;
   MemoryPrefaulter prefaulter_;
   std::optional<Node> node_;
   std::optional<EventLoop> loop_;

@@ -45,6 +45,9 @@ using ClusterId = Identifier<struct ClusterIdTag>;
 using ShardId = Identifier<struct ShardIdTag>;
 using NodeId = Identifier<struct NodeIdTag>;
 
+// Identifies one node's part of a host's shared log. Drawn at random.
+using SharedStreamId = Identifier<struct SharedStreamIdTag>;
+
 // Identifies a client connection. Never reused within a process.
 using ClientId = Identifier<struct ClientIdTag>;
 

@@ -34,6 +34,19 @@ DiskTrust assess_trust(const DirectoryState& state, uint64_t batch_count,
   return state.hard_state.is_active() ? DiskTrust::kVerified : DiskTrust::kUnverified;
 }
 
+// A directory whose log continues in the shared log is no more current than its stream there.
+DiskTrust limit_trust(DiskTrust trust, const std::optional<SharedStream>& stream,
+                      Durability durability) {
+  const bool may_have_lost_power =
+      durability == Durability::kReplicated && trust == DiskTrust::kUnverified;
+  if (trust == DiskTrust::kEmpty || may_have_lost_power || (stream && stream->is_verified)) {
+    return trust;
+  }
+  log_warning("the latest entries of the data directory are in a shared log that {}",
+              stream ? "may be an old copy" : "is missing or damaged");
+  return stream ? std::max(trust, DiskTrust::kUnverified) : DiskTrust::kDamaged;
+}
+
 // Omits the leading segments that hold no entry after `checkpoint_index`.
 LogLayout trim_layout(LogLayout layout, LogIndex checkpoint_index) {
   const auto first_needed = std::find_if(
@@ -55,12 +68,13 @@ DataDirectory::DataDirectory(FileSystem& file_system, MarkerStore& marker_store,
       checkpoint_store_(file_system),
       state_store_(file_system) {}
 
-Result<LoadOutcome> DataDirectory::load_contents(StoredStateLoader& loader) {
+Result<LoadOutcome> DataDirectory::load_contents(StoredStateLoader& loader,
+                                                 const SharedStreamReader& read_stream) {
   SLOTKV_CHECK(!writer_);
   // The previous process may have died between a directory operation and its sync.
   SLOTKV_RETURN_IF_ERROR(file_system_.sync_directory());
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system_.list_names());
-  const Status status = load_files(names, loader);
+  const Status status = load_files(names, loader, read_stream);
   if (status) {
     return LoadOutcome::kLoaded;
   }
@@ -83,7 +97,8 @@ DiskCompletion DataDirectory::execute_request(const DiskRequest& request) {
   return completion;
 }
 
-Status DataDirectory::load_files(std::span<const std::string> names, StoredStateLoader& loader) {
+Status DataDirectory::load_files(std::span<const std::string> names, StoredStateLoader& loader,
+                                 const SharedStreamReader& read_stream) {
   SLOTKV_RETURN_IF_ERROR(state_store_.load_state(names));
   const DirectoryState& state = state_store_.get_state();
   if (state.log_start.segment_number == 0) {
@@ -96,9 +111,31 @@ Status DataDirectory::load_files(std::span<const std::string> names, StoredState
   }
   SLOTKV_ASSIGN_OR_RETURN(LoadedLog log, load_log(file_system_, state, loader));
   SLOTKV_ASSIGN_OR_RETURN(const std::optional<Marker> marker, marker_store_.read_marker());
-  const DiskTrust trust = assess_trust(state, log.layout.end.batch_count, marker);
+  DiskTrust trust = assess_trust(state, log.layout.end.batch_count, marker);
+  std::optional<SharedStream> stream;
+  if (state.shared_stream_id && read_stream) {
+    SLOTKV_ASSIGN_OR_RETURN(stream, read_stream(state.shared_stream_id));
+  }
+  if (state.shared_stream_id) {
+    trust = limit_trust(trust, stream, durability_);
+  }
+  const LogPosition last = log.last_position;
   SLOTKV_RETURN_IF_ERROR(begin_run(std::move(log), trust, marker));
+  if (state.shared_stream_id) {
+    SLOTKV_RETURN_IF_ERROR(absorb_stream(std::move(stream).value_or(SharedStream{}), last, loader));
+  }
   loader.finish_loading(state.hard_state, trust);
+  return {};
+}
+
+Status DataDirectory::absorb_stream(const SharedStream& stream, LogPosition last,
+                                    StoredStateLoader& loader) {
+  const WriteLog write{.entries = read_stream_continuation(stream.bytes.get_view(), last),
+                       .shared_stream_id = SharedStreamId{}};
+  SLOTKV_RETURN_IF_ERROR(run_request(write));
+  for (const LogEntry& entry : write.entries) {
+    SLOTKV_RETURN_IF_ERROR(loader.load_entry(entry));
+  }
   return {};
 }
 
@@ -164,6 +201,11 @@ Status DataDirectory::run_request(const WriteLog& request) {
   SLOTKV_RETURN_IF_ERROR(flush_state());
   if (!request.entries.empty()) {
     SLOTKV_RETURN_IF_ERROR(writer_->append_batch(request.entries));
+  }
+  if (request.shared_stream_id) {
+    DirectoryState state = state_store_.get_state();
+    state.shared_stream_id = *request.shared_stream_id;
+    SLOTKV_RETURN_IF_ERROR(write_state(state));
   }
   return update_marker();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "util/random.h"
@@ -8,6 +9,7 @@
 #include "wal/log_options.h"
 #include "wal/marker_store.h"
 #include "wal/segment_writer.h"
+#include "wal/shared_log.h"
 #include "wal/state_store.h"
 #include "wal/stored_state.h"
 
@@ -20,6 +22,9 @@ enum class LoadOutcome : uint8_t {
   kQuarantined,
 };
 
+// Returns a stream of the shared log, or nullopt if that lacks it.
+using SharedStreamReader = std::function<Result<std::optional<SharedStream>>(SharedStreamId)>;
+
 // A node's persistent state. Every call blocks until its I/O is done.
 class DataDirectory {
  public:
@@ -29,13 +34,17 @@ class DataDirectory {
 
   // Fails after an I/O error, for a newer format version, or if `loader` fails. The object must
   // then not be used again.
-  Result<LoadOutcome> load_contents(StoredStateLoader& loader);
+  Result<LoadOutcome> load_contents(StoredStateLoader& loader,
+                                    const SharedStreamReader& read_stream = {});
 
   // Requires LoadOutcome::kLoaded. One thread for each lane may call it concurrently.
   DiskCompletion execute_request(const DiskRequest& request);
 
  private:
-  Status load_files(std::span<const std::string> names, StoredStateLoader& loader);
+  Status load_files(std::span<const std::string> names, StoredStateLoader& loader,
+                    const SharedStreamReader& read_stream);
+  // Appends the entries that only `stream` holds, and ends the dependency on it.
+  Status absorb_stream(const SharedStream& stream, LogPosition last, StoredStateLoader& loader);
   Status create_log();
   // Records a new run ID, and opens the log for writing.
   Status begin_run(LoadedLog log, DiskTrust trust, const std::optional<Marker>& marker);

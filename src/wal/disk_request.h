@@ -47,6 +47,9 @@ struct WriteLog {
   std::optional<HardState> hard_state;
   // Consecutive. If the log already has the first one's index, that suffix is replaced.
   std::vector<LogEntry> entries;
+  // Stored after the entries. Unless it is zero, the log may continue in this stream of the shared
+  // log.
+  std::optional<SharedStreamId> shared_stream_id;
 };
 
 // Starts a checkpoint file, discarding an unfinished one.
@@ -99,6 +102,8 @@ class DiskQueue {
   virtual ~DiskQueue() = default;
   // Never blocks and never calls back. Every request gets exactly one DiskCompletion.
   virtual void submit_request(DiskRequest request) = 0;
+  // Whether the WriteLog in progress goes to the shared log. See PeerSender::send_after_write.
+  virtual bool is_write_shared() const { return false; }
 };
 
 }  // namespace slotkv

@@ -43,7 +43,7 @@ class SegmentReader {
     if (checkpoint_index_ + delivered_count_ != layout_.last_index) {
       return make_error_at_end("two reads of the log returned different entries");
     }
-    return LoadedLog{std::move(layout_), last_segment_salt_};
+    return LoadedLog{std::move(layout_), last_segment_salt_, last_position_};
   }
 
  private:
@@ -147,6 +147,7 @@ class SegmentReader {
             (!replacements_.empty() && index >= replacements_.front().first_index)) {
           continue;
         }
+        last_position_ = entry.get_position();
         if (const Status status = loader.load_entry(std::move(entry)); !status) {
           return make_error("cannot load entry {} from {}: {}", index.value,
                             format_file_name(kSegmentFile, cursor.segment_number),
@@ -166,6 +167,7 @@ class SegmentReader {
   uint64_t last_segment_salt_ = 0;
   uint64_t synced_batch_count_;
   uint64_t delivered_count_ = 0;
+  LogPosition last_position_ = state_.checkpoint ? state_.checkpoint->position : LogPosition{};
   std::deque<SuffixReplacement> replacements_;  // Ascending in both fields.
 
   // The segment in memory, and its last decoded batch.

@@ -24,6 +24,7 @@ struct LogLayout {
 struct LoadedLog {
   LogLayout layout;
   uint64_t last_segment_salt = 0;
+  LogPosition last_position;
 };
 
 // Passes the entries after the checkpoint of `state` to `loader`, and leaves them synced. The log

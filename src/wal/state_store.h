@@ -28,6 +28,9 @@ struct DirectoryState {
   LogCursor log_start;  // Its segment number is 0 until the first segment exists.
   // The batches that this run found at its start. They are synced, and all later ones have run_id.
   uint64_t inherited_batch_count = 0;
+
+  static constexpr size_t kVersion1FieldCount = 9;
+  SharedStreamId shared_stream_id;  // See WriteLog.
 };
 
 // Keeps a DirectoryState in two files, which are overwritten one after the other. Unlike a rename,

@@ -43,7 +43,7 @@ void Machine::start_process() {
     destroy_process();
     return;
   }
-  process_->loop.emplace(*process_->node, static_cast<LoopHost&>(*this));
+  process_->loop.emplace(*process_->node, *process_->agent, static_cast<LoopHost&>(*this));
   schedule_watchdog_sample(read_clocks().monotonic, settings_.replication.heartbeat_interval);
   schedule_iteration({});
 }
@@ -222,9 +222,12 @@ Status Machine::load_node() {
                            .max_recycled_segment_count = 2,
                            .min_large_batch_bytes = 400};
   process_->directory.emplace(disk_, marker_store_, options, random());
+  AgentClient& agent = process_->agent.emplace(
+      static_cast<AgentSignals&>(*this), static_cast<DiskQueue&>(*this),
+      static_cast<PeerSender&>(*this), get_address().get_peer_endpoint(), random());
   for (LoadOutcome outcome = LoadOutcome::kQuarantined; outcome != LoadOutcome::kLoaded;) {
-    process_->node.emplace(settings_, NodeIo{*this, *this, *this, *this}, clock_.read_clocks(),
-                           random());
+    process_->node.emplace(settings_, NodeIo{*this, agent.get_links(), agent.get_log(), *this},
+                           clock_.read_clocks(), random());
     const Result<LoadOutcome> result =
         process_->directory->load_contents(process_->node->get_loader());
     SLOTKV_RETURN_IF_ERROR(result);
@@ -290,7 +293,7 @@ void Machine::run_iteration() {
   if (observer_) {
     observer_(*this);
   }
-  if (process_->node->is_shutdown_complete()) {
+  if (process_->loop->is_finished()) {
     return kill_process();
   }
 

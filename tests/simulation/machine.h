@@ -27,7 +27,7 @@ struct FileCopy {
 
 // A machine with a disk, clocks and at most one process. The process runs the production EventLoop,
 // Node and DataDirectory; this class replaces the server's sockets and threads.
-class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost {
+class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost, AgentSignals {
  public:
   Machine(World& world, Network& network, size_t index, NodeSettings settings);
   ~Machine() override;
@@ -97,6 +97,7 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost 
  private:
   struct Process {
     std::optional<DataDirectory> directory;
+    std::optional<AgentClient> agent;
     std::optional<Node> node;
     std::optional<EventLoop> loop;
     std::vector<std::function<void(Node&)>> inputs;
@@ -128,6 +129,9 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost 
   void deliver_peer_events(PeerReceiver& receiver, MonotonicTime now) override;
   void deliver_client_events(Node& node, MonotonicTime now) override;
   void flush_peer_messages() override {}
+  void wake_agent() override {}
+  void set_loop_cores(const CoreSet& /*cores*/) override {}
+  Duration read_loop_cpu_time() override { return {}; }
 
   Status load_node();
   void destroy_process();

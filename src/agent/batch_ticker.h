@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+
+#include "util/clock.h"
+#include "util/retry_backoff.h"
+
+namespace slotkv {
+
+// Decides whether a host's nodes read their clients together, once per interval.
+//
+// Ticks pay only for clients that send without waiting for replies. So the request rate is compared
+// with the undelayed one: when ticks start, and afterwards in a short probe every second. Ticks and
+// probes fall on multiples of the wall clock, so that hosts act together. A wrong clock only costs
+// efficiency. See journal/host-agent.md.
+class BatchTicker {
+ public:
+  enum class Mode : uint8_t { kOff, kTicking, kProbing };
+
+  // An `interval` of zero disables ticks.
+  explicit BatchTicker(Duration interval) : interval_(interval) {}
+
+  // Call it at get_next_time, with the requests since the last call and the nodes that had any.
+  void advance(MonotonicTime now, Duration wall_time, uint64_t request_count, size_t node_count);
+  // Ends the ticks for a time that grows with each repetition.
+  void suspend_ticks(MonotonicTime now);
+
+  Mode get_mode() const { return mode_; }
+  Duration get_interval() const { return interval_; }
+  MonotonicTime get_next_time() const { return next_time_; }
+
+ private:
+  struct RateSample {
+    double request_count = 0;
+    Duration duration{};
+
+    // The requests that `other_duration` has at this rate.
+    double scale_to(Duration other_duration) const {
+      return duration > Duration{} ? request_count * other_duration / duration : 0;
+    }
+  };
+
+  void finish_period(MonotonicTime now, size_t node_count);
+  void advance_probe(MonotonicTime now, Duration wall_time, RateSample step);
+
+  Duration interval_;
+  Mode mode_ = Mode::kOff;
+  MonotonicTime last_time_;
+  MonotonicTime next_time_;
+  MonotonicTime start_time_;  // Of the present ticks.
+  RetryBackoff backoff_{200ms, 30s};
+
+  int64_t period_index_ = 0;
+  RateSample period_;
+  RateSample previous_period_;
+  RateSample undelayed_;  // Before the present ticks. Empty after their first period.
+  RateSample before_probe_;
+  RateSample probe_;
+  RateSample after_probe_;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,320 @@
+#include "agent/host_agent.h"
+
+#include <algorithm>
+
+#include "util/log.h"
+#include "util/serialization.h"
+
+namespace slotkv {
+namespace {
+
+// After a write of this duration, the nodes use their own logs.
+constexpr Duration kWriteStallTimeout = 500ms;
+// Records that no node waits for are written once they have this size.
+constexpr size_t kMaxUnwrittenBytes = 64 * kKiB;
+// Limits what one faulty node adds to the measured load.
+constexpr uint64_t kMaxRequestsPerSample = 100'000;
+
+}  // namespace
+
+void HostAgent::attach_node(uint16_t port, NodeMemory& memory) {
+  SLOTKV_CHECK(find_node(port) == nullptr);
+  nodes_.push_back({port, memory});
+  publish_cores(memory);
+}
+
+// The node has not learned of its unread or unwritten records, and no message depends on them yet.
+void HostAgent::detach_node(uint16_t port) {
+  if (nodes_.remove_if([&](const AttachedNode& node) { return node.port == port; }) > 0) {
+    signals_.disconnect_node(port);
+  }
+}
+
+const SharedStream* HostAgent::recover_stream(SharedStreamId id) {
+  if (const auto owner = std::ranges::find(nodes_, id, &AttachedNode::stream_id);
+      id && owner != nodes_.end()) {
+    detach_node(owner->port);
+  }
+  return log_.get_streams().find_stream(id);
+}
+
+HostAgent::AttachedNode* HostAgent::find_node(uint16_t port) {
+  const auto node = std::ranges::find(nodes_, port, &AttachedNode::port);
+  return node == nodes_.end() ? nullptr : &*node;
+}
+
+void HostAgent::handle_bundle(std::string_view bundle, MonotonicTime now) {
+  const bool is_tick_bundle =
+      PeerRouter::split_bundle(bundle, [this](uint16_t port, std::string_view message) {
+        if (AttachedNode* node = find_node(port)) {
+          node->output.write_message({&message, 1});  // A node that reads nothing loses messages.
+        }
+      });
+  if (is_tick_bundle) {
+    ++(now - tick_time_ < ticker_.get_interval() / 2 ? tick_bundle_count_ : early_bundle_count_);
+  }
+}
+
+void HostAgent::run_iteration(MonotonicTime now, Duration wall_time) {
+  now_ = now;
+  memory_.is_agent_sleeping.store(0, std::memory_order_relaxed);
+  if (const std::optional<Status> status = log_.take_write_result()) {
+    finish_write(*status);
+  }
+  if (now >= ticker_.get_next_time()) {
+    begin_tick(wall_time);
+  }
+  advance_phase();
+}
+
+void HostAgent::advance_phase() {
+  bool have_nodes_finished = memory_.running_node_count <= 0;  // Before their requests are read.
+  for (auto next = nodes_.begin(); next != nodes_.end();) {
+    if (AttachedNode& node = *next++; !read_requests(node)) [[unlikely]] {
+      detach_node(node.port);
+    }
+  }
+  if (phase_ == Phase::kPrimaries && (have_nodes_finished || now_ >= get_phase_deadline())) {
+    router_.send_bundles(/*is_tick_bundle=*/true);
+    phase_ = Phase::kGathering;
+  }
+  have_nodes_finished &= !wake_nodes();
+  is_waiting_for_nodes_ = !have_nodes_finished;
+  if (phase_ == Phase::kOpen) {
+    flush_output();
+  } else if (phase_ == Phase::kGathering &&
+             ((have_nodes_finished && tick_bundle_count_ >= expected_bundle_count_) ||
+              now_ >= get_phase_deadline())) {
+    flush_output();
+    phase_ = Phase::kOpen;
+    memory_.is_gathering = 0;
+    wake_nodes();
+  }
+}
+
+// A node that is slow or paused delays the others by no more than this.
+MonotonicTime HostAgent::get_phase_deadline() const {
+  return tick_time_ + ticker_.get_interval() * (phase_ == Phase::kPrimaries ? 2 : 5) / 8;
+}
+
+void HostAgent::flush_output() {
+  start_write();
+  router_.send_bundles(/*is_tick_bundle=*/false);
+}
+
+MonotonicTime HostAgent::prepare_to_sleep() {
+  memory_.is_agent_sleeping = 1;
+  if (phase_ != Phase::kOpen) {
+    return is_waiting_for_nodes_ && memory_.running_node_count <= 0
+               ? now_
+               : std::min(get_phase_deadline(), ticker_.get_next_time());
+  }
+  const bool has_requests = std::ranges::any_of(
+      nodes_, [](const AttachedNode& node) { return node.input.has_messages(); });
+  return has_requests ? now_ : ticker_.get_next_time();
+}
+
+bool HostAgent::read_requests(AttachedNode& node) {
+  Status status;
+  const bool is_valid = node.input.read_messages([&](std::string_view request) {
+    // The node could change the original between its validation and its use.
+    request_copy_.clear();
+    request_copy_.append(request);
+    status = handle_request(node, request_copy_.get_view());
+    return static_cast<bool>(status);
+  });
+  if (!is_valid) {
+    log_warning("disconnecting the node with peer-port={}: {}", node.port,
+                status ? "its ring is corrupt" : status.get_error().message);
+  }
+  return is_valid;
+}
+
+Status HostAgent::handle_request(AttachedNode& node, std::string_view request) {
+  ByteReader reader(request);
+  const auto kind = static_cast<NodeRequest>(reader.read_fixed<uint8_t>());
+  const std::string_view body = reader.get_remaining();
+  if (kind == NodeRequest::kLogRecord) {
+    return handle_log_record(node, body);
+  }
+  if (kind == NodeRequest::kSendAfterSync && node.durable_record_count < node.record_count) {
+    ByteBuffer& messages =
+        node.record_count == node.writing_record_count ? node.writing_messages : node.held_messages;
+    if (messages.size() < kMaxSharedMessageBytes) {
+      append_sized_bytes(messages, body);
+    }
+  } else if (kind > NodeRequest::kSendAfterSync || !router_.add_message(body)) {
+    return make_error("it sent a malformed request");
+  }
+  return {};
+}
+
+Status HostAgent::handle_log_record(AttachedNode& node, std::string_view encoded_record) {
+  const auto is_attached = [this](SharedStreamId id) {
+    return std::ranges::find(nodes_, id, &AttachedNode::stream_id) != nodes_.end();
+  };
+  ByteReader reader(encoded_record);
+  StreamRecord record;
+  read_value(reader, record, kFormatVersion2);
+  if (reader.has_failed() || !reader.is_at_end()) {
+    return make_error("it sent a malformed log record");
+  }
+  const bool is_opening = record.operation == StreamOperation::kOpen;
+  if (record.stream_id != node.stream_id && !is_opening &&
+      (record.operation != StreamOperation::kClose || is_attached(record.stream_id))) {
+    return make_error("stream {:x} is not its own", record.stream_id.value);
+  }
+  SLOTKV_RETURN_IF_ERROR(log_.add_record(record, encoded_record));
+  if (is_opening) {
+    node.stream_id = record.stream_id;
+    log_.evict_streams(is_attached);
+  }
+  if (is_opening || record.operation == StreamOperation::kAppend) {
+    ++node.record_count;
+    needs_write_ = true;
+  }
+  return {};
+}
+
+void HostAgent::start_write() {
+  if (log_.is_writing() || (!needs_write_ && log_.count_unwritten_bytes() < kMaxUnwrittenBytes)) {
+    return;
+  }
+  for (AttachedNode& node : nodes_) {
+    node.writing_record_count = node.record_count;
+    node.writing_messages.swap(node.held_messages);
+  }
+  needs_write_ = false;
+  write_start_time_ = now_;
+  log_.start_write();
+}
+
+void HostAgent::finish_write(const Status& status) {
+  if (!status) [[unlikely]] {
+    log_error("the nodes use their own logs, because a shared log write failed: {}",
+              status.get_error().message);
+    ticker_.suspend_ticks(now_);
+    while (!nodes_.empty()) {
+      detach_node(nodes_.front().port);
+    }
+    needs_write_ = false;
+    return;
+  }
+  for (AttachedNode& node : nodes_) {
+    if (std::exchange(node.durable_record_count, node.writing_record_count) !=
+        node.writing_record_count) {
+      node.memory.durable_record_count = node.durable_record_count;
+    }
+    for (ByteReader reader(node.writing_messages.get_view()); !reader.is_at_end();) {
+      router_.add_message(reader.read_sized_bytes());
+    }
+    node.writing_messages.clear();
+  }
+  router_.send_bundles(/*is_tick_bundle=*/false);
+}
+
+void HostAgent::begin_tick(Duration wall_time) {
+  uint64_t request_count = 0;
+  size_t node_count = 0;
+  for (AttachedNode& node : nodes_) {
+    const uint64_t total = node.memory.request_count.load(std::memory_order_relaxed);
+    node_count += total != node.request_count ? 1 : 0;
+    request_count +=
+        std::min(total - std::exchange(node.request_count, total), kMaxRequestsPerSample);
+  }
+  const bool was_ticking = is_ticking();
+  ticker_.advance(now_, wall_time, request_count, node_count);
+  if (log_.is_writing() && now_ - write_start_time_ >= kWriteStallTimeout) {
+    ticker_.suspend_ticks(now_);
+  }
+  if (const Status status = is_ticking() && !was_ticking ? log_.prepare_files() : Status();
+      !status) {
+    log_error("the nodes use their own logs: {}", status.get_error().message);
+    ticker_.suspend_ticks(now_);
+  }
+  if (!is_ticking() && !was_ticking) {
+    return;
+  }
+  tick_time_ = now_;
+  ++tick_number_;
+  publish_tick();
+  expected_bundle_count_ = std::exchange(tick_bundle_count_, std::exchange(early_bundle_count_, 0));
+  // An overloaded host starts a tick before the last one has ended.
+  flush_output();
+  phase_ = Phase::kPrimaries;
+  memory_.is_gathering = 1;
+  wake_nodes();
+}
+
+void HostAgent::publish_tick() {
+  for (AttachedNode& node : nodes_) {
+    node.memory.is_counted_as_running.store(0, std::memory_order_relaxed);
+    node.memory.is_probing.store(ticker_.get_mode() == BatchTicker::Mode::kProbing ? 1 : 0,
+                                 std::memory_order_relaxed);
+    node.memory.tick_number = is_ticking() ? tick_number_ : 0;
+  }
+  memory_.running_node_count = 0;
+}
+
+bool HostAgent::needs_wakeup(const AttachedNode& node) const {
+  const NodeFlags flags = node.memory.flags;
+  if (flags.is_sleeping == 0 || (phase_ == Phase::kPrimaries && flags.is_primary == 0)) {
+    return false;
+  }
+  // A replica normally reads its clients when its entries arrive.
+  const bool is_tick_due = flags.is_ticked != 0 && node.memory.seen_tick_number != tick_number_ &&
+                           (flags.is_primary != 0 || phase_ == Phase::kOpen);
+  // A primary can commit nothing before its own write is durable.
+  const bool awaits_own_write =
+      flags.is_primary != 0 && node.durable_record_count < node.record_count;
+  return is_tick_due ||
+         (flags.wakes_on_message != 0 && !awaits_own_write && node.output.has_unread_messages()) ||
+         (flags.wakes_on_sync != 0 && node.memory.seen_record_count != node.durable_record_count);
+}
+
+bool HostAgent::wake_nodes() {
+  woken_ports_.clear();
+  for (AttachedNode& node : nodes_) {
+    if (needs_wakeup(node) && node.memory.is_counted_as_running.exchange(1) == 0) {
+      woken_ports_.push_back(node.port);
+    }
+  }
+  memory_.running_node_count += static_cast<int32_t>(woken_ports_.size());
+  for (const uint16_t port : woken_ports_) {
+    signals_.wake_node(port);
+  }
+  return !woken_ports_.empty();
+}
+
+double HostAgent::sum_node_loads() const {
+  double sum = 0;
+  for (const AttachedNode& node : nodes_) {
+    sum += std::min<uint32_t>(node.memory.load_per_mille, 1000) / 1000.0;
+  }
+  return sum;
+}
+
+void HostAgent::distribute_cpu_time(Duration user_time, Duration system_time) {
+  for (AttachedNode& node : nodes_) {
+    node.agent_user_time += user_time / std::ssize(nodes_);
+    node.agent_system_time += system_time / std::ssize(nodes_);
+    node.memory.agent_user_time = node.agent_user_time;
+    node.memory.agent_system_time = node.agent_system_time;
+  }
+}
+
+void HostAgent::set_shared_cores(const CoreSet& cores) {
+  shared_cores_ = cores;
+  for (AttachedNode& node : nodes_) {
+    publish_cores(node.memory);
+  }
+}
+
+void HostAgent::publish_cores(NodeMemory& memory) const {
+  for (size_t index = 0; index < memory.core_words.size(); ++index) {
+    memory.core_words[index] = ((shared_cores_ >> (64 * index)) & CoreSet(UINT64_MAX)).to_ullong();
+  }
+  ++memory.core_set_version;
+}
+
+}  // namespace slotkv

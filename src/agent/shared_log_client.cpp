@@ -1,0 +1,217 @@
+#include "agent/shared_log_client.h"
+
+#include <algorithm>
+
+#include "util/serialization.h"
+
+namespace slotkv {
+namespace {
+
+constexpr size_t kFlushBytes = kMaxSharedStreamBytes / 2;
+constexpr Duration kFlushInterval = 1s;
+// A stream outlasts short pauses of the ticks, because naming one costs two syncs.
+constexpr Duration kUnusedStreamTimeout = 3s;
+
+}  // namespace
+
+void SharedLogClient::submit_request(DiskRequest request) {
+  if (get_lane(request) == DiskLane::kBulk) {
+    return directory_.submit_request(std::move(request));
+  }
+  SLOTKV_CHECK(!request_);
+  const auto* write = std::get_if<WriteLog>(&request);
+  request_state_ =
+      write != nullptr && try_shared_write(*write) ? RequestState::kShared : RequestState::kQueued;
+  if (write == nullptr) {
+    last_position_.reset();
+  } else if (!write->entries.empty()) {
+    last_position_ = write->entries.back().get_position();
+  }
+  request_ = std::move(request);
+  advance_requests();
+}
+
+bool SharedLogClient::send_record(const StreamRecord& record) {
+  encoded_record_.clear();
+  append_fixed(encoded_record_, static_cast<uint8_t>(NodeRequest::kLogRecord));
+  append_value(encoded_record_, record, kFormatVersion2);
+  return channel_.attachment &&
+         channel_.attachment->output.write_message({{encoded_record_.get_view()}});
+}
+
+bool SharedLogClient::try_shared_write(const WriteLog& write) {
+  if (!channel_.is_sharing || !stream_id_ || stored_stream_id_ != stream_id_ ||
+      attachment_number_ != channel_.attachment_number || flush_backoff_.has_failed() ||
+      write.hard_state || write.entries.empty() || !last_position_ ||
+      write.entries.front().get_position().index != last_position_->index + 1) {
+    return false;
+  }
+  size_t entry_bytes = 0;
+  for (const LogEntry& entry : write.entries) {
+    entry_bytes += entry.get_encoded().size();
+  }
+  if (entry_bytes > kMaxSharedMessageBytes) {
+    return false;
+  }
+  encoded_write_.clear();
+  append_stream_write(encoded_write_, last_position_->term, write.entries);
+  if (unreleased_bytes_ + encoded_write_.size() > kMaxSharedStreamBytes ||
+      !send_record({StreamOperation::kAppend, stream_id_, 0, encoded_write_.get_view()})) {
+    return false;
+  }
+  ++channel_.attachment->record_count;
+  unreleased_bytes_ += encoded_write_.size();
+  if (unflushed_entries_.empty()) {
+    first_unflushed_time_ = now_;
+  }
+  unflushed_entries_.insert(unflushed_entries_.end(), write.entries.begin(), write.entries.end());
+  return true;
+}
+
+std::span<const DiskCompletion> SharedLogClient::collect_completions(
+    std::span<const DiskCompletion> directory_completions, MonotonicTime now) {
+  now_ = now;
+  completions_.clear();
+  update_stream();
+  for (const DiskCompletion& completion : directory_completions) {
+    if (completion.lane == DiskLane::kBulk) {
+      completions_.push_back(completion);
+    } else {
+      finish_directory_write(completion);
+    }
+  }
+  if (is_write_shared()) {
+    if (stream_id_ &&
+        channel_.attachment->durable_record_count == channel_.attachment->record_count) {
+      complete_request({});
+    } else if (!stream_id_ || !channel_.is_sharing) {
+      request_state_ = RequestState::kQueued;
+    }
+  }
+  advance_requests();
+  return completions_;
+}
+
+void SharedLogClient::update_stream() {
+  if (channel_.is_sharing) {
+    last_sharing_time_ = now_;
+  }
+  if (std::exchange(attachment_number_, channel_.attachment_number) != channel_.attachment_number ||
+      now_ - last_sharing_time_ >= kUnusedStreamTimeout) {
+    abandon_stream();
+  }
+  if (channel_.is_sharing && !stream_id_) [[unlikely]] {
+    if (const SharedStreamId id{random_() | 1}; send_record({StreamOperation::kOpen, id})) {
+      stream_id_ = id;
+      open_record_number_ = ++channel_.attachment->record_count;
+    }
+  }
+  // During or after a failed write, the directory may name any of them.
+  if (!obsolete_stream_ids_.empty() && !directory_write_ && !flush_backoff_.has_failed())
+      [[unlikely]] {
+    std::erase_if(obsolete_stream_ids_, [&](SharedStreamId id) {
+      return id != stored_stream_id_ && send_record({StreamOperation::kClose, id});
+    });
+  }
+}
+
+void SharedLogClient::abandon_stream() {
+  if (stream_id_) {
+    discard_stream(std::exchange(stream_id_, {}));
+    unreleased_bytes_ = 0;
+  }
+}
+
+SharedStreamId SharedLogClient::get_usable_stream_id() const {
+  const bool is_durable = stream_id_ && attachment_number_ == channel_.attachment_number &&
+                          channel_.attachment->durable_record_count >= open_record_number_;
+  return is_durable ? stream_id_ : SharedStreamId{};
+}
+
+MonotonicTime SharedLogClient::get_flush_time() const {
+  if (directory_write_ || has_failed_request_) {
+    return MonotonicTime::max();
+  }
+  if (stored_stream_id_ != get_usable_stream_id() || unreleased_bytes_ >= kFlushBytes) {
+    return flush_backoff_.get_retry_time();
+  }
+  return unflushed_entries_.empty()
+             ? MonotonicTime::max()
+             : std::max(first_unflushed_time_ + kFlushInterval, flush_backoff_.get_retry_time());
+}
+
+MonotonicTime SharedLogClient::get_next_wakeup() const {
+  return is_write_shared() && !channel_.is_sharing ? now_ : get_flush_time();
+}
+
+void SharedLogClient::advance_requests() {
+  if (directory_write_) {
+    return;
+  }
+  if (!request_ || request_state_ != RequestState::kQueued) {
+    if (now_ >= get_flush_time()) {
+      start_directory_write({});
+    }
+  } else if (auto* write = std::get_if<WriteLog>(&*request_)) {
+    request_state_ = RequestState::kInDirectory;
+    start_directory_write(std::move(*write));
+  } else if (!unflushed_entries_.empty()) {
+    start_directory_write({});
+  } else {
+    request_state_ = RequestState::kInDirectory;
+    directory_write_ = {.stream_id = stored_stream_id_};
+    directory_.submit_request(std::get<ActivateCheckpoint>(*request_));
+  }
+}
+
+void SharedLogClient::start_directory_write(WriteLog write) {
+  const auto replaced_entry = std::ranges::find_if(unflushed_entries_, [&](const LogEntry& entry) {
+    return !write.entries.empty() &&
+           entry.get_position().index >= write.entries.front().get_position().index;
+  });
+  write.entries.insert(write.entries.begin(), unflushed_entries_.begin(), replaced_entry);
+  directory_write_ = {unflushed_entries_.size(), unreleased_bytes_, get_usable_stream_id()};
+  if (directory_write_->stream_id != stored_stream_id_) {
+    write.shared_stream_id = directory_write_->stream_id;
+  }
+  directory_.submit_request(std::move(write));
+}
+
+void SharedLogClient::finish_directory_write(const DiskCompletion& completion) {
+  const DirectoryWrite write = *std::exchange(directory_write_, std::nullopt);
+  needs_maintenance_ |= completion.needs_maintenance;
+  if (completion.status) {
+    flush_backoff_.clear_failures();
+    stored_stream_id_ = write.stream_id;
+    unflushed_entries_.erase(
+        unflushed_entries_.begin(),
+        unflushed_entries_.begin() + static_cast<ptrdiff_t>(write.entry_count));
+    first_unflushed_time_ = now_;
+    if (write.stream_bytes > 0 && write.stream_id == stream_id_ && stream_id_) {
+      unreleased_bytes_ -= write.stream_bytes;
+      if (!send_record({StreamOperation::kRelease, stream_id_, write.stream_bytes})) {
+        abandon_stream();
+      }
+    }
+  } else {
+    flush_backoff_.record_failure(now_);
+  }
+  const bool is_activation_blocked =
+      request_ && !completion.status && std::holds_alternative<ActivateCheckpoint>(*request_);
+  if ((request_ && request_state_ == RequestState::kInDirectory) || is_activation_blocked) {
+    complete_request(completion.status);
+  }
+}
+
+void SharedLogClient::complete_request(const Status& status) {
+  if (std::holds_alternative<WriteLog>(*request_)) {
+    has_failed_request_ = !status;
+  }
+  if (!status) {
+    last_position_.reset();
+  }
+  request_.reset();
+  completions_.push_back({DiskLane::kLog, status, std::exchange(needs_maintenance_, false)});
+}
+
+}  // namespace slotkv

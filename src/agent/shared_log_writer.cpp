@@ -1,0 +1,79 @@
+#include "agent/shared_log_writer.h"
+
+#include <ranges>
+
+#include "util/log.h"
+#include "util/serialization.h"
+
+namespace slotkv {
+
+SharedLogWriter::SharedLogWriter(SharedLogContents contents, SharedLogDevice& device,
+                                 MarkerStore& marker_store, uint64_t file_bytes,
+                                 uint64_t new_log_id)
+    : contents_(std::move(contents)),
+      device_(device),
+      marker_store_(marker_store),
+      file_bytes_(file_bytes) {
+  if (contents_.log_id == 0) {
+    contents_.log_id = new_log_id | 1;
+  }
+}
+
+Status SharedLogWriter::add_record(const StreamRecord& record, std::string_view encoded_record) {
+  SLOTKV_RETURN_IF_ERROR(contents_.streams.apply_record(record));
+  records_.append(encoded_record);
+  return {};
+}
+
+void SharedLogWriter::evict_streams(const std::function<bool(SharedStreamId)>& is_attached) {
+  constexpr size_t kMinStreamBytes = 256;
+  const std::vector<SharedStreamId> ids = contents_.streams.list_stream_ids();
+  uint64_t kept_bytes = 0;
+  for (const SharedStreamId id : std::views::reverse(ids)) {
+    if (is_attached(id)) {
+      continue;
+    }
+    kept_bytes += std::max(contents_.streams.find_stream(id)->bytes.size(), kMinStreamBytes);
+    if (kept_bytes > std::max<uint64_t>(file_bytes_ / 3, kMiB)) {
+      log_warning("dropping stream {:x} from the shared log, because its node has not returned",
+                  id.value);
+      const StreamRecord record{StreamOperation::kClose, id};
+      SLOTKV_CHECK(add_record(record, encode_value(record)));
+    }
+  }
+}
+
+void SharedLogWriter::start_write() {
+  SLOTKV_CHECK(!write_);
+  const size_t block_bytes = device_.get_block_bytes();
+  if (end_offset_ && *end_offset_ + records_.size() + 2 * block_bytes <= file_bytes_) {
+    write_ = {contents_.file_index, *end_offset_};
+  } else {
+    write_ = {(contents_.file_index + 1) % kSharedLogFileCount, 0};
+    records_.clear();
+    contents_.streams.append_snapshot(records_);
+  }
+  encode_shared_batch(contents_.log_id, contents_.sequence + 1, records_.get_view(), block_bytes,
+                      batch_);
+  records_.clear();
+  device_.start_write(write_->file_index, write_->offset, batch_.get_view());
+}
+
+std::optional<Status> SharedLogWriter::take_write_result() {
+  std::optional<Status> status = write_ ? device_.take_write_result() : std::nullopt;
+  if (!status) {
+    return std::nullopt;
+  }
+  const WriteLocation location = *std::exchange(write_, std::nullopt);
+  if (!*status) {
+    end_offset_.reset();
+    return status;
+  }
+  ++contents_.sequence;
+  contents_.file_index = location.file_index;
+  end_offset_ = location.offset + batch_.size();
+  return marker_store_.write_marker(
+      {.run_id = contents_.log_id, .batch_count = contents_.sequence});
+}
+
+}  // namespace slotkv

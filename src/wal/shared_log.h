@@ -1,0 +1,81 @@
+#pragma once
+
+// The format of a host's shared log, which holds the latest log writes of all its nodes until they
+// have reached the nodes' own directories. docs/formats.md describes it.
+
+#include <map>
+#include <optional>
+
+#include "util/byte_size.h"
+#include "util/identifiers.h"
+#include "wal/file_system.h"
+#include "wal/log_entry.h"
+#include "wal/marker_store.h"
+
+namespace slotkv {
+
+inline constexpr size_t kSharedLogFileCount = 2;
+// Batches start at multiples of this.
+inline constexpr size_t kMinSharedBlockBytes = 512;
+inline constexpr size_t kMaxSharedStreamBytes = 512 * kKiB;
+
+std::string format_shared_log_name(size_t file_index);
+
+// The bytes that one node has appended and not yet released.
+struct SharedStream {
+  bool is_verified = true;  // False once the shared log was loaded without its marker.
+  uint64_t open_order = 0;
+  ByteBuffer bytes;
+};
+
+std::optional<SharedStream> copy_stream(const SharedStream* stream);
+
+enum class StreamOperation : uint8_t { kOpen, kOpenUnverified, kAppend, kRelease, kClose };
+
+struct StreamRecord {
+  StreamOperation operation = StreamOperation::kOpen;
+  SharedStreamId stream_id;
+  uint64_t released_bytes = 0;
+  std::string_view appended_bytes;
+
+  bool is_valid() const { return operation <= StreamOperation::kClose && stream_id; }
+};
+
+class SharedStreamTable {
+ public:
+  // Fails, and changes nothing, if `record` contradicts the streams or exceeds a limit.
+  Status apply_record(const StreamRecord& record);
+  const SharedStream* find_stream(SharedStreamId id) const;
+  // Oldest first.
+  std::vector<SharedStreamId> list_stream_ids() const;
+  void mark_unverified();
+  // Appends records that rebuild the table.
+  void append_snapshot(ByteBuffer& output) const;
+
+ private:
+  std::map<SharedStreamId, SharedStream> streams_;
+  uint64_t open_count_ = 0;
+};
+
+struct SharedLogContents {
+  uint64_t log_id = 0;    // Zero if there is no usable log.
+  uint64_t sequence = 0;  // Of the last batch.
+  size_t file_index = 0;  // Of the last batch.
+  SharedStreamTable streams;
+};
+
+// Replaces `output` with a batch of encoded StreamRecords, padded to a multiple of `block_bytes`.
+void encode_shared_batch(uint64_t log_id, uint64_t sequence, std::string_view records,
+                         size_t block_bytes, ByteBuffer& output);
+
+// A log that is corrupt or behind its marker yields no streams, so that the nodes which depend on
+// it report themselves as damaged.
+Result<SharedLogContents> load_shared_log(FileSystem& file_system, MarkerStore& marker_store);
+
+// A node's stream is a sequence of writes. Each has consecutive `entries` that follow an entry of
+// `previous_term`.
+void append_stream_write(ByteBuffer& output, Term previous_term, std::span<const LogEntry> entries);
+// Returns the entries of `stream_bytes` that continue a log which ends at `last`.
+std::vector<LogEntry> read_stream_continuation(std::string_view stream_bytes, LogPosition last);
+
+}  // namespace slotkv
