@@ -316,7 +316,7 @@ void Node::begin_batch() {
       is_primary && log.has_proposal_capacity() && !log.has_single_voter() &&
       parts.keyspace.get_undo_bytes() < parts.settings.replication.max_uncommitted_bytes;
   parts.transfers.begin_batch(
-      {.now = parts.services.now.monotonic,
+      {.now = log.get_running_time(),
        .shard_time = log.get_shard_time(),
        .shard_id = log.get_shard_id(),
        .node_id = log.get_node_id(),
@@ -366,7 +366,8 @@ MonotonicTime Node::get_next_wakeup() const {
           ? std::max(parts.get_backup_pause_end(), parts.services.now.monotonic)
           : MonotonicTime::max();
   return std::min({pause_end, parts.log.get_next_wakeup(), parts.gossip.get_next_wakeup(),
-                   parts.membership_check.get_next_wakeup(), parts.transfers.get_next_wakeup(),
+                   parts.membership_check.get_next_wakeup(),
+                   parts.log.compute_wakeup(parts.transfers.get_next_wakeup()),
                    parts.clients.get_next_wakeup(), parts.wait_queue.get_next_wakeup(),
                    parts.pipeline.get_next_wakeup(), parts.reclaimer.get_next_wakeup(),
                    shutdown_deadline_.value_or(MonotonicTime::max())});

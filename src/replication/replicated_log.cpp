@@ -95,6 +95,12 @@ void ReplicatedLog::flush_output() { node_->flush_output(); }
 
 MonotonicTime ReplicatedLog::get_next_wakeup() const { return node_->get_next_wakeup(); }
 
+MonotonicTime ReplicatedLog::get_running_time() const { return context_->now; }
+
+MonotonicTime ReplicatedLog::compute_wakeup(MonotonicTime deadline) const {
+  return context_->compute_wakeup(deadline);
+}
+
 uint64_t ReplicatedLog::get_memory_bytes() const {
   return context_->log.get_entries().get_memory_bytes();
 }

@@ -64,6 +64,10 @@ class ReplicatedLog : public StoredStateLoader {
   void flush_output();
   // The latest time for the next iteration if no input arrives.
   MonotonicTime get_next_wakeup() const;
+  // A time for leases, which omits pauses and clock jumps: no peer could be heard in them.
+  MonotonicTime get_running_time() const;
+  // Converts a deadline in that time to one for an iteration.
+  MonotonicTime compute_wakeup(MonotonicTime deadline) const;
 
   // False if the completion of the log write in progress would cause nothing before the next
   // message.

@@ -145,6 +145,13 @@ TEST_F(PrimaryExpiryTest, RequestAtTheInstantOfAClockJumpSeesTheHold) {
   EXPECT_EQ(client.run_command({"TTL", key}), "598");
 }
 
+TEST_F(PrimaryExpiryTest, ClockJumpEndsNoImportLease) {
+  ASSERT_EQ(client.run_command({"IMPORT", "BEGIN", "job", "SLOTSRANGE", "1", "1"}), "OK");
+  primary.advance_monotonic_clock(1h);
+  world.run_for(100ms);
+  EXPECT_EQ(client.run_command({"IMPORT", "APPLY", "job", "source", "1", "SET", key, "v"}), "OK");
+}
+
 TEST_F(PrimaryExpiryTest, KeyThatExpiresDuringAPauseIsNotServed) {
   delay_messages(5ms);
   for (BlockingClient* reader : {&client, &replica_client}) {
