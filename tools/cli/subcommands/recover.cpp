@@ -55,7 +55,9 @@ Result<client::Command> plan_recovery(ClusterClient& cluster, const NodeState& n
 }  // namespace
 
 Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fenced) {
-  SLOTKV_ASSIGN_OR_RETURN(const NodeState initial_state, cluster.fetch_node_state(endpoint));
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
+                          cluster.wait_for_nodes({&endpoint, 1}));
+  const NodeState& initial_state = nodes.front();
   if (initial_state.is_serving() && initial_state.has_primary) {
     print_line("Shard {} has a primary and needs no recovery.",
                abbreviate_id(initial_state.shard_id));

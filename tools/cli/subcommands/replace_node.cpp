@@ -42,7 +42,9 @@ Status check_new_node(const ClusterMap& map, const Replacement& plan,
 
 Result<Replacement> plan_replacement(ClusterClient& cluster, const ReplaceNodeOptions& options) {
   Replacement plan;
-  SLOTKV_ASSIGN_OR_RETURN(plan.new_node, cluster.fetch_node_state(options.new_endpoint));
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
+                          cluster.wait_for_nodes({&options.new_endpoint, 1}));
+  plan.new_node = nodes.front();
   SLOTKV_RETURN_IF_ERROR(
       retry_until_success(cluster.get_timeout(), [&] { return cluster.refresh_map(); }));
   const Result<SelectedNode> new_member =
