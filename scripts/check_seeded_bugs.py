@@ -18,6 +18,8 @@ class SeededBug:
     path: str
     correct_code: str
     faulty_code: str
+    # The simulator's --only, for a bug that needs features which few seeds draw together.
+    features: str = ""
 
 
 SEEDED_BUGS = (
@@ -129,6 +131,7 @@ SEEDED_BUGS = (
         "src/storage/effects/slot_stream_forwarding.cpp",
         "if (effect.kind == EffectKind::kDeleteAllKeys) {",
         "if (false) {",
+        "flush",
     ),
     SeededBug(
         "watch-survives-migration",
@@ -140,31 +143,55 @@ SEEDED_BUGS = (
         "time-trusts-a-clock-step",
         "src/replication/shard_clock.cpp",
         "const std::optional<TimeInterval> bounds = bound_time(evidence);",
-        "const auto bounds = estimate_ && !is_confirmed_ ? TimeInterval{*estimate_, *estimate_} : bound_time(evidence);",
+        "const auto bounds = estimate_ && !is_confirmed_ ? TimeInterval{*estimate_, *estimate_}"
+        " : bound_time(evidence);",
     ),
     SeededBug(
         "time-trusts-a-clock-rate",
         "src/replication/shard_clock.cpp",
         "const std::optional<TimeInterval> bounds = bound_time(evidence);",
-        "const auto bounds = is_confirmed_ ? TimeInterval{*estimate_, *estimate_} : bound_time(evidence);",
+        "const auto bounds = is_confirmed_ ? TimeInterval{*estimate_, *estimate_}"
+        " : bound_time(evidence);",
     ),
     SeededBug(
         "replica-ignores-message-delay",
         "src/replication/replicated_log.cpp",
         "bound = context_->clock.compute_upper_bound();",
-        "bound = context_->clock.compute_upper_bound() ? std::optional(std::max(get_shard_time(), context_->reading.wall)) : std::nullopt;",
+        "bound = !context_->clock.compute_upper_bound() ? std::nullopt"
+        " : std::optional(std::max(get_shard_time(), context_->reading.wall));",
+        "step-wall-clock,delay-links,kill-process,read-at-deadline",
     ),
     SeededBug(
         "replacement-removes-first",
         "src/replication/membership_change.cpp",
         "  target.replacement = MemberReplacement{old_id, new_id};",
-        "target.replacement = MemberReplacement{old_id, new_id}; std::ranges::find(target.members, old_id, &Member::id)->is_voter = false;",
+        "target.replacement = MemberReplacement{old_id, new_id};"
+        "std::ranges::find(target.members, old_id, &Member::id)->is_voter = false;",
     ),
     SeededBug(
         "handoff-without-relay",
         "src/transfer/shard_messenger.cpp",
         "    relay_message(sender, bytes);",
         "",
+        "single-fault,cut-shard-link",
+    ),
+    SeededBug(
+        "cursor-ignores-hash-seed",
+        "src/commands/data/scan_cursor.cpp",
+        "encode_cursor(reader, position) == cursor",
+        "true",
+    ),
+    SeededBug(
+        "discarded-node-serves-after-timeout",
+        "src/node/membership_check.cpp",
+        "if (has_proof || ",
+        "if (has_proof || query_count_ > kInitialQueryCount || ",
+    ),
+    SeededBug(
+        "old-copy-passes-for-restart",
+        "src/wal/data_directory.cpp",
+        "  if (!is_same_run || ",
+        "if (state.hard_state.is_active()) { return DiskTrust::kVerified; } if (!is_same_run || ",
     ),
 )
 
@@ -203,8 +230,11 @@ def find_first_violation(bug: SeededBug, seed_count: int) -> str | None:
         build_directory = build_checks()
     finally:
         source_path.write_text(source)
+    simulator = ["bin/slotkv-simulate", "--count", str(seed_count), "--max-failures", "1"]
+    if bug.features:
+        simulator += ["--only", bug.features]
     for command, line_prefix in (
-        (["bin/slotkv-simulate", "--count", str(seed_count), "--max-failures", "1"], ""),
+        (simulator, ""),
         (["tests/bin/node_test"], "[  FAILED  ]"),
         (["tests/bin/replication_test"], "[  FAILED  ]"),
     ):

@@ -29,6 +29,9 @@ Status check_member(const Machine& machine, const Machine& primary) {
         machine.is_running() ? machine.get_services().log.describe_unavailability() : "stopped");
   }
   const NodeServices& node = machine.get_services();
+  if (node.is_membership_check_pending) {
+    return make_error("{} has no proof of its membership", machine.get_name());
+  }
   if (node.log.get_commit_index() != primary.get_services().log.get_last_position().index) {
     return make_error("{} has not applied the whole log", machine.get_name());
   }

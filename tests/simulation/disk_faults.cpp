@@ -14,7 +14,7 @@ void FaultInjector::restore_old_disk(Machine& machine) {
 }
 
 // The restore matters most if one peer lacks the writes since the copy and the other is silent.
-void FaultInjector::restore_old_disk_and_marker(Machine& machine) {
+void FaultInjector::restore_recent_copy(Machine& machine) {
   const Duration copy_age = world_.draw_duration(10ms, 400ms);
   last_end_time_ = std::max(last_end_time_, world_.get_elapsed() + copy_age);
   std::vector<Machine*> silent_peers;
@@ -28,7 +28,7 @@ void FaultInjector::restore_old_disk_and_marker(Machine& machine) {
       cut_link_for(*sender, *lagging_peer, copy_age);
     }
   }
-  schedule_before_end(copy_age, [this, &machine, silent_peers, copy = machine.copy_files()] {
+  schedule_before_end(copy_age, [this, &machine, silent_peers, copy = machine.get_disk()] {
     if (!machine.is_running() || !claim_data_loss(machine)) {
       return;
     }
@@ -38,7 +38,8 @@ void FaultInjector::restore_old_disk_and_marker(Machine& machine) {
       peer->pause_process(world_.draw_duration(1s, 4s));
     }
     machine.kill_process();
-    machine.restore_files(copy);
+    machine.get_disk() = copy;
+    machine.get_disk().get_faults() = {};
     schedule_restart(machine, draw_outage());
   });
 }
@@ -69,7 +70,9 @@ void FaultInjector::stall_disk(Machine& machine) { machine.stall_disk(draw_outag
 
 void FaultInjector::force_recovery(Machine& survivor) {
   const Shard& shard = cluster_.get_shard_of(survivor);
-  if (ForcedRecovery::can_recover_from(shard, survivor) && !forced_recoveries_.contains(shard.id)) {
+  // A discarded node of version 1 serves after a timeout.
+  if (cluster_.is_upgraded() && ForcedRecovery::can_recover_from(shard, survivor) &&
+      !forced_recoveries_.contains(shard.id)) {
     // A sole voter has only its own clocks, so they must be right.
     Machine* peer = cluster_.list_running_peers(survivor).front();
     if (faulty_clocks_.emplace(shard.id, peer).first->second != &survivor) {

@@ -20,7 +20,7 @@ std::span<const FaultInjector::Fault> FaultInjector::list_faults() {
       {kDelayLinks, &FaultInjector::delay_links},
       {kDegradeNetwork, &FaultInjector::degrade_network},
       {kOldDisk, &FaultInjector::restore_old_disk},
-      {kOldDiskAndMarker, &FaultInjector::restore_old_disk_and_marker},
+      {kRecentCopy, &FaultInjector::restore_recent_copy},
       {kEmptyDisk, &FaultInjector::empty_disk},
       {kCorruptDisk, &FaultInjector::corrupt_disk},
       {kFailDisk, &FaultInjector::fail_disk},

@@ -65,7 +65,7 @@ class FaultInjector final : public Actor {
   void cut_links(const Machine& machine, const std::vector<Machine*>& peers);
 
   void restore_old_disk(Machine& machine);
-  void restore_old_disk_and_marker(Machine& machine);
+  void restore_recent_copy(Machine& machine);
   void empty_disk(Machine& machine);
   void corrupt_disk(Machine& machine);
   void fail_disk(Machine& machine);

@@ -16,7 +16,7 @@ struct FeatureSpec {
 
 constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kSingleFault, "single-fault", 0.25},
-    {kForcedRecovery, "forced-recovery", 0},
+    {kForcedRecovery, "forced-recovery", 0.12},
     {kFlush, "flush", 0.05},
     {kAllCommands, "all-commands"},
     {kImport, "import", 0.7},
@@ -38,7 +38,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kDelayLinks, "delay-links"},
     {kDegradeNetwork, "degrade-network"},
     {kOldDisk, "old-disk"},
-    {kOldDiskAndMarker, "old-disk-and-marker", 0},
+    {kRecentCopy, "recent-copy"},
     {kEmptyDisk, "empty-disk"},
     {kCorruptDisk, "corrupt-disk"},
     {kFailDisk, "fail-disk"},
@@ -70,6 +70,16 @@ constexpr auto kConflicts = std::to_array<std::pair<Feature, Feature>>({
 });
 
 }  // namespace
+
+Status FeatureSelection::check_compatibility() const {
+  for (const auto& [first, second] : kConflicts) {
+    if (std::ranges::count(required, first) > 0 && std::ranges::count(required, second) > 0) {
+      return make_error("the features {} and {} cannot be combined", get_feature_name(first),
+                        get_feature_name(second));
+    }
+  }
+  return {};
+}
 
 FeatureSet::FeatureSet(const FeatureSelection& selection, Random& random) {
   for (const Feature feature : selection.required) {

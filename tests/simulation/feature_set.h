@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "util/random.h"
+#include "util/result.h"
 
 namespace slotkv::simulation {
 
@@ -39,7 +40,7 @@ enum class Feature : uint8_t {
   kDelayLinks,
   kDegradeNetwork,
   kOldDisk,
-  kOldDiskAndMarker,
+  kRecentCopy,
   kEmptyDisk,
   kCorruptDisk,
   kFailDisk,
@@ -59,6 +60,9 @@ struct FeatureSelection {
   std::vector<Feature> required;
   std::vector<Feature> excluded;
   bool draws_others = true;
+
+  // Fails if two required features conflict.
+  Status check_compatibility() const;
 };
 
 class FeatureSet {

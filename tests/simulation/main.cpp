@@ -110,6 +110,11 @@ void add_feature_options(CLI::App& app, FeatureSelection& selection) {
     footer += "\n  " + name;
   }
   app.footer(footer);
+  app.callback([&selection] {
+    if (const Status status = selection.check_compatibility(); !status) {
+      throw CLI::ValidationError(status.get_error().message);
+    }
+  });
 }
 
 }  // namespace

@@ -21,5 +21,24 @@ TEST(ScenarioTest, SeedReplaysExactlyAndExercisesEveryActivity) {
   EXPECT_GT(total.fault_count, 0);
 }
 
+TEST(ScenarioTest, SelectedFeaturesTakeEffect) {
+  using enum Feature;
+  const auto measure_coverage = [](std::vector<Feature> features) {
+    const FeatureSelection selection{.required = std::move(features), .draws_others = false};
+    Coverage total;
+    for (uint64_t seed = 1; seed <= 2; ++seed) {
+      total += run_scenario(seed, selection).coverage;
+    }
+    return total;
+  };
+  const Coverage activities = measure_coverage({kSingleFault, kScan, kReplaceNode});
+  EXPECT_GT(activities.scan_count, 0);
+  EXPECT_GT(activities.replacement_count, 0);
+  EXPECT_GT(activities.longest_single_fault_outage, Duration{});
+  EXPECT_EQ(activities.fault_count, 0);
+  EXPECT_GT(measure_coverage({kUpgrade}).upgraded_shard_count, 0);
+  EXPECT_GT(measure_coverage({kForcedRecovery}).forced_recovery_count, 0);
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
