@@ -20,6 +20,7 @@ class ClusterMap;
 class Keyspace;
 class ReplicatedLog;
 class TransferManager;
+class WorkLimiter;
 
 struct ClientSummary {
   const Session* session = nullptr;
@@ -84,6 +85,7 @@ struct ServerContext {
   Arguments arguments;
   Session& session;
   NodeServices& node;
+  WorkLimiter* work_limiter = nullptr;  // For a handler that runs a data command.
 
   // Waiting. A handler that cannot answer yet sets `should_retry` and writes no reply. It then runs
   // again, with the same arguments, at the next WaitEvent::kProgress or once the session's

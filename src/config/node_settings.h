@@ -65,6 +65,8 @@ struct NodeSettings {
   Duration unavailable_timeout = 1s;
   // How long a deposed primary waits to learn the outcome of a write before it answers UNKNOWN.
   Duration unknown_outcome_timeout = 2s;
+  // How long a command or transaction may run before it is rolled back.
+  Duration execution_timeout = 5s;
   // How long one loop iteration may compute before the other members treat this node as silent.
   Duration busy_timeout = 60s;
 

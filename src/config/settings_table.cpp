@@ -258,6 +258,8 @@ std::vector<SettingSpec> build_settings_table() {
       define_setting<IntegerCodec<size_t, 16, INT32_MAX>>("max-argument-count", kRuntime,
           FIELD(requests.max_argument_count), "Limit on the arguments of one request"),
 
+      define_setting<DurationCodec>("execution-timeout-ms", kRuntime, FIELD(execution_timeout),
+          "A transaction, pattern search or set operation is rolled back after running this long"),
       define_setting<DurationCodec>("script-timeout-ms", kRuntime, FIELD(scripts.timeout),
           "A script rolls back after this time, or a third of election-timeout-ms if that is less"),
       define_setting<SizeCodec<kMiB, 256 * kMiB>>("max-script-memory", kRuntime,

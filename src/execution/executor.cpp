@@ -13,6 +13,11 @@ constexpr size_t kGuaranteedQueueBytes = 16 * kKiB;
 // A size-bounded command runs untimed up to this fraction of the bytes of a fast one.
 constexpr size_t kUntimedBytesDivisor = 16;
 
+// A transaction reads the clock after 64 fast commands, or after 4 others.
+size_t estimate_command_steps(CommandFlags flags) {
+  return WorkLimiter::kStepsPerCheck / (flags.is_fast || flags.is_size_bounded ? 64 : 4);
+}
+
 ReplyWriter make_reply_writer(Attempt& attempt) {
   return {attempt.output, attempt.session.resp_version,
           attempt.output.size() + attempt.max_reply_bytes, attempt.shared_values};
@@ -66,7 +71,7 @@ void Executor::begin_batch() {
 
   writer_.reset();
   if (admission_state_.role == ServingRole::kPrimary) {
-    writer_.emplace(keyspace_, shard_time_);
+    writer_.emplace(keyspace_, shard_time_).set_work_limiter(&work_limiter_);
     admission_state_.has_proposal_capacity = log.has_proposal_capacity();
     admission_state_.has_single_voter = log.has_single_voter();
     admission_state_.memory = {keyspace_, log.get_shard_memory_limits(),
@@ -259,11 +264,12 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
 
   const size_t reply_offset = attempt.output.size();
   unit.savepoint = keyspace_.get_savepoint();
+  work_limiter_.reset_steps();
   const bool may_write = writer_ && (unit.needs.is_write || unit.needs.is_transaction);
   if (may_write) {
     writer_->begin_unit(admission_state_.memory.get_unit_limits());
   } else if (!writer_) {
-    reader_.emplace(keyspace_, state_time_);
+    reader_.emplace(keyspace_, state_time_).set_work_limiter(&work_limiter_);
   }
   ReplyWriter reply = make_reply_writer(attempt);
   Admission& outcome = unit.outcome;
@@ -374,8 +380,16 @@ void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply)
 bool Executor::run_handler(const Request& request, Unit& unit, Attempt& attempt,
                            ReplyWriter& reply) {
   CommandStatistics& statistics = get_statistics(*request.command);
-  return sample_call(statistics,
-                     [&] { return dispatch_handler(request, unit, attempt, reply, statistics); });
+  bool should_retry = false;
+  const Status status = WorkLimiter::run_within_limit([&] {
+    work_limiter_.add_steps(estimate_command_steps(request.command->flags));
+    should_retry = sample_call(
+        statistics, [&] { return dispatch_handler(request, unit, attempt, reply, statistics); });
+  });
+  if (!status) [[unlikely]] {
+    unit.outcome = {.refusal = status.get_error()};
+  }
+  return should_retry;
 }
 
 bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& attempt,
@@ -407,6 +421,7 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
         .arguments = request.arguments,
         .session = attempt.session,
         .node = node_,
+        .work_limiter = &work_limiter_,
         .can_wait = !unit.needs.is_transaction,
         .is_retry = attempt.progress.retry_term.has_value(),
         .waited = attempt.progress.retry_term ? attempt.progress.waited : Duration{}};
@@ -427,6 +442,16 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
   ++statistics.call_count;
   statistics.failed_count += reply.has_error() ? 1 : 0;
   return false;
+}
+
+Status Executor::check_execution_time() {
+  const Duration timeout = node_.settings.execution_timeout;
+  if (node_.control.read_batch_duration() - last_batch_duration_ < timeout) {
+    return {};
+  }
+  return make_error(
+      "ERR Request rolled back: it exceeded the time limit of {} ms (execution-timeout-ms)",
+      timeout / 1ms);
 }
 
 void Executor::log_unit_if_slow(const Unit& unit, const Session& session) {

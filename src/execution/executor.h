@@ -113,6 +113,7 @@ class Executor {
   bool sample_call(CommandStatistics& statistics, Call run_call);
   template <typename Call>
   bool time_call(CommandStatistics& statistics, Call run_call);
+  Status check_execution_time();
   void log_unit_if_slow(const Unit& unit, const Session& session);
 
   // On a replica, an upper bound of the primary's time when the request arrived.
@@ -137,6 +138,7 @@ class Executor {
   Duration last_batch_duration_{};  // At the last clock read for the slow log.
   size_t max_untimed_bytes_ = 0;    // Of a fast request and its reply.
 
+  WorkLimiter work_limiter_{[this] { return check_execution_time(); }};
   RequestList transaction_requests_;
   UndeclaredKey undeclared_key_;
 };

@@ -1,7 +1,5 @@
 #include "storage/key_reader.h"
 
-#include "util/glob.h"
-
 namespace slotkv {
 namespace {
 
@@ -18,7 +16,7 @@ bool has_unmarked_keys(const SlotSummary& summary) { return summary.unmarked_key
 
 bool matches_filter(const Entry& entry, const KeyFilter& filter) {
   return (!filter.type || entry.get_type() == *filter.type) &&
-         (!filter.pattern || matches_glob(*filter.pattern, entry.get_key()));
+         (!filter.pattern || filter.pattern->matches(entry.get_key()));
 }
 
 }  // namespace
@@ -70,6 +68,7 @@ uint64_t KeyReader::count_keys_in_slot(Slot slot) {
 uint64_t KeyReader::scan_table(const EntryTable& table, uint64_t position, size_t& count,
                                const KeyFilter& filter, std::vector<const Entry*>& entries) {
   const auto is_excluded = [&](const Entry* entry) {
+    report_work(1, entry->get_key().size());
     if (!check_liveness(*entry) || !matches_filter(*entry, filter)) {
       return true;
     }
@@ -89,7 +88,7 @@ uint64_t KeyReader::scan_table(const EntryTable& table, uint64_t position, size_
 // A cursor is slot * 2^32 + position, which is below 2^46.
 uint64_t KeyReader::scan_keys(uint64_t cursor, size_t count, const KeyFilter& filter,
                               std::vector<const Entry*>& entries) {
-  if (const std::optional<Slot> slot = find_pattern_slot(filter.pattern.value_or(""))) {
+  if (const std::optional<Slot> slot = find_pattern_slot(filter.pattern.value_or("").get_text())) {
     const uint64_t slot_cursor = slot->value * kEndTablePosition;
     const uint64_t position =
         scan_slot(*slot, subtract_saturating(cursor, slot_cursor), count, filter, entries);
@@ -153,14 +152,16 @@ void KeyReader::visit_matching_keys(const KeyFilter& filter,
   const bool has_few_marks =
       2 * tables.get_summary_tree().get_total().unmarked_key_count > key_count;
   if (filter.pattern &&
-      (has_few_marks || tables.get_pattern_indexes().has_index(*filter.pattern))) {
+      (has_few_marks || tables.get_pattern_indexes().has_index(filter.pattern->get_text()))) {
     return tables.get_pattern_indexes().visit_matches(
-        *filter.pattern, key_count, [&](const Entry& entry) {
+        filter.pattern->get_text(), key_count,
+        [&](const Entry& entry) {
           if (check_liveness(entry) && matches_filter(entry, {.type = filter.type})) {
             depend_on_live_deadline(entry.get_deadline());
             visitor(entry);
           }
-        });
+        },
+        work_limiter_);
   }
   constexpr size_t kScanCount = 4096;
   std::vector<const Entry*> entries;
@@ -182,7 +183,7 @@ std::vector<const Entry*> KeyReader::list_keys(std::string_view pattern) {
 
 const Entry* KeyReader::sample_key(const KeyFilter& filter, Random& random) {
   const bool has_index =
-      filter.pattern && get_tables().get_pattern_indexes().has_index(*filter.pattern);
+      filter.pattern && get_tables().get_pattern_indexes().has_index(filter.pattern->get_text());
   const Entry* entry =
       has_index ? sample_key_from_index(filter, random) : sample_key_by_rejection(filter, random);
   if (entry == nullptr) {
@@ -197,7 +198,7 @@ const Entry* KeyReader::sample_key(const KeyFilter& filter, Random& random) {
 const Entry* KeyReader::sample_key_from_index(const KeyFilter& filter, Random& random) {
   for (size_t draw_count = 0; draw_count < kMinDrawCount; ++draw_count) {
     const Entry* entry = get_tables().get_pattern_indexes().sample_match(
-        *filter.pattern, get_tables().get_served_counters().key_count, random);
+        filter.pattern->get_text(), get_tables().get_served_counters().key_count, random);
     if (entry == nullptr ||
         (check_liveness(*entry) && matches_filter(*entry, {.type = filter.type}))) {
       return entry;

@@ -6,6 +6,8 @@
 
 #include "storage/keyspace.h"
 #include "storage/table/entry.h"
+#include "util/glob.h"
+#include "util/work_limiter.h"
 
 namespace slotkv {
 
@@ -24,7 +26,7 @@ struct LookupCounts {
 };
 
 struct KeyFilter {
-  std::optional<std::string_view> pattern;
+  std::optional<GlobPattern> pattern;
   std::optional<ValueType> type;
 };
 
@@ -35,6 +37,15 @@ class KeyReader {
   KeyReader(const Keyspace& keyspace, UnixTime now) : keyspace_(keyspace), now_(now) {}
 
   const Keyspace& get_keyspace() const { return keyspace_; }
+
+  // Scans report their work to `limiter`, and so do the commands whose work can exceed the size of
+  // their keys. Either may then unwind, as WorkLimiter describes.
+  void set_work_limiter(WorkLimiter* limiter) { work_limiter_ = limiter; }
+  void report_work(size_t step_count, size_t byte_count) const {
+    if (work_limiter_ != nullptr) {
+      work_limiter_->add_steps(step_count, byte_count);
+    }
+  }
 
   // Returns null if the key is absent or expired.
   const Entry* find_key(const SlotKey& key) {
@@ -115,6 +126,7 @@ class KeyReader {
   StagingId staging_id_;
   ExpiryDependency dependency_;
   LookupCounts lookups_;
+  WorkLimiter* work_limiter_ = nullptr;
 };
 
 }  // namespace slotkv

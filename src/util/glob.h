@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string_view>
 
@@ -7,9 +8,32 @@
 
 namespace slotkv {
 
-// Matches `text` against a KEYS pattern: `*`, `?`, `[a-z]`, `[^a]` and backslash escapes. Takes at
-// most pattern.size() * text.size() steps and constant memory.
-bool matches_glob(std::string_view pattern, std::string_view text);
+// A KEYS pattern: `*`, `?`, `[a-z]`, `[^a]` and backslash escapes. Does not own its text. Matching
+// takes amortized time proportional to the subject's size times (1 + the pattern's size / 64).
+class GlobPattern {
+ public:
+  GlobPattern(std::string_view text) : text_(text) {}
+  GlobPattern(const char* text) : text_(text) {}
+
+  std::string_view get_text() const { return text_; }
+  bool matches(std::string_view subject) const;
+
+ private:
+  class Automaton;
+
+  // Returns nothing if it exhausts `backtracking_budget_`.
+  std::optional<bool> match_by_backtracking(std::string_view subject) const;
+
+  std::string_view text_;
+  // Backtracking is faster for ordinary patterns. It may repeat about as many steps as building the
+  // automaton takes, and a few more for each byte of a subject.
+  mutable int64_t backtracking_budget_ = 65'536;
+  mutable std::shared_ptr<Automaton> automaton_;
+};
+
+inline bool matches_glob(std::string_view pattern, std::string_view text) {
+  return GlobPattern(pattern).matches(text);
+}
 
 // Returns the slot of all keys that match `pattern`, if it has a hash tag before any wildcard.
 std::optional<Slot> find_pattern_slot(std::string_view pattern);

@@ -1,4 +1,4 @@
-"""A command that outlasts the election timeout gets its reply and deposes no primary."""
+"""A slow command deposes no primary, and is rolled back at the execution timeout."""
 
 import signal
 import time
@@ -15,7 +15,8 @@ MIN_DURATION_SECONDS = 2.4
 
 @pytest.fixture
 def primary(start_cluster):
-    [shard] = start_cluster(1, {"election-timeout-ms": ELECTION_TIMEOUT_MS}).shards
+    settings = {"election-timeout-ms": ELECTION_TIMEOUT_MS, "execution-timeout-ms": 600_000}
+    [shard] = start_cluster(1, settings).shards
     return shard.wait_for_primary()
 
 
@@ -106,3 +107,38 @@ def test_second_termination_signal_ends_a_computing_node(primary):
 
     with pytest.raises(ConnectionError):
         client.execute("PING")
+
+
+def test_requests_are_rolled_back_at_the_execution_timeout(shard):
+    client = shard.wait_for_primary().connect()
+    create_sorted_set(client)
+    long_names = [f"{'a' * 50_000}{index}" for index in range(400)]
+    client.execute_pipeline([["SET", name, 1] for name in long_names])
+    client.execute_pipeline([["SADD", "names", name] for name in long_names])
+    client.execute("SET", "text", "ab" * 1000)
+    client.execute("IMPORT", "BEGIN", "job", "SLOTSRANGE", 0, 16383)
+    client.execute("IMPORT", "APPLY", "job", "source", 1, "SADD", "z", *range(MEMBER_COUNT))
+    operands = [100_000, *["z"] * 100_000]
+    pattern = f"*{'a' * 500}7"
+    client.execute("CONFIG", "SET", "execution-timeout-ms", 10)
+
+    replies = client.execute_pipeline(
+        [
+            ["IMPORT", "APPLY", "job", "source", 2, "ZUNIONSTORE", "changed", *operands],
+            ["ZUNIONSTORE", "changed", *operands],
+            ["ZINTERCARD", *operands],
+            ["KEYS", pattern],
+            ["SCAN", 0, "MATCH", pattern, "COUNT", 1000],
+            ["SSCAN", "names", 0, "MATCH", pattern, "COUNT", 1000],
+            ["RANDOMKEY", "MATCH", pattern + "x"],
+            ["EVAL", "redis.call('INCR', 'changed') redis.pcall('KEYS', ARGV[1])", 0, pattern],
+        ]
+    )
+    subsequences = [["LCS", "text", "text", "LEN"]] * 20_000
+    replies.append(client.execute_transaction(["INCR", "changed"], *subsequences))
+
+    error = "ERR Request rolled back: it exceeded the time limit of 10 ms (execution-timeout-ms)"
+    assert [str(reply)[:100] for reply in replies] == [error] * len(replies)
+    client.execute("CONFIG", "SET", "execution-timeout-ms", 600_000)
+    assert client.execute("EXISTS", "changed") == 0
+    assert client.execute("KEYS", pattern) == [long_names[7]]

@@ -93,7 +93,8 @@ ScanPosition scan_owned_slots(ReadContext& context, ScanPosition position, size_
 void execute_clusterscan(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const ClusterScanOptions options, parse_options(context.arguments), reply);
   const std::optional<Slot> only_slot =
-      options.slot ? options.slot : find_pattern_slot(options.scan.filter.pattern.value_or(""));
+      options.slot ? options.slot
+                   : find_pattern_slot(options.scan.filter.pattern.value_or("").get_text());
   const size_t end_index = only_slot ? only_slot->value + size_t{1} : kSlotCount;
 
   // Any node answers the first call, so that call returns no keys.

@@ -186,7 +186,7 @@ void execute_hscan(ReadContext& context, ReplyWriter& reply) {
   std::vector<HashField> fields;
   const uint64_t next_cursor =
       scan.entry->get_hash().scan_fields(scan.cursor, scan.options.count, [&](HashField field) {
-        if (scan.options.matches_pattern(field.name)) {
+        if (scan.options.matches_pattern(context.reader, field.name)) {
           fields.push_back(field);
         }
       });
@@ -201,13 +201,16 @@ void execute_hscan(ReadContext& context, ReplyWriter& reply) {
 }
 
 Result<std::vector<HashField>> sample_fields(const HashView& hash, const SampleRequest& request,
-                                             Random& random) {
+                                             Random& random, const KeyReader& reader) {
   const auto list_fields = [&hash] {
     std::vector<HashField> fields;
     hash.visit_fields([&fields](HashField field) { fields.push_back(field); });
     return fields;
   };
-  const auto draw_field = [&] { return hash.sample_field(random); };
+  const auto draw_field = [&] {
+    reader.report_work(1, 0);  // A draw takes longer in a larger table.
+    return hash.sample_field(random);
+  };
   return draw_samples<HashField>({hash.count_fields(), draw_field, list_fields, &HashField::name},
                                  request, random);
 }
@@ -226,7 +229,8 @@ void execute_hrandfield(ReadContext& context, ReplyWriter& reply) {
     return reply.write_array_header(0);
   }
   SLOTKV_ASSIGN_OR_REPLY(const std::vector<HashField> fields,
-                         sample_fields(entry->get_hash(), request, context.random), reply);
+                         sample_fields(entry->get_hash(), request, context.random, context.reader),
+                         reply);
   write_pair_array_header(fields.size(), request.includes_values, reply);
   for (const HashField& field : fields) {
     write_pair_name(field.name, request.includes_values, reply);

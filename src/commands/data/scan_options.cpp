@@ -45,8 +45,9 @@ Status consume_scan_option(OptionReader& reader, std::optional<ValueType> collec
 
 }  // namespace
 
-bool ScanOptions::matches_pattern(std::string_view name) const {
-  return !filter.pattern || matches_glob(*filter.pattern, name);
+bool ScanOptions::matches_pattern(const KeyReader& reader, std::string_view name) const {
+  reader.report_work(1, name.size());
+  return !filter.pattern || filter.pattern->matches(name);
 }
 
 Result<uint64_t> parse_scan_cursor(std::string_view text) {

@@ -15,7 +15,7 @@ struct ScanOptions {
   bool has_unsupported_type = false;  // TYPE names a Valkey type that no key here can have.
   bool omits_values = false;          // NOVALUES or NOSCORES.
 
-  bool matches_pattern(std::string_view name) const;
+  bool matches_pattern(const KeyReader& reader, std::string_view name) const;
 };
 
 Result<uint64_t> parse_scan_cursor(std::string_view text);

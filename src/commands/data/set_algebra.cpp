@@ -27,7 +27,9 @@ size_t count_members(const SetOperand& operand) {
                              : entry.get_sorted_set().count_members();
 }
 
-std::optional<double> find_score(const SetOperand& operand, std::string_view name) {
+std::optional<double> find_score(const SetOperand& operand, std::string_view name,
+                                 const KeyReader& reader) {
+  reader.report_work(1, name.size());
   if (operand.entry == nullptr) {
     return std::nullopt;
   }
@@ -80,10 +82,10 @@ struct MemberHash {
 };
 
 // This and the other compute functions may stop once the result exceeds kMaxCollectedElementCount.
-std::vector<ScoredMember> compute_union(const SetExpression& expression, const KeyHasher& hasher) {
+std::vector<ScoredMember> compute_union(const SetExpression& expression, const KeyReader& reader) {
   std::vector<ScoredMember> members;
   boost::unordered_flat_map<std::string_view, size_t, MemberHash> member_indexes(
-      0, MemberHash{hasher});
+      0, MemberHash{reader.get_keyspace().get_hasher()});
   members.reserve(count_members(expression.operands.back()));
   for (const SetOperand& operand : expression.operands) {
     // Sequential insertions would overflow the first buckets of a map that is still growing.
@@ -96,6 +98,7 @@ std::vector<ScoredMember> compute_union(const SetExpression& expression, const K
       if (members.size() > kMaxCollectedElementCount) {
         return;
       }
+      reader.report_work(1, member.name.size());
       member.score = replace_nan(member.score * operand.weight);
       const auto [position, is_new] = member_indexes.try_emplace(member.name, members.size());
       if (is_new) {
@@ -139,12 +142,13 @@ size_t filter_members(std::span<const SetOperand> operands, size_t max_count,
   return member_count;
 }
 
-size_t visit_intersection(const SetExpression& expression, const auto& visitor) {
+size_t visit_intersection(const SetExpression& expression, const KeyReader& reader,
+                          const auto& visitor) {
   const std::span operands(expression.operands);
   const auto is_common = [&](ScoredMember& member) {
     member.score = replace_nan(member.score * operands.front().weight);
     for (const SetOperand& operand : operands.subspan(1)) {
-      const std::optional<double> score = find_score(operand, member.name);
+      const std::optional<double> score = find_score(operand, member.name, reader);
       if (!score) {
         return false;
       }
@@ -155,18 +159,20 @@ size_t visit_intersection(const SetExpression& expression, const auto& visitor) 
   return filter_members(operands, expression.max_member_count, is_common, visitor);
 }
 
-std::vector<ScoredMember> compute_intersection(SetExpression expression) {
+std::vector<ScoredMember> compute_intersection(SetExpression expression, const KeyReader& reader) {
   expression.max_member_count =
       std::min(expression.max_member_count, kMaxCollectedElementCount + 1);
   std::vector<ScoredMember> members;
-  visit_intersection(expression, [&members](ScoredMember member) { members.push_back(member); });
+  visit_intersection(expression, reader,
+                     [&members](ScoredMember member) { members.push_back(member); });
   return members;
 }
 
-std::vector<ScoredMember> compute_difference(std::span<const SetOperand> operands) {
+std::vector<ScoredMember> compute_difference(std::span<const SetOperand> operands,
+                                             const KeyReader& reader) {
   const auto is_exclusive = [&](const ScoredMember& member) {
     return std::ranges::none_of(operands.subspan(1), [&](const SetOperand& operand) {
-      return find_score(operand, member.name).has_value();
+      return find_score(operand, member.name, reader).has_value();
     });
   };
   std::vector<ScoredMember> members;
@@ -176,10 +182,11 @@ std::vector<ScoredMember> compute_difference(std::span<const SetOperand> operand
 }
 
 // Takes each member from the last operand that has it, with that operand's score.
-std::vector<ScoredMember> compute_union_by_lookup(std::span<const SetOperand> operands) {
+std::vector<ScoredMember> compute_union_by_lookup(std::span<const SetOperand> operands,
+                                                  const KeyReader& reader) {
   std::vector<ScoredMember> members;
   for (; operands.size() > 1; operands = operands.subspan(1)) {
-    const std::vector<ScoredMember> difference = compute_difference(operands);
+    const std::vector<ScoredMember> difference = compute_difference(operands, reader);
     members.insert(members.end(), difference.begin(), difference.end());
     if (members.size() > kMaxCollectedElementCount) {
       return members;
@@ -194,17 +201,17 @@ std::vector<ScoredMember> compute_union_by_lookup(std::span<const SetOperand> op
 Result<std::vector<ScoredMember>> compute_members(SetExpression expression,
                                                   const KeyReader& reader) {
   if (expression.operation == SetOperation::kDifference) {
-    return compute_difference(expression.operands);
+    return compute_difference(expression.operands, reader);
   }
   // Valkey adds scores in this order too, so sums are rounded alike.
   sort_by_size(expression.operands);
   if (expression.operation == SetOperation::kIntersection) {
-    return compute_intersection(std::move(expression));
+    return compute_intersection(std::move(expression), reader);
   }
   SLOTKV_RETURN_IF_ERROR(check_collected_count(count_members(expression.operands.back())));
   return !expression.needs_scores && expression.operands.size() <= kMaxLookupUnionOperandCount
-             ? compute_union_by_lookup(expression.operands)
-             : compute_union(expression, reader.get_keyspace().get_hasher());
+             ? compute_union_by_lookup(expression.operands, reader)
+             : compute_union(expression, reader);
 }
 
 }  // namespace
@@ -217,9 +224,9 @@ Result<std::vector<ScoredMember>> evaluate_expression(SetExpression expression,
   return members;
 }
 
-size_t count_intersection(SetExpression expression) {
+size_t count_intersection(SetExpression expression, const KeyReader& reader) {
   sort_by_size(expression.operands);
-  return visit_intersection(expression, [](ScoredMember /*member*/) {});
+  return visit_intersection(expression, reader, [](ScoredMember /*member*/) {});
 }
 
 void sort_by_rank(std::span<ScoredMember> members) {

@@ -30,7 +30,7 @@ struct SetExpression {
 // Fails beyond kMaxCollectedElementCount.
 Result<std::vector<ScoredMember>> evaluate_expression(SetExpression expression,
                                                       const KeyReader& reader);
-size_t count_intersection(SetExpression expression);
+size_t count_intersection(SetExpression expression, const KeyReader& reader);
 
 void sort_by_rank(std::span<ScoredMember> members);
 size_t count_name_bytes(std::span<const ScoredMember> members);

@@ -62,7 +62,7 @@ void execute_sintercard(ReadContext& context, ReplyWriter& reply) {
   }
   SLOTKV_ASSIGN_OR_REPLY(expression, add_set_operands(context.reader, context.keys, expression),
                          reply);
-  reply.write_count(count_intersection(std::move(expression)));
+  reply.write_count(count_intersection(std::move(expression), context.reader));
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({

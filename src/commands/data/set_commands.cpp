@@ -22,7 +22,8 @@ size_t count_members(const Entry* entry) {
 }
 
 Result<std::vector<std::string_view>> sample_members(const Entry* entry,
-                                                     const SampleRequest& request, Random& random) {
+                                                     const SampleRequest& request, Random& random,
+                                                     const KeyReader& reader) {
   if (entry == nullptr) {
     return std::vector<std::string_view>();
   }
@@ -32,7 +33,10 @@ Result<std::vector<std::string_view>> sample_members(const Entry* entry,
     set.visit_members([&names](std::string_view name) { names.push_back(name); });
     return names;
   };
-  const auto draw_member = [&] { return set.sample_member(random); };
+  const auto draw_member = [&] {
+    reader.report_work(1, 0);  // A draw takes longer in a larger table.
+    return set.sample_member(random);
+  };
   return draw_samples<std::string_view>(
       {set.count_members(), draw_member, list_members, std::identity()}, request, random);
 }
@@ -98,7 +102,7 @@ void execute_spop(WriteContext& context, ReplyWriter& reply) {
                          parse_count(context.arguments[2], 0, kNegativeCountError), reply);
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_set(context), reply);
   SLOTKV_ASSIGN_OR_REPLY(const std::vector<std::string_view> names,
-                         sample_members(entry, {count}, context.random), reply);
+                         sample_members(entry, {count}, context.random, context.writer), reply);
   reply.write_set_header(names.size());
   write_names(names, reply);
   std::vector<ScoredMember> members(names.size());
@@ -122,7 +126,7 @@ void execute_srandmember(ReadContext& context, ReplyWriter& reply) {
                          reply);
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_set(context), reply);
   SLOTKV_ASSIGN_OR_REPLY(const std::vector<std::string_view> names,
-                         sample_members(entry, request, context.random), reply);
+                         sample_members(entry, request, context.random, context.reader), reply);
   reply.write_array_header(names.size());
   write_names(names, reply);
 }
@@ -168,7 +172,7 @@ void execute_sscan(ReadContext& context, ReplyWriter& reply) {
   std::vector<std::string_view> names;
   const uint64_t next_cursor = scan.entry->get_set().scan_members(
       scan.cursor, scan.options.count, [&](std::string_view name) {
-        if (scan.options.matches_pattern(name)) {
+        if (scan.options.matches_pattern(context.reader, name)) {
           names.push_back(name);
         }
       });

@@ -113,7 +113,7 @@ void execute_zintercard(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const CombineRequest request,
                          prepare_request(context, context.reader, kIntersection, ResultUse::kCount),
                          reply);
-  reply.write_count(count_intersection(request.expression));
+  reply.write_count(count_intersection(request.expression, context.reader));
 }
 
 constexpr KeyPositions kStoreKeys{.first = 1, .count_index = 2};

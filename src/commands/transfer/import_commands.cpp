@@ -16,7 +16,8 @@ Status execute_staged_write(const Request& request, KeyWriter& writer, UnixTime 
   ByteBuffer output;
   ReplyWriter reply(output, RespVersion::kResp2, /*max_output_size=*/0);
   WriteContext context{{request.arguments, request.keys, now, random}, writer};
-  std::get<WriteHandler>(request.command->handler)(context, reply);
+  SLOTKV_RETURN_IF_ERROR(WorkLimiter::run_within_limit(
+      [&] { std::get<WriteHandler>(request.command->handler)(context, reply); }));
   if (reply.has_error()) {
     const std::string_view line = output.get_view();
     return Error{std::string(line.substr(1, line.find('\r') - 1))};
@@ -80,7 +81,8 @@ void execute_import_apply(ServerContext& context, ReplyWriter& reply) {
   const Request request{spec, arguments, keys};
   ImportCommand command{context.arguments[2], context.arguments[3], sequence, keys};
   if (std::holds_alternative<WriteHandler>(spec->handler) && !spec->flags.is_keyspace_wide) {
-    command.execute = [&request](KeyWriter& writer, UnixTime now, Random& random) {
+    command.execute = [&](KeyWriter& writer, UnixTime now, Random& random) {
+      writer.set_work_limiter(context.work_limiter);
       return execute_staged_write(request, writer, now, random);
     };
   } else if (spec->name != "ping") {

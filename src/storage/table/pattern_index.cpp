@@ -45,7 +45,7 @@ class PatternIndexCache::PatternIndex {
       return;
     }
     maintenance_budget_ -= kGlobMatchCost;
-    if (!matches_glob(pattern_, key)) {
+    if (!glob_.matches(key)) {
       return;
     }
     if (old_entry != nullptr) {
@@ -62,7 +62,8 @@ class PatternIndexCache::PatternIndex {
                : matches_[random.draw_below(matches_.size())].second;
   }
 
-  void visit_matches(std::span<EntryTable* const> tables, const Visitor& visitor) {
+  void visit_matches(std::span<EntryTable* const> tables, const Visitor& visitor,
+                     WorkLimiter* limiter) {
     for (size_t index = 0; index < matches_.size();) {
       if (is_slot_stale_[matches_[index].first]) {
         remove_match(matches_[index]);
@@ -76,7 +77,7 @@ class PatternIndexCache::PatternIndex {
     std::vector<const Entry*> entries;
     for (size_t index = 0; index < kSlotCount; ++index) {
       if (is_slot_stale_[index] && tables[index] != nullptr) {
-        scan_table(make_slot(index), *tables[index], visitor, entries);
+        scan_table(make_slot(index), *tables[index], visitor, limiter, entries);
       }
     }
     is_slot_stale_.reset();
@@ -106,12 +107,15 @@ class PatternIndexCache::PatternIndex {
     match_indexes_.erase(position);
   }
 
-  void scan_table(Slot slot, const EntryTable& table, const Visitor& visitor,
+  void scan_table(Slot slot, const EntryTable& table, const Visitor& visitor, WorkLimiter* limiter,
                   std::vector<const Entry*>& entries) {
     for (uint64_t position = 0; position < kEndTablePosition; entries.clear()) {
       position = table.scan_entries(position, SIZE_MAX, MarkedEntries::kInclude, entries);
       for (const Entry* entry : entries) {
-        if (has_prefix(entry->get_key()) && matches_glob(pattern_, entry->get_key())) {
+        if (limiter != nullptr) {
+          limiter->add_steps(1, entry->get_key().size());
+        }
+        if (has_prefix(entry->get_key()) && glob_.matches(entry->get_key())) {
           add_match({slot.value, entry});
           visitor(*entry);
         }
@@ -120,6 +124,7 @@ class PatternIndexCache::PatternIndex {
   }
 
   std::string pattern_;
+  GlobPattern glob_{pattern_};
   std::string prefix_;  // Every match starts with it.
   int64_t maintenance_budget_ = 0;
   std::vector<Match> matches_;
@@ -150,14 +155,21 @@ PatternIndexCache::PatternIndex* PatternIndexCache::use_index(std::string_view p
 }
 
 void PatternIndexCache::visit_matches(std::string_view pattern, uint64_t key_count,
-                                      const Visitor& visitor) {
+                                      const Visitor& visitor, WorkLimiter* limiter) {
+  // The index is outside the cache meanwhile, so that it is discarded if `limiter` ends the scan.
+  std::unique_ptr<PatternIndex> index;
   if (use_index(pattern, key_count) == nullptr) {
-    indexes_.push_back(std::make_unique<PatternIndex>(pattern));
-  }
-  use_index(pattern, key_count)->visit_matches(tables_, visitor);
-  if (indexes_.back()->should_discard()) {
+    index = std::make_unique<PatternIndex>(pattern);
+    index->renew_budget(key_count);
+  } else {
+    index = std::move(indexes_.back());
     indexes_.pop_back();
-  } else if (indexes_.size() > kMaxIndexCount) {
+  }
+  index->visit_matches(tables_, visitor, limiter);
+  if (!index->should_discard()) {
+    indexes_.push_back(std::move(index));
+  }
+  if (indexes_.size() > kMaxIndexCount) {
     indexes_.erase(indexes_.begin());
   }
 }

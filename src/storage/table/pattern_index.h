@@ -8,6 +8,7 @@
 
 #include "storage/table/entry_table.h"
 #include "util/slot.h"
+#include "util/work_limiter.h"
 
 namespace slotkv {
 
@@ -34,7 +35,8 @@ class PatternIndexCache {
   // Returns whether the matches of `pattern` are known without scanning any slot.
   bool has_index(std::string_view pattern) const;
   // Visits every match, and creates or completes the index. `key_count` counts all served keys.
-  void visit_matches(std::string_view pattern, uint64_t key_count, const Visitor& visitor);
+  void visit_matches(std::string_view pattern, uint64_t key_count, const Visitor& visitor,
+                     WorkLimiter* limiter = nullptr);
   // Draws uniformly. Returns null unless `pattern` has a complete index that is not empty.
   const Entry* sample_match(std::string_view pattern, uint64_t key_count, Random& random);
 

@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <string>
+
+#include "util/random.h"
 
 namespace slotkv {
 namespace {
@@ -48,6 +51,28 @@ TEST(GlobTest, TerminatesOnPatternWithManyStars) {
     pattern += "a*";
   }
   EXPECT_FALSE(matches_glob(pattern + "b", std::string(10'000, 'a')));
+}
+
+TEST(GlobTest, GivesTheSameResultsAfterExcessiveBacktracking) {
+  Random random(1);
+  const auto draw_text = [&](std::string_view alphabet) {
+    std::string text(random.draw_below(7), ' ');
+    std::ranges::generate(text, [&] { return alphabet[random.draw_below(alphabet.size())]; });
+    return text;
+  };
+  size_t match_count = 0;
+  for (int round = 0; round < 500; ++round) {
+    const std::string prefix(58 + random.draw_below(8), 'x');  // Near the end of a 64-bit word.
+    const std::string text = "*" + prefix + "y" + draw_text("ab**?[]^-\\");
+    const GlobPattern pattern(text);
+    ASSERT_FALSE(pattern.matches(std::string(5000, 'x')));
+    for (int index = 0; index < 100; ++index) {
+      const std::string subject = prefix + "y" + draw_text("aab]\\\xff");
+      ASSERT_EQ(pattern.matches(subject), matches_glob(text, subject)) << text << " " << subject;
+      match_count += pattern.matches(subject) ? 1 : 0;
+    }
+  }
+  EXPECT_GT(match_count, 1000);
 }
 
 }  // namespace
