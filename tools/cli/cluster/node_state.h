@@ -4,14 +4,13 @@
 #include <vector>
 
 #include "client/reply.h"
+#include "placement/shard_planner.h"
 #include "util/endpoint.h"
 #include "util/format_version.h"
 #include "util/identifiers.h"
 #include "util/slot_set.h"
 
 namespace slotkv::cli {
-
-inline constexpr size_t kNodesPerShard = 3;
 
 enum class NodeRole : uint8_t { kUnconfigured, kUnavailable, kReplica, kPrimary };
 
