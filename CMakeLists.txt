@@ -15,7 +15,8 @@ include(cmake/targets.cmake)
 
 # Each layer depends only on the layers before it.
 foreach(layer util protocol storage rdb wal agent health replication topology placement transfer config
-              metrics commands scripting execution clients node runtime server)
+              metrics commands scripting execution clients node runtime server launch
+              supervisor)
   add_subdirectory(src/${layer})
 endforeach()
 

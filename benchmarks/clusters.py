@@ -8,7 +8,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from checker.resp import Client, ReplyError
@@ -29,7 +29,8 @@ class BenchmarkError(Exception):
 @dataclass(frozen=True)
 class LocalCluster:
     ports: range
-    process_ids: list[int]
+    process_ids: list[int]  # Of the nodes, parallel to ports.
+    agent_directories: list[Path] = field(default_factory=list)
 
     @property
     def seed(self) -> str:
@@ -37,6 +38,13 @@ class LocalCluster:
 
     def get_process_id(self, port: int) -> int:
         return self.process_ids[self.ports.index(port)]
+
+    def read_agent_process_ids(self) -> list[int]:
+        return [int((path / "agent.pid").read_text()) for path in self.agent_directories]
+
+    def list_all_process_ids(self) -> list[int]:
+        """Returns those of the nodes, followed by those of the agents."""
+        return self.process_ids + self.read_agent_process_ids()
 
     def wait_for_primaries(self) -> list[int]:
         """Returns the ports of the primaries, once there are as many as shards."""
@@ -50,10 +58,21 @@ class LocalCluster:
         return ports
 
     def pin_nodes(self, cores: Sequence[int]) -> None:
-        """Restricts all threads of each node to one of `cores`, in rotation."""
+        """Restricts each node to one of `cores`, in rotation, and the agents to their union."""
         for index, process_id in enumerate(self.process_ids):
-            for thread in Path(f"/proc/{process_id}/task").iterdir():
-                os.sched_setaffinity(int(thread.name), {cores[index % len(cores)]})
+            _set_process_cores(process_id, [cores[index % len(cores)]])
+        for process_id in self.read_agent_process_ids():
+            _set_process_cores(process_id, cores[: len(self.process_ids)])
+
+    def confine_processes(self, cores: Sequence[int]) -> None:
+        """Lets every node and agent run on any of `cores`."""
+        for process_id in self.list_all_process_ids():
+            _set_process_cores(process_id, cores)
+
+
+def _set_process_cores(process_id: int, cores: Sequence[int]) -> None:
+    for thread in Path(f"/proc/{process_id}/task").iterdir():
+        os.sched_setaffinity(int(thread.name), cores)
 
 
 def _is_primary(port: int) -> bool:
@@ -132,7 +151,9 @@ def run_slotkv_cluster(
     try:
         run_program(cli, "local", "start", *flags, "--", "--marker-dir", directory, *server_flags)
         yield LocalCluster(
-            ports, [int((directory / str(port) / "slotkv.pid").read_text()) for port in ports]
+            ports,
+            [int((directory / str(port) / "slotkv.pid").read_text()) for port in ports],
+            sorted(directory.glob("agent-*")),
         )
     except Exception:
         _print_log_problems(directory)  # The caller is about to delete the logs.

@@ -40,11 +40,11 @@ def measure_checkouts(cluster: LocalCluster, checkout_count: int) -> str:
     cli = [TOOL_DIRECTORY / "valkey-cli", "-p", cluster.ports[0]]
     digest = run_program(*cli, "SCRIPT", "LOAD", SCRIPT).strip()
     flags = ["-p", cluster.ports[0], "-n", checkout_count, "-r", 2 * 10**9, "-c", 32, "-P", 16]
-    start_seconds = [read_cpu_seconds(process_id) for process_id in cluster.process_ids]
+    start_seconds = [read_cpu_seconds(process_id) for process_id in cluster.list_all_process_ids()]
     run_program(TOOL_DIRECTORY / "valkey-benchmark", *flags, "EVALSHA", digest, 7, *KEYS, "cart")
     costs_us = [
         (read_cpu_seconds(process_id) - start) * 1e6 / checkout_count
-        for process_id, start in zip(cluster.process_ids, start_seconds, strict=True)
+        for process_id, start in zip(cluster.list_all_process_ids(), start_seconds, strict=True)
     ]
     sold_share = int(run_program(*cli, "GET", "sold-count:{e}")) / (2 * checkout_count)
     return f"primary {costs_us[0]:5.1f} us, shard {sum(costs_us):5.1f} us, sold {sold_share:.1%}"

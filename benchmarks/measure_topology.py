@@ -83,6 +83,8 @@ def measure_idle_cost(cluster: LocalCluster, directory: Path) -> None:
     shard_count = len(cluster.ports) // NODES_PER_SHARD
     print_summary("Idle CPU of a primary (% of a core)", percentages[:shard_count])
     print_summary("Idle CPU of a replica (% of a core)", percentages[shard_count:])
+    if agent_ids := cluster.read_agent_process_ids():
+        print_summary("Idle CPU of an agent (% of a core)", measure_cpu_percentages(agent_ids))
     print_summary("RSS (MB)", list(map(read_resident_megabytes, cluster.process_ids)))
     print_summary(
         "Disk (MB)", [read_disk_megabytes(directory / str(port)) for port in cluster.ports]
@@ -132,7 +134,10 @@ def measure_changes(cluster: LocalCluster, clients: dict[int, Client]) -> None:
 def measure_handoff_cost(cluster: LocalCluster, clients: dict[int, Client]) -> None:
     """Moves empty slots to the previous shard, at the rate of a much larger cluster."""
     ranges = clients[cluster.ports[0]].execute("CLUSTER", "SLOTS")
-    start_time, start_seconds = time.monotonic(), sum(map(read_cpu_seconds, cluster.process_ids))
+    start_time, start_seconds = (
+        time.monotonic(),
+        sum(map(read_cpu_seconds, cluster.list_all_process_ids())),
+    )
     for index in range(HANDOFFS_PER_SECOND * IDLE_SECONDS):
         time.sleep(max(start_time + index / HANDOFFS_PER_SECOND - time.monotonic(), 0))
         offset, range_index = divmod(index, len(ranges))
@@ -140,7 +145,7 @@ def measure_handoff_cost(cluster: LocalCluster, clients: dict[int, Client]) -> N
         slot = ranges[range_index][0] + offset
         migrate_slots(source, target, range(slot, slot + 1))
     seconds = time.monotonic() - start_time
-    cpu_seconds = sum(map(read_cpu_seconds, cluster.process_ids)) - start_seconds
+    cpu_seconds = sum(map(read_cpu_seconds, cluster.list_all_process_ids())) - start_seconds
     print(
         f"CPU of a node at {HANDOFFS_PER_SECOND * IDLE_SECONDS / seconds:.0f} handoffs/s"
         f" (% of a core): {cpu_seconds / seconds / len(cluster.ports) * 100:.2f}"

@@ -60,7 +60,7 @@ class RateMeter:
     def count_written_bytes(self) -> int:
         return sum(
             int(Path(f"/proc/{process_id}/io").read_text().split("wchar:")[1].split()[0])
-            for process_id in self.cluster.process_ids
+            for process_id in self.cluster.list_all_process_ids()
         )
 
     @contextmanager

@@ -43,7 +43,7 @@ def run_servers(system: str, ports: range, certificate: Path | None) -> Iterator
             with run_slotkv_cluster(
                 Path("build/release/bin"), Path(directory), ports, flags
             ) as shard:
-                yield shard.process_ids
+                yield shard.list_all_process_ids()
             return
         flags += ["--port", "0", "--tls-port"] if certificate else ["--port"]
         flags += [str(ports[0]), "--bind", HOST, "--save", "", "--dir", directory]

@@ -2,14 +2,15 @@
 # `make package`, adds the component "service", whose paths are fixed.
 
 include(GNUInstallDirs)
-install(TARGETS slotkv-server slotkv slotkv-bench COMPONENT programs)
+install(TARGETS slotkv-server slotkv-agent slotkv slotkv-bench COMPONENT programs)
 install(DIRECTORY docs TYPE DOC COMPONENT programs)
-install(FILES packaging/slotkv.conf packaging/slotkv@.service packaging/prometheus/alerts.yml
+set(config_files packaging/slotkv.conf packaging/agent.env)
+set(unit_files packaging/slotkv-agent.service packaging/slotkv@.service)
+install(FILES ${config_files} ${unit_files} packaging/prometheus/alerts.yml
         DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples COMPONENT programs)
 
-install(FILES packaging/slotkv.conf DESTINATION /etc/slotkv COMPONENT service EXCLUDE_FROM_ALL)
-install(FILES packaging/slotkv@.service DESTINATION /lib/systemd/system
-        COMPONENT service EXCLUDE_FROM_ALL)
+install(FILES ${config_files} DESTINATION /etc/slotkv COMPONENT service EXCLUDE_FROM_ALL)
+install(FILES ${unit_files} DESTINATION /lib/systemd/system COMPONENT service EXCLUDE_FROM_ALL)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_COMPONENTS_ALL programs service)

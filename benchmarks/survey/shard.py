@@ -71,10 +71,10 @@ class Shard:
         return max(set(self.cluster.ports) - {self.find_primary()})
 
     def read_cpu_seconds(self) -> float:
-        """Returns the user and kernel time of all threads of all nodes."""
+        """Returns the user and kernel time of all threads of all nodes and agents."""
         return 1e-9 * sum(
             int(path.read_text().split()[0])
-            for process_id in self.cluster.process_ids
+            for process_id in self.cluster.list_all_process_ids()
             for path in Path(f"/proc/{process_id}/task").glob("*/schedstat")
         )
 

@@ -45,8 +45,9 @@ class ShardPlanner {
   // Puts a prefix of `shards` on the three hosts with the most unassigned nodes, and returns its
   // size. It leaves a separate shard for each node of the fourth host.
   size_t assign_group(std::span<PlannedShard> shards) {
-    std::ranges::stable_sort(available_hosts_, std::greater(),
-                             [](const Host* host) { return host->unassigned_nodes.size(); });
+    std::ranges::sort(available_hosts_, {}, [](const Host* host) {
+      return std::pair(-std::ssize(host->unassigned_nodes), host->unassigned_nodes.front());
+    });
     const auto count_nodes = [&](size_t rank) {
       return rank < available_hosts_.size() ? available_hosts_[rank]->unassigned_nodes.size() : 0;
     };
@@ -93,8 +94,10 @@ class ShardPlanner {
   // Searches for an augmenting path: a full host accepts `shard` if one of its primaries can move.
   bool assign_primary(PlannedShard& shard, std::set<const Host*>& visited_hosts) {
     std::array candidates = shard.node_indexes;
-    std::ranges::stable_sort(candidates, std::greater(), [&](size_t index) {
-      return node_hosts_[index]->max_primary_count - node_hosts_[index]->primary_shards.size();
+    std::ranges::sort(candidates, {}, [&](size_t index) {
+      const Host& host = *node_hosts_[index];
+      return std::pair(
+          std::ssize(host.primary_shards) - static_cast<ptrdiff_t>(host.max_primary_count), index);
     });
     for (const size_t node_index : candidates) {
       Host& host = *node_hosts_[node_index];

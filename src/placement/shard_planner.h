@@ -21,6 +21,7 @@ struct PlannedShard {
 // - No shard gets two nodes of one host, unless that host has more nodes than there are shards.
 // - Whole groups of shards get the same three hosts, so that their messages share packets.
 // - A third of each host's nodes, rounded up or down, become primaries.
+// - On a single host, the nodes are assigned round-robin, the primaries first.
 std::vector<PlannedShard> plan_shard_members(std::span<const std::string> node_hosts);
 
 }  // namespace slotkv

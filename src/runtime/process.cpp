@@ -30,6 +30,8 @@ Duration to_duration(timeval time) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_usec);
 }
 
+}  // namespace
+
 sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
   sigset_t signals;
   ::sigemptyset(&signals);
@@ -38,8 +40,6 @@ sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
   }
   return signals;
 }
-
-}  // namespace
 
 Result<DescriptorBudget> divide_descriptors(uint64_t descriptor_limit) {
   constexpr uint64_t kMinDescriptorLimit = 64;
@@ -79,6 +79,12 @@ std::jthread start_thread_with_blocked_signals(std::function<void(const std::sto
   std::jthread thread(std::move(run));
   ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   return thread;
+}
+
+void start_allocator_thread() {
+  if (bool is_enabled = true; mallctl != nullptr) {
+    mallctl("background_thread", nullptr, nullptr, &is_enabled, sizeof(is_enabled));
+  }
 }
 
 ProcessUsage read_process_usage() {

@@ -2,6 +2,7 @@
 
 // Process-wide resources: descriptors, signals, usage counters and the PID file.
 
+#include <csignal>
 #include <functional>
 #include <string>
 #include <thread>
@@ -22,12 +23,17 @@ Result<DescriptorBudget> divide_descriptors(uint64_t descriptor_limit);
 
 uint64_t generate_random_seed();
 
+sigset_t make_signal_set(std::initializer_list<int> signal_numbers);
+
 // Blocks SIGHUP, which would end the process. Call it before starting threads.
 void block_hangup_signal();
 void wait_for_hangup_signal();
 
 // For a thread that starts before block_termination_signals, and must never receive SIGTERM.
 std::jthread start_thread_with_blocked_signals(std::function<void(const std::stop_token&)> run);
+
+// Starts jemalloc's thread, which returns freed pages to the kernel in an idle process too.
+void start_allocator_thread();
 
 ProcessUsage read_process_usage();
 

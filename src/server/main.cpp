@@ -1,86 +1,13 @@
 #include <CLI/CLI.hpp>
-#include <csignal>
-#include <cstdlib>
 
-#include "config/settings_table.h"
-#include "runtime/stderr_log.h"
-#include "server/server.h"
-#include "server/startup_settings.h"
-#include "util/log.h"
-
-// jemalloc's options. They return freed pages to the kernel on an idle node too. Only ranges of
-// 64 MiB or more are returned at once, so that buffers for large values reuse their pages.
-extern "C" const char* const malloc_conf =
-    "background_thread:true,oversize_threshold:67108864";  // NOLINT(readability-identifier-naming)
-
-namespace slotkv {
-namespace {
-
-void define_flags(CLI::App& app, ServerArguments& arguments) {
-  app.set_version_flag("--version", "slotkv-server " SLOTKV_VERSION);
-  app.option_defaults()->take_last();
-  app.add_option("--config", arguments.config_file,
-                 "File of 'name = value' lines with the names of these flags, which override it")
-      ->type_name("PATH");
-  const NodeSettings defaults;
-  for (const SettingSpec& setting : get_settings_table()) {
-    const std::string name(setting.name);
-    CLI::Option* option = app.add_option_function<std::string>(
-        "--" + name, [&arguments, name](const std::string& text) { arguments.flags[name] = text; },
-        std::string(setting.description));
-    option->type_name(std::string(setting.value_name));
-    // A description that ends in parentheses states its own default, or that there is none.
-    if (!setting.description.ends_with(')')) {
-      option->default_str(setting.format_value(defaults));
-    }
-  }
-}
-
-void exit_on_error(const auto& result) {
-  if (!result) {
-    log_error("{}", result.get_error().message);
-    std::exit(EXIT_FAILURE);
-  }
-}
-
-void run_server(const ServerArguments& arguments) {
-  const Result<NodeSettings> settings = load_settings(arguments);
-  exit_on_error(settings);
-  Result<ServerResources> resources = acquire_server_resources(*settings);
-  exit_on_error(resources);
-  // The data directory is locked by now, so this cannot replace the file of a running server.
-  if (!settings->pid_file.empty()) {
-    exit_on_error(write_pid_file(settings->pid_file));
-  }
-  log_info("slotkv-server {} is starting: pid={} data-dir={}; descriptors allow {} clients",
-           SLOTKV_VERSION, ::getpid(), settings->data_directory, resources->max_client_count);
-
-  std::jthread certificate_reloader = start_certificate_reloader(*settings, resources->tls);
-  Server server(*settings, *std::move(resources));
-  const Status status = server.run_until_stopped();
-  certificate_reloader = {};  // std::exit frees the global state of OpenSSL.
-  if (!settings->pid_file.empty()) {
-    ::unlink(settings->pid_file.c_str());
-  }
-  exit_on_error(status);
-#ifndef SLOTKV_SANITIZE  // LeakSanitizer cannot follow the unaligned pointers of the storage layer.
-  // Destroying the server would free the keys one by one, and wait for a disk that may be stalled.
-  // No acknowledged write depends on an unfinished disk request.
-  std::exit(EXIT_SUCCESS);
-#endif
-}
-
-}  // namespace
-}  // namespace slotkv
+#include "server/server_main.h"
 
 int main(int argc, char** argv) {
   CLI::App app("Runs one node of a slotkv cluster in the foreground.", "slotkv-server");
+  app.set_version_flag("--version", "slotkv-server " SLOTKV_VERSION);
   slotkv::ServerArguments arguments;
-  slotkv::define_flags(app, arguments);
+  slotkv::define_server_flags(app, arguments);
   CLI11_PARSE(app, argc, argv);
-  std::signal(SIGPIPE, SIG_IGN);  // A closed log pipe must not end the server.
-  std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is handled like a full disk.
-  slotkv::block_hangup_signal();
-  slotkv::install_stderr_log();
+  slotkv::initialize_server_process();
   slotkv::run_server(arguments);
 }

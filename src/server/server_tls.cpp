@@ -8,7 +8,6 @@
 #include "util/log.h"
 
 namespace slotkv {
-namespace {
 
 void reload_certificates(const NodeSettings& settings, const ServerTlsContexts& contexts) {
   const Result<ServerTlsContexts> loaded = load_tls_contexts(settings);
@@ -21,8 +20,6 @@ void reload_certificates(const NodeSettings& settings, const ServerTlsContexts& 
   contexts.dialed_peers.replace_configuration(loaded->dialed_peers);
   log_info("received SIGHUP: reloaded the TLS certificates");
 }
-
-}  // namespace
 
 Result<ServerTlsContexts> load_tls_contexts(const NodeSettings& settings) {
   ServerTlsContexts contexts;

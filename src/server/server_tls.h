@@ -16,9 +16,12 @@ struct ServerTlsContexts {
 
 Result<ServerTlsContexts> load_tls_contexts(const NodeSettings& settings);
 
-// Starts a thread that reloads the files of `settings` into `contexts` at each SIGHUP, unless TLS
-// is disabled. If any file is invalid, it logs the error and changes nothing. Every thread of the
-// process must block SIGHUP.
+// Reloads the files of `settings` into `contexts`, which must be enabled. If any file is invalid,
+// it logs the error and changes nothing.
+void reload_certificates(const NodeSettings& settings, const ServerTlsContexts& contexts);
+
+// Starts a thread that calls reload_certificates at each SIGHUP, unless TLS is disabled. Every
+// thread of the process must block SIGHUP.
 std::jthread start_certificate_reloader(const NodeSettings& settings,
                                         const ServerTlsContexts& contexts);
 

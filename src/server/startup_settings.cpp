@@ -21,16 +21,6 @@ Status assign_setting(std::string_view name, std::string_view text, NodeSettings
   return {};
 }
 
-Status apply_config_file(const std::string& path, NodeSettings& settings) {
-  SLOTKV_ASSIGN_OR_RETURN(const std::vector<ConfigLine> lines, read_config_file(path));
-  for (const ConfigLine& line : lines) {
-    if (const Status status = assign_setting(line.name, line.value, settings); !status) {
-      return make_error("{}:{}: {}", path, line.line_number, status.get_error().message);
-    }
-  }
-  return {};
-}
-
 // Replaces a host name with its address, so that the address that is checked is the one bound.
 Status resolve_bind_host(NodeSettings& settings) {
   SLOTKV_ASSIGN_OR_RETURN(const SocketAddress address,
@@ -47,6 +37,16 @@ Status resolve_bind_host(NodeSettings& settings) {
 }
 
 }  // namespace
+
+Status apply_config_file(const std::string& path, NodeSettings& settings) {
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<ConfigLine> lines, read_config_file(path));
+  for (const ConfigLine& line : lines) {
+    if (const Status status = assign_setting(line.name, line.value, settings); !status) {
+      return make_error("{}:{}: {}", path, line.line_number, status.get_error().message);
+    }
+  }
+  return {};
+}
 
 Result<NodeSettings> load_settings(const ServerArguments& arguments) {
   NodeSettings settings;

@@ -12,6 +12,8 @@ struct ServerArguments {
   std::map<std::string, std::string> flags;  // The keys are names from the settings table.
 };
 
+Status apply_config_file(const std::string& path, NodeSettings& settings);
+
 // Applies the configuration file and then the flags to the default settings, validates the result
 // and reads the secrets. Refuses to bind beyond loopback without a password and a cluster secret.
 Result<NodeSettings> load_settings(const ServerArguments& arguments);

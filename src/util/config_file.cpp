@@ -43,8 +43,11 @@ Result<std::string_view> parse_value(std::string_view text) {
 
 Result<std::vector<ConfigLine>> read_config_file(const std::string& path) {
   SLOTKV_ASSIGN_OR_RETURN(const std::string contents, read_text_file(path));
+  return parse_config_text(contents, path);
+}
+
+Result<std::vector<ConfigLine>> parse_config_text(std::string_view text, const std::string& path) {
   std::vector<ConfigLine> lines;
-  std::string_view text = contents;
   for (size_t line_number = 1; !text.empty(); ++line_number) {
     const std::string_view line = take_line(text);
     if (is_blank_or_comment(line)) {

@@ -17,5 +17,7 @@ struct ConfigLine {
 // around names and values, and quotes around a value. Outside quotes, a '#' at the start of a line
 // or after white space starts a comment.
 Result<std::vector<ConfigLine>> read_config_file(const std::string& path);
+// `path` is only for error messages.
+Result<std::vector<ConfigLine>> parse_config_text(std::string_view text, const std::string& path);
 
 }  // namespace slotkv

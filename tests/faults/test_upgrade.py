@@ -5,10 +5,8 @@ import time
 import pytest
 
 from faults.conftest import LOG_SETTINGS
-from harness import REPOSITORY_ROOT, convert_to_dict, run_program, wait_until
-from harness.programs import get_program
-
-RELEASE_DIRECTORY = REPOSITORY_ROOT / "build/environments/format-1/bin"
+from harness import convert_to_dict, run_program, wait_until
+from harness.programs import RELEASE_DIRECTORY, get_program
 
 pytestmark = pytest.mark.skipif(
     not RELEASE_DIRECTORY.exists(), reason="scripts/build_release.sh needs the git history"

@@ -2,6 +2,7 @@
 
 from checker.resp import Client, ReplyError, convert_to_dict, encode_command, get_error_code
 from checker.slots import SLOT_COUNT, compute_slot, make_key
+from harness.agent import Agent
 from harness.assertions import assert_shard_contents, make_redirect
 from harness.cluster import Cluster, Shard
 from harness.keys import make_strings, read_strings, scan_keys, write_strings
@@ -13,6 +14,7 @@ from harness.waiting import has_reply, wait_until
 __all__ = [
     "REPOSITORY_ROOT",
     "SLOT_COUNT",
+    "Agent",
     "Client",
     "Cluster",
     "Node",

@@ -1,19 +1,22 @@
 """A cluster of real server processes on loopback."""
 
+import re
 import shutil
 import signal
 import ssl
 import tempfile
 import uuid
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from checker.resp import Argument, Reply, ReplyError, get_error_code
+from harness.agent import Agent
 from harness.network import PeerNetwork
 from harness.node import Node
 from harness.ports import reserve_port_range
+from harness.process import ServerProcess
 from harness.programs import BUILD_DIRECTORY, run_program
 from harness.waiting import wait_until
 
@@ -72,6 +75,7 @@ class Cluster:
 
     `settings` maps server flags, named without dashes in front, to values. `fault_injection`
     enables `network` and Node.set_disk_fault. `default_timeouts` leaves out EXTENDED_TIMEOUTS.
+    `host_count` is the --hosts of `slotkv local start`.
     """
 
     def __init__(
@@ -81,16 +85,20 @@ class Cluster:
         password: str | None = None,
         fault_injection: bool = False,
         default_timeouts: bool = False,
+        host_count: int | None = None,
         program_directory: Path = BUILD_DIRECTORY / "bin",
     ) -> None:
         self.nodes: list[Node] = []
         self.shards: list[Shard] = []  # Ordered by first slot at creation.
+        self.agents: list[Agent] = []
         self.password = password
+        self._host_flags = [] if host_count is None else ["--hosts", host_count]
         self._program_directory = program_directory
         self._resources = ExitStack()
         self._root_directory = self._create_temporary_directory(None)
         self.directory = self._root_directory / "cluster"
         self.marker_directory = self._create_temporary_directory("/dev/shm")
+        self._resources.callback(_kill_processes, self.agents)
         self.password_path = self._root_directory / "password"
         timeouts = {} if default_timeouts else EXTENDED_TIMEOUTS
         self._settings = {"marker-dir": self.marker_directory, **timeouts, **(settings or {})}
@@ -111,7 +119,9 @@ class Cluster:
         self._create_nodes(self.directory, shard_count * NODES_PER_SHARD)
         flags = [text for name, value in self._settings.items() for text in (f"--{name}", value)]
         base_port = self.nodes[0].port
-        self.run_local_start("--shards", shard_count, "--base-port", base_port, "--", *flags)
+        self.run_local_start(
+            "--shards", shard_count, "--base-port", base_port, *self._host_flags, "--", *flags
+        )
         self.discover_shards()
 
     def run_local_start(self, *arguments: object) -> None:
@@ -120,8 +130,14 @@ class Cluster:
             command = ["local", "start", "--dir", self.directory, *arguments]
             run_program(self._program_directory / "slotkv", *command, environment=self._environment)
         finally:
-            for node in self.nodes:
-                node.attach_process()
+            self.attach_processes()
+
+    def attach_processes(self) -> None:
+        """Takes control of the nodes and agents that `slotkv local start` has started."""
+        if not self.agents:
+            self._discover_agents()
+        for process in self._list_processes():
+            process.attach_process()
 
     def start_spare_nodes(self, count: int) -> list[Node]:
         """Starts `count` servers that belong to no shard."""
@@ -180,29 +196,34 @@ class Cluster:
             shard.wait_until_replicated()
 
     def format_logs(self) -> str:
-        """Returns the end of each node's log."""
+        """Returns the end of each node's and agent's log."""
         return "\n".join(
             line
-            for node in self.nodes
+            for node in self._list_processes()
             for line in [f"--- {node} ---", *node.read_log().splitlines()[-LOG_TAIL_LINE_COUNT:]]
         )
 
     def close(self) -> None:
-        """Stops the nodes and deletes their files. Fails if a node crashed or ignores SIGTERM."""
+        """Stops the processes and deletes their files. Fails if one crashed or ignores SIGTERM."""
         with self._resources:
-            running_nodes = [node for node in self.nodes if node.is_running()]
-            for node in running_nodes:
-                node.resume()
-                node.send_signal(signal.SIGTERM)
-            failures = []
-            for node in running_nodes:
-                with suppress(AssertionError):
-                    node.wait_for_exit()
-                if node.is_running():
-                    failures.append(f"{node} did not exit after SIGTERM")
-            failures += filter(None, (node.find_failure() for node in self.nodes))
+            failures = _terminate_processes(self.nodes) + _terminate_processes(self.agents)
+            failures += filter(None, (process.find_failure() for process in self._list_processes()))
             if failures:
                 raise AssertionError("\n".join([*failures, self.format_logs()]))
+
+    def _list_processes(self) -> list[ServerProcess]:
+        return [*self.nodes, *self.agents]
+
+    def _discover_agents(self) -> None:
+        nodes_by_directory: dict[str, list[Node]] = {}
+        for node in self.nodes:
+            config = node.config_path.read_text() if node.config_path.exists() else ""
+            if match := re.search(r"^agent-dir = (.+)$", config, re.MULTILINE):
+                nodes_by_directory.setdefault(match[1], []).append(node)
+        for directory, nodes in nodes_by_directory.items():
+            self.agents.append(Agent(Path(directory), nodes))
+            for node in nodes:
+                node.agent = self.agents[-1]
 
     def _create_temporary_directory(self, parent: str | None) -> Path:
         directory = tempfile.mkdtemp(prefix="slotkv-test-", dir=parent)
@@ -232,7 +253,7 @@ class Cluster:
         for node in nodes:
             node.program = self._program_directory / "slotkv-server"
             node.tls_context = _create_tls_context(self._settings)
-        self._resources.callback(_kill_running_nodes, nodes)
+        self._resources.callback(_kill_processes, nodes)
         self.nodes += nodes
         if self._network is not None:
             self._network.add_links(self.nodes)
@@ -247,7 +268,19 @@ def _create_tls_context(settings: Mapping[str, object]) -> ssl.SSLContext | None
     return context
 
 
-def _kill_running_nodes(nodes: list[Node]) -> None:
-    for node in nodes:
-        if node.is_running():
-            node.kill()
+def _terminate_processes(processes: Sequence[ServerProcess]) -> list[str]:
+    """Returns a failure for each process that ignores SIGTERM."""
+    running = [process for process in processes if process.is_running()]
+    for process in running:
+        process.resume()
+        process.send_signal(signal.SIGTERM)
+    for process in running:
+        with suppress(AssertionError):
+            process.wait_for_exit()
+    return [f"{process} did not exit after SIGTERM" for process in running if process.is_running()]
+
+
+def _kill_processes(processes: Sequence[ServerProcess]) -> None:
+    for process in processes:
+        if process.is_running():
+            process.kill()

@@ -1,6 +1,7 @@
 // An LD_PRELOAD library that injects faults into an unmodified `slotkv-server --config D/PORT/...`.
-// It has no effect on a process with other arguments.
+// Any other process, such as an agent, is affected only as the first item says.
 //
+// - An agent cannot connect to other agents, because that would bypass the proxies.
 // - Outgoing connections go to the proxies of network.py, at 127.1.(PORT / 256).(PORT % 256).
 // - While D/PORT/disk_full exists, writes to files under D/PORT/data fail with ENOSPC.
 // - While D/PORT/disk_stalled exists, those writes and all syncs block.
@@ -11,12 +12,15 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <netinet/in.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
 #include <climits>
+#include <cstdarg>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
@@ -30,15 +34,24 @@ constexpr uint32_t kProxyNetwork = 0x7F010000;  // 127.1.0.0
 constexpr useconds_t kPollIntervalMicroseconds = 2000;
 constexpr useconds_t kSlowWriteMicroseconds = 400'000;
 
-std::string_view node_directory;  // Points into argv. Empty if the process is not a server.
+std::array<char, size_t{2} * PATH_MAX> command_line;
+std::string_view node_directory;  // Points into command_line. Empty if the process is not a server.
 uint16_t node_port = 0;
+bool is_agent = false;
 
-// glibc passes the arguments of main to ELF constructors.
-__attribute__((constructor)) void parse_arguments(int argument_count, char** arguments) {
-  if (argument_count < 3 || std::string_view(arguments[1]) != "--config") {
+__attribute__((constructor)) void parse_command_line() {
+  const int descriptor = open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC);
+  if (read(descriptor, command_line.data(), PATH_MAX) <= 0) {
+    std::abort();
+  }
+  close(descriptor);
+  const std::string_view program = command_line.data();
+  const std::string_view flag = program.end() + 1;
+  is_agent = program.ends_with("slotkv-agent");
+  if (is_agent || flag != "--config") {
     return;
   }
-  const std::string_view config_path = arguments[2];
+  const std::string_view config_path = flag.end() + 1;
   node_directory = {config_path.data(), config_path.rfind('/')};
   const char* port_text = node_directory.data() + node_directory.rfind('/') + 1;
   node_port = static_cast<uint16_t>(std::strtoul(port_text, nullptr, 10));
@@ -106,7 +119,26 @@ auto find_original(const char* name) {
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" {
 
+// A node that an agent has forked sets its command line and then its name.
+int prctl(int option, ...) noexcept {
+  std::array<unsigned long, 4> values{};
+  va_list arguments;
+  va_start(arguments, option);
+  for (unsigned long& value : values) {
+    value = va_arg(arguments, unsigned long);
+  }
+  va_end(arguments);
+  if (option == PR_SET_NAME && is_agent) {
+    parse_command_line();
+  }
+  return static_cast<int>(syscall(SYS_prctl, option, values[0], values[1], values[2], values[3]));
+}
+
 int connect(int descriptor, const sockaddr* address, socklen_t size) {
+  if (is_agent && address->sa_family == AF_INET) {
+    errno = ENETUNREACH;
+    return -1;
+  }
   sockaddr_in proxy_address{};
   if (node_port != 0 && address->sa_family == AF_INET) {
     proxy_address = *reinterpret_cast<const sockaddr_in*>(address);

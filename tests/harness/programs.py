@@ -10,10 +10,11 @@ import pytest
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = REPOSITORY_ROOT / "build" / os.environ.get("SLOTKV_PRESET", "release")
+RELEASE_DIRECTORY = REPOSITORY_ROOT / "build/environments/format-1/bin"
 
 
 def get_program(name: str) -> Path:
-    """Returns the path of slotkv, slotkv-server or slotkv-bench."""
+    """Returns the path of slotkv, slotkv-server, slotkv-agent or slotkv-bench."""
     return BUILD_DIRECTORY / "bin" / name
 
 

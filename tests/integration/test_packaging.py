@@ -14,9 +14,10 @@ from harness.programs import BUILD_DIRECTORY, REPOSITORY_ROOT, get_program
 
 DPKG_DEB = Path("/usr/bin/dpkg-deb")
 SYSTEMD_ANALYZE = Path("/usr/bin/systemd-analyze")
+UNIT_NAMES = ["slotkv-agent.service", "slotkv@.service"]
 
 
-@pytest.mark.parametrize("program", ["slotkv", "slotkv-server", "slotkv-bench"])
+@pytest.mark.parametrize("program", ["slotkv", "slotkv-server", "slotkv-agent", "slotkv-bench"])
 def test_program_prints_its_version_and_help(program):
     assert re.fullmatch(rf"{program} \d+\.\d+\.\d+\n", run_program(program, "--version").stdout)
     assert "--version" in run_program(program, "--help").stdout
@@ -37,7 +38,10 @@ def test_installed_programs_serve_an_onsale(tmp_path, reserve_ports, cleanup):
     assert json.loads(result.stdout)["passed"]
 
 
-def test_packaged_unit_command_serves_with_packaged_config(tmp_path, reserve_ports, cleanup):
+@pytest.mark.parametrize("unit_name", UNIT_NAMES)
+def test_packaged_unit_command_serves_with_packaged_config(
+    tmp_path, reserve_ports, cleanup, unit_name
+):
     cpack_config = BUILD_DIRECTORY / "CPackConfig.cmake"
     run_program(Path("/usr/bin/cpack"), "--config", cpack_config, "-B", tmp_path)
     [package] = tmp_path.glob("slotkv_*.deb")
@@ -46,14 +50,17 @@ def test_packaged_unit_command_serves_with_packaged_config(tmp_path, reserve_por
     root = tmp_path / "root"
     run_program(DPKG_DEB, "--extract", package, root)
 
-    [port] = reserve_ports(1)
-    unit = (root / "lib/systemd/system/slotkv@.service").read_text()
+    port, *_, agent_port = reserve_ports(4)
+    agent_flags = (root / "etc/slotkv/agent.env").read_text().split('"')[1]
+    agent_flags = agent_flags.replace("7000", str(port)).replace("16999", str(agent_port))
+    unit = (root / "lib/systemd/system" / unit_name).read_text()
+    unit = unit.replace("$SLOTKV_AGENT_FLAGS", agent_flags)
     unit = unit.replace("\\\n", "").replace("%i", str(port)).replace("$SLOTKV_FLAGS", "")
     directives = dict(re.findall(r"^(\w+)=(.*)$", unit, re.MULTILINE))
     (root / "run" / directives["RuntimeDirectory"]).mkdir(parents=True)
     command = [re.sub("^/", f"{root}/", argument) for argument in directives["ExecStart"].split()]
     server = cleanup.enter_context(subprocess.Popen(command))
-    cleanup.callback(server.kill)
+    cleanup.callback(server.terminate)
     with wait_until(lambda: Client(f"127.0.0.1:{port}"), "the server listens") as client:
         reload_command = directives["ExecReload"].replace("${MAINPID}", str(server.pid))
         subprocess.run(shlex.split(reload_command), check=True)
@@ -64,13 +71,14 @@ def test_packaged_unit_command_serves_with_packaged_config(tmp_path, reserve_por
 
 
 @pytest.mark.skipif(not SYSTEMD_ANALYZE.exists(), reason="systemd is not installed")
-def test_systemd_verifies_the_unit(tmp_path):
+@pytest.mark.parametrize("unit_name", UNIT_NAMES)
+def test_systemd_verifies_the_unit(tmp_path, unit_name):
     def verify_unit(text):
-        path = tmp_path / "slotkv@7000.service"
-        path.write_text(text.replace("/usr/bin/slotkv-server", str(get_program("slotkv-server"))))
+        path = tmp_path / unit_name.replace("@", "@7000")
+        path.write_text(text.replace("/usr/bin/slotkv", str(get_program("slotkv"))))
         return run_program(SYSTEMD_ANALYZE, "verify", "--recursive-errors=no", path, check=False)
 
-    unit = (REPOSITORY_ROOT / "packaging/slotkv@.service").read_text()
+    unit = (REPOSITORY_ROOT / "packaging" / unit_name).read_text()
     result = verify_unit(unit)
     assert (result.returncode, result.stderr) == (0, "")
     assert "Unknown key" in verify_unit(unit.replace("RestartSec", "RestartSeconds")).stderr

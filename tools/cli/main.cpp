@@ -182,7 +182,12 @@ class CommandLine {
         ->default_str(std::to_string(kDefaultLocalShardCount));
     command.add_option("--base-port", local_.base_port, "First of the nodes' consecutive ports")
         ->check(CLI::Range(1, UINT16_MAX))
-        ->default_str(std::to_string(kDefaultLocalBasePort));
+        ->default_str(std::to_string(kDefaultBasePort));
+    command
+        .add_option("--hosts", local_.host_count,
+                    "Number of simulated hosts, each with one agent; 0 runs no agents")
+        ->check(CLI::Range(0, UINT16_MAX))
+        ->default_str(std::to_string(kDefaultLocalHostCount));
     command.add_option("server-flags", local_.server_flags,
                        "Flags for every slotkv-server, after --, such as: -- --maxmemory 8gb");
   }

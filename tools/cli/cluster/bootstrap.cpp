@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "cli/cluster/placement.h"
 #include "cli/retry.h"
 
 namespace slotkv::cli {
@@ -102,8 +103,7 @@ Status bootstrap_shards(ClusterClient& cluster, ClusterMap map, std::span<const 
 }
 
 Result<ClusterMap> fetch_or_plan_map(ClusterClient& cluster, std::span<const Endpoint> endpoints,
-                                     std::span<const NodeState> nodes,
-                                     const SimulatedHosts& simulated_hosts) {
+                                     std::span<const NodeState> nodes) {
   if (!std::ranges::all_of(nodes, is_unconfigured)) {
     SLOTKV_RETURN_IF_ERROR(wait_for_map(cluster, endpoints));
     return cluster.get_map();
@@ -111,7 +111,7 @@ Result<ClusterMap> fetch_or_plan_map(ClusterClient& cluster, std::span<const End
   Result<std::vector<NodeRecord>> records = make_node_records(nodes);
   SLOTKV_RETURN_IF_ERROR(records);
   Random random = make_id_generator();
-  return plan_cluster(*std::move(records), random, simulated_hosts);
+  return plan_cluster(*std::move(records), random);
 }
 
 Status wait_for_map(ClusterClient& cluster, std::span<const Endpoint> endpoints) {

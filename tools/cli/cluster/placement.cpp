@@ -11,14 +11,11 @@ uint64_t draw_identifier(Random& random) { return 1 + random.draw_below(UINT64_M
 
 }  // namespace
 
-std::vector<ShardRecord> plan_shards(std::vector<NodeRecord> nodes, Random& random,
-                                     const SimulatedHosts& simulated_hosts) {
+std::vector<ShardRecord> plan_shards(std::vector<NodeRecord> nodes, Random& random) {
   std::ranges::sort(nodes, {}, &NodeRecord::address);
-  std::vector<std::string> hosts;
-  for (const NodeRecord& node : nodes) {
-    const auto host = simulated_hosts.find(node.address.client_port);
-    hosts.push_back(host == simulated_hosts.end() ? node.address.host : host->second);
-  }
+  std::vector<std::string> hosts(nodes.size());
+  std::ranges::transform(nodes, hosts.begin(),
+                         [](const NodeRecord& node) { return node.address.host; });
   std::vector<ShardRecord> shards;
   for (const PlannedShard& planned : plan_shard_members(hosts)) {
     ShardRecord& shard = shards.emplace_back();
@@ -31,9 +28,8 @@ std::vector<ShardRecord> plan_shards(std::vector<NodeRecord> nodes, Random& rand
   return shards;
 }
 
-ClusterMap plan_cluster(std::vector<NodeRecord> nodes, Random& random,
-                        const SimulatedHosts& simulated_hosts) {
-  const std::vector<ShardRecord> shards = plan_shards(std::move(nodes), random, simulated_hosts);
+ClusterMap plan_cluster(std::vector<NodeRecord> nodes, Random& random) {
+  const std::vector<ShardRecord> shards = plan_shards(std::move(nodes), random);
   // Rounds to the nearest slot, which gives three shards the same ranges as in Valkey.
   const auto get_first_slot = [&](size_t shard_index) {
     return (shard_index * kSlotCount + shards.size() / 2) / shards.size();

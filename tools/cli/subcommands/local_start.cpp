@@ -2,40 +2,20 @@
 #include <sys/file.h>
 
 #include <algorithm>
-#include <fstream>
+#include <set>
 
 #include "cli/cluster/bootstrap.h"
 #include "cli/cluster/health.h"
 #include "cli/console.h"
-#include "cli/local/server_process.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
-#include "util/text_file.h"
+#include "launch/server_process.h"
+#include "util/file_descriptor.h"
 
 namespace slotkv::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr size_t kMaxClientPort = UINT16_MAX - kDefaultPeerPortOffset;
-
-bool is_absent(const fs::path& path) {
-  return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT;
-}
-
-Result<std::vector<LocalNode>> plan_new_nodes(const LocalStartOptions& options) {
-  const size_t first_port = options.base_port.value_or(kDefaultLocalBasePort);
-  const size_t node_count = options.shard_count.value_or(kDefaultLocalShardCount) * kNodesPerShard;
-  if (first_port + node_count - 1 > kMaxClientPort) {
-    return make_error("{} nodes from --base-port {} exceed port {}: a peer port is its port + {}",
-                      node_count, first_port, kMaxClientPort, kDefaultPeerPortOffset);
-  }
-  std::vector<LocalNode> nodes(node_count);
-  for (size_t index = 0; index < node_count; ++index) {
-    nodes[index] = {options.directory, static_cast<uint16_t>(first_port + index)};
-  }
-  return nodes;
-}
 
 // All configuration files are written before the first server starts and creates its log.
 bool is_interrupted_creation(const std::vector<LocalNode>& nodes,
@@ -56,15 +36,6 @@ Status check_existing_nodes(const LocalStartOptions& options, const std::vector<
                       options.directory.native(), nodes.size(), nodes.front().port);
   }
   return {};
-}
-
-std::string read_last_line(const fs::path& path) {
-  std::ifstream file(path);
-  std::string last_line;
-  for (std::string line; std::getline(file, line);) {
-    last_line = line.empty() ? last_line : line;
-  }
-  return last_line;
 }
 
 std::string choose_client_host(ServerConfig config) {
@@ -96,15 +67,12 @@ class ClusterLauncher {
         is_new_cluster_(is_new_cluster),
         credential_options_(std::move(credential_options)) {}
 
-  Status start_cluster(const ServerConfig& overrides, Duration timeout) {
-    for (const LocalNode& node : nodes_) {
-      SLOTKV_RETURN_IF_ERROR(configure_node(node, overrides));
-    }
+  Status start_cluster(const ServerConfig& overrides, std::optional<size_t> host_count,
+                       Duration timeout) {
+    SLOTKV_RETURN_IF_ERROR(configure_nodes(overrides, host_count));
     SLOTKV_ASSIGN_OR_RETURN(const client::Credentials credentials,
                             client::load_credentials(credential_options_));
-    for (const LocalNode& node : nodes_) {
-      SLOTKV_RETURN_IF_ERROR(start_node(node));
-    }
+    SLOTKV_RETURN_IF_ERROR(start_processes(timeout));
     ClusterClient cluster(credentials, timeout);
     const auto check_processes = [&] { return check_all_running(); };
     SLOTKV_RETURN_IF_ERROR(
@@ -115,6 +83,9 @@ class ClusterLauncher {
     SLOTKV_RETURN_IF_ERROR(wait_for_map(cluster, endpoints_));
     SLOTKV_RETURN_IF_ERROR(
         retry_until_success(timeout, [&] { return check_health(cluster); }, check_processes));
+    if (host_count) {
+      SLOTKV_RETURN_IF_ERROR(record_host_count(nodes_.front().cluster_directory, *host_count));
+    }
     print_line("{} shards are serving on {}-{}, with their files in {}.",
                cluster.get_map().get_shards().size(), format_endpoint(endpoints_.front()),
                nodes_.back().port, nodes_.front().cluster_directory.native());
@@ -124,6 +95,8 @@ class ClusterLauncher {
   // Stops the started servers, restores changed configurations and deletes new, empty nodes.
   Status roll_back() {
     SLOTKV_RETURN_IF_ERROR(stop_servers(spawned_processes_));
+    // SIGTERM would also stop the nodes that were running before.
+    SLOTKV_RETURN_IF_ERROR(kill_servers(spawned_agents_));
     for (size_t index = 0; index < previous_configs_.size(); ++index) {
       SLOTKV_RETURN_IF_ERROR(write_node_config(nodes_[index], previous_configs_[index]));
     }
@@ -136,21 +109,38 @@ class ClusterLauncher {
   }
 
  private:
-  Status configure_node(const LocalNode& node, ServerConfig config) {
-    // Like the client ports, the metrics ports are consecutive.
-    if (const auto setting = config.find("metrics-port"); setting != config.end()) {
-      if (const int64_t port = parse_int64(setting->second).value_or(0);
-          port > 0 && port <= UINT16_MAX) {
-        setting->second = std::to_string(port + node.port - nodes_.front().port);
+  Status configure_nodes(const ServerConfig& overrides, std::optional<size_t> host_count) {
+    for (const LocalNode& node : nodes_) {
+      if (!is_new_cluster_) {
+        SLOTKV_ASSIGN_OR_RETURN(previous_configs_.emplace_back(),
+                                read_server_config(node.get_config_path()));
+      } else if (is_absent(node.get_directory())) {
+        created_directories_.push_back(node.get_directory());
       }
     }
-    if (!is_new_cluster_) {
-      SLOTKV_ASSIGN_OR_RETURN(const ServerConfig previous, read_node_config(node));
-      previous_configs_.push_back(previous);
-      config.insert(previous.begin(), previous.end());
-    } else if (is_absent(node.get_directory())) {
-      created_directories_.push_back(node.get_directory());
+    SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> agent_directories,
+                            assign_agent_directories(nodes_, previous_configs_, host_count));
+    agent_directories_ = list_distinct_agents(agent_directories);
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      const LocalNode& node = nodes_[index];
+      // Like the client ports, the metrics and agent ports are consecutive.
+      ServerConfig config = overrides;
+      offset_port_setting(config, "metrics-port", node.port - nodes_.front().port);
+      if (const std::string& agent_directory = agent_directories[index]; !agent_directory.empty()) {
+        config["agent-dir"] = agent_directory;
+        offset_port_setting(
+            config, "agent-port",
+            std::distance(agent_directories_.begin(), agent_directories_.find(agent_directory)));
+      }
+      if (!is_new_cluster_) {
+        config.insert(previous_configs_[index].begin(), previous_configs_[index].end());
+      }
+      SLOTKV_RETURN_IF_ERROR(configure_node(node, std::move(config)));
     }
+    return {};
+  }
+
+  Status configure_node(const LocalNode& node, ServerConfig config) {
     SLOTKV_RETURN_IF_ERROR(write_node_config(node, config));
     endpoints_.push_back({choose_client_host(config), node.port});
     for (const auto& [name, path] : map_credential_settings(credential_options_)) {
@@ -159,22 +149,63 @@ class ClusterLauncher {
     return {};
   }
 
-  Status start_node(const LocalNode& node) {
-    if (const std::optional<ServerProcess> running = ServerProcess::find_server(node)) {
-      processes_.push_back(*running);
-      return {};
+  // A new agent forks those of its nodes that are down. All other nodes are started directly.
+  Status start_processes(Duration timeout) {
+    for (const std::string& directory : agent_directories_) {
+      const LocalAgent agent{nodes_.front().cluster_directory, directory};
+      if (!ServerProcess::find_agent(agent)) {
+        SLOTKV_RETURN_IF_ERROR(start_agent(agent, timeout));
+      }
     }
-    SLOTKV_ASSIGN_OR_RETURN(const ServerProcess spawned, ServerProcess::spawn_server(node));
-    processes_.push_back(spawned);
-    spawned_processes_.push_back(spawned);
+    for (const LocalNode& node : nodes_) {
+      if (!processes_.contains(node.port)) {
+        SLOTKV_RETURN_IF_ERROR(start_node(node));
+      }
+    }
+    return {};
+  }
+
+  Status start_agent(const LocalAgent& agent, Duration timeout) {
+    if (std::error_code error; fs::create_directory(agent.directory, error) && is_new_cluster_) {
+      created_directories_.push_back(agent.directory);
+    }
+    std::vector<std::string> command = {get_sibling_program("slotkv-agent"), "--start-nodes=once"};
+    command.insert(command.end(),
+                   {"--dir", agent.cluster_directory, "--agent-dir", agent.directory});
+    SLOTKV_ASSIGN_OR_RETURN(const ServerProcess process,
+                            ServerProcess::spawn_command(command, agent.get_log_path()));
+    spawned_agents_.push_back(process);
+    const std::string name = format_text("the agent in {}", agent.directory.native());
+    const auto check_started = [&] {
+      return ServerProcess::find_agent(agent) ? Status() : make_error("{} is still starting", name);
+    };
+    const auto check_running = [&] {
+      return process.is_running()
+                 ? Status()
+                 : make_error("{} exited: {}", name, read_last_log_line(agent.get_log_path()));
+    };
+    SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout, check_started, check_running));
+    for (const auto& [port, process_id] : read_started_nodes(agent)) {
+      processes_.emplace(port, spawned_processes_.emplace_back(process_id));
+    }
+    return {};
+  }
+
+  Status start_node(const LocalNode& node) {
+    std::optional<ServerProcess> process = ServerProcess::find_server(node);
+    if (!process) {
+      SLOTKV_ASSIGN_OR_RETURN(process, ServerProcess::spawn_server(node));
+      spawned_processes_.push_back(*process);
+    }
+    processes_.emplace(node.port, *process);
     return {};
   }
 
   Status check_all_running() const {
-    for (size_t index = 0; index < nodes_.size(); ++index) {
-      if (!processes_[index].is_running()) {
-        return make_error("the node on port {} exited: {}", nodes_[index].port,
-                          read_last_line(nodes_[index].get_log_path()));
+    for (const LocalNode& node : nodes_) {
+      if (!processes_.at(node.port).is_running()) {
+        return make_error("the node on port {} exited: {}", node.port,
+                          read_last_log_line(node.get_log_path()));
       }
     }
     return {};
@@ -198,19 +229,24 @@ class ClusterLauncher {
   std::vector<LocalNode> nodes_;
   bool is_new_cluster_;
   client::CredentialOptions credential_options_;
-  // These four are parallel to nodes_.
+  // These three are parallel to nodes_.
   std::vector<ServerConfig> previous_configs_;
   std::vector<Endpoint> endpoints_;
-  std::vector<ServerProcess> processes_;
   std::vector<NodeState> states_;
 
+  std::set<std::string> agent_directories_;
+  std::map<uint16_t, ServerProcess> processes_;  // By port.
+
+  std::vector<ServerProcess> spawned_agents_;
   std::vector<ServerProcess> spawned_processes_;
   std::vector<fs::path> created_directories_;
 };
 
 Status start_in_locked_directory(const LocalStartOptions& options, const ServerConfig& overrides) {
   SLOTKV_ASSIGN_OR_RETURN(std::vector<LocalNode> nodes, list_local_nodes(options.directory));
-  const Result<std::vector<LocalNode>> planned_nodes = plan_new_nodes(options);
+  const Result<std::vector<LocalNode>> planned_nodes =
+      plan_local_nodes(options.directory, options.base_port.value_or(kDefaultBasePort),
+                       options.shard_count.value_or(kDefaultLocalShardCount) * kNodesPerShard);
   const bool is_new_cluster =
       nodes.empty() || (planned_nodes && is_interrupted_creation(nodes, *planned_nodes));
   if (is_new_cluster) {
@@ -218,7 +254,7 @@ Status start_in_locked_directory(const LocalStartOptions& options, const ServerC
   }
   SLOTKV_RETURN_IF_ERROR(check_existing_nodes(options, nodes));
   ClusterLauncher launcher(std::move(nodes), is_new_cluster, options.credential_options);
-  Status status = launcher.start_cluster(overrides, options.timeout);
+  Status status = launcher.start_cluster(overrides, options.host_count, options.timeout);
   if (const Status cleanup = status ? Status() : launcher.roll_back(); !cleanup) {
     return make_error("{}; then {}", status.get_error().message, cleanup.get_error().message);
   }
@@ -239,6 +275,9 @@ Status run_local_start(LocalStartOptions options) {
     }
   }
   SLOTKV_ASSIGN_OR_RETURN(const ServerConfig overrides, parse_server_flags(options.server_flags));
+  if (overrides.contains("agent-dir")) {
+    return make_error("server flag --agent-dir is derived from --dir and --hosts");
+  }
   const std::string path = options.directory;
   std::error_code error;
   if (fs::create_directories(path, error); !error) {

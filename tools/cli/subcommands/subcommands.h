@@ -11,18 +11,19 @@
 
 #include "cli/cluster/cluster_client.h"
 #include "cli/import/import_options.h"
+#include "cli/local/simulated_hosts.h"
 #include "cli/rebalance/slot_usage.h"
 
 namespace slotkv::cli {
 
 inline constexpr size_t kDefaultLocalShardCount = 3;
-inline constexpr uint16_t kDefaultLocalBasePort = 7000;
 
 struct LocalStartOptions {
   std::filesystem::path directory;
-  // If given for an existing directory, these two must match it.
+  // If given for an existing directory, these three must match it.
   std::optional<size_t> shard_count;
   std::optional<uint16_t> base_port;
+  std::optional<size_t> host_count;
   client::CredentialOptions credential_options;
   std::vector<std::string> server_flags;
   Duration timeout{};

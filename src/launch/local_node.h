@@ -1,0 +1,60 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "util/result.h"
+
+namespace slotkv {
+
+inline constexpr uint16_t kDefaultBasePort = 7000;
+inline constexpr std::string_view kAgentDirectoryPrefix = "agent";
+inline constexpr auto kPerNodeSettings =
+    std::to_array<std::string_view>({"port", "peer-port", "data-dir", "pid-file"});
+
+// The files of one node of an agent or a local cluster.
+struct LocalNode {
+  std::filesystem::path cluster_directory;
+  uint16_t port = 0;
+
+  std::filesystem::path get_directory() const { return cluster_directory / std::to_string(port); }
+  std::filesystem::path get_config_path() const { return get_directory() / "slotkv.conf"; }
+  std::filesystem::path get_data_path() const { return get_directory() / "data"; }
+  std::filesystem::path get_pid_path() const { return get_directory() / "slotkv.pid"; }
+  std::filesystem::path get_log_path() const { return get_directory() / "slotkv.log"; }
+};
+
+// The files of an agent, besides its socket and shared log.
+struct LocalAgent {
+  std::filesystem::path cluster_directory;
+  std::filesystem::path directory;  // The setting agent-dir.
+
+  std::filesystem::path get_pid_path() const { return directory / "agent.pid"; }
+  std::filesystem::path get_log_path() const { return directory / "agent.log"; }
+  std::filesystem::path get_started_nodes_path() const { return directory / "started-nodes"; }
+};
+
+// The nodes that an agent has forked at its start, which may exit before they write a PID file. The
+// agent writes the list before its own PID file.
+using ProcessIdsByPort = std::map<uint16_t, pid_t>;
+Status write_started_nodes(const LocalAgent& agent, const ProcessIdsByPort& process_ids);
+ProcessIdsByPort read_started_nodes(const LocalAgent& agent);
+
+// Returns nodes on consecutive ports. Fails unless all their peer ports exist.
+Result<std::vector<LocalNode>> plan_local_nodes(const std::filesystem::path& cluster_directory,
+                                                uint16_t base_port, size_t node_count);
+// Returns the nodes that have a configuration file, ordered by port.
+Result<std::vector<LocalNode>> list_local_nodes(const std::filesystem::path& cluster_directory);
+
+bool is_absent(const std::filesystem::path& path);
+// Returns the canonical path of --dir, which need not exist.
+Result<std::filesystem::path> resolve_directory(const std::filesystem::path& path);
+// Creates the parent directory and replaces the file atomically, unless it already holds `text`.
+Status replace_text_file(const std::filesystem::path& path, const std::string& text);
+
+}  // namespace slotkv

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "launch/local_node.h"
+
+namespace slotkv {
+
+// Returns the path of the program `name` in the directory of the running program.
+std::string get_sibling_program(std::string_view name);
+// The command line of a node, by which find_server recognizes its process.
+std::vector<std::string> make_server_command(const LocalNode& node);
+// Returns an argv that points into `command`.
+std::vector<char*> make_argument_pointers(std::vector<std::string>& command);
+
+// The process of a node or an agent. It is identified by its ID and start time, so a later process
+// with the same ID is never mistaken for it.
+class ServerProcess {
+ public:
+  explicit ServerProcess(pid_t id);
+
+  // Runs `command` in a new session, with its output appended to `log_path`.
+  static Result<ServerProcess> spawn_command(std::vector<std::string> command,
+                                             const std::filesystem::path& log_path);
+  static Result<ServerProcess> spawn_server(const LocalNode& node) {
+    return spawn_command(make_server_command(node), node.get_log_path());
+  }
+  // Returns the process in the node's PID file, if it was started with the node's configuration.
+  static std::optional<ServerProcess> find_server(const LocalNode& node);
+  // Returns the process in the agent's PID file, if it runs in both of the agent's directories.
+  static std::optional<ServerProcess> find_agent(const LocalAgent& agent);
+
+  pid_t get_id() const { return id_; }
+  bool is_running() const;
+  // Does nothing if the process has exited.
+  void send_signal(int signal_number) const;
+
+ private:
+  pid_t id_;
+  uint64_t start_time_;
+};
+
+std::vector<ServerProcess> find_servers(std::span<const LocalNode> nodes);
+
+// Sends SIGTERM and waits for the processes to exit. Sends SIGKILL to those that take too long.
+Status stop_servers(std::span<const ServerProcess> processes);
+Status kill_servers(std::span<const ServerProcess> processes);
+
+// Returns the last line that is not empty, which tells why a process has exited.
+std::string read_last_log_line(const std::filesystem::path& path);
+
+}  // namespace slotkv

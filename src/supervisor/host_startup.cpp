@@ -1,0 +1,178 @@
+#include "supervisor/host_startup.h"
+
+#include <algorithm>
+
+#include "runtime/process.h"
+#include "runtime/socket/tcp_socket.h"
+#include "supervisor/forked_nodes.h"
+#include "supervisor/node_config.h"
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+Status check_ports_free(const NodeSettings& settings) {
+  for (const Endpoint& endpoint : {Endpoint{settings.bind_host, settings.address.client_port},
+                                   Endpoint{settings.bind_host, settings.address.peer_port},
+                                   Endpoint{settings.metrics_bind_host, settings.metrics_port}}) {
+    if (endpoint.port != 0) {
+      SLOTKV_ASSIGN_OR_RETURN(const SocketAddress address, resolve_endpoint(endpoint));
+      SLOTKV_RETURN_IF_ERROR(bind_socket(address));
+    }
+  }
+  return {};
+}
+
+class HostLauncher {
+ public:
+  explicit HostLauncher(const AgentOptions& options) : options_(options) {}
+
+  Result<StartedHost> start_host() {
+    SLOTKV_ASSIGN_OR_RETURN(directory_, resolve_directory(options_.directory));
+    SLOTKV_RETURN_IF_ERROR(is_managing_nodes() ? plan_nodes() : load_existing_nodes());
+    const NodeSettings& settings = nodes_.front().settings;
+    StartedHost host{{directory_, settings.agent_directory},
+                     settings,
+                     nullptr,
+                     NodeSupervisor(is_managing_nodes())};
+    if (const std::optional<ServerProcess> other = ServerProcess::find_agent(host.files)) {
+      return make_error("another slotkv-agent already runs in {}: pid={}", directory_.native(),
+                        other->get_id());
+    }
+    ForkedNodes forked_nodes;
+    SLOTKV_RETURN_IF_ERROR(forked_nodes.fork_nodes(select_nodes_to_start()));
+    SLOTKV_ASSIGN_OR_RETURN(host.service, open_service(settings));
+    if (is_managing_nodes()) {
+      SLOTKV_RETURN_IF_ERROR(prepare_nodes());
+    }
+    ProcessIdsByPort process_ids = forked_nodes.get_process_ids();
+    SLOTKV_RETURN_IF_ERROR(write_started_nodes(host.files, process_ids));
+    SLOTKV_RETURN_IF_ERROR(write_pid_file(host.files.get_pid_path()));
+    forked_nodes.release_nodes();
+    for (const PlannedNode& node : nodes_) {
+      host.supervisor.add_node(node.files, node.settings.data_directory,
+                               process_ids[node.files.port]);
+    }
+    return host;
+  }
+
+ private:
+  struct PlannedNode {
+    LocalNode files;
+    NodeSettings settings;
+    NodeConfig config;
+    bool is_starting = false;
+  };
+
+  bool is_managing_nodes() const { return options_.start_policy == StartPolicy::kAlways; }
+
+  Status plan_nodes() {
+    if (options_.node_count == 0) {
+      return make_error("--nodes is required; see --help");
+    }
+    SLOTKV_ASSIGN_OR_RETURN(ServerConfig shared_config,
+                            load_shared_config(options_.server_arguments));
+    if (shared_config["agent-dir"].empty()) {
+      shared_config["agent-dir"] = directory_ / kAgentDirectoryPrefix;
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes,
+                            plan_local_nodes(directory_, options_.base_port, options_.node_count));
+    for (const LocalNode& files : nodes) {
+      SLOTKV_ASSIGN_OR_RETURN(const NodeConfig config, plan_node_config(files, shared_config));
+      const Result<NodeSettings> settings = load_settings({.flags = config.values});
+      if (!settings) {
+        return make_error("cannot configure the node on port {}: {}", files.port,
+                          settings.get_error().message);
+      }
+      nodes_.push_back({files, *settings, config});
+      offset_port_setting(shared_config, "metrics-port", 1);
+    }
+    return {};
+  }
+
+  Status load_existing_nodes() {
+    const ServerArguments& arguments = options_.server_arguments;
+    if (!arguments.flags.contains("agent-dir") || arguments.flags.size() > 1 ||
+        !arguments.config_file.empty() || options_.node_count > 0) {
+      return make_error("--start-nodes once and never take exactly --dir and --agent-dir");
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const auto own_directory,
+                            resolve_directory(arguments.flags.at("agent-dir")));
+    SLOTKV_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, list_local_nodes(directory_));
+    for (const LocalNode& files : nodes) {
+      SLOTKV_ASSIGN_OR_RETURN(ServerConfig config, read_server_config(files.get_config_path()));
+      if (const auto directory = resolve_directory(config["agent-dir"]);
+          directory && *directory == own_directory) {
+        SLOTKV_ASSIGN_OR_RETURN(const NodeSettings settings,
+                                load_settings({.config_file = files.get_config_path()}));
+        nodes_.push_back({files, settings});
+      }
+    }
+    if (nodes_.empty()) {
+      return make_error("{} has no node with agent-dir={}", directory_.native(),
+                        own_directory.native());
+    }
+    return {};
+  }
+
+  std::vector<LocalNode> select_nodes_to_start() {
+    std::vector<LocalNode> selected_nodes;
+    for (PlannedNode& node : nodes_) {
+      node.is_starting =
+          options_.start_policy != StartPolicy::kNever && !ServerProcess::find_server(node.files) &&
+          !(is_managing_nodes() && is_data_directory_locked(node.settings.data_directory));
+      if (node.is_starting) {
+        selected_nodes.push_back(node.files);
+      }
+    }
+    return selected_nodes;
+  }
+
+  // Includes the nodes of other agents in the same directory.
+  bool is_node_port(int port) const {
+    return (port >= nodes_.front().files.port && port <= nodes_.back().files.port) ||
+           !is_absent(directory_ / std::to_string(port));
+  }
+
+  // The kernel could choose a port that is free only because its node has yet to start.
+  Result<std::unique_ptr<AgentService>> open_service(NodeSettings settings) const {
+    FileDescriptor reservation;
+    while (settings.agent_port == 0) {
+      SLOTKV_ASSIGN_OR_RETURN(SocketAddress address,
+                              resolve_numeric_endpoint({settings.bind_host}));
+      SLOTKV_ASSIGN_OR_RETURN(reservation, bind_socket(address));
+      ::getsockname(reservation.get(), address.get_pointer(), &address.size);
+      if (const uint16_t port = to_endpoint(address).port;
+          !is_node_port(port) && !is_node_port(port - kDefaultPeerPortOffset)) {
+        settings.agent_port = port;
+      }
+    }
+    return AgentService::open_service(settings, nodes_.size());
+  }
+
+  Status prepare_nodes() const {
+    for (const PlannedNode& node : nodes_) {
+      SLOTKV_RETURN_IF_ERROR(node.is_starting ? check_ports_free(node.settings) : Status());
+    }
+    for (const PlannedNode& node : nodes_) {
+      const std::string path = node.files.get_config_path();
+      SLOTKV_RETURN_IF_ERROR(replace_text_file(path, node.config.text));
+      for (const std::string& name : node.config.overridden_names) {
+        log_info("{} overrides the agent's {}", path, name);
+      }
+    }
+    return {};
+  }
+
+  const AgentOptions& options_;
+  std::filesystem::path directory_;
+  std::vector<PlannedNode> nodes_;
+};
+
+}  // namespace
+
+Result<StartedHost> start_host(const AgentOptions& options) {
+  return HostLauncher(options).start_host();
+}
+
+}  // namespace slotkv

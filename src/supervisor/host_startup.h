@@ -1,0 +1,33 @@
+#pragma once
+
+#include "server/agent_service.h"
+#include "server/startup_settings.h"
+#include "supervisor/node_supervisor.h"
+
+namespace slotkv {
+
+// When an agent starts a node that is down. Only kAlways writes the nodes' configuration files. The
+// others, which a local cluster uses, serve the nodes whose files already name the agent's
+// agent-dir.
+enum class StartPolicy : uint8_t { kAlways, kOnce, kNever };
+
+struct AgentOptions {
+  std::string directory;
+  size_t node_count = 0;
+  uint16_t base_port = kDefaultBasePort;
+  StartPolicy start_policy = StartPolicy::kAlways;
+  ServerArguments server_arguments;
+};
+
+struct StartedHost {
+  LocalAgent files;
+  NodeSettings settings;  // Those of the first node, which the agent uses too.
+  std::unique_ptr<AgentService> service;
+  NodeSupervisor supervisor;
+};
+
+// Opens the agent's service, and starts or adopts its nodes. The process must have one thread. A
+// failure leaves no new process behind.
+Result<StartedHost> start_host(const AgentOptions& options);
+
+}  // namespace slotkv

@@ -1,0 +1,37 @@
+"""Controls one slotkv-agent process of a local cluster."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from harness.node import Node
+from harness.process import ServerProcess
+from harness.waiting import wait_until
+
+
+class Agent(ServerProcess):
+    """The agent of `nodes`, with its shared log in `directory`. SIGTERM also stops the nodes."""
+
+    def __init__(self, directory: Path, nodes: Sequence[Node]) -> None:
+        super().__init__(directory, "agent", nodes[0].environment)
+        self.nodes = list(nodes)
+        self.program = nodes[0].program.with_name("slotkv-agent")
+
+    def __repr__(self) -> str:
+        return f"Agent({self.directory.name})"
+
+    def start(self) -> None:
+        """Starts only the agent: it adopts the running nodes, and the others stay down."""
+        flags = ["--dir", self.directory.parent, "--agent-dir", self.directory]
+        self.spawn_process([self.program, "--start-nodes=never", *flags])
+        wait_until(lambda: not self.is_running() or self.pid_path.exists(), f"{self} has started")
+        assert self.is_running(), f"{self} exited during startup"
+
+    def terminate(self) -> None:
+        running_nodes = [node for node in self.nodes if node.is_running()]
+        super().terminate()
+        for node in running_nodes:
+            node.wait_for_exit()
+
+    def restart(self) -> None:
+        self.kill()
+        self.start()

@@ -1,0 +1,270 @@
+"""`slotkv-agent` as the command that starts, restarts and stops the nodes of a machine."""
+
+import os
+import shutil
+import signal
+import socket
+import ssl
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from harness import Node, get_program, run_program, wait_until
+from harness.certificates import create_certificate
+from harness.process import find_process_ids
+from harness.programs import RELEASE_DIRECTORY
+
+
+class Host:
+    """The directory and ports of one agent with three nodes."""
+
+    def __init__(self, root, ports, cleanup):
+        self.directory = root / "host directory"
+        self.nodes = [Node(self.directory / str(port), root, {}, None) for port in ports]
+        self.flags = ["--dir", self.directory, "--nodes", len(ports), "--base-port", ports[0]]
+        self.flags += ["--marker-dir", root]
+        self.log_path = root / "agent.log"
+        self._cleanup = cleanup
+
+    def spawn(self, *command):
+        with self.log_path.open("ab") as log:
+            process = subprocess.Popen(list(map(str, command)), stderr=log)
+        self._cleanup.enter_context(process)
+        self._cleanup.callback(process.kill)
+        return process
+
+    def start_agent(self, *flags):
+        agent = self.spawn(get_program("slotkv-agent"), *self.flags, *flags)
+        self.wait_for_log(f"is running: pid={agent.pid} ")
+        return agent
+
+    def wait_for_log(self, text, count=1):
+        wait_until(lambda: self.log_path.read_text().count(text) >= count, f"the log has '{text}'")
+
+    def list_process_ids(self):
+        return [wait_for_process_id(node) for node in self.nodes]
+
+    def kill_processes(self):
+        for process_id in find_process_ids(self.directory):
+            with suppress(ProcessLookupError):
+                os.kill(process_id, signal.SIGKILL)
+
+
+@pytest.fixture
+def host(tmp_path, reserve_ports, cleanup):
+    host = Host(tmp_path, reserve_ports(3), cleanup)
+    cleanup.callback(host.kill_processes)
+    return host
+
+
+def wait_for_process_id(node, previous_id=None):
+    def find_process_id():
+        node.get_id()  # It fails while the node is loading.
+        process_id = node.get_info("server")["process_id"]
+        return process_id if process_id != previous_id else None
+
+    return wait_until(find_process_id, f"{node} answers")
+
+
+def kill_and_wait_for_restart(node):
+    process_id = wait_for_process_id(node)
+    os.kill(process_id, signal.SIGKILL)
+    return wait_for_process_id(node, process_id)
+
+
+def stop_agent(agent):
+    agent.terminate()
+    assert agent.wait(timeout=60) == 0
+
+
+def read_process_file(process_id, name):
+    return Path(f"/proc/{process_id}/{name}").read_text()
+
+
+def read_load_address(process_id):
+    return read_process_file(process_id, "maps").partition("-")[0]
+
+
+def list_thread_names(process_id):
+    return {path.read_text() for path in Path(f"/proc/{process_id}").glob("task/*/comm")}
+
+
+def get_setting(node, name):
+    wait_for_process_id(node)
+    return node.execute("CONFIG", "GET", name)[1]
+
+
+def test_forked_nodes_share_an_address_layout_and_look_like_servers(host):
+    agent = host.start_agent()
+    process_ids = host.list_process_ids()
+    assert len({node.get_id() for node in host.nodes}) == 3
+    for node, process_id in zip(host.nodes, process_ids, strict=True):
+        expected_command = f"{get_program('slotkv-server')}\0--config\0{node.config_path}\0"
+        assert read_process_file(process_id, "cmdline") == expected_command
+        assert read_process_file(process_id, "comm") == "slotkv-server\n"
+        assert int(node.pid_path.read_text()) == os.getsid(process_id) == process_id
+        assert read_load_address(process_id) == read_load_address(agent.pid)
+        node.wait_until_attached()
+
+    restarted_id = kill_and_wait_for_restart(host.nodes[0])
+    assert list_thread_names(restarted_id) == list_thread_names(process_ids[1])
+    assert os.sched_getaffinity(restarted_id) == os.sched_getaffinity(0)
+    host.nodes[0].wait_until_attached(2)
+
+
+@pytest.mark.sanitize
+def test_sigterm_stops_running_and_paused_nodes_and_then_the_agent(host):
+    agent = host.start_agent()
+    os.kill(host.list_process_ids()[0], signal.SIGSTOP)
+    stop_agent(agent)
+    assert find_process_ids(host.directory) == []
+    assert all(node.read_log().endswith("stopped\n") for node in host.nodes)
+    assert list(host.directory.rglob("*.pid")) == []
+
+
+def test_local_stop_stops_the_agent(host):
+    agent = host.start_agent()
+    host.list_process_ids()
+    run_program("slotkv", "local", "stop", "--dir", host.directory)
+    assert agent.poll() == 0
+    assert find_process_ids(host.directory) == []
+
+
+def test_failing_node_restarts_with_backoff_and_spares_its_neighbors(host):
+    agent = host.start_agent()
+    process_ids = host.list_process_ids()
+    node = host.nodes[0]
+    node.attach_process()
+    agent.send_signal(signal.SIGSTOP)
+    node.kill()
+    with socket.create_server(("127.0.0.1", node.port)):
+        start_time = time.monotonic()
+        agent.send_signal(signal.SIGCONT)
+        host.wait_for_log("Address already in use", count=3)
+        assert time.monotonic() - start_time >= 0.1 + 0.2 + 0.4
+    assert host.list_process_ids()[1:] == process_ids[1:]
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGUSR2])
+def test_new_agent_adopts_and_supervises_the_running_nodes(host, signal_number):
+    agent = host.start_agent()
+    process_ids = host.list_process_ids()
+    host.nodes[0].wait_until_attached()
+    agent.send_signal(signal_number)
+    if signal_number == signal.SIGKILL:
+        agent.wait()
+        assert host.list_process_ids() == process_ids
+        agent = host.start_agent()
+    host.nodes[0].wait_until_attached(2)
+    assert host.list_process_ids() == process_ids
+
+    kill_and_wait_for_restart(host.nodes[1])
+    stop_agent(agent)
+    assert find_process_ids(host.directory) == []
+
+
+def test_node_keeps_its_own_settings_and_follows_the_shared_ones(host, tmp_path, reserve_ports):
+    metrics_ports = reserve_ports(3)
+    config_path = tmp_path / "shared.conf"
+    config_path.write_text("MaxMemory = 1gb\r\nmaxclients = 77\r\n")
+    agent = host.start_agent(
+        "--config", config_path, "--maxmemory=2gb", "--metrics-port", metrics_ports[0]
+    )
+    assert [int(get_setting(node, "metrics-port")) for node in host.nodes] == list(metrics_ports)
+    assert get_setting(host.nodes[0], "maxmemory") == str(2 << 30)
+    assert get_setting(host.nodes[0], "maxclients") == "77"
+    stop_agent(agent)
+
+    with host.nodes[0].config_path.open("a") as config:
+        config.write("maxmemory = 5gb")
+    host.start_agent("--maxmemory=3gb")
+    assert [int(get_setting(node, "maxmemory")) >> 30 for node in host.nodes] == [5, 3, 3]
+    assert get_setting(host.nodes[0], "maxclients") != "77"
+
+
+def test_sighup_reloads_the_certificates_of_the_agent_and_its_nodes(host, tmp_path):
+    settings = create_certificate(tmp_path, "old")
+    agent = host.start_agent(*(f"--{name}={path}" for name, path in settings.items()))
+    for node in host.nodes:
+        node.wait_until_attached()
+    for name, path in create_certificate(tmp_path, "new").items():
+        shutil.copy(path, settings[name])
+
+    agent.send_signal(signal.SIGHUP)
+    host.wait_for_log("reloaded the TLS certificates")
+    for node in host.nodes:
+        node.tls_context = ssl.create_default_context(cafile=settings["tls-ca-cert-file"])
+        wait_for_process_id(node)
+        assert node.read_log().count("is starting") == 1
+
+
+@pytest.mark.parametrize(
+    ("flags", "expected_text"),
+    [
+        (["--maxmemory", "large"], "--maxmemory: 'large'"),
+        (["--unknown-flag", 1], "--unknown-flag"),
+        (["--port", 1], "--port is derived from"),
+        (["--nodes", 0], "--nodes"),
+        (["--base-port", 55535], "exceed port 55535"),
+        (["--config", "missing.conf"], "missing.conf"),
+        (["--marker-dir", "missing"], "marker-dir"),
+        (["--tls-cert-file", "missing.crt", "--tls-key-file", "missing.key"], "missing.crt"),
+        (["--start-nodes", "once"], "--agent-dir"),
+    ],
+)
+def test_bad_flag_is_named_and_leaves_no_process(host, flags, expected_text):
+    result = run_program("slotkv-agent", *host.flags, *flags, check=False)
+    assert result.returncode > 0
+    assert expected_text in result.stderr
+    assert find_process_ids(host.directory) == []
+    assert not host.nodes[0].directory.exists()
+
+
+@pytest.mark.parametrize("name", ["port", "peer-port", "metrics-port", "agent-port"])
+def test_busy_port_is_named_and_leaves_no_process(host, reserve_ports, name):
+    node_port = {"port": host.nodes[2].port, "peer-port": host.nodes[1].peer_port}.get(name)
+    port = node_port or reserve_ports(3)[0]
+    flags = [] if node_port else [f"--{name}={port}"]
+    with socket.create_server(("127.0.0.1", port)):
+        result = run_program("slotkv-agent", *host.flags, *flags, check=False)
+    assert result.returncode == 1
+    assert f"cannot listen on 127.0.0.1:{port}: Address already in use" in result.stderr
+    assert find_process_ids(host.directory) == []
+    assert not host.nodes[0].directory.exists()
+
+
+def test_second_agent_in_a_directory_changes_nothing(host, reserve_ports):
+    agent = host.start_agent()
+    process_ids = {agent.pid, *host.list_process_ids()}
+    config_text = host.nodes[0].config_path.read_text()
+    for flags in (["--maxmemory=1gb"], ["--base-port", reserve_ports(3)[0]]):
+        result = run_program("slotkv-agent", *host.flags, *flags, check=False)
+        assert result.returncode == 1
+        assert f"already runs in {host.directory}: pid={agent.pid}" in result.stderr
+    assert set(find_process_ids(host.directory)) == process_ids
+    assert host.nodes[0].config_path.read_text() == config_text
+
+
+@pytest.mark.skipif(not RELEASE_DIRECTORY.exists(), reason="needs scripts/build_release.sh")
+def test_agent_takes_over_the_nodes_of_single_node_units_one_by_one(host, tmp_path):
+    command = [RELEASE_DIRECTORY / "slotkv-server", "--marker-dir", tmp_path / "unit-markers"]
+    command[-1].mkdir()
+    servers = [
+        host.spawn(*command, "--port", node.port, "--data-dir", node.directory)
+        for node in host.nodes
+    ]
+    run_program("slotkv", "cluster", "create", *(node.address for node in host.nodes))
+    host.nodes[0].execute("SET", "seat", "sold")
+
+    host.start_agent()
+    assert host.list_process_ids() == [server.pid for server in servers]
+    for node, server in zip(host.nodes, servers, strict=True):
+        server.terminate()
+        node.wait_until_attached()
+        run_program("slotkv", "cluster", "check", "--seed", node.address, "--timeout", 60)
+        assert node.execute("GET", "seat") == "sold"
+        assert not node.data_directory.exists()
