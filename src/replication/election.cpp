@@ -43,12 +43,13 @@ bool RaftElection::is_eligible() const {
 
 void RaftElection::start_campaign(bool is_pre_vote) {
   const int multiplier = std::clamp(election_count_, 1, kMaxTimeoutMultiplier);
-  campaign_ = Campaign{.id = context_.allocate_exchange_id(),
-                       .is_pre_vote = is_pre_vote,
-                       .deadline = draw_deadline(timeout_ * multiplier),
-                       .send_time = context_.now,
-                       .retry_interval = kFirstRetryInterval,
-                       .granted_ids = {context_.get_node_id()}};
+  const Duration max_interval = context_.config.heartbeat_interval;
+  campaign_ =
+      Campaign{.id = context_.allocate_exchange_id(),
+               .is_pre_vote = is_pre_vote,
+               .deadline = draw_deadline(timeout_ * multiplier),
+               .request_backoff = {std::min(kFirstRetryInterval, max_interval), max_interval},
+               .granted_ids = {context_.get_node_id()}};
 }
 
 void RaftElection::start_election() {
@@ -169,11 +170,9 @@ void RaftElection::flush_output() {
   }
   // Requests leave while this node's own vote is being synced. If it crashes first, the replies
   // name a former incarnation and are dropped.
-  if (campaign_ && context_.now >= campaign_->send_time) {
+  if (campaign_ && context_.now >= campaign_->request_backoff.get_retry_time()) {
     send_to_voters(VoteRequest{campaign_->id, campaign_->is_pre_vote, context_.log.get_last()});
-    campaign_->send_time = context_.now + campaign_->retry_interval;
-    campaign_->retry_interval =
-        std::min(2 * campaign_->retry_interval, context_.config.heartbeat_interval);
+    campaign_->request_backoff.record_failure(context_.now);
   } else if (should_announce()) {
     send_to_voters(ProbeRequest{});
     next_announcement_time_ = context_.now + timeout_;
@@ -182,7 +181,7 @@ void RaftElection::flush_output() {
 
 MonotonicTime RaftElection::get_next_wakeup() const {
   if (campaign_) {
-    return std::min(campaign_->send_time, campaign_->deadline);
+    return std::min(campaign_->request_backoff.get_retry_time(), campaign_->deadline);
   }
   return is_timer_expired() ? MonotonicTime::max() : timer_deadline_;
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "replication/replication_context.h"
+#include "util/retry_backoff.h"
 
 namespace slotkv {
 
@@ -42,8 +43,7 @@ class RaftElection {
     ExchangeId id;
     bool is_pre_vote = true;
     MonotonicTime deadline;
-    MonotonicTime send_time;
-    Duration retry_interval{};
+    RetryBackoff request_backoff;
     std::vector<NodeId> granted_ids;
   };
   // A vote that may be sent once it is durable.

@@ -13,12 +13,17 @@ class RetryBackoff {
       : min_delay_(min_delay), max_delay_(max_delay) {}
 
   bool has_failed() const { return delay_ != Duration{}; }
+  Duration get_delay() const { return delay_; }
   // The earliest time of the next attempt.
   MonotonicTime get_retry_time() const { return retry_time_; }
 
   void record_failure(MonotonicTime now) {
-    delay_ = std::clamp(2 * delay_, min_delay_, max_delay_);
-    retry_time_ = now + delay_;
+    set_delay(now, std::clamp(2 * delay_, min_delay_, max_delay_));
+  }
+  // Schedules the next attempt after `delay`, from which the doubling continues.
+  void set_delay(MonotonicTime now, Duration delay) {
+    delay_ = delay;
+    retry_time_ = now + delay;
   }
   void clear_failures() { *this = {min_delay_, max_delay_}; }
 

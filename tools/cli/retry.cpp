@@ -1,20 +1,19 @@
 #include "cli/retry.h"
 
-#include <algorithm>
 #include <thread>
 
 #include "cli/console.h"
+#include "util/retry_backoff.h"
 
 namespace slotkv::cli {
 
 Status retry_until_success(Duration timeout, const std::function<Status()>& attempt,
                            const std::function<Status()>& check_precondition) {
-  constexpr Duration kInitialDelay = 5ms;
-  constexpr Duration kMaxDelay = 200ms;
   constexpr Duration kProgressInterval = 5s;
   const MonotonicTime deadline = read_monotonic_clock() + timeout;
   MonotonicTime next_progress_time = read_monotonic_clock() + kProgressInterval;
-  for (Duration delay = kInitialDelay;; delay = std::min(delay * 3 / 2, kMaxDelay)) {
+  RetryBackoff backoff(5ms, 200ms);
+  while (true) {
     const Status status = attempt();
     if (status) {
       return {};
@@ -30,7 +29,8 @@ Status retry_until_success(Duration timeout, const std::function<Status()>& atte
       next_progress_time = now + kProgressInterval;
       print_line("Waiting: {}", status.get_error().message);
     }
-    std::this_thread::sleep_for(delay);
+    backoff.record_failure(now);
+    std::this_thread::sleep_for(backoff.get_delay());
   }
 }
 

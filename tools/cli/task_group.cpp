@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "client/stop_signal.h"
-#include "util/clock.h"
+#include "util/retry_backoff.h"
 
 namespace slotkv::cli {
 
@@ -24,9 +24,11 @@ Status TaskGroup::check_cancellation() const {
 }
 
 Status TaskGroup::wait_until(const std::function<bool()>& condition) const {
-  for (Duration delay = 100us; !condition(); delay = std::min<Duration>(2 * delay, 5ms)) {
+  RetryBackoff backoff(100us, 5ms);
+  while (!condition()) {
     SLOTKV_RETURN_IF_ERROR(check_cancellation());
-    std::this_thread::sleep_for(delay);
+    backoff.record_failure(read_monotonic_clock());
+    std::this_thread::sleep_for(backoff.get_delay());
   }
   return check_cancellation();
 }
