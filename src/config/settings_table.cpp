@@ -283,7 +283,7 @@ std::vector<SettingSpec> build_settings_table() {
       define_setting<DurationCodec>("disk-stall-timeout-ms", kStartup,
           FIELD(replication.disk_stall_timeout),
           "A log write that takes this long marks the disk unhealthy. A primary whose disk lags "
-          "behind the replicas' for half of it hands over leadership"),
+          "behind the replicas' for half of it transfers leadership"),
       define_setting<MessageSizeCodec>("max-uncommitted-size", kStartup,
           FIELD(replication.max_uncommitted_bytes),
           "Uncommitted log at which a primary pauses writers"),

@@ -263,7 +263,7 @@ void Node::run_batch() {
   parts.transfers.run_jobs();
   seal_batch();
 
-  hand_over_if_stopping();
+  transfer_leadership_if_stopping();
   parts.log.flush_output();
   parts.gossip.flush_output(parts.log.get_node_id(), now);
 }
@@ -395,8 +395,9 @@ void Node::begin_shutdown() {
       parts_->services.now.monotonic + (is_primary ? kShutdownTimeout : Duration{});
 }
 
-// Runs in every batch, because a handover can fail and a stopping node can win a later election.
-void Node::hand_over_if_stopping() {
+// Runs in every batch, because a leadership transfer can fail and a stopping node can win a later
+// election.
+void Node::transfer_leadership_if_stopping() {
   if (!shutdown_deadline_ || !parts_->is_primary()) {
     return;
   }

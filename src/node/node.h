@@ -64,7 +64,7 @@ class Node final : public ClientReceiver {
   SleepReasons get_sleep_reasons() const;
   Duration get_gossip_time(MonotonicTime now) const;
 
-  // Starts an orderly stop: a primary hands over leadership, and held replies are resolved.
+  // Starts an orderly stop: a primary transfers leadership, and held replies are resolved.
   void begin_shutdown();
   bool is_stopping() const { return shutdown_deadline_.has_value(); }
   // Becomes true within a bounded time after begin_shutdown.
@@ -80,7 +80,7 @@ class Node final : public ClientReceiver {
   void begin_batch();
   void reclaim_expired_keys();
   void seal_batch();
-  void hand_over_if_stopping();
+  void transfer_leadership_if_stopping();
 
   std::unique_ptr<Components> parts_;
   Term last_primary_term_;

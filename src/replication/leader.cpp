@@ -8,7 +8,7 @@
 namespace slotkv {
 namespace {
 
-// Longer than one disk_stall_timeout, so that a handover is tried first.
+// Longer than one disk_stall_timeout, so that a leadership transfer is tried first.
 constexpr int kMinCommitStallTimeouts = 3;
 // Congested disks are as slow under any other leader, so slow recent commits raise that limit.
 constexpr int kCommitStallPeakMultiplier = 32;
@@ -212,7 +212,7 @@ void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply
     streams_.splice(streams_.begin(), streams_,
                     std::ranges::find(streams_, header.sender_id, get_member_id));
   }
-  if (reply.requests_leadership && is_serving() && can_succeed(*stream)) {
+  if (reply.requests_leadership && is_serving() && is_eligible_successor(*stream)) {
     requested_successor_id_ = header.sender_id;
   }
 }
@@ -302,7 +302,7 @@ Status RaftLeader::request_membership(Membership membership) {
   return {};
 }
 
-bool RaftLeader::can_succeed(const AppendStream& stream) const {
+bool RaftLeader::is_eligible_successor(const AppendStream& stream) const {
   const NodeId id = get_member_id(stream);
   return context_.log.get_committed_membership().has_voter(id) &&
          context_.log.get_latest_membership().has_voter(id) && stream.is_serving() &&
@@ -312,7 +312,7 @@ bool RaftLeader::can_succeed(const AppendStream& stream) const {
 const AppendStream* RaftLeader::find_best_successor() const {
   const AppendStream* best = nullptr;
   for (const AppendStream& stream : streams_) {
-    if (can_succeed(stream) &&
+    if (is_eligible_successor(stream) &&
         (best == nullptr || stream.get_match_index() > best->get_match_index())) {
       best = &stream;
     }
@@ -320,11 +320,11 @@ const AppendStream* RaftLeader::find_best_successor() const {
   return best;
 }
 
-Status RaftLeader::request_handover(NodeId successor_id) {
-  if (handover_) {
-    if (successor_id && successor_id != handover_->successor_id) {
+Status RaftLeader::request_leadership_transfer(NodeId successor_id) {
+  if (leadership_transfer_) {
+    if (successor_id && successor_id != leadership_transfer_->successor_id) {
       return make_error("ERR leadership is already being transferred to node {}",
-                        format_identifier(handover_->successor_id));
+                        format_identifier(leadership_transfer_->successor_id));
     }
     return {};
   }
@@ -332,7 +332,7 @@ Status RaftLeader::request_handover(NodeId successor_id) {
     return {};
   }
   const AppendStream* stream = successor_id ? find_stream(successor_id) : find_best_successor();
-  if (stream == nullptr || !can_succeed(*stream)) {
+  if (stream == nullptr || !is_eligible_successor(*stream)) {
     return successor_id ? make_error("ERR node {} is not a healthy voter of this shard",
                                      format_identifier(successor_id))
                         : make_error("ERR this shard has no other healthy voter");
@@ -358,7 +358,7 @@ bool RaftLeader::is_disk_impaired() const {
 
 // The successor must have written what this node could not. Otherwise its disk is no better.
 void RaftLeader::check_disk_health() {
-  if (handover_ || !is_disk_impaired()) {
+  if (leadership_transfer_ || !is_disk_impaired()) {
     return;
   }
   const AppendStream* best = find_best_successor();
@@ -369,7 +369,7 @@ void RaftLeader::check_disk_health() {
 }
 
 void RaftLeader::check_clock_rate() {
-  if (handover_ || !context_.clock.is_too_slow_to_lead()) [[likely]] {
+  if (leadership_transfer_ || !context_.clock.is_too_slow_to_lead()) [[likely]] {
     return;
   }
   if (const AppendStream* best = find_best_successor()) {
@@ -378,27 +378,30 @@ void RaftLeader::check_clock_rate() {
   }
 }
 
-void RaftLeader::advance_handover() {
-  if (const NodeId id = std::exchange(requested_successor_id_, {}); id && !handover_) {
+void RaftLeader::advance_leadership_transfer() {
+  if (const NodeId id = std::exchange(requested_successor_id_, {}); id && !leadership_transfer_) {
     log_info("transferring leadership to node {}", format_identifier(id));
-    handover_ = Handover{id, context_.now + 2 * context_.config.election_timeout};
+    leadership_transfer_ =
+        LeadershipTransfer{id, context_.now + 2 * context_.config.election_timeout};
   }
-  if (!handover_) {
+  if (!leadership_transfer_) {
     return;
   }
-  AppendStream* stream = find_stream(handover_->successor_id);
-  if (stream == nullptr || !can_succeed(*stream) || context_.now >= handover_->deadline) {
-    log_warning("node {} did not take over leadership", format_identifier(handover_->successor_id));
-    handover_.reset();
+  AppendStream* stream = find_stream(leadership_transfer_->successor_id);
+  if (stream == nullptr || !is_eligible_successor(*stream) ||
+      context_.now >= leadership_transfer_->deadline) {
+    log_warning("node {} did not take over leadership",
+                format_identifier(leadership_transfer_->successor_id));
+    leadership_transfer_.reset();
     return;
   }
   // With a working disk, every held reply is released first, so no client sees an unknown outcome.
   const LogIndex last_index = context_.log.get_last().index;
   const bool is_drained =
       context_.log.get_commit().index == last_index && confirmed_round_ == context_.last_round;
-  if (!handover_->is_successor_ready && stream->get_match_index() == last_index &&
+  if (!leadership_transfer_->is_successor_ready && stream->get_match_index() == last_index &&
       (is_drained || is_disk_impaired())) {
-    handover_->is_successor_ready = true;
+    leadership_transfer_->is_successor_ready = true;
     stream->request_heartbeat();
   }
 }
@@ -540,8 +543,9 @@ void RaftLeader::flush_streams() {
     stream.set_eager(
         is_in_quorum || needs_every_member || context_.is_link_shared(stream.get_peer()),
         missing_count == 0 ? hedge_time : context_.now);
-    stream.flush_output(is_established_, handover_ && handover_->is_successor_ready &&
-                                             handover_->successor_id == get_member_id(stream));
+    stream.flush_output(is_established_,
+                        leadership_transfer_ && leadership_transfer_->is_successor_ready &&
+                            leadership_transfer_->successor_id == get_member_id(stream));
     if (const auto start_time = stream.get_wait_start_time(); is_in_quorum && start_time) {
       hedge_time = std::min(hedge_time, *start_time + context_.config.coalescing_interval);
     }
@@ -557,7 +561,7 @@ void RaftLeader::flush_output() {
     append_required_entries();
   }
   measure_disk_lag();
-  advance_handover();
+  advance_leadership_transfer();
   flush_streams();
   update_trim_index();
 }

@@ -13,7 +13,7 @@
 namespace slotkv {
 
 // One term of leadership: commits entries, confirms rounds, steers the shard clock, changes the
-// membership and hands over to a successor.
+// membership and transfers leadership to a successor.
 class RaftLeader {
  public:
   // Appends the first entry of the term.
@@ -23,7 +23,7 @@ class RaftLeader {
 
   // Whether an entry of this term is committed and the shard clock is set.
   bool is_established() const { return is_established_; }
-  bool is_serving() const { return is_established_ && !handover_; }
+  bool is_serving() const { return is_established_ && !leadership_transfer_; }
   std::string_view describe_unavailability() const;
   // False if the members that answer cannot commit, or cannot confirm the time. The node must then
   // step down.
@@ -44,7 +44,7 @@ class RaftLeader {
   bool is_member_serving(NodeId id) const;
 
   // `successor_id` zero selects the voter with the longest log.
-  Status request_handover(NodeId successor_id);
+  Status request_leadership_transfer(NodeId successor_id);
   // The membership once the requested change, if any, is made.
   const Membership& get_target_membership() const;
   bool is_changing_membership() const {
@@ -66,7 +66,7 @@ class RaftLeader {
   MonotonicTime get_next_wakeup() const;
 
  private:
-  struct Handover {
+  struct LeadershipTransfer {
     NodeId successor_id;
     MonotonicTime deadline;
     bool is_successor_ready = false;
@@ -85,7 +85,7 @@ class RaftLeader {
   void append_empty_entry();
   void append_required_entries();
   void raise_format_version();
-  bool can_succeed(const AppendStream& stream) const;
+  bool is_eligible_successor(const AppendStream& stream) const;
   const AppendStream* find_best_successor() const;
   // Returns the last index that is durable on a quorum without this node.
   LogIndex compute_remote_quorum_index() const;
@@ -95,7 +95,7 @@ class RaftLeader {
   void check_disk_health();
   void check_clock_rate();
   void flush_streams();
-  void advance_handover();
+  void advance_leadership_transfer();
 
   ReplicationContext& context_;
   // One for each other member, and for those just removed. The fastest come first.
@@ -116,7 +116,7 @@ class RaftLeader {
   QuorumRound confirmed_round_;
   std::optional<Membership> requested_membership_;
   NodeId requested_successor_id_;
-  std::optional<Handover> handover_;
+  std::optional<LeadershipTransfer> leadership_transfer_;
   DiskLagMonitor disk_lag_;
 };
 

@@ -130,7 +130,7 @@ void advance_replacement(RaftLeader& leader, NodeId leader_id) {
     return;
   }
   if (!membership.has_voter(leader_id)) {
-    std::ignore = leader.request_handover({});  // Repeated until a voter can take over.
+    std::ignore = leader.request_leadership_transfer({});  // Repeated until a voter can take over.
     return;
   }
   const Status status = leader.request_membership(

@@ -38,7 +38,7 @@ struct AppendRequest {
   LogIndex barrier_index;
   bool is_clock_confirmed = false;  // For version 1: the recipient's shard time is nearly right.
   bool is_established = false;      // The leader has committed an entry of its term.
-  bool should_campaign = false;     // The leader hands leadership to the recipient.
+  bool should_campaign = false;     // The leader transfers leadership to the recipient.
   static constexpr size_t kVersion1FieldCount = 13;
   std::optional<ClockEcho> clock_echo;  // In heartbeats only.
 

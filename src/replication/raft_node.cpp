@@ -113,9 +113,9 @@ void RaftNode::bootstrap_shard(BootstrapRequest request) {
                              /*is_self_committing=*/true);
 }
 
-Status RaftNode::request_handover(NodeId successor_id) {
+Status RaftNode::request_leadership_transfer(NodeId successor_id) {
   if (leader_) {
-    return leader_->request_handover(successor_id);
+    return leader_->request_leadership_transfer(successor_id);
   }
   if (successor_id != get_node_id()) {
     return make_error("ERR this node is not the primary of its shard");

@@ -35,7 +35,7 @@ class RaftNode {
   MonotonicTime get_next_wakeup() const;
 
   Status request_bootstrap(ShardId shard_id, std::vector<Member> members, std::string_view effects);
-  Status request_handover(NodeId successor_id);
+  Status request_leadership_transfer(NodeId successor_id);
   Status request_forced_recovery(std::vector<NodeId> running_ids);
   void discard_node(std::string_view removal_record);
   std::optional<std::string_view> find_removal_record() const;

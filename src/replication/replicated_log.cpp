@@ -163,7 +163,7 @@ Status ReplicatedLog::bootstrap_shard(ShardId shard_id, std::vector<Member> memb
 }
 
 Status ReplicatedLog::transfer_leadership(NodeId successor) {
-  return node_->request_handover(successor);
+  return node_->request_leadership_transfer(successor);
 }
 
 Status ReplicatedLog::add_learner(NodeId id, const NodeAddress& address) {

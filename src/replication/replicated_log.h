@@ -108,7 +108,7 @@ class ReplicatedLog : public StoredStateLoader {
   // Founds a shard, on one of its `members` only, which becomes the first primary. The others join
   // when it contacts them. `effects` become the first kEffects entry.
   Status bootstrap_shard(ShardId shard_id, std::vector<Member> members, std::string_view effects);
-  // On the primary, hands leadership to `successor`, or to the best voter if it is zero. On a
+  // On the primary, transfers leadership to `successor`, or to the best voter if it is zero. On a
   // replica, `successor` is the node itself, which asks the primary.
   Status transfer_leadership(NodeId successor);
   Status add_learner(NodeId id, const NodeAddress& address);

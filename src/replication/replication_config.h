@@ -14,7 +14,7 @@ struct ReplicationConfig {
   Duration election_timeout = 450ms;
   // A replica stops serving reads after this long without contact with a primary.
   Duration replica_read_timeout = 5s;
-  // A disk is unhealthy while a log write takes this long. A primary hands over leadership once its
+  // A disk is unhealthy while a log write takes this long. A primary transfers leadership once its
   // disk has lagged behind the replicas' for half of this time.
   Duration disk_stall_timeout = 1s;
   // How long a new commit index waits for a message to carry it before it is sent alone.

@@ -86,7 +86,7 @@ def test_client_sells_no_seat_twice(start_cluster, client_name, tmp_path, cleanu
         assert any("cmdstat_get" in node.get_info("commandstats") for node in shard.get_replicas())
     application.run_phase("migration", lambda: migrate_slots(source, target, range(4096)))
     successor = source.get_replicas()[0]
-    application.run_phase("handover", lambda: successor.execute("CLUSTER", "FAILOVER"))
+    application.run_phase("leadership_transfer", lambda: successor.execute("CLUSTER", "FAILOVER"))
     # redis-py 4.3 raises "cannot pickle" whenever it refreshes its map after a connection error.
     if client_name != "redis-py-debian":
         application.run_phase("crash", target.wait_for_primary().kill)

@@ -134,7 +134,9 @@ def test_requests_are_answered_while_no_quorum_can_write(
 
 
 @pytest.mark.parametrize("durability", ["fsync", "replicated"])
-def test_primary_with_a_slow_disk_hands_over_and_loses_no_write(start_cluster, durability):
+def test_primary_with_a_slow_disk_transfers_leadership_and_loses_no_write(
+    start_cluster, durability
+):
     settings = {"disk-stall-timeout-ms": 2000, "durability": durability}
     [shard] = start_cluster(1, settings, fault_injection=True).shards
     primary = shard.wait_for_primary()
@@ -146,7 +148,7 @@ def test_primary_with_a_slow_disk_hands_over_and_loses_no_write(start_cluster, d
         return get_error_code(replies[-1]) == "MOVED"
 
     primary.set_disk_fault("disk_slow")
-    wait_until(is_redirected, "the primary has handed over")
+    wait_until(is_redirected, "the primary has transferred leadership")
     primary.clear_disk_fault("disk_slow")
 
     assert replies[:-1] == list(range(1, len(replies)))

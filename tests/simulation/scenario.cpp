@@ -90,7 +90,7 @@ ClockTolerance select_clock_tolerance(const FeatureSet& features) {
   using enum Feature;
   ClockTolerance tolerance;
   if (features.contains(kSingleFault)) {
-    // A primary with two very slow clocks takes samples too rarely, until it hands over.
+    // A primary with two very slow clocks takes samples too rarely, until it transfers leadership.
     tolerance.behind += features.contains(kSlowBothClocks) ? 450ms : 0ms;
     return tolerance;
   }

@@ -13,7 +13,8 @@ NodeSettings make_small_limits() {
                       .max_output_bytes = kLimitBytes};
   settings.memory = {.max_memory_bytes = 8 * kMiB, .import_budget_bytes = 4 * kMiB};
   settings.replication.max_uncommitted_bytes = kLimitBytes / 4;
-  settings.replication.disk_stall_timeout = 2s;  // A stalled disk fills the log without a handover.
+  // A stalled disk fills the log without a leadership transfer.
+  settings.replication.disk_stall_timeout = 2s;
   return settings;
 }
 

@@ -74,7 +74,7 @@ TEST_F(ReplyReleaseTest, DeposedPrimaryAcknowledgesAWriteThatItsSuccessorCommits
   EXPECT_EQ(cluster.connect_to(new_primary).run_command({"GET", key}), "1");
 }
 
-TEST_F(ReplyReleaseTest, StoppingPrimaryAnswersItsWritesAndHandsOver) {
+TEST_F(ReplyReleaseTest, StoppingPrimaryAnswersItsWritesAndTransfersLeadership) {
   replica.stall_disk(20ms);
   other_replica.stall_disk(20ms);
   client.send_command({"INCR", key});

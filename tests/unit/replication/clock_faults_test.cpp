@@ -193,7 +193,7 @@ TEST_F(ClockErrorTest, FastSurvivorDoesNotOverruleARestartedMember) {
   }
 }
 
-TEST_F(ClockErrorTest, BusyPrimaryWhoseTimersNeverFireHandsOver) {
+TEST_F(ClockErrorTest, BusyPrimaryWhoseTimersNeverFireTransfersLeadership) {
   shard.run_for(1s);
   primary.set_clock_rates(0, 0);
   EXPECT_LE(measure_max_error_ms(5s), 3 * kMaxErrorMs);

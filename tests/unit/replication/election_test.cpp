@@ -152,7 +152,7 @@ TEST_F(ElectionTest, SlowDisksAndLinksStillElect) {
   EXPECT_EQ(successor.get_log().get_term(), term);
 }
 
-TEST_F(ElectionTest, HandoverCommitsEveryProposalFirst) {
+TEST_F(ElectionTest, LeadershipTransferCommitsEveryProposalFirst) {
   const LogIndex index = primary.propose_write().index;
   ASSERT_EQ(send_request(primary, &ReplicatedLog::transfer_leadership, replica.get_id()), "OK");
   EXPECT_EQ(primary.get_log().describe_unavailability(), "transferring leadership");
@@ -176,7 +176,7 @@ TEST_F(ElectionTest, PrimaryResumesIfTheSuccessorIsSilent) {
               testing::EndsWith("is not a healthy voter of this shard"));
 }
 
-TEST_F(ElectionTest, PrimaryWithAStalledDiskHandsOver) {
+TEST_F(ElectionTest, PrimaryWithAStalledDiskTransfersLeadership) {
   primary.stall_disk(5s);
   const LogIndex index = primary.propose_write().index;
   shard.run_for(700ms);
@@ -184,7 +184,7 @@ TEST_F(ElectionTest, PrimaryWithAStalledDiskHandsOver) {
   EXPECT_GT(shard.find_primary()->get_log().get_commit_index(), index);
 }
 
-TEST_F(ElectionTest, PrimaryWithAFailingDiskHandsOverAndLaterRejoins) {
+TEST_F(ElectionTest, PrimaryWithAFailingDiskTransfersLeadershipAndLaterRejoins) {
   primary.get_disk().get_faults().error_probability = 1;
   primary.propose_write();
   TestNode& successor = shard.wait_for_primary(initial_term);
@@ -240,7 +240,7 @@ class SlowDiskTest : public ShardFixture {
   }
 };
 
-TEST_F(SlowDiskTest, PrimaryHandsOverAlthoughNoWriteReachesTheTimeout) {
+TEST_F(SlowDiskTest, PrimaryTransfersLeadershipAlthoughNoWriteReachesTheTimeout) {
   primary.set_disk_latency(200ms);
   propose_writes(600ms);
   EXPECT_THAT(shard.find_primary(), testing::AnyOf(&replica, &other_replica));
@@ -281,7 +281,7 @@ TEST_F(SlowDiskTest, StallsThatReachEachMemberOfACongestedDiskInTurnChangeNoTerm
   EXPECT_EQ(primary.get_log().get_term(), initial_term);
 }
 
-TEST_F(SlowDiskTest, EarlierStallOfAReplicaDoesNotDelayTheHandover) {
+TEST_F(SlowDiskTest, EarlierStallOfAReplicaDoesNotDelayTheLeadershipTransfer) {
   replica.stall_disk(2s);
   propose_writes(2100ms);
   primary.stall_disk(10s);
@@ -289,7 +289,7 @@ TEST_F(SlowDiskTest, EarlierStallOfAReplicaDoesNotDelayTheHandover) {
   EXPECT_THAT(shard.find_primary(), testing::AnyOf(&replica, &other_replica));
 }
 
-TEST_F(SlowDiskTest, EarlierCongestionOfEveryDiskDoesNotDelayTheHandover) {
+TEST_F(SlowDiskTest, EarlierCongestionOfEveryDiskDoesNotDelayTheLeadershipTransfer) {
   shard.get_options().disk_latency = 400ms;
   propose_writes(5s);
   shard.get_options().disk_latency = 1ms;
