@@ -5,7 +5,7 @@
 namespace slotkv {
 namespace {
 
-// The stream's debt is added to the first two, so that the copy advances under any write rate.
+// The first two grow with the write rate, so that the copy outruns it.
 constexpr size_t kBackupBytesPerBatch = 256 * kKiB;
 constexpr size_t kBackupBufferBytes = kMiB;
 constexpr size_t kMaxBackupBufferBytes = 4 * kMiB;
@@ -25,8 +25,9 @@ void BackupStream::advance_stream(Keyspace& keyspace, UnixTime state_time) {
   const size_t capacity = std::min({kBackupBufferBytes + debt_bytes, kMaxBackupBufferBytes,
                                     options_.max_backlog_bytes / kBacklogBytesPerBufferByte + 1});
   if (buffer_.size() < capacity) {
-    stream_->read_chunk(std::min(kBackupBytesPerBatch + debt_bytes, capacity - buffer_.size()),
-                        buffer_);
+    stream_->read_chunk(
+        std::min(kBackupBytesPerBatch + stream_->get_catch_up_bytes(), capacity - buffer_.size()),
+        buffer_);
     buffer_snapshot_time_ = stream_->is_caught_up() ? std::optional(state_time) : std::nullopt;
   }
   if (std::exchange(is_pause_pending_, false)) {

@@ -64,6 +64,9 @@ class CommitPipeline : public PeerSender {
 
   bool is_empty() const { return batches_.empty(); }
   size_t get_unresolved_entry_bytes() const { return unresolved_entry_bytes_; }
+  MonotonicTime get_oldest_held_time() const {
+    return is_empty() ? MonotonicTime::max() : batches_.front().start_time;
+  }
   MonotonicTime get_next_wakeup() const;
 
  private:

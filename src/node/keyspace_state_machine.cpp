@@ -14,7 +14,7 @@ class KeyspaceSnapshot : public SnapshotSource {
   void read_chunk(size_t target_bytes, ByteBuffer& chunk) override {
     stream_.read_chunk(target_bytes, chunk);
   }
-  uint64_t get_debt_bytes() const override { return stream_.get_pacer().get_debt_bytes(); }
+  size_t get_catch_up_bytes() const override { return stream_.get_catch_up_bytes(); }
   bool is_caught_up() const override { return stream_.is_caught_up(); }
   Status get_status() const override { return stream_.get_status(); }
 

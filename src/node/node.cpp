@@ -109,7 +109,7 @@ struct Node::Components final : NodeControl {
     if (keyspace.has_open_streams()) [[unlikely]] {
       const Duration duration = read_batch_duration();
       keyspace.pace_streams(
-          {services.now.monotonic + duration, duration, pipeline.get_unresolved_entry_bytes()});
+          {services.now.monotonic + duration, duration, pipeline.get_oldest_held_time()});
     }
     keyspace.set_replica_backlogged(log.has_backlogged_member());
     log.set_stream_backlogged(keyspace.is_stream_backlogged());

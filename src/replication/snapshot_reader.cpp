@@ -5,7 +5,7 @@
 namespace slotkv {
 namespace {
 
-// A chunk grows by the source's debt, so that the copy advances under any write rate that the
+// A chunk grows with the write rate, so that the copy advances under any write rate that the
 // destination can absorb, up to this multiple of the configured size.
 constexpr size_t kMaxChunkGrowth = 16;
 
@@ -32,7 +32,7 @@ void SnapshotReader::update_phase() {
 ByteBuffer SnapshotReader::read_chunk() {
   SLOTKV_CHECK(phase_ == Phase::kReading);
   const size_t target_bytes =
-      std::min(chunk_bytes_ + source_->get_debt_bytes(), chunk_bytes_ * kMaxChunkGrowth);
+      std::min(chunk_bytes_ + source_->get_catch_up_bytes(), chunk_bytes_ * kMaxChunkGrowth);
   ByteBuffer chunk;
   chunk.prepare_append(target_bytes + target_bytes / 4);  // The last keys exceed the target.
   source_->read_chunk(target_bytes, chunk);

@@ -19,7 +19,7 @@ class SnapshotSource {
   // advances if it is read faster than the state changes.
   virtual void read_chunk(size_t target_bytes, ByteBuffer& chunk) = 0;
   // What a reader must add to its own pace, so that the copy outruns the changes.
-  virtual uint64_t get_debt_bytes() const = 0;
+  virtual size_t get_catch_up_bytes() const = 0;
   virtual bool is_caught_up() const = 0;
   // A source that has failed must be discarded. Rolling back or clearing the state fails it.
   virtual Status get_status() const = 0;

@@ -36,6 +36,12 @@ void SlotStream::read_chunk(size_t target_bytes, ByteBuffer& chunk) {
   pacer_.record_read(chunk.size() - old_size, is_caught_up());
 }
 
+size_t SlotStream::get_catch_up_bytes() const {
+  // Keys take far longer to encode than the backlog, and requests wait meanwhile.
+  constexpr uint64_t kMaxExtraKeyBytes = kMiB;
+  return backlog_.size() + std::min(pacer_.get_debt_since_read(), kMaxExtraKeyBytes);
+}
+
 void SlotStream::delete_aliases(ByteBuffer& chunk) {
   SLOTKV_CHECK(is_caught_up());
   drop_progress([](TableId) { return true; });

@@ -49,6 +49,8 @@ class SlotStream {
   // Forwarded effects that were not read yet.
   size_t get_backlog_bytes() const { return backlog_.size(); }
   bool is_caught_up() const { return has_copied_all_keys() && get_backlog_bytes() == 0; }
+  // What the next chunk should have in addition to the reader's own pace, to outrun the writes.
+  size_t get_catch_up_bytes() const;
   StreamPacer& get_pacer() { return pacer_; }
   const StreamPacer& get_pacer() const { return pacer_; }
 

@@ -25,6 +25,7 @@ bool SlotStream::has_passed_key(const SlotKey& key) const {
 // Backpressure acts only after a batch, and one command can write more than max_backlog_bytes_.
 void SlotStream::begin_batch(size_t effect_bytes) {
   constexpr size_t kMinBurstBytes = 4 * kMiB;
+  pacer_.record_effects(effect_bytes);
   if (effect_bytes >= kMinBurstBytes) {
     burst_bytes_ = std::min(burst_bytes_ + effect_bytes, kMaxUnitEffectBytes);
   }

@@ -13,33 +13,47 @@ constexpr uint64_t kMaxStreamDebtBytes = 16 * kMiB;
 // A reader advances once per batch or per commit, so long batches would starve it. After one, the
 // stream has the node for a multiple of its duration.
 constexpr Duration kMinLongBatchDuration = 3ms;
-constexpr int kReservedTimeFactor = 3;
-constexpr Duration kMaxReservedTime = 2s;
-// A stream that is not read for this long delays no writer until it is read again.
-constexpr Duration kReaderStallTimeout = 500ms;
-// With this much uncommitted, a reader may only be waiting for the commit of its last chunk.
-constexpr size_t kSlowCommitBytes = 4 * kMiB;
+constexpr int kReservedTimeFactor = 2;
+// The effects of a bulk write also occupy the replicas and the stream's receiver.
+constexpr size_t kMinBulkEffectBytes = 256 * kKiB;
+constexpr int kBulkReservedTimeFactor = 8;
+constexpr Duration kMaxReservedTime = 5s;
+// A stream delays no writer while it has not been read for twice the last interval between reads,
+// within these bounds.
+constexpr Duration kMinReaderStallTimeout = 500ms;
+constexpr Duration kMaxReaderStallTimeout = 4s;
+// A longer interval between batches shows that the node was busy, not that the reader was idle.
+constexpr Duration kMaxIdleTimePerBatch = 100ms;
 
 }  // namespace
 
 void StreamPacer::record_read(size_t byte_count, bool is_caught_up) {
   debt_bytes_ = is_caught_up ? 0 : subtract_saturating(debt_bytes_, uint64_t{byte_count});
+  debt_bytes_at_read_ = debt_bytes_;
   has_unrecorded_read_ = true;
 }
 
-void StreamPacer::record_batch(const BatchSample& batch, bool is_caught_up) {
-  if (std::exchange(has_unrecorded_read_, false) ||
-      (!is_reader_stalled_ && batch.uncommitted_bytes >= kSlowCommitBytes)) {
-    idle_since_ = batch.end_time;
+void StreamPacer::detect_stalled_reader(const BatchSample& batch) {
+  if (std::exchange(has_unrecorded_read_, false)) {
+    stall_timeout_ = std::clamp(2 * idle_duration_, kMinReaderStallTimeout, kMaxReaderStallTimeout);
+    idle_duration_ = {};
+    last_read_time_ = batch.end_time;
+  } else if (batch.oldest_held_time > last_read_time_) {  // The last chunk has left the node.
+    idle_duration_ += std::min(batch.end_time - last_batch_time_, kMaxIdleTimePerBatch);
   }
-  is_reader_stalled_ = batch.end_time - idle_since_ >= kReaderStallTimeout;
+  last_batch_time_ = batch.end_time;
+  is_reader_stalled_ = idle_duration_ >= stall_timeout_;
+}
 
+void StreamPacer::record_batch(const BatchSample& batch) {
+  detect_stalled_reader(batch);
+  const bool is_bulk_write = std::exchange(batch_effect_bytes_, 0) >= kMinBulkEffectBytes;
   if (batch.duration >= kMinLongBatchDuration) {
-    const Duration reserved_time = std::min(kReservedTimeFactor * batch.duration, kMaxReservedTime);
+    const int factor = is_bulk_write ? kBulkReservedTimeFactor : kReservedTimeFactor;
+    const Duration reserved_time = std::min(factor * batch.duration, kMaxReservedTime);
     reserved_until_ = std::max(reserved_until_, batch.end_time + reserved_time);
   }
-  has_reserved_time_ =
-      batch.end_time < throttled_until_ || (!is_caught_up && batch.end_time < reserved_until_);
+  has_reserved_time_ = batch.end_time < std::max(throttled_until_, reserved_until_);
 }
 
 bool StreamPacer::exceeds_debt_limit() const { return debt_bytes_ > kMaxStreamDebtBytes; }

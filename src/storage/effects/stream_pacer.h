@@ -10,7 +10,8 @@ namespace slotkv {
 struct BatchSample {
   MonotonicTime end_time;
   Duration duration{};
-  size_t uncommitted_bytes = 0;  // Of all batches that await their commit.
+  // The start of the oldest batch whose replies and messages are still held.
+  MonotonicTime oldest_held_time = MonotonicTime::max();
 };
 
 // Decides when one stream has fallen behind the writes. See docs/streams.md.
@@ -23,13 +24,15 @@ class StreamPacer {
   static constexpr uint64_t kDebtPerWrittenByte = 3;
 
   void record_write(size_t byte_count) { debt_bytes_ += kDebtPerWrittenByte * byte_count; }
+  // Takes the size of all effects of a batch or log entry, whichever slots they change.
+  void record_effects(size_t byte_count) { batch_effect_bytes_ += byte_count; }
   void record_read(size_t byte_count, bool is_caught_up);
-  void record_batch(const BatchSample& batch, bool is_caught_up);
-  // Makes is_backlogged true until `end_time`, even if the stream has caught up.
+  void record_batch(const BatchSample& batch);
+  // Makes is_backlogged true until `end_time`.
   void throttle_writers_until(MonotonicTime end_time) { throttled_until_ = end_time; }
 
-  // A reader should read this much in addition to its own pace.
   uint64_t get_debt_bytes() const { return debt_bytes_; }
+  uint64_t get_debt_since_read() const { return debt_bytes_ - debt_bytes_at_read_; }
   bool exceeds_debt_limit() const;
   // Whether the heaviest writers should wait.
   bool is_backlogged() const {
@@ -37,11 +40,18 @@ class StreamPacer {
   }
 
  private:
+  void detect_stalled_reader(const BatchSample& batch);
+
   uint64_t debt_bytes_ = 0;
+  uint64_t debt_bytes_at_read_ = 0;
+  size_t batch_effect_bytes_ = 0;
   MonotonicTime reserved_until_;  // The end of the stream's turn after a long batch.
   MonotonicTime throttled_until_ = MonotonicTime::min();
   bool has_reserved_time_ = false;
-  MonotonicTime idle_since_;
+  MonotonicTime last_batch_time_;
+  MonotonicTime last_read_time_;
+  Duration idle_duration_{};  // Since then, without the time for which the node delayed the reader.
+  Duration stall_timeout_{};
   bool has_unrecorded_read_ = true;
   bool is_reader_stalled_ = false;
 };

@@ -40,7 +40,7 @@ void StreamRegistry::forward_open_effects(std::string_view open_effects, const K
 
 void StreamRegistry::record_batch(const BatchSample& batch) {
   for (SlotStream* stream : streams_) {
-    stream->pacer_.record_batch(batch, stream->is_caught_up());
+    stream->pacer_.record_batch(batch);
   }
 }
 

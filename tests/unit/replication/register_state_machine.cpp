@@ -62,7 +62,7 @@ class RegisterStateMachine::Source final : public SnapshotSource {
                    kFormatVersion1);
     }
   }
-  uint64_t get_debt_bytes() const override { return backlog_.size(); }
+  size_t get_catch_up_bytes() const override { return backlog_.size(); }
   bool is_caught_up() const override { return cursor_ == kRegisterCount && backlog_.empty(); }
   Status get_status() const override {
     return is_broken_ ? Error{"the state was replaced"} : Status{};

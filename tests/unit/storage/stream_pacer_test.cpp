@@ -12,10 +12,18 @@ class StreamPacerTest : public testing::Test {
   StreamPacerTest() { run_batch(0ms); }
 
   // Returns whether the stream is backlogged after a batch that ends `elapsed` after the last.
-  bool run_batch(Duration elapsed, Duration duration = {}, size_t uncommitted_bytes = 0) {
+  bool run_batch(Duration elapsed, Duration duration = {},
+                 MonotonicTime oldest_held_time = MonotonicTime::max()) {
     now += elapsed;
-    pacer.record_batch({now, duration, uncommitted_bytes}, /*is_caught_up=*/false);
+    pacer.record_batch({now, duration, oldest_held_time});
     return pacer.is_backlogged();
+  }
+
+  Duration measure_backlogged_time() {
+    const MonotonicTime start_time = now;
+    while (run_batch(10ms) && now < start_time + 1min) {
+    }
+    return now - start_time;
   }
 
   StreamPacer pacer;
@@ -25,24 +33,31 @@ class StreamPacerTest : public testing::Test {
 TEST_F(StreamPacerTest, ReservesTimeOnlyAfterLongBatch) {
   EXPECT_FALSE(run_batch(1ms, 1ms));
   EXPECT_TRUE(run_batch(10ms, 10ms));
-  EXPECT_TRUE(run_batch(29ms));
+  EXPECT_TRUE(run_batch(19ms));
+  EXPECT_FALSE(run_batch(1ms));
+
+  pacer.record_effects(kMiB);
+  EXPECT_TRUE(run_batch(10ms, 10ms));
+  EXPECT_TRUE(run_batch(79ms));
   EXPECT_FALSE(run_batch(1ms));
 }
 
 TEST_F(StreamPacerTest, StalledReaderDelaysNoWriterUntilItReadsAgain) {
   pacer.record_write(10 * kMiB);
-  EXPECT_TRUE(run_batch(499ms));
-  EXPECT_FALSE(run_batch(1ms));
-  EXPECT_FALSE(run_batch(1s, 1s, 100 * kMiB));
+  EXPECT_EQ(measure_backlogged_time(), 500ms);
   pacer.record_read(kMiB, /*is_caught_up=*/false);
-  EXPECT_TRUE(run_batch(1ms));
+  EXPECT_TRUE(run_batch(0ms));
+  EXPECT_EQ(measure_backlogged_time(), 1s);
 }
 
-TEST_F(StreamPacerTest, ReaderThatWaitsForHugeWriteIsNotStalled) {
+TEST_F(StreamPacerTest, ReaderThatWaitsForItsNodeIsNotStalled) {
+  const MonotonicTime read_time = now;
   pacer.record_write(100 * kMiB);
-  EXPECT_TRUE(run_batch(1s, 1s, 100 * kMiB));
-  EXPECT_TRUE(run_batch(5s, 0ms, 100 * kMiB));
-  EXPECT_TRUE(run_batch(100ms));
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_TRUE(run_batch(50ms, 0ms, /*oldest_held_time=*/read_time));
+  }
+  EXPECT_TRUE(run_batch(5s, 5s));
+  EXPECT_EQ(measure_backlogged_time(), 400ms);
 }
 
 }  // namespace
