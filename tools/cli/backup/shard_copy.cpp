@@ -7,9 +7,10 @@ namespace {
 
 constexpr uint64_t kPartitionBytes = 8 * kMiB;
 constexpr uint64_t kMaxPartitionCount = 4096;
-// A stream that has caught up with a chunk below this size is read again after the interval.
-constexpr size_t kMinUnpacedChunkBytes = 512 * kKiB;
-constexpr Duration kFollowInterval = 10ms;
+// A stream that has caught up with a chunk below this size is read again after the interval. Each
+// read costs a quorum round, so many shards that were polled faster would delay the cut.
+constexpr size_t kMinUnpacedChunkBytes = 256 * kKiB;
+constexpr Duration kFollowInterval = 100ms;
 
 }  // namespace
 
