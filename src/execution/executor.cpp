@@ -10,6 +10,10 @@ namespace {
 // A transaction of up to this size is queued even when others have exhausted the node-wide limit.
 constexpr size_t kGuaranteedQueueBytes = 16 * kKiB;
 
+// While a stream is behind, a write of this size is rolled back and waits, even if its connection
+// is new or one of a large pool, and so has not been recognized as a heavy writer.
+constexpr size_t kMinHeavyWriteBytes = 64 * kKiB;
+
 // A size-bounded command runs untimed up to this fraction of the bytes of a fast one.
 constexpr size_t kUntimedBytesDivisor = 16;
 
@@ -299,6 +303,11 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
                                                     attempt.max_reply_bytes)};
   } else if (may_write && exceeds_data_limit(admission_state_, *writer_) && outcome.is_granted()) {
     outcome = refuse_for_memory();
+  } else if (keyspace_.is_stream_backlogged() && outcome.is_granted() && !reply.has_error() &&
+             !flags.requires_primary &&
+             keyspace_.get_open_effects().size() >=
+                 unit.savepoint.effect_bytes + kMinHeavyWriteBytes) {
+    outcome = {WaitReason::kStreams};
   } else if (!writer_ && reader_->get_expiry_dependency().earliest_live <=
                              bound_request_time(attempt.progress)) {
     // The key may have expired, or a renewal may be in flight. Only the primary knows which.

@@ -139,6 +139,7 @@ def test_backup_has_slot_that_is_handed_off_and_not_activated(start_cluster, loa
     cluster = start_cluster(2, fault_injection=True)
     source, target = cluster.shards
     cluster.execute("SET", make_key(0), "value")
+    source.wait_for_primary().execute("CLUSTER", "ADDGROUP", "tour", "SLOTSRANGE", 0, 0)
     set_slot_migrating(source, target, 0)
     cluster.network.cut_links(source.nodes, target.nodes)
     primary = source.wait_for_primary()
@@ -149,6 +150,7 @@ def test_backup_has_slot_that_is_handed_off_and_not_activated(start_cluster, loa
         run_backup(cluster, tmp_path, "--timeout", 30)
 
     assert target.wait_for_primary().execute("DBSIZE") == 0
+    assert json.loads((tmp_path / "manifest.json").read_text())["slot_groups"] == {"tour": "0"}
     assert load_backup(tmp_path) == {make_key(0): ("string", "value", -1)}
 
 
@@ -165,6 +167,12 @@ def test_backup_restores_values_beyond_the_reply_limit(start_cluster, tmp_path):
 
     assert {name: restored.execute("HGET", "hash", name) for name in fields} == fields
     assert restored.execute("LRANGE", list_key, 0, -1) == items
+
+
+def test_manifest_lists_slot_groups(cluster, tmp_path):
+    cluster.shards[0].wait_for_primary().execute("CLUSTER", "ADDGROUP", "tour", "SLOTSRANGE", 1, 5)
+    run_backup(cluster, tmp_path)
+    assert json.loads((tmp_path / "manifest.json").read_text())["slot_groups"] == {"tour": "1-5"}
 
 
 def test_backup_times_out_and_names_the_cause(start_cluster, tmp_path):

@@ -60,6 +60,27 @@ TEST_F(BackupCutTest, IsolatedPrimaryConfirmsNoCut) {
   EXPECT_THAT(resume_writes(), StartsWith("-CLUSTERDOWN"));
 }
 
+TEST_F(BackupCutTest, BacklogDelaysFirstLargeWriteOfConnectionButNoSmallWrite) {
+  ASSERT_EQ(client.run_command({"SET", key, std::string(8 * kMiB, 'v')}), "OK");
+  // The node has read the first value ahead, and the second remains in the backlog.
+  ASSERT_EQ(client.run_command({"COPY", key, make_key(4)}), "1");
+  BlockingClient heavy_client = cluster.connect_to(primary);
+  heavy_client.send_command({"COPY", key, other_key});
+  control_client.send_command({"SET", make_key(3), "value"});
+
+  EXPECT_FALSE(world.run_until([&] { return heavy_client.has_reply(); }, 100ms));
+  EXPECT_TRUE(control_client.has_reply());
+  read_stream();
+  EXPECT_EQ(heavy_client.receive_text(), "1");
+}
+
+TEST_F(BackupCutTest, PreparationDelaysLargeWriteUntilItExpires) {
+  ASSERT_EQ(control_client.run_command({"BACKUP", "PREPARE", stream_id}), "OK");
+  client.send_command({"SET", key, std::string(100 * kKiB, 'v')});
+  EXPECT_FALSE(world.run_until([&] { return client.has_reply(); }, 450ms));
+  EXPECT_TRUE(world.run_until([&] { return client.has_reply(); }, 200ms));
+}
+
 TEST_F(BackupCutTest, RejectsInvalidArguments) {
   EXPECT_EQ(pause_writes("1001"), "-ERR milliseconds must be an integer from 1 to 1000");
   EXPECT_EQ(resume_writes(), "-ERR writes were not paused");

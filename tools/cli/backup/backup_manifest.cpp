@@ -11,7 +11,8 @@ constexpr int kManifestVersion = 1;
 
 }  // namespace
 
-Status write_backup_manifest(FileSystem& directory, std::span<const BackupFile> files) {
+Status write_backup_manifest(FileSystem& directory, std::span<const BackupFile> files,
+                             std::span<const SlotGroup> slot_groups) {
   nlohmann::json manifest{{"version", kManifestVersion}};
   for (const BackupFile& file : files) {
     manifest["files"].push_back({{"name", file.name},
@@ -20,6 +21,9 @@ Status write_backup_manifest(FileSystem& directory, std::span<const BackupFile> 
                                  {"snapshot_time_ms", to_unix_ms(file.snapshot_time)},
                                  {"key_count", file.key_count},
                                  {"bytes", file.byte_count}});
+  }
+  for (const SlotGroup& group : slot_groups) {
+    manifest["slot_groups"][group.name] = format_slot_set(group.slots);
   }
   const std::string temporary_name = format_text("{}.tmp", kBackupManifestName);
   SLOTKV_RETURN_IF_ERROR(directory.remove_file(temporary_name));

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "placement/slot_group.h"
 #include "util/clock.h"
 #include "util/identifiers.h"
 #include "util/slot_set.h"
@@ -21,7 +22,8 @@ struct BackupFile {
   uint64_t byte_count = 0;
 };
 
-Status write_backup_manifest(FileSystem& directory, std::span<const BackupFile> files);
+Status write_backup_manifest(FileSystem& directory, std::span<const BackupFile> files,
+                             std::span<const SlotGroup> slot_groups);
 Result<std::vector<std::string>> read_backup_file_names(const std::filesystem::path& directory);
 
 }  // namespace slotkv::cli

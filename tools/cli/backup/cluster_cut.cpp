@@ -2,6 +2,7 @@
 
 #include "rdb/rdb_writer.h"
 #include "storage/key_reader.h"
+#include "transfer/group_records.h"
 #include "transfer/job_table.h"
 
 namespace slotkv::cli {
@@ -56,7 +57,8 @@ struct SlotLocation {
   std::map<std::pair<ShardId, SlotEpoch>, StagingId> prepared_copies;
 };
 
-void add_slot_locations(ShardId shard_id, Keyspace& state, std::span<SlotLocation> locations) {
+void add_slot_locations(ShardId shard_id, const Keyspace& state, const JobTable& jobs,
+                        std::span<SlotLocation> locations) {
   for (size_t index = 0; index < kSlotCount; ++index) {
     const SlotStatus& status = state.get_slot_status(make_slot(index));
     const bool is_owned = status.state != SlotState::kAbsent;
@@ -67,10 +69,6 @@ void add_slot_locations(ShardId shard_id, Keyspace& state, std::span<SlotLocatio
       location.is_activated = is_owned;
     }
   }
-  JobTable jobs(state);
-  for (const auto& [name, value] : state.get_records()) {
-    jobs.reload_record(name);
-  }
   for (const IncomingMigration& job : jobs.incoming.get_records()) {
     if (job.state == TargetState::kPrepared) {
       for (const Slot slot : job.slots.list_slots()) {
@@ -78,6 +76,14 @@ void add_slot_locations(ShardId shard_id, Keyspace& state, std::span<SlotLocatio
       }
     }
   }
+}
+
+std::vector<SlotGroup> collect_slot_groups(const Keyspace& state, const JobTable& jobs) {
+  std::vector<SlotGroup> groups = read_slot_groups(state);
+  for (const OutgoingMigration& job : jobs.outgoing.get_records()) {
+    std::ranges::copy(job.slot_records.groups, std::back_inserter(groups));
+  }
+  return groups;
 }
 
 void activate_staged_slots(const ShardCut& cut, Keyspace& partition) {
@@ -111,7 +117,12 @@ Status assign_cut_slots(const ShardCopies& copies, ClusterCut& cut,
   std::vector<SlotLocation> locations(kSlotCount);
   for (const auto& [shard_id, copy] : copies) {
     SLOTKV_ASSIGN_OR_RETURN(const auto state, copy.build_control_state(cut.at(shard_id).offset));
-    add_slot_locations(shard_id, *state, locations);
+    JobTable jobs(*state);
+    for (const auto& [name, value] : state->get_records()) {
+      jobs.reload_record(name);
+    }
+    add_slot_locations(shard_id, *state, jobs, locations);
+    cut.at(shard_id).slot_groups = collect_slot_groups(*state, jobs);
   }
   SlotSet missing_slots;
   for (size_t index = 0; index < kSlotCount; ++index) {

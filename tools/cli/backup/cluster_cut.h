@@ -17,6 +17,7 @@ struct ShardCut {
   SlotSet slots;  // Those that the backup takes from this shard.
   // The slots among them that were handed to the shard, and that it has yet to activate.
   std::map<Slot, StagingId> staged_slots;
+  std::vector<SlotGroup> slot_groups;  // Includes those that the shard is handing off.
 };
 using ClusterCut = std::map<ShardId, ShardCut>;
 

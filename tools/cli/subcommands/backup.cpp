@@ -29,7 +29,11 @@ class BackupWriter {
   Status write_backup() {
     SLOTKV_ASSIGN_OR_RETURN(const ClusterCut cut, copy_until_cut());
     SLOTKV_ASSIGN_OR_RETURN(const std::vector<BackupFile> files, write_files(cut));
-    SLOTKV_RETURN_IF_ERROR(write_backup_manifest(directory_, files));
+    std::vector<SlotGroup> groups;
+    for (const auto& [shard_id, shard_cut] : cut) {
+      std::ranges::copy(shard_cut.slot_groups, std::back_inserter(groups));
+    }
+    SLOTKV_RETURN_IF_ERROR(write_backup_manifest(directory_, files, groups));
     print_line("The backup is complete, with {} files", files.size());
     return {};
   }
