@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "agent/agent_memory.h"
+#include "util/agent_statistics.h"
 #include "util/endpoint.h"
 
 namespace slotkv {
@@ -34,6 +35,7 @@ struct AgentChannel {
   uint64_t attachment_number = 0;  // Changes whenever an attachment begins or ends.
   // Whether new log writes and messages should go through the agent. Implies an attachment.
   bool is_sharing = false;
+  AgentStatistics statistics;  // Only its counts are maintained.
 };
 
 }  // namespace slotkv

@@ -160,4 +160,11 @@ Duration AgentClient::get_agent_system_time() const {
          (channel_.attachment ? channel_.attachment->memory.agent_system_time.load() : Duration{});
 }
 
+AgentStatistics AgentClient::get_statistics() const {
+  AgentStatistics statistics = channel_.statistics;
+  statistics.is_attached = is_attached();
+  statistics.is_sharing = is_sharing();
+  return statistics;
+}
+
 }  // namespace slotkv

@@ -56,6 +56,7 @@ class AgentClient {
   // This node's share of its agents' CPU time.
   Duration get_agent_user_time() const;
   Duration get_agent_system_time() const;
+  AgentStatistics get_statistics() const;
 
  private:
   void measure_load(MonotonicTime now, RequestTotals totals);

@@ -52,6 +52,7 @@ struct NodeMemory {
   alignas(kCacheLineBytes) std::atomic<uint64_t> tick_number;  // Zero while it does not tick.
   std::atomic<uint32_t> is_probing;            // Clients are read without waiting for a tick.
   std::atomic<uint64_t> durable_record_count;  // Of the node's kOpen and kAppend records.
+  std::atomic<uint64_t> refused_stream_id;     // Set before its kOpen record counts as durable.
   std::atomic<uint64_t> core_set_version;      // Follows each change of `core_words`.
   std::atomic<Duration> agent_user_time;       // This node's share of the agent's CPU time.
   std::atomic<Duration> agent_system_time;

@@ -8,8 +8,9 @@
 namespace slotkv {
 namespace {
 
-// After a write of this duration, the nodes use their own logs.
-constexpr Duration kWriteStallTimeout = 500ms;
+// After a write of this duration, the nodes use their own logs. At 500 ms, every primary on the
+// host would give up its leadership.
+constexpr Duration kWriteStallTimeout = 300ms;
 // Records that no node waits for are written once they have this size.
 constexpr size_t kMaxUnwrittenBytes = 64 * kKiB;
 // Limits what one faulty node adds to the measured load.
@@ -23,8 +24,16 @@ void HostAgent::attach_node(uint16_t port, NodeMemory& memory) {
   publish_cores(memory);
 }
 
-// The node has not learned of its unread or unwritten records, and no message depends on them yet.
+// The last request of a node that has stopped closes its stream.
 void HostAgent::detach_node(uint16_t port) {
+  if (AttachedNode* node = find_node(port)) {
+    read_requests(*node);
+    remove_node(port);
+  }
+}
+
+// The node has not learned of its unread or unwritten records, and no message depends on them yet.
+void HostAgent::remove_node(uint16_t port) {
   if (nodes_.remove_if([&](const AttachedNode& node) { return node.port == port; }) > 0) {
     signals_.disconnect_node(port);
   }
@@ -71,7 +80,7 @@ void HostAgent::advance_phase() {
   bool have_nodes_finished = memory_.running_node_count <= 0;  // Before their requests are read.
   for (auto next = nodes_.begin(); next != nodes_.end();) {
     if (AttachedNode& node = *next++; !read_requests(node)) [[unlikely]] {
-      detach_node(node.port);
+      remove_node(node.port);
     }
   }
   if (phase_ == Phase::kPrimaries && (have_nodes_finished || now_ >= get_phase_deadline())) {
@@ -164,20 +173,25 @@ Status HostAgent::handle_log_record(AttachedNode& node, std::string_view encoded
       (record.operation != StreamOperation::kClose || is_attached(record.stream_id))) {
     return make_error("stream {:x} is not its own", record.stream_id.value);
   }
-  SLOTKV_RETURN_IF_ERROR(log_.add_record(record, encoded_record));
+  if (log_.get_streams().has_conflicting_owner(record)) [[unlikely]] {
+    node.memory.refused_stream_id = record.stream_id.value;
+  } else {
+    SLOTKV_RETURN_IF_ERROR(log_.add_record(record, encoded_record));
+  }
   if (is_opening) {
     node.stream_id = record.stream_id;
     log_.evict_streams(is_attached);
   }
   if (is_opening || record.operation == StreamOperation::kAppend) {
     ++node.record_count;
-    needs_write_ = true;
   }
+  needs_write_ |= record.operation != StreamOperation::kRelease;
   return {};
 }
 
 void HostAgent::start_write() {
-  if (log_.is_writing() || (!needs_write_ && log_.count_unwritten_bytes() < kMaxUnwrittenBytes)) {
+  if (!log_.can_start_write() ||
+      (!needs_write_ && log_.count_unwritten_bytes() < kMaxUnwrittenBytes)) {
     return;
   }
   for (AttachedNode& node : nodes_) {
@@ -195,7 +209,7 @@ void HostAgent::finish_write(const Status& status) {
               status.get_error().message);
     ticker_.suspend_ticks(now_);
     while (!nodes_.empty()) {
-      detach_node(nodes_.front().port);
+      remove_node(nodes_.front().port);
     }
     needs_write_ = false;
     return;

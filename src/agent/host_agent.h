@@ -76,6 +76,7 @@ class HostAgent {
   };
 
   AttachedNode* find_node(uint16_t port);
+  void remove_node(uint16_t port);
   bool read_requests(AttachedNode& node);
   Status handle_request(AttachedNode& node, std::string_view request);
   Status handle_log_record(AttachedNode& node, std::string_view encoded_record);

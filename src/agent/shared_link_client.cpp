@@ -66,6 +66,7 @@ void SharedLinkClient::send_parts(const Endpoint& recipient, PeerChannel channel
     route.last_use_time = now_;
     const bool is_small = count_part_bytes(parts) <= kMaxSharedMessageBytes;
     if (is_small && is_usable(route) && write_message(NodeRequest::kSend, route, parts)) {
+      ++channel_.statistics.shared_message_count;
       return;
     }
     if (!is_small || is_usable(route)) {
@@ -79,7 +80,12 @@ void SharedLinkClient::send_after_write(const Endpoint& recipient, std::string_v
   Route& route = get_route(recipient);
   SLOTKV_CHECK(is_usable(route));
   route.last_use_time = now_;
-  write_message(NodeRequest::kSendAfterSync, route, {&message, 1});
+  if (write_message(NodeRequest::kSendAfterSync, route, {&message, 1})) {
+    ++channel_.statistics.shared_message_count;
+    ++channel_.statistics.held_message_count;
+  } else {
+    route.bypass_until = now_ + kBypassDuration;
+  }
 }
 
 bool SharedLinkClient::handle_announcement(const Endpoint& sender, PeerChannel channel,
@@ -94,6 +100,7 @@ bool SharedLinkClient::handle_announcement(const Endpoint& sender, PeerChannel c
     return true;
   }
   Route& route = get_route(sender);
+  route.is_disconnected = false;
   route.usable_until = announcement->agent_endpoint && announcement->is_receiving
                            ? now_ + kAnnouncementLifetime
                            : MonotonicTime{};
@@ -110,6 +117,14 @@ bool SharedLinkClient::handle_announcement(const Endpoint& sender, PeerChannel c
   return true;
 }
 
+void SharedLinkClient::handle_disconnect(const Endpoint& peer, PeerChannel channel) {
+  if (const auto route = std::ranges::find(routes_, peer, &Route::peer);
+      route != routes_.end() && channel == PeerChannel::kReplication) {
+    route->is_disconnected = true;
+    route->usable_until = route->receiving_until = {};
+  }
+}
+
 void SharedLinkClient::deliver_messages(PeerReceiver& receiver) {
   if (!channel_.attachment) {
     return;
@@ -123,6 +138,9 @@ void SharedLinkClient::deliver_messages(PeerReceiver& receiver) {
       if (const auto sender = decode_value<Endpoint>(encoded_sender); sender && !message.empty()) {
         receiver.handle_peer_message(*sender, PeerChannel::kReplication, message);
       }
+      return true;
+    }
+    if (route->is_disconnected) [[unlikely]] {
       return true;
     }
     route->receiving_until = now_ + kReceiveTimeout;

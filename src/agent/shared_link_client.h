@@ -28,6 +28,10 @@ class SharedLinkClient final : public PeerSender {
 
   // Returns whether `message`, from one of the node's own links, was an announcement.
   bool handle_announcement(const Endpoint& sender, PeerChannel channel, std::string_view message);
+  // Drops what `peer` has sent through the agents, until its next announcement. A late message
+  // would
+  // make a dead primary seem alive.
+  void handle_disconnect(const Endpoint& peer, PeerChannel channel);
   void deliver_messages(PeerReceiver& receiver);
   void run_timers(MonotonicTime now);
   MonotonicTime get_next_wakeup() const {
@@ -45,6 +49,7 @@ class SharedLinkClient final : public PeerSender {
     MonotonicTime receiving_until;
     MonotonicTime announcement_time;
     bool has_announced_receiving = false;
+    bool is_disconnected = false;
   };
 
   const Route* find_route(const Endpoint& peer) const;

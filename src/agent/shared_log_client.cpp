@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "util/log.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -83,11 +84,13 @@ std::span<const DiskCompletion> SharedLogClient::collect_completions(
   if (is_write_shared()) {
     if (stream_id_ &&
         channel_.attachment->durable_record_count == channel_.attachment->record_count) {
+      ++channel_.statistics.shared_write_count;
       complete_request({});
     } else if (!stream_id_ || !channel_.is_sharing) {
       request_state_ = RequestState::kQueued;
     }
   }
+  close_obsolete_streams();
   advance_requests();
   return completions_;
 }
@@ -100,12 +103,32 @@ void SharedLogClient::update_stream() {
       now_ - last_sharing_time_ >= kUnusedStreamTimeout) {
     abandon_stream();
   }
-  if (channel_.is_sharing && !stream_id_) [[unlikely]] {
-    if (const SharedStreamId id{random_() | 1}; send_record({StreamOperation::kOpen, id})) {
-      stream_id_ = id;
-      open_record_number_ = ++channel_.attachment->record_count;
+  if (stream_id_ && channel_.attachment->memory.refused_stream_id == stream_id_.value)
+      [[unlikely]] {
+    if (!refusal_backoff_.has_failed()) {
+      log_warning(
+          "this node uses its own log, because another member of its shard uses the same agent's "
+          "shared log");
     }
+    refusal_backoff_.record_failure(now_);
+    abandon_stream();
   }
+  if (channel_.is_sharing && !stream_id_ && now_ >= refusal_backoff_.get_retry_time())
+      [[unlikely]] {
+    open_stream();
+  }
+}
+
+void SharedLogClient::open_stream() {
+  const std::optional<StreamOwner> owner = find_owner_();
+  if (const SharedStreamId id{random_() | 1};
+      owner && send_record({StreamOperation::kOpen, id, 0, encode_value(*owner)})) {
+    stream_id_ = id;
+    open_record_number_ = ++channel_.attachment->record_count;
+  }
+}
+
+void SharedLogClient::close_obsolete_streams() {
   // During or after a failed write, the directory may name any of them.
   if (!obsolete_stream_ids_.empty() && !directory_write_ && !flush_backoff_.has_failed())
       [[unlikely]] {
@@ -165,11 +188,12 @@ void SharedLogClient::advance_requests() {
 }
 
 void SharedLogClient::start_directory_write(WriteLog write) {
-  const auto replaced_entry = std::ranges::find_if(unflushed_entries_, [&](const LogEntry& entry) {
+  // Even if `write` fails, the directory no longer accepts the entries that it replaces.
+  std::erase_if(unflushed_entries_, [&](const LogEntry& entry) {
     return !write.entries.empty() &&
            entry.get_position().index >= write.entries.front().get_position().index;
   });
-  write.entries.insert(write.entries.begin(), unflushed_entries_.begin(), replaced_entry);
+  write.entries.insert(write.entries.begin(), unflushed_entries_.begin(), unflushed_entries_.end());
   directory_write_ = {unflushed_entries_.size(), unreleased_bytes_, get_usable_stream_id()};
   if (directory_write_->stream_id != stored_stream_id_) {
     write.shared_stream_id = directory_write_->stream_id;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "agent/agent_channel.h"
@@ -32,6 +33,10 @@ class SharedLogClient final : public DiskQueue {
       std::span<const DiskCompletion> directory_completions, MonotonicTime now);
   MonotonicTime get_next_wakeup() const;
 
+  // No stream is opened until `find_owner` returns a value.
+  void set_owner_finder(std::function<std::optional<StreamOwner>()> find_owner) {
+    find_owner_ = std::move(find_owner);
+  }
   // The directory no longer depends on `id`, a stream of an earlier process.
   void discard_stream(SharedStreamId id) { obsolete_stream_ids_.push_back(id); }
   // Ends the directory's dependency on the shared log. The channel must have stopped sharing.
@@ -52,6 +57,8 @@ class SharedLogClient final : public DiskQueue {
   bool send_record(const StreamRecord& record);
   bool try_shared_write(const WriteLog& write);
   void update_stream();
+  void open_stream();
+  void close_obsolete_streams();
   SharedStreamId get_usable_stream_id() const;
   MonotonicTime get_flush_time() const;
   void advance_requests();
@@ -78,6 +85,8 @@ class SharedLogClient final : public DiskQueue {
   SharedStreamId stored_stream_id_;
   std::vector<SharedStreamId> obsolete_stream_ids_;
   MonotonicTime last_sharing_time_;
+  std::function<std::optional<StreamOwner>()> find_owner_ = [] { return std::nullopt; };
+  RetryBackoff refusal_backoff_{1s, 60s};
 
   std::vector<LogEntry> unflushed_entries_;
   MonotonicTime first_unflushed_time_;

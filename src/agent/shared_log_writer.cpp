@@ -19,6 +19,12 @@ SharedLogWriter::SharedLogWriter(SharedLogContents contents, SharedLogDevice& de
   }
 }
 
+Status SharedLogWriter::prepare_files() {
+  SLOTKV_RETURN_IF_ERROR(device_.prepare_files(file_bytes_));
+  are_files_prepared_ = true;
+  return {};
+}
+
 Status SharedLogWriter::add_record(const StreamRecord& record, std::string_view encoded_record) {
   SLOTKV_RETURN_IF_ERROR(contents_.streams.apply_record(record));
   records_.append(encoded_record);
@@ -44,7 +50,7 @@ void SharedLogWriter::evict_streams(const std::function<bool(SharedStreamId)>& i
 }
 
 void SharedLogWriter::start_write() {
-  SLOTKV_CHECK(!write_);
+  SLOTKV_CHECK(can_start_write());
   const size_t block_bytes = device_.get_block_bytes();
   if (end_offset_ && *end_offset_ + records_.size() + 2 * block_bytes <= file_bytes_) {
     write_ = {contents_.file_index, *end_offset_};

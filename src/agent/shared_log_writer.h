@@ -30,7 +30,7 @@ class SharedLogWriter {
   SharedLogWriter(SharedLogContents contents, SharedLogDevice& device, MarkerStore& marker_store,
                   uint64_t file_bytes, uint64_t new_log_id);
 
-  Status prepare_files() { return device_.prepare_files(file_bytes_); }
+  Status prepare_files();
   const SharedStreamTable& get_streams() const { return contents_.streams; }
 
   // `encoded_record` is the encoding of `record`. A failure changes nothing.
@@ -39,6 +39,7 @@ class SharedLogWriter {
   void evict_streams(const std::function<bool(SharedStreamId)>& is_attached);
 
   bool is_writing() const { return write_.has_value(); }
+  bool can_start_write() const { return are_files_prepared_ && !write_; }
   size_t count_unwritten_bytes() const { return records_.size(); }
   // Makes all records so far durable.
   void start_write();
@@ -55,6 +56,7 @@ class SharedLogWriter {
   SharedLogDevice& device_;
   MarkerStore& marker_store_;
   uint64_t file_bytes_;
+  bool are_files_prepared_ = false;
   std::optional<uint64_t> end_offset_;  // Absent if the next batch must be a snapshot.
   ByteBuffer records_;
   ByteBuffer batch_;

@@ -3,11 +3,24 @@
 #include <algorithm>
 
 #include "commands/server_context.h"
+#include "replication/replicated_log.h"
 
 namespace slotkv {
 namespace {
 
 constexpr Duration kFlushTimeout = 3s;
+
+std::optional<StreamOwner> find_stream_owner(const ReplicatedLog& log) {
+  const Membership& membership = log.get_committed_membership();
+  StreamOwner owner{log.get_node_id()};
+  for (const Member& member : membership.members) {
+    if (member.id != owner.node_id) {
+      owner.peer_ids.push_back(member.id);
+    }
+  }
+  return membership.find_member(owner.node_id) != nullptr && owner.is_valid() ? std::optional(owner)
+                                                                              : std::nullopt;
+}
 
 }  // namespace
 
@@ -17,11 +30,15 @@ EventLoop::EventLoop(Node& node, AgentClient& agent, LoopHost& host)
       host_(host),
       services_(node.get_services()),
       monitor_(services_.settings.replication.heartbeat_interval, services_.settings.busy_timeout) {
+  agent_.get_log().set_owner_finder([&log = services_.log] { return find_stream_owner(log); });
 }
 
 // While clients wait for the next batch, so do the timers that are not due yet.
 PollPlan EventLoop::plan_poll(MonotonicTime host_wakeup) {
-  MonotonicTime wakeup = std::min({node_.get_next_wakeup(), agent_.get_next_wakeup(), host_wakeup});
+  // A node that has stopped waits only for its data directory.
+  const MonotonicTime node_wakeup =
+      flush_deadline_ && node_.is_shutdown_complete() ? *flush_deadline_ : node_.get_next_wakeup();
+  MonotonicTime wakeup = std::min({node_wakeup, agent_.get_next_wakeup(), host_wakeup});
   const MonotonicTime now = host_.read_clocks().monotonic;
   if (wakeup > now && agent_.is_attached() && !agent_.prepare_to_sleep(node_.get_sleep_reasons())) {
     wakeup = now;
@@ -114,6 +131,7 @@ void EventLoop::handle_peer_busy(const Endpoint& sender) {
 }
 
 void EventLoop::handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) {
+  agent_.get_links().handle_disconnect(peer, channel);
   node_.handle_peer_disconnect(peer, channel);
 }
 

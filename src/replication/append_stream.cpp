@@ -196,6 +196,10 @@ MonotonicTime AppendStream::compute_send_time() {
 }
 
 void AppendStream::flush_output(bool is_established, bool should_campaign) {
+  if (std::exchange(is_link_shared_, context_.is_link_shared(peer_)) && !is_link_shared_)
+      [[unlikely]] {
+    needs_heartbeat_ = true;  // The member rejects it if an agent has lost the last requests.
+  }
   if (snapshot_) {
     advance_snapshot();
   }

@@ -98,6 +98,7 @@ class AppendStream {
   std::optional<MonotonicTime> wait_start_time_;
   bool is_eager_ = true;
   bool is_clock_confirmed_ = false;
+  bool is_link_shared_ = false;
   bool is_disconnected_ = false;
   bool needs_heartbeat_ = true;
   std::optional<SnapshotSender> snapshot_;

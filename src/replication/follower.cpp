@@ -156,7 +156,7 @@ void RaftFollower::track_lag(LogIndex leader_commit_index) {
 std::optional<LogIndex> RaftFollower::find_index_for_held_reply() const {
   const std::optional<LogIndex> index = context_.log.get_writer().find_shared_write_index();
   const bool is_new = index && std::min(*index, session_.match_index) > session_.reported_index;
-  return is_new && context_.is_link_shared(session_.leader) ? index : std::nullopt;
+  return is_new && session_.is_link_shared ? index : std::nullopt;
 }
 
 void RaftFollower::flush_output(bool is_serving) {
@@ -165,6 +165,10 @@ void RaftFollower::flush_output(bool is_serving) {
     return;
   }
   request_read_index(is_serving);
+  if (std::exchange(session_.is_link_shared, context_.is_link_shared(session_.leader)) &&
+      !session_.is_link_shared) [[unlikely]] {
+    session_.reported_index = {};  // An agent may have lost the last replies, or still hold them.
+  }
   const std::optional<LogIndex> held_index = find_index_for_held_reply();
   const LogIndex durable_index = held_index.value_or(log.get_writer().get_durable_index());
   const LogIndex match_index = std::min(session_.match_index, durable_index);

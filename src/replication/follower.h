@@ -58,6 +58,7 @@ class RaftFollower {
     std::optional<CommitTarget> commit_target;
     bool is_rejected = false;
     bool needs_reply = false;
+    bool is_link_shared = false;
     bool is_read_index_available = false;  // The leader has answered the recent requests for it.
     MonotonicTime read_index_request_time;
     MonotonicTime leadership_request_deadline = MonotonicTime::min();

@@ -181,7 +181,10 @@ Status AgentService::attach_node(NodeConnection& connection, const AgentRequest&
       request.peer_port == 0) {
     return make_error("it has another release or durability than the agent");
   }
-  agent_.detach_node(request.peer_port);
+  // The connection of an earlier process ends soon, and the node tries again.
+  if (attached_.contains(request.peer_port)) {
+    return make_error("another node of this agent has the same peer-port");
+  }
   if (attached_.size() >= node_count_) {
     return make_error("the agent already has its {} nodes", node_count_);
   }

@@ -119,6 +119,7 @@ ProcessUsage Server::read_process_usage() {
   ProcessUsage usage = slotkv::read_process_usage();
   usage.user_cpu_time += agent_.get_agent_user_time();
   usage.system_cpu_time += agent_.get_agent_system_time();
+  usage.agent = agent_.get_statistics();
   return usage;
 }
 

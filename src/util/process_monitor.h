@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "util/agent_statistics.h"
 #include "util/clock.h"
 
 namespace slotkv {
@@ -13,6 +14,7 @@ struct ProcessUsage {
   uint64_t heap_bytes = 0;   // Allocated with malloc and not yet freed. Zero without jemalloc.
   Duration user_cpu_time{};  // Of all threads.
   Duration system_cpu_time{};
+  AgentStatistics agent;
 };
 
 class ProcessMonitor {

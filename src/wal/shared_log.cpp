@@ -133,13 +133,18 @@ Status SharedStreamTable::apply_record(const StreamRecord& record) {
     streams_.erase(record.stream_id);
     return {};
   }
-  const bool is_opening = record.operation <= StreamOperation::kOpenUnverified;
+  const bool is_opening = record.is_opening();
   if (is_opening != (position == streams_.end())) {
     return make_error("stream {:x} is {} open", record.stream_id.value,
                       is_opening ? "already" : "not");
   }
   if (is_opening) {
-    streams_[record.stream_id] = {record.operation == StreamOperation::kOpen, ++open_count_};
+    std::optional<StreamOwner> owner = decode_value<StreamOwner>(record.appended_bytes);
+    if (!owner) {
+      return make_error("stream {:x} has a malformed owner", record.stream_id.value);
+    }
+    streams_[record.stream_id] = {record.operation == StreamOperation::kOpen, ++open_count_,
+                                  *std::move(owner)};
     return {};
   }
   ByteBuffer& bytes = position->second.bytes;
@@ -157,6 +162,18 @@ Status SharedStreamTable::apply_record(const StreamRecord& record) {
 const SharedStream* SharedStreamTable::find_stream(SharedStreamId id) const {
   const auto position = streams_.find(id);
   return position == streams_.end() ? nullptr : &position->second;
+}
+
+bool SharedStreamTable::has_conflicting_owner(const StreamRecord& record) const {
+  const auto owner =
+      record.is_opening() ? decode_value<StreamOwner>(record.appended_bytes) : std::nullopt;
+  // Either of the two may have a membership from before the other joined.
+  return owner && std::ranges::any_of(streams_, [&](const auto& entry) {
+           const StreamOwner& other = entry.second.owner;
+           return std::ranges::count(owner->peer_ids, other.node_id) +
+                      std::ranges::count(other.peer_ids, owner->node_id) >
+                  0;
+         });
 }
 
 std::vector<SharedStreamId> SharedStreamTable::list_stream_ids() const {
@@ -181,7 +198,7 @@ void SharedStreamTable::append_snapshot(ByteBuffer& output) const {
     append_value(
         output,
         StreamRecord{stream.is_verified ? StreamOperation::kOpen : StreamOperation::kOpenUnverified,
-                     id},
+                     id, 0, encode_value(stream.owner)},
         kFormatVersion2);
     append_value(output, StreamRecord{StreamOperation::kAppend, id, 0, stream.bytes.get_view()},
                  kFormatVersion2);

@@ -21,10 +21,21 @@ inline constexpr size_t kMaxSharedStreamBytes = 512 * kKiB;
 
 std::string format_shared_log_name(size_t file_index);
 
+// The node that opens a stream, and the other members of its shard.
+struct StreamOwner {
+  static constexpr size_t kMaxPeerCount = 64;
+
+  NodeId node_id;
+  std::vector<NodeId> peer_ids;
+
+  bool is_valid() const { return peer_ids.size() <= kMaxPeerCount; }
+};
+
 // The bytes that one node has appended and not yet released.
 struct SharedStream {
   bool is_verified = true;  // False once the shared log was loaded without its marker.
   uint64_t open_order = 0;
+  StreamOwner owner;
   ByteBuffer bytes;
 };
 
@@ -36,8 +47,9 @@ struct StreamRecord {
   StreamOperation operation = StreamOperation::kOpen;
   SharedStreamId stream_id;
   uint64_t released_bytes = 0;
-  std::string_view appended_bytes;
+  std::string_view appended_bytes;  // For an opening, the encoded StreamOwner.
 
+  bool is_opening() const { return operation <= StreamOperation::kOpenUnverified; }
   bool is_valid() const { return operation <= StreamOperation::kClose && stream_id; }
 };
 
@@ -46,6 +58,10 @@ class SharedStreamTable {
   // Fails, and changes nothing, if `record` contradicts the streams or exceeds a limit.
   Status apply_record(const StreamRecord& record);
   const SharedStream* find_stream(SharedStreamId id) const;
+  // Whether `record` opens a stream for a node whose shard has another member's stream here. The
+  // loss
+  // of the log would then damage both.
+  bool has_conflicting_owner(const StreamRecord& record) const;
   // Oldest first.
   std::vector<SharedStreamId> list_stream_ids() const;
   void mark_unverified();
