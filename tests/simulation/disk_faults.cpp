@@ -56,13 +56,15 @@ void FaultInjector::corrupt_disk(Machine& machine) {
   }
 }
 
-void FaultInjector::fail_disk(Machine& machine) {
+void FaultInjector::fail_disk(Machine& machine) { fail_file_system(machine.get_disk()); }
+
+void FaultInjector::fail_file_system(MemoryFileSystem& file_system) {
   const bool is_full = random_.draw_boolean(0.5);
   // After a failed sync the page cache may lose what was acknowledged without one.
   if (is_full || durability_ == Durability::kFsync) {
-    machine.get_disk().get_faults() = {.is_full = is_full,
-                                       .error_probability = is_full ? 0 : random_.draw_fraction()};
-    schedule_before_end(draw_outage(), [&machine] { machine.get_disk().get_faults() = {}; });
+    file_system.get_faults() = {.is_full = is_full,
+                                .error_probability = is_full ? 0 : random_.draw_fraction()};
+    schedule_before_end(draw_outage(), [&file_system] { file_system.get_faults() = {}; });
   }
 }
 

@@ -69,12 +69,27 @@ class FaultInjector final : public Actor {
   void empty_disk(Machine& machine);
   void corrupt_disk(Machine& machine);
   void fail_disk(Machine& machine);
+  void fail_file_system(MemoryFileSystem& file_system);
   void stall_disk(Machine& machine);
   void force_recovery(Machine& survivor);
   // Returns whether `machine` may lose data now, and if so records that it has.
   bool claim_data_loss(const Machine& machine);
   // Stops the process if it may lose data, and schedules its restart.
   bool stop_for_data_loss(Machine& machine);
+
+  void kill_agent(Machine& machine);
+  void pause_agent(Machine& machine);
+  void change_host_load(Machine& machine);
+  void cut_agent_links(Machine& machine);
+  void cut_host_power(Machine& machine);
+  void fail_shared_log(Machine& machine);
+  void stall_shared_log(Machine& machine);
+  void restore_old_shared_log(Machine& machine);
+  void empty_shared_log(Machine& machine);
+  void corrupt_shared_log(Machine& machine);
+  void schedule_agent_restart(Host& host);
+  // Stops the agent and the nodes that depend on its log, if all of those may lose data.
+  bool stop_for_shared_log_loss(Host& host);
 
   void step_wall_clock(Machine& machine);
   void skew_wall_clock(Machine& machine);

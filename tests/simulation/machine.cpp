@@ -10,15 +10,25 @@ constexpr Duration kMinIterationTime = 10us;
 constexpr Duration kMaxWakeupLatency = 200us;
 constexpr size_t kMaxIdleIterations = 2000;
 
+std::optional<SharedStreamId> find_stream_name(const DiskRequest& request) {
+  const auto* write = std::get_if<WriteLog>(&request);
+  return write != nullptr ? write->shared_stream_id : std::nullopt;
+}
+
 }  // namespace
 
-Machine::Machine(World& world, Network& network, size_t index, NodeSettings settings)
+Machine::Machine(World& world, Network& network, size_t index, NodeSettings settings, Host* host)
     : world_(world),
       network_(network),
+      host_(host),
       index_(index),
       settings_(std::move(settings)),
       disk_(world.get_random()()) {
   settings_.address = {format_text("machine{}", index), 7000, 17000};
+  if (host_ != nullptr) {
+    settings_.address.peer_port += index;  // An agent identifies its nodes by this port.
+    host_->add_machine(*this);
+  }
   network_.add_machine(*this);
 }
 
@@ -36,7 +46,8 @@ void Machine::start_process() {
   process_ = std::make_unique<Process>();
   if (const Status status = load_node(); !status) {
     log_info("cannot start: {}", status.get_error().message);
-    if (!disk_.get_faults().is_full && disk_.get_faults().error_probability == 0) {
+    if (!disk_.get_faults().is_full && disk_.get_faults().error_probability == 0 &&
+        (host_ == nullptr || !host_->can_block_recovery())) {
       world_.report_violation(format_text("{} cannot start on a working disk: {}", get_name(),
                                           status.get_error().message));
     }
@@ -179,6 +190,8 @@ std::optional<FormatVersion> Machine::find_peer_version(const Endpoint& peer) co
 void Machine::submit_request(DiskRequest request) {
   const DiskLane lane = get_lane(request);
   std::deque<DiskRequest>& requests = process_->disk_lanes[static_cast<size_t>(lane)];
+  may_depend_on_shared_log_ |=
+      static_cast<bool>(find_stream_name(request).value_or(SharedStreamId{}));
   requests.push_back(std::move(request));
   if (requests.size() == 1) {
     schedule_disk_request(lane);
@@ -225,14 +238,21 @@ Status Machine::load_node() {
   AgentClient& agent = process_->agent.emplace(
       static_cast<AgentSignals&>(*this), static_cast<DiskQueue&>(*this),
       static_cast<PeerSender&>(*this), get_address().get_peer_endpoint(), random());
+  const auto read_stream = [&](SharedStreamId id) -> Result<std::optional<SharedStream>> {
+    agent.get_log().discard_stream(id);
+    SLOTKV_ASSIGN_OR_RETURN(std::optional<SharedStream> stream, host_->recover_stream(id));
+    ++(stream ? agent_coverage_.recovered_stream_count : agent_coverage_.missing_stream_count);
+    return stream;
+  };
   for (LoadOutcome outcome = LoadOutcome::kQuarantined; outcome != LoadOutcome::kLoaded;) {
     process_->node.emplace(settings_, NodeIo{*this, agent.get_links(), agent.get_log(), *this},
                            clock_.read_clocks(), random());
     const Result<LoadOutcome> result =
-        process_->directory->load_contents(process_->node->get_loader());
+        process_->directory->load_contents(process_->node->get_loader(), read_stream);
     SLOTKV_RETURN_IF_ERROR(result);
     outcome = *result;
   }
+  may_depend_on_shared_log_ = false;
   return {};
 }
 
@@ -246,6 +266,9 @@ void Machine::destroy_process() {
   }
   for (const auto& [id, socket] : process_->sockets) {
     socket->close_from_server();
+  }
+  if (process_->attachment) {
+    host_->close_connection(*this, process_->attachment);
   }
   process_.reset();
   disk_.get_faults().remaining_operation_count = UINT64_MAX;
@@ -286,7 +309,8 @@ void Machine::run_iteration() {
     return schedule_iteration({});
   }
   process_->iteration_duration = {};
-  process_->loop->run_iteration();
+  update_attachment();
+  run_event_loop();
   if (request_duration_ > Duration{}) {
     stall_event_loop(process_->iteration_duration, /*is_computing=*/true);
   }
@@ -309,6 +333,31 @@ void Machine::run_iteration() {
   if (!process_->client_inputs.empty()) {
     schedule_iteration(std::max(plan.client_time - plan.now, kMinIterationTime));
   }
+}
+
+void Machine::update_attachment() {
+  std::shared_ptr<TestAttachment>& attachment = process_->attachment;
+  if (attachment && !attachment->is_connected) {
+    process_->agent->detach();
+    attachment.reset();
+  } else if (!attachment && host_ != nullptr && format_version_ > kFormatVersion1) {
+    attachment = host_->attach_node(*this);
+    if (attachment) {
+      process_->agent->attach(*attachment->host, attachment->memory, host_->get_endpoint());
+    }
+  }
+}
+
+void Machine::run_event_loop() {
+  if (world_.get_elapsed() < process_->client_poll_time && process_->loop->take_tick()) {
+    process_->client_poll_time = {};
+    ++agent_coverage_.tick_count;
+  }
+  const AgentStatistics before = process_->agent->get_statistics();
+  process_->loop->run_iteration();
+  const AgentStatistics after = process_->agent->get_statistics();
+  agent_coverage_ += {after.shared_write_count - before.shared_write_count,
+                      after.held_message_count - before.held_message_count};
 }
 
 void Machine::schedule_watchdog_sample(MonotonicTime previous_time, Duration delay) {
@@ -344,6 +393,10 @@ void Machine::schedule_disk_request(DiskLane lane) {
 void Machine::run_disk_request(DiskLane lane) {
   std::deque<DiskRequest>& requests = process_->disk_lanes[static_cast<size_t>(lane)];
   process_->completions.push_back(process_->directory->execute_request(requests.front()));
+  if (process_->completions.back().status &&
+      find_stream_name(requests.front()) == SharedStreamId{}) {
+    may_depend_on_shared_log_ = false;
+  }
   wake_event_loop();
   requests.pop_front();
   if (!requests.empty()) {

@@ -10,6 +10,8 @@
 #include "commands/server_context.h"
 #include "node/event_loop.h"
 #include "replication/replicated_log.h"
+#include "simulation/agent_coverage.h"
+#include "simulation/host.h"
 #include "simulation/machine_clock.h"
 #include "simulation/network.h"
 #include "support/memory_file_system.h"
@@ -29,12 +31,15 @@ struct FileCopy {
 // Node and DataDirectory; this class replaces the server's sockets and threads.
 class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost, AgentSignals {
  public:
-  Machine(World& world, Network& network, size_t index, NodeSettings settings);
+  // Without a `host`, the process has no agent.
+  Machine(World& world, Network& network, size_t index, NodeSettings settings,
+          Host* host = nullptr);
   ~Machine() override;
 
   size_t get_index() const { return index_; }
   const NodeAddress& get_address() const { return settings_.address; }
   const std::string& get_name() const { return settings_.address.host; }
+  Host* find_host() const { return host_; }
   bool is_running() const { return process_ != nullptr; }
   bool has_power() const { return has_power_; }
   bool is_stalled() const {
@@ -50,6 +55,11 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost,
     return has_role(ServingRole::kPrimary) || has_role(ServingRole::kReplica);
   }
 
+  // The sums over all processes so far.
+  const AgentCoverage& get_agent_coverage() const { return agent_coverage_; }
+  // Whether the data directory may name a stream of the host's shared log.
+  bool may_depend_on_shared_log() const { return may_depend_on_shared_log_; }
+
   // Each does nothing if the machine is already in that state.
   void start_process();
   // Like SIGKILL: connections are reset, and the page cache survives.
@@ -64,6 +74,8 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost,
   void stall_event_loop(Duration duration, bool is_computing);
   // Makes each clock read within an iteration, and so each timed request, take `duration`.
   void set_request_duration(Duration duration) { request_duration_ = duration; }
+  // Whether the event loop reports that it uses a whole core.
+  void set_cpu_busy(bool is_busy) { is_cpu_busy_ = is_busy; }
   void stall_disk(Duration duration) { disk_resume_time_ = world_.get_elapsed() + duration; }
   // Replace it only while no process runs.
   MemoryFileSystem& get_disk() { return disk_; }
@@ -97,6 +109,7 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost,
  private:
   struct Process {
     std::optional<DataDirectory> directory;
+    std::shared_ptr<TestAttachment> attachment;
     std::optional<AgentClient> agent;
     std::optional<Node> node;
     std::optional<EventLoop> loop;
@@ -129,9 +142,9 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost,
   void deliver_peer_events(PeerReceiver& receiver, MonotonicTime now) override;
   void deliver_client_events(Node& node, MonotonicTime now) override;
   void flush_peer_messages() override {}
-  void wake_agent() override {}
+  void wake_agent() override { host_->wake_agent(); }
   void set_loop_cores(const CoreSet& /*cores*/) override {}
-  Duration read_loop_cpu_time() override { return {}; }
+  Duration read_loop_cpu_time() override { return cpu_time_ += is_cpu_busy_ ? 1s : 0s; }
 
   Status load_node();
   void destroy_process();
@@ -140,12 +153,15 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost,
   void schedule_iteration(Duration delay);
   void wake_event_loop(Duration delay = {});
   void run_iteration();
+  void update_attachment();
+  void run_event_loop();
   void schedule_watchdog_sample(MonotonicTime previous_time, Duration delay);
   void schedule_disk_request(DiskLane lane);
   void run_disk_request(DiskLane lane);
 
   World& world_;
   Network& network_;
+  Host* host_;
   size_t index_;
   NodeSettings settings_;
   FormatVersion format_version_ = settings_.replication.initial_format_version;
@@ -159,6 +175,10 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost,
   Duration loop_resume_time_{};
   bool is_loop_computing_ = false;
   Duration request_duration_{};
+  bool is_cpu_busy_ = false;
+  Duration cpu_time_{};
+  bool may_depend_on_shared_log_ = false;
+  AgentCoverage agent_coverage_;
   Duration disk_resume_time_{};
   uint64_t last_client_id_ = 0;
   uint64_t ended_process_count_ = 0;

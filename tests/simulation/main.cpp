@@ -54,6 +54,11 @@ class SeedRunner {
         "outage under a single fault: {} ms\n",
         total_.scan_count, total_.replacement_count, total_.forced_recovery_count,
         total_.upgraded_shard_count, total_.longest_single_fault_outage / 1ms);
+    fmt::print(
+        "agents: {} shared writes, {} held acknowledgements, {} ticks; streams: {} recovered, {} "
+        "missing\n",
+        total_.agent.shared_write_count, total_.agent.held_message_count, total_.agent.tick_count,
+        total_.agent.recovered_stream_count, total_.agent.missing_stream_count);
     fmt::print("seeds: {} passed, {} failed\n", passed_count_, failed_count_.load());
     return failed_count_ == 0;
   }

@@ -43,6 +43,7 @@ class Network {
   void cut_link(const Machine& sender, const Machine& recipient);
   void restore_link(const Machine& sender, const Machine& recipient);
   void isolate_machine(const Machine& machine);
+  bool is_cut(const Machine& sender, const Machine& recipient) const;
   void restore_all_links() { cut_links_.clear(); }
   void set_extra_delay(const Machine& machine, ExtraDelay delay);
 
@@ -59,7 +60,6 @@ class Network {
  private:
   using Link = std::pair<size_t, size_t>;
 
-  bool is_cut(const Machine& sender, const Machine& recipient) const;
   Duration draw_delay(const Machine& sender, const Machine& recipient, PeerChannel channel);
   void schedule_delivery(Machine& sender, Machine& recipient, PeerChannel channel,
                          std::string message);

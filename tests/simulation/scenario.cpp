@@ -67,6 +67,12 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
   if (features.contains(Feature::kUpgrade)) {
     settings.replication.initial_format_version = kFormatVersion1;
   }
+  if (features.contains(Feature::kAgent)) {
+    // The loss of a host with two members of a shard is not a single fault.
+    const bool separates_members =
+        features.contains(Feature::kSingleFault) || random.draw_boolean(0.75);
+    options.host_count = separates_members ? Cluster::kFounderCount + 1 : 1 + random.draw_below(2);
+  }
   return options;
 }
 
@@ -272,6 +278,9 @@ class Scenario {
   Status wait_for_convergence() {
     log_info("healing the cluster");
     injector_->heal_cluster();
+    for (Host& host : cluster_.get_hosts()) {
+      host.set_load(random_.draw_boolean(0.2));  // Ticks make simulated time expensive.
+    }
     world_.run_for(kClientTimeout);
     Status status;
     const auto has_converged = [&] {
@@ -294,6 +303,9 @@ class Scenario {
 
   Coverage measure_coverage() const {
     Coverage coverage = measure_history_coverage(history_);
+    for (const Machine& machine : cluster_.get_machines()) {
+      coverage.agent += machine.get_agent_coverage();
+    }
     coverage.fault_count = scheduler_->count_faults();
     coverage.scan_count = scan_client_ ? scan_client_->count_iterations() : 0;
     coverage.replacement_count =
@@ -343,6 +355,7 @@ Coverage& Coverage::operator+=(const Coverage& other) {
   replacement_count += other.replacement_count;
   forced_recovery_count += other.forced_recovery_count;
   upgraded_shard_count += other.upgraded_shard_count;
+  agent += other.agent;
   longest_single_fault_outage =
       std::max(longest_single_fault_outage, other.longest_single_fault_outage);
   return *this;

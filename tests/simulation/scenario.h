@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "simulation/agent_coverage.h"
 #include "simulation/feature_set.h"
 #include "util/clock.h"
 
@@ -23,6 +24,7 @@ struct Coverage {
   uint64_t forced_recovery_count = 0;
   uint64_t upgraded_shard_count = 0;
   Duration longest_single_fault_outage{};
+  AgentCoverage agent;
 
   Coverage& operator+=(const Coverage& other);
 };

@@ -1,0 +1,68 @@
+#include "wal/shared_log.h"
+
+#include <gtest/gtest.h>
+
+#include "support/test_disk.h"
+
+namespace slotkv {
+namespace {
+
+// The positions of the entries are (term, index) pairs.
+using Positions = std::vector<std::pair<uint64_t, uint64_t>>;
+
+void append_write(ByteBuffer& stream, uint64_t previous_term, const Positions& positions) {
+  std::vector<LogEntry> entries;
+  for (const auto& [term, index] : positions) {
+    entries.emplace_back(LogEntryHeader{.position = {Term{term}, LogIndex{index}}},
+                         std::to_string(index));
+  }
+  append_stream_write(stream, Term{previous_term}, entries);
+}
+
+TEST(SharedLogTest, ContinuesOnlyALogThatEndsInTheStream) {
+  ByteBuffer stream;
+  append_write(stream, 1, {{1, 5}, {2, 6}});
+  append_write(stream, 2, {{2, 7}});
+  const auto continue_log = [&](uint64_t term, uint64_t index) {
+    Positions positions;
+    for (const LogEntry& entry :
+         read_stream_continuation(stream.get_view(), {Term{term}, LogIndex{index}})) {
+      positions.emplace_back(entry.get_position().term.value, entry.get_position().index.value);
+    }
+    return positions;
+  };
+  EXPECT_EQ(continue_log(1, 4), (Positions{{1, 5}, {2, 6}, {2, 7}}));
+  EXPECT_EQ(continue_log(1, 5), (Positions{{2, 6}, {2, 7}}));
+  EXPECT_EQ(continue_log(2, 7), Positions{});
+  EXPECT_EQ(continue_log(1, 3), Positions{});  // The directory is an old copy.
+  EXPECT_EQ(continue_log(3, 6), Positions{});  // The directory has replaced entry 6.
+}
+
+TEST(SharedLogTest, AbsorbsAStreamDespiteACrashAtAnyStep) {
+  const auto read_stream = [](SharedStreamId /*id*/) -> Result<std::optional<SharedStream>> {
+    SharedStream stream;
+    append_write(stream.bytes, 1, {{1, 2}, {1, 3}});
+    return {std::move(stream)};
+  };
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    TestDisk disk(seed);
+    ASSERT_TRUE(disk.restart_process());
+    ASSERT_TRUE(disk.run_request(
+        WriteLog{make_hard_state(1), make_write(1, {"1"}).entries, SharedStreamId{1}}));
+    disk.file_system.get_faults().remaining_operation_count = seed % 25;
+    static_cast<void>(disk.restart_process(read_stream));
+    disk.file_system.get_faults() = {};
+    const bool loses_power = seed % 2 == 0;
+    if (loses_power) {
+      disk.lose_power();
+    }
+    ASSERT_TRUE(disk.restart_process(read_stream));
+    EXPECT_EQ(disk.loaded.contents.payloads, (std::vector<std::string>{"1", "2", "3"}))
+        << "seed=" << seed;
+    EXPECT_EQ(disk.loaded.trust, loses_power ? DiskTrust::kUnverified : DiskTrust::kVerified)
+        << "seed=" << seed;
+  }
+}
+
+}  // namespace
+}  // namespace slotkv
