@@ -157,4 +157,15 @@ Status check_convergence(Cluster& cluster) {
   return {};
 }
 
+Status check_common_owners(const History& history, const KeyGroup& group) {
+  const auto get_owner = [](const auto& period) { return period.second.owner; };
+  for (const Slot slot : group.slots) {
+    if (!std::ranges::equal(history.ownership.at(slot), history.ownership.at(group.slots[0]), {},
+                            get_owner, get_owner)) {
+      return make_error("a transfer separated slot {} from its slot group", slot.value);
+    }
+  }
+  return {};
+}
+
 }  // namespace slotkv::simulation

@@ -14,4 +14,7 @@ void observe_cluster(Cluster& cluster, History& history);
 // which all cluster maps agree, and no transfer holds any resource.
 Status check_convergence(Cluster& cluster);
 
+// Succeeds if the slots of `group` have had the same sequence of owners.
+Status check_common_owners(const History& history, const KeyGroup& group);
+
 }  // namespace slotkv::simulation

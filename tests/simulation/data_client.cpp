@@ -15,6 +15,7 @@ bool is_expected_error(const Reply& reply, const FeatureSet& features) {
   constexpr std::array<std::string_view, 5> kCodes{"MOVED", "ASK", "CROSSSLOT", "CLUSTERDOWN",
                                                    "UNKNOWN"};
   return reply.has_error_code("ASSERTFAILED") ||
+         (features.contains(Feature::kLowMemory) && reply.text.find("OOM ") != std::string::npos) ||
          (reply.has_error_code("NOREPLICAS") && features.contains(Feature::kForcedRecovery)) ||
          std::ranges::count(kCodes, client::get_error_code(reply.text)) > 0 ||
          (reply.text.starts_with("EXECABORT Transaction rolled back") &&

@@ -26,6 +26,8 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kReplaceNode, "replace-node"},
     {kScan, "scan"},
     {kUpgrade, "upgrade", 0.15},
+    {kLowMemory, "low-memory", 0.2},
+    {kSlotGroup, "slot-group"},
     {kKillProcess, "kill-process"},
     {kStopProcess, "stop-process"},
     {kPauseProcess, "pause-process"},
@@ -76,6 +78,11 @@ constexpr auto kConflicts = std::to_array<std::pair<Feature, Feature>>({
     {kFlush, kImport},
     {kFlush, kScan},
     {kFlush, kReadAtDeadline},
+    // Their writes must not be refused.
+    {kLowMemory, kSingleFault},
+    {kLowMemory, kScan},
+    // The group is stored at the start, which needs format version 2.
+    {kSlotGroup, kUpgrade},
     // Both change the membership.
     {kForcedRecovery, kReplaceNode},
 });

@@ -22,10 +22,12 @@ enum class Feature : uint8_t {
   kAllCommands,
   kFlush,  // Like kAllCommands, but flushes commit, so no other workload can keep keys.
   kImport,
+  kLowMemory,
   kManualMove,
   kReadAtDeadline,
   kReplaceNode,
   kScan,
+  kSlotGroup,
   kUpgrade,
 
   // Faults.

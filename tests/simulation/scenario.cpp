@@ -64,6 +64,10 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
     settings.replication.max_backlog_bytes +=
         2 * settings.replication.max_uncommitted_bytes + 256 * kKiB;
   }
+  if (features.contains(Feature::kLowMemory)) {
+    settings.memory.max_memory_bytes =
+        settings.memory.import_budget_bytes + draw_size(16 * kKiB, 4);
+  }
   if (features.contains(Feature::kUpgrade)) {
     settings.replication.initial_format_version = kFormatVersion1;
   }
@@ -89,6 +93,15 @@ std::vector<KeyGroup> create_groups(const Cluster& cluster, const FeatureSet& fe
   groups.front().is_table_driven =
       features.contains(Feature::kFlush) || features.contains(Feature::kAllCommands);
   return groups;
+}
+
+void store_slot_group(Cluster& cluster, const KeyGroup& group) {
+  Command command{"CLUSTER", "ADDGROUP", "group", "SLOTSRANGE"};
+  for (const Slot slot : group.slots) {
+    command.insert(command.end(), 2, std::to_string(slot.value));
+  }
+  SLOTKV_CHECK(cluster.connect_to(*cluster.find_owner(group.slots[0])).run_command(command) ==
+               "OK");
 }
 
 // Widens the tolerance for the combinations of faults in which the time cannot be known.
@@ -221,6 +234,9 @@ class Scenario {
       machine.set_wall_clock_error(world_.draw_duration(-kMaxClockSkew, kMaxClockSkew));
     }
     observe_cluster(cluster_, history_);
+    if (features_.contains(Feature::kSlotGroup)) {
+      store_slot_group(cluster_, history_.groups.front());
+    }
     if (features_.contains(Feature::kScan)) {
       ScanClient::load_elements(cluster_, get_scanned_slot());
     }
@@ -295,6 +311,9 @@ class Scenario {
 
   Status check_final_state() {
     SLOTKV_RETURN_IF_ERROR(check_convergence(cluster_));
+    if (features_.contains(Feature::kSlotGroup)) {
+      SLOTKV_RETURN_IF_ERROR(check_common_owners(history_, history_.groups.front()));
+    }
     for (const NodeReplacement& replacement : replacements_) {
       SLOTKV_RETURN_IF_ERROR(replacement.check_completion());
     }
