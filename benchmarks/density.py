@@ -1,0 +1,187 @@
+"""Measures many lightly loaded shards on three simulated hosts, as a large cluster has them.
+
+The servers are confined to a set of cores, but not pinned singly. The generator uses all shards.
+"""
+
+import argparse
+import json
+import os
+import shlex
+import statistics
+import sys
+import tempfile
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+from benchmarks.clusters import (
+    SLOTKV_PROGRAM_DIRECTORY,
+    LocalCluster,
+    find_free_ports,
+    run_program,
+    run_script,
+)
+from benchmarks.host_load import read_host_counters
+from benchmarks.options import add_system_options, assign_cores, rotate_systems, select_systems
+from benchmarks.systems import System
+
+WARMUP_SECONDS = 2
+# The counters are read this far inside the measured period.
+MARGIN_SECONDS = 0.1
+KERNEL_THREAD_LIST = Path("/proc/2/task/2/children")
+Figures = dict[str, float]
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m benchmarks.density", description=__doc__)
+    add_system_options(parser)
+    add = parser.add_argument
+    add("--shards", type=int, default=12)
+    add("--shard-rate", type=int, default=12_500, help="operations/s; 0 runs a closed loop")
+    add("--shard-keys", type=int, default=500_000)
+    add("--duration", type=int, default=5, help="seconds of each measurement")
+    add("--profiles", nargs="+", default=["multiplexed", "pooled"])
+    add("--transfers", action="store_true", help="move 2.5 slots and import 0.56 MB/s per shard")
+    add("--generator-flags", type=shlex.split, default=[], help="as in --generator-flags=--zipf=0")
+    parser.set_defaults(systems=["slotkv-fsync", "valkey-replicated"])
+    options = parser.parse_args()
+    options.server_cores = options.server_cores or sorted(os.sched_getaffinity(0))[:-3][:9]
+    assign_cores(options, 3)
+    return options
+
+
+def read_thread_counters(threads: Iterable[Path]) -> Counter[str]:
+    counters: Counter[str] = Counter()
+    for thread in threads:
+        with suppress(OSError):  # The thread has exited.
+            counters["cpu_ns"] += int((thread / "schedstat").read_text().split()[0])
+            counters["wakeups"] += read_field(thread / "status", "voluntary_ctxt_switches:")
+            counters["disk_bytes"] += read_field(thread / "io", "write_bytes:")
+    return counters
+
+
+def read_field(path: Path, name: str) -> int:
+    words = path.read_text().split()
+    return int(words[words.index(name) + 1])
+
+
+def read_counters(cluster: LocalCluster, cores: Sequence[int]) -> Counter[str]:
+    tasks = [Path(f"/proc/{process_id}/task") for process_id in cluster.list_all_process_ids()]
+    start_time_ns = time.monotonic_ns()
+    counters = read_thread_counters(thread for task in tasks for thread in task.iterdir())
+    counters["time_ns"] = (start_time_ns + time.monotonic_ns()) // 2
+    with suppress(OSError):  # A container does not show them.
+        kernel_threads = [Path("/proc", name) for name in KERNEL_THREAD_LIST.read_text().split()]
+        counters["cpu_ns"] += read_thread_counters(kernel_threads)["cpu_ns"]
+    for name, *ticks in map(str.split, Path("/proc/stat").read_text().splitlines()):
+        if name in [f"cpu{core}" for core in cores]:
+            idle_ns = (int(ticks[3]) + int(ticks[4])) * 10**9 // os.sysconf("SC_CLK_TCK")
+            counters["core_ns"] += time.monotonic_ns() - idle_ns
+    counters["disk_writes"] = read_host_counters()["disk_writes"]
+    return counters
+
+
+def measure_profile(
+    options: argparse.Namespace, system: System, cluster: LocalCluster, profile: str, run_index: int
+) -> Figures:
+    start_time = time.time() + 0.5 + options.shards / 50
+    seconds = WARMUP_SECONDS + options.duration
+    flags = [
+        *(
+            "--skip-preload",
+            "--rate",
+            options.shards * options.shard_rate,
+            "--start-at",
+            start_time,
+        ),
+        *(
+            "--warmup",
+            WARMUP_SECONDS,
+            "--duration",
+            options.duration,
+            "--random-seed",
+            run_index + 1,
+        ),
+        *system.list_generator_flags(profile),
+    ]
+    if options.transfers and not system.peer:
+        flags += ["--migrate-slots", options.shards * 5 // 2]
+        flags += ["--import-bytes", options.shards * seconds * 555_000]
+    with ThreadPoolExecutor() as executor:
+        output = executor.submit(run_generator, options, cluster, *flags)
+        time.sleep(max(0, start_time + WARMUP_SECONDS + MARGIN_SECONDS - time.time()))
+        old_counters = read_counters(cluster, options.server_cores)
+        time.sleep(max(0, start_time + seconds - 2 * MARGIN_SECONDS - time.time()))
+        counters = read_counters(cluster, options.server_cores) - old_counters
+    report = json.loads(output.result())
+    operation_count = report["operations_per_second"] * counters["time_ns"] / 1e9
+    return {
+        "Thousand operations/s": report["operations_per_second"] / 1000,
+        "CPU µs": counters["cpu_ns"] / 1000 / operation_count,
+        "Core µs": counters["core_ns"] / 1000 / operation_count,
+        "Wake-ups": counters["wakeups"] / operation_count,
+        "Disk writes": counters["disk_writes"] / operation_count,
+        "Disk bytes": counters["disk_bytes"] / operation_count,
+        "p50 ms": report["checkout_latency_ms"]["p50"],
+        "p99 ms": report["checkout_latency_ms"]["p99"],
+    }
+
+
+def run_generator(options: argparse.Namespace, cluster: LocalCluster, *flags: object) -> str:
+    return run_program(
+        *("taskset", "--cpu-list", ",".join(map(str, options.generator_cores))),
+        *(SLOTKV_PROGRAM_DIRECTORY / "slotkv-bench", "onsale", "--json", "--quiet"),
+        *("--seed", cluster.seed, "--threads", len(options.generator_cores)),
+        *("--keys", options.shards * options.shard_keys, *flags, *options.generator_flags),
+    )
+
+
+def measure_system(
+    options: argparse.Namespace, system: System, run_index: int
+) -> dict[str, Figures]:
+    ports = find_free_ports(options.base_port, options.shards)
+    os.sched_setaffinity(0, options.server_cores)  # The servers inherit it.
+    with (
+        tempfile.TemporaryDirectory(dir=options.output_directory) as directory,
+        system.run_cluster(Path(directory).absolute(), ports) as cluster,
+    ):
+        os.sched_setaffinity(0, options.generator_cores)
+        preload_flags = ("--rate", 100, "--warmup", 0, "--duration", 1, *system.generator_flags)
+        run_generator(options, cluster, *preload_flags)
+        return {
+            profile: measure_profile(options, system, cluster, profile, run_index)
+            for profile in options.profiles
+        }
+
+
+def format_row(profile: str, system_name: str, runs: Sequence[Figures]) -> str:
+    cells = [profile, system_name]
+    for name in runs[0]:
+        values = [figures[name] for figures in runs]
+        median, low, high = (
+            f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+            for value in (statistics.median(values), min(values), max(values))
+        )
+        cells.append(median if len(runs) == 1 else f"{median} ({low}-{high})")
+    return f"| {' | '.join(cells)} |"
+
+
+def main() -> None:
+    options = parse_options()
+    options.output_directory.mkdir(parents=True, exist_ok=True)
+    results: defaultdict[tuple[str, str], list[Figures]] = defaultdict(list)
+    for run_index in range(options.runs):
+        for system in rotate_systems(select_systems(options), run_index):
+            for profile, figures in measure_system(options, system, run_index).items():
+                results[profile, system.name].append(figures)
+                print(format_row(profile, system.name, [figures]), file=sys.stderr)
+    print(f"| Profile | System | {' | '.join(figures)} |\n|{'---|' * (len(figures) + 2)}")
+    for (profile, system_name), runs in sorted(results.items()):
+        print(format_row(profile, system_name, runs))
+
+
+if __name__ == "__main__":
+    run_script(main)
