@@ -84,13 +84,6 @@ void Machine::stall_event_loop(Duration duration, bool is_computing) {
   is_loop_computing_ = is_computing;
 }
 
-void Machine::restore_files(const FileCopy& copy) {
-  SLOTKV_CHECK(!is_running());
-  disk_ = copy.disk;
-  disk_.get_faults() = {};
-  marker_store_ = copy.marker_store;
-}
-
 // This and set_clock_rates run an iteration, which converts the next wake-up to true time again.
 void Machine::advance_monotonic_clock(Duration step) {
   clock_.set_monotonic_time(clock_.read_clocks().monotonic + step);

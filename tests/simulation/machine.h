@@ -21,12 +21,6 @@ namespace slotkv::simulation {
 
 class Socket;
 
-// What a file-level backup of a machine holds: the data directory and the marker file.
-struct FileCopy {
-  MemoryFileSystem disk;
-  MemoryMarkerStore marker_store;
-};
-
 // A machine with a disk, clocks and at most one process. The process runs the production EventLoop,
 // Node and DataDirectory; this class replaces the server's sockets and threads.
 class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost, AgentSignals {
@@ -79,9 +73,6 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost,
   void stall_disk(Duration duration) { disk_resume_time_ = world_.get_elapsed() + duration; }
   // Replace it only while no process runs.
   MemoryFileSystem& get_disk() { return disk_; }
-  FileCopy copy_files() const { return {disk_, marker_store_}; }
-  // Requires that no process runs.
-  void restore_files(const FileCopy& copy);
 
   void set_wall_clock_error(Duration error) { clock_.set_wall_error(error); }
   void advance_monotonic_clock(Duration step);
