@@ -113,6 +113,28 @@ def test_needs_the_password_of_a_protected_cluster(start_cluster, start_onsale, 
     assert onsale.wait_for_report()["error_examples"] == []
 
 
+def test_keeps_the_text_of_an_error(start_cluster, start_onsale):
+    cluster = start_cluster(1)
+    primary = cluster.shards[0].wait_for_primary()
+    primary.execute("SETRANGE", "padding", 32 * 2**20, "x")
+    onsale = start_onsale(cluster, *SMALL_LOAD, UNTIL_INTERRUPTED)
+    onsale.wait_until_started()
+    primary.execute("CONFIG", "SET", "maxmemory", "16mb")
+    wait_until(lambda: "errorstat_OOM" in primary.get_info(), "a write of the on-sale gets OOM")
+    with primary.connect() as client:
+        expected_error = str(client.try_execute("SET", "key", "value"))
+
+    report = stop_onsale(onsale)
+    assert report["totals"]["failed_operations"] > 0
+    assert expected_error in report["error_examples"]
+
+    result = run_program(
+        "slotkv-bench", "onsale", "--seed", primary.address, *SMALL_LOAD, check=False
+    )
+    assert result.returncode == 2
+    assert f"the preload failed: {expected_error}" in result.stderr
+
+
 @pytest.mark.parametrize("peer", ["valkey", "redis"])
 @pytest.mark.parametrize("mode_index", [0, 1], ids=["fsync", "replicated"])
 def test_runs_against_a_peer(peer, mode_index, reserve_ports, tmp_path):
