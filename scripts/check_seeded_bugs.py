@@ -75,7 +75,7 @@ SEEDED_BUGS = (
     SeededBug(
         "expiry-without-time-entry",
         "src/node/node.cpp",
-        " || parts.executor.needs_time_entry()",
+        " || components.executor.needs_time_entry()",
         "",
     ),
     SeededBug(
@@ -87,7 +87,7 @@ SEEDED_BUGS = (
     SeededBug(
         "replica-scan-without-barrier",
         "src/execution/admission.cpp",
-        "is_replica && needs.is_keyspace_wide",
+        "is_replica && requirements.is_keyspace_wide",
         "false",
     ),
     SeededBug(

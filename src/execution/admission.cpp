@@ -16,7 +16,8 @@ Admission refuse_request(std::string_view message) {
 }
 
 Error make_redirect(std::string_view code, Slot slot, const NodeAddress& address) {
-  return make_error("{} {} {}:{}", code, slot.value, address.host, address.client_port);
+  return make_error("{} {} {}:{}", code, slot.value, address.host, address.client_port)
+      .with_code(ErrorCode::kRedirect);
 }
 
 Admission redirect_to_shard(const AdmissionState& state, std::string_view code, Slot slot,
@@ -61,14 +62,14 @@ ShardId find_settled_owner(const AdmissionState& state, Slot slot) {
 
 // Whether the owners of a command's or script's slots would redirect it to each other forever. A
 // redirected EXEC does not loop, because it ends its transaction.
-bool spans_shards(const AdmissionState& state, const RequestNeeds& needs) {
-  if (needs.is_exec || (needs.keys.size() < 2 && !needs.script_slot)) {
+bool spans_shards(const AdmissionState& state, const AdmissionRequirements& requirements) {
+  if (requirements.is_exec || (requirements.keys.size() < 2 && !requirements.script_slot)) {
     return false;
   }
   ShardId first_owner =
-      needs.script_slot ? find_settled_owner(state, *needs.script_slot) : ShardId{};
+      requirements.script_slot ? find_settled_owner(state, *requirements.script_slot) : ShardId{};
   std::bitset<kSlotCount> visited_slots;
-  for (const SlotKey& key : needs.keys) {
+  for (const SlotKey& key : requirements.keys) {
     if (visited_slots.test(key.get_slot().value)) {
       continue;
     }
@@ -84,28 +85,29 @@ bool spans_shards(const AdmissionState& state, const RequestNeeds& needs) {
 }
 
 // Redirects a request that only the primary can serve, after waiting for one to be elected.
-Admission defer_to_primary(const AdmissionState& state, const RequestNeeds& needs,
+Admission defer_to_primary(const AdmissionState& state, const AdmissionRequirements& requirements,
                            const RequestProgress& progress) {
   if (state.remote_primary == nullptr && progress.waited < state.settings.unavailable_timeout) {
     return {WaitReason::kRouting};
   }
-  if (needs.is_write && needs.keys.empty() && state.remote_primary != nullptr) {
+  if (requirements.is_write && requirements.keys.empty() && state.remote_primary != nullptr) {
     return refuse_request("READONLY You can't write against a read only replica.");
   }
-  return {.refusal = redirect_to_primary(state, get_first_slot(needs.keys))};
+  return {.refusal = redirect_to_primary(state, get_first_slot(requirements.keys))};
 }
 
-Admission admit_while_unavailable(const AdmissionState& state, const RequestNeeds& needs,
+Admission admit_while_unavailable(const AdmissionState& state,
+                                  const AdmissionRequirements& requirements,
                                   const RequestProgress& progress) {
   if (state.is_removed) {
     return refuse_request("CLUSTERDOWN This node was removed from the cluster");
   }
   const bool is_replica_read =
-      !needs.is_write && (needs.allows_replica_reads || needs.keys.empty());
+      !requirements.is_write && (requirements.allows_replica_reads || requirements.keys.empty());
   if (is_replica_read && progress.waited < state.settings.slot_move_timeout) {
     return {WaitReason::kRouting};
   }
-  return defer_to_primary(state, needs, progress);
+  return defer_to_primary(state, requirements, progress);
 }
 
 // A primary's redirect during a handoff would only come back. So it waits longer if the handoff
@@ -153,11 +155,11 @@ std::optional<Slot> find_migrating_slot(const Keyspace& keyspace) {
   return std::nullopt;
 }
 
-Admission admit_write(const AdmissionState& state, const RequestNeeds& needs) {
-  if (state.has_single_voter && !needs.changes_membership) [[unlikely]] {
+Admission admit_write(const AdmissionState& state, const AdmissionRequirements& requirements) {
+  if (state.has_single_voter && !requirements.changes_membership) [[unlikely]] {
     return refuse_request("NOREPLICAS Not enough good replicas to write.");
   }
-  Admission admission = admit_write_memory(state, needs);
+  Admission admission = admit_write_memory(state, requirements);
   if (!state.has_proposal_capacity && !admission.refusal) {
     admission.wait_reason = WaitReason::kLog;
   }
@@ -166,36 +168,38 @@ Admission admit_write(const AdmissionState& state, const RequestNeeds& needs) {
 
 // Either barrier shows which slots the shard owns. The executor requires a log entry afterwards if
 // the result includes a key that may have expired. Where that is foreseeable, this saves a wait.
-Admission admit_replica_listing(const AdmissionState& state, const RequestNeeds& needs,
+Admission admit_replica_listing(const AdmissionState& state,
+                                const AdmissionRequirements& requirements,
                                 const RequestProgress& progress) {
-  const bool needs_log_entry = needs.reads_all_keys && !progress.passed_barrier &&
+  const bool needs_log_entry = requirements.reads_all_keys && !progress.passed_barrier &&
                                state.keyspace.may_expire_keys_by(state.present_estimate);
   return admit_after_barrier(needs_log_entry ? BarrierKind::kLogEntry : BarrierKind::kReadIndex,
-                             state, needs, progress);
+                             state, requirements, progress);
 }
 
 }  // namespace
 
-Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
+Admission admit_request(const AdmissionState& state, const AdmissionRequirements& requirements,
                         const RequestProgress& progress) {
-  if (!needs.uses_replicated_state()) {
+  if (!requirements.uses_replicated_state()) {
     return {};
   }
   if (state.role == ServingRole::kUnconfigured) [[unlikely]] {
     return refuse_request(kSlotNotServedError);
   }
-  if ((state.is_removed || state.role == ServingRole::kUnavailable) && spans_shards(state, needs))
-      [[unlikely]] {
+  if ((state.is_removed || state.role == ServingRole::kUnavailable) &&
+      spans_shards(state, requirements)) [[unlikely]] {
     return refuse_request(kCrossShardError);
   }
-  if (state.is_removed && (!needs.keys.empty() || needs.is_keyspace_wide)) [[unlikely]] {
-    const std::optional<Slot> slot = get_first_slot(needs.keys);
+  if (state.is_removed && (!requirements.keys.empty() || requirements.is_keyspace_wide))
+      [[unlikely]] {
+    const std::optional<Slot> slot = get_first_slot(requirements.keys);
     return slot ? redirect_to_shard(state, "MOVED", *slot,
                                     state.cluster_map.get_assignment(*slot).owner)
                 : refuse_request(kSlotNotServedError);
   }
   if (state.role == ServingRole::kUnavailable) [[unlikely]] {
-    return admit_while_unavailable(state, needs, progress);
+    return admit_while_unavailable(state, requirements, progress);
   }
   if (state.is_membership_check_pending) [[unlikely]] {
     return progress.waited < state.settings.unavailable_timeout
@@ -208,7 +212,7 @@ Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
   }
 
   std::optional<Slot> migrating_slot;
-  for (const SlotKey& key : needs.keys) {
+  for (const SlotKey& key : requirements.keys) {
     switch (state.keyspace.get_slot_state(key.get_slot())) {
       case SlotState::kStable:
         break;
@@ -216,11 +220,13 @@ Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
         migrating_slot = migrating_slot.value_or(key.get_slot());
         break;
       case SlotState::kAbsent:
-        return spans_shards(state, needs) ? refuse_request(kCrossShardError)
-                                          : route_absent_slot(state, key.get_slot(), progress);
+        return spans_shards(state, requirements)
+                   ? refuse_request(kCrossShardError)
+                   : route_absent_slot(state, key.get_slot(), progress);
       case SlotState::kReserved:
         // CLUSTERSCAN must be able to pass through the empty slot.
-        if (needs.is_write || needs.is_transaction || !needs.is_keyspace_wide) {
+        if (requirements.is_write || requirements.is_transaction ||
+            !requirements.is_keyspace_wide) {
           return refuse_request(kSlotNotServedError);
         }
         break;
@@ -228,23 +234,25 @@ Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
   }
 
   const bool is_replica = state.role == ServingRole::kReplica;
-  if (is_replica && (needs.is_write || (!needs.keys.empty() && !needs.allows_replica_reads))) {
-    return defer_to_primary(state, needs, progress);
+  if (is_replica && (requirements.is_write ||
+                     (!requirements.keys.empty() && !requirements.allows_replica_reads))) {
+    return defer_to_primary(state, requirements, progress);
   }
-  if (needs.writes_all_slots && !migrating_slot) [[unlikely]] {
+  if (requirements.writes_all_slots && !migrating_slot) [[unlikely]] {
     migrating_slot = find_migrating_slot(state.keyspace);
   }
-  if (migrating_slot && (needs.is_write || needs.is_transaction)) [[unlikely]] {
+  if (migrating_slot && (requirements.is_write || requirements.is_transaction)) [[unlikely]] {
     return route_migrating_slot(state, *migrating_slot, progress);
   }
-  if (is_replica && needs.is_keyspace_wide) {
-    return admit_replica_listing(state, needs, progress);
+  if (is_replica && requirements.is_keyspace_wide) {
+    return admit_replica_listing(state, requirements, progress);
   }
-  return needs.is_write ? admit_write(state, needs) : Admission{};
+  return requirements.is_write ? admit_write(state, requirements) : Admission{};
 }
 
 Admission admit_after_barrier(BarrierKind kind, const AdmissionState& state,
-                              const RequestNeeds& needs, const RequestProgress& progress) {
+                              const AdmissionRequirements& requirements,
+                              const RequestProgress& progress) {
   if (progress.passed_barrier >= kind) {
     return {};
   }
@@ -252,7 +260,7 @@ Admission admit_after_barrier(BarrierKind kind, const AdmissionState& state,
     return {kind == BarrierKind::kReadIndex ? WaitReason::kReadIndexBarrier
                                             : WaitReason::kLogEntryBarrier};
   }
-  return {.refusal = redirect_to_primary(state, get_first_slot(needs.keys))};
+  return {.refusal = redirect_to_primary(state, get_first_slot(requirements.keys))};
 }
 
 Error redirect_to_primary(const AdmissionState& state, std::optional<Slot> slot) {

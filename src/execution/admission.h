@@ -16,7 +16,7 @@
 namespace slotkv {
 
 // What one command, or all commands of a transaction together, need from the node.
-struct RequestNeeds {
+struct AdmissionRequirements {
   std::span<const SlotKey> keys;
   bool is_write = false;
   bool is_keyspace_wide = false;
@@ -96,12 +96,13 @@ struct Admission {
   bool is_granted() const { return wait_reason == WaitReason::kNone && !refusal; }
 };
 
-Admission admit_request(const AdmissionState& state, const RequestNeeds& needs,
+Admission admit_request(const AdmissionState& state, const AdmissionRequirements& requirements,
                         const RequestProgress& progress);
 
 // Admits a replica's request that must first pass a barrier of `kind`.
 Admission admit_after_barrier(BarrierKind kind, const AdmissionState& state,
-                              const RequestNeeds& needs, const RequestProgress& progress);
+                              const AdmissionRequirements& requirements,
+                              const RequestProgress& progress);
 
 // Returns MOVED to the shard's primary, or CLUSTERDOWN if no other node is known to be it. A
 // request without keys has no `slot`.

@@ -136,7 +136,7 @@ ExecutionResult Executor::execute_request(const Request& request, Attempt& attem
     return refuse_before_admission(request, attempt, Error{std::string(kUnknownOutcomeError)});
   }
   Unit unit{request, {.keys = request.keys, .allows_replica_reads = session.allows_replica_reads}};
-  unit.needs.add_command(command);
+  unit.requirements.add_command(command);
   return execute_unit(unit, attempt);
 }
 
@@ -249,7 +249,7 @@ ExecutionResult Executor::execute_transaction(const Request& request, Attempt& a
              .allows_replica_reads = attempt.session.allows_replica_reads}};
   for (size_t index = 0; index < transaction_requests_.size(); ++index) {
     const CommandSpec& command = *transaction_requests_.get_request(index).command;
-    unit.needs.add_command(command);
+    unit.requirements.add_command(command);
     unit.reads_replicated_state |= command.flags.reads_replicated_state;
   }
   const ExecutionResult result = execute_unit(unit, attempt);
@@ -261,7 +261,8 @@ ExecutionResult Executor::execute_transaction(const Request& request, Attempt& a
 }
 
 ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
-  if (const Admission admission = admit_request(admission_state_, unit.needs, attempt.progress);
+  if (const Admission admission =
+          admit_request(admission_state_, unit.requirements, attempt.progress);
       !admission.is_granted()) [[unlikely]] {
     return defer_or_refuse(admission, unit, attempt);
   }
@@ -269,7 +270,8 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   const size_t reply_offset = attempt.output.size();
   unit.savepoint = keyspace_.get_savepoint();
   work_limiter_.reset_steps();
-  const bool may_write = writer_ && (unit.needs.is_write || unit.needs.is_transaction);
+  const bool may_write =
+      writer_ && (unit.requirements.is_write || unit.requirements.is_transaction);
   if (may_write) {
     writer_->begin_unit(admission_state_.memory.get_unit_limits());
   } else if (!writer_) {
@@ -277,7 +279,7 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   }
   ReplyWriter reply = make_reply_writer(attempt);
   Admission& outcome = unit.outcome;
-  if (unit.needs.is_exec) {
+  if (unit.requirements.is_exec) {
     CommandStatistics& statistics = get_statistics(*unit.request.command);
     ++statistics.call_count;
     sample_call(statistics, [&] {
@@ -312,7 +314,7 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
                              bound_request_time(attempt.progress)) {
     // The key may have expired, or a renewal may be in flight. Only the primary knows which.
     if (Admission admission = admit_after_barrier(BarrierKind::kLogEntry, admission_state_,
-                                                  unit.needs, attempt.progress);
+                                                  unit.requirements, attempt.progress);
         !admission.is_granted()) {
       outcome = std::move(admission);
     }
@@ -329,8 +331,8 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
     return defer_or_refuse(outcome, unit, attempt);
   }
 
-  ExecutionResult result{.slot = get_first_slot(unit.needs.keys)};
-  if (writer_ && (unit.needs.uses_replicated_state() || unit.reads_replicated_state)) {
+  ExecutionResult result{.slot = get_first_slot(unit.requirements.keys)};
+  if (writer_ && (unit.requirements.uses_replicated_state() || unit.reads_replicated_state)) {
     const size_t effect_bytes = keyspace_.get_savepoint().effect_bytes;
     const bool has_written =
         effect_bytes != unit.savepoint.effect_bytes || unit.request.command->flags.requires_primary;
@@ -348,15 +350,14 @@ ExecutionResult Executor::defer_or_refuse(const Admission& admission, const Unit
   if (!admission.refusal) {
     return {admission.wait_reason};
   }
-  const std::string& message = admission.refusal->message;
-  if (message.starts_with("MOVED ") || message.starts_with("ASK ")) {
+  if (admission.refusal->code == ErrorCode::kRedirect) {
     ++node_.statistics.redirect_count;
   }
   ++get_statistics(*unit.request.command).rejected_count;
-  make_reply_writer(attempt).write_error(message);
+  make_reply_writer(attempt).write_error(*admission.refusal);
   return {.reply_kind = writer_ ? ReplyKind::kRead : ReplyKind::kLocal,
           .is_refused = true,
-          .slot = get_first_slot(unit.needs.keys)};
+          .slot = get_first_slot(unit.requirements.keys)};
 }
 
 void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
@@ -431,7 +432,7 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
         .session = attempt.session,
         .node = node_,
         .work_limiter = &work_limiter_,
-        .can_wait = !unit.needs.is_transaction,
+        .can_wait = !unit.requirements.is_transaction,
         .is_retry = attempt.progress.retry_term.has_value(),
         .waited = attempt.progress.retry_term ? attempt.progress.waited : Duration{}};
     (*server_handler)(context, reply);
@@ -475,8 +476,8 @@ void Executor::log_unit_if_slow(const Unit& unit, const Session& session) {
   node_.slow_log.add_entry(
       {.time = node_.now.wall,
        .duration = duration,
-       .arguments = unit.needs.is_exec ? summarize_transaction(transaction_requests_)
-                                       : summarize_request(unit.request),
+       .arguments = unit.requirements.is_exec ? summarize_transaction(transaction_requests_)
+                                              : summarize_request(unit.request),
        .client_address = session.remote_address,
        .client_name = session.name},
       node_.settings.max_slow_log_entry_count);

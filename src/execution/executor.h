@@ -72,14 +72,14 @@ class Executor {
   // The commands that run atomically: one request, or the queue of an EXEC.
   struct Unit {
     // Aggregate initialization would first clear the whole object, with a slow string instruction.
-    Unit(const Request& unit_request, const RequestNeeds& initial_needs)
+    Unit(const Request& unit_request, const AdmissionRequirements& initial_requirements)
         : request(unit_request),
-          needs(initial_needs),
+          requirements(initial_requirements),
           reads_replicated_state(request.command->flags.reads_replicated_state) {}
 
     const Request& request;
-    RequestNeeds needs;           // The commands of a script are added as they run.
-    bool reads_replicated_state;  // Besides what `needs` says.
+    AdmissionRequirements requirements;  // The commands of a script are added as they run.
+    bool reads_replicated_state;         // Besides what `requirements` says.
     Savepoint savepoint;
     Admission outcome;  // Unless it is granted at the end, the unit is rolled back.
     std::optional<Duration> script_start_time;

@@ -12,19 +12,20 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
       : executor_(executor), unit_(unit), attempt_(attempt) {}
 
   bool admit_writes(bool grows_memory) override {
-    return admit_needs({.keys = unit_.needs.keys, .is_write = true, .grows_memory = grows_memory});
+    return admit_requirements(
+        {.keys = unit_.requirements.keys, .is_write = true, .grows_memory = grows_memory});
   }
 
   bool run_command(const Request& request, ReplyWriter& reply) override {
     const CommandSpec& command = *request.command;
-    RequestNeeds needs{.keys = request.keys};
-    needs.add_command(command);
-    if (!admit_needs(needs)) {
+    AdmissionRequirements requirements{.keys = request.keys};
+    requirements.add_command(command);
+    if (!admit_requirements(requirements)) {
       return false;
     }
-    unit_.needs.add_command(command);
+    unit_.requirements.add_command(command);
     unit_.reads_replicated_state |= !request.keys.empty() || command.flags.reads_replicated_state;
-    if (unit_.needs.keys.empty() && !request.keys.empty()) {
+    if (unit_.requirements.keys.empty() && !request.keys.empty()) {
       adopt_undeclared_key(request.keys.front());
     }
 
@@ -38,15 +39,16 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
   }
 
  private:
-  bool admit_needs(RequestNeeds needs) {
-    needs.is_transaction = true;
-    needs.is_exec = unit_.needs.is_exec;
-    needs.script_slot = get_first_slot(unit_.needs.keys);
-    needs.allows_replica_reads = unit_.needs.allows_replica_reads;
-    Admission admission = admit_request(executor_.admission_state_, needs, attempt_.progress);
+  bool admit_requirements(AdmissionRequirements requirements) {
+    requirements.is_transaction = true;
+    requirements.is_exec = unit_.requirements.is_exec;
+    requirements.script_slot = get_first_slot(unit_.requirements.keys);
+    requirements.allows_replica_reads = unit_.requirements.allows_replica_reads;
+    Admission admission =
+        admit_request(executor_.admission_state_, requirements, attempt_.progress);
     // A unit that has written could be waiting for memory that only its own commit frees.
     if (admission.is_granted() ||
-        (admission.wait_reason == WaitReason::kLog && unit_.needs.is_write)) {
+        (admission.wait_reason == WaitReason::kLog && unit_.requirements.is_write)) {
       return true;
     }
     unit_.outcome = std::move(admission);
@@ -58,7 +60,7 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
     UndeclaredKey& copy = executor_.undeclared_key_;
     copy.name = key.get_name();
     copy.key = executor_.keyspace_.get_hasher().make_key(copy.name);
-    unit_.needs.keys = {&*copy.key, 1};
+    unit_.requirements.keys = {&*copy.key, 1};
   }
 
   Executor& executor_;

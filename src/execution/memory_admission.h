@@ -12,13 +12,14 @@ inline Admission refuse_for_memory() {
   return {.refusal = Error{"OOM command not allowed when used memory > 'maxmemory'."}};
 }
 
-inline Admission admit_write_memory(const AdmissionState& state, const RequestNeeds& needs) {
-  if (needs.grows_memory && state.memory.is_data_full()) [[unlikely]] {
+inline Admission admit_write_memory(const AdmissionState& state,
+                                    const AdmissionRequirements& requirements) {
+  if (requirements.grows_memory && state.memory.is_data_full()) [[unlikely]] {
     return refuse_for_memory();
   }
   const bool must_wait =
       state.keyspace.get_undo_bytes() >= state.settings.replication.max_uncommitted_bytes ||
-      (needs.grows_memory && state.memory.must_delay_growth());
+      (requirements.grows_memory && state.memory.must_delay_growth());
   return {must_wait ? WaitReason::kLog : WaitReason::kNone};
 }
 

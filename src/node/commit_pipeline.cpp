@@ -19,10 +19,10 @@ void CommitPipeline::send_parts(const Endpoint& recipient, PeerChannel channel,
 }
 
 void CommitPipeline::seal_with_entry(LogPosition position, size_t entry_bytes,
-                                     std::vector<SlotFact> slot_facts) {
+                                     std::vector<SlotAssignmentUpdate> assignment_updates) {
   open_batch_.position = position;
   open_batch_.entry_bytes = entry_bytes;
-  open_batch_.slot_facts = std::move(slot_facts);
+  open_batch_.assignment_updates = std::move(assignment_updates);
   unresolved_entry_bytes_ += entry_bytes;
   seal_open_batch();
 }
@@ -106,8 +106,8 @@ MonotonicTime CommitPipeline::get_next_wakeup() const {
 void CommitPipeline::release_batch(const Batch& batch) {
   (batch.round ? statistics_.read_confirmation_durations : statistics_.commit_durations)
       .add_sample(now_ - batch.start_time);
-  for (const SlotFact& fact : batch.slot_facts) {
-    cluster_map_.merge_assignment({fact.slot, fact.slot}, fact.assignment);
+  for (const SlotAssignmentUpdate& update : batch.assignment_updates) {
+    cluster_map_.merge_assignment({update.slot, update.slot}, update.assignment);
   }
   for (const HeldMessage& message : batch.messages) {
     peers_.send_message(message.recipient, message.channel, message.bytes);

@@ -11,7 +11,7 @@
 namespace slotkv {
 
 // A slot's owner according to this shard's log.
-struct SlotFact {
+struct SlotAssignmentUpdate {
   Slot slot;
   SlotAssignment assignment;
 };
@@ -48,7 +48,8 @@ class CommitPipeline : public PeerSender {
   }
 
   // Closes the open batch, which has appended the entry at `position`.
-  void seal_with_entry(LogPosition position, size_t entry_bytes, std::vector<SlotFact> slot_facts);
+  void seal_with_entry(LogPosition position, size_t entry_bytes,
+                       std::vector<SlotAssignmentUpdate> assignment_updates);
   // Closes the open batch, which has only observed the log through `position`.
   void seal_with_round(LogPosition position, QuorumRound round);
 
@@ -94,7 +95,7 @@ class CommitPipeline : public PeerSender {
     Outcome outcome = Outcome::kPending;
     std::vector<HeldReply> replies;
     std::vector<HeldMessage> messages;
-    std::vector<SlotFact> slot_facts;
+    std::vector<SlotAssignmentUpdate> assignment_updates;
   };
 
   void seal_open_batch();

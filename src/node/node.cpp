@@ -73,15 +73,15 @@ struct Node::Components final : NodeControl {
   }
 
   // Returns the owners of the slots whose status has changed since the last call.
-  std::vector<SlotFact> take_slot_facts() {
-    std::vector<SlotFact> facts;
+  std::vector<SlotAssignmentUpdate> take_assignment_updates() {
+    std::vector<SlotAssignmentUpdate> updates;
     for (const Slot slot : keyspace.take_changed_slots()) {
       wait_queue.handle_slot_change();
       if (const SlotStatus& status = keyspace.get_slot_status(slot); status.owner) {
-        facts.push_back({slot, {status.epoch, status.owner}});
+        updates.push_back({slot, {status.epoch, status.owner}});
       }
     }
-    return facts;
+    return updates;
   }
   void run_membership_check() {
     membership_check.run_timers(services.now.monotonic);
@@ -147,175 +147,176 @@ struct Node::Components final : NodeControl {
 };
 
 Node::Node(NodeSettings settings, const NodeIo& io, ClockReading now, uint64_t random_seed)
-    : parts_(std::make_unique<Components>(std::move(settings), io, now, random_seed)) {}
+    : components_(std::make_unique<Components>(std::move(settings), io, now, random_seed)) {}
 
 Node::~Node() = default;
 
-StoredStateLoader& Node::get_loader() { return parts_->log; }
+StoredStateLoader& Node::get_loader() { return components_->log; }
 
-Status Node::verify_stored_identity() const { return parts_->log.verify_stored_identity(); }
+Status Node::verify_stored_identity() const { return components_->log.verify_stored_identity(); }
 
-const NodeServices& Node::get_services() const { return parts_->services; }
+const NodeServices& Node::get_services() const { return components_->services; }
 
 void Node::set_time(ClockReading now) {
-  parts_->services.now = now;
-  parts_->log.set_time(now);
-  parts_->log.set_memory_limits(parts_->settings.memory);
-  parts_->keyspace.set_max_memory_bytes(parts_->settings.memory.max_memory_bytes);
-  parts_->clients.set_time(now.monotonic);
+  components_->services.now = now;
+  components_->log.set_time(now);
+  components_->log.set_memory_limits(components_->settings.memory);
+  components_->keyspace.set_max_memory_bytes(components_->settings.memory.max_memory_bytes);
+  components_->clients.set_time(now.monotonic);
 }
 
 void Node::set_timeout_extension(Duration extension) {
-  parts_->log.set_timeout_extension(extension);
+  components_->log.set_timeout_extension(extension);
 }
 
 void Node::handle_client_connected(ClientId id, std::string remote_address) {
-  parts_->clients.open_connection(id, std::move(remote_address));
+  components_->clients.open_connection(id, std::move(remote_address));
 }
 
 std::span<char> Node::prepare_client_input(ClientId id) {
-  return parts_->clients.prepare_input(id);
+  return components_->clients.prepare_input(id);
 }
 
 void Node::commit_client_input(ClientId id, size_t byte_count) {
-  parts_->clients.commit_input(id, byte_count);
+  components_->clients.commit_input(id, byte_count);
 }
 
 void Node::handle_client_input(ClientId id, std::string_view bytes) {
-  parts_->clients.receive_input(id, bytes);
+  components_->clients.receive_input(id, bytes);
 }
 
-void Node::handle_client_writable(ClientId id) { parts_->clients.resume_sending(id); }
+void Node::handle_client_writable(ClientId id) { components_->clients.resume_sending(id); }
 
-void Node::handle_client_end_of_input(ClientId id) { parts_->clients.end_input(id); }
+void Node::handle_client_end_of_input(ClientId id) { components_->clients.end_input(id); }
 
-void Node::handle_client_error(ClientId id) { parts_->clients.abort_connection(id); }
+void Node::handle_client_error(ClientId id) { components_->clients.abort_connection(id); }
 
 void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
                                std::string_view message) {
   switch (channel) {
     case PeerChannel::kReplication:
     case PeerChannel::kSnapshot:
-      return parts_->log.handle_message(sender, message);
+      return components_->log.handle_message(sender, message);
     case PeerChannel::kGossip:
-      if (const std::optional<GossipMessage> decoded =
-              parts_->gossip.handle_message(sender, message, parts_->services.now.monotonic)) {
-        parts_->membership_check.handle_message(sender, decoded->body);
+      if (const std::optional<GossipMessage> decoded = components_->gossip.handle_message(
+              sender, message, components_->services.now.monotonic)) {
+        components_->membership_check.handle_message(sender, decoded->body);
       }
       return;
     case PeerChannel::kTransfer:
-      return parts_->transfers.handle_message(sender, message);
+      return components_->transfers.handle_message(sender, message);
   }
 }
 
 void Node::handle_peer_progress(const Endpoint& sender, PeerChannel channel) {
   if (channel == PeerChannel::kReplication) {
-    parts_->log.handle_peer_progress(sender);
+    components_->log.handle_peer_progress(sender);
   } else if (channel == PeerChannel::kTransfer) {
-    parts_->transfers.handle_partial_message(sender);
+    components_->transfers.handle_partial_message(sender);
   }
 }
 
-void Node::handle_peer_busy(const Endpoint& sender) { parts_->log.handle_peer_busy(sender); }
+void Node::handle_peer_busy(const Endpoint& sender) { components_->log.handle_peer_busy(sender); }
 
 void Node::handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) {
   if (channel != PeerChannel::kReplication) {
     return;
   }
-  parts_->log.handle_peer_disconnect(peer);
+  components_->log.handle_peer_disconnect(peer);
   if (shutdown_deadline_) {
     stopped_peers_.insert(peer);
   }
 }
 
 void Node::handle_disk_completion(const DiskCompletion& completion) {
-  parts_->disk.record_completion(completion);
-  parts_->statistics.disk_error_count += completion.status ? 0 : 1;
-  parts_->log.handle_disk_completion(completion);
+  components_->disk.record_completion(completion);
+  components_->statistics.disk_error_count += completion.status ? 0 : 1;
+  components_->log.handle_disk_completion(completion);
 }
 
 void Node::run_batch() {
-  Components& parts = *parts_;
-  const MonotonicTime now = parts.services.now.monotonic;
+  Components& components = *components_;
+  const MonotonicTime now = components.services.now.monotonic;
 
-  ++parts.statistics.batch_count;
-  parts.statistics.sample_call_count(now);
-  parts.health.sample_commit_index(now);
-  parts.topology.discard_if_removed();
-  parts.log.run_timers();
+  ++components.statistics.batch_count;
+  components.statistics.sample_call_count(now);
+  components.health.sample_commit_index(now);
+  components.topology.discard_if_removed();
+  components.log.run_timers();
   adopt_state_changes();
-  parts.run_membership_check();
+  components.run_membership_check();
   begin_batch();
-  parts.pipeline.resolve_batches(parts.log, parts.executor.get_admission_state(), now);
-  parts.topology.publish_changes(now);
-  if (parts.log.get_recovery_epoch() > RecoveryEpoch{} && parts.is_confirmed_primary())
+  components.pipeline.resolve_batches(components.log, components.executor.get_admission_state(),
+                                      now);
+  components.topology.publish_changes(now);
+  if (components.log.get_recovery_epoch() > RecoveryEpoch{} && components.is_confirmed_primary())
       [[unlikely]] {
-    parts.transfers.restore_lost_handoffs();
+    components.transfers.restore_lost_handoffs();
   }
-  parts.wait_queue.wake_connections();
+  components.wait_queue.wake_connections();
 
-  parts.request_runner.run_requests();
-  parts.transfers.finish_client_batch();
+  components.request_runner.run_requests();
+  components.transfers.finish_client_batch();
   reclaim_expired_keys();
   seal_batch();
-  parts.pace_streams();
+  components.pace_streams();
 
-  parts.transfers.run_jobs();
+  components.transfers.run_jobs();
   seal_batch();
 
   transfer_leadership_if_stopping();
-  parts.log.flush_output();
-  parts.gossip.flush_output(parts.log.get_node_id(), now);
+  components.log.flush_output();
+  components.gossip.flush_output(components.log.get_node_id(), now);
 }
 
 void Node::send_replies() {
-  Components& parts = *parts_;
-  if (ImportFlowController& import_flow = parts.clients.get_import_flow();
+  Components& components = *components_;
+  if (ImportFlowController& import_flow = components.clients.get_import_flow();
       import_flow.needs_quota()) {
     import_flow.grant_quota(
-        {.uncommitted_bytes = parts.pipeline.get_unresolved_entry_bytes(),
-         .has_lagging_member = parts.log.has_lagging_member(),
-         .paced_iteration_bytes = parts.transfers.get_iteration_bytes(),
-         .max_iteration_bytes = parts.settings.transfer.max_bytes_per_iteration});
+        {.uncommitted_bytes = components.pipeline.get_unresolved_entry_bytes(),
+         .has_lagging_member = components.log.has_lagging_member(),
+         .paced_iteration_bytes = components.transfers.get_iteration_bytes(),
+         .max_iteration_bytes = components.settings.transfer.max_bytes_per_iteration});
   }
-  for (const ClientId source_id : parts.clients.flush_connections()) {
-    parts.transfers.handle_client_closed(source_id);
+  for (const ClientId source_id : components.clients.flush_connections()) {
+    components.transfers.handle_client_closed(source_id);
   }
-  parts.background_jobs.run_jobs(parts.can_propose());
+  components.background_jobs.run_jobs(components.can_propose());
 }
 
 // Passes on what the log has applied, rolled back or loaded since the last batch.
 void Node::adopt_state_changes() {
-  Components& parts = *parts_;
-  for (const std::string& name : parts.keyspace.take_changed_records()) {
-    parts.topology.handle_record_change(name);
-    parts.transfers.handle_record_change(name);
+  Components& components = *components_;
+  for (const std::string& name : components.keyspace.take_changed_records()) {
+    components.topology.handle_record_change(name);
+    components.transfers.handle_record_change(name);
   }
   // In other roles the state may be part of an uncommitted snapshot.
-  const ServingRole role = parts.log.get_serving_role();
+  const ServingRole role = components.log.get_serving_role();
   if (role == ServingRole::kPrimary || role == ServingRole::kReplica) {
-    for (const SlotFact& fact : parts.take_slot_facts()) {
-      parts.cluster_map.merge_assignment({fact.slot, fact.slot}, fact.assignment);
+    for (const SlotAssignmentUpdate& update : components.take_assignment_updates()) {
+      components.cluster_map.merge_assignment({update.slot, update.slot}, update.assignment);
     }
   }
 }
 
 void Node::begin_batch() {
-  Components& parts = *parts_;
-  const ReplicatedLog& log = parts.log;
-  const bool is_primary = parts.is_confirmed_primary();
-  parts.advance_backup();
+  Components& components = *components_;
+  const ReplicatedLog& log = components.log;
+  const bool is_primary = components.is_confirmed_primary();
+  components.advance_backup();
   if (is_primary) {
-    parts.log.advance_shard_time(parts.transfers.get_required_shard_time());
+    components.log.advance_shard_time(components.transfers.get_required_shard_time());
   }
   if (is_primary && std::exchange(last_primary_term_, log.get_term()) != log.get_term()) {
-    ++parts.statistics.won_election_count;
+    ++components.statistics.won_election_count;
   }
-  parts.clients.get_import_flow().release_former_sources(parts.transfers);
+  components.clients.get_import_flow().release_former_sources(components.transfers);
   const bool can_run_transfers =
       is_primary && log.has_proposal_capacity() && !log.has_single_voter() &&
-      parts.keyspace.get_undo_bytes() < parts.settings.replication.max_uncommitted_bytes;
-  parts.transfers.begin_batch(
+      components.keyspace.get_undo_bytes() < components.settings.replication.max_uncommitted_bytes;
+  components.transfers.begin_batch(
       {.now = log.get_running_time(),
        .shard_time = log.get_shard_time(),
        .shard_id = log.get_shard_id(),
@@ -324,86 +325,87 @@ void Node::begin_batch() {
        .has_proposal_capacity = can_run_transfers,
        .has_lagging_member = log.has_lagging_member(),
        .memory_limits = log.get_shard_memory_limits(),
-       .source_buffer_bytes = parts.clients.get_import_flow().get_buffer_bytes(),
-       .client_request_count = parts.request_runner.count_client_requests(),
+       .source_buffer_bytes = components.clients.get_import_flow().get_buffer_bytes(),
+       .client_request_count = components.request_runner.count_client_requests(),
        .format_version = log.get_format_version()});
-  parts.clients.get_import_flow().set_max_buffer_bytes(
-      parts.transfers.get_max_source_buffer_bytes());
-  parts.executor.begin_batch();
+  components.clients.get_import_flow().set_max_buffer_bytes(
+      components.transfers.get_max_source_buffer_bytes());
+  components.executor.begin_batch();
 }
 
 void Node::reclaim_expired_keys() {
-  Components& parts = *parts_;
-  if (parts.can_propose()) {
-    parts.statistics.expired_key_count +=
-        parts.reclaimer.reclaim_keys(parts.services.now.monotonic, parts.log.get_shard_time());
+  Components& components = *components_;
+  if (components.can_propose()) {
+    components.statistics.expired_key_count += components.reclaimer.reclaim_keys(
+        components.services.now.monotonic, components.log.get_shard_time());
     return;
   }
-  parts.reclaimer.suspend_steps();
+  components.reclaimer.suspend_steps();
 }
 
 void Node::seal_batch() {
-  Components& parts = *parts_;
-  const std::string_view effects = parts.keyspace.get_open_effects();
-  if (!parts.is_primary()) {
-    SLOTKV_CHECK(effects.empty() && !parts.pipeline.has_open_output());
-  } else if (!effects.empty() || parts.executor.needs_time_entry()) {
-    parts.pipeline.seal_with_entry(parts.log.propose_effects(effects), effects.size(),
-                                   parts.take_slot_facts());
-    parts.keyspace.seal_batch();
-  } else if (parts.pipeline.has_open_output()) {
-    parts.pipeline.seal_with_round(parts.log.get_last_position(), parts.log.request_quorum_round());
+  Components& components = *components_;
+  const std::string_view effects = components.keyspace.get_open_effects();
+  if (!components.is_primary()) {
+    SLOTKV_CHECK(effects.empty() && !components.pipeline.has_open_output());
+  } else if (!effects.empty() || components.executor.needs_time_entry()) {
+    components.pipeline.seal_with_entry(components.log.propose_effects(effects), effects.size(),
+                                        components.take_assignment_updates());
+    components.keyspace.seal_batch();
+  } else if (components.pipeline.has_open_output()) {
+    components.pipeline.seal_with_round(components.log.get_last_position(),
+                                        components.log.request_quorum_round());
   }
 }
 
 MonotonicTime Node::get_next_wakeup() const {
-  const Components& parts = *parts_;
-  if (parts.scheduler.has_work()) {
-    return parts.services.now.monotonic;
+  const Components& components = *components_;
+  if (components.scheduler.has_work()) {
+    return components.services.now.monotonic;
   }
   const MonotonicTime pause_end =
-      parts.log.are_proposals_paused()
-          ? std::max(parts.get_backup_pause_end(), parts.services.now.monotonic)
+      components.log.are_proposals_paused()
+          ? std::max(components.get_backup_pause_end(), components.services.now.monotonic)
           : MonotonicTime::max();
-  return std::min({pause_end, parts.log.get_next_wakeup(), parts.gossip.get_next_wakeup(),
-                   parts.membership_check.get_next_wakeup(),
-                   parts.log.compute_wakeup(parts.transfers.get_next_wakeup()),
-                   parts.clients.get_next_wakeup(), parts.wait_queue.get_next_wakeup(),
-                   parts.pipeline.get_next_wakeup(), parts.reclaimer.get_next_wakeup(),
+  return std::min({pause_end, components.log.get_next_wakeup(), components.gossip.get_next_wakeup(),
+                   components.membership_check.get_next_wakeup(),
+                   components.log.compute_wakeup(components.transfers.get_next_wakeup()),
+                   components.clients.get_next_wakeup(), components.wait_queue.get_next_wakeup(),
+                   components.pipeline.get_next_wakeup(), components.reclaimer.get_next_wakeup(),
                    shutdown_deadline_.value_or(MonotonicTime::max())});
 }
 
 SleepReasons Node::get_sleep_reasons() const {
-  const ReplicatedLog& log = parts_->log;
-  const bool is_idle_primary = parts_->is_primary() && parts_->pipeline.is_empty() &&
+  const ReplicatedLog& log = components_->log;
+  const bool is_idle_primary = components_->is_primary() && components_->pipeline.is_empty() &&
                                log.get_commit_index() == log.get_last_position().index;
-  return {.is_primary = parts_->is_primary(),
+  return {.is_primary = components_->is_primary(),
           .awaits_messages = !is_idle_primary,
           .awaits_write = log.awaits_write_completion()};
 }
 
 Duration Node::get_gossip_time(MonotonicTime now) const {
-  return parts_->gossip.get_clock().get_time(now);
+  return components_->gossip.get_clock().get_time(now);
 }
 
 void Node::begin_shutdown() {
   if (is_stopping()) {
     return;
   }
-  const bool is_primary = parts_->log.get_serving_role() == ServingRole::kPrimary;
+  const bool is_primary = components_->log.get_serving_role() == ServingRole::kPrimary;
   shutdown_deadline_ =
-      parts_->services.now.monotonic + (is_primary ? kShutdownTimeout : Duration{});
+      components_->services.now.monotonic + (is_primary ? kShutdownTimeout : Duration{});
 }
 
 // Runs in every batch, because a leadership transfer can fail and a stopping node can win a later
 // election.
 void Node::transfer_leadership_if_stopping() {
-  if (!shutdown_deadline_ || !parts_->is_primary()) {
+  if (!shutdown_deadline_ || !components_->is_primary()) {
     return;
   }
-  if (const Status status = parts_->log.transfer_leadership({}); !status) {
+  if (const Status status = components_->log.transfer_leadership({}); !status) {
     log_warning("stopping without a successor: {}", status.get_error().message);
-    shutdown_deadline_ = parts_->services.now.monotonic;
+    shutdown_deadline_ = components_->services.now.monotonic;
   }
 }
 
@@ -411,11 +413,11 @@ bool Node::is_shutdown_complete() const {
   if (!shutdown_deadline_) {
     return false;
   }
-  const bool has_successor = parts_->executor.get_admission_state().remote_primary != nullptr;
+  const bool has_successor = components_->executor.get_admission_state().remote_primary != nullptr;
   const bool is_last_member =
-      stopped_peers_.size() + 1 >= parts_->log.get_committed_membership().members.size();
-  return parts_->services.now.monotonic >= *shutdown_deadline_ || is_last_member ||
-         (has_successor && parts_->pipeline.is_empty());
+      stopped_peers_.size() + 1 >= components_->log.get_committed_membership().members.size();
+  return components_->services.now.monotonic >= *shutdown_deadline_ || is_last_member ||
+         (has_successor && components_->pipeline.is_empty());
 }
 
 }  // namespace slotkv

@@ -82,7 +82,7 @@ class Node final : public ClientReceiver {
   void seal_batch();
   void transfer_leadership_if_stopping();
 
-  std::unique_ptr<Components> parts_;
+  std::unique_ptr<Components> components_;
   Term last_primary_term_;
   std::optional<MonotonicTime> shutdown_deadline_;
   std::set<Endpoint> stopped_peers_;  // Since begin_shutdown.

@@ -38,7 +38,9 @@ class FileDescriptor {
 
 // Describes a failed system call as "<operation>: <text of error_number>".
 inline Error make_system_error(std::string_view operation, int error_number = errno) {
-  return make_error("{}: {}", operation, std::generic_category().message(error_number));
+  return make_error("{}: {}", operation, std::generic_category().message(error_number))
+      .with_code(error_number == ECONNRESET || error_number == EPIPE ? ErrorCode::kConnectionClosed
+                                                                     : ErrorCode::kOther);
 }
 
 }  // namespace slotkv

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <utility>
 #include <variant>
@@ -9,10 +10,24 @@
 
 namespace slotkv {
 
+// The kinds of failure that callers treat differently. No decision may depend on a message's text.
+enum class ErrorCode : uint8_t {
+  kOther,
+  kRedirect,  // MOVED or ASK.
+  // Synced data has changed or is missing. A node recovers from that with the help of its peers,
+  // whereas any other error while loading needs an operator.
+  kCorruption,
+  kUnavailable,  // A server cannot be reached, does not answer in time, or answers CLUSTERDOWN.
+  kConnectionClosed,
+};
+
 // A failure caused by input or by the environment. A message that is sent to clients starts with
 // its RESP error code, such as "ERR" or "IMPORTFULL".
 struct Error {
   std::string message;
+  ErrorCode code = ErrorCode::kOther;
+
+  Error with_code(ErrorCode new_code) && { return {std::move(message), new_code}; }
 };
 
 template <typename... Arguments>

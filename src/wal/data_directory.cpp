@@ -78,7 +78,7 @@ Result<LoadOutcome> DataDirectory::load_contents(StoredStateLoader& loader,
   if (status) {
     return LoadOutcome::kLoaded;
   }
-  if (!is_corruption_error(status.get_error())) {
+  if (status.get_error().code != ErrorCode::kCorruption) {
     return status.get_error();
   }
   SLOTKV_RETURN_IF_ERROR(quarantine_files(names, status.get_error()));

@@ -6,11 +6,6 @@
 #include "util/crc32c.h"
 
 namespace slotkv {
-namespace {
-
-constexpr std::string_view kCorruptionPrefix = "corrupt file ";
-
-}  // namespace
 
 std::string format_file_name(const FileKind& kind, uint64_t number) {
   return format_text("{}{:08}", kind.name_prefix, number);
@@ -33,11 +28,8 @@ std::vector<uint64_t> find_file_numbers(const FileKind& kind, std::span<const st
 }
 
 Error make_corruption_error(std::string_view file_name, uint64_t offset, std::string_view reason) {
-  return make_error("{}{} at offset {}: {}", kCorruptionPrefix, file_name, offset, reason);
-}
-
-bool is_corruption_error(const Error& error) {
-  return error.message.starts_with(kCorruptionPrefix);
+  return make_error("corrupt file {} at offset {}: {}", file_name, offset, reason)
+      .with_code(ErrorCode::kCorruption);
 }
 
 Status require_file(const FileKind& kind, uint64_t number, std::span<const std::string> names) {

@@ -32,10 +32,7 @@ std::string format_file_name(const FileKind& kind, uint64_t number);
 // Returns the numbers of the files of `kind` among `names`, in ascending order.
 std::vector<uint64_t> find_file_numbers(const FileKind& kind, std::span<const std::string> names);
 
-// Corruption means that synced data has changed or is missing. A node recovers from it with the
-// help of its peers, whereas any other error while loading needs an operator.
 Error make_corruption_error(std::string_view file_name, uint64_t offset, std::string_view reason);
-bool is_corruption_error(const Error& error);
 // Reports corruption unless the file is among the sorted `names`.
 Status require_file(const FileKind& kind, uint64_t number, std::span<const std::string> names);
 

@@ -58,7 +58,7 @@ Status StateStore::load_state(std::span<const std::string> names) {
     }
     is_state_required |= copy_index > 0;
     Result<DirectoryState> copy = read_copy(copy_index);
-    if (!copy && !is_corruption_error(copy.get_error())) {
+    if (!copy && copy.get_error().code != ErrorCode::kCorruption) {
       return copy.get_error();
     }
     if (!copy) {

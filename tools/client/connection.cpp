@@ -19,12 +19,16 @@ Result<int> wait_for_events(const FileDescriptor& socket, int events, Duration t
       return request.revents;
     }
     if (ready_count == 0) {
-      return make_error("timed out after {} ms", timeout_ms);
+      return make_error("timed out after {} ms", timeout_ms).with_code(ErrorCode::kUnavailable);
     }
     if (errno != EINTR) {
       return make_system_error("poll");
     }
   }
+}
+
+ErrorCode classify_error_reply(const Reply& reply) {
+  return reply.text.starts_with("CLUSTERDOWN") ? ErrorCode::kUnavailable : ErrorCode::kOther;
 }
 
 }  // namespace
@@ -37,7 +41,9 @@ Status send_available(SocketStream& stream, ByteBuffer& output) {
 
 Status receive_available(SocketStream& stream, ByteBuffer& input, size_t max_bytes) {
   SLOTKV_ASSIGN_OR_RETURN(const StreamState state, stream.receive_bytes(input, max_bytes));
-  return state == StreamState::kOpen ? Status() : Error{"the server closed the connection"};
+  return state == StreamState::kOpen
+             ? Status()
+             : Error{"the server closed the connection", ErrorCode::kConnectionClosed};
 }
 
 Result<Connection> Connection::open(const Endpoint& endpoint, const ConnectionOptions& options) {
@@ -65,8 +71,10 @@ Status Connection::authenticate_user(const Credentials& credentials) {
   const std::string cause =
       sanitize_text(reply.text.substr(0, reply.text.find_first_of("'`")), kKiB);
   const bool has_whitespace = trim_secret(credentials.password) != credentials.password;
-  return close_with_error(make_error(
-      "{}{}", cause, has_whitespace ? " (the password has leading or trailing whitespace)" : ""));
+  return close_with_error(
+      make_error("{}{}", cause,
+                 has_whitespace ? " (the password has leading or trailing whitespace)" : "")
+          .with_code(classify_error_reply(reply)));
 }
 
 Status Connection::connect_socket(Duration timeout, const TlsContext& tls) {
@@ -77,7 +85,7 @@ Status Connection::connect_socket(Duration timeout, const TlsContext& tls) {
   socklen_t size = sizeof(error_number);
   ::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
   if (error_number != 0) {
-    return make_system_error("connect", error_number);
+    return make_system_error("connect", error_number).with_code(ErrorCode::kUnavailable);
   }
   stream_ = SocketStream(std::move(socket), tls.create_client_session(endpoint_.host));
   return {};
@@ -103,7 +111,8 @@ void Connection::send_command(const Command& command) {
 Result<Reply> Connection::read_checked_reply() {
   Result<Reply> reply = read_reply();
   if (reply && reply->is_error()) {
-    return make_error("{}: {}", format_endpoint(endpoint_), sanitize_text(reply->text, kKiB));
+    return make_error("{}: {}", format_endpoint(endpoint_), sanitize_text(reply->text, kKiB))
+        .with_code(classify_error_reply(*reply));
   }
   return reply;
 }
@@ -124,7 +133,7 @@ Result<std::vector<Reply>> Connection::run_pipeline(std::span<const Command> com
 
 Result<Reply> Connection::read_reply() {
   if (!is_open()) {
-    return close_with_error({"the connection is closed"});
+    return close_with_error({"the connection is closed", ErrorCode::kConnectionClosed});
   }
   while (true) {
     const ReplyParseStatus parse_status = parser_.parse_reply(input_.get_view());
@@ -144,7 +153,7 @@ Result<Reply> Connection::read_reply() {
 
 Status Connection::exchange_bytes(Duration timeout) {
   if (!is_open()) {
-    return close_with_error({"the connection is closed"});
+    return close_with_error({"the connection is closed", ErrorCode::kConnectionClosed});
   }
   Status status = output_.empty() ? Status{} : send_available(stream_, output_);
   if (status && wait_for_events(stream_.get_socket(), POLLIN, timeout)) {
@@ -167,7 +176,7 @@ Status Connection::transfer_bytes() {
 
 Error Connection::close_with_error(const Error& cause) {
   stream_ = SocketStream();
-  return make_error("{}: {}", format_endpoint(endpoint_), cause.message);
+  return make_error("{}: {}", format_endpoint(endpoint_), cause.message).with_code(cause.code);
 }
 
 }  // namespace slotkv::client

@@ -81,7 +81,7 @@ Result<FileDescriptor> start_connect(const SocketAddress& address) {
   Result<FileDescriptor> socket = create_socket(address);
   if (socket && ::connect(socket->get(), address.get_pointer(), address.size) != 0 &&
       errno != EINPROGRESS) {
-    return make_system_error("connect");
+    return make_system_error("connect").with_code(ErrorCode::kUnavailable);
   }
   return socket;
 }

@@ -18,12 +18,8 @@ Result<NodeState> to_node_state(const Result<client::Reply>& reply) {
 // A node closes the connections that it has accepted while loading. So does one that differs in
 // whether it uses TLS, which is why that counts only if `was_starting`.
 bool is_startup_error(const Error& error, bool was_starting) {
-  const auto contains = [&](std::string_view text) {
-    return error.message.find(text) != std::string::npos;
-  };
-  return std::ranges::any_of(std::array{"connect: ", "timed out", "CLUSTERDOWN"}, contains) ||
-         (was_starting &&
-          std::ranges::any_of(std::array{"closed", "reset", "Broken pipe"}, contains));
+  return error.code == ErrorCode::kUnavailable ||
+         (was_starting && error.code == ErrorCode::kConnectionClosed);
 }
 
 }  // namespace
