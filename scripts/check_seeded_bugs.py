@@ -50,14 +50,14 @@ SEEDED_BUGS = (
     SeededBug(
         "vote-before-catch-up",
         "src/replication/recovery.cpp",
-        "log.get_entries().get_position(writer.get_durable_index()) >= *floor_",
+        "log_.get_entries().get_position(writer.get_durable_index()) >= *floor_",
         "true",
     ),
     SeededBug(
         "vote-for-shorter-log",
         "src/replication/election.cpp",
-        "campaign_->is_pre_vote, context_.log.get_last()}",
-        "campaign_->is_pre_vote, {context_.get_term() + 1, {}}}",
+        "campaign_->is_pre_vote, log_.get_last()}",
+        "campaign_->is_pre_vote, {log_.get_term() + 1, {}}}",
     ),
     SeededBug(
         "cached-slot",
@@ -99,7 +99,7 @@ SEEDED_BUGS = (
     SeededBug(
         "read-index-without-quorum",
         "src/replication/leader.cpp",
-        " || !has_quorum(context_.log, is_in_term)",
+        " || !has_quorum(log_, is_in_term)",
         "",
     ),
     SeededBug(
@@ -156,9 +156,9 @@ SEEDED_BUGS = (
     SeededBug(
         "replica-ignores-message-delay",
         "src/replication/replicated_log.cpp",
-        "bound = context_->clock.compute_upper_bound();",
-        "bound = !context_->clock.compute_upper_bound() ? std::nullopt"
-        " : std::optional(std::max(get_shard_time(), context_->reading.wall));",
+        "bound = node_->get_shard_clock().compute_upper_bound();",
+        "bound = !node_->get_shard_clock().compute_upper_bound() ? std::nullopt"
+        " : std::optional(std::max(get_shard_time(), node_->get_clock().get_reading().wall));",
         "step-wall-clock,delay-links,kill-process,read-at-deadline",
     ),
     SeededBug(

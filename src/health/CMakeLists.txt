@@ -1,1 +1,1 @@
-slotkv_add_library(health slotkv_util)
+slotkv_add_library(health slotkv_metrics)

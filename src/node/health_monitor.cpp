@@ -1,5 +1,7 @@
 #include "node/health_monitor.h"
 
+#include "health/disk_health_monitor.h"
+
 namespace slotkv {
 namespace {
 
@@ -52,7 +54,7 @@ void HealthMonitor::collect_lagging_replicas(std::vector<HealthProblem>& problem
 
 std::vector<HealthProblem> HealthMonitor::list_problems() const {
   std::vector<HealthProblem> problems;
-  disk_.collect_problems(problems);
+  log_.get_disk_health().collect_problems(problems);
   collect_clock_problems(problems);
   if (log_.get_serving_role() == ServingRole::kPrimary) {
     collect_lagging_replicas(problems);

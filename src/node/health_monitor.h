@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "node/observed_disk_queue.h"
+#include "metrics/health_problem.h"
 #include "replication/replicated_log.h"
 #include "transfer/transfer_manager.h"
 
@@ -13,9 +13,8 @@ namespace slotkv {
 // protocol decision depends on it.
 class HealthMonitor {
  public:
-  HealthMonitor(const ObservedDiskQueue& disk, const ReplicatedLog& log,
-                const TransferManager& transfers)
-      : disk_(disk), log_(log), transfers_(transfers) {}
+  HealthMonitor(const ReplicatedLog& log, const TransferManager& transfers)
+      : log_(log), transfers_(transfers) {}
 
   // Call it in each batch.
   void sample_commit_index(MonotonicTime now);
@@ -25,7 +24,6 @@ class HealthMonitor {
   void collect_clock_problems(std::vector<HealthProblem>& problems) const;
   void collect_lagging_replicas(std::vector<HealthProblem>& problems) const;
 
-  const ObservedDiskQueue& disk_;
   const ReplicatedLog& log_;
   const TransferManager& transfers_;
   std::deque<LogIndex> commit_samples_;  // Since this node became the primary, oldest first.

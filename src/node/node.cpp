@@ -32,8 +32,8 @@ struct Node::Components final : NodeControl {
         keyspace(random(), io.prefault_handler),
         clients(settings, statistics, io.clients),
         pipeline(settings, statistics, clients, io.peers, cluster_map),
-        disk(io.disk, services.now.monotonic, settings.replication.disk_stall_timeout),
-        log(settings.replication, settings.address, state_machine, io.peers, disk, now, random()),
+        log(settings.replication, settings.address, state_machine, io.peers, io.disk, now,
+            random()),
         gossip(cluster_map, io.peers, random()),
         membership_check(log, cluster_map, io.peers, statistics.run_id),
         transfers(settings.transfer, keyspace, cluster_map, pipeline, io.peers, random()),
@@ -130,12 +130,11 @@ struct Node::Components final : NodeControl {
   KeyspaceStateMachine state_machine{
       settings.replication, keyspace, pipeline,
       [this] { return derive_hash_seed(settings.cluster_secret, log.get_shard_id()); }};
-  ObservedDiskQueue disk;
   ReplicatedLog log;
   Gossip gossip;
   MembershipCheck membership_check;
   TransferManager transfers;
-  HealthMonitor health{disk, log, transfers};
+  HealthMonitor health{log, transfers};
   TopologyPublisher topology{keyspace, log, cluster_map};
   ScriptEngine scripts{create_lua_interpreter};
   NodeServices services;
@@ -229,7 +228,6 @@ void Node::handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) {
 }
 
 void Node::handle_disk_completion(const DiskCompletion& completion) {
-  components_->disk.record_completion(completion);
   components_->statistics.disk_error_count += completion.status ? 0 : 1;
   components_->log.handle_disk_completion(completion);
 }

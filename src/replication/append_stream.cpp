@@ -5,9 +5,6 @@
 namespace slotkv {
 namespace {
 
-constexpr int kRoundTripsPerTimeout = 4;
-constexpr int kRoundTripSmoothing = 8;
-constexpr int kMaxTimeoutMultiplier = 8;
 constexpr Duration kMaxConfirmedClockLag = 100ms;
 // Beyond this size, the cost of a message is negligible beside that of its bytes.
 constexpr size_t kMaxCoalescedBytes = 128 * kKiB;
@@ -15,30 +12,40 @@ constexpr int kMaxCoalescedIntervalCount = 4;
 
 }  // namespace
 
-AppendStream::AppendStream(ReplicationContext& context, const Member& member)
-    : context_(context),
+AppendStream::AppendStream(const ReplicationConfig& config, const ObserverClock& clock,
+                           LocalLog& log, ShardMessenger& messenger, const ShardClock& shard_clock,
+                           const LeaderStatus& leader, const Member& member)
+    : config_(config),
+      clock_(clock),
+      log_(log),
+      messenger_(messenger),
+      shard_clock_(shard_clock),
+      leader_(leader),
       peer_{member.id, member.address.get_peer_endpoint()},
-      stream_id_(context.allocate_exchange_id()),
+      stream_id_(messenger_.allocate_exchange_id()),
       first_valid_stream_id_(stream_id_),
-      sent_index_(context.log.get_last().index),
-      window_index_(sent_index_),
-      resume_index_(context.log.get_entries().get_base().index),
-      last_reply_time_(context.now) {}
+      detector_(clock, config.heartbeat_interval, config.election_timeout),
+      progress_(ReplicateState{log.get_last().index, log.get_last().index}),
+      resume_index_(log.get_entries().get_base().index) {}
 
-Duration AppendStream::get_timeout() const {
-  const ReplicationConfig& config = context_.config;
-  return std::clamp(config.heartbeat_interval + kRoundTripsPerTimeout * smoothed_round_trip_,
-                    config.election_timeout, kMaxTimeoutMultiplier * config.election_timeout) +
-         context_.timeout_extension;
+LogIndex AppendStream::get_sent_index() const {
+  const auto* state = std::get_if<ReplicateState>(&progress_);
+  return state != nullptr ? state->sent_index : match_index_;
+}
+
+SnapshotSender* AppendStream::find_snapshot_sender() const {
+  const auto* state = std::get_if<SnapshotState>(&progress_);
+  return state != nullptr ? state->sender.get() : nullptr;
 }
 
 bool AppendStream::is_lagging() const {
-  const MemoryLog& entries = context_.log.get_entries();
-  const LogIndex commit_index = context_.log.get_commit().index;
-  return window_index_ >= entries.get_base().index && window_index_ < commit_index &&
-         entries.count_bytes(window_index_, commit_index) >
-             2 * context_.config.max_inflight_bytes &&
-         is_replicating() && last_reply_ && last_reply_->is_disk_healthy;
+  const auto* state = std::get_if<ReplicateState>(&progress_);
+  const MemoryLog& entries = log_.get_entries();
+  const LogIndex commit_index = log_.get_commit().index;
+  return state != nullptr && state->window_index < commit_index &&
+         state->window_index >= entries.get_base().index &&
+         entries.count_bytes(state->window_index, commit_index) > 2 * config_.max_inflight_bytes &&
+         is_responsive() && last_reply_ && last_reply_->is_disk_healthy;
 }
 
 void AppendStream::handle_incarnation(IncarnationId incarnation) {
@@ -47,23 +54,25 @@ void AppendStream::handle_incarnation(IncarnationId incarnation) {
     return;
   }
   peer_.incarnation = incarnation;
-  stream_id_ = first_valid_stream_id_ = context_.allocate_exchange_id();
+  stream_id_ = first_valid_stream_id_ = messenger_.allocate_exchange_id();
   match_index_ = {};
   barrier_ = {};
   is_clock_confirmed_ = false;
   last_reply_.reset();
-  snapshot_.reset();
+  if (is_sending_snapshot()) {
+    progress_ = ProbeState{};
+  }
   snapshot_backoff_.clear_failures();
 }
 
 void AppendStream::handle_disconnect() {
   // One immediate attempt reconnects to a live member. A dead one then gets only heartbeats.
-  needs_heartbeat_ = needs_heartbeat_ || !is_disconnected_;
-  is_disconnected_ = true;
+  needs_heartbeat_ = needs_heartbeat_ || !detector_.is_disconnected();
+  detector_.record_disconnect();
 }
 
 bool AppendStream::handle_reply(IncarnationId incarnation, const AppendReply& reply) {
-  const LogIndex last_index = context_.log.get_last().index;
+  const LogIndex last_index = log_.get_last().index;
   if (reply.stream_id < first_valid_stream_id_ || reply.match_index > last_index) {
     return false;
   }
@@ -73,14 +82,11 @@ bool AppendStream::handle_reply(IncarnationId incarnation, const AppendReply& re
   }
   peer_.incarnation = incarnation;
   last_reply_ = reply;
-  last_reply_time_ = context_.now;
-  is_disconnected_ = false;
-  is_clock_confirmed_ = context_.clock.is_confirmed() &&
-                        context_.clock.get_time() - reply.shard_time <= kMaxConfirmedClockLag;
+  detector_.record_message();
+  is_clock_confirmed_ = shard_clock_.is_confirmed() &&
+                        shard_clock_.get_time() - reply.shard_time <= kMaxConfirmedClockLag;
   if (reply.send_time) {
-    const Duration sample =
-        std::clamp(context_.reading.monotonic - *reply.send_time, {}, get_timeout());
-    smoothed_round_trip_ += (sample - smoothed_round_trip_) / kRoundTripSmoothing;
+    detector_.record_round_trip(clock_.get_reading().monotonic - *reply.send_time);
   }
   if (reply.round > acknowledged_round_ || reply.match_index > match_index_) {
     wait_start_time_.reset();
@@ -88,94 +94,97 @@ bool AppendStream::handle_reply(IncarnationId incarnation, const AppendReply& re
   acknowledged_round_ = std::max(acknowledged_round_, reply.round);
   match_index_ = std::max(match_index_, reply.match_index);
   resume_index_ = std::max(resume_index_, match_index_);
-  window_index_ = std::max(window_index_, reply.match_index);
-  sent_index_ = std::max(sent_index_, window_index_);
+  update_progress(reply);
   update_wait_start_time();
-  if (reply.stream_id == stream_id_) {
-    if (reply.is_rejected && !snapshot_) {
-      rewind_stream(reply);
-    } else if (!reply.is_rejected && reply.send_time) {
-      has_common_position_ = true;
-    }
-  }
   return true;
+}
+
+void AppendStream::update_progress(const AppendReply& reply) {
+  const bool is_current = reply.stream_id == stream_id_ && !is_sending_snapshot();
+  if (is_current && reply.is_rejected) {
+    rewind_stream(reply);
+  } else if (auto* state = std::get_if<ReplicateState>(&progress_)) {
+    state->window_index = std::max(state->window_index, reply.match_index);
+    state->sent_index = std::max(state->sent_index, state->window_index);
+  } else if (is_current && reply.send_time) {
+    progress_ = ReplicateState{match_index_, match_index_};
+  }
 }
 
 void AppendStream::grant_barrier(BarrierId barrier) {
   if (barrier > barrier_) {
     barrier_ = barrier;
-    barrier_index_ = context_.log.get_last().index + 1;
+    barrier_index_ = log_.get_last().index + 1;
   }
 }
 
 // A log that ends in a conflict still matches at its commit position, so one step suffices.
 void AppendStream::rewind_stream(const AppendReply& reply) {
-  const MemoryLog& entries = context_.log.get_entries();
+  const MemoryLog& entries = log_.get_entries();
   const LogPosition common = entries.contains(reply.last) ? reply.last : reply.commit;
-  stream_id_ = context_.allocate_exchange_id();
+  stream_id_ = messenger_.allocate_exchange_id();
   if (reply.has_state && entries.contains(common)) {
-    sent_index_ = resume_index_ = common.index;
-    window_index_ = std::min(common.index, reply.durable_index);
-    has_common_position_ = needs_heartbeat_ = true;
-    return;
-  }
-  // Heartbeats now name the base. A member that has it accepts them and refuses the snapshot.
-  sent_index_ = window_index_ = {};
-  has_common_position_ = false;
-  if (reply.is_disk_healthy && context_.now >= snapshot_backoff_.get_retry_time()) {
-    snapshot_.emplace(context_, peer_, reply.commit);
+    progress_ = ReplicateState{.window_index = std::min(common.index, reply.durable_index),
+                               .sent_index = common.index};
+    resume_index_ = common.index;
+    needs_heartbeat_ = true;
+  } else if (reply.is_disk_healthy && clock_.get_time() >= snapshot_backoff_.get_retry_time()) {
+    progress_ = SnapshotState{
+        std::make_unique<SnapshotSender>(config_, clock_, log_, messenger_, peer_, reply.commit)};
+  } else {
+    progress_ = ProbeState{};
   }
 }
 
 void AppendStream::handle_snapshot_reply(const SnapshotReply& reply) {
-  if (snapshot_) {
-    snapshot_->handle_reply(reply);
+  if (auto* state = std::get_if<SnapshotState>(&progress_)) {
+    state->sender->handle_reply(reply);
   }
 }
 
-void AppendStream::advance_snapshot() {
-  snapshot_->flush_output();
-  const SnapshotOutcome outcome = snapshot_->get_outcome();
+void AppendStream::advance_snapshot(SnapshotSender& sender) {
+  sender.flush_output();
   // Until the member has discarded its state, it may turn out to have the base.
   const bool is_accepted = last_reply_ && !last_reply_->has_state;
-  resume_index_ =
-      std::max(resume_index_, is_accepted ? snapshot_->get_resume_index()
-                                          : context_.log.get_entries().get_base().index);
-  if (snapshot_->record_outcome(snapshot_backoff_)) {
-    snapshot_.reset();
-    stream_id_ = context_.allocate_exchange_id();
-    // After a failure, the first periodic heartbeat after the backoff starts another attempt.
-    needs_heartbeat_ = needs_heartbeat_ || outcome == SnapshotOutcome::kInstalled;
+  resume_index_ = std::max(
+      resume_index_, is_accepted ? sender.get_resume_index() : log_.get_entries().get_base().index);
+  if (sender.record_outcome(snapshot_backoff_)) {
+    // A member that can take entries is probed at once. For any other, the first periodic heartbeat
+    // after the backoff starts another attempt.
+    needs_heartbeat_ = needs_heartbeat_ || sender.get_outcome() == SnapshotOutcome::kInstalled ||
+                       (last_reply_ && !last_reply_->is_rejected);
+    stream_id_ = messenger_.allocate_exchange_id();
+    progress_ = ProbeState{};
   }
 }
 
 bool AppendStream::can_send_entries() const {
-  const MemoryLog& entries = context_.log.get_entries();
-  return sent_index_ < entries.get_last().index && is_replicating() &&
-         window_index_ >= entries.get_base().index &&
-         entries.count_bytes(window_index_, sent_index_) < context_.config.max_inflight_bytes;
+  const MemoryLog& entries = log_.get_entries();
+  const auto* state = std::get_if<ReplicateState>(&progress_);
+  return state != nullptr && state->sent_index < entries.get_last().index && is_responsive() &&
+         state->window_index >= entries.get_base().index &&
+         entries.count_bytes(state->window_index, state->sent_index) < config_.max_inflight_bytes;
 }
 
 bool AppendStream::needs_round() const {
-  return sent_round_ < context_.last_round && is_responsive() &&
-         (context_.log.get_latest_membership().has_voter(peer_.id) ||
-          context_.log.get_committed_membership().has_voter(peer_.id));
+  return sent_round_ < leader_.last_round && is_responsive() &&
+         (log_.get_latest_membership().has_voter(peer_.id) ||
+          log_.get_committed_membership().has_voter(peer_.id));
 }
 
 void AppendStream::update_wait_start_time() {
-  if (!wait_start_time_ && (match_index_ < sent_index_ || acknowledged_round_ < sent_round_)) {
-    wait_start_time_ = context_.now;
+  if (!wait_start_time_ && (match_index_ < get_sent_index() || acknowledged_round_ < sent_round_)) {
+    wait_start_time_ = clock_.get_time();
   }
 }
 
 MonotonicTime AppendStream::schedule_commit_notification() {
-  const LogIndex commit_index = std::min(context_.log.get_commit().index, sent_index_);
+  const LogIndex commit_index = std::min(log_.get_commit().index, get_sent_index());
   if (commit_index <= sent_commit_index_ || !is_replicating()) {
     return MonotonicTime::max();
   }
-  const Duration delay =
-      is_barrier_waiting() ? Duration{} : context_.config.commit_notification_delay;
-  commit_notification_time_ = std::min(commit_notification_time_, context_.now + delay);
+  const Duration delay = is_barrier_waiting() ? Duration{} : config_.commit_notification_delay;
+  commit_notification_time_ = std::min(commit_notification_time_, clock_.get_time() + delay);
   return commit_notification_time_;
 }
 
@@ -184,71 +193,74 @@ MonotonicTime AppendStream::compute_send_time() {
   if (!has_entries && !needs_round()) {
     return schedule_commit_notification();
   }
-  const MemoryLog& entries = context_.log.get_entries();
+  const MemoryLog& entries = log_.get_entries();
   const bool is_urgent =
       is_eager_ || is_barrier_waiting() ||
-      (has_entries && entries.count_bytes(sent_index_, entries.get_last().index) >=
-                          std::min(kMaxCoalescedBytes, context_.config.max_append_bytes));
-  const Duration interval = context_.config.coalescing_interval;
-  return is_urgent ? context_.now
+      (has_entries && entries.count_bytes(get_sent_index(), entries.get_last().index) >=
+                          std::min(kMaxCoalescedBytes, config_.max_append_bytes));
+  const Duration interval = config_.coalescing_interval;
+  return is_urgent ? clock_.get_time()
                    : std::clamp(hedge_time_, last_send_time_ + interval,
                                 last_send_time_ + kMaxCoalescedIntervalCount * interval);
 }
 
-void AppendStream::flush_output(bool is_established, bool should_campaign) {
-  if (std::exchange(is_link_shared_, context_.is_link_shared(peer_)) && !is_link_shared_)
+void AppendStream::flush_output(bool should_campaign) {
+  if (std::exchange(is_link_shared_, messenger_.is_link_shared(peer_)) && !is_link_shared_)
       [[unlikely]] {
     needs_heartbeat_ = true;  // The member rejects it if an agent has lost the last requests.
   }
-  if (snapshot_) {
-    advance_snapshot();
+  if (SnapshotSender* sender = find_snapshot_sender()) {
+    advance_snapshot(*sender);
   }
   next_send_time_ = compute_send_time();
-  if (needs_heartbeat_ || context_.now >= next_send_time_) {
-    send_request(is_established, should_campaign);
+  if (needs_heartbeat_ || clock_.get_time() >= next_send_time_) {
+    send_request(should_campaign);
     next_send_time_ = compute_send_time();
   }
 }
 
-void AppendStream::send_request(bool is_established, bool should_campaign) {
+void AppendStream::send_request(bool should_campaign) {
   const bool has_entries = can_send_entries();
   // A round that travels with entries is answered by their acknowledgement.
   const bool needs_reply = needs_heartbeat_ || (!has_entries && needs_round());
-  const MemoryLog& entries = context_.log.get_entries();
-  const LogIndex previous = std::max(sent_index_, entries.get_base().index);
+  const MemoryLog& entries = log_.get_entries();
+  const LogIndex previous = std::max(get_sent_index(), entries.get_base().index);
   const AppendRequest request{
       .stream_id = stream_id_,
       .previous = entries.get_position(previous),
-      .commit_index = context_.log.get_commit().index,
-      .trim_index = context_.trim_index,
-      .round = context_.last_round,
-      .shard_time = context_.clock.get_time(),
-      .election_timeout = get_timeout(),
-      .send_time = needs_reply ? std::optional(context_.reading.monotonic) : std::nullopt,
+      .commit_index = log_.get_commit().index,
+      .trim_index = leader_.trim_index,
+      .round = leader_.last_round,
+      .shard_time = shard_clock_.get_time(),
+      .election_timeout = detector_.get_timeout(),
+      .send_time = needs_reply ? std::optional(clock_.get_reading().monotonic) : std::nullopt,
       .barrier = barrier_,
       .barrier_index = barrier_index_,
       .is_clock_confirmed = is_clock_confirmed_,
-      .is_established = is_established,
+      .is_established = leader_.is_established,
       .should_campaign = should_campaign,
-      .clock_echo = needs_heartbeat_ ? context_.clock.make_echo(peer_.id, peer_.incarnation.value)
+      .clock_echo = needs_heartbeat_ ? shard_clock_.make_echo(peer_.id, peer_.incarnation.value)
                                      : std::nullopt};
   if (has_entries) {
+    auto& state = std::get<ReplicateState>(progress_);
     const size_t window_bytes =
-        context_.config.max_inflight_bytes - entries.count_bytes(window_index_, previous);
-    sent_index_ =
-        entries.find_batch_end(previous, std::min(window_bytes, context_.config.max_append_bytes));
+        config_.max_inflight_bytes - entries.count_bytes(state.window_index, previous);
+    state.sent_index =
+        entries.find_batch_end(previous, std::min(window_bytes, config_.max_append_bytes));
   }
-  context_.send_entries(peer_, request, previous, sent_index_);
+  messenger_.send_entries(peer_, request, previous, get_sent_index());
   sent_round_ = request.round;
-  sent_commit_index_ = std::min(request.commit_index, sent_index_);
+  sent_commit_index_ = std::min(request.commit_index, get_sent_index());
   commit_notification_time_ = MonotonicTime::max();
-  last_send_time_ = context_.now;
+  last_send_time_ = clock_.get_time();
   needs_heartbeat_ = false;
   update_wait_start_time();
 }
 
 MonotonicTime AppendStream::get_next_wakeup() const {
-  return std::min(next_send_time_, snapshot_ ? snapshot_->get_next_wakeup() : MonotonicTime::max());
+  const SnapshotSender* sender = find_snapshot_sender();
+  return std::min(next_send_time_,
+                  sender != nullptr ? sender->get_next_wakeup() : MonotonicTime::max());
 }
 
 }  // namespace slotkv

@@ -3,32 +3,46 @@
 #include <algorithm>
 #include <optional>
 
-#include "replication/replication_context.h"
-#include "replication/snapshot_sender.h"
+#include "health/failure_detector.h"
+#include "health/observer_clock.h"
+#include "replication/follower_progress.h"
+#include "replication/local_log.h"
+#include "replication/replication_config.h"
+#include "replication/shard_clock.h"
+#include "replication/shard_messenger.h"
 
 namespace slotkv {
+
+// What a leader tells every member.
+struct LeaderStatus {
+  QuorumRound last_round;  // The latest round that this node began, in any term.
+  LogIndex trim_index;     // No member needs the entries through this index.
+  bool is_established = false;
+};
 
 // The leader's side of replication to one member. Entries are pipelined within a window. No timer
 // retransmits them: after a loss the member rejects the next message, a heartbeat at the latest,
 // and the stream rewinds to the member's log or falls back to a snapshot.
 class AppendStream {
  public:
-  AppendStream(ReplicationContext& context, const Member& member);
+  AppendStream(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
+               ShardMessenger& messenger, const ShardClock& shard_clock, const LeaderStatus& leader,
+               const Member& member);
 
   const ShardPeer& get_peer() const { return peer_; }
   LogIndex get_match_index() const { return match_index_; }
   QuorumRound get_acknowledged_round() const { return acknowledged_round_; }
   // The latest reply of the member's present incarnation.
   const std::optional<AppendReply>& get_last_reply() const { return last_reply_; }
-  Duration get_silence() const { return context_.now - last_reply_time_; }
-  // The election timeout of this node, raised if round trips to the member are slow.
-  Duration get_timeout() const;
-  bool is_responsive() const { return !is_disconnected_ && get_silence() < get_timeout(); }
+  const FailureDetector& get_detector() const { return detector_; }
+  bool is_responsive() const { return detector_.is_responsive(); }
   bool is_serving() const { return is_responsive() && last_reply_ && last_reply_->is_serving; }
-  bool is_replicating() const { return has_common_position_ && is_responsive(); }
+  bool is_replicating() const {
+    return std::holds_alternative<ReplicateState>(progress_) && is_responsive();
+  }
   // Whether the member is writing entries, but is more than two windows behind the commit index.
   bool is_lagging() const;
-  bool is_sending_snapshot() const { return snapshot_.has_value(); }
+  bool is_sending_snapshot() const { return std::holds_alternative<SnapshotState>(progress_); }
   // The member needs the entries after this index.
   LogIndex get_resume_index() const { return resume_index_; }
   // The index that the log must reach for the member's barrier.
@@ -45,7 +59,7 @@ class AppendStream {
   // every reply to a message that was sent before this call.
   void handle_incarnation(IncarnationId incarnation);
   void handle_disconnect();
-  void record_contact() { last_reply_time_ = context_.now; }
+  void record_activity() { detector_.record_activity(); }
   // Since when the member has owed an acknowledgement without giving one. Absent if it owes none.
   std::optional<MonotonicTime> get_wait_start_time() const { return wait_start_time_; }
   // A stream that is not eager coalesces entries and rounds for several coalescing intervals, and
@@ -57,28 +71,38 @@ class AppendStream {
   void request_heartbeat() { needs_heartbeat_ = true; }
 
   // Sends at most one AppendRequest.
-  void flush_output(bool is_established, bool should_campaign);
+  void flush_output(bool should_campaign);
   MonotonicTime get_next_wakeup() const;
 
  private:
+  // The end of the entries in flight, or the match index if the state allows none.
+  LogIndex get_sent_index() const;
+  SnapshotSender* find_snapshot_sender() const;
+  void update_progress(const AppendReply& reply);
   void rewind_stream(const AppendReply& reply);
-  void advance_snapshot();
+  void advance_snapshot(SnapshotSender& sender);
   bool can_send_entries() const;
   MonotonicTime schedule_commit_notification();
   MonotonicTime compute_send_time();
-  void send_request(bool is_established, bool should_campaign);
+  void send_request(bool should_campaign);
   bool needs_round() const;
   void update_wait_start_time();
   bool is_barrier_waiting() const {
     return std::max(barrier_index_, read_index_) > sent_commit_index_;
   }
 
-  ReplicationContext& context_;
+  const ReplicationConfig& config_;
+  const ObserverClock& clock_;
+  LocalLog& log_;
+  ShardMessenger& messenger_;
+  const ShardClock& shard_clock_;
+  const LeaderStatus& leader_;
   ShardPeer peer_;
   ExchangeId stream_id_;
   ExchangeId first_valid_stream_id_;
-  LogIndex sent_index_;
-  LogIndex window_index_;  // The entries in (window_index_, sent_index_] are in flight.
+  FailureDetector detector_;
+  // Starts as a ReplicateState at the end of the log, until a rejection shows otherwise.
+  FollowerProgress progress_;
   LogIndex match_index_;
   LogIndex resume_index_;
   LogIndex sent_commit_index_;
@@ -89,9 +113,6 @@ class AppendStream {
   LogIndex barrier_index_;
   LogIndex read_index_;
   std::optional<AppendReply> last_reply_;
-  MonotonicTime last_reply_time_;
-  Duration smoothed_round_trip_{};
-  bool has_common_position_ = true;  // Presumed until a rejection shows otherwise.
   MonotonicTime last_send_time_;
   MonotonicTime next_send_time_;
   MonotonicTime hedge_time_;
@@ -99,9 +120,7 @@ class AppendStream {
   bool is_eager_ = true;
   bool is_clock_confirmed_ = false;
   bool is_link_shared_ = false;
-  bool is_disconnected_ = false;
   bool needs_heartbeat_ = true;
-  std::optional<SnapshotSender> snapshot_;
   RetryBackoff snapshot_backoff_ = kSnapshotBackoff;
 };
 

@@ -30,24 +30,24 @@ void Checkpointer::close_checkpoint() {
 bool Checkpointer::poll_start() {
   const LogIndex active_index = output_.get_active_index();
   // A shard's first entry precedes its first membership, without which no checkpoint is valid.
-  if (!context_.log.has_state() || context_.log.get_committed_membership().members.empty() ||
-      context_.now < backoff_.get_retry_time() || context_.log.get_commit().index <= active_index) {
+  if (!log_.has_state() || log_.get_committed_membership().members.empty() ||
+      clock_.get_time() < backoff_.get_retry_time() || log_.get_commit().index <= active_index) {
     return false;
   }
-  const std::vector<Member>& members = context_.log.get_committed_membership().members;
-  const auto member = std::ranges::find(members, context_.get_node_id(), &Member::id);
+  const std::vector<Member>& members = log_.get_committed_membership().members;
+  const auto member = std::ranges::find(members, log_.get_node_id(), &Member::id);
   return requested_index_ > active_index ||
-         schedule_.poll_start({.shard_time = context_.clock.get_time(),
-                               .member_index = static_cast<size_t>(member - members.begin()),
-                               .member_count = std::max<size_t>(members.size(), 1),
-                               .state_bytes = context_.log.get_state_bytes(),
-                               .log_bytes = output_.count_weighted_log_bytes(),
-                               .max_log_bytes = std::max(context_.config.checkpoint_log_bytes,
-                                                         output_.get_active_bytes())});
+         schedule_.poll_start(
+             {.shard_time = shard_clock_.get_time(),
+              .member_index = static_cast<size_t>(member - members.begin()),
+              .member_count = std::max<size_t>(members.size(), 1),
+              .state_bytes = log_.get_state_bytes(),
+              .log_bytes = output_.count_weighted_log_bytes(),
+              .max_log_bytes = std::max(config_.checkpoint_log_bytes, output_.get_active_bytes())});
 }
 
 uint64_t Checkpointer::get_log_offset() const {
-  return context_.log.get_entries().get_end_offset(context_.log.get_commit().index);
+  return log_.get_entries().get_end_offset(log_.get_commit().index);
 }
 
 MonotonicTime Checkpointer::get_next_chunk_time() const {
@@ -57,7 +57,7 @@ MonotonicTime Checkpointer::get_next_chunk_time() const {
   }
   if (output_.get_appended_bytes() <
       kMinCopiedBytesPerLogByte * (get_log_offset() - start_log_offset_)) {
-    return context_.now;
+    return clock_.get_time();
   }
   return chunk_start_time_ ? MonotonicTime::max() : pause_end_time_;
 }
@@ -65,11 +65,12 @@ MonotonicTime Checkpointer::get_next_chunk_time() const {
 void Checkpointer::advance_copy() {
   reader_->update_phase();
   if (chunk_start_time_ && output_.count_pending_requests() == 0) {
-    pause_end_time_ = context_.now + std::min(context_.now - *chunk_start_time_, kMaxPause);
+    pause_end_time_ =
+        clock_.get_time() + std::min(clock_.get_time() - *chunk_start_time_, kMaxPause);
     chunk_start_time_.reset();
   }
-  if (context_.now >= get_next_chunk_time()) {
-    chunk_start_time_ = context_.now;
+  if (clock_.get_time() >= get_next_chunk_time()) {
+    chunk_start_time_ = clock_.get_time();
     output_.append_chunk(reader_->read_chunk());
   }
   if (reader_->get_phase() == SnapshotReader::Phase::kComplete) {
@@ -79,13 +80,13 @@ void Checkpointer::advance_copy() {
 
 void Checkpointer::remove_unused_files_if_idle() {
   constexpr uint64_t kIdleLogDivisor = 16;
-  if (context_.now - idle_check_time_ < context_.config.unused_file_timeout) {
+  if (clock_.get_time() - idle_check_time_ < config_.unused_file_timeout) {
     return;
   }
-  idle_check_time_ = context_.now;
+  idle_check_time_ = clock_.get_time();
   const uint64_t old_offset = std::exchange(idle_check_log_offset_, get_log_offset());
   if (output_.get_active_index() != LogIndex{} && output_.count_pending_requests() == 0 &&
-      get_log_offset() - old_offset < context_.config.checkpoint_log_bytes / kIdleLogDivisor) {
+      get_log_offset() - old_offset < config_.checkpoint_log_bytes / kIdleLogDivisor) {
     output_.remove_unused_files();
   }
 }
@@ -95,7 +96,7 @@ void Checkpointer::flush_output() {
     if (!poll_start()) {
       return remove_unused_files_if_idle();
     }
-    reader_.emplace(context_.log, context_.config.snapshot_chunk_bytes);
+    reader_.emplace(log_, config_.snapshot_chunk_bytes);
     output_.begin_file();
     start_log_offset_ = get_log_offset();
   }
@@ -113,7 +114,7 @@ void Checkpointer::flush_output() {
                 reader_->get_phase() == SnapshotReader::Phase::kFailed
                     ? reader_->get_error().message
                     : "its file cannot be written");
-    backoff_.record_failure(context_.now);
+    backoff_.record_failure(clock_.get_time());
     close_checkpoint();
   }
 }

@@ -2,9 +2,12 @@
 
 #include <optional>
 
+#include "health/observer_clock.h"
 #include "replication/checkpoint_output.h"
 #include "replication/checkpoint_schedule.h"
-#include "replication/replication_context.h"
+#include "replication/local_log.h"
+#include "replication/replication_config.h"
+#include "replication/shard_clock.h"
 #include "replication/snapshot_reader.h"
 #include "util/retry_backoff.h"
 
@@ -14,11 +17,12 @@ namespace slotkv {
 // While the copy is well ahead of the log, it leaves the disk idle half of the time.
 class Checkpointer {
  public:
-  Checkpointer(ReplicationContext& context, CheckpointOutput& output)
-      : context_(context), output_(output) {}
+  Checkpointer(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
+               const ShardClock& shard_clock, CheckpointOutput& output)
+      : config_(config), clock_(clock), log_(log), shard_clock_(shard_clock), output_(output) {}
 
   void request_checkpoint() {
-    requested_index_ = context_.log.get_state_position().index;
+    requested_index_ = log_.get_state_position().index;
     backoff_.clear_failures();
   }
   // Releases the CheckpointOutput. Fails if the file is already being synced or activated.
@@ -35,7 +39,10 @@ class Checkpointer {
   void close_checkpoint();
   void remove_unused_files_if_idle();
 
-  ReplicationContext& context_;
+  const ReplicationConfig& config_;
+  const ObserverClock& clock_;
+  LocalLog& log_;
+  const ShardClock& shard_clock_;
   CheckpointOutput& output_;
   std::optional<SnapshotReader> reader_;  // Present while this object uses `output_`.
   CheckpointSchedule schedule_;
@@ -44,7 +51,7 @@ class Checkpointer {
   MonotonicTime pause_end_time_;
   LogIndex requested_index_;
   RetryBackoff backoff_{1s, 16s};
-  MonotonicTime idle_check_time_ = context_.now;
+  MonotonicTime idle_check_time_ = clock_.get_time();
   uint64_t idle_check_log_offset_ = 0;
 };
 

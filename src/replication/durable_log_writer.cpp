@@ -23,10 +23,6 @@ void DurableLogWriter::request_activation(ActivateCheckpoint request, LogIndex r
   activation_ = Activation{request, required_index};
 }
 
-bool DurableLogWriter::is_healthy(MonotonicTime now, Duration stall_timeout) const {
-  return !has_failed_write() && (!inflight_ || now - inflight_->start_time < stall_timeout);
-}
-
 void DurableLogWriter::handle_completion(const Status& status, MonotonicTime now) {
   SLOTKV_CHECK(inflight_);
   const InflightRequest request = *std::exchange(inflight_, std::nullopt);
@@ -45,13 +41,13 @@ void DurableLogWriter::handle_completion(const Status& status, MonotonicTime now
 void DurableLogWriter::complete_write(const InflightRequest& write, const Status& status,
                                       MonotonicTime now) {
   if (!status) {
-    if (!has_failed_write()) {
+    if (!write_backoff_.has_failed()) {
       log_error("log write failed and will be retried: {}", status.get_error().message);
     }
     write_backoff_.record_failure(now);
     return;
   }
-  if (has_failed_write()) {
+  if (write_backoff_.has_failed()) {
     write_backoff_.clear_failures();
     log_info("log writes succeed again");
   }

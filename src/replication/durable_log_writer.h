@@ -41,9 +41,6 @@ class DurableLogWriter {
   void request_activation(ActivateCheckpoint request, LogIndex required_index);
   bool has_pending_activation() const { return activation_.has_value(); }
 
-  bool has_failed_write() const { return write_backoff_.has_failed(); }
-  // False after a failed log write, and while a request has taken `stall_timeout` or longer.
-  bool is_healthy(MonotonicTime now, Duration stall_timeout) const;
   const DurationHistogram& get_write_durations() const { return write_durations_; }
 
   void handle_completion(const Status& status, MonotonicTime now);

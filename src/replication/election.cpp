@@ -16,11 +16,12 @@ constexpr int kMaxTimeoutMultiplier = 4;
 }  // namespace
 
 MonotonicTime RaftElection::draw_deadline(Duration timeout) {
-  return context_.now + timeout + Duration(context_.random.draw_below(timeout.count() / 6));
+  return clock_.get_time() + timeout + Duration(random_.draw_below(timeout.count() / 6));
 }
 
 void RaftElection::handle_leader_contact(Duration timeout) {
-  timeout_ = std::max(timeout, context_.get_election_timeout());
+  leader_detector_.record_message();
+  leader_detector_.set_peer_timeout(timeout);
   restart_timer();
   election_count_ = 0;
   next_yield_time_ = MonotonicTime::min();
@@ -28,34 +29,33 @@ void RaftElection::handle_leader_contact(Duration timeout) {
 }
 
 bool RaftElection::is_eligible() const {
-  const LocalLog& log = context_.log;
-  const Membership& committed = log.get_committed_membership();
-  const Membership& latest = log.get_latest_membership();
-  const NodeId id = context_.get_node_id();
+  const Membership& committed = log_.get_committed_membership();
+  const Membership& latest = log_.get_latest_membership();
+  const NodeId id = log_.get_node_id();
   // A recovering voter probes the possible leaders that it can learn of, so it could miss its own
   // lost vote for any other node. A sole voter has nobody to probe in any case.
   const bool is_probed = (committed.has_possible_leader(id) || committed.count_voters() == 1) &&
                          latest.has_possible_leader(id);
-  return is_probed && (committed.has_voter(id) || latest.has_voter(id)) && log.has_state() &&
-         context_.is_disk_healthy() && log.get_writer().is_hard_state_durable() &&
-         log.get_writer().get_durable_index() >= committed.position.index;
+  return is_probed && (committed.has_voter(id) || latest.has_voter(id)) && log_.has_state() &&
+         disk_health_.is_healthy() && log_.get_writer().is_hard_state_durable() &&
+         log_.get_writer().get_durable_index() >= committed.position.index;
 }
 
 void RaftElection::start_campaign(bool is_pre_vote) {
   const int multiplier = std::clamp(election_count_, 1, kMaxTimeoutMultiplier);
-  const Duration max_interval = context_.config.heartbeat_interval;
+  const Duration max_interval = config_.heartbeat_interval;
   campaign_ =
-      Campaign{.id = context_.allocate_exchange_id(),
+      Campaign{.id = messenger_.allocate_exchange_id(),
                .is_pre_vote = is_pre_vote,
-               .deadline = draw_deadline(timeout_ * multiplier),
+               .deadline = draw_deadline(get_timeout() * multiplier),
                .request_backoff = {std::min(kFirstRetryInterval, max_interval), max_interval},
-               .granted_ids = {context_.get_node_id()}};
+               .granted_ids = {log_.get_node_id()}};
 }
 
 void RaftElection::start_election() {
   ++election_count_;
-  context_.set_term(context_.get_term() + 1, context_.get_node_id());
-  log_info("starting an election in term {}", context_.get_term().value);
+  log_.set_term(log_.get_term() + 1, log_.get_node_id());
+  log_info("starting an election in term {}", log_.get_term().value);
   start_campaign(/*is_pre_vote=*/false);
 }
 
@@ -64,18 +64,18 @@ bool RaftElection::has_granted(NodeId id) const {
 }
 
 bool RaftElection::has_quorum_of_grants() const {
-  return has_quorum(context_.log, [&](NodeId id) { return has_granted(id); });
+  return has_quorum(log_, [&](NodeId id) { return has_granted(id); });
 }
 
 bool RaftElection::has_won() const {
-  return campaign_ && !campaign_->is_pre_vote && context_.log.has_state() &&
-         context_.log.get_writer().is_hard_state_durable() && has_quorum_of_grants();
+  return campaign_ && !campaign_->is_pre_vote && log_.has_state() &&
+         log_.get_writer().is_hard_state_durable() && has_quorum_of_grants();
 }
 
 bool RaftElection::handle_pre_vote(const ShardPeer& sender, Term term, const VoteRequest& request,
                                    bool has_live_leader) {
   const bool is_granted =
-      !has_live_leader && term >= context_.get_term() && request.last >= context_.log.get_last();
+      !has_live_leader && term >= log_.get_term() && request.last >= log_.get_last();
   send_vote_reply(sender, request.campaign_id, is_granted);
   if (is_granted) {
     yield_to_candidate(sender.id, request.last);
@@ -88,25 +88,24 @@ bool RaftElection::handle_pre_vote(const ShardPeer& sender, Term term, const Vot
 // limited, because a candidate that cannot receive would otherwise suppress every campaign.
 void RaftElection::yield_to_candidate(NodeId candidate_id, LogPosition candidate_last) {
   const bool has_priority = campaign_ && campaign_->is_pre_vote &&
-                            candidate_last == context_.log.get_last() &&
-                            context_.get_node_id() > candidate_id;
-  if (has_priority || context_.now < next_yield_time_) {
+                            candidate_last == log_.get_last() && log_.get_node_id() > candidate_id;
+  if (has_priority || clock_.get_time() < next_yield_time_) {
     return;
   }
   campaign_.reset();
-  timer_deadline_ = std::max(timer_deadline_, draw_deadline(timeout_ / 3));
-  next_yield_time_ = context_.now + 2 * timeout_;
+  timer_deadline_ = std::max(timer_deadline_, draw_deadline(get_timeout() / 3));
+  next_yield_time_ = clock_.get_time() + 2 * get_timeout();
 }
 
 void RaftElection::handle_vote(const ShardPeer& sender, Term term, const VoteRequest& request) {
-  const NodeId voted_for = context_.get_hard_state().voted_for;
-  if (term != context_.get_term() || (voted_for && voted_for != sender.id) ||
-      request.last < context_.log.get_last()) {
+  const NodeId voted_for = log_.get_hard_state().voted_for;
+  if (term != log_.get_term() || (voted_for && voted_for != sender.id) ||
+      request.last < log_.get_last()) {
     send_vote_reply(sender, request.campaign_id, /*is_granted=*/false);
     return;
   }
   if (!voted_for) {
-    context_.set_term(term, sender.id);
+    log_.set_term(term, sender.id);
   }
   campaign_.reset();
   restart_timer();
@@ -115,25 +114,25 @@ void RaftElection::handle_vote(const ShardPeer& sender, Term term, const VoteReq
 
 void RaftElection::send_vote_reply(const ShardPeer& candidate, ExchangeId campaign_id,
                                    bool is_granted) {
-  context_.send_message(candidate, VoteReply{campaign_id, is_granted,
-                                             context_.log.get_committed_membership().position});
+  messenger_.send_message(
+      candidate, VoteReply{campaign_id, is_granted, log_.get_committed_membership().position});
 }
 
 void RaftElection::handle_reply(NodeId sender_id, const VoteReply& reply) {
   if (campaign_) {
-    context_.log.adopt_commit(reply.committed_membership_position);
+    log_.adopt_commit(reply.committed_membership_position);
   }
   if (campaign_ && campaign_->id == reply.campaign_id && reply.is_granted &&
-      !has_granted(sender_id) && context_.log.find_member(sender_id) != nullptr) {
+      !has_granted(sender_id) && log_.find_member(sender_id) != nullptr) {
     campaign_->granted_ids.push_back(sender_id);
   }
 }
 
 void RaftElection::run_timers() {
-  if (campaign_ && context_.now >= campaign_->deadline && !has_won()) {
+  if (campaign_ && clock_.get_time() >= campaign_->deadline && !has_won()) {
     // A pre-vote without grants has nothing that could be outdated, and replies may be on the way.
     if (campaign_->is_pre_vote && campaign_->granted_ids.size() == 1 && is_eligible()) {
-      campaign_->deadline = draw_deadline(timeout_);
+      campaign_->deadline = draw_deadline(get_timeout());
     } else {
       campaign_.reset();
     }
@@ -147,9 +146,9 @@ void RaftElection::run_timers() {
 }
 
 void RaftElection::send_to_voters(const ReplicationBody& body) {
-  for (const Member& member : context_.log.list_members()) {
-    if (member.is_voter && member.id != context_.get_node_id()) {
-      context_.send_message({member.id, member.address.get_peer_endpoint()}, body);
+  for (const Member& member : log_.list_members()) {
+    if (member.is_voter && member.id != log_.get_node_id()) {
+      messenger_.send_message({member.id, member.address.get_peer_endpoint()}, body);
     }
   }
 }
@@ -157,25 +156,25 @@ void RaftElection::send_to_voters(const ReplicationBody& body) {
 // A voter with an empty disk recovers only once it is addressed. If no other member can campaign,
 // nothing else would address it.
 bool RaftElection::should_announce() const {
-  return !campaign_ && is_timer_expired() && context_.now >= next_announcement_time_ &&
-         context_.log.find_member(context_.get_node_id()) != nullptr;
+  return !campaign_ && is_timer_expired() && clock_.get_time() >= next_announcement_time_ &&
+         log_.find_member(log_.get_node_id()) != nullptr;
 }
 
 void RaftElection::flush_output() {
-  if (pending_vote_ && context_.log.get_writer().is_hard_state_durable()) {
-    if (pending_vote_->term == context_.get_term()) {
+  if (pending_vote_ && log_.get_writer().is_hard_state_durable()) {
+    if (pending_vote_->term == log_.get_term()) {
       send_vote_reply(pending_vote_->candidate, pending_vote_->campaign_id, /*is_granted=*/true);
     }
     pending_vote_.reset();
   }
   // Requests leave while this node's own vote is being synced. If it crashes first, the replies
   // name a former incarnation and are dropped.
-  if (campaign_ && context_.now >= campaign_->request_backoff.get_retry_time()) {
-    send_to_voters(VoteRequest{campaign_->id, campaign_->is_pre_vote, context_.log.get_last()});
-    campaign_->request_backoff.record_failure(context_.now);
+  if (campaign_ && clock_.get_time() >= campaign_->request_backoff.get_retry_time()) {
+    send_to_voters(VoteRequest{campaign_->id, campaign_->is_pre_vote, log_.get_last()});
+    campaign_->request_backoff.record_failure(clock_.get_time());
   } else if (should_announce()) {
     send_to_voters(ProbeRequest{});
-    next_announcement_time_ = context_.now + timeout_;
+    next_announcement_time_ = clock_.get_time() + get_timeout();
   }
 }
 

@@ -3,7 +3,13 @@
 #include <optional>
 #include <vector>
 
-#include "replication/replication_context.h"
+#include "health/disk_health_monitor.h"
+#include "health/failure_detector.h"
+#include "health/observer_clock.h"
+#include "replication/local_log.h"
+#include "replication/replication_config.h"
+#include "replication/shard_messenger.h"
+#include "util/random.h"
 #include "util/retry_backoff.h"
 
 namespace slotkv {
@@ -12,14 +18,26 @@ namespace slotkv {
 class RaftElection {
  public:
   // The timer starts expired: a pre-vote cannot disturb a live leader.
-  explicit RaftElection(ReplicationContext& context)
-      : context_(context), timeout_(context.config.election_timeout) {}
+  RaftElection(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
+               ShardMessenger& messenger, const DiskHealthMonitor& disk_health, Random& random)
+      : config_(config),
+        clock_(clock),
+        log_(log),
+        messenger_(messenger),
+        disk_health_(disk_health),
+        random_(random),
+        leader_detector_(clock, config.heartbeat_interval, config.election_timeout) {}
 
-  bool is_timer_expired() const { return context_.now >= timer_deadline_; }
+  bool is_timer_expired() const { return clock_.get_time() >= timer_deadline_; }
   void expire_timer() { timer_deadline_ = MonotonicTime::min(); }
-  void restart_timer() { timer_deadline_ = draw_deadline(timeout_); }
   // A leader exists, and asks for `timeout`. Ends the campaign and restarts the timer.
   void handle_leader_contact(Duration timeout);
+  // The leader is busy, or its heartbeats are queued behind a large message.
+  void handle_leader_activity() {
+    leader_detector_.record_activity();
+    restart_timer();
+  }
+  bool has_recent_leader_activity() const { return leader_detector_.has_recent_activity(); }
   void cancel_campaign() { campaign_.reset(); }
   // Skips the pre-vote, as the leader's chosen successor does.
   void start_election();
@@ -53,6 +71,8 @@ class RaftElection {
     ExchangeId campaign_id;
   };
 
+  Duration get_timeout() const { return leader_detector_.get_timeout(); }
+  void restart_timer() { timer_deadline_ = draw_deadline(get_timeout()); }
   MonotonicTime draw_deadline(Duration timeout);
   void start_campaign(bool is_pre_vote);
   bool has_granted(NodeId id) const;
@@ -62,8 +82,13 @@ class RaftElection {
   void send_to_voters(const ReplicationBody& body);
   bool should_announce() const;
 
-  ReplicationContext& context_;
-  Duration timeout_;
+  const ReplicationConfig& config_;
+  const ObserverClock& clock_;
+  LocalLog& log_;
+  ShardMessenger& messenger_;
+  const DiskHealthMonitor& disk_health_;
+  Random& random_;
+  FailureDetector leader_detector_;
   MonotonicTime timer_deadline_ = MonotonicTime::min();
   int election_count_ = 0;  // Since the last contact with a leader.
   std::optional<Campaign> campaign_;

@@ -5,8 +5,8 @@
 namespace slotkv {
 
 void FetchResponder::handle_request(const ShardPeer& sender, const FetchRequest& request) {
-  const MemoryLog& entries = context_.log.get_entries();
-  context_.log.adopt_commit(request.commit);
+  const MemoryLog& entries = log_.get_entries();
+  log_.adopt_commit(request.commit);
   if (request.has_state) {
     for (const LogPosition common :
          {request.last, std::max(request.fetched, request.commit), request.commit}) {
@@ -23,9 +23,9 @@ void FetchResponder::handle_request(const ShardPeer& sender, const FetchRequest&
 }
 
 void FetchResponder::send_entries(const ShardPeer& recipient, LogPosition previous) {
-  const MemoryLog& entries = context_.log.get_entries();
-  context_.send_entries(recipient, FetchReply{previous, entries.get_last()}, previous.index,
-                        entries.find_batch_end(previous.index, context_.config.max_append_bytes));
+  const MemoryLog& entries = log_.get_entries();
+  messenger_.send_entries(recipient, FetchReply{previous, entries.get_last()}, previous.index,
+                          entries.find_batch_end(previous.index, config_.max_append_bytes));
 }
 
 void FetchResponder::start_snapshot(const ShardPeer& recipient, LogPosition recipient_commit) {
@@ -33,14 +33,14 @@ void FetchResponder::start_snapshot(const ShardPeer& recipient, LogPosition reci
   if (known != snapshots_.end() && known->second.incarnation != recipient.incarnation) {
     snapshots_.erase(known);
   }
-  if (!context_.log.has_state() ||
+  if (!log_.has_state() ||
       (snapshots_.size() == kMaxShardMembers && !snapshots_.contains(recipient.id))) {
     return;
   }
   SnapshotAttempts& attempts = snapshots_[recipient.id];
   attempts.incarnation = recipient.incarnation;
-  if (!attempts.sender && context_.now >= attempts.backoff.get_retry_time()) {
-    attempts.sender.emplace(context_, recipient, recipient_commit);
+  if (!attempts.sender && clock_.get_time() >= attempts.backoff.get_retry_time()) {
+    attempts.sender.emplace(config_, clock_, log_, messenger_, recipient, recipient_commit);
   }
 }
 
@@ -63,7 +63,7 @@ void FetchResponder::flush_output() {
   // A recipient that has stopped asking is forgotten.
   std::erase_if(snapshots_, [this](const auto& item) {
     return !item.second.sender &&
-           context_.now >= item.second.backoff.get_retry_time() + kMaxSnapshotRetryDelay;
+           clock_.get_time() >= item.second.backoff.get_retry_time() + kMaxSnapshotRetryDelay;
   });
 }
 

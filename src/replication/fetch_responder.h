@@ -2,7 +2,10 @@
 
 #include <map>
 
-#include "replication/replication_context.h"
+#include "health/observer_clock.h"
+#include "replication/local_log.h"
+#include "replication/replication_config.h"
+#include "replication/shard_messenger.h"
 #include "replication/snapshot_sender.h"
 
 namespace slotkv {
@@ -11,7 +14,9 @@ namespace slotkv {
 // the whole shard nobody can be elected until a second node has reached its floor this way.
 class FetchResponder {
  public:
-  explicit FetchResponder(ReplicationContext& context) : context_(context) {}
+  FetchResponder(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
+                 ShardMessenger& messenger)
+      : config_(config), clock_(clock), log_(log), messenger_(messenger) {}
 
   void handle_request(const ShardPeer& sender, const FetchRequest& request);
   void handle_snapshot_reply(NodeId sender_id, const SnapshotReply& reply);
@@ -30,7 +35,10 @@ class FetchResponder {
   void send_entries(const ShardPeer& recipient, LogPosition previous);
   void start_snapshot(const ShardPeer& recipient, LogPosition recipient_commit);
 
-  ReplicationContext& context_;
+  const ReplicationConfig& config_;
+  const ObserverClock& clock_;
+  LocalLog& log_;
+  ShardMessenger& messenger_;
   std::map<NodeId, SnapshotAttempts> snapshots_;
 };
 

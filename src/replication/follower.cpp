@@ -7,17 +7,10 @@
 namespace slotkv {
 
 const ShardPeer* RaftFollower::find_leader() const {
-  return session_.is_leader_alive && session_.term == context_.get_term() ? &session_.leader
-                                                                          : nullptr;
+  return session_.is_leader_alive && session_.term == log_.get_term() ? &session_.leader : nullptr;
 }
 
-bool RaftFollower::has_recent_contact() const {
-  return find_leader() != nullptr &&
-         context_.now - session_.last_contact_time <
-             context_.get_election_timeout() - context_.config.heartbeat_interval;
-}
-
-bool RaftFollower::is_current() const { return context_.reading.monotonic < current_until_; }
+bool RaftFollower::is_current() const { return clock_.get_reading().monotonic < current_until_; }
 
 BarrierId RaftFollower::request_barrier(BarrierKind kind) {
   (kind == BarrierKind::kReadIndex ? read_index_barriers_ : entry_barriers_)
@@ -30,7 +23,7 @@ BarrierId RaftFollower::get_completed_barrier(BarrierKind kind) const {
 }
 
 void RaftFollower::request_leadership() {
-  session_.leadership_request_deadline = context_.now + context_.config.election_timeout;
+  session_.leadership_request_deadline = clock_.get_time() + config_.election_timeout;
   session_.needs_reply = true;
 }
 
@@ -47,7 +40,6 @@ void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& re
     begin_session(sender, message.header);
   }
   session_.is_leader_alive = true;
-  session_.last_contact_time = context_.now;
   session_.round = std::max(session_.round, request.round);
   if (request.stream_id > session_.stream_id) {
     session_.stream_id = request.stream_id;
@@ -57,16 +49,17 @@ void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& re
     session_.send_time = request.send_time;
     session_.needs_reply = true;
   }
-  context_.trim_index = request.trim_index;
+  trim_index_ = request.trim_index;
 
   accept_entries(request, message.entries, is_serving);
-  const bool knows_incarnation = message.header.recipient_incarnation == context_.incarnation;
+  const bool knows_incarnation =
+      message.header.recipient_incarnation == messenger_.get_incarnation();
   if (request.is_established) {
-    context_.clock.follow_leader(
+    shard_clock_.follow_leader(
         request.shard_time, knows_incarnation ? find_clock_echo(request, message) : std::nullopt);
     track_lag(request.commit_index);
   }
-  context_.clock.advance_to(context_.log.get_state_time());
+  shard_clock_.advance_to(log_.get_state_time());
   if (knows_incarnation) {
     entry_barriers_.record_grant(request.barrier, {session_.term, request.barrier_index});
   }
@@ -75,8 +68,8 @@ void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& re
 
 void RaftFollower::handle_read_index(const ReadIndexReply& reply) {
   session_.is_read_index_available = true;
-  context_.clock.follow_leader(reply.shard_time, std::nullopt);
-  context_.clock.advance_to(context_.log.get_state_time());
+  shard_clock_.follow_leader(reply.shard_time, std::nullopt);
+  shard_clock_.advance_to(log_.get_state_time());
   read_index_barriers_.record_grant(reply.barrier, reply.commit);
   complete_barriers();
 }
@@ -85,15 +78,15 @@ void RaftFollower::handle_read_index(const ReadIndexReply& reply) {
 std::optional<ClockEcho> RaftFollower::find_clock_echo(const AppendRequest& request,
                                                        const ReplicationMessage& message) const {
   if (message.version == kFormatVersion1 && request.is_clock_confirmed) {
-    return ClockEcho{context_.reading, request.shard_time};
+    return ClockEcho{clock_.get_reading(), request.shard_time};
   }
   return request.clock_echo;
 }
 
 void RaftFollower::complete_barriers() {
-  entry_barriers_.complete_through(context_.log.get_commit());
+  entry_barriers_.complete_through(log_.get_commit());
   read_index_barriers_.complete_barrier(entry_barriers_.get_completed());
-  read_index_barriers_.complete_through(context_.log.get_commit());
+  read_index_barriers_.complete_through(log_.get_commit());
 }
 
 // A request is never repeated. If it is lost, or the leader does not answer such requests, the
@@ -105,34 +98,34 @@ void RaftFollower::request_read_index(bool is_serving) {
   }
   const bool has_timed_out =
       read_index_barriers_.is_awaiting_grant() &&
-      context_.now - session_.read_index_request_time >= context_.config.heartbeat_interval;
+      clock_.get_time() - session_.read_index_request_time >= config_.heartbeat_interval;
   if (has_timed_out || !is_serving) {
     session_.is_read_index_available = false;
   } else if (read_index_barriers_.needs_message()) {
-    session_.read_index_request_time = context_.now;
-    context_.send_message(session_.leader, ReadIndexRequest{read_index_barriers_.report_barrier()});
+    session_.read_index_request_time = clock_.get_time();
+    messenger_.send_message(session_.leader,
+                            ReadIndexRequest{read_index_barriers_.report_barrier()});
   }
   if (!session_.is_read_index_available) {
     entry_barriers_.request_barrier(barrier);
   }
 }
 
-void RaftFollower::handle_partial_message() {
-  session_.last_contact_time = context_.now;
-  if (context_.now - session_.last_reply_time >= context_.config.heartbeat_interval) {
+void RaftFollower::handle_leader_activity() {
+  if (clock_.get_time() - session_.last_reply_time >= config_.heartbeat_interval) {
     session_.needs_reply = true;
   }
 }
 
 void RaftFollower::accept_entries(const AppendRequest& request, std::span<LogEntry> entries,
                                   bool is_serving) {
-  if (context_.log.merge_entries(request.previous, entries)) {
+  if (log_.merge_entries(request.previous, entries)) {
     session_.match_index = std::max(session_.match_index, request.previous.index + entries.size());
     if (is_serving) {
       // The disk writes the new entries while the committed ones are applied.
-      context_.log.get_writer().submit_early_request(context_.now);
+      log_.get_writer().submit_early_request(clock_.get_time());
     }
-    context_.log.commit_through(std::min(request.commit_index, session_.match_index));
+    log_.commit_through(std::min(request.commit_index, session_.match_index));
   } else if (request.stream_id == session_.stream_id) {
     session_.is_rejected = session_.needs_reply = true;
   }
@@ -140,13 +133,13 @@ void RaftFollower::accept_entries(const AppendRequest& request, std::span<LogEnt
 
 // Under load the leader's commit index may always be ahead, so one target is kept until reached.
 void RaftFollower::track_lag(LogIndex leader_commit_index) {
-  const LogIndex applied_index = std::min(context_.log.get_commit().index, session_.match_index);
+  const LogIndex applied_index = std::min(log_.get_commit().index, session_.match_index);
   std::optional<CommitTarget>& target = session_.commit_target;
   if (!target || applied_index >= leader_commit_index) {
-    target = CommitTarget{leader_commit_index, context_.reading.monotonic};
+    target = CommitTarget{leader_commit_index, clock_.get_reading().monotonic};
   }
   if (applied_index >= target->index) {
-    current_until_ = target->receive_time + context_.config.replica_read_timeout;
+    current_until_ = target->receive_time + config_.replica_read_timeout;
     target.reset();
   }
 }
@@ -154,23 +147,22 @@ void RaftFollower::track_lag(LogIndex leader_commit_index) {
 // The agent sends the acknowledgement of a shared write after its sync, which saves this node a
 // wake-up.
 std::optional<LogIndex> RaftFollower::find_index_for_held_reply() const {
-  const std::optional<LogIndex> index = context_.log.get_writer().find_shared_write_index();
+  const std::optional<LogIndex> index = log_.get_writer().find_shared_write_index();
   const bool is_new = index && std::min(*index, session_.match_index) > session_.reported_index;
   return is_new && session_.is_link_shared ? index : std::nullopt;
 }
 
 void RaftFollower::flush_output(bool is_serving) {
-  const LocalLog& log = context_.log;
-  if (find_leader() == nullptr || !log.get_writer().is_hard_state_durable()) {
+  if (find_leader() == nullptr || !log_.get_writer().is_hard_state_durable()) {
     return;
   }
   request_read_index(is_serving);
-  if (std::exchange(session_.is_link_shared, context_.is_link_shared(session_.leader)) &&
+  if (std::exchange(session_.is_link_shared, messenger_.is_link_shared(session_.leader)) &&
       !session_.is_link_shared) [[unlikely]] {
     session_.reported_index = {};  // An agent may have lost the last replies, or still hold them.
   }
   const std::optional<LogIndex> held_index = find_index_for_held_reply();
-  const LogIndex durable_index = held_index.value_or(log.get_writer().get_durable_index());
+  const LogIndex durable_index = held_index.value_or(log_.get_writer().get_durable_index());
   const LogIndex match_index = std::min(session_.match_index, durable_index);
   const bool is_due = session_.needs_reply || match_index > session_.reported_index ||
                       entry_barriers_.needs_message();
@@ -178,32 +170,32 @@ void RaftFollower::flush_output(bool is_serving) {
     return;
   }
   session_.needs_reply = false;
-  session_.last_reply_time = context_.now;
+  session_.last_reply_time = clock_.get_time();
   session_.reported_index = std::max(session_.reported_index, match_index);
   const std::optional<ClockReport> clock_report =
-      session_.send_time ? std::optional(context_.clock.make_report()) : std::nullopt;
+      session_.send_time ? std::optional(shard_clock_.make_report()) : std::nullopt;
   const AppendReply reply{
       .stream_id = session_.stream_id,
       .is_rejected = std::exchange(session_.is_rejected, false),
       .match_index = match_index,
       .durable_index = durable_index,
-      .last = log.get_last(),
-      .commit = log.get_commit(),
+      .last = log_.get_last(),
+      .commit = log_.get_commit(),
       .round = session_.round,
       .send_time = std::exchange(session_.send_time, std::nullopt),
       .barrier = entry_barriers_.report_barrier(),
-      .wall_time = context_.reading.wall,
-      .shard_time = context_.clock.get_time(),
-      .is_clock_synchronized = context_.clock.is_synchronized(),
-      .memory_limits = context_.memory_limits,
-      .has_state = log.has_state(),
-      .is_disk_healthy = context_.is_disk_healthy(),
+      .wall_time = clock_.get_reading().wall,
+      .shard_time = shard_clock_.get_time(),
+      .is_clock_synchronized = shard_clock_.is_synchronized(),
+      .memory_limits = resources_.memory_limits,
+      .has_state = log_.has_state(),
+      .is_disk_healthy = disk_health_.is_healthy(),
       .is_serving = is_serving,
-      .requests_leadership = context_.now < session_.leadership_request_deadline,
+      .requests_leadership = clock_.get_time() < session_.leadership_request_deadline,
       .clock_report = clock_report,
-      .is_stream_backlogged = context_.is_stream_backlogged};
-  held_index ? context_.send_after_write(session_.leader, reply)
-             : context_.send_message(session_.leader, reply);
+      .is_stream_backlogged = resources_.is_stream_backlogged};
+  held_index ? messenger_.send_after_write(session_.leader, reply)
+             : messenger_.send_message(session_.leader, reply);
 }
 
 }  // namespace slotkv

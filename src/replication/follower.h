@@ -2,20 +2,38 @@
 
 #include <optional>
 
+#include "health/disk_health_monitor.h"
+#include "health/observer_clock.h"
 #include "replication/barrier_tracker.h"
-#include "replication/replication_context.h"
+#include "replication/local_log.h"
+#include "replication/replication_config.h"
+#include "replication/shard_clock.h"
+#include "replication/shard_messenger.h"
 
 namespace slotkv {
+
+// What a member reports to its leader, which limits the shard's writes accordingly.
+struct MemberResources {
+  MemoryLimits memory_limits;
+  bool is_stream_backlogged = false;
+};
 
 // Accepts the leader's entries and acknowledges them, with at most one reply per iteration.
 class RaftFollower {
  public:
-  explicit RaftFollower(ReplicationContext& context) : context_(context) {}
+  RaftFollower(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
+               ShardMessenger& messenger, ShardClock& shard_clock,
+               const DiskHealthMonitor& disk_health, const MemberResources& resources)
+      : config_(config),
+        clock_(clock),
+        log_(log),
+        messenger_(messenger),
+        shard_clock_(shard_clock),
+        disk_health_(disk_health),
+        resources_(resources) {}
 
   // The leader of the present term. Null if unknown or presumed dead.
   const ShardPeer* find_leader() const;
-  // Whether the leader was heard so recently that no other member can have timed out on it.
-  bool has_recent_contact() const;
   // Presumes the leader dead until its next message.
   void suspect_leader() { session_.is_leader_alive = false; }
   // Whether the state includes all that a leader had committed replica_read_timeout ago.
@@ -23,6 +41,7 @@ class RaftFollower {
   // Entries from another node may have replaced those that matched the leader's.
   void reset_match() { session_.match_index = session_.reported_index = {}; }
 
+  LogIndex get_trim_index() const { return trim_index_; }
   bool owes_acknowledgement() const { return session_.reported_index < session_.match_index; }
 
   BarrierId request_barrier(BarrierKind kind);
@@ -33,8 +52,8 @@ class RaftFollower {
   void handle_append(const Endpoint& sender, const AppendRequest& request,
                      ReplicationMessage& message, bool is_serving);
   void handle_read_index(const ReadIndexReply& reply);
-  // The leader's heartbeats are queued behind a large message that is still arriving.
-  void handle_partial_message();
+  // The leader is alive but its heartbeats are delayed, so it gets replies without them.
+  void handle_leader_activity();
   void flush_output(bool is_serving);
 
  private:
@@ -48,7 +67,6 @@ class RaftFollower {
     Term term;
     ShardPeer leader;
     bool is_leader_alive = false;
-    MonotonicTime last_contact_time;
     MonotonicTime last_reply_time;
     ExchangeId stream_id;
     LogIndex match_index;  // In memory.
@@ -73,8 +91,15 @@ class RaftFollower {
   std::optional<LogIndex> find_index_for_held_reply() const;
   void request_read_index(bool is_serving);
 
-  ReplicationContext& context_;
+  const ReplicationConfig& config_;
+  const ObserverClock& clock_;
+  LocalLog& log_;
+  ShardMessenger& messenger_;
+  ShardClock& shard_clock_;
+  const DiskHealthMonitor& disk_health_;
+  const MemberResources& resources_;
   LeaderSession session_;
+  LogIndex trim_index_;     // No member needs the entries through this index.
   BarrierId last_barrier_;  // Of either kind.
   BarrierTracker read_index_barriers_;
   BarrierTracker entry_barriers_;

@@ -8,14 +8,8 @@
 namespace slotkv {
 namespace {
 
-// Longer than one disk_stall_timeout, so that a leadership transfer is tried first.
-constexpr int kMinCommitStallTimeouts = 3;
-// Congested disks are as slow under any other leader, so slow recent commits raise that limit.
-constexpr int kCommitStallPeakMultiplier = 32;
-constexpr int kMaxCommitStallTimeouts = 15;
 // A term whose first entry is older than this, as after an outage, starts with a second one.
 constexpr Duration kMaxFirstEntryAge = 1s;
-constexpr int kLagLatenciesPerStallTimeout = 20;
 // A member's memory limits bind the shard through a short pause, but not once it is down.
 constexpr Duration kMemoryLimitLifetime = 2s;
 
@@ -23,14 +17,21 @@ NodeId get_member_id(const AppendStream& stream) { return stream.get_peer().id; 
 
 }  // namespace
 
-RaftLeader::RaftLeader(ReplicationContext& context)
-    : context_(context),
-      heartbeat_time_(context.now + context.config.heartbeat_interval),
-      first_index_(context.log.get_last().index + 1),
-      commit_progress_time_(context.now),
-      disk_lag_(context.config.disk_stall_timeout / kLagLatenciesPerStallTimeout) {
-  context_.clock.advance_to(context_.log.get_last_time());
-  context_.clock.begin_leading();
+RaftLeader::RaftLeader(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
+                       ShardMessenger& messenger, ShardClock& shard_clock,
+                       DiskHealthMonitor& disk_health, QuorumRound last_round)
+    : config_(config),
+      clock_(clock),
+      log_(log),
+      messenger_(messenger),
+      shard_clock_(shard_clock),
+      disk_health_(disk_health),
+      heartbeat_time_(clock_.get_time() + config_.heartbeat_interval),
+      first_index_(log_.get_last().index + 1),
+      status_{.last_round = last_round} {
+  disk_health_.begin_term();
+  shard_clock_.advance_to(log_.get_last_time());
+  shard_clock_.begin_leading();
   update_streams();
   update_trim_index();
   append_empty_entry();
@@ -49,26 +50,25 @@ const AppendStream& RaftLeader::get_stream(NodeId id) const {
 
 // A removed member keeps its stream while it answers, until it knows of its removal.
 void RaftLeader::update_streams() {
-  const LocalLog& log = context_.log;
-  const Membership& committed = log.get_committed_membership();
+  const Membership& committed = log_.get_committed_membership();
   streams_.remove_if([&](const AppendStream& stream) {
-    if (const Member* member = log.find_member(get_member_id(stream))) {
+    if (const Member* member = log_.find_member(get_member_id(stream))) {
       return member->address.get_peer_endpoint() != stream.get_peer().endpoint;
     }
     const std::optional<AppendReply>& reply = stream.get_last_reply();
     return !stream.is_responsive() || (reply && reply->commit >= committed.position);
   });
-  for (const Membership* membership : {&committed, &log.get_latest_membership()}) {
+  for (const Membership* membership : {&committed, &log_.get_latest_membership()}) {
     for (const Member& member : membership->members) {
-      if (member.id != context_.get_node_id() && find_stream(member.id) == nullptr) {
-        streams_.emplace_back(context_, member);
+      if (member.id != log_.get_node_id() && find_stream(member.id) == nullptr) {
+        streams_.emplace_back(config_, clock_, log_, messenger_, shard_clock_, status_, member);
       }
     }
   }
 }
 
 std::string_view RaftLeader::describe_unavailability() const {
-  if (is_established_) {
+  if (status_.is_established) {
     return "transferring leadership";
   }
   return is_waiting_for_clocks_ ? "elected, and waiting until the wall clocks of two members agree"
@@ -76,44 +76,46 @@ std::string_view RaftLeader::describe_unavailability() const {
 }
 
 bool RaftLeader::is_sole_voter() const {
-  return context_.log.get_committed_membership().count_voters() == 1;
+  return log_.get_committed_membership().count_voters() == 1;
 }
 
 // A snapshot of speculative state completes only when that state commits. If its recipient is
 // needed for that commit, stepping down rolls the state back, and the next term can send it.
 bool RaftLeader::has_active_quorum() const {
-  if (clock_wait_start_time_ && context_.clock.is_disputed() &&
-      context_.now - *clock_wait_start_time_ >= 2 * context_.get_election_timeout()) {
+  if (clock_wait_start_time_ && shard_clock_.is_disputed() &&
+      clock_.get_time() - *clock_wait_start_time_ >=
+          2 * clock_.extend_timeout(config_.election_timeout)) {
     return false;
   }
-  return has_quorum(context_.log, [&](NodeId id) {
-    if (id == context_.get_node_id()) {
+  return has_quorum(log_, [&](NodeId id) {
+    if (id == log_.get_node_id()) {
       return true;
     }
     const AppendStream& stream = get_stream(id);
-    return stream.get_silence() < 2 * stream.get_timeout() &&
-           !(stream.is_sending_snapshot() && context_.log.has_proposals());
+    return !stream.get_detector().is_down() &&
+           !(stream.is_sending_snapshot() && log_.has_proposals());
   });
 }
 
-bool RaftLeader::is_commit_stalled() const {
-  const Duration unit =
-      std::max(context_.config.disk_stall_timeout, context_.get_election_timeout());
-  const Duration timeout =
-      std::clamp(kCommitStallPeakMultiplier * commit_wait_peak_.get_peak(),
-                 kMinCommitStallTimeouts * unit, kMaxCommitStallTimeouts * unit);
-  return is_established_ && context_.log.get_commit().index == observed_commit_index_ &&
-         context_.now - std::max(commit_progress_time_, stall_postponement_time_) >= timeout;
+Status RaftLeader::check_write_progress() {
+  record_log_progress();
+  if (status_.is_established && disk_health_.is_commit_stalled()) {
+    return make_error("no quorum of disks completes its writes");
+  }
+  if (!status_.is_established && !disk_health_.is_healthy() && is_behind_quorum()) {
+    return make_error("its first log write has failed or stalled");
+  }
+  return {};
 }
 
 LogIndex RaftLeader::compute_remote_quorum_index() const {
-  return compute_quorum_value(context_.log, [&](NodeId id) {
-    return id == context_.get_node_id() ? LogIndex{} : get_stream(id).get_match_index();
+  return compute_quorum_value(log_, [&](NodeId id) {
+    return id == log_.get_node_id() ? LogIndex{} : get_stream(id).get_match_index();
   });
 }
 
 bool RaftLeader::is_behind_quorum() const {
-  return compute_remote_quorum_index() > context_.log.get_writer().get_durable_index();
+  return compute_remote_quorum_index() > log_.get_writer().get_durable_index();
 }
 
 bool RaftLeader::has_backlogged_member() const {
@@ -128,30 +130,30 @@ bool RaftLeader::has_lagging_member() const {
 }
 
 bool RaftLeader::is_member_serving(NodeId id) const {
-  return id == context_.get_node_id() ||
-         (context_.log.find_member(id) != nullptr && get_stream(id).is_serving());
+  return id == log_.get_node_id() ||
+         (log_.find_member(id) != nullptr && get_stream(id).is_serving());
 }
 
 std::vector<MemberProgress> RaftLeader::list_member_progress() const {
   std::vector<MemberProgress> progress;
-  for (const Member& member : context_.log.get_committed_membership().members) {
-    if (member.id == context_.get_node_id()) {
-      progress.push_back({member, context_.log.get_writer().get_durable_index(), true});
+  for (const Member& member : log_.get_committed_membership().members) {
+    if (member.id == log_.get_node_id()) {
+      progress.push_back({member, log_.get_writer().get_durable_index(), true});
     } else {
       const AppendStream& stream = get_stream(member.id);
-      progress.push_back(
-          {member, stream.get_match_index(), stream.is_serving(), stream.get_silence()});
+      progress.push_back({member, stream.get_match_index(), stream.is_serving(),
+                          stream.get_detector().get_silence()});
     }
   }
   return progress;
 }
 
-MemoryLimits RaftLeader::compute_memory_limits() const {
-  uint64_t serving_bytes = context_.memory_limits.get_serving_bytes();
-  uint64_t import_bytes = context_.memory_limits.import_budget_bytes;
+MemoryLimits RaftLeader::compute_memory_limits(const MemoryLimits& local_limits) const {
+  uint64_t serving_bytes = local_limits.get_serving_bytes();
+  uint64_t import_bytes = local_limits.import_budget_bytes;
   for (const AppendStream& stream : streams_) {
     const std::optional<AppendReply>& reply = stream.get_last_reply();
-    if (reply && stream.get_silence() < kMemoryLimitLifetime) {
+    if (reply && stream.get_detector().get_silence() < kMemoryLimitLifetime) {
       serving_bytes = std::min(serving_bytes, reply->memory_limits.get_serving_bytes());
       import_bytes = std::min(import_bytes, reply->memory_limits.import_budget_bytes);
     }
@@ -161,25 +163,24 @@ MemoryLimits RaftLeader::compute_memory_limits() const {
 
 QuorumRound RaftLeader::request_round() {
   is_round_requested_ = true;
-  return context_.last_round + 1;
+  return status_.last_round + 1;
 }
 
 void RaftLeader::update_confirmed_round() {
-  const QuorumRound round = compute_quorum_value(context_.log, [&](NodeId id) {
-    return id == context_.get_node_id() ? context_.last_round
-                                        : get_stream(id).get_acknowledged_round();
+  const QuorumRound round = compute_quorum_value(log_, [&](NodeId id) {
+    return id == log_.get_node_id() ? status_.last_round : get_stream(id).get_acknowledged_round();
   });
-  confirmed_round_ = std::clamp(round, confirmed_round_, context_.last_round);
+  confirmed_round_ = std::clamp(round, confirmed_round_, status_.last_round);
 }
 
 void RaftLeader::advance_commit() {
-  const LogIndex durable_index = context_.log.get_writer().get_durable_index();
-  const LogIndex quorum_index = compute_quorum_value(context_.log, [&](NodeId id) {
-    return id == context_.get_node_id() ? durable_index : get_stream(id).get_match_index();
+  const LogIndex durable_index = log_.get_writer().get_durable_index();
+  const LogIndex quorum_index = compute_quorum_value(log_, [&](NodeId id) {
+    return id == log_.get_node_id() ? durable_index : get_stream(id).get_match_index();
   });
   const LogIndex index = std::min(durable_index, quorum_index);
   if (index >= first_index_) {
-    context_.log.commit_through(index);
+    log_.commit_through(index);
   }
 }
 
@@ -193,15 +194,15 @@ void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply
     return;
   }
   // After the faster replica fails, the next commit waits until the slower one has caught up.
-  if (old_match_index < std::min(reply.match_index, context_.log.get_commit().index)) {
-    postpone_commit_stall();
+  if (old_match_index < std::min(reply.match_index, log_.get_commit().index)) {
+    disk_health_.postpone_commit_stall();
   }
   // A member without a state accepts no snapshot older than the state that it had.
   if (reply.commit.index < first_index_) {
-    context_.log.adopt_commit(reply.commit);
+    log_.adopt_commit(reply.commit);
   }
   record_clock_sample(header, reply);
-  if (context_.clock.is_confirmed()) {
+  if (shard_clock_.is_confirmed()) {
     stream->grant_barrier(reply.barrier);
   }
   advance_commit();
@@ -219,8 +220,8 @@ void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply
 
 void RaftLeader::record_clock_sample(const ReplicationHeader& header, const AppendReply& reply) {
   if (!reply.send_time) {
-    if (context_.clock.is_sample_overdue(header.sender_id, reply.wall_time)) [[unlikely]] {
-      heartbeat_time_ = context_.now;
+    if (shard_clock_.is_sample_overdue(header.sender_id, reply.wall_time)) [[unlikely]] {
+      heartbeat_time_ = clock_.get_time();
     }
     return;
   }
@@ -229,14 +230,13 @@ void RaftLeader::record_clock_sample(const ReplicationHeader& header, const Appe
       MonotonicTime(reply.shard_time.time_since_epoch()),
       reply.is_clock_synchronized ? std::optional(reply.shard_time) : std::nullopt,
       reply.shard_time};
-  context_.clock.record_sample(
-      {.member_id = header.sender_id,
-       .origin_id = reply.clock_report ? header.sender_incarnation.value : 0,
-       .wall_time = reply.wall_time,
-       .report = reply.clock_report.value_or(derived_report),
-       .is_synchronized = reply.is_clock_synchronized,
-       .request_time = *reply.send_time,
-       .receive_time = context_.reading.monotonic});
+  shard_clock_.record_sample({.member_id = header.sender_id,
+                              .origin_id = reply.clock_report ? header.sender_incarnation.value : 0,
+                              .wall_time = reply.wall_time,
+                              .report = reply.clock_report.value_or(derived_report),
+                              .is_synchronized = reply.is_clock_synchronized,
+                              .request_time = *reply.send_time,
+                              .receive_time = clock_.get_reading().monotonic});
 }
 
 // The sender and this node were both in this term after the barrier was requested. If they are a
@@ -244,21 +244,19 @@ void RaftLeader::record_clock_sample(const ReplicationHeader& header, const Appe
 void RaftLeader::handle_read_index_request(const ShardPeer& sender,
                                            const ReadIndexRequest& request) {
   AppendStream* stream = find_stream(sender.id);
-  const auto is_in_term = [&](NodeId id) {
-    return id == context_.get_node_id() || id == sender.id;
-  };
-  if (stream == nullptr || !is_established_ || !has_quorum(context_.log, is_in_term)) {
+  const auto is_in_term = [&](NodeId id) { return id == log_.get_node_id() || id == sender.id; };
+  if (stream == nullptr || !status_.is_established || !has_quorum(log_, is_in_term)) {
     return;
   }
-  if (!context_.clock.is_confirmed()) [[unlikely]] {
+  if (!shard_clock_.is_confirmed()) [[unlikely]] {
     std::erase_if(deferred_read_indexes_,
                   [&](const auto& deferred) { return deferred.first.id == sender.id; });
     deferred_read_indexes_.emplace_back(sender, request);
     return;
   }
-  const LogPosition commit = context_.log.get_commit();
+  const LogPosition commit = log_.get_commit();
   stream->set_read_index(commit.index);
-  context_.send_message(sender, ReadIndexReply{request.barrier, commit, context_.clock.get_time()});
+  messenger_.send_message(sender, ReadIndexReply{request.barrier, commit, shard_clock_.get_time()});
 }
 
 void RaftLeader::handle_disconnect(const Endpoint& endpoint) {
@@ -269,25 +267,18 @@ void RaftLeader::handle_disconnect(const Endpoint& endpoint) {
   }
 }
 
-// Another member explains why no commit advances, unless this node's own disk has stalled.
-void RaftLeader::postpone_commit_stall() {
-  if (context_.is_disk_healthy()) {
-    stall_postponement_time_ = context_.now;
-  }
-}
-
 void RaftLeader::handle_busy_member(const Endpoint& endpoint) {
   for (AppendStream& stream : streams_) {
     if (stream.get_peer().endpoint != endpoint) {
       continue;
     }
-    stream.record_contact();
-    postpone_commit_stall();
+    stream.record_activity();
+    disk_health_.postpone_commit_stall();
   }
 }
 
 const Membership& RaftLeader::get_target_membership() const {
-  return requested_membership_ ? *requested_membership_ : context_.log.get_latest_membership();
+  return requested_membership_ ? *requested_membership_ : log_.get_latest_membership();
 }
 
 Status RaftLeader::request_membership(Membership membership) {
@@ -304,8 +295,8 @@ Status RaftLeader::request_membership(Membership membership) {
 
 bool RaftLeader::is_eligible_successor(const AppendStream& stream) const {
   const NodeId id = get_member_id(stream);
-  return context_.log.get_committed_membership().has_voter(id) &&
-         context_.log.get_latest_membership().has_voter(id) && stream.is_serving() &&
+  return log_.get_committed_membership().has_voter(id) &&
+         log_.get_latest_membership().has_voter(id) && stream.is_serving() &&
          stream.get_last_reply()->is_disk_healthy;
 }
 
@@ -328,7 +319,7 @@ Status RaftLeader::request_leadership_transfer(NodeId successor_id) {
     }
     return {};
   }
-  if (successor_id == context_.get_node_id()) {
+  if (successor_id == log_.get_node_id()) {
     return {};
   }
   const AppendStream* stream = successor_id ? find_stream(successor_id) : find_best_successor();
@@ -341,35 +332,27 @@ Status RaftLeader::request_leadership_transfer(NodeId successor_id) {
   return {};
 }
 
-void RaftLeader::measure_disk_lag() {
-  disk_lag_.record_progress(context_.now,
-                            {.last_index = context_.log.get_last().index,
-                             .durable_index = context_.log.get_writer().get_durable_index(),
-                             .quorum_index = compute_remote_quorum_index()});
-}
-
-bool RaftLeader::is_disk_impaired() const {
-  const std::optional<MonotonicTime> lag_start_time = disk_lag_.get_lag_start_time();
-  return context_.log.get_writer().has_failed_write() ||
-         (lag_start_time &&
-          context_.now - *lag_start_time >=
-              context_.config.disk_stall_timeout / 2 + context_.timeout_extension);
+void RaftLeader::record_log_progress() {
+  disk_health_.record_progress({.last_index = log_.get_last().index.value,
+                                .durable_index = log_.get_writer().get_durable_index().value,
+                                .remote_quorum_index = compute_remote_quorum_index().value,
+                                .commit_index = log_.get_commit().index.value});
 }
 
 // The successor must have written what this node could not. Otherwise its disk is no better.
 void RaftLeader::check_disk_health() {
-  if (leadership_transfer_ || !is_disk_impaired()) {
+  if (!disk_health_.is_impaired() || leadership_transfer_ || requested_successor_id_) {
     return;
   }
   const AppendStream* best = find_best_successor();
-  if (best != nullptr && best->get_match_index() > context_.log.get_writer().get_durable_index()) {
+  if (best != nullptr && best->get_match_index() > log_.get_writer().get_durable_index()) {
     log_warning("the log writes fail, or lag behind those of the replicas");
     requested_successor_id_ = get_member_id(*best);
   }
 }
 
 void RaftLeader::check_clock_rate() {
-  if (leadership_transfer_ || !context_.clock.is_too_slow_to_lead()) [[likely]] {
+  if (leadership_transfer_ || !shard_clock_.is_too_slow_to_lead()) [[likely]] {
     return;
   }
   if (const AppendStream* best = find_best_successor()) {
@@ -381,26 +364,25 @@ void RaftLeader::check_clock_rate() {
 void RaftLeader::advance_leadership_transfer() {
   if (const NodeId id = std::exchange(requested_successor_id_, {}); id && !leadership_transfer_) {
     log_info("transferring leadership to node {}", format_identifier(id));
-    leadership_transfer_ =
-        LeadershipTransfer{id, context_.now + 2 * context_.config.election_timeout};
+    leadership_transfer_ = LeadershipTransfer{id, clock_.get_time() + 2 * config_.election_timeout};
   }
   if (!leadership_transfer_) {
     return;
   }
   AppendStream* stream = find_stream(leadership_transfer_->successor_id);
   if (stream == nullptr || !is_eligible_successor(*stream) ||
-      context_.now >= leadership_transfer_->deadline) {
+      clock_.get_time() >= leadership_transfer_->deadline) {
     log_warning("node {} did not take over leadership",
                 format_identifier(leadership_transfer_->successor_id));
     leadership_transfer_.reset();
     return;
   }
   // With a working disk, every held reply is released first, so no client sees an unknown outcome.
-  const LogIndex last_index = context_.log.get_last().index;
+  const LogIndex last_index = log_.get_last().index;
   const bool is_drained =
-      context_.log.get_commit().index == last_index && confirmed_round_ == context_.last_round;
+      log_.get_commit().index == last_index && confirmed_round_ == status_.last_round;
   if (!leadership_transfer_->is_successor_ready && stream->get_match_index() == last_index &&
-      (is_drained || is_disk_impaired())) {
+      (is_drained || disk_health_.is_impaired())) {
     leadership_transfer_->is_successor_ready = true;
     stream->request_heartbeat();
   }
@@ -409,13 +391,13 @@ void RaftLeader::advance_leadership_transfer() {
 // If the time is unconfirmed, asks the members for their clocks and then resumes what
 // waited.
 void RaftLeader::confirm_shard_time() {
-  ShardClock& clock = context_.clock;
+  ShardClock& clock = shard_clock_;
   if (!clock.is_confirmed() && is_sole_voter()) {
     clock.confirm_locally();
   }
   if (!clock.is_confirmed()) {
-    if (is_established_ && !clock_wait_start_time_) {
-      clock_wait_start_time_ = heartbeat_time_ = context_.now;
+    if (status_.is_established && !clock_wait_start_time_) {
+      clock_wait_start_time_ = heartbeat_time_ = clock_.get_time();
     }
     return;
   }
@@ -428,103 +410,91 @@ void RaftLeader::confirm_shard_time() {
 }
 
 void RaftLeader::try_establish() {
-  if (context_.log.get_commit().index < first_index_) {
+  if (log_.get_commit().index < first_index_) {
     return;
   }
-  if (!context_.clock.is_confirmed()) {
+  if (!shard_clock_.is_confirmed()) {
     if (!std::exchange(is_waiting_for_clocks_, true)) {
       log_warning("{}", describe_unavailability());
     }
     return;
   }
-  if (context_.clock.get_time() - context_.log.get_last_time() > kMaxFirstEntryAge) {
+  if (shard_clock_.get_time() - log_.get_last_time() > kMaxFirstEntryAge) {
     append_empty_entry();  // Replicas read at the time of their last entry.
   }
-  is_established_ = true;
-  heartbeat_time_ = context_.now;
-  log_info("serving as the primary in term {}: commit_index={}", context_.get_term().value,
-           context_.log.get_commit().index.value);
-}
-
-void RaftLeader::record_commit_progress() {
-  const LogIndex commit_index = context_.log.get_commit().index;
-  if (std::exchange(observed_commit_index_, commit_index) != commit_index) {
-    commit_wait_peak_.add_sample(context_.now, context_.now - commit_progress_time_);
-    commit_progress_time_ = context_.now;
-  } else if (commit_index == context_.log.get_last().index) {
-    commit_wait_peak_.add_sample(context_.now, {});
-    commit_progress_time_ = context_.now;
-  }
+  status_.is_established = true;
+  heartbeat_time_ = clock_.get_time();
+  log_info("serving as the primary in term {}: commit_index={}", log_.get_term().value,
+           log_.get_commit().index.value);
 }
 
 void RaftLeader::run_timers() {
-  record_commit_progress();
   confirm_shard_time();
-  if (!is_established_) {
+  if (!status_.is_established) {
     try_establish();
   }
-  measure_disk_lag();
-  if (context_.now >= heartbeat_time_) {
-    heartbeat_time_ = context_.now + context_.config.heartbeat_interval;
+  if (is_heartbeat_due()) {
+    heartbeat_time_ = clock_.get_time() + config_.heartbeat_interval;
     update_streams();
-    if (is_serving() && disk_lag_.get_lag_start_time()) {
+    if (is_serving() && disk_health_.is_lagging()) {
       append_empty_entry();  // An idle shard has no other entry that could end the lag.
     }
     std::ranges::for_each(streams_, &AppendStream::request_heartbeat);
+    check_clock_rate();
   }
-  check_disk_health();
-  check_clock_rate();
 }
 
 void RaftLeader::append_empty_entry() {
-  recorded_commit_index_ = context_.log.get_commit().index;
-  context_.log.append_entry(context_.make_effects_entry({}));
+  recorded_commit_index_ = log_.get_commit().index;
+  log_.append_entry(log_.make_effects_entry(shard_clock_.get_time(), {}));
 }
 
 void RaftLeader::raise_format_version() {
-  const Membership& membership = context_.log.get_latest_membership();
+  const Membership& membership = log_.get_latest_membership();
   FormatVersion version = kLatestFormatVersion;
   for (const Member& member : membership.members) {
-    if (member.id != context_.get_node_id()) {
-      version = std::min(version, context_.get_message_version(member.address.get_peer_endpoint()));
+    if (member.id != log_.get_node_id()) {
+      version =
+          std::min(version, messenger_.get_message_version(member.address.get_peer_endpoint()));
     }
   }
-  if (version > membership.format_version && !context_.log.has_pending_membership()) {
+  if (version > membership.format_version && !log_.has_pending_membership()) {
     log_info("every member reads format version {}: enabling it", version);
     Membership upgraded = membership;
     upgraded.format_version = version;
-    context_.append_membership(std::move(upgraded), /*is_self_committing=*/false);
+    log_.append_membership(shard_clock_.get_time(), std::move(upgraded),
+                           /*is_self_committing=*/false);
   }
 }
 
 void RaftLeader::append_required_entries() {
-  const LocalLog& log = context_.log;
   if (requested_membership_) {
-    context_.append_membership(*std::exchange(requested_membership_, std::nullopt),
-                               /*is_self_committing=*/false);
+    log_.append_membership(shard_clock_.get_time(),
+                           *std::exchange(requested_membership_, std::nullopt),
+                           /*is_self_committing=*/false);
     log_info("changing the membership: member_count={} voter_count={}",
-             log.get_latest_membership().members.size(),
-             log.get_latest_membership().count_voters());
+             log_.get_latest_membership().members.size(),
+             log_.get_latest_membership().count_voters());
     update_streams();
   }
-  if (log.get_latest_membership().format_version < kLatestFormatVersion) [[unlikely]] {
+  if (log_.get_latest_membership().format_version < kLatestFormatVersion) [[unlikely]] {
     raise_format_version();
   }
   const bool has_barrier = std::ranges::any_of(streams_, [&](const AppendStream& stream) {
-    return stream.get_barrier_index() > log.get_last().index;
+    return stream.get_barrier_index() > log_.get_last().index;
   });
   // A restarted node needs the former voters until its disk shows that the change is committed.
-  if (has_barrier || log.get_committed_membership().position.index > recorded_commit_index_) {
+  if (has_barrier || log_.get_committed_membership().position.index > recorded_commit_index_) {
     append_empty_entry();
   }
 }
 
 // A member that needs entries which are already gone will get a snapshot, and retains nothing.
 void RaftLeader::update_trim_index() {
-  context_.trim_index = context_.log.get_commit().index;
+  status_.trim_index = log_.get_commit().index;
   for (const AppendStream& stream : streams_) {
-    if (stream.get_resume_index() >= context_.log.get_entries().get_base().index) {
-      context_.trim_index = std::min(context_.trim_index, stream.get_resume_index());
+    if (stream.get_resume_index() >= log_.get_entries().get_base().index) {
+      status_.trim_index = std::min(status_.trim_index, stream.get_resume_index());
     }
   }
 }
@@ -532,8 +502,8 @@ void RaftLeader::update_trim_index() {
 // The fastest voters that form a quorum with this node get every message at once. The others are
 // not needed unless one of those keeps this node waiting for coalescing_interval.
 void RaftLeader::flush_streams() {
-  const Membership& membership = context_.log.get_committed_membership();
-  const bool needs_every_member = !is_serving() || context_.log.has_pending_membership();
+  const Membership& membership = log_.get_committed_membership();
+  const bool needs_every_member = !is_serving() || log_.has_pending_membership();
   size_t missing_count = membership.count_voters() / 2;
   MonotonicTime hedge_time = MonotonicTime::max();
   for (AppendStream& stream : streams_) {
@@ -541,26 +511,26 @@ void RaftLeader::flush_streams() {
         missing_count > 0 && stream.is_replicating() && membership.has_voter(get_member_id(stream));
     missing_count -= is_in_quorum ? 1 : 0;
     stream.set_eager(
-        is_in_quorum || needs_every_member || context_.is_link_shared(stream.get_peer()),
-        missing_count == 0 ? hedge_time : context_.now);
-    stream.flush_output(is_established_,
-                        leadership_transfer_ && leadership_transfer_->is_successor_ready &&
-                            leadership_transfer_->successor_id == get_member_id(stream));
+        is_in_quorum || needs_every_member || messenger_.is_link_shared(stream.get_peer()),
+        missing_count == 0 ? hedge_time : clock_.get_time());
+    stream.flush_output(leadership_transfer_ && leadership_transfer_->is_successor_ready &&
+                        leadership_transfer_->successor_id == get_member_id(stream));
     if (const auto start_time = stream.get_wait_start_time(); is_in_quorum && start_time) {
-      hedge_time = std::min(hedge_time, *start_time + context_.config.coalescing_interval);
+      hedge_time = std::min(hedge_time, *start_time + config_.coalescing_interval);
     }
   }
 }
 
 void RaftLeader::flush_output() {
   if (std::exchange(is_round_requested_, false)) {
-    ++context_.last_round;
+    ++status_.last_round;
     update_confirmed_round();
   }
   if (is_serving()) {
     append_required_entries();
   }
-  measure_disk_lag();
+  record_log_progress();
+  check_disk_health();
   advance_leadership_transfer();
   flush_streams();
   update_trim_index();

@@ -5,10 +5,13 @@
 #include <utility>
 #include <vector>
 
+#include "health/disk_health_monitor.h"
+#include "health/observer_clock.h"
 #include "replication/append_stream.h"
-#include "replication/disk_lag_monitor.h"
-#include "replication/recent_peak.h"
-#include "replication/replication_context.h"
+#include "replication/local_log.h"
+#include "replication/replication_config.h"
+#include "replication/shard_clock.h"
+#include "replication/shard_messenger.h"
 
 namespace slotkv {
 
@@ -16,30 +19,32 @@ namespace slotkv {
 // membership and transfers leadership to a successor.
 class RaftLeader {
  public:
-  // Appends the first entry of the term.
-  explicit RaftLeader(ReplicationContext& context);
+  // Appends the first entry of the term. Its rounds follow `last_round`.
+  RaftLeader(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
+             ShardMessenger& messenger, ShardClock& shard_clock, DiskHealthMonitor& disk_health,
+             QuorumRound last_round);
   RaftLeader(const RaftLeader&) = delete;
-  ~RaftLeader() { context_.clock.end_leading(); }
+  ~RaftLeader() { shard_clock_.end_leading(); }
 
   // Whether an entry of this term is committed and the shard clock is set.
-  bool is_established() const { return is_established_; }
-  bool is_serving() const { return is_established_ && !leadership_transfer_; }
+  bool is_established() const { return status_.is_established; }
+  bool is_serving() const { return status_.is_established && !leadership_transfer_; }
   std::string_view describe_unavailability() const;
-  // False if the members that answer cannot commit, or cannot confirm the time. The node must then
-  // step down.
+  bool is_heartbeat_due() const { return clock_.get_time() >= heartbeat_time_; }
+  // The node must step down if either of these fails, which lets it answer its clients. The first
+  // is false if the members that answer cannot commit, or cannot confirm the time.
   bool has_active_quorum() const;
-  // Whether entries have waited for a commit so long that the node must step down, which lets it
-  // answer its clients.
-  bool is_commit_stalled() const;
+  Status check_write_progress();
   // Whether a quorum of other members has written entries that this node has not.
   bool is_behind_quorum() const;
   bool has_lagging_member() const;
   bool has_backlogged_member() const;
 
   QuorumRound request_round();
+  const LeaderStatus& get_status() const { return status_; }
   QuorumRound get_confirmed_round() const { return confirmed_round_; }
   std::vector<MemberProgress> list_member_progress() const;
-  MemoryLimits compute_memory_limits() const;
+  MemoryLimits compute_memory_limits(const MemoryLimits& local_limits) const;
   // Whether `id` is this node, or a member that answers and serves.
   bool is_member_serving(NodeId id) const;
 
@@ -48,7 +53,7 @@ class RaftLeader {
   // The membership once the requested change, if any, is made.
   const Membership& get_target_membership() const;
   bool is_changing_membership() const {
-    return requested_membership_ || context_.log.has_pending_membership();
+    return requested_membership_ || log_.has_pending_membership();
   }
   // `membership` is a modified copy of get_target_membership.
   Status request_membership(Membership membership);
@@ -75,8 +80,6 @@ class RaftLeader {
   const AppendStream& get_stream(NodeId id) const;
   bool is_sole_voter() const;
   void update_confirmed_round();
-  void record_commit_progress();
-  void postpone_commit_stall();
   void try_establish();
   void confirm_shard_time();
   void record_clock_sample(const ReplicationHeader& header, const AppendReply& reply);
@@ -89,25 +92,24 @@ class RaftLeader {
   const AppendStream* find_best_successor() const;
   // Returns the last index that is durable on a quorum without this node.
   LogIndex compute_remote_quorum_index() const;
-  void measure_disk_lag();
-  // Whether another member would commit faster, because this node's log writes fail or lag.
-  bool is_disk_impaired() const;
+  void record_log_progress();
   void check_disk_health();
   void check_clock_rate();
   void flush_streams();
   void advance_leadership_transfer();
 
-  ReplicationContext& context_;
+  const ReplicationConfig& config_;
+  const ObserverClock& clock_;
+  LocalLog& log_;
+  ShardMessenger& messenger_;
+  ShardClock& shard_clock_;
+  DiskHealthMonitor& disk_health_;
   // One for each other member, and for those just removed. The fastest come first.
   std::list<AppendStream> streams_;
   MonotonicTime heartbeat_time_;
   LogIndex first_index_;
-  LogIndex observed_commit_index_;
-  MonotonicTime commit_progress_time_;  // When the commit index last advanced or was at the end.
-  RecentPeak commit_wait_peak_;  // Of the intervals in which entries waited without such progress.
-  MonotonicTime stall_postponement_time_;
   LogIndex recorded_commit_index_;  // The commit index in the last empty entry.
-  bool is_established_ = false;
+  LeaderStatus status_;
   bool is_waiting_for_clocks_ = false;
   std::optional<MonotonicTime> clock_wait_start_time_;  // Set while the time is unconfirmed.
   // The latest request of each member that arrived in that interval.
@@ -117,7 +119,6 @@ class RaftLeader {
   std::optional<Membership> requested_membership_;
   NodeId requested_successor_id_;
   std::optional<LeadershipTransfer> leadership_transfer_;
-  DiskLagMonitor disk_lag_;
 };
 
 }  // namespace slotkv

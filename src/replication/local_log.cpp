@@ -38,6 +38,31 @@ std::vector<Member> LocalLog::list_members() const {
   return members;
 }
 
+void LocalLog::set_term(Term term, NodeId voted_for) {
+  HardState& hard_state = writer_.modify_hard_state();
+  hard_state.term = term;
+  hard_state.voted_for = voted_for;
+}
+
+LogEntry LocalLog::make_effects_entry(UnixTime shard_time, std::string_view effects) const {
+  const LogPosition position{get_term(), get_last().index + 1};
+  return {{position, commit_.index, shard_time, LogEntryType::kEffects}, effects};
+}
+
+void LocalLog::append_membership(UnixTime shard_time, Membership membership,
+                                 bool is_self_committing) {
+  const LogPosition position{get_term(), get_last().index + 1};
+  const LogIndex commit_index = is_self_committing ? position.index : commit_.index;
+  membership.position = position;
+  LogEntry entry({position, commit_index, shard_time, LogEntryType::kMembership},
+                 encode_membership(membership));
+  if (is_self_committing) {
+    append_self_committing_entry(std::move(entry));
+  } else {
+    append_entry(std::move(entry));
+  }
+}
+
 void LocalLog::append_entry(LogEntry entry) {
   abort_unless_applied(try_append_entry(std::move(entry)));
 }

@@ -23,6 +23,11 @@ class LocalLog {
   DurableLogWriter& get_writer() { return writer_; }
   const DurableLogWriter& get_writer() const { return writer_; }
 
+  const HardState& get_hard_state() const { return writer_.get_hard_state(); }
+  NodeId get_node_id() const { return get_hard_state().node_id; }
+  Term get_term() const { return get_hard_state().term; }
+  void set_term(Term term, NodeId voted_for);
+
   LogPosition get_last() const { return entries_.get_last(); }
   LogPosition get_commit() const { return commit_; }
   UnixTime get_last_time() const;
@@ -38,6 +43,11 @@ class LocalLog {
   // The members of both. A member is a voter if it is one in either.
   std::vector<Member> list_members() const;
 
+  // Creates the entry that follows the log, in the present term.
+  LogEntry make_effects_entry(UnixTime shard_time, std::string_view effects) const;
+  // Appends `membership` and sets its position. If `is_self_committing`, it and all before it
+  // commit without a quorum. `shard_time` must not precede get_last_time.
+  void append_membership(UnixTime shard_time, Membership membership, bool is_self_committing);
   // Also commits through the entry's commit_index.
   void append_entry(LogEntry entry);
   // Appends a new entry whose commit_index is its own index. It commits once it is durable here.

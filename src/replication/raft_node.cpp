@@ -13,24 +13,32 @@ constexpr Term kBootstrapTerm{1};
 
 }  // namespace
 
-RaftNode::RaftNode(ReplicationContext& context, NodeAddress address, DiskQueue& disk)
-    : context_(context),
+RaftNode::RaftNode(const ReplicationConfig& config, NodeAddress address,
+                   StateMachine& state_machine, PeerSender& peers, DiskQueue& disk,
+                   ClockReading now, uint64_t random_seed)
+    : config_(config),
+      random_(random_seed),
+      clock_(now, config.heartbeat_interval),
+      disk_health_(clock_, config.disk_stall_timeout, config.election_timeout),
+      disk_(disk, disk_health_),
+      log_(state_machine, disk_),
+      messenger_(log_, peers, IncarnationId{random_() | 1}),
+      shard_clock_(now, config.heartbeat_interval),
       address_(std::move(address)),
-      initial_node_id_{std::max<uint64_t>(context.random(), 1)},
-      checkpoint_output_(context.log, disk),
-      checkpointer_(context, checkpoint_output_),
-      snapshot_receiver_(context, checkpoint_output_, checkpointer_),
-      fetch_responder_(context),
-      election_(context),
-      follower_(context) {}
+      initial_node_id_{std::max<uint64_t>(random_(), 1)},
+      checkpoint_output_(log_, disk_),
+      checkpointer_(config_, clock_, log_, shard_clock_, checkpoint_output_),
+      snapshot_receiver_(config_, clock_, log_, messenger_, checkpoint_output_, checkpointer_),
+      fetch_responder_(config_, clock_, log_, messenger_),
+      election_(config_, clock_, log_, messenger_, disk_health_, random_),
+      follower_(config_, clock_, log_, messenger_, shard_clock_, disk_health_, resources_) {}
 
 void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
-  LocalLog& log = context_.log;
-  const bool is_log_empty = log.get_commit().index == LogIndex{};
+  const bool is_log_empty = log_.get_commit().index == LogIndex{};
   if (is_log_empty) {
-    log.discard_loaded_data();
+    log_.discard_loaded_data();
   }
-  context_.clock.advance_to(log.get_last_time());
+  shard_clock_.advance_to(log_.get_last_time());
   // A founder contacts nobody until its first entries are durable, so that shard never existed.
   const bool is_torn_bootstrap = is_log_empty && hard_state.term == kBootstrapTerm &&
                                  hard_state.voted_for == hard_state.node_id &&
@@ -39,16 +47,16 @@ void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
     return;
   }
   is_configured_ = true;
-  log.get_writer().restore_hard_state(hard_state);
-  if (log.get_last().term > hard_state.term) {
-    context_.set_term(log.get_last().term, hard_state.node_id);  // A damaged disk lost the term.
+  log_.get_writer().restore_hard_state(hard_state);
+  if (log_.get_last().term > hard_state.term) {
+    log_.set_term(log_.get_last().term, hard_state.node_id);  // A damaged disk lost the term.
   }
   if (is_discarded()) {
     log_warning("{}", describe_unavailability());
   } else if (trust != DiskTrust::kVerified || !hard_state.is_active()) {
     const auto* recovering = std::get_if<RecoveringMember>(&hard_state.lifecycle);
-    recovery_.emplace(context_, trust == DiskTrust::kDamaged ||
-                                    (recovering != nullptr && recovering->is_damaged));
+    start_recovery(trust == DiskTrust::kDamaged ||
+                   (recovering != nullptr && recovering->is_damaged));
     recovery_->record_start();
     log_warning(
         "recovering because the data directory {}",
@@ -57,7 +65,7 @@ void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
 }
 
 Status RaftNode::verify_stored_identity() const {
-  const Member* member = context_.log.find_member(get_node_id());
+  const Member* member = log_.find_member(get_node_id());
   if (member != nullptr && member->address != address_) {
     return make_error(
         "the data directory belongs to the node at {} with peer-port={}, but this node is at {} "
@@ -71,7 +79,7 @@ Status RaftNode::verify_stored_identity() const {
 void RaftNode::join_shard(ShardId shard_id) {
   log_info("joining shard {} as node {}", format_identifier(shard_id),
            format_identifier(initial_node_id_));
-  context_.log.get_writer().modify_hard_state() = {shard_id, initial_node_id_};
+  log_.get_writer().modify_hard_state() = {shard_id, initial_node_id_};
   is_configured_ = true;
   recovery_.reset();
 }
@@ -80,7 +88,7 @@ Status RaftNode::request_bootstrap(ShardId shard_id, std::vector<Member> members
                                    std::string_view effects) {
   if (is_configured_ || bootstrap_request_) {
     const ShardId own_id =
-        is_configured_ ? context_.get_hard_state().shard_id : bootstrap_request_->shard_id;
+        is_configured_ ? log_.get_hard_state().shard_id : bootstrap_request_->shard_id;
     if (own_id == shard_id) {
       return {};
     }
@@ -89,7 +97,7 @@ Status RaftNode::request_bootstrap(ShardId shard_id, std::vector<Member> members
   if (!shard_id) {
     return make_error("ERR the shard ID must not be zero");
   }
-  if (context_.log.get_last().index != LogIndex{}) {
+  if (log_.get_last().index != LogIndex{}) {
     return make_error("ERR the data directory holds data of another shard");
   }
   SLOTKV_RETURN_IF_ERROR(validate_members(members));
@@ -106,11 +114,12 @@ Status RaftNode::request_bootstrap(ShardId shard_id, std::vector<Member> members
 // Only this node has a log, so it wins the election that follows.
 void RaftNode::bootstrap_shard(BootstrapRequest request) {
   join_shard(request.shard_id);
-  context_.set_term(kBootstrapTerm, initial_node_id_);
-  context_.log.append_entry(context_.make_effects_entry(request.effects));
-  context_.append_membership({.members = std::move(request.members),
-                              .format_version = context_.config.initial_format_version},
-                             /*is_self_committing=*/true);
+  log_.set_term(kBootstrapTerm, initial_node_id_);
+  log_.append_entry(log_.make_effects_entry(shard_clock_.get_time(), request.effects));
+  log_.append_membership(
+      shard_clock_.get_time(),
+      {.members = std::move(request.members), .format_version = config_.initial_format_version},
+      /*is_self_committing=*/true);
 }
 
 Status RaftNode::request_leadership_transfer(NodeId successor_id) {
@@ -123,7 +132,7 @@ Status RaftNode::request_leadership_transfer(NodeId successor_id) {
   if (get_serving_role() != ServingRole::kReplica || follower_.find_leader() == nullptr) {
     return make_error("ERR this node is not in sync with a primary");
   }
-  if (!context_.log.get_committed_membership().has_voter(successor_id)) {
+  if (!log_.get_committed_membership().has_voter(successor_id)) {
     return make_error("ERR this node is a learner and cannot become the primary");
   }
   follower_.request_leadership();
@@ -145,7 +154,7 @@ Status RaftNode::request_forced_recovery(std::vector<NodeId> running_ids) {
 
 void RaftNode::force_recovery(ForceRequest request) {
   if (!recovery_) {
-    recovery_.emplace(context_, /*is_damaged=*/false);
+    start_recovery(/*is_damaged=*/false);
   }
   election_.cancel_campaign();
   recovery_->force_completion(std::move(request.running_ids));
@@ -159,13 +168,12 @@ void RaftNode::discard_node(std::string_view removal_record) {
   election_.cancel_campaign();
   follower_.suspect_leader();
   fetch_responder_.cancel_snapshots();
-  context_.log.get_writer().modify_hard_state().lifecycle =
-      DiscardedMember{std::string(removal_record)};
+  log_.get_writer().modify_hard_state().lifecycle = DiscardedMember{std::string(removal_record)};
   log_warning("{}", describe_unavailability());
 }
 
 std::optional<std::string_view> RaftNode::find_removal_record() const {
-  const auto* discarded = std::get_if<DiscardedMember>(&context_.get_hard_state().lifecycle);
+  const auto* discarded = std::get_if<DiscardedMember>(&log_.get_hard_state().lifecycle);
   if (discarded == nullptr) [[likely]] {
     return std::nullopt;
   }
@@ -173,18 +181,19 @@ std::optional<std::string_view> RaftNode::find_removal_record() const {
 }
 
 bool RaftNode::is_founding_process() const {
-  return context_.get_node_id() == initial_node_id_ &&
-         context_.log.get_committed_membership().position.term == kBootstrapTerm;
+  return log_.get_node_id() == initial_node_id_ &&
+         log_.get_committed_membership().position.term == kBootstrapTerm;
 }
 
 void RaftNode::step_down(std::string_view reason) {
-  log_warning("no longer the primary of term {}: {}", context_.get_term().value, reason);
+  log_warning("no longer the primary of term {}: {}", log_.get_term().value, reason);
   const bool was_established = leader_->is_established();
+  last_round_ = leader_->get_status().last_round;
   leader_.reset();
   if (was_established) {
-    context_.log.roll_back_proposals();
+    log_.roll_back_proposals();
   }
-  election_.handle_leader_contact(context_.config.election_timeout);
+  election_.handle_leader_contact(config_.election_timeout);
 }
 
 void RaftNode::handle_peer_disconnect(const Endpoint& peer) {
@@ -201,8 +210,8 @@ void RaftNode::handle_peer_disconnect(const Endpoint& peer) {
 void RaftNode::handle_peer_progress(const Endpoint& peer) {
   const ShardPeer* leader = follower_.find_leader();
   if (leader != nullptr && leader->endpoint == peer) {
-    follower_.handle_partial_message();
-    election_.restart_timer();
+    follower_.handle_leader_activity();
+    election_.handle_leader_activity();
   }
 }
 
@@ -215,8 +224,9 @@ void RaftNode::handle_peer_busy(const Endpoint& peer) {
 }
 
 void RaftNode::handle_disk_completion(const DiskCompletion& completion) {
+  disk_.record_completion(completion);
   if (completion.lane == DiskLane::kLog) {
-    context_.log.handle_write_completion(completion.status, context_.now);
+    log_.handle_write_completion(completion.status, clock_.get_time());
     if (leader_) {
       leader_->advance_commit();
     }
@@ -227,27 +237,32 @@ void RaftNode::handle_disk_completion(const DiskCompletion& completion) {
   }
 }
 
+void RaftNode::start_recovery(bool is_damaged) {
+  recovery_.emplace(config_, clock_, log_, messenger_, shard_clock_, is_damaged);
+}
+
 void RaftNode::run_recovery() {
   recovery_->run_timers(follower_.find_leader() != nullptr);
   // Recovery stores an adopted identity once the other voters or an operator have confirmed it.
-  is_configured_ = is_configured_ || !context_.get_hard_state().is_active();
+  is_configured_ = is_configured_ || !log_.get_hard_state().is_active();
   if (recovery_->is_complete()) {
     recovery_.reset();
   }
 }
 
 void RaftNode::run_leader() {
-  if (!leader_->has_active_quorum()) {
-    step_down("no quorum acknowledges it");
-    election_.expire_timer();  // Its pre-vote tells any follower that still hears it.
-  } else if (leader_->is_commit_stalled()) {
-    step_down("no quorum of disks completes its writes");
-  } else if (!leader_->is_established() && !context_.is_disk_healthy() &&
-             leader_->is_behind_quorum()) {
-    step_down("its first log write has failed or stalled");
-  } else {
-    leader_->run_timers();
+  if (leader_->is_heartbeat_due()) {
+    if (!leader_->has_active_quorum()) {
+      step_down("no quorum acknowledges it");
+      election_.expire_timer();  // Its pre-vote tells any follower that still hears it.
+      return;
+    }
+    if (const Status status = leader_->check_write_progress(); !status) {
+      step_down(status.get_error().message);
+      return;
+    }
   }
+  leader_->run_timers();
 }
 
 void RaftNode::run_timers() {
@@ -264,7 +279,7 @@ void RaftNode::run_timers() {
     if (election_.has_won()) {
       election_.cancel_campaign();
       fetch_responder_.cancel_snapshots();
-      leader_.emplace(context_);
+      leader_.emplace(config_, clock_, log_, messenger_, shard_clock_, disk_health_, last_round_);
     }
   }
   if (leader_) {
@@ -291,18 +306,19 @@ void RaftNode::flush_output() {
     fetch_responder_.flush_output();
     snapshot_receiver_.flush_output();
   }
-  context_.log.get_writer().submit_next_request(context_.now);
+  log_.get_writer().submit_next_request(clock_.get_time());
   if (is_configured_) {
     checkpointer_.flush_output();
   }
-  context_.log.trim_entries(context_.trim_index, context_.config.max_backlog_bytes);
+  log_.trim_entries(leader_ ? leader_->get_status().trim_index : follower_.get_trim_index(),
+                    config_.max_backlog_bytes);
 }
 
 MonotonicTime RaftNode::get_next_wakeup() const {
-  return context_.compute_wakeup(
+  return clock_.compute_wakeup(
       std::min({leader_ ? leader_->get_next_wakeup() : election_.get_next_wakeup(),
                 recovery_ ? recovery_->get_next_wakeup() : MonotonicTime::max(),
-                context_.log.get_writer().get_next_wakeup(), checkpointer_.get_next_wakeup(),
+                log_.get_writer().get_next_wakeup(), checkpointer_.get_next_wakeup(),
                 fetch_responder_.get_next_wakeup()}));
 }
 
@@ -313,14 +329,12 @@ ServingRole RaftNode::get_serving_role() const {
   if (!is_configured_) {
     return ServingRole::kUnconfigured;
   }
-  const bool can_serve = !recovery_ && !is_discarded() && context_.log.has_state() &&
-                         follower_.is_current() &&
-                         context_.log.find_member(context_.get_node_id()) != nullptr;
+  const bool can_serve = !recovery_ && !is_discarded() && log_.has_state() &&
+                         follower_.is_current() && log_.find_member(log_.get_node_id()) != nullptr;
   return can_serve ? ServingRole::kReplica : ServingRole::kUnavailable;
 }
 
 std::string RaftNode::describe_unavailability() const {
-  const LocalLog& log = context_.log;
   const ServingRole role = get_serving_role();
   if (role == ServingRole::kPrimary || role == ServingRole::kReplica) {
     return {};
@@ -337,25 +351,25 @@ std::string RaftNode::describe_unavailability() const {
   if (leader_) {
     return std::string(leader_->describe_unavailability());
   }
-  if (!log.has_state()) {
+  if (!log_.has_state()) {
     return snapshot_receiver_.is_receiving() ? "receiving a snapshot" : "waiting for a snapshot";
   }
-  if (log.get_commit().index != LogIndex{} && log.find_member(get_node_id()) == nullptr) {
+  if (log_.get_commit().index != LogIndex{} && log_.find_member(get_node_id()) == nullptr) {
     return "this node is not in its shard's membership";
   }
   if (follower_.find_leader() != nullptr) {
     return format_text("catching up with the primary: commit_index={}",
-                       log.get_commit().index.value);
+                       log_.get_commit().index.value);
   }
   return "no primary is known: waiting for a quorum of voters";
 }
 
 const Member* RaftNode::find_primary() const {
   if (leader_) {
-    return context_.log.find_member(context_.get_node_id());
+    return log_.find_member(log_.get_node_id());
   }
   const ShardPeer* leader = follower_.find_leader();
-  return leader != nullptr ? context_.log.find_member(leader->id) : nullptr;
+  return leader != nullptr ? log_.find_member(leader->id) : nullptr;
 }
 
 }  // namespace slotkv

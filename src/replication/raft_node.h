@@ -9,8 +9,8 @@
 #include "replication/fetch_responder.h"
 #include "replication/follower.h"
 #include "replication/leader.h"
+#include "replication/observed_disk_queue.h"
 #include "replication/recovery.h"
-#include "replication/replication_context.h"
 #include "replication/snapshot_receiver.h"
 #include "wal/stored_state.h"
 
@@ -20,11 +20,16 @@ namespace slotkv {
 // raft_node_messages.cpp routes the incoming messages to those parts.
 class RaftNode {
  public:
-  RaftNode(ReplicationContext& context, NodeAddress address, DiskQueue& disk);
+  RaftNode(const ReplicationConfig& config, NodeAddress address, StateMachine& state_machine,
+           PeerSender& peers, DiskQueue& disk, ClockReading now, uint64_t random_seed);
 
   void finish_loading(const HardState& hard_state, DiskTrust trust);
   Status verify_stored_identity() const;
 
+  void set_time(ClockReading now) {
+    clock_.set_reading(now);
+    shard_clock_.set_reading(now);
+  }
   void handle_message(const Endpoint& sender, ReplicationMessage& message);
   void handle_peer_disconnect(const Endpoint& peer);
   void handle_peer_progress(const Endpoint& peer);
@@ -43,11 +48,17 @@ class RaftNode {
   bool is_configured() const { return is_configured_; }
   bool is_founding_process() const;
   bool is_forcing_recovery() const { return recovery_ && recovery_->is_forced(); }
-  NodeId get_node_id() const { return is_configured_ ? context_.get_node_id() : initial_node_id_; }
+  NodeId get_node_id() const { return is_configured_ ? log_.get_node_id() : initial_node_id_; }
   ServingRole get_serving_role() const;
   std::string describe_unavailability() const;
   const Member* find_primary() const;
 
+  const ReplicationConfig& get_config() const { return config_; }
+  ObserverClock& get_clock() { return clock_; }
+  const DiskHealthMonitor& get_disk_health() const { return disk_health_; }
+  LocalLog& get_log() { return log_; }
+  ShardClock& get_shard_clock() { return shard_clock_; }
+  MemberResources& get_resources() { return resources_; }
   // Null unless this node leads.
   RaftLeader* find_leader() { return leader_ ? &*leader_ : nullptr; }
   RaftFollower& get_follower() { return follower_; }
@@ -78,6 +89,7 @@ class RaftNode {
   void adopt_identity(const ReplicationMessage& message);
   void bootstrap_shard(BootstrapRequest request);
   void force_recovery(ForceRequest request);
+  void start_recovery(bool is_damaged);
   void run_recovery();
   void run_leader();
   void step_down(std::string_view reason);
@@ -100,7 +112,17 @@ class RaftNode {
   void handle_body(const Delivery& delivery, const SnapshotChunk& chunk);
   void handle_body(const Delivery& delivery, const SnapshotReply& reply);
 
-  ReplicationContext& context_;
+  // The components below receive references to those of these that they use.
+  const ReplicationConfig config_;
+  Random random_;
+  ObserverClock clock_;
+  MemberResources resources_;
+  DiskHealthMonitor disk_health_;
+  ObservedDiskQueue disk_;
+  LocalLog log_;
+  ShardMessenger messenger_;
+  ShardClock shard_clock_;
+
   NodeAddress address_;
   NodeId initial_node_id_;  // Drawn by this process, so no state was ever stored under it.
   // False while the identity in the hard state is absent, or only claimed by a peer.
@@ -109,6 +131,7 @@ class RaftNode {
   std::optional<BootstrapRequest> bootstrap_request_;
   std::optional<ForceRequest> force_request_;
   bool was_forced_ = false;
+  QuorumRound last_round_;  // Of the terms in which this node has led before.
 
   CheckpointOutput checkpoint_output_;
   Checkpointer checkpointer_;

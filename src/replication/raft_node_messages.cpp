@@ -19,12 +19,10 @@ bool is_unsolicited(const ReplicationMessage& message) {
 
 // The members that a forced recovery has removed are a quorum of their own membership. If a reply
 // told them the present term, they would elect a leader above it and overwrite the recovered log.
-bool is_from_discarded_member(const ReplicationContext& context,
-                              const ReplicationMessage& message) {
-  return get_recovery_epoch(message.header.term.value) <
-             get_recovery_epoch(context.get_term().value) &&
+bool is_from_discarded_member(const LocalLog& log, const ReplicationMessage& message) {
+  return get_recovery_epoch(message.header.term.value) < get_recovery_epoch(log.get_term().value) &&
          has_body<AppendRequest, VoteRequest>(message) &&
-         context.log.find_member(message.header.sender_id) == nullptr;
+         log.find_member(message.header.sender_id) == nullptr;
 }
 
 }  // namespace
@@ -35,31 +33,31 @@ bool is_from_discarded_member(const ReplicationContext& context,
 void RaftNode::adopt_identity(const ReplicationMessage& message) {
   const ReplicationHeader& header = message.header;
   if (header.recipient_id == initial_node_id_) {
-    if (context_.log.get_last().index == LogIndex{}) {
+    if (log_.get_last().index == LogIndex{}) {
       join_shard(header.shard_id);
     }
-  } else if (!is_addressed_to_this_node(message) && context_.now >= next_adoption_time_) {
+  } else if (!is_addressed_to_this_node(message) && clock_.get_time() >= next_adoption_time_) {
     log_warning("recovering because the data directory is empty and peers know this node as {}",
                 format_identifier(header.recipient_id));
-    next_adoption_time_ = context_.now + 2 * context_.config.election_timeout;
-    context_.log.get_writer().restore_hard_state({header.shard_id, header.recipient_id});
-    recovery_.emplace(context_, /*is_damaged=*/true);
+    next_adoption_time_ = clock_.get_time() + 2 * config_.election_timeout;
+    log_.get_writer().restore_hard_state({header.shard_id, header.recipient_id});
+    start_recovery(/*is_damaged=*/true);
   }
 }
 
 bool RaftNode::is_addressed_to_this_node(const ReplicationMessage& message) const {
   const ReplicationHeader& header = message.header;
-  return header.shard_id == context_.get_hard_state().shard_id &&
-         header.recipient_id == context_.get_node_id() &&
-         (header.recipient_incarnation == context_.incarnation || is_unsolicited(message));
+  return header.shard_id == log_.get_hard_state().shard_id &&
+         header.recipient_id == log_.get_node_id() &&
+         (header.recipient_incarnation == messenger_.get_incarnation() || is_unsolicited(message));
 }
 
 // A sender outside the membership is either newer than this node's log, or removed. A removed
 // node's term must not depose a leader.
 bool RaftNode::can_raise_term(const ReplicationMessage& message) const {
-  const bool is_member = context_.log.find_member(message.header.sender_id) != nullptr;
+  const bool is_member = log_.find_member(message.header.sender_id) != nullptr;
   if (const auto* request = std::get_if<VoteRequest>(&message.body)) {
-    return !request->is_pre_vote && (is_member || request->last > context_.log.get_last());
+    return !request->is_pre_vote && (is_member || request->last > log_.get_last());
   }
   if (is_probing() || has_body<ProbeRequest, ProbeReply>(message)) {
     return false;
@@ -71,7 +69,7 @@ void RaftNode::handle_message(const Endpoint& sender, ReplicationMessage& messag
   if (!is_configured_ && is_unsolicited(message)) {
     adopt_identity(message);
   }
-  if (!is_addressed_to_this_node(message) || is_from_discarded_member(context_, message) ||
+  if (!is_addressed_to_this_node(message) || is_from_discarded_member(log_, message) ||
       is_discarded()) {
     return;
   }
@@ -82,13 +80,13 @@ void RaftNode::handle_message(const Endpoint& sender, ReplicationMessage& messag
       return;
     }
   }
-  if (message.header.term > context_.get_term() && can_raise_term(message)) {
+  if (message.header.term > log_.get_term() && can_raise_term(message)) {
     if (leader_) {
       step_down(
           format_text("{} is in term {}", format_endpoint(sender), message.header.term.value));
     }
     election_.cancel_campaign();
-    context_.set_term(message.header.term, NodeId{});
+    log_.set_term(message.header.term, NodeId{});
   }
   std::visit([&](const auto& body) { handle_body(delivery, body); }, message.body);
 }
@@ -98,8 +96,8 @@ AppendStream* RaftNode::find_stream(const Delivery& delivery) {
 }
 
 void RaftNode::handle_body(const Delivery& delivery, const AppendRequest& request) {
-  if (delivery.get_header().term < context_.get_term() || leader_) {
-    context_.send_message(delivery.get_sender(), AppendReply{});  // Its term deposes the sender.
+  if (delivery.get_header().term < log_.get_term() || leader_) {
+    messenger_.send_message(delivery.get_sender(), AppendReply{});  // Its term deposes the sender.
     return;
   }
   election_.handle_leader_contact(request.election_timeout);
@@ -111,19 +109,19 @@ void RaftNode::handle_body(const Delivery& delivery, const AppendRequest& reques
 }
 
 void RaftNode::handle_body(const Delivery& delivery, const AppendReply& reply) {
-  if (leader_ && delivery.get_header().term == context_.get_term()) {
+  if (leader_ && delivery.get_header().term == log_.get_term()) {
     leader_->handle_reply(delivery.get_header(), reply);
   }
 }
 
 void RaftNode::handle_body(const Delivery& delivery, const ReadIndexRequest& request) {
-  if (leader_ && delivery.get_header().term == context_.get_term()) {
+  if (leader_ && delivery.get_header().term == log_.get_term()) {
     leader_->handle_read_index_request(delivery.get_sender(), request);
   }
 }
 
 void RaftNode::handle_body(const Delivery& delivery, const ReadIndexReply& reply) {
-  if (!leader_ && delivery.get_header().term == context_.get_term()) {
+  if (!leader_ && delivery.get_header().term == log_.get_term()) {
     follower_.handle_read_index(reply);
   }
 }
@@ -142,8 +140,9 @@ void RaftNode::handle_body(const Delivery& delivery, const VoteRequest& request)
   // A leader that campaigns from its own term has stepped down.
   const ShardPeer* leader = follower_.find_leader();
   const bool is_from_leader =
-      leader != nullptr && leader->id == header.sender_id && header.term == context_.get_term();
-  const bool has_live_leader = leader_ || (follower_.has_recent_contact() && !is_from_leader);
+      leader != nullptr && leader->id == header.sender_id && header.term == log_.get_term();
+  const bool has_live_leader =
+      leader_ || (leader != nullptr && election_.has_recent_leader_activity() && !is_from_leader);
   if (election_.handle_pre_vote(delivery.get_sender(), header.term, request, has_live_leader)) {
     follower_.suspect_leader();
   }
@@ -158,13 +157,14 @@ void RaftNode::handle_body(const Delivery& delivery, const ProbeRequest& request
   if (AppendStream* stream = find_stream(delivery)) {
     stream->handle_incarnation(header.sender_incarnation);
   }
-  if (recovery_ && request.is_forced && header.recipient_incarnation == context_.incarnation) {
+  if (recovery_ && request.is_forced &&
+      header.recipient_incarnation == messenger_.get_incarnation()) {
     recovery_->handle_forced_probe(header.term);
     is_configured_ = true;
   }
-  context_.send_message(
+  messenger_.send_message(
       delivery.get_sender(),
-      make_probe_reply(context_.log, recovery_ ? &*recovery_ : nullptr, leader_.has_value()));
+      make_probe_reply(log_, recovery_ ? &*recovery_ : nullptr, leader_.has_value()));
 }
 
 void RaftNode::handle_body(const Delivery& delivery, const ProbeReply& reply) {
@@ -188,7 +188,7 @@ void RaftNode::handle_body(const Delivery& delivery, const FetchReply& reply) {
 
 void RaftNode::handle_body(const Delivery& delivery, const SnapshotChunk& chunk) {
   const bool is_fetching = recovery_ && follower_.find_leader() == nullptr;
-  if (!leader_ && (is_fetching || delivery.get_header().term == context_.get_term())) {
+  if (!leader_ && (is_fetching || delivery.get_header().term == log_.get_term())) {
     snapshot_receiver_.handle_chunk(delivery.get_sender(), chunk, delivery.message.chunk_data);
   }
 }

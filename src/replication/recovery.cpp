@@ -29,34 +29,38 @@ ProbeReply make_probe_reply(const LocalLog& log, const LogRecovery* recovery, bo
           .floor = recovery != nullptr ? recovery->get_floor() : std::nullopt};
 }
 
-LogRecovery::LogRecovery(ReplicationContext& context, bool is_damaged)
-    : context_(context),
+LogRecovery::LogRecovery(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
+                         ShardMessenger& messenger, ShardClock& shard_clock, bool is_damaged)
+    : config_(config),
+      clock_(clock),
+      log_(log),
+      messenger_(messenger),
+      shard_clock_(shard_clock),
       is_damaged_(is_damaged),
       status_("probing the other voters"),
-      start_time_(context.now),
-      probe_time_(context.now),
-      fetch_time_(context.now) {}
+      start_time_(clock_.get_time()),
+      probe_time_(clock_.get_time()),
+      fetch_time_(clock_.get_time()) {}
 
 void LogRecovery::record_start() {
   is_completion_recorded_ = false;
-  context_.log.get_writer().modify_hard_state().lifecycle = RecoveringMember{is_damaged_};
+  log_.get_writer().modify_hard_state().lifecycle = RecoveringMember{is_damaged_};
 }
 
 bool LogRecovery::is_complete() const {
-  return is_completion_recorded_ && context_.log.get_writer().is_hard_state_durable();
+  return is_completion_recorded_ && log_.get_writer().is_hard_state_durable();
 }
 
 bool LogRecovery::has_reached_floor() const {
-  const LocalLog& log = context_.log;
-  const DurableLogWriter& writer = log.get_writer();
-  return floor_ && log.has_state() && writer.is_hard_state_durable() &&
-         log.get_entries().get_position(writer.get_durable_index()) >= *floor_;
+  const DurableLogWriter& writer = log_.get_writer();
+  return floor_ && log_.has_state() && writer.is_hard_state_durable() &&
+         log_.get_entries().get_position(writer.get_durable_index()) >= *floor_;
 }
 
 void LogRecovery::record_completion() {
-  log_info("recovery is complete: term={} last_index={}", context_.get_term().value,
-           context_.log.get_last().index.value);
-  context_.log.get_writer().modify_hard_state().lifecycle = ActiveMember{};
+  log_info("recovery is complete: term={} last_index={}", log_.get_term().value,
+           log_.get_last().index.value);
+  log_.get_writer().modify_hard_state().lifecycle = ActiveMember{};
   is_completion_recorded_ = true;
   if (is_forced_locally_) {
     remove_silent_members();
@@ -69,7 +73,7 @@ void LogRecovery::remove_silent_members() {
   const auto has_reported = [&](NodeId id) { return has_report(reports, id); };
   std::vector<Member> members = list_possible_members(reports);
   std::erase_if(members, [&](const Member& member) { return !has_reported(member.id); });
-  if (members.empty() || has_quorum(context_.log, has_reported)) {
+  if (members.empty() || has_quorum(log_, has_reported)) {
     return;
   }
   for (Member& member : members) {
@@ -77,11 +81,12 @@ void LogRecovery::remove_silent_members() {
   }
   log_warning("forced recovery found no quorum and removed the silent members: voter_count={}",
               members.size());
-  context_.set_term(context_.get_term() + 1, context_.get_node_id());
-  context_.append_membership(
-      {.members = std::move(members),
-       .format_version = context_.log.get_latest_membership().format_version},
-      /*is_self_committing=*/true);
+  log_.set_term(log_.get_term() + 1, log_.get_node_id());
+  shard_clock_.advance_to(log_.get_last_time());
+  log_.append_membership(shard_clock_.get_time(),
+                         {.members = std::move(members),
+                          .format_version = log_.get_latest_membership().format_version},
+                         /*is_self_committing=*/true);
 }
 
 void LogRecovery::force_completion(std::vector<NodeId> running_ids) {
@@ -97,12 +102,12 @@ void LogRecovery::force_completion(std::vector<NodeId> running_ids) {
 }
 
 void LogRecovery::handle_forced_probe(Term term) {
-  if (term > context_.get_term()) {
+  if (term > log_.get_term()) {
     record_start();
-    context_.set_term(term, context_.get_node_id());
+    log_.set_term(term, log_.get_node_id());
   }
   if (!force_time_) {
-    force_time_ = context_.now + 2 * context_.config.election_timeout;
+    force_time_ = clock_.get_time() + 2 * config_.election_timeout;
   }
 }
 
@@ -124,13 +129,13 @@ void LogRecovery::handle_probe_reply(const ShardPeer& sender, Term term, const P
   Contact& contact = find_or_add_contact(sender);
   contact.peer = sender;
   contact.report = RecoveryReport{sender.id, term, reply};
-  contact.report_time = context_.now;
+  contact.report_time = clock_.get_time();
   has_new_report_ = true;
 }
 
 std::vector<RecoveryReport> LogRecovery::collect_reports() const {
-  std::vector<RecoveryReport> reports{{context_.get_node_id(), context_.get_term(),
-                                       make_probe_reply(context_.log, this, /*is_leader=*/false)}};
+  std::vector<RecoveryReport> reports{
+      {log_.get_node_id(), log_.get_term(), make_probe_reply(log_, this, /*is_leader=*/false)}};
   for (const Contact& contact : contacts_) {
     if (contact.report) {
       reports.push_back(*contact.report);
@@ -163,7 +168,7 @@ Status LogRecovery::check_expected_reports(std::span<const RecoveryReport> repor
     return std::ranges::any_of(reports, flag, &RecoveryReport::reply);
   };
   if (is_reported(&ProbeReply::is_damaged) && !is_reported(&ProbeReply::is_leader) &&
-      context_.now < start_time_ + 2 * context_.config.election_timeout) {
+      clock_.get_time() < start_time_ + 2 * config_.election_timeout) {
     return make_error("waiting for members that no reported log names");
   }
   return {};
@@ -173,15 +178,14 @@ Status LogRecovery::check_expected_reports(std::span<const RecoveryReport> repor
 void LogRecovery::update_floor() {
   const std::vector<RecoveryReport> reports = collect_reports();
   const Membership possible{.members = list_possible_members(reports)};
-  is_removed_ =
-      !possible.members.empty() && possible.find_member(context_.get_node_id()) == nullptr;
+  is_removed_ = !possible.members.empty() && possible.find_member(log_.get_node_id()) == nullptr;
   for (const Member& member : possible.members) {
-    if (member.id != context_.get_node_id() && (member.is_voter || force_time_)) {
+    if (member.id != log_.get_node_id() && (member.is_voter || force_time_)) {
       add_contact({member.id, member.address.get_peer_endpoint()});
     }
   }
   const Result<RecoveryFloor> floor =
-      compute_recovery_floor(reports, force_time_ && context_.now >= *force_time_);
+      compute_recovery_floor(reports, force_time_ && clock_.get_time() >= *force_time_);
   if (!floor) {
     set_status(floor.get_error().message);
     return;
@@ -189,10 +193,10 @@ void LogRecovery::update_floor() {
   if (const Status status = check_expected_reports(reports, possible); !status) {
     return set_status(status.get_error().message);
   }
-  if (!floor_ || floor->term > context_.get_term()) {
+  if (!floor_ || floor->term > log_.get_term()) {
     record_start();
     // The node may already have voted in this term. A vote for itself prevents a second one.
-    context_.set_term(floor->term, context_.get_node_id());
+    log_.set_term(floor->term, log_.get_node_id());
   }
   floor_ = floor->position;
   set_status(format_text("copying the log through term={} index={}", floor_->term.value,
@@ -200,11 +204,11 @@ void LogRecovery::update_floor() {
 }
 
 void LogRecovery::run_timers(bool has_leader) {
-  const bool is_probe_due = context_.now >= probe_time_;
+  const bool is_probe_due = clock_.get_time() >= probe_time_;
   if (is_probe_due) {
     // A removed node keeps probing until an operator stops it, so it does so less often.
-    probe_time_ = context_.now + (is_removed_ ? 2 * context_.config.election_timeout
-                                              : context_.config.heartbeat_interval);
+    probe_time_ = clock_.get_time() +
+                  (is_removed_ ? 2 * config_.election_timeout : config_.heartbeat_interval);
   }
   if (is_completion_recorded_) {
     return;
@@ -219,11 +223,11 @@ void LogRecovery::run_timers(bool has_leader) {
 }
 
 void LogRecovery::run_probes(bool is_probe_due) {
-  const Duration report_lifetime = kReportLifetimeTimeouts * context_.config.election_timeout;
+  const Duration report_lifetime = kReportLifetimeTimeouts * config_.election_timeout;
   for (Contact& contact : contacts_) {
     contact.needs_probe = contact.needs_probe || is_probe_due;
     if (contact.report && (floor_ || force_time_) &&
-        context_.now - contact.report_time >= report_lifetime) {
+        clock_.get_time() - contact.report_time >= report_lifetime) {
       contact.report.reset();
     }
   }
@@ -234,15 +238,15 @@ void LogRecovery::run_probes(bool is_probe_due) {
 
 // Entries are only replaced by those of a newer log, which has every committed one among them.
 bool LogRecovery::handle_fetch_reply(const FetchReply& reply, std::span<LogEntry> entries) {
-  if (!floor_ || reply.last < *floor_ || reply.last <= context_.log.get_last() || entries.empty()) {
+  if (!floor_ || reply.last < *floor_ || reply.last <= log_.get_last() || entries.empty()) {
     return false;
   }
   const LogPosition end = entries.back().get_position();
-  if (!context_.log.merge_entries(reply.previous, entries)) {
+  if (!log_.merge_entries(reply.previous, entries)) {
     return false;
   }
   if (std::exchange(fetched_, end) != end) {
-    fetch_time_ = context_.now;
+    fetch_time_ = clock_.get_time();
   }
   return true;
 }
@@ -253,7 +257,7 @@ void LogRecovery::send_fetch_request() {
     if (!contact.report) {
       continue;
     }
-    if (contact.report->reply.is_leader && contact.report->term == context_.get_term()) {
+    if (contact.report->reply.is_leader && contact.report->term == log_.get_term()) {
       return;  // Its next heartbeat starts ordinary replication.
     }
     if (source == nullptr && contact.report->reply.last >= *floor_) {
@@ -261,22 +265,22 @@ void LogRecovery::send_fetch_request() {
     }
   }
   if (source != nullptr) {
-    const LocalLog& log = context_.log;
-    const LogPosition fetched = log.get_entries().contains(fetched_) ? fetched_ : log.get_commit();
-    context_.send_message(source->peer,
-                          FetchRequest{log.get_last(), fetched, log.get_commit(), log.has_state()});
-    fetch_time_ = context_.now + context_.config.heartbeat_interval;
+    const LogPosition fetched =
+        log_.get_entries().contains(fetched_) ? fetched_ : log_.get_commit();
+    messenger_.send_message(
+        source->peer, FetchRequest{log_.get_last(), fetched, log_.get_commit(), log_.has_state()});
+    fetch_time_ = clock_.get_time() + config_.heartbeat_interval;
   }
 }
 
 void LogRecovery::flush_output(bool has_leader) {
   for (Contact& contact : contacts_) {
     if (std::exchange(contact.needs_probe, false)) {
-      context_.send_message(contact.peer, ProbeRequest{is_forced_locally_});
+      messenger_.send_message(contact.peer, ProbeRequest{is_forced_locally_});
     }
   }
-  if (floor_ && !has_leader && context_.now >= fetch_time_ &&
-      (context_.log.get_last() < *floor_ || !context_.log.has_state())) {
+  if (floor_ && !has_leader && clock_.get_time() >= fetch_time_ &&
+      (log_.get_last() < *floor_ || !log_.has_state())) {
     send_fetch_request();
   }
 }

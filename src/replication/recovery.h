@@ -4,8 +4,12 @@
 #include <string>
 #include <vector>
 
+#include "health/observer_clock.h"
+#include "replication/local_log.h"
 #include "replication/recovery_floor.h"
-#include "replication/replication_context.h"
+#include "replication/replication_config.h"
+#include "replication/shard_clock.h"
+#include "replication/shard_messenger.h"
 
 namespace slotkv {
 
@@ -15,7 +19,8 @@ namespace slotkv {
 class LogRecovery {
  public:
   // `is_damaged`: the node knows that it lost data.
-  LogRecovery(ReplicationContext& context, bool is_damaged);
+  LogRecovery(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
+              ShardMessenger& messenger, ShardClock& shard_clock, bool is_damaged);
 
   // Writes the hard state, so that a restart continues the recovery.
   void record_start();
@@ -63,7 +68,11 @@ class LogRecovery {
   void run_probes(bool is_probe_due);
   void remove_silent_members();
 
-  ReplicationContext& context_;
+  const ReplicationConfig& config_;
+  const ObserverClock& clock_;
+  LocalLog& log_;
+  ShardMessenger& messenger_;
+  ShardClock& shard_clock_;
   bool is_damaged_;
   std::vector<Contact> contacts_;
   bool has_new_report_ = true;

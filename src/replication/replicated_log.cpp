@@ -18,31 +18,30 @@ Status require_primary(const RaftNode& node) {
 ReplicatedLog::ReplicatedLog(const ReplicationConfig& config, NodeAddress address,
                              StateMachine& state_machine, PeerSender& peers, DiskQueue& disk,
                              ClockReading now, uint64_t random_seed)
-    : context_(std::make_unique<ReplicationContext>(config, state_machine, peers, disk, now,
-                                                    random_seed)),
-      node_(std::make_unique<RaftNode>(*context_, std::move(address), disk)) {}
+    : node_(std::make_unique<RaftNode>(config, std::move(address), state_machine, peers, disk, now,
+                                       random_seed)) {}
 
 ReplicatedLog::~ReplicatedLog() = default;
 
 Status ReplicatedLog::load_checkpoint_chunk(std::string_view chunk) {
   node_->get_checkpoint_output().record_loaded_chunk(chunk.size());
-  return context_->log.apply_snapshot_chunk(chunk);
+  return node_->get_log().apply_snapshot_chunk(chunk);
 }
 
 Status ReplicatedLog::load_checkpoint_metadata(const CheckpointMetadata& metadata) {
   node_->get_checkpoint_output().record_loaded_index(metadata.position.index);
-  return context_->log.install_snapshot(metadata);
+  return node_->get_log().install_snapshot(metadata);
 }
 
 Status ReplicatedLog::load_entry(LogEntry entry) {
-  LocalLog& log = context_->log;
+  LocalLog& log = node_->get_log();
   if (!log.has_state() || !is_valid_successor(log.get_last(), entry)) {
     return make_error("the log entry at index={} is malformed or cannot follow index={}",
                       entry.get_position().index.value, log.get_last().index.value);
   }
   SLOTKV_RETURN_IF_ERROR(log.load_entry(std::move(entry)));
   // Until a leader says what the other members need, as much as allowed is kept for them.
-  log.trim_entries(LogIndex{}, context_->config.max_backlog_bytes);
+  log.trim_entries(LogIndex{}, node_->get_config().max_backlog_bytes);
   return {};
 }
 
@@ -53,10 +52,10 @@ void ReplicatedLog::finish_loading(const HardState& hard_state, DiskTrust trust)
 
 Status ReplicatedLog::verify_stored_identity() const { return node_->verify_stored_identity(); }
 
-void ReplicatedLog::set_time(ClockReading now) { context_->set_time(now); }
+void ReplicatedLog::set_time(ClockReading now) { node_->set_time(now); }
 
 void ReplicatedLog::set_timeout_extension(Duration extension) {
-  context_->timeout_extension = extension;
+  node_->get_clock().set_timeout_extension(extension);
 }
 
 void ReplicatedLog::handle_message(const Endpoint& sender, std::string_view message) {
@@ -67,7 +66,7 @@ void ReplicatedLog::handle_message(const Endpoint& sender, std::string_view mess
 
 bool ReplicatedLog::awaits_write_completion() const {
   const ServingRole role = get_serving_role();
-  if (context_->log.get_writer().has_queued_work()) {
+  if (node_->get_log().get_writer().has_queued_work()) {
     return true;
   }
   return role == ServingRole::kPrimary
@@ -95,27 +94,29 @@ void ReplicatedLog::flush_output() { node_->flush_output(); }
 
 MonotonicTime ReplicatedLog::get_next_wakeup() const { return node_->get_next_wakeup(); }
 
-MonotonicTime ReplicatedLog::get_running_time() const { return context_->now; }
+MonotonicTime ReplicatedLog::get_running_time() const { return node_->get_clock().get_time(); }
 
 MonotonicTime ReplicatedLog::compute_wakeup(MonotonicTime deadline) const {
-  return context_->compute_wakeup(deadline);
+  return node_->get_clock().compute_wakeup(deadline);
 }
 
 uint64_t ReplicatedLog::get_memory_bytes() const {
-  return context_->log.get_entries().get_memory_bytes();
+  return node_->get_log().get_entries().get_memory_bytes();
 }
 
 const DurationHistogram& ReplicatedLog::get_sync_durations() const {
-  return context_->log.get_writer().get_write_durations();
+  return node_->get_log().get_writer().get_write_durations();
 }
 
-bool ReplicatedLog::is_disk_healthy() const { return context_->is_disk_healthy(); }
+const DiskHealthMonitor& ReplicatedLog::get_disk_health() const { return node_->get_disk_health(); }
+
+bool ReplicatedLog::is_disk_healthy() const { return get_disk_health().is_healthy(); }
 
 bool ReplicatedLog::has_proposal_capacity() const {
-  const LocalLog& log = context_->log;
+  const LocalLog& log = node_->get_log();
   return is_time_confirmed() && !are_proposals_paused_ &&
          log.get_entries().count_bytes(log.get_commit().index, log.get_last().index) <
-             context_->config.max_uncommitted_bytes;
+             node_->get_config().max_uncommitted_bytes;
 }
 
 bool ReplicatedLog::has_backlogged_member() const {
@@ -124,7 +125,7 @@ bool ReplicatedLog::has_backlogged_member() const {
 }
 
 void ReplicatedLog::set_stream_backlogged(bool is_backlogged) {
-  context_->is_stream_backlogged = is_backlogged;
+  node_->get_resources().is_stream_backlogged = is_backlogged;
 }
 
 bool ReplicatedLog::has_lagging_member() const {
@@ -134,8 +135,8 @@ bool ReplicatedLog::has_lagging_member() const {
 
 LogPosition ReplicatedLog::propose_effects(std::string_view effects) {
   SLOTKV_CHECK(get_serving_role() == ServingRole::kPrimary);
-  context_->log.append_proposal(context_->make_effects_entry(effects));
-  return context_->log.get_last();
+  node_->get_log().append_proposal(node_->get_log().make_effects_entry(get_shard_time(), effects));
+  return node_->get_log().get_last();
 }
 
 QuorumRound ReplicatedLog::request_quorum_round() {
@@ -201,7 +202,7 @@ Status ReplicatedLog::force_recovery(std::vector<NodeId> running_ids) {
 void ReplicatedLog::request_checkpoint() { node_->get_checkpointer().request_checkpoint(); }
 
 void ReplicatedLog::set_memory_limits(const MemoryLimits& limits) {
-  context_->memory_limits = limits;
+  node_->get_resources().memory_limits = limits;
 }
 
 ServingRole ReplicatedLog::get_serving_role() const { return node_->get_serving_role(); }
@@ -213,21 +214,21 @@ std::string ReplicatedLog::describe_unavailability() const {
 NodeId ReplicatedLog::get_node_id() const { return node_->get_node_id(); }
 
 ShardId ReplicatedLog::get_shard_id() const {
-  return node_->is_configured() ? context_->get_hard_state().shard_id : loading_shard_id_;
+  return node_->is_configured() ? node_->get_log().get_hard_state().shard_id : loading_shard_id_;
 }
 
-Term ReplicatedLog::get_term() const { return context_->get_term(); }
+Term ReplicatedLog::get_term() const { return node_->get_log().get_term(); }
 
 bool ReplicatedLog::is_founding_process() const { return node_->is_founding_process(); }
 
 bool ReplicatedLog::is_forcing_recovery() const { return node_->is_forcing_recovery(); }
 
-std::vector<Member> ReplicatedLog::list_members() const { return context_->log.list_members(); }
+std::vector<Member> ReplicatedLog::list_members() const { return node_->get_log().list_members(); }
 
 const Member* ReplicatedLog::find_primary() const { return node_->find_primary(); }
 
 const Membership& ReplicatedLog::get_committed_membership() const {
-  return context_->log.get_committed_membership();
+  return node_->get_log().get_committed_membership();
 }
 
 std::vector<MemberProgress> ReplicatedLog::list_member_progress() const {
@@ -237,12 +238,13 @@ std::vector<MemberProgress> ReplicatedLog::list_member_progress() const {
 
 MemoryLimits ReplicatedLog::get_shard_memory_limits() const {
   const RaftLeader* leader = node_->find_leader();
-  return leader != nullptr ? leader->compute_memory_limits() : context_->memory_limits;
+  const MemoryLimits& local_limits = node_->get_resources().memory_limits;
+  return leader != nullptr ? leader->compute_memory_limits(local_limits) : local_limits;
 }
 
-LogPosition ReplicatedLog::get_last_position() const { return context_->log.get_last(); }
+LogPosition ReplicatedLog::get_last_position() const { return node_->get_log().get_last(); }
 
-LogIndex ReplicatedLog::get_commit_index() const { return context_->log.get_commit().index; }
+LogIndex ReplicatedLog::get_commit_index() const { return node_->get_log().get_commit().index; }
 
 LogIndex ReplicatedLog::get_checkpoint_index() const {
   return node_->get_checkpoint_output().get_active_index();
@@ -256,25 +258,28 @@ std::optional<std::string_view> ReplicatedLog::find_removal_record() const {
   return node_->find_removal_record();
 }
 
-void ReplicatedLog::advance_shard_time(UnixTime time) { context_->clock.advance_to(time); }
+void ReplicatedLog::advance_shard_time(UnixTime time) { node_->get_shard_clock().advance_to(time); }
 
-UnixTime ReplicatedLog::get_shard_time() const { return context_->clock.get_time(); }
+UnixTime ReplicatedLog::get_shard_time() const { return node_->get_shard_clock().get_time(); }
 
-bool ReplicatedLog::is_time_confirmed() const { return context_->clock.is_confirmed(); }
+bool ReplicatedLog::is_time_confirmed() const { return node_->get_shard_clock().is_confirmed(); }
 
 std::optional<UnixTime> ReplicatedLog::compute_max_primary_time() const {
-  const std::optional<UnixTime> bound = context_->clock.compute_upper_bound();
+  const std::optional<UnixTime> bound = node_->get_shard_clock().compute_upper_bound();
   // A primary of version 1 sends no echo, so only the wall clock reveals a delayed report.
-  return bound && get_format_version() == kFormatVersion1 ? std::max(*bound, context_->reading.wall)
-                                                          : bound;
+  return bound && get_format_version() == kFormatVersion1
+             ? std::max(*bound, node_->get_clock().get_reading().wall)
+             : bound;
 }
 
 UnixTime ReplicatedLog::get_reported_primary_time() const {
-  return context_->clock.get_lower_bound();
+  return node_->get_shard_clock().get_lower_bound();
 }
 
-ClockHealth ReplicatedLog::get_clock_health() const { return context_->clock.get_health(); }
+ClockHealth ReplicatedLog::get_clock_health() const {
+  return node_->get_shard_clock().get_health();
+}
 
-UnixTime ReplicatedLog::get_state_time() const { return context_->log.get_state_time(); }
+UnixTime ReplicatedLog::get_state_time() const { return node_->get_log().get_state_time(); }
 
 }  // namespace slotkv

@@ -17,8 +17,8 @@
 
 namespace slotkv {
 
+class DiskHealthMonitor;
 class RaftNode;
-struct ReplicationContext;
 
 // One node's part in replicating a shard's log: elections, replication, group commit, the restart
 // protocol, checkpoints, snapshots, membership and the shard clock. Performs no I/O and reads no
@@ -160,6 +160,7 @@ class ReplicatedLog : public StoredStateLoader {
   uint64_t get_memory_bytes() const;  // Of the entries that are kept in memory.
   // The times from submitting a log write to receiving its successful completion.
   const DurationHistogram& get_sync_durations() const;
+  const DiskHealthMonitor& get_disk_health() const;
   bool is_disk_healthy() const;  // False while log writes fail or stall.
 
   // The shard clock, which is constant within an iteration. It never decreases on a primary. On a
@@ -182,7 +183,6 @@ class ReplicatedLog : public StoredStateLoader {
   ClockHealth get_clock_health() const;
 
  private:
-  std::unique_ptr<ReplicationContext> context_;
   std::unique_ptr<RaftNode> node_;
   bool are_proposals_paused_ = false;
   ShardId loading_shard_id_;  // Zero once the data directory is loaded.

@@ -14,19 +14,18 @@ bool SnapshotReceiver::is_superseded_by(const ShardPeer& sender, ExchangeId tran
   if (sender.incarnation == transfer_.sender.incarnation) {
     return transfer_id > transfer_.id;
   }
-  return !is_receiving() || context_.get_term() > transfer_.term ||
-         context_.now - transfer_.last_chunk_time >= 2 * context_.config.election_timeout;
+  return !is_receiving() || log_.get_term() > transfer_.term ||
+         clock_.get_time() - transfer_.last_chunk_time >= 2 * config_.election_timeout;
 }
 
 bool SnapshotReceiver::needs_snapshot(LogPosition missing_position) const {
-  const LocalLog& log = context_.log;
-  return !log.has_state() ||
-         (missing_position > log.get_commit() && !log.get_entries().contains(missing_position));
+  return !log_.has_state() ||
+         (missing_position > log_.get_commit() && !log_.get_entries().contains(missing_position));
 }
 
 bool SnapshotReceiver::try_begin_transfer(const ShardPeer& sender, const SnapshotChunk& chunk) {
   if (!chunk.sequence || chunk.acknowledged_count > 0 || !needs_snapshot(chunk.missing_position)) {
-    context_.send_message(sender, SnapshotReply{chunk.transfer_id, SnapshotOutcome::kFailed});
+    messenger_.send_message(sender, SnapshotReply{chunk.transfer_id, SnapshotOutcome::kFailed});
     return false;
   }
   // The sender retransmits, so a transfer that cannot begin yet is only delayed.
@@ -36,9 +35,9 @@ bool SnapshotReceiver::try_begin_transfer(const ShardPeer& sender, const Snapsho
     return false;
   }
   log_info("receiving a snapshot from {}: last_index={}", format_endpoint(sender.endpoint),
-           context_.log.get_last().index.value);
-  transfer_ = {sender, context_.get_term(), chunk.transfer_id, SnapshotOutcome::kInProgress};
-  context_.log.discard_state();
+           log_.get_last().index.value);
+  transfer_ = {sender, log_.get_term(), chunk.transfer_id, SnapshotOutcome::kInProgress};
+  log_.discard_state();
   output_.close_file();
   output_.begin_file();
   return true;
@@ -51,7 +50,7 @@ void SnapshotReceiver::handle_chunk(const ShardPeer& sender, const SnapshotChunk
   if (!is_known && !try_begin_transfer(sender, chunk)) {
     return;
   }
-  transfer_.last_chunk_time = context_.now;
+  transfer_.last_chunk_time = clock_.get_time();
   if (!is_receiving() || output_.get_phase() != CheckpointOutput::Phase::kWriting ||
       !chunk.sequence || *chunk.sequence < output_.get_appended_count()) {
     transfer_.needs_reply = true;
@@ -78,14 +77,14 @@ void SnapshotReceiver::consume_buffered_chunks() {
 
 Status SnapshotReceiver::consume_chunk(BufferedChunk chunk) {
   if (!chunk.metadata) {
-    SLOTKV_RETURN_IF_ERROR(context_.log.apply_snapshot_chunk(chunk.data.get_view()));
+    SLOTKV_RETURN_IF_ERROR(log_.apply_snapshot_chunk(chunk.data.get_view()));
     output_.append_chunk(std::move(chunk.data));
     return {};
   }
   // Clients may have read the state at the commit position, and must never see an older one.
-  if (chunk.metadata->position < context_.log.get_commit()) {
+  if (chunk.metadata->position < log_.get_commit()) {
     return make_error("its index={} precedes commit_index={}", chunk.metadata->position.index.value,
-                      context_.log.get_commit().index.value);
+                      log_.get_commit().index.value);
   }
   output_.finish_file(*std::move(chunk.metadata));
   return {};
@@ -103,10 +102,10 @@ void SnapshotReceiver::run_timers() {
     return;
   }
   const CheckpointOutput::Phase phase = output_.get_phase();
-  const bool is_sender_silent = context_.now - transfer_.last_chunk_time >=
-                                context_.config.election_timeout * kMaxSilentTimeouts;
+  const bool is_sender_silent = clock_.get_time() - transfer_.last_chunk_time >=
+                                config_.election_timeout * kMaxSilentTimeouts;
   if (phase == CheckpointOutput::Phase::kActive) {
-    SLOTKV_CHECK(context_.log.install_snapshot(output_.get_metadata()));
+    SLOTKV_CHECK(log_.install_snapshot(output_.get_metadata()));
     log_info("installed a snapshot: index={} bytes={}", output_.get_active_index().value,
              output_.get_active_bytes());
     end_transfer(SnapshotOutcome::kInstalled);
@@ -123,9 +122,9 @@ void SnapshotReceiver::flush_output() {
     transfer_.needs_reply = true;
   }
   if (std::exchange(transfer_.needs_reply, false)) {
-    context_.send_message(transfer_.sender,
-                          SnapshotReply{transfer_.id, transfer_.outcome,
-                                        output_.get_appended_count(), transfer_.reported_count});
+    messenger_.send_message(transfer_.sender,
+                            SnapshotReply{transfer_.id, transfer_.outcome,
+                                          output_.get_appended_count(), transfer_.reported_count});
   }
 }
 

@@ -3,9 +3,12 @@
 #include <map>
 #include <optional>
 
+#include "health/observer_clock.h"
 #include "replication/checkpoint_output.h"
 #include "replication/checkpointer.h"
-#include "replication/replication_context.h"
+#include "replication/local_log.h"
+#include "replication/replication_config.h"
+#include "replication/shard_messenger.h"
 
 namespace slotkv {
 
@@ -15,9 +18,14 @@ namespace slotkv {
 // and never has to refuse a vote to a node that can, so it does not keep the shard from electing.
 class SnapshotReceiver {
  public:
-  SnapshotReceiver(ReplicationContext& context, CheckpointOutput& output,
-                   Checkpointer& checkpointer)
-      : context_(context), output_(output), checkpointer_(checkpointer) {}
+  SnapshotReceiver(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
+                   ShardMessenger& messenger, CheckpointOutput& output, Checkpointer& checkpointer)
+      : config_(config),
+        clock_(clock),
+        log_(log),
+        messenger_(messenger),
+        output_(output),
+        checkpointer_(checkpointer) {}
 
   bool is_receiving() const { return transfer_.outcome == SnapshotOutcome::kInProgress; }
 
@@ -49,7 +57,10 @@ class SnapshotReceiver {
   Status consume_chunk(BufferedChunk chunk);
   void end_transfer(SnapshotOutcome outcome);
 
-  ReplicationContext& context_;
+  const ReplicationConfig& config_;
+  const ObserverClock& clock_;
+  LocalLog& log_;
+  ShardMessenger& messenger_;
   CheckpointOutput& output_;
   Checkpointer& checkpointer_;
   Transfer transfer_;  // The present or the last one.

@@ -19,21 +19,25 @@ LogPosition select_missing_position(const LocalLog& log, LogPosition recipient_c
 
 }  // namespace
 
-SnapshotSender::SnapshotSender(ReplicationContext& context, ShardPeer recipient,
+SnapshotSender::SnapshotSender(const ReplicationConfig& config, const ObserverClock& clock,
+                               LocalLog& log, ShardMessenger& messenger, ShardPeer recipient,
                                LogPosition recipient_commit)
-    : context_(context),
+    : config_(config),
+      clock_(clock),
+      log_(log),
+      messenger_(messenger),
       recipient_(std::move(recipient)),
-      missing_position_(select_missing_position(context.log, recipient_commit)),
-      transfer_id_(context.allocate_exchange_id()),
-      reader_(context.log, context.config.snapshot_chunk_bytes),
-      last_reply_time_(context.now),
-      retransmit_time_(context.now + context.config.election_timeout) {
+      missing_position_(select_missing_position(log_, recipient_commit)),
+      transfer_id_(messenger_.allocate_exchange_id()),
+      reader_(log_, config_.snapshot_chunk_bytes),
+      last_reply_time_(clock_.get_time()),
+      retransmit_time_(clock_.get_time() + config_.election_timeout) {
   log_info("sending a snapshot to {}", format_endpoint(recipient_.endpoint));
 }
 
 bool SnapshotSender::record_outcome(RetryBackoff& backoff) const {
   if (outcome_ == SnapshotOutcome::kFailed) {
-    backoff.record_failure(context_.now);
+    backoff.record_failure(clock_.get_time());
   } else if (outcome_ == SnapshotOutcome::kInstalled) {
     backoff.clear_failures();
   }
@@ -42,7 +46,7 @@ bool SnapshotSender::record_outcome(RetryBackoff& backoff) const {
 
 LogIndex SnapshotSender::get_resume_index() const {
   return reader_.get_phase() == SnapshotReader::Phase::kReading
-             ? context_.log.get_commit().index
+             ? log_.get_commit().index
              : reader_.get_metadata().position.index;
 }
 
@@ -55,12 +59,12 @@ void SnapshotSender::handle_reply(const SnapshotReply& reply) {
   }
   outcome_ = reply.outcome;
   received_count_ = reply.received_count;
-  last_reply_time_ = context_.now;
+  last_reply_time_ = clock_.get_time();
   while (acknowledged_count_ < reply.written_count && !unacknowledged_.empty()) {
     unacknowledged_bytes_ -= unacknowledged_.front().size();
     unacknowledged_.pop_front();
     ++acknowledged_count_;
-    retransmit_time_ = context_.now + context_.config.election_timeout;
+    retransmit_time_ = clock_.get_time() + config_.election_timeout;
   }
 }
 
@@ -82,10 +86,10 @@ void SnapshotSender::send_chunk(size_t offset) {
                       .sequence = acknowledged_count_ + offset,
                       .acknowledged_count = acknowledged_count_};
   if (offset < unacknowledged_.size()) {
-    context_.send_message(recipient_, chunk, unacknowledged_[offset].get_view());
+    messenger_.send_message(recipient_, chunk, unacknowledged_[offset].get_view());
   } else {
     chunk.metadata = reader_.get_metadata();
-    context_.send_message(recipient_, chunk);
+    messenger_.send_message(recipient_, chunk);
   }
 }
 
@@ -96,9 +100,9 @@ void SnapshotSender::retransmit_chunks() {
     send_chunk(offset);
   }
   if (first_missing >= chunk_count) {
-    context_.send_message(recipient_, SnapshotChunk{.transfer_id = transfer_id_});
+    messenger_.send_message(recipient_, SnapshotChunk{.transfer_id = transfer_id_});
   }
-  retransmit_time_ = context_.now + context_.config.election_timeout;
+  retransmit_time_ = clock_.get_time() + config_.election_timeout;
 }
 
 void SnapshotSender::flush_output() {
@@ -109,11 +113,11 @@ void SnapshotSender::flush_output() {
   if (reader_.get_phase() == SnapshotReader::Phase::kFailed) {
     return fail_transfer(reader_.get_error().message);
   }
-  if (const Duration silence = context_.now - last_reply_time_;
-      silence >= context_.config.election_timeout * kMaxSilentTimeouts) {
+  if (const Duration silence = clock_.get_time() - last_reply_time_;
+      silence >= config_.election_timeout * kMaxSilentTimeouts) {
     return fail_transfer(format_text("the recipient did not respond for {} ms", silence / 1ms));
   }
-  if (context_.now >= retransmit_time_) {
+  if (clock_.get_time() >= retransmit_time_) {
     retransmit_chunks();
   }
   if (can_read_chunk()) {
@@ -128,7 +132,7 @@ void SnapshotSender::flush_output() {
 }
 
 MonotonicTime SnapshotSender::get_next_wakeup() const {
-  return can_read_chunk() ? context_.now : retransmit_time_;
+  return can_read_chunk() ? clock_.get_time() : retransmit_time_;
 }
 
 }  // namespace slotkv

@@ -2,7 +2,10 @@
 
 #include <deque>
 
-#include "replication/replication_context.h"
+#include "health/observer_clock.h"
+#include "replication/local_log.h"
+#include "replication/replication_config.h"
+#include "replication/shard_messenger.h"
 #include "replication/snapshot_reader.h"
 #include "util/retry_backoff.h"
 
@@ -16,7 +19,8 @@ inline constexpr RetryBackoff kSnapshotBackoff{50ms, kMaxSnapshotRetryDelay};
 // retransmission of the missing chunks after a timeout.
 class SnapshotSender {
  public:
-  SnapshotSender(ReplicationContext& context, ShardPeer recipient, LogPosition recipient_commit);
+  SnapshotSender(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
+                 ShardMessenger& messenger, ShardPeer recipient, LogPosition recipient_commit);
 
   SnapshotOutcome get_outcome() const { return outcome_; }
   // If the transfer has ended, updates `backoff` and returns true.
@@ -35,7 +39,10 @@ class SnapshotSender {
   void send_chunk(size_t offset);
   void retransmit_chunks();
 
-  ReplicationContext& context_;
+  const ReplicationConfig& config_;
+  const ObserverClock& clock_;
+  LocalLog& log_;
+  ShardMessenger& messenger_;
   ShardPeer recipient_;
   LogPosition missing_position_;
   ExchangeId transfer_id_;

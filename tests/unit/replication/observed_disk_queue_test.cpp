@@ -1,6 +1,8 @@
-#include "node/observed_disk_queue.h"
+#include "replication/observed_disk_queue.h"
 
 #include <gmock/gmock.h>
+
+#include "unit/health/observer_fixture.h"
 
 namespace slotkv {
 namespace {
@@ -14,7 +16,7 @@ class NullDiskQueue final : public DiskQueue {
   void submit_request(DiskRequest /*request*/) override {}
 };
 
-class ObservedDiskQueueTest : public testing::Test {
+class ObservedDiskQueueTest : public ObserverFixture {
  protected:
   void run_request(DiskRequest request) {
     const DiskLane lane = get_lane(request);
@@ -29,22 +31,21 @@ class ObservedDiskQueueTest : public testing::Test {
   }
   std::vector<HealthProblem> list_problems() const {
     std::vector<HealthProblem> problems;
-    queue.collect_problems(problems);
+    monitor.collect_problems(problems);
     return problems;
   }
 
   NullDiskQueue disk;
-  MonotonicTime now;
-  const Duration log_stall_timeout = 1s;
-  ObservedDiskQueue queue{disk, now, log_stall_timeout};
+  DiskHealthMonitor monitor{clock, /*stall_timeout=*/1s, /*election_timeout=*/450ms};
+  ObservedDiskQueue queue{disk, monitor};
 };
 
 TEST_F(ObservedDiskQueueTest, ReportsACheckpointWriteAfterThirtySeconds) {
   queue.submit_request(BeginCheckpoint{});
   queue.submit_request(AppendCheckpoint{});
-  now += 30s - 1ms;
+  run_for(30s - 1ms);
   EXPECT_THAT(list_problems(), IsEmpty());
-  now += 1ms;
+  run_for(1ms);
   EXPECT_THAT(list_problems(), ElementsAre(FieldsAre(HealthProblemKind::kCheckpoints,
                                                      "a checkpoint write has stalled for 30 s")));
 

@@ -1,0 +1,181 @@
+#include "health/disk_health_monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace slotkv {
+namespace {
+
+// A disk lags if its latency reaches both this time and this multiple of the remote quorum's.
+constexpr Duration kMinLagLatency = 50ms;
+constexpr int kMinLagRatio = 4;
+
+// Longer than one stall timeout, so that a leadership transfer is tried first.
+constexpr int kMinCommitStallTimeouts = 3;
+// Congested disks are as slow under any other leader, so slow recent commits raise that limit.
+constexpr int kCommitStallPeakMultiplier = 32;
+constexpr int kMaxCommitStallTimeouts = 15;
+
+// Two log faults that end within this time are reported for as long afterwards, so that the
+// successful writes between them do not hide an unreliable disk.
+constexpr Duration kRecurrenceInterval = 5s;
+// Longer than the delay before a failed checkpoint is tried again.
+constexpr Duration kCheckpointFaultRetention = 300s;
+constexpr Duration kCheckpointStallTimeout = 30s;
+constexpr size_t kMaxUnfinishedCheckpointCount = 3;
+
+}  // namespace
+
+void DiskHealthMonitor::record_submission(DiskOperation operation) {
+  if (operation == DiskOperation::kLogWrite || operation == DiskOperation::kActivation) {
+    SLOTKV_CHECK(!log_operation_);
+    log_operation_ = operation;
+    log_start_time_ = clock_.get_time();
+    return;
+  }
+  if (bulk_operations_.empty()) {
+    bulk_start_time_ = clock_.get_time();
+  }
+  bulk_operations_.push_back(operation);
+  unfinished_checkpoint_count_ += operation == DiskOperation::kCheckpointStart ? 1 : 0;
+}
+
+void DiskHealthMonitor::record_log_completion(const Status& status) {
+  SLOTKV_CHECK(log_operation_);
+  const Duration duration = get_log_wait();
+  if (std::exchange(log_operation_, std::nullopt) == DiskOperation::kLogWrite) {
+    record_log_write(status, duration);
+  } else if (status) {
+    checkpoint_fault_ = {};
+    unfinished_checkpoint_count_ = 0;
+  } else {
+    record_checkpoint_failure(status.get_error());
+  }
+}
+
+void DiskHealthMonitor::record_bulk_completion(const Status& status) {
+  SLOTKV_CHECK(!bulk_operations_.empty());
+  if (!status && bulk_operations_.front() != DiskOperation::kCleanup) {
+    record_checkpoint_failure(status.get_error());
+  }
+  bulk_operations_.pop_front();
+  bulk_start_time_ = clock_.get_time();
+}
+
+void DiskHealthMonitor::record_checkpoint_failure(const Error& error) {
+  checkpoint_fault_ = {"checkpoint writes fail: " + error.message,
+                       clock_.get_time() + kCheckpointFaultRetention};
+}
+
+void DiskHealthMonitor::record_log_write(const Status& status, Duration duration) {
+  const bool had_failed = std::exchange(has_failed_write_, !status);
+  if (!status) {
+    log_error_ = status.get_error().message;
+    return;
+  }
+  const MonotonicTime now = clock_.get_time();
+  const bool ends_fault = had_failed || duration >= stall_timeout_;
+  if (ends_fault && now < std::exchange(log_recovery_time_, now) + duration + kRecurrenceInterval) {
+    recurring_log_fault_ = {
+        had_failed ? "log writes fail repeatedly: " + log_error_
+                   : format_text("log writes stall repeatedly: one took {} ms", duration / 1ms),
+        now + kRecurrenceInterval};
+  }
+}
+
+void DiskHealthMonitor::collect_problems(std::vector<HealthProblem>& problems) const {
+  using enum HealthProblemKind;
+  const MonotonicTime now = clock_.get_time();
+  if (has_failed_write_) {
+    problems.push_back({kLogWrites, "log writes fail: " + log_error_});
+  } else if (!is_healthy()) {
+    problems.push_back(
+        {kLogWrites, format_text("a log write has stalled for {} ms", get_log_wait() / 1ms)});
+  } else if (now < recurring_log_fault_.expiry_time) {
+    problems.push_back({kLogWrites, recurring_log_fault_.description});
+  }
+
+  if (now < checkpoint_fault_.expiry_time) {
+    problems.push_back({kCheckpoints, checkpoint_fault_.description});
+  } else if (!bulk_operations_.empty() && now - bulk_start_time_ >= kCheckpointStallTimeout) {
+    problems.push_back({kCheckpoints, format_text("a checkpoint write has stalled for {} s",
+                                                  (now - bulk_start_time_) / 1s)});
+  } else if (unfinished_checkpoint_count_ > kMaxUnfinishedCheckpointCount) {
+    problems.push_back(
+        {kCheckpoints, format_text("{} consecutive checkpoints or snapshots have not finished",
+                                   unfinished_checkpoint_count_)});
+  }
+}
+
+Duration DiskHealthMonitor::LatencyProbe::measure_latency(MonotonicTime now, uint64_t last_index,
+                                                          uint64_t durable_index) {
+  if (timed_index && durable_index >= *timed_index) {
+    timed_index.reset();
+    last_latency = now - start_time;
+  }
+  if (!timed_index && durable_index < last_index) {
+    timed_index = last_index;
+    start_time = now;
+  }
+  return timed_index ? std::max(last_latency, now - start_time) : last_latency;
+}
+
+void DiskHealthMonitor::record_progress(const LogProgress& progress) {
+  measure_lag(progress);
+  measure_commit_wait(progress);
+}
+
+void DiskHealthMonitor::measure_lag(const LogProgress& progress) {
+  const MonotonicTime now = clock_.get_time();
+  const Duration local_latency =
+      term_.local_probe.measure_latency(now, progress.last_index, progress.durable_index);
+  const Duration quorum_latency =
+      term_.quorum_probe.measure_latency(now, progress.last_index, progress.remote_quorum_index);
+  term_.quorum_peak.add_sample(now, quorum_latency);
+  // On a congested disk that the members share, any one write can take many times as long as
+  // another. So replicas that are slow too count with their slowest recent entry.
+  const Duration reference_latency =
+      quorum_latency < kMinLagLatency ? quorum_latency : term_.quorum_peak.get_peak();
+  if (local_latency < std::max(kMinLagLatency, kMinLagRatio * reference_latency)) {
+    term_.lag_start_time.reset();
+  } else if (!term_.lag_start_time) {
+    term_.lag_start_time = now;
+  }
+}
+
+void DiskHealthMonitor::measure_commit_wait(const LogProgress& progress) {
+  const MonotonicTime now = clock_.get_time();
+  const bool has_advanced =
+      std::exchange(term_.commit_index, progress.commit_index) != progress.commit_index;
+  std::optional<MonotonicTime>& start_time = term_.commit_wait_start_time;
+  if (has_advanced || !start_time) {
+    term_.commit_wait_peak.add_sample(now, now - start_time.value_or(now));
+    start_time = progress.commit_index < progress.last_index ? std::optional(now) : std::nullopt;
+  }
+}
+
+bool DiskHealthMonitor::is_impaired() const {
+  return has_failed_write_ ||
+         (term_.lag_start_time &&
+          clock_.get_time() - *term_.lag_start_time >= clock_.extend_timeout(stall_timeout_ / 2));
+}
+
+bool DiskHealthMonitor::is_commit_stalled() const {
+  if (!term_.commit_wait_start_time) {
+    return false;
+  }
+  const Duration unit = std::max(stall_timeout_, clock_.extend_timeout(election_timeout_));
+  const Duration timeout =
+      std::clamp(kCommitStallPeakMultiplier * term_.commit_wait_peak.get_peak(),
+                 kMinCommitStallTimeouts * unit, kMaxCommitStallTimeouts * unit);
+  return clock_.get_time() - std::max(*term_.commit_wait_start_time, term_.postponement_time) >=
+         timeout;
+}
+
+void DiskHealthMonitor::postpone_commit_stall() {
+  if (is_healthy()) {
+    term_.postponement_time = clock_.get_time();
+  }
+}
+
+}  // namespace slotkv

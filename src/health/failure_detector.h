@@ -1,0 +1,60 @@
+#pragma once
+
+#include <algorithm>
+
+#include "health/observer_clock.h"
+
+namespace slotkv {
+
+// Judges one peer by its silence. A leader has one for each member, and a follower one for its
+// leader. Every verdict is a function of the samples and of `clock`, which must outlive it.
+//
+// The timeout follows the round trips, so a slow link is not a failure. Each verdict needs as much
+// silence as a mistake would cost: sending less to a peer is cheap, and stepping down is not. No
+// verdict affects safety. See journal/failure-detection.md.
+class FailureDetector {
+ public:
+  // The silence starts now.
+  FailureDetector(const ObserverClock& clock, Duration heartbeat_interval, Duration min_timeout);
+
+  // Samples.
+
+  // A busy signal or a part of a message: the peer is alive, but its answer is delayed.
+  void record_activity() { last_activity_time_ = clock_.get_time(); }
+  void record_message() {
+    record_activity();
+    is_disconnected_ = false;
+  }
+  void record_disconnect() { is_disconnected_ = true; }
+  void record_round_trip(Duration round_trip);
+  // The peer's own timeout for this link, which covers its overload and the round trips it sees.
+  void set_peer_timeout(Duration timeout) { peer_timeout_ = timeout; }
+
+  // Verdicts.
+
+  Duration get_silence() const { return clock_.get_time() - last_activity_time_; }
+  Duration get_timeout() const { return std::max(peer_timeout_, clock_.extend_timeout(timeout_)); }
+  // Whether the link was reset after the last message.
+  bool is_disconnected() const { return is_disconnected_; }
+  // Whether no other observer can have timed out, even one that missed the last heartbeat.
+  bool has_recent_activity() const {
+    return get_silence() < clock_.extend_timeout(min_timeout_) - heartbeat_interval_;
+  }
+  bool is_responsive() const { return !is_disconnected_ && get_silence() < get_timeout(); }
+  // Ignores a reset link, because a live peer reconnects.
+  bool is_down() const { return get_silence() >= kTimeoutsUntilDown * get_timeout(); }
+
+ private:
+  static constexpr int kTimeoutsUntilDown = 2;
+
+  const ObserverClock& clock_;
+  Duration heartbeat_interval_;
+  Duration min_timeout_;
+  Duration timeout_;  // Before the extension.
+  Duration peer_timeout_{};
+  Duration smoothed_round_trip_{};
+  MonotonicTime last_activity_time_;
+  bool is_disconnected_ = false;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,33 @@
+#include "replication/observed_disk_queue.h"
+
+namespace slotkv {
+namespace {
+
+DiskOperation classify_request(const DiskRequest& request) {
+  using enum DiskOperation;
+  if (get_lane(request) == DiskLane::kLog) {
+    return std::holds_alternative<WriteLog>(request) ? kLogWrite : kActivation;
+  }
+  if (std::holds_alternative<AbortCheckpoint>(request) ||
+      std::holds_alternative<MaintainFiles>(request)) {
+    return kCleanup;
+  }
+  return std::holds_alternative<BeginCheckpoint>(request) ? kCheckpointStart : kCheckpointWrite;
+}
+
+}  // namespace
+
+void ObservedDiskQueue::submit_request(DiskRequest request) {
+  monitor_.record_submission(classify_request(request));
+  disk_.submit_request(std::move(request));
+}
+
+void ObservedDiskQueue::record_completion(const DiskCompletion& completion) {
+  if (completion.lane == DiskLane::kLog) {
+    monitor_.record_log_completion(completion.status);
+  } else {
+    monitor_.record_bulk_completion(completion.status);
+  }
+}
+
+}  // namespace slotkv

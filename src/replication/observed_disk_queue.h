@@ -1,0 +1,22 @@
+#pragma once
+
+#include "health/disk_health_monitor.h"
+#include "wal/disk_request.h"
+
+namespace slotkv {
+
+// Forwards a node's disk requests, and reports them and their completions to `monitor`.
+class ObservedDiskQueue final : public DiskQueue {
+ public:
+  ObservedDiskQueue(DiskQueue& disk, DiskHealthMonitor& monitor) : disk_(disk), monitor_(monitor) {}
+
+  void submit_request(DiskRequest request) override;
+  bool is_write_shared() const override { return disk_.is_write_shared(); }
+  void record_completion(const DiskCompletion& completion);
+
+ private:
+  DiskQueue& disk_;
+  DiskHealthMonitor& monitor_;
+};
+
+}  // namespace slotkv
