@@ -13,7 +13,7 @@
 // jemalloc's options. Only freed ranges of 64 MiB or more return to the kernel at once, so that
 // buffers for large values reuse their pages.
 // NOLINTNEXTLINE(readability-identifier-naming)
-extern "C" const char* const malloc_conf = "oversize_threshold:67108864";
+extern "C" const char* const malloc_conf = "max_background_threads:1,oversize_threshold:67108864";
 
 namespace slotkv {
 namespace {

@@ -80,6 +80,7 @@ def corrupt_disk(target: FaultTarget) -> Iterator[None]:
     value = uuid.uuid4().hex
     wait_for_write(target.shard, value)
     target.shard.wait_until_replicated()
+    target.node.wait_until_stored(value.encode())
     with kill_node(target):
         target.node.corrupt_disk(value.encode())
         yield

@@ -103,11 +103,18 @@ class Node(ServerProcess):
         self.wipe_disk()
         (self.directory / "saved_data").rename(self.data_directory)
 
+    def wait_until_stored(self, pattern: bytes) -> None:
+        """Waits until a data file has `pattern`, which may first be only in the shared log."""
+        wait_until(
+            lambda: any(pattern in path.read_bytes() for path in self._list_data_files()),
+            f"a file of {self} contains {pattern!r}",
+        )
+
     def corrupt_disk(self, pattern: bytes) -> None:
         """Flips one bit in the first occurrence of `pattern` in each data file that has one."""
         assert not self.is_running(), f"{self} must be stopped"
         corrupted_count = 0
-        for path in filter(Path.is_file, self.data_directory.rglob("*")):
+        for path in self._list_data_files():
             content = bytearray(path.read_bytes())
             if (offset := content.find(pattern)) >= 0:
                 content[offset] ^= 1
@@ -127,3 +134,6 @@ class Node(ServerProcess):
 
     def clear_disk_fault(self, fault: DiskFault) -> None:
         (self.directory / fault).unlink()
+
+    def _list_data_files(self) -> list[Path]:
+        return list(filter(Path.is_file, self.data_directory.rglob("*")))
