@@ -71,7 +71,7 @@ def scan_to_end(client: TypedClient, command: list[str]) -> Set[object]:
     cursor = "0"
     while True:
         request = [*command[:cursor_index], cursor, *command[cursor_index + 1 :]]
-        next_cursor, page = execute_normalized(client, request).elements
+        next_cursor, page = client.execute(*request).elements
         groups.update(split_into_groups(page.elements, 2 if has_values else 1))
         if (cursor := next_cursor.text) == "0":
             break

@@ -141,6 +141,7 @@ VALKEY_GRAMMAR = {
     "RANDOMKEY": "",
     "DUMP": "key",
     "RESTORE": "key ( 0 | time ) payload [ REPLACE ] [ ABSTTL ] [ IDLETIME index | FREQ index ]",
+    "RESTORE-ASKING": "key ( 0 | time ) payload [ REPLACE ]",
     "RENAME": "key key",
     "RENAMENX": "key key",
     "SCAN": f"0 {SCAN_OPTIONS} [ TYPE ( STRING | HASH | LIST | SET | ZSET | STREAM ) ]",
