@@ -14,6 +14,7 @@ namespace slotkv {
 
 inline constexpr uint16_t kDefaultBasePort = 7000;
 inline constexpr std::string_view kAgentDirectoryPrefix = "agent";
+inline constexpr std::string_view kNodeConfigName = "slotkv.conf";
 inline constexpr auto kPerNodeSettings =
     std::to_array<std::string_view>({"port", "peer-port", "data-dir", "pid-file"});
 
@@ -23,7 +24,7 @@ struct LocalNode {
   uint16_t port = 0;
 
   std::filesystem::path get_directory() const { return cluster_directory / std::to_string(port); }
-  std::filesystem::path get_config_path() const { return get_directory() / "slotkv.conf"; }
+  std::filesystem::path get_config_path() const { return get_directory() / kNodeConfigName; }
   std::filesystem::path get_data_path() const { return get_directory() / "data"; }
   std::filesystem::path get_pid_path() const { return get_directory() / "slotkv.pid"; }
   std::filesystem::path get_log_path() const { return get_directory() / "slotkv.log"; }

@@ -6,9 +6,11 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <set>
 #include <thread>
 
 #include "launch/process_status.h"
+#include "launch/server_config.h"
 #include "util/clock.h"
 #include "util/file_descriptor.h"
 
@@ -154,6 +156,24 @@ std::vector<ServerProcess> find_servers(std::span<const LocalNode> nodes) {
     }
   }
   return processes;
+}
+
+std::vector<ServerProcess> find_agents(const fs::path& cluster_directory) {
+  std::set<fs::path> candidates;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(cluster_directory, error)) {
+    // A node's agent-dir may be elsewhere, and an agent may outlive the directories of its nodes.
+    Result<ServerConfig> config = read_server_config(entry.path() / kNodeConfigName);
+    candidates.insert(
+        fs::canonical(config ? fs::path((*config)["agent-dir"]) : entry.path(), error));
+  }
+  std::vector<ServerProcess> agents;
+  for (const fs::path& candidate : candidates) {
+    if (const auto agent = ServerProcess::find_agent({cluster_directory, candidate})) {
+      agents.push_back(*agent);
+    }
+  }
+  return agents;
 }
 
 Status stop_servers(std::span<const ServerProcess> processes) {

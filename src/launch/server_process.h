@@ -45,6 +45,8 @@ class ServerProcess {
 };
 
 std::vector<ServerProcess> find_servers(std::span<const LocalNode> nodes);
+// Returns the agents whose --dir is `cluster_directory`.
+std::vector<ServerProcess> find_agents(const std::filesystem::path& cluster_directory);
 
 // Sends SIGTERM and waits for the processes to exit. Sends SIGKILL to those that take too long.
 Status stop_servers(std::span<const ServerProcess> processes);

@@ -35,10 +35,6 @@ class HostLauncher {
                      settings,
                      nullptr,
                      NodeSupervisor(is_managing_nodes())};
-    if (const std::optional<ServerProcess> other = ServerProcess::find_agent(host.files)) {
-      return make_error("another slotkv-agent already runs in {}: pid={}", directory_.native(),
-                        other->get_id());
-    }
     ForkedNodes forked_nodes;
     SLOTKV_RETURN_IF_ERROR(forked_nodes.fork_nodes(select_nodes_to_start()));
     SLOTKV_ASSIGN_OR_RETURN(host.service, open_service(settings));
@@ -69,6 +65,10 @@ class HostLauncher {
   Status plan_nodes() {
     if (options_.node_count == 0) {
       return make_error("--nodes is required; see --help");
+    }
+    if (const std::vector<ServerProcess> others = find_agents(directory_); !others.empty()) {
+      return make_error("another slotkv-agent already runs in {}: pid={}", directory_.native(),
+                        others.front().get_id());
     }
     SLOTKV_ASSIGN_OR_RETURN(ServerConfig shared_config,
                             load_shared_config(options_.server_arguments));

@@ -237,11 +237,15 @@ def test_busy_port_is_named_and_leaves_no_process(host, reserve_ports, name):
     assert not host.nodes[0].directory.exists()
 
 
-def test_second_agent_in_a_directory_changes_nothing(host, reserve_ports):
+def test_second_agent_in_a_directory_changes_nothing(host, reserve_ports, tmp_path):
     agent = host.start_agent()
     process_ids = {agent.pid, *host.list_process_ids()}
     config_text = host.nodes[0].config_path.read_text()
-    for flags in (["--maxmemory=1gb"], ["--base-port", reserve_ports(3)[0]]):
+    for flags in (
+        ["--maxmemory=1gb"],
+        ["--base-port", reserve_ports(3)[0]],
+        ["--agent-dir", tmp_path / "other"],
+    ):
         result = run_program("slotkv-agent", *host.flags, *flags, check=False)
         assert result.returncode == 1
         assert f"already runs in {host.directory}: pid={agent.pid}" in result.stderr
