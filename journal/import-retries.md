@@ -15,9 +15,10 @@ one, and only refusing is safe.
 | IDs ordered by time, and a watermark | Constant | Breaks released clients |
 | A longer history | Hundreds of bytes per job | Only moves the limit |
 | A Bloom filter of 4 MiB with 16 hashes | Computed false refusals: 2 in 10 million at a million jobs, 8% at four million | Degrades silently, and cannot be divided when slots move |
-| A 64-bit hash per commit, stored with the job's first slot | 8 bytes per job | Chosen, with an explicit limit of a million and `IMPORT FORGET` |
+| A 64-bit hash per commit, stored with the job's first slot | 8 bytes per job | Built first. A loader that divides its slots by the present map was applied again to the part without that slot, after a migration |
+| The same, stored under the job's slots, and copied by a handoff of any of them | 8 bytes per job and owner | Chosen, with an explicit limit of a million and `IMPORT FORGET` |
 
-The hash belongs to a slot, not to a shard, because one ID is naturally used on every shard for that shard's
+The hash belongs to slots, not to a shard, because one ID is naturally used on every shard for that shard's
 slots. Merging whole shards' sets in a handoff would refuse those jobs.
 
 A retry is checked in three places: at `BEGIN`, by the source of a pull, and before publication, since the slot

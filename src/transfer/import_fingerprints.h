@@ -1,8 +1,10 @@
 #pragma once
 
 // Remembers every committed import beyond the job history, as a *fingerprint*: a 64-bit hash of its
-// ID. The fingerprint belongs to the job's first slot and moves with that slot, so a retry finds it
-// on whichever shard owns the slot by then. A collision can only refuse a new ID.
+// ID. A handoff of any of the job's slots copies it, so a retry finds it on each of their owners,
+// however the slots are divided by then. A collision can only refuse a new ID.
+
+#include <span>
 
 #include "transfer/job_records.h"
 
@@ -16,9 +18,10 @@ Status check_import_not_committed(const Keyspace& keyspace, std::string_view id,
 size_t count_import_fingerprints(const Keyspace& keyspace);
 void delete_import_fingerprints(Keyspace& keyspace);
 
-// The source's and the target's part of a handoff.
+// The source's and the target's part of a handoff. The source keeps the fingerprints of jobs of
+// which it still owns a slot, so the states of `slots` must already be kAbsent.
 std::vector<ImportFingerprintPage> extract_import_fingerprints(Keyspace& keyspace,
                                                                const SlotSet& slots);
-void append_import_fingerprints(Keyspace& keyspace, const ImportFingerprintPage& page);
+void merge_import_fingerprints(Keyspace& keyspace, std::span<const ImportFingerprintPage> pages);
 
 }  // namespace slotkv

@@ -31,7 +31,7 @@ struct MigrationDecision {
 
 // See import_fingerprints.h.
 struct ImportFingerprintPage {
-  Slot slot;
+  SlotSet slots;  // Of each of the jobs.
   std::string fingerprints;
 };
 

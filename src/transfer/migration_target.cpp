@@ -33,9 +33,7 @@ void store_slot_records(Keyspace& keyspace, const SlotRecords& records) {
   for (const SlotGroup& group : records.groups) {
     write_slot_group(keyspace, group);
   }
-  for (const ImportFingerprintPage& page : records.fingerprint_pages) {
-    append_import_fingerprints(keyspace, page);
-  }
+  merge_import_fingerprints(keyspace, records.fingerprint_pages);
 }
 
 bool is_import_request(const IncomingMigration& job) {

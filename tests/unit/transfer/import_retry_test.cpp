@@ -55,6 +55,20 @@ TEST_F(ImportRetryTest, RefusesRetryOnNewOwnerAndOnShardThatWouldPull) {
   EXPECT_EQ(cluster.run_import(other, "job0", make_slots(4, 5)), "OK");
 }
 
+TEST_F(ImportRetryTest, RefusesRetryOfEachPartAfterTheSlotsAreDivided) {
+  commit_imports(300);
+  ASSERT_EQ(TestCluster::start_migration(shard, make_slots(1, 1), other), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(cluster.run_import(shard, "job0", make_slots(0, 0)), "ERR " + refusal);
+  EXPECT_EQ(cluster.run_import(other, "job0", make_slots(1, 1)), "ERR " + refusal);
+  EXPECT_EQ(count_import_fingerprints(shard.get_keyspace()), 300);
+
+  ASSERT_EQ(TestCluster::start_migration(shard, make_slots(0, 0), other), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(count_import_fingerprints(shard.get_keyspace()), 0);
+  EXPECT_EQ(count_import_fingerprints(other.get_keyspace()), 300);
+}
+
 TEST_F(ImportRetryTest, RollsBackRetryThatBeganWhileItsSlotsWereArriving) {
   commit_imports(1);
   shard.set_string(key, "sold");
