@@ -17,8 +17,9 @@ Checked against `rdb.c`, `aof.c`, `cluster_migrateslots.c` and `cluster_asm.c` o
 | Aux `cluster-slot-states` in Valkey | No: `MIGRATE` may have moved keys between snapshots | Refused. Only replication snapshots have it |
 | Aux `aof-base`, `aof-preamble` | No: commands follow, in other files or in this one | Replayed, or refused |
 | Aux `repl-id`, `repl-offset` | No: a replica's file revives deleted keys | The highest offset counts |
-| Aux `lua`, `slot-info`, `repl-stream-db`, `ctime`, versions, `used-mem` | Yes | Skipped |
-| Idle time, frequency, table sizes, slot info | Yes | Skipped |
+| Aux `slot-info` in Valkey, opcode 244 in Redis | No: only they show a cluster node, whose slots no other file should extend | Files with different keys in one slot are refused |
+| Aux `lua`, `repl-stream-db`, `ctime`, versions, `used-mem` | Yes | Skipped |
+| Idle time, frequency, table sizes | Yes | Skipped |
 | Module aux, key metadata, functions | Were already reported as unsupported | Unchanged |
 
 ## Where to replay an AOF

@@ -151,6 +151,9 @@ class RecordReader {
     const std::string name = read_text("the name of an auxiliary field");
     const std::string value = read_text("an auxiliary field");
     SLOTKV_RETURN_IF_ERROR(input_.get_status());
+    if (name == "slot-info") {
+      handler_.handle_slot_header();
+    }
     // Redis records a slot import as "ID:SOURCE:TARGET:import:STATE:0-5 9-9".
     if (name != "cluster-asm-task" || value.find(":import:") == std::string::npos) {
       return handler_.handle_auxiliary_field(name, value);
@@ -193,6 +196,7 @@ class RecordReader {
         return true;
       case RdbTag::kSlotInfo:
         input_.skip_lengths(3);
+        handler_.handle_slot_header();
         return true;
       default:
         return false;

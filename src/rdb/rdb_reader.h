@@ -35,6 +35,8 @@ class RdbHandler {
   virtual Status handle_auxiliary_field(std::string_view /*name*/, std::string_view /*value*/) {
     return {};
   }
+  // Precedes each slot's keys in the snapshot of a cluster node, from Valkey 8 and Redis 7.4.
+  virtual void handle_slot_header() {}
 };
 
 // Reads a snapshot through its checksum, and no further. What `handler` has received is valid only

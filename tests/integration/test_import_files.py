@@ -255,6 +255,24 @@ def test_partial_copy_of_a_migrating_slot_is_never_published(
     assert "slots 0 were migrating" in error
 
 
+@pytest.mark.parametrize("name", ["valkey", "redis"])
+def test_files_that_divide_a_slot_are_refused(cluster, start_reference, name):
+    source, target = (start_reference(name, "--cluster-enabled", "yes") for _ in range(2))
+    form_reference_cluster([source, target])
+    keys = [make_key(0, index) for index in range(3)]
+    source.execute_all([["SET", key, "sold"] for key in keys])
+    target.execute("CLUSTER", "SETSLOT", 0, "IMPORTING", source.execute("CLUSTER", "MYID"))
+    source.execute("CLUSTER", "SETSLOT", 0, "MIGRATING", target.execute("CLUSTER", "MYID"))
+    paths = []
+    for key, server in zip(keys[:2], (target, source), strict=True):
+        source.execute("MIGRATE", *target.address.split(":"), key, 0, 30_000)
+        paths.append(server.save_snapshot())
+
+    for ordered_paths in (paths, paths[::-1]):
+        assert "different keys in slots 0," in run_failing_import(cluster, *ordered_paths)
+    assert import_values(cluster, *paths, "--allow-incomplete").keys() == {keys[0], keys[2]}
+
+
 def test_earlier_snapshot_of_the_same_shard_is_omitted(cluster, start_reference):
     primary = start_reference("valkey")
     replica = start_reference("valkey")

@@ -72,6 +72,7 @@ class UnnamedKeyFilter final : public RdbKeyRouter {
                ? output_.handle_unsupported(&final_key, description)
                : Status{};
   }
+  void handle_slot_header() override { output_.handle_slot_header(); }
 
  private:
   RdbHandler* select_handler(RdbKey& key) override {

@@ -34,7 +34,9 @@ class DuplicateKeyFinder {
         return Status{};
       }));
     }
-    if (!hashes_.insert(hasher_.hash_bytes(key)).second) {
+    if (hashes_.insert(hasher_.hash_bytes(key)).second) {
+      extended_slots_.set(slot.value);
+    } else {
       duplicates_.add_key(key);
     }
     return {};
@@ -42,11 +44,14 @@ class DuplicateKeyFinder {
 
   const SlotBits& get_shared_slots() const { return indexed_slots_; }
   KeySample take_duplicates() { return std::exchange(duplicates_, {}); }
+  // The slots in which a checked key was no duplicate.
+  SlotBits take_extended_slots() { return std::exchange(extended_slots_, {}); }
 
  private:
   const CommandSpool& spool_;
   KeyHasher hasher_{0};
   SlotBits indexed_slots_;
+  SlotBits extended_slots_;
   boost::unordered_flat_set<uint64_t> hashes_;
   KeySample duplicates_;
 };
@@ -59,6 +64,7 @@ class SourceMerger final : public RdbKeyRouter {
   Status spool_source(FileSource& source) {
     earlier_slots_ = populated_slots_;
     importing_slots_ = {};
+    is_cluster_node_ = false;
     SourceFile& file = source.files.front();
     if (source.is_append_only) {
       SLOTKV_ASSIGN_OR_RETURN(const ReplayOutcome outcome,
@@ -72,7 +78,7 @@ class SourceMerger final : public RdbKeyRouter {
     }
     SLOTKV_RETURN_IF_ERROR(report_duplicates(source));
     has_read_log_ |= source.is_append_only;
-    return {};
+    return report_divided_slots(source);
   }
 
   Status check_migrating_slots(size_t source_count) const {
@@ -114,6 +120,8 @@ class SourceMerger final : public RdbKeyRouter {
     importing_slots_.insert_set(slots);
     return {};
   }
+
+  void handle_slot_header() override { is_cluster_node_ = true; }
 
   Status handle_auxiliary_field(std::string_view name, std::string_view value) override {
     if (name == "aof-base" && value == "1") {  // Only a pipe gets here.
@@ -162,6 +170,22 @@ class SourceMerger final : public RdbKeyRouter {
     return {};
   }
 
+  // A key that MIGRATE has moved between the saves of two nodes can be in neither file.
+  Status report_divided_slots(const FileSource& source) {
+    const SlotBits divided_slots = duplicate_finder_.take_extended_slots() & cluster_slots_;
+    if (!is_cluster_node_) {
+      return {};
+    }
+    cluster_slots_ |= populated_slots_ & ~earlier_slots_;
+    if (divided_slots.none()) {
+      return {};
+    }
+    return context_.report_incomplete(format_text(
+        "{} and the file of another cluster node have different keys in slots {}, as during a "
+        "key-by-key migration. Save the files of all nodes again once it has finished",
+        source.path.string(), format_slot_bits(divided_slots)));
+  }
+
   ImportContext& context_;
   SlotSet all_slots_{{kAllSlots}};
   ValueSpooler appending_spooler_{context_, all_slots_, DuplicateKeys::kImpossible};
@@ -173,6 +197,8 @@ class SourceMerger final : public RdbKeyRouter {
   SlotBits earlier_slots_;   // Populated before the current source.
   SlotBits populated_slots_;
   SlotBits omitted_slots_;
+  SlotBits cluster_slots_;        // First populated by a cluster node.
+  bool is_cluster_node_ = false;  // Of the current source.
   bool has_read_log_ = false;
   bool may_have_unmarked_import_ = false;
 };
