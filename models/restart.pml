@@ -7,11 +7,21 @@
 // Every write is durable at once. Only safety is checked: one leader per term, and one committed
 // entry per index.
 //
+// With EMPTIED_ID, that node may be emptied once it is removed, and then answers probes under its
+// former identity. The floor must still cover the committed changes. The check with
+// UNINFORMED_VOTER shows the limit of the fault model (docs/replication.md): a third voter that has
+// heard of no change.
+//
 // check passes: -DREMOVE_VOTER
 // check passes: -DADD_THEN_REMOVE_VOTER
 // check passes: -DADD_FOURTH_VOTER
 // check passes: -DSWAP_ONE_OF_TWO_VOTERS
 // check passes: -DSWAP_ONE_OF_THREE_VOTERS
+// check passes: -DSWAP_ONE_OF_TWO_VOTERS -DEMPTIED_ID=1
+// check passes: -DSWAP_ONE_OF_THREE_VOTERS -DEMPTIED_ID=2 -DMAX_TERM=1
+// check fails: -DSWAP_ONE_OF_TWO_VOTERS -DEMPTIED_ID=1 -DBUG_TRUSTS_SOLE_LOG
+// check fails: -DSWAP_ONE_OF_THREE_VOTERS -DEMPTIED_ID=2 -DMAX_TERM=1 -DBUG_IGNORES_MISSED_CHANGE
+// check fails: -DSWAP_ONE_OF_THREE_VOTERS -DEMPTIED_ID=2 -DMAX_TERM=1 -DUNINFORMED_VOTER
 // check fails: -DREMOVE_VOTER -DBUG_VOTES_BELOW_FLOOR
 // check fails: -DREMOVE_VOTER -DBUG_VOTES_AGAIN_IN_FLOOR_TERM
 // check fails: -DREMOVE_VOTER -DBUG_PROBES_ONLY_A_MAJORITY
@@ -49,7 +59,9 @@
 #define MAX_CHANGES 1
 #define MAX_INDEX 1
 #define VOTERS(change_count) (((change_count) == 0 -> 7 : 11))
+#ifndef EMPTIED_ID  // Otherwise the old disk predates the replacement, and names no new member.
 #define POSSIBLE_LEADERS(change_count) 15
+#endif
 #endif
 
 // The voters, and both members of a replacement that is swapping.
@@ -94,6 +106,8 @@ typedef Node {
   byte commit_index;
   byte terms[MAX_INDEX + 1];
   byte change_counts[MAX_INDEX + 1];  // Membership entries through each index.
+  byte missed_position;               // HardState::missed_membership_position.
+  bool is_empty;
 
   // Lost in a restart.
   mtype role = FOLLOWER;
@@ -109,6 +123,7 @@ typedef Recovery {
   byte commit_position;
   byte committed_changes;
   byte change_positions[MAX_CHANGES + 1];  // Of the reporters' latest memberships.
+  byte missed_position;
   bool has_floor;
   byte floor_position;
 };
@@ -122,10 +137,11 @@ Recovery recovery;
 
 byte elected_terms = BIT(1);
 byte committed_terms[MAX_INDEX + 1];
+byte removal_position;  // Committed before the removed node was emptied.
 
 // The nodes of the present step, and temporary values within a d_step.
 byte self, peer;
-hidden byte log_index, other, node_mask, voters, matched_index, is_satisfied;
+hidden byte log_index, other, node_mask, voters, matched_index, floor_position, is_satisfied;
 
 inline become_follower(id) {
   nodes[id].role = FOLLOWER;
@@ -306,6 +322,7 @@ inline restart_node() {
   nodes[DISK_COPY].term = 1;
   nodes[DISK_COPY].commit_index = 0;
   nodes[self].has_voted = true;
+  nodes[self].missed_position = 0;
   copied_id = NOBODY;
   has_restarted = true;
   recovering_id = self;
@@ -316,6 +333,9 @@ inline restart_node() {
 inline probe_peer() {
   nodes[peer].match_indexes[self] = 0;
   record_log(peer);
+#ifndef BUG_IGNORES_MISSED_CHANGE
+  recovery.missed_position = MAX(recovery.missed_position, nodes[peer].missed_position);
+#endif
 #ifndef BUG_IGNORES_REPORTED_MEMBERSHIP
   record_membership(peer)
 #endif
@@ -336,13 +356,13 @@ inline find_possible_voters() {
   }
 }
 
-// Clears the reports as it uses them, which merges equivalent states.
+// Clears the reports, which merges equivalent states.
 inline adopt_floor() {
+  assert(floor_position >= removal_position);
   recovery.has_floor = true;
-  recovery.floor_position = recovery.commit_position;
+  recovery.floor_position = floor_position;
+  recovery.missed_position = 0;
   for (other : 0 .. NODE_COUNT - 1) {
-    recovery.floor_position =
-        MAX(recovery.floor_position, HAS(voters, other) * recovery.last_positions[other]);
     recovery.last_positions[other] = 0
   }
   nodes[self].term = recovery.term;
@@ -364,6 +384,14 @@ inline compute_floor() {
   is_satisfied = IS_MAJORITY(recovery.reported_mask, voters);
 #else
   is_satisfied = (recovery.reported_mask & voters) == voters;
+#endif
+  floor_position = recovery.commit_position;
+  for (other : 0 .. NODE_COUNT - 1) {
+    floor_position = MAX(floor_position, HAS(voters, other) * recovery.last_positions[other])
+  }
+  is_satisfied = is_satisfied && floor_position >= recovery.missed_position;
+#if defined(EMPTIED_ID) && !defined(BUG_TRUSTS_SOLE_LOG)
+  is_satisfied = is_satisfied && COUNT(voters & ~(nodes[EMPTIED_ID].is_empty << EMPTIED_ID)) >= 2;
 #endif
   if
   :: is_satisfied -> adopt_floor()
@@ -404,6 +432,29 @@ inline complete_recovery() {
 #define IS_PEER_IN_ROLE(expected_role) \
   (nodes[peer].role == expected_role && nodes[peer].term >= nodes[self].term)
 
+#ifdef EMPTIED_ID
+#define COMMIT(id) POSITION(id, nodes[id].commit_index)
+#ifdef UNINFORMED_VOTER
+#define IS_INFORMED(id) true
+#else
+#define IS_INFORMED(id) \
+  ((id) == EMPTIED_ID || !HAS(VOTERS(0), id) || LATEST_CHANGES(id) + nodes[id].missed_position > 0)
+#endif
+#define CAN_EMPTY_NODE \
+  (self == EMPTIED_ID && copied_id != self && !has_restarted && \
+   COMMITTED_CHANGES(peer) == MAX_CHANGES && IS_INFORMED(0) && IS_INFORMED(1) && IS_INFORMED(2))
+
+inline empty_node() {
+  become_follower(self);
+  truncate_log(self, 0);
+  nodes[self].term = 1;
+  nodes[self].commit_index = 0;
+  nodes[self].missed_position = 0;
+  nodes[self].is_empty = true;
+  removal_position = COMMIT(peer)
+}
+#endif
+
 #define STEP(condition, action) d_step { condition -> action; skip }
 
 inline take_local_step() {
@@ -430,6 +481,11 @@ inline take_step_with_peer() {
   :: STEP(IS_PROBING(self) && !HAS(recovery.reported_mask, peer), probe_peer())
   :: STEP(IS_COPYING(self) && LAST(peer) >= recovery.floor_position && LAST(peer) > LAST(self),
           copy_entry())
+#ifdef EMPTIED_ID
+  :: STEP(COMMITTED_CHANGES(peer) == MAX_CHANGES && COMMIT(peer) > LAST(self),
+          nodes[self].missed_position = COMMIT(peer))
+  :: STEP(CAN_EMPTY_NODE, empty_node())
+#endif
   :: skip
   fi
 }
@@ -445,7 +501,8 @@ init {
       select (self : 0 .. NODE_COUNT - 1);
       select (peer : 0 .. NODE_COUNT - 1);
       if
-      :: self == peer -> take_local_step()
+      :: nodes[self].is_empty
+      :: !nodes[self].is_empty && self == peer -> take_local_step()
       :: else -> take_step_with_peer()
       fi;
       self = 0;

@@ -113,6 +113,9 @@ struct ProbeReply {
   bool is_leader = false;
   bool is_damaged = false;  // The sender knows that it lost data, and has not recovered yet.
   std::optional<LogPosition> floor;
+  static constexpr size_t kVersion1FieldCount = 7;
+  bool is_recovering = false;              // The sender's disk may be an old copy.
+  LogPosition missed_membership_position;  // See HardState.
 };
 
 // From a recovering node that has no leader, to a peer that reaches its floor.

@@ -98,6 +98,7 @@ class RaftNode {
 
   bool is_addressed_to_this_node(const ReplicationMessage& message) const;
   bool can_raise_term(const ReplicationMessage& message) const;
+  void record_committed_membership(LogPosition position);
   AppendStream* find_stream(const Delivery& delivery);
   void handle_body(const Delivery& delivery, const AppendRequest& request);
   void handle_body(const Delivery& delivery, const AppendReply& reply);

@@ -36,7 +36,7 @@ void RaftNode::adopt_identity(const ReplicationMessage& message) {
     if (log_.get_last().index == LogIndex{}) {
       join_shard(header.shard_id);
     }
-  } else if (!is_addressed_to_this_node(message) && clock_.get_time() >= next_adoption_time_) {
+  } else if (!is_addressed_to_this_node(message) && clock_.get_time() >= next_adoption_time_ && !(recovery_ && recovery_->has_sufficient_reports())) {
     log_warning("recovering because the data directory is empty and peers know this node as {}",
                 format_identifier(header.recipient_id));
     next_adoption_time_ = clock_.get_time() + 2 * config_.election_timeout;
@@ -89,6 +89,15 @@ void RaftNode::handle_message(const Endpoint& sender, ReplicationMessage& messag
     log_.set_term(message.header.term, NodeId{});
   }
   std::visit([&](const auto& body) { handle_body(delivery, body); }, message.body);
+}
+
+// No leader sends a removed node the entry that removes it. With this record, its log cannot pass
+// for a current one in a later recovery.
+void RaftNode::record_committed_membership(LogPosition position) {
+  if (is_configured_ && position > log_.get_last() &&
+      position > log_.get_hard_state().missed_membership_position) {
+    log_.get_writer().modify_hard_state().missed_membership_position = position;
+  }
 }
 
 AppendStream* RaftNode::find_stream(const Delivery& delivery) {
@@ -149,6 +158,7 @@ void RaftNode::handle_body(const Delivery& delivery, const VoteRequest& request)
 }
 
 void RaftNode::handle_body(const Delivery& delivery, const VoteReply& reply) {
+  record_committed_membership(reply.committed_membership_position);
   election_.handle_reply(delivery.get_header().sender_id, reply);
 }
 
@@ -168,6 +178,7 @@ void RaftNode::handle_body(const Delivery& delivery, const ProbeRequest& request
 }
 
 void RaftNode::handle_body(const Delivery& delivery, const ProbeReply& reply) {
+  record_committed_membership(reply.committed_membership.position);
   if (recovery_) {
     recovery_->handle_probe_reply(delivery.get_sender(), delivery.get_header().term, reply);
   }

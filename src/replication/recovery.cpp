@@ -26,7 +26,9 @@ ProbeReply make_probe_reply(const LocalLog& log, const LogRecovery* recovery, bo
           .latest_membership = log.get_latest_membership(),
           .is_leader = is_leader,
           .is_damaged = recovery != nullptr && recovery->is_damaged(),
-          .floor = recovery != nullptr ? recovery->get_floor() : std::nullopt};
+          .floor = recovery != nullptr ? recovery->get_floor() : std::nullopt,
+          .is_recovering = recovery != nullptr,
+          .missed_membership_position = log.get_hard_state().missed_membership_position};
 }
 
 LogRecovery::LogRecovery(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
@@ -38,7 +40,6 @@ LogRecovery::LogRecovery(const ReplicationConfig& config, const ObserverClock& c
       shard_clock_(shard_clock),
       is_damaged_(is_damaged),
       status_("probing the other voters"),
-      start_time_(clock_.get_time()),
       probe_time_(clock_.get_time()),
       fetch_time_(clock_.get_time()) {}
 
@@ -162,13 +163,14 @@ Status LogRecovery::check_expected_reports(std::span<const RecoveryReport> repor
           format_endpoint(member->address.get_client_endpoint()));
     }
   }
-  // An old disk may name only voters that were replaced since, and an emptied one knows no better.
-  // The present members contact this node within an election timeout.
+  // An old disk, an emptied former voter and one that has heard of no change report exactly what a
+  // power loss with one lost disk does (journal/restart-rule.md). Only a present member can reveal
+  // the difference, and it contacts the old disk's node within an election timeout.
   const auto is_reported = [&](bool ProbeReply::* flag) {
     return std::ranges::any_of(reports, flag, &RecoveryReport::reply);
   };
-  if (is_reported(&ProbeReply::is_damaged) && !is_reported(&ProbeReply::is_leader) &&
-      clock_.get_time() < start_time_ + 2 * config_.election_timeout) {
+  if (!is_forced() && is_reported(&ProbeReply::is_damaged) && !is_reported(&ProbeReply::is_leader) &&
+      clock_.get_time() < *sufficient_reports_time_ + 2 * config_.election_timeout) {
     return make_error("waiting for members that no reported log names");
   }
   return {};
@@ -184,12 +186,20 @@ void LogRecovery::update_floor() {
       add_contact({member.id, member.address.get_peer_endpoint()});
     }
   }
+  for (Contact& contact : contacts_) {
+    contact.is_member = possible.find_member(contact.peer.id) != nullptr;
+  }
   const Result<RecoveryFloor> floor =
       compute_recovery_floor(reports, force_time_ && clock_.get_time() >= *force_time_);
   if (!floor) {
+    sufficient_reports_time_.reset();
+    if (is_removed_) {
+      floor_.reset();  // It came from an outdated membership.
+    }
     set_status(floor.get_error().message);
     return;
   }
+  sufficient_reports_time_ = sufficient_reports_time_.value_or(clock_.get_time());
   if (const Status status = check_expected_reports(reports, possible); !status) {
     return set_status(status.get_error().message);
   }
@@ -276,7 +286,8 @@ void LogRecovery::send_fetch_request() {
 void LogRecovery::flush_output(bool has_leader) {
   for (Contact& contact : contacts_) {
     if (std::exchange(contact.needs_probe, false)) {
-      messenger_.send_message(contact.peer, ProbeRequest{is_forced_locally_});
+      // An empty node stores the identity under which a forced probe addresses it.
+      messenger_.send_message(contact.peer, ProbeRequest{is_forced_locally_ && contact.is_member});
     }
   }
   if (floor_ && !has_leader && clock_.get_time() >= fetch_time_ &&

@@ -28,6 +28,7 @@ class LogRecovery {
   bool is_damaged() const { return is_damaged_; }
   const std::optional<LogPosition>& get_floor() const { return floor_; }
   const std::string& get_status() const { return status_; }
+  bool has_sufficient_reports() const { return sufficient_reports_time_.has_value(); }
   // Whether the durable log reaches the floor and the hard state says so. The node may then vote.
   bool is_complete() const;
 
@@ -51,6 +52,7 @@ class LogRecovery {
   struct Contact {
     ShardPeer peer;
     bool needs_probe = true;
+    bool is_member = false;
     std::optional<RecoveryReport> report;
     MonotonicTime report_time;
   };
@@ -79,7 +81,7 @@ class LogRecovery {
   bool is_removed_ = false;  // The reports name a membership, and it excludes this node.
   std::optional<LogPosition> floor_;
   std::string status_;
-  MonotonicTime start_time_;
+  std::optional<MonotonicTime> sufficient_reports_time_;  // Since when the reports give a floor.
   MonotonicTime probe_time_;
   MonotonicTime fetch_time_;
   LogPosition fetched_;

@@ -15,6 +15,8 @@ struct VoterSummary {
   size_t voter_count = 0;
   size_t damaged_count = 0;
   size_t unbounded_count = 0;  // Damaged, and without a floor that bounds what it lost.
+  size_t log_count = 0;        // Its disk is not empty, or it has a floor.
+  size_t verified_count = 0;   // Its disk is known to be current.
   std::string missing_addresses;
   std::string damaged_addresses;
   LogPosition highest_damaged_floor;
@@ -31,7 +33,11 @@ VoterSummary summarize_voters(const std::vector<Member>& members,
     const auto report = std::ranges::find(reports, member.id, &RecoveryReport::node_id);
     if (report == reports.end()) {
       append_address(summary.missing_addresses, member);
-    } else if (report->reply.is_damaged) {
+      continue;
+    }
+    summary.log_count += report->reply.last.index != LogIndex{} || report->reply.floor ? 1 : 0;
+    summary.verified_count += report->reply.is_recovering || report->reply.is_damaged ? 0 : 1;
+    if (report->reply.is_damaged) {
       append_address(summary.damaged_addresses, member);
       ++summary.damaged_count;
       summary.unbounded_count += report->reply.floor ? 0 : 1;
@@ -40,6 +46,26 @@ VoterSummary summarize_voters(const std::vector<Member>& members,
     }
   }
   return summary;
+}
+
+// An empty node accepts any identity, so its report does not show that a membership is current.
+Status check_membership_current(std::span<const RecoveryReport> reports, const VoterSummary& voters,
+                                LogPosition floor_position) {
+  for (const RecoveryReport& report : reports) {
+    if (const LogPosition missed = report.reply.missed_membership_position;
+        missed > floor_position) {
+      return make_error(
+          "waiting for a member that holds the membership change at term={} index={}; if none can "
+          "return, run `slotkv shard recover`",
+          missed.term.value, missed.index.value);
+    }
+  }
+  if (voters.log_count < 2 && voters.verified_count == 0) {
+    return make_error(
+        "only one voter has a log, and it may be an old copy; if the shard has no other members, "
+        "run `slotkv shard recover`");
+  }
+  return {};
 }
 
 }  // namespace
@@ -95,6 +121,7 @@ Result<RecoveryFloor> compute_recovery_floor(std::span<const RecoveryReport> rep
         "shard recover` to continue from the newest remaining log",
         voters.damaged_addresses);
   }
+  SLOTKV_RETURN_IF_ERROR(check_membership_current(reports, voters, floor.position));
   return floor;
 }
 

@@ -28,7 +28,8 @@ struct RecoveryFloor {
 std::vector<Member> list_possible_members(std::span<const RecoveryReport> reports);
 
 // `reports` begins with the recovering node's own. Fails, with what the node is waiting for, unless
-// every possible voter has reported and at most one has lost data. `is_forced` waives both.
+// every possible voter has reported, at most one has lost data, two have a log or one has a
+// verified disk, and no node knows of a membership beyond the floor. `is_forced` waives all four.
 Result<RecoveryFloor> compute_recovery_floor(std::span<const RecoveryReport> reports,
                                              bool is_forced);
 

@@ -29,6 +29,9 @@ struct HardState {
   Term term;
   NodeId voted_for;
   MemberLifecycle lifecycle;
+  static constexpr size_t kVersion1FieldCount = 5;
+  // The newest committed membership that a peer has reported while the log lacked it.
+  LogPosition missed_membership_position;
 
   // Only an active member has a marker, and so can restart with DiskTrust::kVerified.
   bool is_active() const { return std::holds_alternative<ActiveMember>(lifecycle); }

@@ -74,6 +74,7 @@ class RandomFaultRun {
       node.set_wall_clock_offset({});
     }
     shard_.run_for(5s);  // Pauses, stalls and delayed duplicates end.
+    confirm_sole_log();
     ASSERT_TRUE(shard_.wait_until_converged(30s)) << shard_.describe_nodes();
     shard_.run_for(1s);
     TestNode& primary = shard_.wait_for_primary();
@@ -98,6 +99,25 @@ class RandomFaultRun {
 
  private:
   using Fault = void (RandomFaultRun::*)(TestNode&);
+
+  // A shard of two voters waits for an operator if one has rebooted and the other is empty. The
+  // SafetyChecker still requires that the forced recovery loses nothing.
+  void confirm_sole_log() {
+    const auto newest = std::ranges::max_element(shard_.get_nodes(), {}, [](const TestNode& node) {
+      return node.get_log().get_commit_index();
+    });
+    if (newest->get_log().get_committed_membership().count_voters() > 2) {
+      return;
+    }
+    for (TestNode& node : shard_.get_nodes()) {
+      const ReplicatedLog& log = node.get_log();
+      if (log.describe_unavailability().find("only one voter has a log") != std::string::npos &&
+          log.get_last_position().index >= shard_.get_checker().get_commit_index()) {
+        node.run_request([](ReplicatedLog& sole_log) { return sole_log.force_recovery({}); });
+        return;
+      }
+    }
+  }
 
   // The primary is drawn more often than the other nodes.
   TestNode& draw_node() {

@@ -146,6 +146,35 @@ TEST_F(RecoveryTest, TwoDamagedVotersWaitForAnOperator) {
   EXPECT_EQ(send_request(primary, &ReplicatedLog::force_recovery, std::vector<NodeId>{}), "OK");
 }
 
+TEST_F(RecoveryTest, OneOfTwoVotersRestoresAnEmptyDiskOnlyFromAVerifiedOne) {
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::remove_member, other_replica.get_id()), "OK");
+  const Registers committed = commit_without_other_replica(3);
+  other_replica.kill_process();
+  primary.kill_process();
+  restart_with_empty_disk(replica);
+  primary.start_process();
+  ASSERT_TRUE(wait_until_converged());
+
+  reboot_node(primary);
+  restart_with_empty_disk(replica);
+  EXPECT_FALSE(elects_primary());
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::force_recovery, std::vector<NodeId>{}), "OK");
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(replica.get_state().get_registers(), committed);
+}
+
+TEST_F(RecoveryTest, ForcedRecoveryDoesNotExtendToARemovedNode) {
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::remove_member, other_replica.get_id()), "OK");
+  commit_without_other_replica(3);
+  reboot_node(primary);
+  reboot_node(other_replica);
+  restart_with_empty_disk(replica);
+  shard.run_for(2s);
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::force_recovery, std::vector<NodeId>{}), "OK");
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_FALSE(other_replica.get_log().is_forcing_recovery());
+}
+
 TEST_F(RecoveryTest, ForcedRecoveryTakesTheNewestLogThatAnswers) {
   const Registers committed = commit_without_other_replica(3);
   primary.lose_power();
@@ -168,7 +197,9 @@ TEST_F(RecoveryTest, ForcedRecoveryWithoutAQuorumRemovesTheSilentMembers) {
   EXPECT_EQ(replica.get_state().get_registers(), committed);
   EXPECT_EQ(replica.get_log().get_committed_membership().members.size(), 1);
 
-  reboot_node(replica);
+  reboot_node(replica);  // Its disk could be a copy from before other voters were added.
+  EXPECT_FALSE(elects_primary());
+  ASSERT_EQ(send_request(replica, &ReplicatedLog::force_recovery, std::vector<NodeId>{}), "OK");
   ASSERT_TRUE(wait_until_converged());
   ASSERT_EQ(send_request(replica, &ReplicatedLog::add_learner, spare.get_id(), spare.get_address()),
             "OK");

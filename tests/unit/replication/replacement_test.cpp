@@ -143,34 +143,117 @@ TEST(ReplacementSupersessionTest, LaterRequestDropsTheFormerLearner) {
   EXPECT_TRUE(wait_for_members(shard, "014"));
 }
 
-// Every voter that the old disk names answers, and none of them knows of the replacements.
-TEST(ReplacedVotersTest, OldDiskFormsNoShardWithAnEmptiedAndAnUninformedFormerVoter) {
-  TestShard shard({.node_count = 5});
-  shard.bootstrap_shard();
+// The primary's old disk names only voters that have been replaced since.
+class ReplacedVotersTest : public testing::Test {
+ protected:
+  void replace_voters(size_t voter_count) {
+    shard.bootstrap_shard(voter_count);
+    old_disk = primary.get_disk();
+    if (voter_count == 3) {
+      shard.isolate_node(isolated);
+      ASSERT_EQ(request_replacement(primary, isolated.get_id(), shard.get_node(3)), "OK");
+      ASSERT_TRUE(wait_for_members(shard, "013"));
+    }
+    ASSERT_EQ(request_replacement(primary, emptied.get_id(), shard.get_node(4)), "OK");
+    shard.run_for(1s);
+    ASSERT_EQ(describe_members(primary), voter_count == 3 ? "034" : "04");
+    shard.commit_writes(3);
+    shard.run_for(1s);
+    committed = primary.get_state().get_registers();
+    emptied.kill_process();
+    emptied.wipe_disk();
+    emptied.start_process();
+  }
+
+  void restore_old_disk() {
+    primary.lose_power();
+    primary.restore_disk(old_disk);
+    primary.start_process();
+  }
+
+  void isolate_new_voters() {
+    shard.heal_links();
+    shard.isolate_node(shard.get_node(3));
+    shard.isolate_node(shard.get_node(4));
+  }
+
+  bool elects_primary() {
+    return shard.run_until([&] { return shard.find_primary() != nullptr; }, 30s);
+  }
+
+  void expect_recovery_from_new_voters() {
+    shard.heal_links();
+    shard.run_for(5s);
+    ASSERT_TRUE(shard.has_converged()) << shard.describe_nodes();
+    EXPECT_EQ(primary.get_state().get_registers(), committed);
+    EXPECT_FALSE(emptied.is_serving());
+  }
+
+  TestShard shard{{.node_count = 5}};
   TestNode& primary = shard.get_node(0);
   TestNode& emptied = shard.get_node(1);
-  const MemoryFileSystem old_disk = primary.get_disk();
-  shard.isolate_node(shard.get_node(2));
-  ASSERT_EQ(request_replacement(primary, shard.get_node(2).get_id(), shard.get_node(3)), "OK");
-  ASSERT_TRUE(wait_for_members(shard, "013"));
-  ASSERT_EQ(request_replacement(primary, emptied.get_id(), shard.get_node(4)), "OK");
-  ASSERT_TRUE(wait_for_members(shard, "034"));
-  shard.commit_writes(3);
-  shard.run_for(1s);
-  const Registers committed = primary.get_state().get_registers();
+  TestNode& isolated = shard.get_node(2);  // Its log lacks every change.
+  MemoryFileSystem old_disk{/*random_seed=*/1};
+  Registers committed{};
+};
 
-  emptied.kill_process();
-  emptied.wipe_disk();
-  emptied.start_process();
-  primary.lose_power();
-  primary.restore_disk(old_disk);
-  primary.start_process();
+TEST_F(ReplacedVotersTest, OldDiskAndEmptyNodeDoNotRecoverAShardOfTwoVoters) {
+  replace_voters(2);
+  isolate_new_voters();
+  restore_old_disk();
+  EXPECT_FALSE(elects_primary());
+  EXPECT_THAT(primary.get_log().describe_unavailability(), HasSubstr("only one voter has a log"));
+  expect_recovery_from_new_voters();
+}
+
+TEST_F(ReplacedVotersTest, FormerVoterRemembersAMissedChangeAcrossAReboot) {
+  replace_voters(3);
   shard.heal_links();
-  shard.run_for(5s);
+  shard.run_for(1s);  // The primary refuses its pre-vote.
+  isolate_new_voters();
+  restore_old_disk();
+  isolated.lose_power();
+  isolated.start_process();
+  EXPECT_FALSE(elects_primary());
+  EXPECT_THAT(primary.get_log().describe_unavailability(), HasSubstr("the membership change at"));
+  expect_recovery_from_new_voters();
+}
 
-  ASSERT_TRUE(shard.has_converged()) << shard.describe_nodes();
-  EXPECT_EQ(primary.get_state().get_registers(), committed);
-  EXPECT_FALSE(emptied.is_serving());
+TEST_F(ReplacedVotersTest, OldDiskWaitsForNewVotersIfNoFormerVoterKnowsOfAChange) {
+  replace_voters(3);
+  restore_old_disk();
+  expect_recovery_from_new_voters();
+}
+
+TEST_F(ReplacedVotersTest, WaitForNewVotersStartsWithTheLastReport) {
+  replace_voters(3);
+  primary.lose_power();
+  isolate_new_voters();
+  shard.run_for(5s);  // The empty node adopts its former identity from a pre-vote.
+  restore_old_disk();
+  shard.run_for(600ms);
+  expect_recovery_from_new_voters();
+}
+
+TEST_F(ReplacedVotersTest, EmptyNodeDropsItsFloorOnceAReportExcludesIt) {
+  replace_voters(3);
+  isolate_new_voters();
+  restore_old_disk();
+  // Only the empty node gets a floor, and it gets no entries.
+  shard.set_message_filter([&](const auto&, const auto& recipient, const auto& message, auto) {
+    return has_message_body<ProbeRequest>(message) ||
+           (has_message_body<ProbeReply>(message) && &recipient == &emptied);
+  });
+  shard.run_for(2s);
+  ASSERT_THAT(emptied.get_log().describe_unavailability(), HasSubstr("copying the log through"));
+
+  shard.set_message_filter([&](const auto& sender, const auto&, const auto& message, auto) {
+    return &sender != &emptied || !has_message_body<FetchRequest>(message);
+  });
+  expect_recovery_from_new_voters();
+  shard.set_message_filter({});
+  shard.run_for(5s);
+  EXPECT_EQ(emptied.get_log().get_last_position().index, LogIndex{});
 }
 
 TEST_F(ReplacementTest, NewNodeAtTheSameAddressTakesOverTheIdentity) {

@@ -32,8 +32,8 @@ void SafetyChecker::record_read(size_t node_index, const ReplicatedLog& log, Quo
   processes_[node_index].reads.push_back({log.get_term(), round, is_stale});
 }
 
-void SafetyChecker::record_barrier(size_t node_index, BarrierId barrier) {
-  const PendingBarrier pending{barrier, get_commit_index(), last_appended_};
+void SafetyChecker::record_barrier(size_t node_index, BarrierId barrier, UnixTime true_time) {
+  const PendingBarrier pending{barrier, get_commit_index(), last_appended_, true_time};
   processes_[node_index].read_index_barriers.push_back(pending);
   processes_[node_index].entry_barriers.push_back(pending);
 }
@@ -52,12 +52,18 @@ void SafetyChecker::check_requests(ProcessRecord& process, const ReplicatedLog& 
   while (has_completed(process.read_index_barriers, BarrierKind::kReadIndex)) {
     require_condition(applied_index >= process.read_index_barriers.front().commit_index,
                       "a barrier completed without an entry that was committed before it");
+    require_condition(
+        log.get_reported_primary_time() >= process.read_index_barriers.front().true_time - 1s,
+        "a barrier completed with a shard time that is behind");
     process.read_index_barriers.pop_front();
   }
   while (has_completed(process.entry_barriers, BarrierKind::kLogEntry)) {
     const Term term = history_.at(applied_index.value).term;
     require_condition(applied_index > process.entry_barriers.front().last_appended[term],
                       "a barrier completed with an entry that preceded it");
+    require_condition(
+        history_[applied_index.value].shard_time >= process.entry_barriers.front().true_time - 1s,
+        "a barrier completed with an entry whose shard time is behind");
     process.entry_barriers.pop_front();
   }
 }

@@ -27,7 +27,7 @@ class SafetyChecker {
   // Forgets what the process of the node at `node_index` has served and requested.
   void forget_process(size_t node_index) { processes_.erase(node_index); }
   void record_read(size_t node_index, const ReplicatedLog& log, QuorumRound round);
-  void record_barrier(size_t node_index, BarrierId barrier);
+  void record_barrier(size_t node_index, BarrierId barrier, UnixTime true_time);
 
   // Call this wherever a node could serve a client.
   void check_node(size_t node_index, const ReplicatedLog& log, const RegisterStateMachine& state,
@@ -50,6 +50,7 @@ class SafetyChecker {
     // When it was requested.
     LogIndex commit_index;
     std::map<Term, LogIndex> last_appended;
+    UnixTime true_time;
   };
   struct ProcessRecord {
     LogIndex served_index;

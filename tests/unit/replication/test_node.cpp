@@ -226,7 +226,7 @@ BarrierId TestNode::request_barrier(BarrierKind kind) {
   run_iteration([&](ReplicatedLog& log) {
     if (has_role(ServingRole::kReplica)) {
       barrier = log.request_barrier(kind);
-      shard_.get_checker().record_barrier(index_, barrier);
+      shard_.get_checker().record_barrier(index_, barrier, shard_.get_wall_time());
     }
   });
   return barrier;
