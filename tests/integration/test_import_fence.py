@@ -44,6 +44,20 @@ def test_fence_survives_a_restart_and_unfence_restores_the_settings(
     assert {"min-replicas-to-write 2", "min-replicas-max-lag 0"} <= set(lines)
 
 
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_fence_refuses_a_writer_that_waits_in_the_pause(cluster, start_reference, name):
+    source = start_reference(name)
+    source.execute("CLIENT", "PAUSE", 600_000, "WRITE")
+    with source.connect() as client:
+        client.send_commands([["SET", "late", 1]])
+        assert not has_reply(client, timeout=0.2)
+
+        run_import(cluster, source.url, *FOLLOW_FLAGS)
+        source.execute("CLIENT", "UNPAUSE")
+
+        assert get_error_code(client.read_reply()) == "NOREPLICAS"
+
+
 def test_chained_replicas_stay_fenced_when_promoted(cluster, start_reference):
     primary, *replicas = (start_reference("valkey") for _ in range(3))
     replicas[0].replicate_from(primary)

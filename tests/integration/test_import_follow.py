@@ -38,7 +38,7 @@ def start_following(start_import, cutover_path):
 
 
 class CheckoutWriter(threading.Thread):
-    """Runs numbered transactions in one slot until the server refuses one or is killed."""
+    """Runs numbered transactions in one slot until the server is fenced or killed."""
 
     def __init__(self, server, slot):
         super().__init__(daemon=True)
@@ -48,7 +48,11 @@ class CheckoutWriter(threading.Thread):
         self.start()
 
     def run(self):
-        with suppress(OSError, ReplyError), self.server.connect() as client:
+        with (
+            suppress(OSError),
+            self.server.connect() as client,
+            pytest.raises(ReplyError, match="NOREPLICAS"),
+        ):
             for number in itertools.count(1):
                 self.acknowledged_count, _ = client.execute_transaction(
                     ["INCR", self.counter_key], ["RPUSH", self.orders_key, number]

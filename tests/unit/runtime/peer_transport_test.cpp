@@ -189,7 +189,7 @@ TEST_F(PeerTransportTest, SimultaneousDialsLoseNothingAndConvergeOnOneLink) {
     ASSERT_TRUE(deliver_message(first, second, "last"));
     ASSERT_TRUE(deliver_message(second, first, "last"));
 
-    for (const MonotonicTime end = now + 61s; now < end; now += 10s) {
+    for (const MonotonicTime end = now + 61s; now < end; now += 1s) {
       first.run_iteration(now);
       second.run_iteration(now);
     }
