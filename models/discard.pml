@@ -13,6 +13,7 @@
 // check fails: -DBUG_OTHER_SHARD_SUFFICES
 // check fails: -DBUG_ONE_WITNESS_SUFFICES
 // check fails: -DBUG_DISCARDS_ONE_RUNNING_MEMBER
+// check fails: -DBUG_RECREATES_BEFORE_FENCE
 //
 // These show that the rule is not vacuous: the named restart can end confirmed.
 // check fails: -DREACH_RESTART_BESIDE_DEAD_MEMBER
@@ -29,7 +30,7 @@ byte confirmed_mask = ALL_NODES;
 byte restarted_mask;
 byte discarded_mask;
 bool was_shard_stopped;
-byte tombstone_mask;  // The nodes of the other shard that know of the recreation.
+byte fence_mask;  // The nodes of the other shard that have applied the fence.
 
 // The attestations that each process has received.
 byte member_masks[NODE_COUNT];
@@ -57,6 +58,12 @@ byte self, peer;
 #define MIN_WITNESS_COUNT 1
 #else
 #define MIN_WITNESS_COUNT 2
+#endif
+
+#ifdef BUG_RECREATES_BEFORE_FENCE
+#define MIN_FENCE_COUNT 0
+#else
+#define MIN_FENCE_COUNT 2
 #endif
 
 #ifdef BUG_UNCONFIRMED_MEMBER_CONFIRMS
@@ -113,9 +120,10 @@ init {
       :: STEP(!HAS(running_mask, self), start_process())
       :: STEP(CAN_DISCARD(ALL_NODES & ~BIT(self)), discarded_mask = ALL_NODES & ~BIT(self))
 #ifndef SINGLE_SHARD
-      :: STEP(CAN_DISCARD(ALL_NODES),
-              discarded_mask = ALL_NODES; tombstone_mask = ALL_NODES & ~BIT(peer))
-      :: STEP(IS_PENDING(self) && !HAS(tombstone_mask, peer),
+      :: fence_mask = fence_mask | BIT(peer)
+      :: STEP(CAN_DISCARD(ALL_NODES) && COUNT(fence_mask) >= MIN_FENCE_COUNT,
+              discarded_mask = ALL_NODES)
+      :: STEP(IS_PENDING(self) && !HAS(fence_mask, peer),
               witness_masks[self] = witness_masks[self] | BIT(peer))
 #endif
       :: STEP(IS_PENDING(self) && peer != self && HAS(running_mask, peer) &&

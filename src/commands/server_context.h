@@ -51,6 +51,8 @@ class NodeControl {
   virtual Status bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots) = 0;
   // On a primary: once the batch commits, the shard's members remove it from the cluster map.
   virtual void retire_shard() = 0;
+  // See MembershipCheck.
+  virtual void set_shard_fence(ShardId shard_id, bool is_fenced) = 0;
   // See ReplicatedLog. In a shard that has a primary, it only ends a pending membership check.
   virtual Status force_recovery(std::vector<NodeId> running_ids) = 0;
   // Says why this node serves no data. Empty if it does.

@@ -14,7 +14,23 @@ constexpr uint64_t kInitialQueryCount = 50;
 constexpr Duration kInitialQueryInterval = 20ms;
 constexpr Duration kQueryInterval = 100ms;
 
+std::string make_fence_record_name(ShardId shard_id) {
+  return "topology/fenced/" + format_identifier(shard_id);
+}
+
 }  // namespace
+
+void MembershipCheck::set_shard_fence(ShardId shard_id, bool is_fenced) {
+  if (is_fenced) {
+    keyspace_.set_record(make_fence_record_name(shard_id), "");
+  } else if (is_shard_fenced(shard_id)) {
+    keyspace_.delete_record(make_fence_record_name(shard_id));
+  }
+}
+
+bool MembershipCheck::is_shard_fenced(ShardId shard_id) const {
+  return keyspace_.get_records().contains(make_fence_record_name(shard_id));
+}
 
 bool MembershipCheck::is_in_live_shard() const {
   return log_.get_shard_id() && !map_.is_shard_removed(log_.get_shard_id()) &&
@@ -31,7 +47,7 @@ bool MembershipCheck::can_attest(const GossipMessage::MembershipQuery& query) co
     return false;
   }
   if (query.shard_id != log_.get_shard_id()) {
-    return stage_ != Stage::kAskingMembers && has_current_state();
+    return stage_ != Stage::kAskingMembers && has_current_state() && !is_shard_fenced(query.shard_id);
   }
   return !log_.is_forcing_recovery() &&
          std::ranges::count(log_.list_members(), query.node_id, &Member::id) > 0;
@@ -90,7 +106,7 @@ bool MembershipCheck::has_witness_majority() const {
     const std::vector<NodeRecord>& nodes = entry.second.nodes;
     return entry.first != log_.get_shard_id() &&
            2 * std::ranges::count_if(nodes, has_attested) >
-               std::ranges::count_if(nodes, &NodeRecord::is_voter);
+               std::ranges::count_if(nodes, &NodeRecord::is_voter) && !is_shard_fenced(entry.first);
   });
 }
 

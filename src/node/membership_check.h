@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "replication/replicated_log.h"
+#include "storage/keyspace.h"
 #include "topology/cluster_map.h"
 #include "topology/gossip_messages.h"
 
@@ -16,13 +17,13 @@ namespace slotkv {
 //
 //   - A member whose own process has such proof lists this node.
 //   - Every other member lists it, which excludes `slotkv shard recover`, and a majority of one
-//     other shard, if there is any, has no tombstone for its shard, which excludes `recreate`.
+//     other shard, if there is any, has not fenced its shard, which excludes `recreate`.
 class MembershipCheck {
  public:
   // `nonce` must differ between processes.
-  MembershipCheck(const ReplicatedLog& log, const ClusterMap& map, PeerSender& peers,
+  MembershipCheck(Keyspace& keyspace, const ReplicatedLog& log, const ClusterMap& map, PeerSender& peers,
                   uint64_t nonce)
-      : log_(log), map_(map), peers_(peers), nonce_(nonce) {}
+      : keyspace_(keyspace), log_(log), map_(map), peers_(peers), nonce_(nonce) {}
 
   // Takes each message of PeerChannel::kGossip after Gossip has merged it.
   void handle_message(const Endpoint& sender, const GossipMessage::Body& body);
@@ -31,6 +32,9 @@ class MembershipCheck {
     return is_pending() && map_.get_cluster_id() ? next_query_time_ : MonotonicTime::max();
   }
 
+  // On a primary: adds to the open batch. This shard and a fenced one are no witnesses for each
+  // other. `recreate` fences a shard in all others before it discards it.
+  void set_shard_fence(ShardId shard_id, bool is_fenced);
   // Accepts an operator's decision in place of the proof.
   void confirm_membership() { stage_ = Stage::kConfirmed; }
   bool is_pending() const { return stage_ != Stage::kConfirmed && is_in_live_shard(); }
@@ -41,6 +45,7 @@ class MembershipCheck {
   enum class Stage : uint8_t { kAskingMembers, kAskingOtherShards, kConfirmed };
 
   bool is_in_live_shard() const;
+  bool is_shard_fenced(ShardId shard_id) const;
   // Whether the membership and the stored map include all that the shard has committed.
   bool has_current_state() const;
   bool can_attest(const GossipMessage::MembershipQuery& query) const;
@@ -52,6 +57,7 @@ class MembershipCheck {
   void select_next_witnesses();
   void send_queries();
 
+  Keyspace& keyspace_;
   const ReplicatedLog& log_;
   const ClusterMap& map_;
   PeerSender& peers_;

@@ -35,7 +35,7 @@ struct Node::Components final : NodeControl {
         log(settings.replication, settings.address, state_machine, io.peers, io.disk, now,
             random()),
         gossip(cluster_map, io.peers, random()),
-        membership_check(log, cluster_map, io.peers, statistics.run_id),
+        membership_check(keyspace, log, cluster_map, io.peers, statistics.run_id),
         transfers(settings.transfer, keyspace, cluster_map, pipeline, io.peers, random()),
         services{settings, statistics, keyspace, log, cluster_map, transfers, scripts, *this, now} {
     keyspace.set_max_memory_bytes(settings.memory.max_memory_bytes);
@@ -58,6 +58,9 @@ struct Node::Components final : NodeControl {
     return topology.bootstrap_shard(map, reserved_slots);
   }
   void retire_shard() override { topology.retire_shard(); }
+  void set_shard_fence(ShardId shard_id, bool is_fenced) override {
+    membership_check.set_shard_fence(shard_id, is_fenced);
+  }
   Status force_recovery(std::vector<NodeId> running_ids) override {
     if (!membership_check.is_pending() || log.find_primary() == nullptr) {
       return log.force_recovery(std::move(running_ids));

@@ -146,6 +146,22 @@ def test_discarded_quorum_that_reaches_nobody_else_never_serves(start_cluster, r
         wait_until_discarded(node)
 
 
+def test_shard_that_missed_the_tombstone_confirms_no_discarded_node(start_cluster):
+    cluster = start_cluster(2, {"unavailable-timeout-ms": 200}, fault_injection=True)
+    old_nodes = list(cluster.nodes)
+    lost_nodes, arguments = kill_nodes_for_repair(cluster, "recreate")
+    new_nodes = [node for node in cluster.nodes if node not in old_nodes]
+    cluster.network.isolate_nodes(*new_nodes)
+    assert run_program("slotkv", *arguments, "--timeout", 3, check=False).returncode == 1
+    assert Shard(new_nodes).wait_for_primary().execute("SET", KEY, "new") == "OK"
+    for node in lost_nodes:
+        node.start()
+
+    with Shard(lost_nodes).wait_for_primary().connect() as client:
+        for _ in range(5):
+            assert get_error_code(client.try_execute("SET", KEY, "lost")) == "CLUSTERDOWN"
+
+
 def test_recover_confirms_two_restarted_nodes_and_keeps_the_third(shard):
     shard.wait_for_primary().execute("SET", KEY, "sold")
     for node in shard.nodes:

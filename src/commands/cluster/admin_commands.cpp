@@ -120,6 +120,17 @@ Status retire_shard(ServerContext& context) {
   return {};
 }
 
+template <bool kIsFenced>
+Status set_shard_fence(ServerContext& context) {
+  const ShardId id{parse_identifier(context.arguments[2]).value_or(0)};
+  if (!id || id == context.node.log.get_shard_id()) {
+    return make_error("ERR '{}' is not the ID of another shard",
+                      sanitize_text(context.arguments[2]));
+  }
+  context.node.control.set_shard_fence(id, kIsFenced);
+  return {};
+}
+
 template <Status (*Operation)(ServerContext&)>
 void execute_operation(ServerContext& context, ReplyWriter& reply) {
   reply.write_status(Operation(context));
@@ -141,6 +152,8 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Creates a shard with this node as its primary. Arguments: encoded-map [RESERVE slots]."},
     {"cluster|failover", -2, execute_operation<start_failover>, {}, kOnAnyNode,
      "Asks the primary to transfer leadership to this replica."},
+    {"cluster|fenceshard", 3, execute_operation<set_shard_fence<true>>, {}, kChangesMembership,
+     "Stops confirming the restarted nodes of another shard. Arguments: shard-id."},
     {"cluster|promotelearner", 3, execute_operation<promote_learner>, {}, kChangesMembership,
      "Makes a learner of this shard a voter. Arguments: node-id."},
     {"cluster|recover", -2, execute_operation<force_recovery>, {}, kOnAnyNode,
@@ -151,6 +164,8 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Replaces a voter of this shard. Arguments: old-id new-id host:port peer-port."},
     {"cluster|retireshard", 2, execute_operation<retire_shard>, {}, kOnPrimary,
      "Permanently removes this shard, which must own no slot, from the cluster."},
+    {"cluster|unfenceshard", 3, execute_operation<set_shard_fence<false>>, {}, kChangesMembership,
+     "Undoes CLUSTER FENCESHARD. Arguments: shard-id."},
 });
 // clang-format on
 

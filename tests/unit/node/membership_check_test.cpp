@@ -99,6 +99,34 @@ TEST_F(MembershipCheckTest, RestartOfAllMembersNeedsAMajorityOfAnotherShard) {
   EXPECT_EQ(run_write(cluster, elected), "OK");
 }
 
+TEST_F(MembershipCheckTest, ShardAndOneThatItHasFencedAreNoWitnessesForEachOther) {
+  const std::string foreign_id =
+      format_identifier(foreign_machines[0]->get_services().log.get_shard_id());
+  ASSERT_EQ(client.run_command({"CLUSTER", "FENCESHARD", foreign_id}), "OK");
+  restart_processes(members);
+  restart_processes(foreign_machines);
+  Machine& elected = elect_primary(world, members);
+  Machine& foreign_primary = elect_primary(world, foreign_machines);
+  EXPECT_THAT(describe_unavailability(elected), HasSubstr("a majority of another shard"));
+
+  BlockingClient admin = cluster.connect_to(elected);
+  ASSERT_EQ(admin.run_command({"CLUSTER", "RECOVER"}), "OK");
+  world.run_for(1s);
+  EXPECT_THAT(describe_unavailability(foreign_primary), HasSubstr("a majority of another shard"));
+
+  ASSERT_EQ(admin.run_command({"CLUSTER", "UNFENCESHARD", foreign_id}), "OK");
+  world.run_for(1s);
+  EXPECT_EQ(describe_unavailability(foreign_primary), "");
+}
+
+TEST_F(MembershipCheckTest, FenceNeedsTheIdOfAnotherShard) {
+  for (const std::string& id :
+       {std::string("x"), format_identifier(primary.get_services().log.get_shard_id())}) {
+    EXPECT_THAT(client.run_command({"CLUSTER", "FENCESHARD", id}),
+                HasSubstr("is not the ID of another shard"));
+  }
+}
+
 TEST_F(MembershipCheckTest, NodesThatMayBeDiscardedAreNoWitnesses) {
   foreign_machines[0]->kill_process();
   restart_processes({foreign_machines[1], foreign_machines[2]});

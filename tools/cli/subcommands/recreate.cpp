@@ -1,5 +1,6 @@
 // Gives the slots of a shard that has lost all its copies to a new, empty shard. One BOOTSTRAP
 // carries the tombstone, the new shard and the assignments, so they commit and spread together.
+// Every other shard fences the lost one first, so its nodes find no witness after that.
 
 #include <algorithm>
 
@@ -26,6 +27,40 @@ Status check_no_surviving_member(const ClusterSnapshot& snapshot, const ShardRec
   return check_silent_members_stopped(snapshot, lost_shard, is_fenced ? SIZE_MAX : 0);
 }
 
+Status check_majority_applied(ClusterClient& cluster, const NodeState& primary) {
+  size_t voter_count = 0;
+  size_t applied_count = 0;
+  for (const MemberState& member : primary.members) {
+    voter_count += member.is_voter ? 1 : 0;
+    if (member.is_voter && member.is_serving) {
+      const Result<NodeState> state = cluster.fetch_node_state(member.endpoint);
+      applied_count += state && state->commit_index >= primary.commit_index ? 1 : 0;
+    }
+  }
+  if (2 * applied_count <= voter_count) {
+    return make_error("{} of {} voters of shard {} have applied index={}", applied_count,
+                      voter_count, abbreviate_id(primary.shard_id), primary.commit_index);
+  }
+  return {};
+}
+
+// A shard of version 1 cannot store a fence, and relies on the tombstone alone.
+Status fence_lost_shard(ClusterClient& cluster, ShardId witness_id, ShardId lost_id) {
+  NodeState primary;
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
+    SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
+    SLOTKV_ASSIGN_OR_RETURN(primary, cluster.fetch_primary_state(witness_id));
+    if (primary.shard_format_version >= kFormatVersion2) {
+      SLOTKV_RETURN_IF_ERROR(
+          cluster.run_on_primary(witness_id, {"CLUSTER", "FENCESHARD", format_identifier(lost_id)}));
+      SLOTKV_ASSIGN_OR_RETURN(primary, cluster.fetch_primary_state(witness_id));
+    }
+    return {};
+  }));
+  return retry_until_success(cluster.get_timeout(),
+                             [&] { return check_majority_applied(cluster, primary); });
+}
+
 // A handoff from the lost shard is known at least to its target, so every primary must answer.
 Status fetch_maps_of_other_shards(ClusterClient& cluster, const ClusterMap& map, ShardId lost_id) {
   for (const auto& [id, shard] : map.get_shards()) {
@@ -50,10 +85,17 @@ Result<ShardId> create_substitute(ClusterClient& cluster, ShardId lost_id,
                                   const std::vector<NodeState>& nodes,
                                   const SlotSet& reserved_slots, bool is_fenced) {
   const ClusterSnapshot snapshot = fetch_snapshot(cluster);
-  SLOTKV_RETURN_IF_ERROR(
-      check_no_surviving_member(snapshot, *snapshot.map.find_shard(lost_id), is_fenced));
+  const ShardRecord& lost_shard = *snapshot.map.find_shard(lost_id);
+  SLOTKV_RETURN_IF_ERROR(check_no_surviving_member(snapshot, lost_shard, is_fenced));
   SLOTKV_RETURN_IF_ERROR(fetch_maps_of_other_shards(cluster, snapshot.map, lost_id));
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeRecord> records, make_node_records(nodes));
+  for (const auto& [id, shard] : snapshot.map.get_shards()) {
+    if (id != lost_id) {
+      SLOTKV_RETURN_IF_ERROR(fence_lost_shard(cluster, id, lost_id));
+    }
+  }
+  // A member that has started meanwhile may have been confirmed before the last fence.
+  SLOTKV_RETURN_IF_ERROR(check_no_surviving_member(fetch_snapshot(cluster), lost_shard, is_fenced));
   Random random = make_id_generator();
   const ShardRecord new_shard = plan_shards(records, random).front();
   SLOTKV_RETURN_IF_ERROR(bootstrap_shards(
@@ -61,7 +103,7 @@ Result<ShardId> create_substitute(ClusterClient& cluster, ShardId lost_id,
   return new_shard.id;
 }
 
-// A majority of any other shard without the tombstone would let the lost shard's nodes serve again.
+// Only the tombstone tells a node of the lost shard that it is discarded.
 Status check_tombstone_committed(ClusterClient& cluster, ShardId shard_id, ShardId lost_id) {
   SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
   SLOTKV_RETURN_IF_ERROR(cluster.fetch_primary_state(shard_id));
