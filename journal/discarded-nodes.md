@@ -25,6 +25,22 @@ The check gates clients and transfers, not elections. Gating elections deadlocks
 because a witness knows that its stored map is current only once its shard has a primary. A node that recovers
 from an empty disk runs the check too: otherwise it would confirm the two discarded nodes that it copied from.
 
+## Fencing before `recreate`
+
+The new shard served as soon as it was founded, and only then did its tombstone spread. A shard that missed the
+tombstone still confirmed the discarded nodes. If that shard was lost and recreated in turn, the two sets of
+discarded nodes confirmed each other for good.
+
+| Option | Verdict |
+|---|---|
+| Require witnesses from most or all shards | Two recreated shards can be most or all of the shards that their maps list |
+| Reserve the new shard's slots until the tombstone is committed everywhere | A shard that is lost meanwhile never commits it |
+| Spread the tombstone before the new shard exists | An interrupted command leaves slots without an owner, and cannot be undone |
+| Every other shard commits a revocable fence first | Chosen (`BUG_RECREATES_BEFORE_FENCE`) |
+
+The same step cannot precede `recover`, as the first table shows. Two discarded nodes and an emptied survivor have
+the disks of a power loss with one lost disk, which must end without an operator, so that case remains.
+
 ## The marker
 
 A restored copy of a directory and its marker file passed for a process restart.

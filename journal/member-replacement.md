@@ -39,8 +39,8 @@ other had missed its removal. Together they look like a reboot beside one lost d
 recovery within 20 ms, before the present members timed out and made contact. No rule over the replies can
 tell the cases apart. Recovery without a leader and with a damaged voter now waits two election timeouts,
 which fixes those three. It is no proof: seeds 203108 and 314607 of the same 45,000 then failed in this way, with an
-old disk restored repeatedly and no present member making contact. `docs/replication.md` states the limit.
-Closing it needs an identity that an empty node does not take from a peer's word.
+old disk restored repeatedly and no present member making contact. [restart-rule.md](restart-rule.md#emptied-former-voters) has the
+rules that followed.
 
 ## Memory limits
 

@@ -32,6 +32,36 @@ Taking every peer's floor into one's own would keep a floor alive that names an 
 exists. With one damaged voter the others hold all committed entries, so floors are recomputed from logs
 alone. A peer's floor counts only when two voters are damaged, where it stands for a lost log.
 
+## Emptied former voters
+
+Two of 45,000 random runs had an old disk and an emptied former voter recover an outdated membership, despite a
+wait of two election timeouts. The first guess was one cause. The traces showed two.
+
+| Seed | History | Rule |
+|---|---|---|
+| 203108 | The old disk named two voters, and the other was empty. No other node had a reason to address them | A recovery needs two voters with a log, or one with a verified disk. This also covers a copy from the time of a sole voter |
+| 314607 | Three voters. The third had missed its removal, and nothing stored what peers later told it | A node stores the position of a committed membership that its log lacks, and no floor may be below it |
+| 314607 | The emptied node got a floor before the old disk's node heard from a present member, and kept it afterwards | A report that excludes the node drops its floor. The wait starts with the last required report, not with the process |
+
+The second rule costs no availability, since a valid floor covers every committed entry anyway. The first makes a
+shard of one or two voters wait for `slotkv shard recover` after a reboot of its only log.
+
+One history remains, and no rule can exclude it. Take voters R, B and C at some instant. In the first history
+all lose power and B loses its disk. In the second, C loses power, D replaces B and acknowledges writes, B is
+emptied, R reboots with a copy of its disk from that instant, and D is cut off. R, B and C have the same disks
+and receive the same messages in both, and the shard must recover by itself in the first. So the wait stays, as
+the only chance for D to make contact. `UNINFORMED_VOTER` in `models/restart.pml` is this history.
+
+| Rejected option | Reason |
+|---|---|
+| An empty node takes its identity only from a primary or a verified disk | A power loss with one lost disk would need an operator |
+| An empty node counts if all other voters have intact disks | R cannot know that its disk is old, so this admits both seeds |
+| Never count two damaged reports | The same: R does not report itself damaged |
+| Finish a removal only when every former voter knows of it | A dead node could never be replaced |
+
+Runs with the first rule found a deadlock in 1 of 96,000 seeds. A forced probe went to every contact, including a
+former identity of the empty node, which then stored that identity. Only possible members get one now.
+
 ## Forced recovery
 
 Making the chosen node's log authoritative would lose acknowledged writes whenever the operator picked the

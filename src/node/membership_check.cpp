@@ -47,7 +47,8 @@ bool MembershipCheck::can_attest(const GossipMessage::MembershipQuery& query) co
     return false;
   }
   if (query.shard_id != log_.get_shard_id()) {
-    return stage_ != Stage::kAskingMembers && has_current_state() && !is_shard_fenced(query.shard_id);
+    return stage_ != Stage::kAskingMembers && has_current_state() &&
+           !is_shard_fenced(query.shard_id);
   }
   return !log_.is_forcing_recovery() &&
          std::ranges::count(log_.list_members(), query.node_id, &Member::id) > 0;
@@ -106,7 +107,8 @@ bool MembershipCheck::has_witness_majority() const {
     const std::vector<NodeRecord>& nodes = entry.second.nodes;
     return entry.first != log_.get_shard_id() &&
            2 * std::ranges::count_if(nodes, has_attested) >
-               std::ranges::count_if(nodes, &NodeRecord::is_voter) && !is_shard_fenced(entry.first);
+               std::ranges::count_if(nodes, &NodeRecord::is_voter) &&
+           !is_shard_fenced(entry.first);
   });
 }
 

@@ -21,8 +21,8 @@ namespace slotkv {
 class MembershipCheck {
  public:
   // `nonce` must differ between processes.
-  MembershipCheck(Keyspace& keyspace, const ReplicatedLog& log, const ClusterMap& map, PeerSender& peers,
-                  uint64_t nonce)
+  MembershipCheck(Keyspace& keyspace, const ReplicatedLog& log, const ClusterMap& map,
+                  PeerSender& peers, uint64_t nonce)
       : keyspace_(keyspace), log_(log), map_(map), peers_(peers), nonce_(nonce) {}
 
   // Takes each message of PeerChannel::kGossip after Gossip has merged it.

@@ -36,7 +36,8 @@ void RaftNode::adopt_identity(const ReplicationMessage& message) {
     if (log_.get_last().index == LogIndex{}) {
       join_shard(header.shard_id);
     }
-  } else if (!is_addressed_to_this_node(message) && clock_.get_time() >= next_adoption_time_ && !(recovery_ && recovery_->has_sufficient_reports())) {
+  } else if (!is_addressed_to_this_node(message) && clock_.get_time() >= next_adoption_time_ &&
+             !(recovery_ && recovery_->has_sufficient_reports())) {
     log_warning("recovering because the data directory is empty and peers know this node as {}",
                 format_identifier(header.recipient_id));
     next_adoption_time_ = clock_.get_time() + 2 * config_.election_timeout;

@@ -169,7 +169,8 @@ Status LogRecovery::check_expected_reports(std::span<const RecoveryReport> repor
   const auto is_reported = [&](bool ProbeReply::* flag) {
     return std::ranges::any_of(reports, flag, &RecoveryReport::reply);
   };
-  if (!is_forced() && is_reported(&ProbeReply::is_damaged) && !is_reported(&ProbeReply::is_leader) &&
+  if (!is_forced() && is_reported(&ProbeReply::is_damaged) &&
+      !is_reported(&ProbeReply::is_leader) &&
       clock_.get_time() < *sufficient_reports_time_ + 2 * config_.election_timeout) {
     return make_error("waiting for members that no reported log names");
   }

@@ -51,8 +51,8 @@ Status fence_lost_shard(ClusterClient& cluster, ShardId witness_id, ShardId lost
     SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
     SLOTKV_ASSIGN_OR_RETURN(primary, cluster.fetch_primary_state(witness_id));
     if (primary.shard_format_version >= kFormatVersion2) {
-      SLOTKV_RETURN_IF_ERROR(
-          cluster.run_on_primary(witness_id, {"CLUSTER", "FENCESHARD", format_identifier(lost_id)}));
+      SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(
+          witness_id, {"CLUSTER", "FENCESHARD", format_identifier(lost_id)}));
       SLOTKV_ASSIGN_OR_RETURN(primary, cluster.fetch_primary_state(witness_id));
     }
     return {};
