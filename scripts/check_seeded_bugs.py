@@ -193,6 +193,42 @@ SEEDED_BUGS = (
         "  if (!is_same_run || ",
         "if (state.hard_state.is_active()) { return DiskTrust::kVerified; } if (!is_same_run || ",
     ),
+    SeededBug(
+        "acknowledge-before-shared-sync",
+        "src/agent/host_agent.cpp",
+        "kind == NodeRequest::kSendAfterSync &&",
+        "false &&",
+    ),
+    SeededBug(
+        "release-before-flush",
+        "src/agent/shared_log_client.cpp",
+        "  unreleased_bytes_ += encoded_write_.size();",
+        "send_record({StreamOperation::kRelease, stream_id_, encoded_write_.size()});",
+    ),
+    SeededBug(
+        "append-to-unnamed-stream",
+        "src/agent/shared_log_client.cpp",
+        " || stored_stream_id_ != stream_id_",
+        "",
+    ),
+    SeededBug(
+        "ignore-missing-stream",
+        "src/wal/data_directory.cpp",
+        "DiskTrust::kUnverified) : DiskTrust::kDamaged;",
+        "DiskTrust::kUnverified) : trust;",
+    ),
+    SeededBug(
+        "trust-old-shared-log",
+        "src/wal/shared_log.cpp",
+        " || marker->batch_count > contents.sequence",
+        "",
+    ),
+    SeededBug(
+        "trust-shared-log-without-marker",
+        "src/wal/shared_log.cpp",
+        "contents.streams.mark_unverified();",
+        "",
+    ),
 )
 
 
@@ -206,6 +242,7 @@ def build_checks() -> Path:
             str(build_directory),
             "--target",
             "slotkv-simulate",
+            "agent_test",
             "node_test",
             "replication_test",
             "-j",
@@ -235,6 +272,7 @@ def find_first_violation(bug: SeededBug, seed_count: int) -> str | None:
         simulator += ["--only", bug.features]
     for command, line_prefix in (
         (simulator, ""),
+        (["tests/bin/agent_test"], "[  FAILED  ]"),
         (["tests/bin/node_test"], "[  FAILED  ]"),
         (["tests/bin/replication_test"], "[  FAILED  ]"),
     ):

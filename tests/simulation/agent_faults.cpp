@@ -20,6 +20,16 @@ void FaultInjector::kill_agent(Machine& machine) {
   schedule_agent_restart(*machine.find_host());
 }
 
+// The node keeps its marker, so nothing would repair the loss of what the agent has not synced.
+void FaultInjector::kill_agent_and_node(Machine& machine) {
+  machine.find_host()->stall_disk(random_.draw_boolean(0.7) ? 400ms : 0ms);
+  schedule_after_lag(machine, [this, &machine] {
+    kill_process(machine);
+    kill_agent(machine);
+    return true;
+  });
+}
+
 void FaultInjector::pause_agent(Machine& machine) {
   machine.find_host()->pause_agent(draw_outage());
 }
@@ -72,35 +82,42 @@ void FaultInjector::stall_shared_log(Machine& machine) {
   machine.find_host()->stall_disk(draw_outage());
 }
 
-// A copy of this age often has the streams that the directories name, but not their latest entries.
 void FaultInjector::restore_old_shared_log(Machine& machine) {
-  Host& host = *machine.find_host();
-  const Duration copy_age = world_.draw_duration(5ms, 500ms);
-  last_end_time_ = std::max(last_end_time_, world_.get_elapsed() + copy_age);
-  schedule_before_end(copy_age, [this, &host, copy = host.get_disk()] {
-    if (stop_for_shared_log_loss(host)) {
-      host.get_disk() = copy;
-      host.get_disk().get_faults() = {};
+  schedule_shared_log_loss(machine,
+                           [copy = machine.find_host()->get_disk()](MemoryFileSystem& disk) {
+                             disk = copy;
+                             disk.get_faults() = {};
+                           });
+}
+
+void FaultInjector::empty_shared_log(Machine& machine) {
+  schedule_shared_log_loss(machine, [this](MemoryFileSystem& disk) {
+    disk = MemoryFileSystem(random_());
+    if (random_.draw_boolean(0.3)) {  // Only a log without files needs free space.
+      fail_file_system(disk);
     }
   });
 }
 
-void FaultInjector::empty_shared_log(Machine& machine) {
-  if (Host& host = *machine.find_host(); stop_for_shared_log_loss(host)) {
-    host.get_disk() = MemoryFileSystem(random_());
-    if (random_.draw_boolean(0.3)) {  // Only a log without files needs free space.
-      fail_file_system(host.get_disk());
-    }
-  }
-}
-
 void FaultInjector::corrupt_shared_log(Machine& machine) {
-  if (Host& host = *machine.find_host(); stop_for_shared_log_loss(host)) {
+  schedule_shared_log_loss(machine, [this](MemoryFileSystem& disk) {
     // Most of the bytes are padding or obsolete.
     for (uint64_t count = uint64_t{1} << random_.draw_below(8); count > 0; --count) {
-      host.get_disk().corrupt_random_byte();
+      disk.corrupt_random_byte();
     }
-  }
+  });
+}
+
+void FaultInjector::schedule_shared_log_loss(Machine& machine,
+                                             std::function<void(MemoryFileSystem&)> damage_disk) {
+  schedule_after_lag(machine,
+                     [this, &host = *machine.find_host(), damage_disk = std::move(damage_disk)] {
+                       if (!stop_for_shared_log_loss(host)) {
+                         return false;
+                       }
+                       damage_disk(host.get_disk());
+                       return true;
+                     });
 }
 
 // A node that keeps running has the entries in memory, so only one that stops can lose them.

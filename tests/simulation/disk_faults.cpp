@@ -13,10 +13,9 @@ void FaultInjector::restore_old_disk(Machine& machine) {
   }
 }
 
-// The restore matters most if one peer lacks the writes since the copy and the other is silent.
-void FaultInjector::restore_recent_copy(Machine& machine) {
-  const Duration copy_age = world_.draw_duration(10ms, 400ms);
-  last_end_time_ = std::max(last_end_time_, world_.get_elapsed() + copy_age);
+void FaultInjector::schedule_after_lag(Machine& machine, std::function<bool()> inject_fault) {
+  const Duration lag = world_.draw_duration(10ms, 400ms);
+  last_end_time_ = std::max(last_end_time_, world_.get_elapsed() + lag);
   std::vector<Machine*> silent_peers;
   if (!is_single_fault_ && random_.draw_boolean(0.7)) {
     silent_peers = cluster_.list_running_peers(machine);
@@ -25,22 +24,30 @@ void FaultInjector::restore_recent_copy(Machine& machine) {
     Machine* lagging_peer = world_.draw_element(silent_peers);
     std::erase(silent_peers, lagging_peer);
     for (const Machine* sender : cluster_.list_running_peers(*lagging_peer)) {
-      cut_link_for(*sender, *lagging_peer, copy_age);
+      cut_link_for(*sender, *lagging_peer, lag);
     }
   }
-  schedule_before_end(copy_age, [this, &machine, silent_peers, copy = machine.get_disk()] {
-    if (!machine.is_running() || !claim_data_loss(machine)) {
-      return;
+  schedule_before_end(lag, [this, &machine, silent_peers, inject_fault = std::move(inject_fault)] {
+    if (machine.is_running() && inject_fault()) {
+      for (Machine* peer : silent_peers) {
+        log_info("pausing {}", peer->get_name());
+        peer->pause_process(world_.draw_duration(1s, 4s));
+      }
     }
-    log_info("{} gets its old files back: paused_peer_count={}", machine.get_name(),
-             silent_peers.size());
-    for (Machine* peer : silent_peers) {
-      peer->pause_process(world_.draw_duration(1s, 4s));
+  });
+}
+
+void FaultInjector::restore_recent_copy(Machine& machine) {
+  schedule_after_lag(machine, [this, &machine, copy = machine.get_disk()] {
+    if (!claim_data_loss(machine)) {
+      return false;
     }
+    log_info("{} gets its old files back", machine.get_name());
     machine.kill_process();
     machine.get_disk() = copy;
     machine.get_disk().get_faults() = {};
     schedule_restart(machine, draw_outage());
+    return true;
   });
 }
 

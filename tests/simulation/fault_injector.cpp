@@ -33,6 +33,7 @@ std::span<const FaultInjector::Fault> FaultInjector::list_faults() {
       {kSlowBothClocks, &FaultInjector::slow_both_clocks},
       {kFreezeClocks, &FaultInjector::freeze_clocks},
       {kKillAgent, &FaultInjector::kill_agent},
+      {kKillAgentAndNode, &FaultInjector::kill_agent_and_node},
       {kPauseAgent, &FaultInjector::pause_agent},
       {kChangeHostLoad, &FaultInjector::change_host_load},
       {kCutAgentLinks, &FaultInjector::cut_agent_links},

@@ -72,12 +72,18 @@ class FaultInjector final : public Actor {
   void fail_file_system(MemoryFileSystem& file_system);
   void stall_disk(Machine& machine);
   void force_recovery(Machine& survivor);
+  // The loss of a node's recent writes matters most if one peer lacks them and the other is silent.
+  // So
+  // this often cuts off one peer until it calls `inject_fault`, and pauses the others if that
+  // succeeds.
+  void schedule_after_lag(Machine& machine, std::function<bool()> inject_fault);
   // Returns whether `machine` may lose data now, and if so records that it has.
   bool claim_data_loss(const Machine& machine);
   // Stops the process if it may lose data, and schedules its restart.
   bool stop_for_data_loss(Machine& machine);
 
   void kill_agent(Machine& machine);
+  void kill_agent_and_node(Machine& machine);
   void pause_agent(Machine& machine);
   void change_host_load(Machine& machine);
   void cut_agent_links(Machine& machine);
@@ -88,6 +94,8 @@ class FaultInjector final : public Actor {
   void empty_shared_log(Machine& machine);
   void corrupt_shared_log(Machine& machine);
   void schedule_agent_restart(Host& host);
+  void schedule_shared_log_loss(Machine& machine,
+                                std::function<void(MemoryFileSystem&)> damage_disk);
   // Stops the agent and the nodes that depend on its log, if all of those may lose data.
   bool stop_for_shared_log_loss(Host& host);
 

@@ -54,6 +54,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kSlewClocks, "slew-clocks", 0.15},
     {kFreezeClocks, "freeze-clocks", 0.1},
     {kKillAgent, "kill-agent"},
+    {kKillAgentAndNode, "kill-agent-and-node"},
     {kPauseAgent, "pause-agent"},
     {kChangeHostLoad, "change-host-load"},
     {kCutAgentLinks, "cut-agent-links"},

@@ -59,6 +59,7 @@ enum class Feature : uint8_t {
 
   // Faults that require kAgent.
   kKillAgent,
+  kKillAgentAndNode,
   kPauseAgent,
   kChangeHostLoad,
   kCutAgentLinks,

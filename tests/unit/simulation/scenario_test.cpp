@@ -41,19 +41,22 @@ TEST(ScenarioTest, SelectedFeaturesTakeEffect) {
 }
 
 TEST(ScenarioTest, AgentSeedsReplayExactlyAndShareTheirWork) {
-  const FeatureSelection selection{.required = {Feature::kCutHostPower, Feature::kEmptySharedLog},
-                                   .draws_others = false};
-  AgentCoverage total;
-  for (uint64_t seed = 1; seed <= 6; ++seed) {
-    const ScenarioResult result = run_scenario(seed, selection);
-    EXPECT_EQ(run_scenario(seed, selection).trace_digest, result.trace_digest) << "seed=" << seed;
-    total += result.coverage.agent;
-  }
-  EXPECT_GT(total.shared_write_count, 1000);
-  EXPECT_GT(total.held_message_count, 500);
-  EXPECT_GT(total.tick_count, 0);
-  EXPECT_GT(total.recovered_stream_count, 0);
-  EXPECT_GT(total.missing_stream_count, 0);
+  const auto measure_coverage = [](Feature feature) {
+    const FeatureSelection selection{.required = {feature}, .draws_others = false};
+    AgentCoverage total;
+    for (uint64_t seed = 1; seed <= 2; ++seed) {
+      const ScenarioResult result = run_scenario(seed, selection);
+      EXPECT_EQ(run_scenario(seed, selection).trace_digest, result.trace_digest) << "seed=" << seed;
+      total += result.coverage.agent;
+    }
+    return total;
+  };
+  const AgentCoverage without_faults = measure_coverage(Feature::kAgent);
+  EXPECT_GT(without_faults.shared_write_count, 1000);
+  EXPECT_GT(without_faults.held_message_count, 500);
+  EXPECT_GT(without_faults.tick_count, 0);
+  EXPECT_GT(measure_coverage(Feature::kCutHostPower).recovered_stream_count, 0);
+  EXPECT_GT(measure_coverage(Feature::kEmptySharedLog).missing_stream_count, 0);
 }
 
 }  // namespace
