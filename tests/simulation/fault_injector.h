@@ -6,6 +6,7 @@
 #include "simulation/feature_set.h"
 #include "simulation/forced_recovery.h"
 #include "simulation/liveness_probe.h"
+#include "simulation/sole_log_operator.h"
 
 namespace slotkv::simulation {
 
@@ -118,6 +119,7 @@ class FaultInjector final : public Actor {
   std::map<ShardId, const Machine*> last_data_losses_;
   std::map<ShardId, Machine*> faulty_clocks_;
   std::map<ShardId, ForcedRecovery> forced_recoveries_;
+  SoleLogOperator sole_log_operator_{cluster_};
 };
 
 }  // namespace slotkv::simulation

@@ -101,11 +101,6 @@ void ForcedRecovery::erase_machine(Machine& machine) {
 void ForcedRecovery::add_next_node() {
   Machine* primary = Cluster::find_primary(cluster_.get_shard_of(survivor_));
   Machine& machine = *discarded_machines_.back();
-  // A sole voter waits for the operator after a reboot.
-  if (survivor_.is_running() && survivor_.get_services().log.describe_unavailability().find(
-                                    "only one voter has a log") != std::string::npos) {
-    return send_step_command(survivor_, {"CLUSTER", "RECOVER"});
-  }
   if (primary == nullptr || !machine.is_running()) {
     return schedule_step(kMaxStepInterval);
   }
