@@ -146,3 +146,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A migration of {{ $labels.instance }} has stalled. Run slotkv cluster check."
+      - alert: SlotkvAgentDown
+        expr: slotkv_agent_attached == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no agent to restart it. Start slotkv-agent."

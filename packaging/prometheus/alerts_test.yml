@@ -347,3 +347,17 @@ tests:
           - exp_labels: {severity: warning, instance: a, kind: transfer}
             exp_annotations:
               summary: A migration of a has stalled. Run slotkv cluster check.
+
+  - interval: 1m
+    input_series:
+      - series: 'slotkv_agent_attached{instance="a"}'
+        values: "0x20"
+      - series: 'slotkv_agent_attached{instance="b"}'
+        values: "1x19 0"
+    alert_rule_test:
+      - alertname: SlotkvAgentDown
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: a has no agent to restart it. Start slotkv-agent.

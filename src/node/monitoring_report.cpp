@@ -37,7 +37,9 @@ void add_process_metrics(const NodeServices& node, PrometheusText& text) {
   text.add_sample(R"(mode="user")", usage.user_cpu_time);
   text.add_sample(R"(mode="system")", usage.system_cpu_time);
   text.add_gauge("resident_memory_bytes", "Resident set size.", usage.resident_bytes);
-  add_agent_metrics(usage.agent, text);
+  if (!node.settings.agent_directory.empty()) {
+    add_agent_metrics(usage.agent, text);
+  }
 }
 
 void add_command_metrics(const NodeStatistics& statistics, PrometheusText& text) {

@@ -193,3 +193,12 @@ def test_check_and_metrics_report_problems_of_serving_nodes(start_monitored):
     replica.clear_disk_fault("disk_full")
     run_setslot(source, 1, "STABLE")
     assert_healthy(cluster)
+
+
+def test_only_a_node_that_lost_its_agent_reports_being_detached(start_monitored):
+    name = "slotkv_agent_attached"
+    assert name not in fetch_metrics(start_monitored(host_count=0).nodes[0])
+    node = start_monitored().nodes[0]
+    wait_until(lambda: fetch_metrics(node)[name] == 1, "the node is attached")
+    node.agent.kill()
+    wait_until(lambda: fetch_metrics(node)[name] == 0, "the node is detached")
