@@ -13,6 +13,8 @@ constexpr size_t kMaxBacklogBytes = 2 * kMaxValueBytes;
 constexpr uint64_t kMaxAttemptCount = 16;
 // One full chunk of backlog restores half of the default window.
 constexpr size_t kWindowBytesPerBacklogByte = 8;
+// A target delays its acknowledgements while one of its members lags.
+constexpr Duration kTargetStallTimeout = 2s;
 constexpr unsigned kMaxFreezeTimeoutDoublings = 6;
 
 // A small debt is left to the paced copy, so that ordinary writes do not widen its window.
@@ -264,6 +266,7 @@ bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& ses
   if (!session.stream) {
     session.stream = std::make_unique<SlotStream>(context_.keyspace, job.slots, kMaxBacklogBytes,
                                                   session.target_format_version);
+    session.stream->get_pacer().set_min_stall_timeout(kTargetStallTimeout);
   }
   ByteBuffer effects;
   session.stream->read_chunk(target_bytes, effects);

@@ -17,13 +17,15 @@ constexpr int kReservedTimeFactor = 2;
 // The effects of a bulk write also occupy the replicas and the stream's receiver.
 constexpr size_t kMinBulkEffectBytes = 256 * kKiB;
 constexpr int kBulkReservedTimeFactor = 8;
-constexpr Duration kMaxReservedTime = 5s;
-// A stream delays no writer while it has not been read for twice the last interval between reads,
-// within these bounds.
-constexpr Duration kMinReaderStallTimeout = 500ms;
+constexpr Duration kMaxReservedTime = 15s;
+// A stream that has not been read for this long delays no writer, however slow its reader is.
 constexpr Duration kMaxReaderStallTimeout = 4s;
 // A longer interval between batches shows that the node was busy, not that the reader was idle.
 constexpr Duration kMaxIdleTimePerBatch = 100ms;
+
+Duration extend_stall_timeout(Duration timeout, Duration expected_silence) {
+  return std::max(timeout, std::min(2 * expected_silence, kMaxReaderStallTimeout));
+}
 
 }  // namespace
 
@@ -35,7 +37,7 @@ void StreamPacer::record_read(size_t byte_count, bool is_caught_up) {
 
 void StreamPacer::detect_stalled_reader(const BatchSample& batch) {
   if (std::exchange(has_unrecorded_read_, false)) {
-    stall_timeout_ = std::clamp(2 * idle_duration_, kMinReaderStallTimeout, kMaxReaderStallTimeout);
+    stall_timeout_ = extend_stall_timeout(min_stall_timeout_, idle_duration_);
     idle_duration_ = {};
     last_read_time_ = batch.end_time;
   } else if (batch.oldest_held_time > last_read_time_) {  // The last chunk has left the node.
@@ -46,8 +48,11 @@ void StreamPacer::detect_stalled_reader(const BatchSample& batch) {
 }
 
 void StreamPacer::record_batch(const BatchSample& batch) {
-  detect_stalled_reader(batch);
   const bool is_bulk_write = std::exchange(batch_effect_bytes_, 0) >= kMinBulkEffectBytes;
+  if (is_bulk_write) {  // The receiver may need as long to apply it.
+    min_stall_timeout_ = extend_stall_timeout(min_stall_timeout_, batch.duration);
+  }
+  detect_stalled_reader(batch);
   if (batch.duration >= kMinLongBatchDuration) {
     const int factor = is_bulk_write ? kBulkReservedTimeFactor : kReservedTimeFactor;
     const Duration reserved_time = std::min(factor * batch.duration, kMaxReservedTime);

@@ -28,6 +28,8 @@ class StreamPacer {
   void record_effects(size_t byte_count) { batch_effect_bytes_ += byte_count; }
   void record_read(size_t byte_count, bool is_caught_up);
   void record_batch(const BatchSample& batch);
+  // The least silence of the reader after which the stream delays no writer.
+  void set_min_stall_timeout(Duration timeout) { min_stall_timeout_ = timeout; }
   // Makes is_backlogged true until `end_time`.
   void throttle_writers_until(MonotonicTime end_time) { throttled_until_ = end_time; }
 
@@ -51,6 +53,7 @@ class StreamPacer {
   MonotonicTime last_batch_time_;
   MonotonicTime last_read_time_;
   Duration idle_duration_{};  // Since then, without the time for which the node delayed the reader.
+  Duration min_stall_timeout_ = 500ms;
   Duration stall_timeout_{};
   bool has_unrecorded_read_ = true;
   bool is_reader_stalled_ = false;

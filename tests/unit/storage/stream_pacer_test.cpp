@@ -50,6 +50,13 @@ TEST_F(StreamPacerTest, StalledReaderDelaysNoWriterUntilItReadsAgain) {
   EXPECT_EQ(measure_backlogged_time(), 1s);
 }
 
+TEST_F(StreamPacerTest, ReceiverGetsTimeToApplySlowBulkWrite) {
+  pacer.record_effects(kMiB);
+  pacer.record_read(kMiB, /*is_caught_up=*/false);
+  EXPECT_TRUE(run_batch(1s, 1s));
+  EXPECT_EQ(measure_backlogged_time(), 2s);
+}
+
 TEST_F(StreamPacerTest, ReaderThatWaitsForItsNodeIsNotStalled) {
   const MonotonicTime read_time = now;
   pacer.record_write(100 * kMiB);
