@@ -41,6 +41,10 @@ Two guesses were wrong. I took a silent reader for a dead one, but its reply was
 applying the `COPY`, so each timeout released the next `COPY`. And I released the writers as soon as a stream had
 caught up, which let one more in before every attempt to cut.
 
+On cores that were oversubscribed about threefold, fixed limits showed: beside a `ZUNIONSTORE` of 300,000 members, a
+snapshot took 31 s (idle: 4.9) and migrations 36 and 54 s (idle: 6.9 and 4.4). The stall timeout now grows with the
+longest bulk write, and the reserved time may reach 15 s instead of 5. I could not repeat that load to confirm the gain.
+
 A charge per connection misses a client that reconnects, or a large pool. So a large write that finds a stream
 behind is rolled back and waits. That runs it twice, once for each such connection.
 
