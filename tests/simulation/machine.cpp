@@ -372,7 +372,9 @@ void Machine::schedule_watchdog_sample(MonotonicTime previous_time, Duration del
         }
       }
     }
-    schedule_watchdog_sample(now, monitor.get_sample_interval());
+    // A thread sleeps on the monotonic clock, so a fast clock does not look like a late wake-up.
+    const Duration interval = monitor.get_sample_interval();
+    schedule_watchdog_sample(now, std::min(interval, clock_.to_true_duration(interval)));
   });
 }
 
