@@ -80,7 +80,7 @@ def read_counters(cluster: LocalCluster, cores: Sequence[int]) -> Counter[str]:
         if name in [f"cpu{core}" for core in cores]:
             idle_ns = (int(ticks[3]) + int(ticks[4])) * 10**9 // os.sysconf("SC_CLK_TCK")
             counters["core_ns"] += time.monotonic_ns() - idle_ns
-    counters["disk_writes"] = read_host_counters()["disk_writes"]
+    counters["disk_flushes"] = read_host_counters()["disk_flushes"]
     return counters
 
 
@@ -123,7 +123,7 @@ def measure_profile(
         "CPU µs": counters["cpu_ns"] / 1000 / operation_count,
         "Core µs": counters["core_ns"] / 1000 / operation_count,
         "Wake-ups": counters["wakeups"] / operation_count,
-        "Disk writes": counters["disk_writes"] / operation_count,
+        "Syncs": counters["disk_flushes"] / operation_count,
         "Disk bytes": counters["disk_bytes"] / operation_count,
         "p50 ms": report["checkout_latency_ms"]["p50"],
         "p99 ms": report["checkout_latency_ms"]["p99"],

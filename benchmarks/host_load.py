@@ -51,6 +51,7 @@ def read_host_counters() -> Counter[str]:
         fields = (device.parent / "stat").read_text().split()
         counters["disk_writes"] += int(fields[4])
         counters["disk_written_kib"] += int(fields[6]) // 2
+        counters["disk_flushes"] += int(fields[15])
         counters["disk_write_ms"] += int(fields[7])
     return counters
 

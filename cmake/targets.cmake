@@ -32,6 +32,14 @@ function(slotkv_add_program name)
   target_link_libraries(${name} PRIVATE ${ARGN})
 endfunction()
 
+# The same for a program that runs nodes.
+function(slotkv_add_server_program name)
+  slotkv_add_program(${name} ${ARGN})
+  if(NOT SLOTKV_SANITIZE)
+    target_link_libraries(${name} PRIVATE jemalloc_archive)
+  endif()
+endfunction()
+
 # Defines and registers the GoogleTest program <name>_test from the sources in `directory`.
 # The remaining arguments are its dependencies.
 function(slotkv_add_test name directory)

@@ -87,7 +87,10 @@ void HostAgent::advance_phase() {
     router_.send_bundles(/*is_tick_bundle=*/true);
     phase_ = Phase::kGathering;
   }
-  have_nodes_finished &= !wake_nodes();
+  // Waking all replicas together makes the last of them wake the agent only once.
+  if (phase_ != Phase::kGathering || tick_bundle_count_ >= expected_bundle_count_) {
+    have_nodes_finished &= !wake_nodes();
+  }
   is_waiting_for_nodes_ = !have_nodes_finished;
   if (phase_ == Phase::kOpen) {
     flush_output();
@@ -121,6 +124,11 @@ MonotonicTime HostAgent::prepare_to_sleep() {
   const bool has_requests = std::ranges::any_of(
       nodes_, [](const AttachedNode& node) { return node.input.has_messages(); });
   return has_requests ? now_ : ticker_.get_next_time();
+}
+
+bool HostAgent::awaits_bundles() const {
+  return is_overloaded_ ||
+         (phase_ == Phase::kOpen ? !log_.is_writing() || !is_ticking() : !is_waiting_for_nodes_);
 }
 
 bool HostAgent::read_requests(AttachedNode& node) {
@@ -253,7 +261,7 @@ void HostAgent::begin_tick(Duration wall_time) {
   ++tick_number_;
   publish_tick();
   expected_bundle_count_ = std::exchange(tick_bundle_count_, std::exchange(early_bundle_count_, 0));
-  // An overloaded host starts a tick before the last one has ended.
+  is_overloaded_ = phase_ != Phase::kOpen || log_.is_writing();
   flush_output();
   phase_ = Phase::kPrimaries;
   memory_.is_gathering = 1;

@@ -43,6 +43,9 @@ class HostAgent {
   // one.
   MonotonicTime prepare_to_sleep();
 
+  // False while a bundle could cause nothing before another event, so that it need not wake the
+  // agent.
+  bool awaits_bundles() const;
   bool is_ticking() const { return ticker_.get_mode() != BatchTicker::Mode::kOff; }
   bool is_between_ticks() const { return phase_ == Phase::kOpen; }
   // Returns the number of cores that the sharing nodes use.
@@ -107,6 +110,7 @@ class HostAgent {
   uint64_t tick_number_ = 0;
   MonotonicTime write_start_time_;
   Phase phase_ = Phase::kOpen;
+  bool is_overloaded_ = false;  // This tick began before the last one had ended.
   bool needs_write_ = false;
   bool is_waiting_for_nodes_ = false;
   size_t tick_bundle_count_ = 0;   // That have arrived in time for this tick's sync.

@@ -10,8 +10,9 @@ constexpr Duration kMaxTimeout = 1h;
 
 }  // namespace
 
-Result<Poller> Poller::create() {
+Result<Poller> Poller::create(EventSource deferrable_source) {
   Poller poller;
+  poller.deferrable_source_ = deferrable_source;
   for (FileDescriptor& instance : poller.instances_) {
     instance = FileDescriptor(::epoll_create1(EPOLL_CLOEXEC));
     if (!instance) {
@@ -65,10 +66,10 @@ int Poller::control_descriptor(int operation, const FileDescriptor& descriptor, 
       .data = {.u64 = token.id << kSourceBits | static_cast<uint64_t>(token.source)}};
   const int result =
       ::epoll_ctl(get_instance(PollScope::kAll), operation, descriptor.get(), &event);
-  if (result != 0 || token.source == EventSource::kClient) {
+  if (result != 0 || token.source == deferrable_source_) {
     return result;
   }
-  return ::epoll_ctl(get_instance(PollScope::kWithoutClients), operation, descriptor.get(), &event);
+  return ::epoll_ctl(get_instance(PollScope::kUrgent), operation, descriptor.get(), &event);
 }
 
 }  // namespace slotkv

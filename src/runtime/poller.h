@@ -25,7 +25,8 @@ enum class EventSource : uint8_t {
   kHttpListener,
 };
 
-enum class PollScope : uint8_t { kAll, kWithoutClients };
+// kUrgent omits the descriptors of the poller's deferrable source.
+enum class PollScope : uint8_t { kAll, kUrgent };
 
 // Names the owner of a descriptor. IDs are never reused, so a stale event finds no owner.
 struct PollToken {
@@ -50,7 +51,7 @@ class Poller {
   // Bounds the work of one iteration. The kernel reports the remaining descriptors first next time.
   static constexpr size_t kMaxEventCount = 256;
 
-  static Result<Poller> create();
+  static Result<Poller> create(EventSource deferrable_source = EventSource::kClient);
 
   Status add_descriptor(const FileDescriptor& descriptor, PollToken token, uint32_t interest);
   void change_interest(const FileDescriptor& descriptor, PollToken token, uint32_t interest);
@@ -67,7 +68,8 @@ class Poller {
                          uint32_t interest);
 
   std::array<FileDescriptor, 2> instances_;  // Indexed by PollScope.
-  bool has_precise_timeout_ = true;          // epoll_pwait2 needs Linux 5.11.
+  EventSource deferrable_source_{};
+  bool has_precise_timeout_ = true;  // epoll_pwait2 needs Linux 5.11.
   std::array<PollEvent, kMaxEventCount> events_;
 };
 

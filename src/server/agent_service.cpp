@@ -49,7 +49,7 @@ struct AgentService::Resources {
 Result<std::unique_ptr<AgentService>> AgentService::open_service(const NodeSettings& settings,
                                                                  size_t node_count) {
   raise_descriptor_limit();
-  SLOTKV_ASSIGN_OR_RETURN(Poller poller, Poller::create());
+  SLOTKV_ASSIGN_OR_RETURN(Poller poller, Poller::create(EventSource::kPeerLink));
   Resources resources{std::move(poller)};
   SLOTKV_ASSIGN_OR_RETURN(resources.tls, load_tls_contexts(settings));
   SLOTKV_ASSIGN_OR_RETURN(resources.file_system, lock_directory(settings.agent_directory));
@@ -115,7 +115,8 @@ void AgentService::run_iteration() {
     set_timer(wakeup);
   }
   const std::span<const PollEvent> events =
-      poller_.wait_for_events(wakeup > now_ ? Duration::max() : Duration{});
+      poller_.wait_for_events(wakeup > now_ ? Duration::max() : Duration{},
+                              agent_.awaits_bundles() ? PollScope::kAll : PollScope::kUrgent);
   now_ = read_monotonic_clock();
   agents_.handle_events(events, now_, *this);
   for (const PollEvent& event : events) {

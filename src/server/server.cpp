@@ -103,8 +103,7 @@ void Server::wait_for_events() {
 std::span<const PollEvent> Server::follow_plan(const PollPlan& plan) {
   if (plan.client_time > plan.now) {
     const Duration timeout = prepare_poll(plan.now, std::min(plan.deadline, plan.client_time));
-    const std::span<const PollEvent> events =
-        poller_.wait_for_events(timeout, PollScope::kWithoutClients);
+    const std::span<const PollEvent> events = poller_.wait_for_events(timeout, PollScope::kUrgent);
     if (loop_->take_tick()) {
       return poller_.wait_for_events({});
     }

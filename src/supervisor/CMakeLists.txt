@@ -1,8 +1,5 @@
 slotkv_add_library(supervisor slotkv_server slotkv_launch)
 
-slotkv_add_program(slotkv-agent slotkv_supervisor)
-if(NOT SLOTKV_SANITIZE)
-  target_link_libraries(slotkv-agent PRIVATE jemalloc_archive)
-endif()
+slotkv_add_server_program(slotkv-agent slotkv_supervisor)
 # The agent contains the server, and `slotkv local start` runs both.
 add_dependencies(slotkv-server slotkv-agent)
