@@ -118,6 +118,7 @@ void ClientTable::receive_input(ClientId id, std::string_view bytes) {
 }
 
 void ClientTable::record_input(ClientConnection& connection, size_t byte_count) {
+  ++statistics_.input_count;
   statistics_.input_bytes += byte_count;
   schedule_update(connection);
   if (connection.session.is_closing) {

@@ -65,6 +65,7 @@ struct NodeStatistics {
   uint64_t accepted_connection_count = 0;
   uint64_t rejected_connection_count = 0;
   uint64_t evicted_connection_count = 0;  // Closed at a buffer limit or for not authenticating.
+  uint64_t input_count = 0;               // Reads that returned data.
   uint64_t input_bytes = 0;
   uint64_t output_bytes = 0;
   uint64_t request_count = 0;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "util/byte_size.h"
-
 namespace slotkv {
 namespace {
 
@@ -17,9 +15,6 @@ constexpr Duration kMaxMissingTime = 4ms;
 constexpr double kMaxMissingRequests = 64;
 // After repeated failures, pacing is tried in one of every 2^kMaxBackoffExponent periods.
 constexpr int kMaxBackoffExponent = 3;
-
-// A batch of this size gains nothing from a delay, and may have left input in its sockets.
-constexpr uint64_t kFullBatchBytes = 128 * kKiB;
 
 }  // namespace
 
@@ -39,7 +34,7 @@ void BatchPacer::record_batch(const BatchSummary& batch, Duration interval) {
       finish_probe();
     }
   }
-  const bool should_delay = phase_ == Phase::kPacing && batch.input_bytes < kFullBatchBytes;
+  const bool should_delay = phase_ == Phase::kPacing && !batch.is_full();
   next_batch_time_ = should_delay ? batch.start_time + interval_ : batch.start_time;
 }
 

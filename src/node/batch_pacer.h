@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "util/byte_size.h"
 #include "util/clock.h"
 
 namespace slotkv {
@@ -11,7 +12,11 @@ struct BatchSummary {
   Duration gossip_time{};  // At `start_time`.
   uint64_t request_count = 0;
   uint64_t lockstep_request_count = 0;
+  uint64_t input_count = 0;  // Connections that sent something.
   uint64_t input_bytes = 0;
+
+  // A full batch gains nothing from a delay, and may have left input in its sockets.
+  bool is_full() const { return input_bytes >= 128 * kKiB; }
 };
 
 // Decides when the event loop reads clients again. Starting batches an interval apart lets more

@@ -22,6 +22,18 @@ std::optional<StreamOwner> find_stream_owner(const ReplicatedLog& log) {
                                                                               : std::nullopt;
 }
 
+std::optional<CommitProgress> find_commit_progress(const NodeServices& services) {
+  const ReplicatedLog& log = services.log;
+  if (log.get_serving_role() != ServingRole::kPrimary) {
+    return std::nullopt;
+  }
+  return CommitProgress{.last_index = log.get_last_position().index,
+                        .commit_index = log.get_commit_index(),
+                        .write_count = log.get_sync_durations().count_events(),
+                        .write_duration = log.get_sync_durations().get_sum(),
+                        .request_count = services.statistics.request_count};
+}
+
 }  // namespace
 
 EventLoop::EventLoop(Node& node, AgentClient& agent, LoopHost& host)
@@ -33,7 +45,8 @@ EventLoop::EventLoop(Node& node, AgentClient& agent, LoopHost& host)
   agent_.get_log().set_owner_finder([&log = services_.log] { return find_stream_owner(log); });
 }
 
-// While clients wait for the next batch, so do the timers that are not due yet.
+// While clients wait for the next batch, so do the timers that are not due yet, except those
+// on which an awaited commit may depend.
 PollPlan EventLoop::plan_poll(MonotonicTime host_wakeup) {
   // A node that has stopped waits only for its data directory.
   const MonotonicTime node_wakeup =
@@ -51,7 +64,9 @@ PollPlan EventLoop::plan_poll(MonotonicTime host_wakeup) {
   const MonotonicTime client_time =
       agent_.is_ticked() ? std::max(now, agent_.get_tick_deadline())
                          : now + (agent_.is_sharing() ? Duration{} : pacer_.get_delay(now));
-  return {now, wakeup > now ? std::max(wakeup, client_time) : now, client_time};
+  const MonotonicTime commit_time = agent_.is_sharing() ? now : commit_pacer_.get_next_batch_time();
+  return {now, wakeup > now ? std::max(wakeup, client_time) : now,
+          std::max(client_time, commit_time)};
 }
 
 void EventLoop::run_iteration() {
@@ -92,6 +107,7 @@ bool EventLoop::is_finished() const {
 
 // Only new input starts a delay. Requests that were left over would otherwise renew it for ever.
 void EventLoop::pace_next_batch(MonotonicTime start_time) {
+  commit_pacer_.record_progress(find_commit_progress(services_), start_time);
   const NodeStatistics& statistics = services_.statistics;
   if (statistics.input_bytes == paced_totals_.input_bytes ||
       statistics.request_count == paced_totals_.request_count) {
@@ -100,15 +116,18 @@ void EventLoop::pace_next_batch(MonotonicTime start_time) {
   const BatchSummary previous =
       std::exchange(paced_totals_, {.request_count = statistics.request_count,
                                     .lockstep_request_count = statistics.lockstep_request_count,
+                                    .input_count = statistics.input_count,
                                     .input_bytes = statistics.input_bytes});
   if (statistics.request_count > previous.request_count) {  // CONFIG RESETSTAT lowers it.
-    pacer_.record_batch({.start_time = start_time,
-                         .gossip_time = node_.get_gossip_time(start_time),
-                         .request_count = statistics.request_count - previous.request_count,
-                         .lockstep_request_count =
-                             statistics.lockstep_request_count - previous.lockstep_request_count,
-                         .input_bytes = statistics.input_bytes - previous.input_bytes},
-                        services_.settings.batch_interval);
+    const BatchSummary batch{.start_time = start_time,
+                             .gossip_time = node_.get_gossip_time(start_time),
+                             .request_count = statistics.request_count - previous.request_count,
+                             .lockstep_request_count = statistics.lockstep_request_count -
+                                                       previous.lockstep_request_count,
+                             .input_count = statistics.input_count - previous.input_count,
+                             .input_bytes = statistics.input_bytes - previous.input_bytes};
+    pacer_.record_batch(batch, services_.settings.batch_interval);
+    commit_pacer_.record_batch(batch, services_.settings.batch_interval);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "health/loop_monitor.h"
 #include "node/batch_pacer.h"
+#include "node/commit_pacer.h"
 #include "node/node.h"
 #include "util/peer_receiver.h"
 #include "util/warning_throttle.h"
@@ -64,7 +65,8 @@ class EventLoop final : private PeerReceiver {
   const NodeServices& services_;
   LoopMonitor monitor_;
   BatchPacer pacer_;
-  BatchSummary paced_totals_;  // The node's counters at the last batch that the pacer has seen.
+  CommitPacer commit_pacer_;
+  BatchSummary paced_totals_;  // The node's counters at the last batch that the pacers have seen.
   std::optional<MonotonicTime> flush_deadline_;
   WarningThrottle warnings_;
 };

@@ -107,7 +107,7 @@ std::span<const PollEvent> Server::follow_plan(const PollPlan& plan) {
     if (loop_->take_tick()) {
       return poller_.wait_for_events({});
     }
-    if (timeout == Duration::zero() || !events.empty()) {
+    if (timeout == Duration::zero() || !events.empty() || plan.deadline < plan.client_time) {
       return events;
     }
   }
