@@ -57,7 +57,7 @@ Result<ServerConfig> read_server_config(const std::string& path) {
 Result<std::string> format_server_config(const ServerConfig& config, std::string_view line_suffix) {
   std::string text;
   for (const auto& [name, value] : config) {
-    const std::string_view quote = value.find_first_of(" \t") == std::string::npos ? "" : "\"";
+    const std::string_view quote = value.find_first_of(" \t\xa0") == std::string::npos ? "" : "\"";
     const std::string line = format_text("{} = {}{}{}", name, quote, value, quote);
     if (line.find_first_of("\r\n") != std::string::npos) {
       return make_error("the setting '{}' contains a line break", sanitize_text(line));

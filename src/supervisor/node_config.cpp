@@ -1,7 +1,6 @@
 #include "supervisor/node_config.h"
 
 #include <algorithm>
-#include <sstream>
 
 #include "util/config_file.h"
 #include "util/text_file.h"
@@ -24,17 +23,23 @@ fs::path find_data_directory(const LocalNode& node) {
   return has_state_file ? node.get_directory() : node.get_data_path();
 }
 
+// The error names the file and the line.
+Status check_config_file(const std::string& path) {
+  NodeSettings settings;
+  return apply_config_file(path, settings);
+}
+
 Result<std::string> read_own_lines(const fs::path& path) {
   if (is_absent(path)) {
     return std::string();
   }
   SLOTKV_ASSIGN_OR_RETURN(const std::string contents, read_text_file(path));
-  SLOTKV_RETURN_IF_ERROR(parse_config_text(contents, path));  // For the right line number.
-  std::istringstream lines(contents);
+  SLOTKV_RETURN_IF_ERROR(check_config_file(path));
   std::string text;
-  for (std::string line; std::getline(lines, line);) {
-    if (line.find(kGeneratedComment) == std::string::npos) {
-      text += line + '\n';
+  for (std::string_view remaining = contents; !remaining.empty();) {
+    const std::string_view line = take_line(remaining);
+    if (line.find(kGeneratedComment) == std::string_view::npos) {
+      text.append(line).push_back('\n');
     }
   }
   return text;
@@ -45,8 +50,7 @@ Result<std::string> read_own_lines(const fs::path& path) {
 Result<ServerConfig> load_shared_config(const ServerArguments& arguments) {
   ServerConfig config = arguments.flags;
   if (!arguments.config_file.empty()) {
-    NodeSettings settings;  // Only for an error that names the line.
-    SLOTKV_RETURN_IF_ERROR(apply_config_file(arguments.config_file, settings));
+    SLOTKV_RETURN_IF_ERROR(check_config_file(arguments.config_file));
     SLOTKV_ASSIGN_OR_RETURN(ServerConfig file_config, read_server_config(arguments.config_file));
     config.merge(file_config);
   }

@@ -7,6 +7,8 @@
 namespace slotkv {
 namespace {
 
+constexpr std::string_view kNoBreakSpace = "\u00a0";
+
 std::string_view trim_spaces(std::string_view text) {
   text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
   return text.substr(0, text.find_last_not_of(" \t") + 1);
@@ -17,19 +19,15 @@ bool is_blank_or_comment(std::string_view text) {
   return text.empty() || text.starts_with('#');
 }
 
-// Removes one line, ended by LF, CRLF or CR, from the front of `text`.
-std::string_view take_line(std::string_view& text) {
-  const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
-  text.remove_prefix(line.size());
-  text.remove_prefix(std::min<size_t>(text.starts_with("\r\n") ? 2 : 1, text.size()));
-  return line;
-}
-
 // `text` is all that follows the equals sign.
 Result<std::string_view> parse_value(std::string_view text) {
   const std::string_view trimmed = trim_spaces(text);
   if (!trimmed.starts_with('"') && !trimmed.starts_with('\'')) {
-    return trim_spaces(text.substr(0, std::min(text.find(" #"), text.find("\t#"))));
+    const std::string_view value = text.substr(0, std::min(text.find(" #"), text.find("\t#")));
+    if (value.find(kNoBreakSpace) != std::string_view::npos) {  // It would silently change a path.
+      return make_error("the value has a no-break space (U+00A0): replace it or quote the value");
+    }
+    return trim_spaces(value);
   }
   const size_t closing_quote = trimmed.find(trimmed.front(), 1);
   if (closing_quote == std::string_view::npos ||
@@ -40,6 +38,13 @@ Result<std::string_view> parse_value(std::string_view text) {
 }
 
 }  // namespace
+
+std::string_view take_line(std::string_view& text) {
+  const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
+  text.remove_prefix(line.size());
+  text.remove_prefix(std::min<size_t>(text.starts_with("\r\n") ? 2 : 1, text.size()));
+  return line;
+}
 
 Result<std::vector<ConfigLine>> read_config_file(const std::string& path) {
   SLOTKV_ASSIGN_OR_RETURN(const std::string contents, read_text_file(path));

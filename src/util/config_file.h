@@ -13,6 +13,9 @@ struct ConfigLine {
   std::string value;
 };
 
+// Removes one line, ended by LF, CRLF or CR, from the front of `text`.
+std::string_view take_line(std::string_view& text);
+
 // Reads a file of `name = value` lines. Ignores a byte order mark, blank lines, white space
 // around names and values, and quotes around a value. Outside quotes, a '#' at the start of a line
 // or after white space starts a comment.

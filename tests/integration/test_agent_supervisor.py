@@ -186,6 +186,27 @@ def test_node_keeps_its_own_settings_and_follows_the_shared_ones(host, tmp_path,
     assert get_setting(host.nodes[0], "maxclients") != "77"
 
 
+def write_node_config(node, text):
+    node.directory.mkdir(parents=True)
+    node.config_path.write_bytes(text.encode())
+
+
+@pytest.mark.parametrize("line_ending", ["\r\n", "\r"])
+def test_node_keeps_its_own_settings_with_any_line_ending(host, line_ending):
+    lines = ["maxclients = 77  # set by slotkv-agent", "maxmemory = 5gb"]
+    write_node_config(host.nodes[0], line_ending.join(lines))
+    host.start_agent()
+    assert get_setting(host.nodes[0], "maxmemory") == str(5 << 30)
+    assert get_setting(host.nodes[0], "maxclients") != "77"
+
+
+def test_bad_setting_of_one_node_is_named_with_its_file_and_line(host):
+    write_node_config(host.nodes[1], "\nmaxmemory = large\n")
+    result = run_program("slotkv-agent", *host.flags, check=False)
+    assert result.returncode == 1
+    assert f"{host.nodes[1].config_path}:2: maxmemory: 'large'" in result.stderr
+
+
 def test_sighup_reloads_the_certificates_of_the_agent_and_its_nodes(host, tmp_path):
     settings = create_certificate(tmp_path, "old")
     agent = host.start_agent(*(f"--{name}={path}" for name, path in settings.items()))

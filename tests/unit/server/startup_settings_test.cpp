@@ -44,6 +44,9 @@ TEST_F(StartupSettingsTest, ErrorsNameLineAndCause) {
   EXPECT_THAT(get_error("port = x"), EndsWith(":1: port: 'x' is not an integer from 1 to 65535"));
   EXPECT_THAT(get_error("port = \"1"), EndsWith(":1: the value must end with its closing quote"));
   EXPECT_THAT(get_error({"p\0o\0", 4}), EndsWith("contains zero bytes: save it as UTF-8 text"));
+  EXPECT_THAT(
+      get_error("data-dir =\u00a0/data"),
+      EndsWith(":1: the value has a no-break space (U+00A0): replace it or quote the value"));
   EXPECT_EQ(get_error(""), "--port is required; see --help");
   EXPECT_EQ(get_error("port = 60000"),
             "port=60000 requires peer-port, since port + 10000 exceeds 65535");
