@@ -373,8 +373,9 @@ void Machine::schedule_watchdog_sample(MonotonicTime previous_time, Duration del
       }
     }
     // A thread sleeps on the monotonic clock, so a fast clock does not look like a late wake-up.
+    // The limit, which a clock at half rate just reaches, ends a sleep on a frozen clock.
     const Duration interval = monitor.get_sample_interval();
-    schedule_watchdog_sample(now, std::min(interval, clock_.to_true_duration(interval)));
+    schedule_watchdog_sample(now, std::min(2 * interval, clock_.to_true_duration(interval)));
   });
 }
 

@@ -52,11 +52,16 @@ TEST(ScenarioTest, AgentSeedsReplayExactlyAndShareTheirWork) {
     return total;
   };
   const AgentCoverage without_faults = measure_coverage(Feature::kAgent);
-  EXPECT_GT(without_faults.shared_write_count, 1000);
-  EXPECT_GT(without_faults.held_message_count, 500);
-  EXPECT_GT(without_faults.tick_count, 0);
-  EXPECT_GT(measure_coverage(Feature::kCutHostPower).recovered_stream_count, 0);
-  EXPECT_GT(measure_coverage(Feature::kEmptySharedLog).missing_stream_count, 0);
+  AgentCoverage with_faults = measure_coverage(Feature::kCutHostPower);
+  EXPECT_GT(with_faults.recovered_stream_count, 0);
+  const AgentCoverage with_empty_logs = measure_coverage(Feature::kEmptySharedLog);
+  EXPECT_GT(with_empty_logs.missing_stream_count, 0);
+  with_faults += with_empty_logs;
+  for (const AgentCoverage& coverage : {without_faults, with_faults}) {
+    EXPECT_GT(coverage.shared_write_count, 1000);
+    EXPECT_GT(coverage.held_message_count, 500);
+    EXPECT_GT(coverage.tick_count, 0);
+  }
 }
 
 }  // namespace
