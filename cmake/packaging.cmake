@@ -4,6 +4,7 @@
 include(GNUInstallDirs)
 install(TARGETS slotkv-server slotkv-agent slotkv slotkv-bench COMPONENT programs)
 install(DIRECTORY docs TYPE DOC COMPONENT programs)
+install(FILES CHANGELOG.md TYPE DOC COMPONENT programs)
 set(config_files packaging/slotkv.conf packaging/agent.env)
 set(unit_files packaging/slotkv-agent.service packaging/slotkv@.service)
 install(FILES ${config_files} ${unit_files} packaging/prometheus/alerts.yml

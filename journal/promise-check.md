@@ -153,7 +153,7 @@ from writes to a newly promoted primary. C, without failovers, had none.
 
 - A replica whose wall clock was 10 s behind, restarted at a round trip of 80 ms, returned keys up to 38 ms after
   their deadline: 44 of 325 reads exceeded the 25 ms tolerance. That is the one-way delay, as
-  [guarantees.md](../docs/guarantees.md#limits) says. With a correct clock it returned none.
+  the guarantees said then. With a correct clock it returned none.
 - The three nodes of a recreated shard, first restarted behind a partition, served reads and acknowledged writes,
   as [operations.md](../docs/operations.md#discarded-nodes) warns. They stopped within 0.8 s after it healed.
 
