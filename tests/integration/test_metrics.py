@@ -197,8 +197,15 @@ def test_check_and_metrics_report_problems_of_serving_nodes(start_monitored):
 
 def test_only_a_node_that_lost_its_agent_reports_being_detached(start_monitored):
     name = "slotkv_agent_attached"
-    assert name not in fetch_metrics(start_monitored(host_count=0).nodes[0])
-    node = start_monitored().nodes[0]
+    cluster = start_monitored(host_count=0)
+    assert name not in fetch_metrics(cluster.nodes[0])
+    assert "agent" not in run_operation(cluster, "check", "--timeout", 30).stdout
+
+    cluster = start_monitored()
+    node = cluster.nodes[0]
+    warning = f"Warning: {node.address} is not attached"
     wait_until(lambda: fetch_metrics(node)[name] == 1, "the node is attached")
+    assert warning not in run_operation(cluster, "check", "--timeout", 30).stdout
     node.agent.kill()
     wait_until(lambda: fetch_metrics(node)[name] == 0, "the node is detached")
+    assert warning in run_operation(cluster, "check", "--timeout", 30).stdout

@@ -67,7 +67,7 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   const NodeServices& node = context.node;
   const KeyCounters counters = node.keyspace.get_served_counters();
   const ImportGauges gauges = node.transfers.get_import_gauges();
-  reply.write_map_header(25);
+  reply.write_map_header(26);
   write_field(reply, "id", format_identifier(node.log.get_node_id()));
   write_field(reply, "shard_id", format_identifier(node.log.get_shard_id()));
   write_field(reply, "cluster_id", format_identifier(node.cluster_map.get_cluster_id()));
@@ -91,6 +91,9 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "memory_bytes", counters.memory_bytes);
   write_field(reply, "import_budget_bytes", gauges.import_budget_bytes);
   write_field(reply, "secret_checksum", compute_secret_checksum(context));
+  write_field(reply, "is_agent_missing",
+              !node.settings.agent_directory.empty() &&
+                  !node.control.read_process_usage().agent.is_attached);
   reply.write_bulk_string("problems");
   write_problems(node.control.list_health_problems(), reply);
   reply.write_bulk_string("members");

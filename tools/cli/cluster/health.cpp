@@ -192,7 +192,14 @@ size_t count_colocated_shards(const ClusterMap& map) {
   });
 }
 
-void print_health(const ClusterMap& map, const std::vector<std::string>& problems) {
+void print_health(const ClusterSnapshot& snapshot, const std::vector<std::string>& problems) {
+  const ClusterMap& map = snapshot.map;
+  for (const auto& [id, state] : snapshot.states) {
+    if (state && state->is_agent_missing) {
+      print_line("Warning: {} is not attached to the agent of its agent-dir.",
+                 format_address(state->address));
+    }
+  }
   if (const size_t shard_count = count_colocated_shards(map); shard_count > 0) {
     print_line("Warning: {} of {} shards have several nodes on one host, and stop if it fails.",
                shard_count, map.get_shards().size());

@@ -38,7 +38,7 @@ Status check_silent_members_stopped(const ClusterSnapshot& snapshot, const Shard
 size_t count_colocated_shards(const ClusterMap& map);
 
 // Prints the problems or a line that says there are none, and any warning.
-void print_health(const ClusterMap& map, const std::vector<std::string>& problems);
+void print_health(const ClusterSnapshot& snapshot, const std::vector<std::string>& problems);
 
 // Refreshes the map, and fails with the first problem. These three ignore the problems that nodes
 // report while they serve, which must not block an operation.

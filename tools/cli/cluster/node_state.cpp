@@ -77,6 +77,7 @@ NodeState parse_node_state(const Reply& reply) {
       .memory_bytes = read_count(reply, "memory_bytes"),
       .import_budget_bytes = read_count(reply, "import_budget_bytes"),
       .secret_checksum = reply.get_field("secret_checksum").text,
+      .is_agent_missing = read_count(reply, "is_agent_missing") != 0,
   };
   std::ranges::transform(reply.get_field("problems").elements, std::back_inserter(state.problems),
                          &Reply::text);

@@ -47,6 +47,7 @@ struct NodeState {
   uint64_t memory_bytes = 0;
   uint64_t import_budget_bytes = 0;
   std::string secret_checksum;  // Empty for a node of format version 1, and unless an admin asks.
+  bool is_agent_missing = false;
   std::vector<std::string> problems;
   std::vector<MemberState> members;  // Empty unless the node leads its shard.
 

@@ -23,7 +23,7 @@ Status run_check(ClusterClient& cluster) {
     return problems.empty() ? refresh_status : Error{problems.front()};
   });
   const std::vector<std::string> problems = find_problems(snapshot, &earlier);
-  print_health(cluster.get_map(), problems);
+  print_health(snapshot, problems);
   if (!problems.empty()) {
     return make_error("the cluster is not healthy: problem_count={}", problems.size());
   }

@@ -129,7 +129,7 @@ Status run_status(ClusterClient& cluster, bool is_json) {
   for (const ShardRow& row : list_shard_rows(snapshot)) {
     print_shard(snapshot, row);
   }
-  print_health(snapshot.map, problems);
+  print_health(snapshot, problems);
   return {};
 }
 
