@@ -57,6 +57,19 @@ void AgentClient::begin_iteration(MonotonicTime now, RequestTotals totals) {
   links_.run_timers(now);
 }
 
+HostSharing AgentClient::exchange_transfer_count(MonotonicTime now, uint32_t transfer_count) {
+  if (!channel_.attachment) {
+    return {};
+  }
+  NodeMemory& memory = channel_.attachment->memory;
+  memory.transfer_count.store(channel_.is_sharing ? transfer_count : 0, std::memory_order_relaxed);
+  if (!channel_.is_sharing) {
+    return {};
+  }
+  return {.transfer_count = std::max(memory.host_transfer_count.load(std::memory_order_relaxed), 1U),
+          .is_between_ticks = is_ticked_ && now != tick_time_};
+}
+
 void AgentClient::measure_load(MonotonicTime now, RequestTotals totals) {
   const Duration elapsed = now - sample_time_;
   if (elapsed < kSampleInterval) [[likely]] {

@@ -51,6 +51,7 @@ struct NodeMemory {
   // Written by the agent.
   alignas(kCacheLineBytes) std::atomic<uint64_t> tick_number;  // Zero while it does not tick.
   std::atomic<uint32_t> is_probing;            // Clients are read without waiting for a tick.
+  std::atomic<uint32_t> host_transfer_count;  // The sum of all nodes' `transfer_count`.
   std::atomic<uint64_t> durable_record_count;  // Of the node's kOpen and kAppend records.
   std::atomic<uint64_t> refused_stream_id;     // Set before its kOpen record counts as durable.
   std::atomic<uint64_t> core_set_version;      // Follows each change of `core_words`.
@@ -66,6 +67,7 @@ struct NodeMemory {
   std::atomic<uint64_t> seen_tick_number;
   std::atomic<uint64_t> request_count;   // Stands still while the node is too busy to share.
   std::atomic<uint32_t> load_per_mille;  // Of a core. Zero unless the node shares.
+  std::atomic<uint32_t> transfer_count;  // See HostSharing. Zero unless the node shares.
 
   std::array<std::atomic<uint64_t>, CoreSet().size() / 64> core_words;  // Written by the agent.
   RingMemory to_agent;

@@ -15,6 +15,7 @@ constexpr Duration kWriteStallTimeout = 300ms;
 constexpr size_t kMaxUnwrittenBytes = 64 * kKiB;
 // Limits what one faulty node adds to the measured load.
 constexpr uint64_t kMaxRequestsPerSample = 100'000;
+constexpr uint32_t kMaxTransfersPerNode = 2;
 
 }  // namespace
 
@@ -269,7 +270,12 @@ void HostAgent::begin_tick(Duration wall_time) {
 }
 
 void HostAgent::publish_tick() {
+  uint32_t transfer_count = 0;
+  for (const AttachedNode& node : nodes_) {
+    transfer_count += std::min(node.memory.transfer_count.load(std::memory_order_relaxed), kMaxTransfersPerNode);
+  }
   for (AttachedNode& node : nodes_) {
+    node.memory.host_transfer_count.store(transfer_count, std::memory_order_relaxed);
     node.memory.is_counted_as_running.store(0, std::memory_order_relaxed);
     node.memory.is_probing.store(ticker_.get_mode() == BatchTicker::Mode::kProbing ? 1 : 0,
                                  std::memory_order_relaxed);

@@ -29,6 +29,7 @@ enum class WaitEvent : uint8_t {
   kReadIndexBarrier,  // The last completed barrier of that kind.
   kLogEntryBarrier,
   kLogCapacity,     // One while the log accepts proposals.
+  kImportCapacity,
   kStreamCapacity,  // One unless a stream is behind.
   kReplication,     // The log index that `replica_count` replicas hold.
   kFreeOutput,      // The bytes that are left below the output limit.

@@ -68,6 +68,9 @@ WaitCondition WaitQueue::select_condition(const ClientConnection& connection) co
             .threshold = std::max<uint64_t>(
                 clients_.get_memory_limiter().get_awaited_free_bytes(connection), 1)};
   }
+  if (wait.reason == WaitReason::kImportRate) {
+    return {.event = WaitEvent::kImportCapacity, .threshold = 1};
+  }
   if (wait.reason == WaitReason::kStreams) {
     return {.event = WaitEvent::kStreamCapacity, .threshold = 1};
   }
@@ -91,6 +94,9 @@ MonotonicTime WaitQueue::select_retry_time(ClientConnection& connection) const {
   const MonotonicTime now = node_.now.monotonic;
   if (wait.reason == WaitReason::kOutput) {
     return MonotonicTime::max();
+  }
+  if (wait.reason == WaitReason::kImportRate) {
+    return node_.transfers.find_import_resume_time().value_or(now);
   }
   if (wait.condition.event == WaitEvent::kReplication) {
     return std::min(connection.session.replication_wait->deadline,
@@ -124,6 +130,8 @@ uint64_t WaitQueue::get_level(const WaitCondition& condition) const {
       return log.has_proposal_capacity() ? 1 : 0;
     case WaitEvent::kStreamCapacity:
       return node_.keyspace.is_stream_backlogged() ? 0 : 1;
+    case WaitEvent::kImportCapacity:
+      return node_.transfers.find_import_resume_time() ? 0 : 1;
     case WaitEvent::kReplication:
       return compute_replicated_index(log, condition.replica_count).value;
     case WaitEvent::kFreeOutput:

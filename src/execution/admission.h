@@ -82,6 +82,7 @@ enum class WaitReason : uint8_t {
   kHandler,  // A ServerHandler has asked for a retry.
   kStreams,  // The streams that this connection's writes have left behind.
   kOutput,   // Room for the reply.
+  kImportRate,  // The node's share of host-transfer-rate.
 };
 
 constexpr bool is_barrier_wait(WaitReason reason) {

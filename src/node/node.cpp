@@ -328,7 +328,8 @@ void Node::begin_batch() {
        .memory_limits = log.get_shard_memory_limits(),
        .source_buffer_bytes = components.clients.get_import_flow().get_buffer_bytes(),
        .client_request_count = components.request_runner.count_client_requests(),
-       .format_version = log.get_format_version()});
+       .format_version = log.get_format_version(),
+       .host = host_sharing_});
   components.clients.get_import_flow().set_max_buffer_bytes(
       components.transfers.get_max_source_buffer_bytes());
   components.executor.begin_batch();

@@ -34,6 +34,7 @@ class Node final : public ClientReceiver {
   void set_time(ClockReading now);
   // See ReplicatedLog::set_timeout_extension.
   void set_timeout_extension(Duration extension);
+  void set_host_sharing(HostSharing sharing) { host_sharing_ = sharing; }
 
   void handle_client_connected(ClientId id, std::string remote_address) override;
   std::span<char> prepare_client_input(ClientId id) override;
@@ -84,6 +85,7 @@ class Node final : public ClientReceiver {
 
   std::unique_ptr<Components> components_;
   Term last_primary_term_;
+  HostSharing host_sharing_;
   std::optional<MonotonicTime> shutdown_deadline_;
   std::set<Endpoint> stopped_peers_;  // Since begin_shutdown.
 };

@@ -218,6 +218,10 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
       connection.write_meter.is_heavy(node_.now.monotonic)) [[unlikely]] {
     return {WaitReason::kStreams};
   }
+  const bool is_import_command = request.command == import_apply_command_;
+  if (is_import_command && node_.transfers.find_import_resume_time()) [[unlikely]] {
+    return {WaitReason::kImportRate};
+  }
   Attempt attempt{
       .session = connection.session,
       .progress = wait_queue_.get_progress(connection, end_offset),
@@ -248,6 +252,9 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
   if (connection.is_import_source ||
       (request.command != nullptr && request.command->flags.requires_primary)) {
     connection.is_import_source = node_.transfers.is_import_source(connection.session.id);
+    if (is_import_command && connection.is_import_source) {
+      node_.transfers.charge_import_bytes(attempt.request_bytes);
+    }
   }
   return result;
 }

@@ -246,12 +246,20 @@ void MigrationSource::send_chunks() {
       context_.request_wakeup(context_.environment.now);
       break;
     }
+    const uint64_t bytes_per_second =
+        std::min(context_.get_bytes_per_second(), session->target_bytes_per_second);
+    if (const auto time = context_.find_resume_time(context_.migration_limiter, bytes_per_second);
+        time && backlog_bytes < max_sent_bytes) {
+      context_.request_wakeup(*time);
+      continue;
+    }
     const size_t previous_bytes = session->window.get_unacknowledged_bytes();
-    const size_t paced_bytes = pacer.get_iteration_bytes(session->is_target_busy) + backlog_bytes;
+    const size_t paced_bytes = backlog_bytes + std::min(pacer.get_iteration_bytes(session->is_target_busy), RateLimiter::compute_burst_bytes(bytes_per_second));
     if (send_next_chunk(*job, *session, std::min(paced_bytes, max_sent_bytes - sent_bytes))) {
       sealed_jobs.push_back(job);
     }
     const size_t chunk_bytes = session->window.get_unacknowledged_bytes() - previous_bytes;
+    context_.migration_limiter.charge_bytes(context_.environment.now, subtract_saturating(chunk_bytes, backlog_bytes), bytes_per_second);
     window_bytes += chunk_bytes;
     sent_bytes += chunk_bytes;
   }
@@ -451,6 +459,8 @@ void MigrationSource::handle_acknowledgement(const OutgoingMigration& job,
   const bool has_advanced = progress.chunk_count > window.get_acknowledged_count();
   session.last_contact_time = now;
   session.is_target_busy = progress.is_target_busy;
+  session.target_bytes_per_second =
+      progress.max_bytes_per_second == 0 ? kUnlimitedRate : progress.max_bytes_per_second;
   session.is_accepted |= progress.state >= TargetState::kReceiving;
   window.acknowledge_chunks(progress.chunk_count);
   if (window.is_empty()) {

@@ -55,6 +55,7 @@ class MigrationSource {
     TransferRetryTimer retry_timer;
     bool is_accepted = false;  // The target has reserved its budget.
     bool is_target_busy = false;
+    uint64_t target_bytes_per_second = kUnlimitedRate;
     FormatVersion target_format_version = kFormatVersion1;
     std::unique_ptr<SlotStream> stream;
     ChunkWindow window;

@@ -15,13 +15,15 @@ uint64_t add_growth_margin(uint64_t offered_bytes) {
 
 MigrationProgress make_progress(const TransferContext& context, const IncomingMigration& job,
                                 bool has_missing_chunks = false) {
+  const uint64_t bytes_per_second = context.get_bytes_per_second();
   return {job.id,
           job.attempt,
           job.state,
           job.requested_step,
           job.chunk_count,
           has_missing_chunks,
-          context.pacer.is_busy() || context.environment.has_lagging_member};
+          context.pacer.is_busy() || context.environment.has_lagging_member,
+          bytes_per_second == kUnlimitedRate ? 0 : bytes_per_second};
 }
 
 PullRequest make_pull_request(const TransferContext& context, const IncomingMigration& job) {

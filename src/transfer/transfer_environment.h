@@ -4,6 +4,7 @@
 
 #include "util/clock.h"
 #include "util/format_version.h"
+#include "util/host_sharing.h"
 #include "util/identifiers.h"
 #include "util/memory_limits.h"
 
@@ -25,6 +26,7 @@ struct TransferEnvironment {
   uint64_t source_buffer_bytes = 0;   // Input buffered for the connections of import sources.
   uint64_t client_request_count = 0;  // See TransferPacer::measure_load.
   FormatVersion format_version = kLatestFormatVersion;  // Of this shard.
+  HostSharing host;
 };
 
 }  // namespace slotkv

@@ -8,6 +8,8 @@
 namespace slotkv {
 namespace {
 
+// From this size on, queued messages wait for the agent's next tick. Those of a handoff are smaller.
+constexpr size_t kMinBulkMessageBytes = kKiB;
 constexpr size_t kFreeingStepCount = 256;
 constexpr Duration kCapacityPollInterval = 10ms;
 
@@ -142,10 +144,15 @@ void TransferManager::process_messages() {
   MigrationSource& source = components_->source;
   MigrationTarget& target = components_->target;
   const size_t initial_bytes = messenger.get_queued_bytes();
+  const uint64_t bytes_per_second = context.get_bytes_per_second();
+  if (const auto time = context.find_resume_time({}, bytes_per_second);
+      time && initial_bytes >= kMinBulkMessageBytes) {
+    return context.request_wakeup(*time);
+  }
   while (messenger.has_queued_messages() &&
          initial_bytes - messenger.get_queued_bytes() < context.config.max_bytes_per_iteration) {
     // More messages may remain, and an acknowledgement lets the next iteration send more.
-    context.request_wakeup(context.environment.now);
+    context.request_wakeup(context.environment.now + (bytes_per_second == kUnlimitedRate ? Duration{} : kNextTickDelay));
     const std::optional<TransferMessage> message = messenger.dequeue_message();
     if (!message) {
       continue;
@@ -186,6 +193,23 @@ uint64_t TransferManager::get_max_source_buffer_bytes() const {
 
 size_t TransferManager::get_iteration_bytes() const {
   return components_->context.pacer.get_iteration_bytes();
+}
+
+std::optional<MonotonicTime> TransferManager::find_import_resume_time() const {
+  const TransferContext& context = components_->context;
+  return context.find_resume_time(context.import_limiter, context.get_bytes_per_second());
+}
+
+void TransferManager::charge_import_bytes(size_t byte_count) {
+  TransferContext& context = components_->context;
+  context.import_limiter.charge_bytes(context.environment.now, byte_count,
+                                      context.get_bytes_per_second());
+}
+
+uint32_t TransferManager::count_transfers() const {
+  const JobTable& jobs = components_->context.jobs;
+  return (jobs.imports.is_empty() ? 0 : 1) +
+         (jobs.outgoing.is_empty() && jobs.incoming.is_empty() ? 0 : 1);
 }
 
 UnixTime TransferManager::get_required_shard_time() const {

@@ -87,6 +87,11 @@ class TransferManager {
   uint64_t get_max_source_buffer_bytes() const;
   // The import input that one loop iteration may accept at the present load.
   size_t get_iteration_bytes() const;
+  // Returns when an import command should try again, or nothing if it may run now.
+  std::optional<MonotonicTime> find_import_resume_time() const;
+  void charge_import_bytes(size_t byte_count);
+  // This node's part of HostSharing::transfer_count: one each for its imports and its migrations.
+  uint32_t count_transfers() const;
   // A handoff to this shard waits until the shard time has reached this, so a primary advances to
   // it.
   UnixTime get_required_shard_time() const;

@@ -70,6 +70,9 @@ struct MigrationProgress {
   bool has_missing_chunks = false;
   bool is_target_busy = false;  // See TransferPacer.
 
+  static constexpr size_t kVersion1FieldCount = 7;
+  uint64_t max_bytes_per_second = 0;  // Zero if the target sets no limit.
+
   bool is_valid() const {
     return state <= TargetState::kPrepared && requested_step <= RequestedStep::kRollBack;
   }

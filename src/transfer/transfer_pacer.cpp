@@ -10,6 +10,8 @@ constexpr size_t kIterationDivisor = 16;
 constexpr size_t kBusyWindowDivisor = 32;
 constexpr size_t kPeakWindowDivisor = 128;
 constexpr size_t kMinScaledBytes = 16 * kKiB;
+// Further transfers raise the host's total rate, so that each keeps a useful one.
+constexpr uint32_t kMaxHostRateDivisor = 32;
 
 }  // namespace
 
@@ -37,6 +39,12 @@ size_t TransferPacer::get_iteration_bytes(bool is_peer_busy) const {
 size_t TransferPacer::get_window_bytes(bool is_peer_busy) const {
   const size_t divisor = peak_threshold_.is_exceeded() ? kPeakWindowDivisor : kBusyWindowDivisor;
   return scale_limit(config_.max_window_bytes, divisor, is_peer_busy);
+}
+
+uint64_t TransferPacer::get_bytes_per_second(const HostSharing& host) const {
+  return is_busy() && host.transfer_count > 0
+             ? config_.host_bytes_per_second / std::min(host.transfer_count, kMaxHostRateDivisor)
+             : kUnlimitedRate;
 }
 
 size_t TransferPacer::scale_limit(size_t byte_count, size_t divisor, bool is_peer_busy) const {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "transfer/rate_limiter.h"
 #include "transfer/transfer_config.h"
+#include "util/host_sharing.h"
 
 namespace slotkv {
 
@@ -16,6 +18,9 @@ class TransferPacer {
   bool is_busy() const { return busy_threshold_.is_exceeded(); }
   size_t get_iteration_bytes(bool is_peer_busy = false) const;
   size_t get_window_bytes(bool is_peer_busy) const;
+  // Returns this node's share of the host's rate, for its imports and again for its migrations.
+  // That is kUnlimitedRate unless the node is busy and shares the agent's log.
+  uint64_t get_bytes_per_second(const HostSharing& host) const;
 
  private:
   // Reacts to a higher rate as soon as one interval's requests have arrived, and to a lower one at

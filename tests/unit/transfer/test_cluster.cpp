@@ -131,6 +131,7 @@ void TestShard::run_iteration(MonotonicTime now) {
   primary_->keyspace.run_maintenance(64);
   replica_->keyspace.run_maintenance(16);
   now_ = now;
+  request_count_ += requests_per_iteration;
   begin_batch();
 }
 
@@ -149,7 +150,9 @@ void TestShard::begin_batch() {
                                    .primary_term = member == primary_.get() ? term_ : 0,
                                    .has_proposal_capacity = pending_batches_.size() < 32,
                                    .memory_limits = memory_limits,
-                                   .format_version = format_version});
+                                   .client_request_count = request_count_,
+.format_version = format_version,
+.host = host});
     EXPECT_LE(member->transfers.get_import_gauges().import_memory_bytes,
               memory_limits.import_budget_bytes);
   }

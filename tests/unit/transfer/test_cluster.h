@@ -73,6 +73,8 @@ class TestShard : private PeerSender {
   MemoryLimits memory_limits;
   Milliseconds clock_offset{};
   FormatVersion format_version = kLatestFormatVersion;
+  HostSharing host;
+  uint64_t requests_per_iteration = 0;
 
  private:
   struct Member {
@@ -101,6 +103,7 @@ class TestShard : private PeerSender {
   std::unique_ptr<Member> primary_;
   std::unique_ptr<Member> replica_;
   uint64_t term_ = 1;
+  uint64_t request_count_ = 0;
   MonotonicTime now_;
   UnixTime shard_time_;
   Batch open_batch_;
