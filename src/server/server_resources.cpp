@@ -19,8 +19,9 @@ Result<FileDescriptor> bind_endpoint(const Endpoint& endpoint) {
 }  // namespace
 
 Result<ServerResources> acquire_server_resources(const NodeSettings& settings) {
-  SLOTKV_ASSIGN_OR_RETURN(const DescriptorBudget budget,
-                          divide_descriptors(raise_descriptor_limit()));
+  const uint64_t descriptor_limit = raise_descriptor_limit();
+  SLOTKV_ASSIGN_OR_RETURN(const DescriptorBudget budget, divide_descriptors(descriptor_limit));
+  reserve_descriptor_table(descriptor_limit);
   SLOTKV_ASSIGN_OR_RETURN(Poller poller, Poller::create());
   ServerResources resources = {
       .poller = std::move(poller),

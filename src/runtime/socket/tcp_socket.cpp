@@ -1,5 +1,6 @@
 #include "runtime/socket/tcp_socket.h"
 
+#include <fcntl.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -75,6 +76,12 @@ uint64_t raise_descriptor_limit() {
   ::getrlimit(RLIMIT_NOFILE, &limit);
   const rlimit raised_limit = {.rlim_cur = limit.rlim_max, .rlim_max = limit.rlim_max};
   return ::setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? raised_limit.rlim_cur : limit.rlim_cur;
+}
+
+void reserve_descriptor_table(uint64_t descriptor_limit) {
+  constexpr uint64_t kMaxReservedCount = 32'768;  // Of 8 bytes each.
+  const FileDescriptor original(::open("/", O_PATH | O_CLOEXEC));
+  const FileDescriptor duplicate(::fcntl(original.get(), F_DUPFD_CLOEXEC, static_cast<int>(std::min(descriptor_limit, kMaxReservedCount) - 1)));
 }
 
 Result<FileDescriptor> start_connect(const SocketAddress& address) {

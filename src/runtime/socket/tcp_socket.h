@@ -31,6 +31,9 @@ bool is_loopback_address(const SocketAddress& address);
 
 // Raises the soft RLIMIT_NOFILE to the hard limit, and returns the resulting limit.
 uint64_t raise_descriptor_limit();
+// Grows the kernel's descriptor table. Call it before any thread starts: afterwards each doubling
+// blocks an accept for an RCU grace period of 7 to 36 ms.
+void reserve_descriptor_table(uint64_t descriptor_limit);
 
 // The socket becomes writable once the attempt has ended.
 Result<FileDescriptor> start_connect(const SocketAddress& address);
