@@ -66,8 +66,9 @@ HostSharing AgentClient::exchange_transfer_count(MonotonicTime now, uint32_t tra
   if (!channel_.is_sharing) {
     return {};
   }
-  return {.transfer_count = std::max(memory.host_transfer_count.load(std::memory_order_relaxed), 1U),
-          .is_between_ticks = is_ticked_ && now != tick_time_};
+  return {
+      .transfer_count = std::max(memory.host_transfer_count.load(std::memory_order_relaxed), 1U),
+      .is_between_ticks = is_ticked_ && now != tick_time_};
 }
 
 void AgentClient::measure_load(MonotonicTime now, RequestTotals totals) {

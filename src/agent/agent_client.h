@@ -40,7 +40,8 @@ class AgentClient {
   void begin_shutdown();
 
   void begin_iteration(MonotonicTime now, RequestTotals totals);
-  // Follows begin_iteration, with the same `now`. Publishes this node's count and returns the host's.
+  // Follows begin_iteration, with the same `now`. Publishes this node's count and returns the
+  // host's.
   HostSharing exchange_transfer_count(MonotonicTime now, uint32_t transfer_count);
   // Publishes what has been written to the agent, if no other node will.
   void finish_iteration(uint64_t request_count);

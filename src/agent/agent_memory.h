@@ -51,7 +51,7 @@ struct NodeMemory {
   // Written by the agent.
   alignas(kCacheLineBytes) std::atomic<uint64_t> tick_number;  // Zero while it does not tick.
   std::atomic<uint32_t> is_probing;            // Clients are read without waiting for a tick.
-  std::atomic<uint32_t> host_transfer_count;  // The sum of all nodes' `transfer_count`.
+  std::atomic<uint32_t> host_transfer_count;   // The sum of all nodes' `transfer_count`.
   std::atomic<uint64_t> durable_record_count;  // Of the node's kOpen and kAppend records.
   std::atomic<uint64_t> refused_stream_id;     // Set before its kOpen record counts as durable.
   std::atomic<uint64_t> core_set_version;      // Follows each change of `core_words`.

@@ -272,7 +272,8 @@ void HostAgent::begin_tick(Duration wall_time) {
 void HostAgent::publish_tick() {
   uint32_t transfer_count = 0;
   for (const AttachedNode& node : nodes_) {
-    transfer_count += std::min(node.memory.transfer_count.load(std::memory_order_relaxed), kMaxTransfersPerNode);
+    transfer_count +=
+        std::min(node.memory.transfer_count.load(std::memory_order_relaxed), kMaxTransfersPerNode);
   }
   for (AttachedNode& node : nodes_) {
     node.memory.host_transfer_count.store(transfer_count, std::memory_order_relaxed);

@@ -28,7 +28,7 @@ enum class WaitEvent : uint8_t {
   kProgress,          // Counts those, commits and the ends of background work.
   kReadIndexBarrier,  // The last completed barrier of that kind.
   kLogEntryBarrier,
-  kLogCapacity,     // One while the log accepts proposals.
+  kLogCapacity,  // One while the log accepts proposals.
   kImportCapacity,
   kStreamCapacity,  // One unless a stream is behind.
   kReplication,     // The log index that `replica_count` replicas hold.

@@ -78,10 +78,10 @@ enum class WaitReason : uint8_t {
   kRouting,           // A change of role, slot state or cluster map.
   kReadIndexBarrier,  // A barrier of that kind, which is requested now.
   kLogEntryBarrier,
-  kLog,      // Log capacity, memory that a commit frees, or the end of the membership check.
-  kHandler,  // A ServerHandler has asked for a retry.
-  kStreams,  // The streams that this connection's writes have left behind.
-  kOutput,   // Room for the reply.
+  kLog,         // Log capacity, memory that a commit frees, or the end of the membership check.
+  kHandler,     // A ServerHandler has asked for a retry.
+  kStreams,     // The streams that this connection's writes have left behind.
+  kOutput,      // Room for the reply.
   kImportRate,  // The node's share of host-transfer-rate.
 };
 

@@ -76,7 +76,8 @@ void EventLoop::run_iteration() {
   agent_.begin_iteration(now.monotonic, {services_.statistics.request_count,
                                          services_.statistics.lockstep_request_count});
   node_.set_time(now);
-  node_.set_host_sharing(agent_.exchange_transfer_count(now.monotonic, services_.transfers.count_transfers()));
+  node_.set_host_sharing(
+      agent_.exchange_transfer_count(now.monotonic, services_.transfers.count_transfers()));
   node_.set_timeout_extension(monitor_.get_timeout_extension());
 
   for (const DiskCompletion& completion :

@@ -23,8 +23,9 @@ bool TransferContext::poll_deadline(MonotonicTime deadline) {
 
 std::optional<MonotonicTime> TransferContext::find_resume_time(const RateLimiter& limiter,
                                                                uint64_t bytes_per_second) const {
-  const MonotonicTime time = std::max(
-      limiter.get_ready_time(), environment.now + (environment.host.is_between_ticks ? kNextTickDelay : Duration{}));
+  const MonotonicTime time =
+      std::max(limiter.get_ready_time(),
+               environment.now + (environment.host.is_between_ticks ? kNextTickDelay : Duration{}));
   return bytes_per_second != kUnlimitedRate && time > environment.now ? std::optional(time)
                                                                       : std::nullopt;
 }

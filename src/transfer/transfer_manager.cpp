@@ -8,7 +8,8 @@
 namespace slotkv {
 namespace {
 
-// From this size on, queued messages wait for the agent's next tick. Those of a handoff are smaller.
+// From this size on, queued messages wait for the agent's next tick. Those of a handoff are
+// smaller.
 constexpr size_t kMinBulkMessageBytes = kKiB;
 constexpr size_t kFreeingStepCount = 256;
 constexpr Duration kCapacityPollInterval = 10ms;
@@ -152,7 +153,8 @@ void TransferManager::process_messages() {
   while (messenger.has_queued_messages() &&
          initial_bytes - messenger.get_queued_bytes() < context.config.max_bytes_per_iteration) {
     // More messages may remain, and an acknowledgement lets the next iteration send more.
-    context.request_wakeup(context.environment.now + (bytes_per_second == kUnlimitedRate ? Duration{} : kNextTickDelay));
+    context.request_wakeup(context.environment.now +
+                           (bytes_per_second == kUnlimitedRate ? Duration{} : kNextTickDelay));
     const std::optional<TransferMessage> message = messenger.dequeue_message();
     if (!message) {
       continue;

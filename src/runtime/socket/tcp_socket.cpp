@@ -81,7 +81,9 @@ uint64_t raise_descriptor_limit() {
 void reserve_descriptor_table(uint64_t descriptor_limit) {
   constexpr uint64_t kMaxReservedCount = 32'768;  // Of 8 bytes each.
   const FileDescriptor original(::open("/", O_PATH | O_CLOEXEC));
-  const FileDescriptor duplicate(::fcntl(original.get(), F_DUPFD_CLOEXEC, static_cast<int>(std::min(descriptor_limit, kMaxReservedCount) - 1)));
+  const FileDescriptor duplicate(
+      ::fcntl(original.get(), F_DUPFD_CLOEXEC,
+              static_cast<int>(std::min(descriptor_limit, kMaxReservedCount) - 1)));
 }
 
 Result<FileDescriptor> start_connect(const SocketAddress& address) {

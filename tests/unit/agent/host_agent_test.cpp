@@ -125,5 +125,20 @@ TEST_F(HostAgentTest, ServesOtherNodesWhileOneReadsNothingAndCorruptsTheHints) {
   }
 }
 
+TEST_F(HostAgentTest, CountsTheTransfersOfSharingNodes) {
+  const auto exchange_count = [&] { return node.client->exchange_transfer_count(now, 1); };
+  exchange_count();
+  neighbor.client->exchange_transfer_count(now, 1000);  // A node counts for at most 2.
+  run_for(10ms);
+  EXPECT_EQ(exchange_count().transfer_count, 3);
+  EXPECT_TRUE(run_until([&] { return exchange_count().is_between_ticks; }));
+  EXPECT_TRUE(run_until([&] { return !exchange_count().is_between_ticks; }));
+
+  node.client->begin_shutdown();
+  EXPECT_EQ(exchange_count().transfer_count, 0);
+  run_for(10ms);
+  EXPECT_EQ(neighbor.client->exchange_transfer_count(now, 2).transfer_count, 2);
+}
+
 }  // namespace
 }  // namespace slotkv

@@ -5,6 +5,7 @@
 #include "runtime/socket/tcp_socket.h"
 #include "support/temporary_directory.h"
 #include "util/byte_size.h"
+#include "util/text_file.h"
 
 namespace slotkv {
 namespace {
@@ -111,6 +112,14 @@ TEST_F(TlsStreamTest, RepliesAfterTheClientHasEndedItsOutput) {
 
   EXPECT_EQ(*client.receive_bytes(client_input, kMiB), StreamState::kEndOfInput);
   EXPECT_EQ(client_input.get_view(), "reply");
+}
+
+TEST(DescriptorTableTest, ReservationGrowsTheKernelsTable) {
+  const uint64_t descriptor_limit = std::min<uint64_t>(raise_descriptor_limit(), 20'000);
+  reserve_descriptor_table(descriptor_limit);
+  const std::string status = *read_text_file("/proc/self/status");
+  constexpr std::string_view kField = "FDSize:";
+  EXPECT_GE(std::stoull(status.substr(status.find(kField) + kField.size())), descriptor_limit);
 }
 
 }  // namespace

@@ -151,8 +151,8 @@ void TestShard::begin_batch() {
                                    .has_proposal_capacity = pending_batches_.size() < 32,
                                    .memory_limits = memory_limits,
                                    .client_request_count = request_count_,
-.format_version = format_version,
-.host = host});
+                                   .format_version = format_version,
+                                   .host = host});
     EXPECT_LE(member->transfers.get_import_gauges().import_memory_bytes,
               memory_limits.import_budget_bytes);
   }
