@@ -173,7 +173,7 @@ void SharedLogClient::advance_requests() {
   }
   if (!request_ || request_state_ != RequestState::kQueued) {
     if (now_ >= get_flush_time()) {
-      start_directory_write({});
+      start_directory_write({.is_background = true});
     }
   } else if (auto* write = std::get_if<WriteLog>(&*request_)) {
     request_state_ = RequestState::kInDirectory;

@@ -200,7 +200,7 @@ Status DataDirectory::run_request(const WriteLog& request) {
   }
   SLOTKV_RETURN_IF_ERROR(flush_state());
   if (!request.entries.empty()) {
-    SLOTKV_RETURN_IF_ERROR(writer_->append_batch(request.entries));
+    SLOTKV_RETURN_IF_ERROR(writer_->append_batch(request.entries, request.is_background));
   }
   if (request.shared_stream_id) {
     DirectoryState state = state_store_.get_state();

@@ -53,6 +53,8 @@ struct WriteLog {
   // Stored after the entries. Unless it is zero, the log may continue in this stream of the shared
   // log.
   std::optional<SharedStreamId> shared_stream_id;
+  // The shared log already holds all `entries`, so no commit waits for this write.
+  bool is_background = false;
 };
 
 // Starts a checkpoint file, discarding an unfinished one.

@@ -25,7 +25,7 @@ struct OpenSegment {
 
 // Creates, recycles and removes segment files on the bulk lane, so that a change of segment costs
 // the log lane no I/O. With Durability::kFsync every block of a segment is written in advance,
-// unless batches are large or the disk is saturated: fdatasync then has no metadata to commit
+// unless batches are large or in the background, or the disk is saturated: fdatasync then has no metadata to commit
 // (journal/durability.md).
 class SegmentPool {
  public:

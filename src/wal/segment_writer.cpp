@@ -18,7 +18,7 @@ void SegmentWriter::invalidate_suffix(LogIndex first_index) {
   layout_.last_index = std::min(layout_.last_index, first_index - 1);
 }
 
-Status SegmentWriter::append_batch(std::span<const LogEntry> entries) {
+Status SegmentWriter::append_batch(std::span<const LogEntry> entries, bool is_background) {
   SLOTKV_CHECK(!entries.empty() && are_consecutive(entries));
   const LogIndex first_index = entries.front().get_position().index;
   if (first_index > layout_.last_index + 1) {
@@ -53,18 +53,19 @@ Status SegmentWriter::append_batch(std::span<const LogEntry> entries) {
   must_overwrite_tail_ = false;
 
   layout_.end.advance_past(header);
+  background_batch_count_ += is_background ? 1 : 0;
   layout_.last_index = entries.back().get_position().index;
   LogIndex& max_index = layout_.extents.back().max_index;
   max_index = std::max(max_index, layout_.last_index);
   return {};
 }
 
-uint64_t SegmentWriter::count_segment_batches() const {
-  return layout_.end.batch_count - layout_.extents.back().start.batch_count;
+uint64_t SegmentWriter::count_foreground_batches() const {
+  return layout_.end.batch_count - layout_.extents.back().start.batch_count - background_batch_count_;
 }
 
 uint64_t SegmentWriter::count_charged_bytes() const {
-  return std::max(layout_.end.offset, count_segment_batches() * segment_.min_batch_charge_bytes);
+  return std::max(layout_.end.offset, count_foreground_batches() * segment_.min_batch_charge_bytes);
 }
 
 bool SegmentWriter::take_maintenance_request() {
@@ -73,7 +74,7 @@ bool SegmentWriter::take_maintenance_request() {
   }
   maintenance_offset_ = count_charged_bytes() + segment_.capacity_bytes / 2;
   pool_.set_mean_batch_bytes((layout_.end.offset - layout_.extents.back().start.offset) /
-                             std::max<uint64_t>(count_segment_batches(), 1));
+                             std::max<uint64_t>(count_foreground_batches(), 1));
   return true;
 }
 
@@ -84,6 +85,7 @@ void SegmentWriter::switch_to_spare_segment() {
     layout_.end = layout_.end.move_to_segment(segment_.number);
     layout_.extents.push_back({.start = layout_.end});
     maintenance_offset_ = segment_.capacity_bytes / 2;
+    background_batch_count_ = 0;
   }
 }
 

@@ -24,7 +24,7 @@ class SegmentWriter {
   // Excludes the entries from `first_index` on, so that the next batch has to replace them.
   void invalidate_suffix(LogIndex first_index);
   // Fails if `entries` would leave a gap. The next batch overwrites a failed one.
-  Status append_batch(std::span<const LogEntry> entries);
+  Status append_batch(std::span<const LogEntry> entries, bool is_background);
   // Syncs the last segment only.
   Status sync_segment() { return segment_.file->sync_data(); }
 
@@ -32,7 +32,8 @@ class SegmentWriter {
   bool take_maintenance_request();
 
  private:
-  uint64_t count_segment_batches() const;
+  // Of the last segment. Prewriting pays only for these, because a commit waits for their syncs.
+  uint64_t count_foreground_batches() const;
   // The part of the last segment's capacity that its batches have used.
   uint64_t count_charged_bytes() const;
   void switch_to_spare_segment();
@@ -44,6 +45,7 @@ class SegmentWriter {
   LogLayout layout_;
   uint64_t synced_batch_count_;
   uint64_t maintenance_offset_;
+  uint64_t background_batch_count_ = 0;  // Of the last segment.
   // An abandoned batch may be intact at the end of the log. Unless the next batch overwrites it, a
   // restart could prefer it to the first batch of the next segment.
   bool must_overwrite_tail_ = true;
