@@ -8,7 +8,10 @@
 namespace slotkv {
 namespace {
 
-constexpr size_t kFlushBytes = kMaxSharedStreamBytes / 2;
+// Each flush draws its threshold, so that nodes with equal write rates do not occupy the disk together.
+// Unflushed bytes are written again whenever the shared log changes its file.
+constexpr size_t kMinFlushBytes = kMaxSharedStreamBytes / 16;
+constexpr size_t kMaxFlushBytes = kMaxSharedStreamBytes / 4;
 constexpr Duration kFlushInterval = 1s;
 // A stream outlasts short pauses of the ticks, because naming one costs two syncs.
 constexpr Duration kUnusedStreamTimeout = 3s;
@@ -155,7 +158,7 @@ MonotonicTime SharedLogClient::get_flush_time() const {
   if (directory_write_ || has_failed_request_) {
     return MonotonicTime::max();
   }
-  if (stored_stream_id_ != get_usable_stream_id() || unreleased_bytes_ >= kFlushBytes) {
+  if (stored_stream_id_ != get_usable_stream_id() || unreleased_bytes_ >= kMinFlushBytes + extra_flush_bytes_) {
     return flush_backoff_.get_retry_time();
   }
   return unflushed_entries_.empty()
@@ -211,6 +214,7 @@ void SharedLogClient::finish_directory_write(const DiskCompletion& completion) {
         unflushed_entries_.begin(),
         unflushed_entries_.begin() + static_cast<ptrdiff_t>(write.entry_count));
     first_unflushed_time_ = now_;
+    extra_flush_bytes_ = random_.draw_below(kMaxFlushBytes - kMinFlushBytes);
     if (write.stream_bytes > 0 && write.stream_id == stream_id_ && stream_id_) {
       unreleased_bytes_ -= write.stream_bytes;
       if (!send_record({StreamOperation::kRelease, stream_id_, write.stream_bytes})) {
