@@ -8,10 +8,10 @@
 namespace slotkv {
 namespace {
 
-// Each flush draws its threshold, so that nodes with equal write rates do not occupy the disk together.
-// Unflushed bytes are written again whenever the shared log changes its file.
-constexpr size_t kMinFlushBytes = kMaxSharedStreamBytes / 16;
-constexpr size_t kMaxFlushBytes = kMaxSharedStreamBytes / 4;
+// Each flush draws its threshold, so that nodes with equal write rates do not occupy the disk
+// together. Unflushed bytes are written again whenever the shared log changes its file.
+constexpr size_t kMinFlushBytes = kMaxSharedStreamBytes / 8;
+constexpr size_t kMaxFlushBytes = kMaxSharedStreamBytes / 2;
 constexpr Duration kFlushInterval = 1s;
 // A stream outlasts short pauses of the ticks, because naming one costs two syncs.
 constexpr Duration kUnusedStreamTimeout = 3s;
@@ -158,7 +158,8 @@ MonotonicTime SharedLogClient::get_flush_time() const {
   if (directory_write_ || has_failed_request_) {
     return MonotonicTime::max();
   }
-  if (stored_stream_id_ != get_usable_stream_id() || unreleased_bytes_ >= kMinFlushBytes + extra_flush_bytes_) {
+  if (stored_stream_id_ != get_usable_stream_id() ||
+      unreleased_bytes_ >= kMinFlushBytes + extra_flush_bytes_) {
     return flush_backoff_.get_retry_time();
   }
   return unflushed_entries_.empty()

@@ -25,8 +25,8 @@ struct OpenSegment {
 
 // Creates, recycles and removes segment files on the bulk lane, so that a change of segment costs
 // the log lane no I/O. With Durability::kFsync every block of a segment is written in advance,
-// unless batches are large or in the background, or the disk is saturated: fdatasync then has no metadata to commit
-// (journal/durability.md).
+// unless batches are large or in the background, or the disk is saturated: fdatasync then has no
+// metadata to commit (journal/durability.md).
 class SegmentPool {
  public:
   SegmentPool(FileSystem& file_system, const LogOptions& options, uint64_t random_seed)

@@ -61,7 +61,8 @@ Status SegmentWriter::append_batch(std::span<const LogEntry> entries, bool is_ba
 }
 
 uint64_t SegmentWriter::count_foreground_batches() const {
-  return layout_.end.batch_count - layout_.extents.back().start.batch_count - background_batch_count_;
+  return layout_.end.batch_count - layout_.extents.back().start.batch_count -
+         background_batch_count_;
 }
 
 uint64_t SegmentWriter::count_charged_bytes() const {

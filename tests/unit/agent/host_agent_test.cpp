@@ -131,6 +131,7 @@ TEST_F(HostAgentTest, CountsTheTransfersOfSharingNodes) {
   neighbor.client->exchange_transfer_count(now, 1000);  // A node counts for at most 2.
   run_for(10ms);
   EXPECT_EQ(exchange_count().transfer_count, 3);
+  node.request_totals.request_count += 1000;  // An idle node does not wait for ticks.
   EXPECT_TRUE(run_until([&] { return exchange_count().is_between_ticks; }));
   EXPECT_TRUE(run_until([&] { return !exchange_count().is_between_ticks; }));
 

@@ -26,7 +26,7 @@ struct TestNode final : AgentSignals, DiskQueue, PeerSender {
       client->detach();
       attachment.reset();
     }
-    client->begin_iteration(now, {});
+    client->begin_iteration(now, request_totals);
     std::vector<DiskCompletion> directory_completions;
     for (; !directory_requests.empty() && !is_disk_stalled; directory_requests.pop_front()) {
       directory_completions.push_back(disk.directory->execute_request(directory_requests.front()));
@@ -44,6 +44,7 @@ struct TestNode final : AgentSignals, DiskQueue, PeerSender {
   bool is_disk_stalled = false;
   std::deque<DiskRequest> directory_requests;
   std::shared_ptr<TestAttachment> attachment;
+  RequestTotals request_totals;
   std::optional<AgentClient> client;  // Absent while the process is dead.
   std::optional<Status> result;       // Of the last request.
 };

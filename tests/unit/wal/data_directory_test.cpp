@@ -196,7 +196,7 @@ TEST_F(DataDirectoryTest, KeepsReleasedSegmentsUntilAbortedCheckpointOrRemovalRe
   EXPECT_EQ(count_segments(), kUsedCount);
 }
 
-TEST_F(DataDirectoryTest, PrewritesSegmentsOnlyWhileBatchesAreSmall) {
+TEST_F(DataDirectoryTest, PrewritesSegmentsOnlyForSmallForegroundBatches) {
   options.min_segment_bytes = options.max_segment_bytes = 8000;
   options.min_large_batch_bytes = 2000;
   ASSERT_TRUE(restart_process());
@@ -215,6 +215,15 @@ TEST_F(DataDirectoryTest, PrewritesSegmentsOnlyWhileBatchesAreSmall) {
   lose_power();
   ASSERT_TRUE(restart_process());
   EXPECT_EQ(loaded.contents.get_last_index(), 22);
+
+  for (uint64_t index = 23; index <= 150; ++index) {
+    WriteLog write = make_write(index, {std::string(100, 'x')});
+    write.is_background = true;
+    ASSERT_TRUE(run_with_maintenance(write));
+  }
+  EXPECT_EQ(get_spare_bytes(), kSegmentHeaderBytes);
+  write_batches(151, 166);
+  EXPECT_EQ(get_spare_bytes(), 8000);
 }
 
 TEST_F(DataDirectoryTest, PrewritesAWholeSegmentAtTheMinimumRateDespiteOneStall) {
