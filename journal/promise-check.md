@@ -1,10 +1,75 @@
 # Independent promise check
 
+## With the host agent
+
+Checked at commit 151c4c6 by a language model that had written none of the code, except the three fixes
+in [caveat-review.md](caveat-review.md#faults-found). No write was lost and no reply was wrong.
+
+Three servers and one client were virtual machines of 4 cores, with a 3 ms round trip, and cost 2.6 core-hours.
+Each server ran `slotkv-agent` with one node of each of four shards and a spare, a password and default
+settings. The checks kept their default tolerances, and the check of listed keys' owners was on.
+
+```sh
+slotkv-bench onsale --keys 100000 --rate 40000 --short-hold-share 0.3 --slots 300-16383 --migrate-slots 40 --import-bytes ...
+python3 -m checker record --rate 700 --transfers ...
+```
+
+| Run | On-sale operations | Migrations | Imports (rolled back) | History: writes | Reads | Slot moves |
+|---|---|---|---|---|---|---|
+| 1, 150 s | 5,998,224 | 263 | 263 (53) | 20,293 | 48,078 | 227 |
+| 2, 95 s | 3,796,748 | 197 | 197 (40) | 11,349 | 26,823 | 171 |
+
+`agent_sharing` was sampled each second. It was 1 on all 15 nodes in most samples between faults. The first
+7 s of run 1 had 31,746 shared log writes, 52,237 shared messages and 17,862 held acknowledgements.
+
+| Run | Fault of one machine, unless stated | Longest checkout stall, s |
+|---|---|---|
+| 1 | The agent is killed for 4 s; all agents for 2 s | under 0.1 |
+| 1 | The agent is paused for 4 s | 0.10 |
+| 1 | SIGKILL of its nodes, which the agent restarts | 0.17 |
+| 1 | Power loss: during backups; while isolated from all; plain | 0.49; 0.60; 0.51 |
+| 1 | Paused for 3 s; cut off outbound for 4 s | 0.62; 0.59 |
+| 1 | `replace-node`; the same while the third member's machine is cut off | under 0.1; 0.12 |
+| 1 | The wall clock steps an hour ahead and back, and the reverse on another machine | under 0.1 |
+| 1, 2 | The link between two servers is broken for 5 to 6 s | under 0.1 |
+| 2 | A disk of 20 operations/s; 3% packet loss with duplication and reordering | under 0.1 |
+| 2 | Its packets are delayed by 100 ms | 0.48 |
+| 1 | Power loss of all for 1 s | 5.0 |
+| 2 | The same, and one shared log is deleted | 2.9 |
+| 2 | The same while one machine is delayed; cut off. Another's disk is emptied | 5.5; 5.3 |
+| 2 | The same with all agents paused, and again 1 s into the restart | 5.7 |
+
+Primaries were not moved onto a machine before its fault, and roles were not sampled. So a stall under 0.2 s may
+mean that the machine had only replicas. Loading a data directory took 1.5 s of the 5.0.
+
+| Promise | Evidence |
+|---|---|
+| P1, P7: acknowledged writes survive | History and 2.4 million audit reads, through six power losses of all machines. After two, only one machine had the latest writes |
+| P2: transactions are atomic, isolated and redirected as a whole | History, and 299,244 checkouts |
+| P3, F1: no expired or unowned key | 937,239 checks of expired holds and 18,275 listed holds. Every slot's counter equaled a recount on every node |
+| P4, F3: replicas read a growing prefix and refuse writes | 44,963 replica reads in the history, and 4.7 million by the generator |
+| P5: an import is atomic | 460 imports with 2,237 reconnects, and the recorder's |
+| P6: primaries are linearizable; a refusal applies nothing | History, with 12,970 refusals and 4,092 unknown outcomes |
+| One wrong clock does not move expiry | History, within 25 ms |
+| One fault stops writes for at most 2 s, and an agent's for 0.4 s | 0.62 and 0.10 s |
+| Nodes rejoin by themselves | `cluster check`. One key in sixteen had the same string value and deadline on all three copies |
+| A backup is one instant | A client wrote a rising number to four shards in turn. Each of eight restored backups had a prefix of those writes, with all that preceded its start. Seven ran back to back through a power loss and a broken link |
+| Scans, import retries, the import budget (F2), memory limits | [Probes on one machine](caveat-review.md#inputs) |
+
+**The checks can fail.** After a power loss of all machines under `--durability replicated`, the generator reported
+232,978 lost writes, 104,331 backward reads and 11,629 partial imports, and the history 10,782 lost writes. The audit
+and the backup check had no control.
+
+Not checked: TLS, large values under faults, and monotonic clock faults on separate machines. The simulated power
+loss keeps direct writes and tears no block, so it cannot show a missing sync after a direct write.
+
+## Before the host agent
+
 Checked at commit 2df0a55 by a language model that wrote none of the server. No write was lost, and no reply
 was wrong outside two [documented limits](#limits-that-were-reproduced). One model and one run gave
 [false reports](#faults-in-the-checks).
 
-## Setup
+### Setup
 
 Six virtual machines with 6 or 8 cores and a 2 ms round trip: three servers with one node of each of three
 shards, and three clients. Clocks were set to the recorders' between runs, and drifted by up to 6 ms.
@@ -31,7 +96,7 @@ transaction that fails at its last command.
 | `WATCH` | Three clients increment each counter | Confirm each value once |
 | `CLUSTERSCAN` | 1,510 keys in fixed and moving slots | Return all of them |
 
-## Runs
+### Runs
 
 | Run | TLS | On-sale operations | History: writes | Reads | Value reads | Pipelined replies | Listings | Counts | Longest stall, s |
 |---|---|---|---|---|---|---|---|---|---|
@@ -53,7 +118,7 @@ transaction that fails at its last command.
 After each run but C, an audit recounted every slot on every node, and compared the string value and deadline
 of one key in sixteen across each shard's copies. The probes ran on clusters without load.
 
-## Faults and stalls
+### Faults and stalls
 
 Before most faults, the affected machine was made the primary of at least two shards. A reboot deletes the
 marker files. A *slow* disk has 20 operations/s and 1 MiB/s, and a *congested* one 100 and 20 MiB/s. A machine
@@ -109,7 +174,7 @@ sampled five times a second.
 7. The outage, 0.5 s to start the processes, and up to 3 s until the shard's last node has loaded its data
    directory. Slow disks add the time before the power loss.
 
-## Promises
+### Promises
 
 | Promise | Evidence |
 |---|---|
@@ -149,7 +214,7 @@ sampled five times a second.
 With failovers, the generator counted 272 accepted writes on nodes that it took for replicas. It cannot tell those
 from writes to a newly promoted primary. C, without failovers, had none.
 
-## Limits that were reproduced
+### Limits that were reproduced
 
 - A replica whose wall clock was 10 s behind, restarted at a round trip of 80 ms, returned keys up to 38 ms after
   their deadline: 44 of 325 reads exceeded the 25 ms tolerance. That is the one-way delay, as
@@ -157,7 +222,7 @@ from writes to a newly promoted primary. C, without failovers, had none.
 - The three nodes of a recreated shard, first restarted behind a partition, served reads and acknowledged writes,
   as [operations.md](../docs/operations.md#discarded-nodes) warns. They stopped within 0.8 s after it healed.
 
-## The checks can fail
+### The checks can fail
 
 | Control | Reported |
 |---|---|
@@ -172,7 +237,7 @@ Most probes of a refusal also send a request that must succeed. The audit had no
 limits detection near a deadline: in an earlier trial, a `DBSIZE` that is too high by one passed in 2,140 of 23,329
 replica records, and a seeded fault of the expiry forecast gave one wrong `DBSIZE` in two mass expiries.
 
-## Faults in the checks
+### Faults in the checks
 
 - **The replica model gave 3,116 false reports in A and B**, all during commits of 37 ms or more. It required one
   instant that is at most 25 ms before the request, and not after the next write. None exists while that write is
@@ -185,7 +250,7 @@ replica records, and a seeded fault of the expiry forecast gave one wrong `DBSIZ
 - In rehearsals on one machine, the generator migrated a slot that the listings take as fixed, and an audit
   began while the recorder was still writing. Both were corrected before the runs.
 
-### In earlier checks
+#### In earlier checks
 
 - The history recorder waited until its two shards ran no migration at all, then stopped without recording its
   own. That gave nine false `unowned_key_listed` reports. It now ignores other slots.
@@ -200,7 +265,7 @@ replica records, and a seeded fault of the expiry forecast gave one wrong `DBSIZ
 | A connection omits a key, and lists it again within the clock tolerance | The instant never decreases on a connection |
 | A primary lists a key up to 25 ms past its deadline on a `READONLY` connection | The transaction includes `ROLE`, and a primary is exact at its own `PTTL` |
 
-## Not checked
+### Not checked
 
 - Torn blocks and a physical power loss. The simulated one drops unsynced buffered writes, but keeps direct
   writes, and any sync saves all renames. So it cannot show a missing sync after either.
