@@ -10,7 +10,7 @@ constexpr int kSmoothingFactor = 8;
 constexpr int kMaxWritesPerCommit = 3;
 // A slower disk counts as if its writes took this many batch intervals.
 constexpr int kMaxIntervalsPerWrite = 2;
-// Half of a shorter write is not worth a sleep.
+// A shorter write is not worth an additional sleep.
 constexpr Duration kMinWriteDuration = 100us;
 // With fewer, many reads arrive before the next write, and need not wait for its commit.
 constexpr double kMinRequestsPerWrite = 10;
@@ -70,7 +70,7 @@ void CommitPacer::record_batch(const BatchSummary& batch, Duration interval) {
                             ? std::min(write_duration_, kMaxIntervalsPerWrite * interval)
                             : Duration{};
   awaited_index_ = uncommitted_index_;
-  delay_after_commit_ = unit / 2;
+  delay_after_commit_ = unit / 4;
   next_batch_time_ = batch.start_time + kMaxWritesPerCommit * unit;
 }
 

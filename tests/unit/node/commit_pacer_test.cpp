@@ -53,8 +53,8 @@ class CommitPacerTest : public testing::Test {
   Duration interval = 1ms;
 };
 
-TEST_F(CommitPacerTest, WaitsUpToThreeWritesForTheCommitAndThenHalfAWrite) {
-  EXPECT_EQ(commit_batches(), Delays(1200us, 200us));
+TEST_F(CommitPacerTest, WaitsUpToThreeWritesForTheCommitAndThenAQuarterOfOne) {
+  EXPECT_EQ(commit_batches(), Delays(1200us, 100us));
 }
 
 TEST_F(CommitPacerTest, WaitEndsWithoutACommit) {
@@ -116,7 +116,7 @@ TEST_F(CommitPacerTest, OneStalledWriteHardlyLengthensTheDelays) {
 
 TEST_F(CommitPacerTest, BatchIntervalBoundsTheDelaysOfASlowDisk) {
   write_duration = 50ms;
-  EXPECT_EQ(commit_batches(), Delays(6ms, 1ms));
+  EXPECT_EQ(commit_batches(), Delays(6ms, 500us));
   interval = 0us;
   EXPECT_EQ(commit_batches(1), kNoDelays);
 }
