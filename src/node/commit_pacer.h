@@ -19,8 +19,8 @@ struct CommitProgress {
 // Times a primary's batches by its commits. Otherwise clients that wait for their replies form
 // groups whose log writes alternate, and each group waits for the other's write before its own.
 //
-// The next batch waits for the commit of the previous one, and then a quarter of a log write for the
-// clients that were just answered. The first wait is bounded by a few log writes too, so long
+// The next batch waits for the commit of the previous one, and then a quarter of a log write for
+// the clients that were just answered. The first wait is bounded by a few log writes too, so long
 // network round trips still overlap. There is no wait for a single connection, or while a log
 // write serves very few or very many requests. See journal/closed-loops.md.
 class CommitPacer {
