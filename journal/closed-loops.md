@@ -74,3 +74,5 @@ loops for open ones. Six continuous runs; the last two rows have both patches an
 It cannot simply be deleted. Without it, one shard in open loop fell from 190 to 126 thousand operations per
 CPU-second at 200,000 multiplexed operations/s, and from 21 to 15 at 20,000 pooled. A better test for closed
 loops would raise their rate by a fifth. The present one takes the lower of two 6 ms probes, and accepts 90% of that.
+Taking the higher probe, up to 1.25 times the lower, raised the two rates by 8 and 4% in six runs. But the pooled
+open loop fell from 24 (20-25) to 18 (16-21) thousand operations per CPU-second, so it was not adopted.
