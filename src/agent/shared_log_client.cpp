@@ -8,10 +8,7 @@
 namespace slotkv {
 namespace {
 
-// Each flush draws its threshold, so that nodes with equal write rates do not occupy the disk
-// together. Unflushed bytes are written again whenever the shared log changes its file.
-constexpr size_t kMinFlushBytes = kMaxSharedStreamBytes / 8;
-constexpr size_t kMaxFlushBytes = kMaxSharedStreamBytes / 2;
+constexpr size_t kFlushBytes = kMaxSharedStreamBytes / 2;
 constexpr Duration kFlushInterval = 1s;
 // A stream outlasts short pauses of the ticks, because naming one costs two syncs.
 constexpr Duration kUnusedStreamTimeout = 3s;
@@ -158,8 +155,7 @@ MonotonicTime SharedLogClient::get_flush_time() const {
   if (directory_write_ || has_failed_request_) {
     return MonotonicTime::max();
   }
-  if (stored_stream_id_ != get_usable_stream_id() ||
-      unreleased_bytes_ >= kMinFlushBytes + extra_flush_bytes_) {
+  if (stored_stream_id_ != get_usable_stream_id() || unreleased_bytes_ >= kFlushBytes) {
     return flush_backoff_.get_retry_time();
   }
   return unflushed_entries_.empty()
@@ -177,7 +173,8 @@ void SharedLogClient::advance_requests() {
   }
   if (!request_ || request_state_ != RequestState::kQueued) {
     if (now_ >= get_flush_time()) {
-      start_directory_write({.is_background = true});
+      // At a lower write rate, prewriting segments is rare and makes the flushes cheaper.
+      start_directory_write({.is_background = now_ - first_unflushed_time_ < kFlushInterval / 2});
     }
   } else if (auto* write = std::get_if<WriteLog>(&*request_)) {
     request_state_ = RequestState::kInDirectory;
@@ -215,7 +212,6 @@ void SharedLogClient::finish_directory_write(const DiskCompletion& completion) {
         unflushed_entries_.begin(),
         unflushed_entries_.begin() + static_cast<ptrdiff_t>(write.entry_count));
     first_unflushed_time_ = now_;
-    extra_flush_bytes_ = random_.draw_below(kMaxFlushBytes - kMinFlushBytes);
     if (write.stream_bytes > 0 && write.stream_id == stream_id_ && stream_id_) {
       unreleased_bytes_ -= write.stream_bytes;
       if (!send_record({StreamOperation::kRelease, stream_id_, write.stream_bytes})) {

@@ -91,7 +91,6 @@ class SharedLogClient final : public DiskQueue {
   std::vector<LogEntry> unflushed_entries_;
   MonotonicTime first_unflushed_time_;
   size_t unreleased_bytes_ = 0;
-  size_t extra_flush_bytes_ = 0;  // The random part of the next flush's threshold.
 
   ByteBuffer encoded_write_;
   ByteBuffer encoded_record_;

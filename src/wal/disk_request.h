@@ -53,7 +53,7 @@ struct WriteLog {
   // Stored after the entries. Unless it is zero, the log may continue in this stream of the shared
   // log.
   std::optional<SharedStreamId> shared_stream_id;
-  // The shared log already holds all `entries`, so no commit waits for this write.
+  // No commit waits for this write, and it is no reason to prewrite a segment.
   bool is_background = false;
 };
 
