@@ -2,15 +2,27 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <vector>
 
 namespace slotkv {
 namespace {
 
-constexpr double kMaxLoadPerCore = 0.75;
-constexpr double kTargetLoadPerCore = 0.64;
+// The work of a tick arrives at once, so a higher load raises the latency.
+constexpr double kMaxLoadPerCore = 0.55;
+constexpr double kTargetLoadPerCore = 0.47;
 // A core with more of other work is exchanged.
 constexpr double kMaxForeignLoad = 0.25;
+// Nodes move only to take this much load from the busiest core.
+constexpr double kMinLoadReduction = 0.1;
+// Spreads the nodes whose load is not known yet.
+constexpr double kMinNodeLoad = 0.01;
+
+using CoreLoads = std::map<size_t, double>;
+
+double find_max_load(const CoreLoads& loads) {
+  return std::ranges::max_element(loads, {}, &CoreLoads::value_type::second)->second;
+}
 
 }  // namespace
 
@@ -49,6 +61,44 @@ const CoreSet& CoreAllocator::select_cores(const CoreSet& permitted_cores,
     }
   }
   return cores_;
+}
+
+void assign_cores(const CoreSet& cores, std::span<CoreAssignment> assignments) {
+  CoreLoads new_loads;
+  for (size_t core = 0; core < cores.size(); ++core) {
+    if (cores[core]) {
+      new_loads[core] = 0;
+    }
+  }
+  CoreLoads old_loads = new_loads;
+  bool is_assignment_valid = cores.any();
+  std::vector<std::pair<CoreAssignment*, std::optional<size_t>>> new_cores;
+  for (CoreAssignment& assignment : assignments) {
+    if (assignment.core && cores[*assignment.core]) {
+      old_loads[*assignment.core] += assignment.load;
+    } else {
+      is_assignment_valid = false;
+    }
+    new_cores.emplace_back(&assignment, std::nullopt);
+  }
+
+  // The busiest nodes come first. They are the primaries, which also run at the same time.
+  std::ranges::stable_sort(new_cores, std::greater(),
+                           [](const auto& entry) { return entry.first->load; });
+  for (auto& [assignment, core] : new_cores) {
+    if (const auto least_loaded =
+            std::ranges::min_element(new_loads, {}, &CoreLoads::value_type::second);
+        least_loaded != new_loads.end()) {
+      core = least_loaded->first;
+      least_loaded->second += std::max(assignment->load, kMinNodeLoad);
+    }
+  }
+  if (!is_assignment_valid ||
+      find_max_load(old_loads) - find_max_load(new_loads) >= kMinLoadReduction) {
+    for (const auto& [assignment, core] : new_cores) {
+      assignment->core = core;
+    }
+  }
 }
 
 }  // namespace slotkv

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "agent/agent_memory.h"
@@ -22,5 +23,14 @@ class CoreAllocator {
   Random random_;
   CoreSet cores_;
 };
+
+struct CoreAssignment {
+  double load = 0;  // A share of one core.
+  std::optional<size_t> core;
+};
+
+// Gives each node one of `cores`, or none if there are none, so that the cores have similar loads.
+// A node that moves loses its cached data, so nothing changes for a small gain.
+void assign_cores(const CoreSet& cores, std::span<CoreAssignment> assignments);
 
 }  // namespace slotkv
