@@ -1,0 +1,72 @@
+# Sharing wake-ups, messages and syncs among a host's nodes
+
+## Problem
+
+At 12,500 operations/s a node's batch holds a dozen requests, and each batch pays alone for its wake-ups, two
+peer messages, their acknowledgements and three syncs. `python3 -m benchmarks.density` runs twelve such shards
+on three simulated hosts and nine cores. Figures are µs of CPU time per operation for all nodes, agents and kernel
+threads, with multiplexed clients, on an idle 32-vCPU VM. Each range covers three or more runs. The VMs differ by
+about 15%, so compare only within a table.
+
+| System | CPU µs | Checkout p99, ms |
+|---|---|---|
+| Valkey 9.1, `WAIT 1`, no disk | 48.3-49.8 | 4.5-5.25 |
+| slotkv with agents that never tick | 53-57 | |
+| slotkv with a tick of 2 ms, before the tuning below | 18.4-22 | 4.2-7.6 |
+
+## Design
+
+**The agent knows nothing of Raft.** The first design let it acknowledge entries for a replica, which needs a
+delegation that the replica must revoke before it votes. Instead the replica wakes once per tick, checks and applies
+the entries itself, and hands over its log write together with the finished acknowledgement. The agent only
+holds that message until the sync. This costs a wake-up for each replica and tick, which is why we have 0.25 wake-ups per
+operation where the model has 0.22. In return no Raft rule has a second implementation.
+
+**The agent is optional at every instant.** A node keeps its own log, links and pacers, and returns to them when
+ticks stop for 100 ms. So a dead or paused agent is no new way to lose a host. The price is two paths.
+
+**Hot nodes do not share.** From 35% of a core, a node fills its own batches, and would hold up each phase of the
+tick for its neighbors. Writes over 128 KiB also go to the node's own log.
+
+**The shared log is two files that alternate**, each starting with a snapshot of the open streams. A ring would let
+one paused node pin its tail.
+
+## Tuning
+
+| Tick | CPU µs | p99, ms | Wake-ups per operation |
+|---|---|---|---|
+| 1.5 ms | 22.4-23.2 | 4.0-4.5 | |
+| 2 ms, chosen | 18.4-22 | 4.2-7.6 | 0.25 |
+| 2.5 ms | 16.9-18.5 | 4.8-5.1 | 0.215 |
+
+2.5 ms leaves no room under the limit of 5.25 ms for a slower disk.
+
+| Cores of the sharing nodes | CPU µs | p99, ms |
+|---|---|---|
+| Any | 23.2 | 4.0 |
+| A common set, loaded to at most 95% | 16.4-20 | 5.4-8.5 |
+| To 75% | 18.4-22 | 4.2-7.6 |
+| To 45% | 21 | 4.0-4.4 |
+| One core of the set for each node, to 75% | 18.1-19.7 | |
+| The same to 55%, chosen | 17.7-19.9 | 4.3-4.9 |
+
+| Other attempt | Result |
+|---|---|
+| Waking a host's replicas together, after all bundles have arrived | 6% less in one comparison. Kept |
+| Polling the agent's links only in the phases that use them | 0.01 fewer wake-ups per operation. Kept |
+| Forking the nodes without `exec` | 0.91 times ([agent-supervisor.md](agent-supervisor.md)). Kept |
+| A blocking sync in the agent's thread | 18.6 against 17.0 µs. Rejected |
+| Link-time optimization | 11% in the first comparison, nothing when repeated. Rejected |
+
+## Pooled clients
+
+With three generator threads, pooled clients seemed to cost 24-33 µs against Valkey's 46-55. But the generator was
+saturated, and so batched for the server. With ten threads it is 33-37 against 55-56. Each request has its own
+`recv` and `send`, which no tick removes.
+
+## Not built yet
+
+- A tick that adapts to the measured commit latency. The table above bounds its gain at about 10%.
+- The null shard in this layout, as a roofline.
+- Lean processes without an agent, beyond the null models.
+- A hot node through the shared log. The threshold of 35% is reasoned, not measured.
