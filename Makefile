@@ -26,7 +26,7 @@ run: build ## Serve a short checked on-sale on a local cluster
 	python3 -m scripts.run_demo $(RUN_FLAGS)
 
 test: build-tests packages-package ## Run the unit, simulation, integration, client and short fault tests
-	scripts/create_environments.sh valkey redis
+	scripts/create_environments.sh valkey redis redis6
 	JOBS=$(JOBS) scripts/build_release.sh
 	scripts/install_promtool.sh
 	scripts/install_node_packages.sh
@@ -59,6 +59,7 @@ fuzz: packages-build packages-fuzz build/fuzz/build.ninja ## Fuzz each parser fo
 
 bench: build ## Compare with Valkey and Redis (needs micromamba)
 	scripts/create_environments.sh valkey redis
+	python3 -m benchmarks.density $(DENSITY_FLAGS)
 	python3 -m benchmarks.compare $(BENCH_FLAGS)
 
 survey: build ## Time every kind of request beside Valkey and Redis (needs micromamba)

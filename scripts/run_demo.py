@@ -1,4 +1,4 @@
-"""Serves a short checked on-sale on a local cluster of three shards.
+"""Serves a short checked on-sale on a local cluster with one shard for each core, from 3 to 12.
 
 Meanwhile 300 slots migrate back and forth, an import streams into them, and one primary is killed
 and restarted. Unknown options go to `slotkv-bench onsale`.
@@ -23,15 +23,15 @@ from benchmarks.clusters import (
     run_slotkv_cluster,
 )
 
-SHARD_COUNT = 3
+SHARD_COUNT = min(max(len(os.sched_getaffinity(0)), 3), 12)
 KILL_SECOND = 4
 RESTART_SECOND = 7
 # 12,500 operations/s for each shard is the average of 1.5 million over 120 shards.
 ONSALE_FLAGS = [
-    "--rate=37500",
+    f"--rate={12_500 * SHARD_COUNT}",
     "--duration=12",
-    "--threads=1",
-    "--keys=300000",
+    f"--threads={SHARD_COUNT // 3}",
+    f"--keys={100_000 * SHARD_COUNT}",
     "--migrate-slots=300",
     "--import-bytes=48mb",
 ]
