@@ -312,9 +312,13 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
     outcome = {WaitReason::kStreams};
   } else if (!writer_ && reader_->get_expiry_dependency().earliest_live <=
                              bound_request_time(attempt.progress)) {
-    // The key may have expired, or a renewal may be in flight. Only the primary knows which.
-    if (Admission admission = admit_after_barrier(BarrierKind::kLogEntry, admission_state_,
-                                                  unit.requirements, attempt.progress);
+    // The key may have expired, or a renewal may be in flight. Only the primary knows which. For a
+    // key that is probably live, the primary's time suffices, and that needs no log entry.
+    const bool is_probably_live = !attempt.progress.passed_barrier &&
+                                  reader_->get_expiry_dependency().earliest_live > shard_time_;
+    if (Admission admission =
+            admit_after_barrier(is_probably_live ? BarrierKind::kReadIndex : BarrierKind::kLogEntry,
+                                admission_state_, unit.requirements, attempt.progress);
         !admission.is_granted()) {
       outcome = std::move(admission);
     }
