@@ -96,16 +96,11 @@ void AgentClient::measure_load(MonotonicTime now, RequestTotals totals) {
 }
 
 void AgentClient::update_cores() {
-  const uint64_t version =
-      channel_.is_sharing ? channel_.attachment->memory.core_set_version.load() : 0;
-  if (std::exchange(core_set_version_, version) == version) [[likely]] {
+  const uint32_t number = channel_.is_sharing ? channel_.attachment->memory.core_number.load() : 0;
+  if (std::exchange(core_number_, number) == number) [[likely]] {
     return;
   }
-  CoreSet cores;
-  for (size_t index = 0; version != 0 && index < cores.size() / 64; ++index) {
-    cores |= CoreSet(channel_.attachment->memory.core_words[index].load()) << (64 * index);
-  }
-  signals_.set_loop_cores(cores);
+  signals_.set_loop_cores(number == 0 ? CoreSet() : CoreSet(1) << (number - 1));
 }
 
 void AgentClient::finish_iteration(uint64_t request_count) {

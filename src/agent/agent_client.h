@@ -75,7 +75,7 @@ class AgentClient {
   uint64_t tick_number_ = 0;
   MonotonicTime tick_time_;  // When this node first saw that number.
   uint64_t taken_tick_number_ = 0;
-  uint64_t core_set_version_ = 0;  // Zero while the node uses its own cores.
+  uint32_t core_number_ = 0;  // Zero while the node uses its own cores.
   Duration former_user_time_{};
   Duration former_system_time_{};
 

@@ -54,8 +54,8 @@ struct NodeMemory {
   std::atomic<uint32_t> host_transfer_count;   // The sum of all nodes' `transfer_count`.
   std::atomic<uint64_t> durable_record_count;  // Of the node's kOpen and kAppend records.
   std::atomic<uint64_t> refused_stream_id;     // Set before its kOpen record counts as durable.
-  std::atomic<uint64_t> core_set_version;      // Follows each change of `core_words`.
-  std::atomic<Duration> agent_user_time;       // This node's share of the agent's CPU time.
+  std::atomic<uint32_t> core_number;      // One plus the index of the node's core, or zero for any.
+  std::atomic<Duration> agent_user_time;  // This node's share of the agent's CPU time.
   std::atomic<Duration> agent_system_time;
 
   // Written by both.
@@ -69,7 +69,6 @@ struct NodeMemory {
   std::atomic<uint32_t> load_per_mille;  // Of a core. Zero unless the node shares.
   std::atomic<uint32_t> transfer_count;  // See HostSharing. Zero unless the node shares.
 
-  std::array<std::atomic<uint64_t>, CoreSet().size() / 64> core_words;  // Written by the agent.
   RingMemory to_agent;
   RingMemory from_agent;
 };

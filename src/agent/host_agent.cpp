@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent/core_allocator.h"
 #include "util/log.h"
 #include "util/serialization.h"
 
@@ -17,12 +18,15 @@ constexpr size_t kMaxUnwrittenBytes = 64 * kKiB;
 constexpr uint64_t kMaxRequestsPerSample = 100'000;
 constexpr uint32_t kMaxTransfersPerNode = 2;
 
+double read_node_load(const NodeMemory& memory) {
+  return std::min<uint32_t>(memory.load_per_mille, 1000) / 1000.0;
+}
+
 }  // namespace
 
 void HostAgent::attach_node(uint16_t port, NodeMemory& memory) {
   SLOTKV_CHECK(find_node(port) == nullptr);
   nodes_.push_back({port, memory});
-  publish_cores(memory);
 }
 
 // The last request of a node that has stopped closes its stream.
@@ -318,7 +322,7 @@ bool HostAgent::wake_nodes() {
 double HostAgent::sum_node_loads() const {
   double sum = 0;
   for (const AttachedNode& node : nodes_) {
-    sum += std::min<uint32_t>(node.memory.load_per_mille, 1000) / 1000.0;
+    sum += read_node_load(node.memory);
   }
   return sum;
 }
@@ -332,18 +336,17 @@ void HostAgent::distribute_cpu_time(Duration user_time, Duration system_time) {
   }
 }
 
-void HostAgent::set_shared_cores(const CoreSet& cores) {
-  shared_cores_ = cores;
-  for (AttachedNode& node : nodes_) {
-    publish_cores(node.memory);
+void HostAgent::assign_node_cores(const CoreSet& cores) {
+  std::vector<CoreAssignment> assignments;
+  assignments.reserve(nodes_.size());
+  for (const AttachedNode& node : nodes_) {
+    assignments.push_back({read_node_load(node.memory), node.core});
   }
-}
-
-void HostAgent::publish_cores(NodeMemory& memory) const {
-  for (size_t index = 0; index < memory.core_words.size(); ++index) {
-    memory.core_words[index] = ((shared_cores_ >> (64 * index)) & CoreSet(UINT64_MAX)).to_ullong();
+  assign_cores(cores, assignments);
+  for (size_t index = 0; AttachedNode & node : nodes_) {
+    node.core = assignments[index++].core;
+    node.memory.core_number = node.core ? *node.core + 1 : 0;
   }
-  ++memory.core_set_version;
 }
 
 }  // namespace slotkv

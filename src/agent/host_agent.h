@@ -52,8 +52,8 @@ class HostAgent {
   double sum_node_loads() const;
   // Divides CPU time of the agent among the nodes, which report it.
   void distribute_cpu_time(Duration user_time, Duration system_time);
-  // Confines the sharing nodes to `cores`, unless it is empty.
-  void set_shared_cores(const CoreSet& cores);
+  // Confines each sharing node to one of `cores`, unless it is empty.
+  void assign_node_cores(const CoreSet& cores);
 
  private:
   enum class Phase : uint8_t {
@@ -74,6 +74,7 @@ class HostAgent {
     ByteBuffer held_messages;     // Sized requests that wait for the next write.
     ByteBuffer writing_messages;  // Those that wait for the present one.
     uint64_t request_count = 0;
+    std::optional<size_t> core;
     Duration agent_user_time{};
     Duration agent_system_time{};
   };
@@ -93,7 +94,6 @@ class HostAgent {
   bool needs_wakeup(const AttachedNode& node) const;
   // Returns whether it has woken any.
   bool wake_nodes();
-  void publish_cores(NodeMemory& memory) const;
 
   HostMemory& memory_;
   SharedLogWriter& log_;
@@ -103,7 +103,6 @@ class HostAgent {
   std::list<AttachedNode> nodes_;
   ByteBuffer request_copy_;
   std::vector<uint16_t> woken_ports_;
-  CoreSet shared_cores_;
 
   MonotonicTime now_;
   MonotonicTime tick_time_;

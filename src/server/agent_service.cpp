@@ -230,8 +230,8 @@ void AgentService::sample_load(MonotonicTime now) {
   }
   const CoreSet& cores =
       core_allocator_.select_cores(confinement_.read_permitted_cores(), core_loads, own_load);
+  agent_.assign_node_cores(cores);
   if (std::exchange(shared_cores_, cores) != cores) {
-    agent_.set_shared_cores(cores);
     confinement_.confine_thread(cores);
   }
 }
