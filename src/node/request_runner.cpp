@@ -143,6 +143,9 @@ size_t RequestRunner::run_charged_turn(const Turn& turn, size_t begin_index) {
       run_turn(turn, begin_index, start_time + scheduler_.get_credit(connection.account));
   executor_.start_timing();
   const Duration duration = executor_.get_last_batch_duration() - start_time;
+  if (end_index == begin_index) [[unlikely]] {
+    scheduler_.restore_debts();
+  }
   scheduler_.charge_connection(connection, duration);
   if (const size_t effect_bytes = node_.keyspace.get_open_effects().size();
       effect_bytes > old_effect_bytes) {

@@ -57,7 +57,8 @@ ClientConnection* WorkScheduler::take_deferred_connection() {
     if (has_run_connection_ && now_ - last_switch_time_ < kContentionPeriod) {
       return nullptr;
     }
-    round_end_ = connection.account.used_time + kQuantum;
+    forgiven_debt_ = kQuantum - get_credit(connection.account);
+    round_end_ += forgiven_debt_;
   }
   connection.leave_queues();
   return &connection;
@@ -85,6 +86,7 @@ void WorkScheduler::postpone_connection(ClientConnection& connection, Duration e
 void WorkScheduler::charge_connection(ClientConnection& connection, Duration duration) {
   charge_account(connection.account, duration);
   has_run_connection_ = true;
+  forgiven_debt_ = {};
   if (std::exchange(last_client_id_, connection.session.id) != connection.session.id) {
     last_switch_time_ = now_;
   }

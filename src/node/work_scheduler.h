@@ -30,6 +30,9 @@ class WorkScheduler {
   // Each removes the next connection of its kind from the scheduler, or returns null.
   ClientConnection* take_runnable_connection();
   ClientConnection* take_deferred_connection();
+  // Undoes what take_deferred_connection forgave, because the connection had to wait. The others
+  // may have been idle only because they wait for the same event.
+  void restore_debts() { round_end_ -= std::exchange(forgiven_debt_, {}); }
   // Returns a connection that has further requests.
   void enqueue_connection(ClientConnection& connection);
   // Defers a connection behind all others that were postponed, as if they shared one account.
@@ -71,6 +74,7 @@ class WorkScheduler {
   NodeControl& control_;
   MonotonicTime now_;
   Duration round_end_{};  // An account whose used_time is below this has credit.
+  Duration forgiven_debt_{};  // For the present turn.
   Duration last_postponed_time_{};
   Duration step_start_time_{};
   ScheduleList runnable_;
