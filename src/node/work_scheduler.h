@@ -73,7 +73,7 @@ class WorkScheduler {
 
   NodeControl& control_;
   MonotonicTime now_;
-  Duration round_end_{};  // An account whose used_time is below this has credit.
+  Duration round_end_{};      // An account whose used_time is below this has credit.
   Duration forgiven_debt_{};  // For the present turn.
   Duration last_postponed_time_{};
   Duration step_start_time_{};

@@ -65,6 +65,18 @@ TEST_F(FairnessTest, PingOvertakesRequestsForTheSlotMap) {
   EXPECT_TRUE(wait_for_other_clients());
 }
 
+// After each script, all requests wait until a replica confirms the shard time.
+TEST_F(FairnessTest, PipelineCatchesUpBetweenRequestsThatInterruptTheShardClock) {
+  ASSERT_EQ(client.run_command({"CONFIG", "SET", "script-timeout-ms", "1000"}), "OK");
+  start_clients(2, "EVAL \"for i = 1, 2000 do redis.call('SINTERCARD', 1, KEYS[1]) end\" 1 " + key,
+                40);
+  world.run_for(1s);
+  start_clients(1, "SINTERCARD 1 " + key, 200);
+  world.run_for(2s);
+  EXPECT_EQ(finished_count, 1);
+  EXPECT_TRUE(wait_for_other_clients());
+}
+
 TEST_F(FairnessTest, WaitersCauseNoIterationsAndDoNotSlowCommits) {
   const NodeServices& node = primary.get_services();
   const auto count_batches = [&] {

@@ -71,6 +71,20 @@ TEST_F(ReplicaExpiryTest, DistantRestartedReplicaNeedsBarriersOnlyNearADeadline)
   EXPECT_EQ(reader.run_command({"EXISTS", key}), "0");
 }
 
+TEST_F(ReplicaExpiryTest, ReadShortlyBeforeADeadlineNeedsNoLogEntry) {
+  ASSERT_EQ(replica_client.run_command({"READONLY"}), "OK");
+  ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "2000"}), "OK");
+  ASSERT_EQ(replica_client.run_command({"DBSIZE"}), "1");  // The first barrier also takes an entry.
+  const ReplicatedLog& log = primary.get_services().log;
+  run_until_primary_time(log.get_state_time() + 1900ms);
+  const LogIndex last_index = log.get_last_position().index;
+  for (int count = 0; count < 5; ++count) {
+    EXPECT_EQ(replica_client.run_command({"GET", key}), "held");
+  }
+  EXPECT_EQ(replica.get_services().statistics.barrier_wait_count, 6);
+  EXPECT_EQ(log.get_last_position().index, last_index);
+}
+
 TEST_F(ReplicaExpiryTest, GrowingDelayAndASlowWallClockKeepNoKeyAlive) {
   ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "5000"}), "OK");
   const UnixTime deadline = primary.get_services().log.get_state_time() + 5s;

@@ -44,9 +44,13 @@ TEST(ScenarioTest, AgentSeedsReplayExactlyAndShareTheirWork) {
   const auto measure_coverage = [](Feature feature) {
     const FeatureSelection selection{.required = {feature}, .draws_others = false};
     AgentCoverage total;
-    for (uint64_t seed = 1; seed <= 2; ++seed) {
+    // Under faults, the shared writes of one seed range from ten to thousands.
+    for (uint64_t seed = 1; seed <= 10; ++seed) {
       const ScenarioResult result = run_scenario(seed, selection);
-      EXPECT_EQ(run_scenario(seed, selection).trace_digest, result.trace_digest) << "seed=" << seed;
+      if (seed <= 2) {
+        EXPECT_EQ(run_scenario(seed, selection).trace_digest, result.trace_digest)
+            << "seed=" << seed;
+      }
       total += result.coverage.agent;
     }
     return total;
@@ -58,8 +62,8 @@ TEST(ScenarioTest, AgentSeedsReplayExactlyAndShareTheirWork) {
   EXPECT_GT(with_empty_logs.missing_stream_count, 0);
   with_faults += with_empty_logs;
   for (const AgentCoverage& coverage : {without_faults, with_faults}) {
-    EXPECT_GT(coverage.shared_write_count, 1000);
-    EXPECT_GT(coverage.held_message_count, 500);
+    EXPECT_GT(coverage.shared_write_count, 3000);
+    EXPECT_GT(coverage.held_message_count, 1500);
     EXPECT_GT(coverage.tick_count, 0);
   }
 }
