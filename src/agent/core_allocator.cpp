@@ -11,6 +11,8 @@ namespace {
 // The work of a tick arrives at once, so a higher load raises the latency.
 constexpr double kMaxLoadPerCore = 0.55;
 constexpr double kTargetLoadPerCore = 0.47;
+// With more load on every permitted core, the kernel balances the nodes.
+constexpr double kSaturatedLoadPerCore = 0.7;
 // A core with more of other work is exchanged.
 constexpr double kMaxForeignLoad = 0.25;
 // Nodes move only to take this much load from the busiest core.
@@ -31,8 +33,9 @@ const CoreSet& CoreAllocator::select_cores(const CoreSet& permitted_cores,
   cores_ &= permitted_cores;
   const size_t old_count = cores_.count();
   const auto min_count = static_cast<size_t>(std::ceil(own_load / kMaxLoadPerCore));
-  const size_t count = std::clamp(old_count, min_count,
-                                  static_cast<size_t>(std::ceil(own_load / kTargetLoadPerCore)));
+  const auto max_count = static_cast<size_t>(std::ceil(own_load / kTargetLoadPerCore));
+  const size_t count =
+      std::min(std::clamp(old_count, min_count, max_count), permitted_cores.count());
 
   // Other agents on this machine see the same loads, so chance must separate their choices.
   double foreign_load = -own_load;
@@ -55,7 +58,9 @@ const CoreSet& CoreAllocator::select_cores(const CoreSet& permitted_cores,
   }
   std::ranges::sort(candidates);
   cores_.reset();
-  if (count > 0 && count < candidates.size() && candidates[count - 1].first < 2 * kMaxForeignLoad) {
+  if (count > 0 && count <= candidates.size() &&
+      own_load <= kSaturatedLoadPerCore * static_cast<double>(count) &&
+      candidates[count - 1].first < 2 * kMaxForeignLoad) {
     for (size_t index = 0; index < count; ++index) {
       cores_.set(candidates[index].second);
     }

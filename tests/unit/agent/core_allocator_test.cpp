@@ -56,7 +56,11 @@ TEST(CoreAllocatorTest, LeavesACoreThatAnotherProgramOccupies) {
 
 TEST(CoreAllocatorTest, SelectsNoCoresOnABusyMachine) {
   EXPECT_TRUE(CoreAllocator(1).select_cores(kFourCores, {{1, 1, 1, 1}}, 0.4).none());
-  EXPECT_TRUE(CoreAllocator(1).select_cores(kFourCores, {{0.5, 0.5, 0.5, 0.5}}, 2).none());
+  EXPECT_TRUE(CoreAllocator(1).select_cores(kFourCores, {{0.8, 0.8, 0.8, 0.8}}, 3.2).none());
+}
+
+TEST(CoreAllocatorTest, SelectsAllCoresOfAHalfLoadedMachine) {
+  EXPECT_EQ(CoreAllocator(1).select_cores(kFourCores, {{0.6, 0.6, 0.6, 0.6}}, 2.4), kFourCores);
 }
 
 TEST(CoreAssignmentTest, SeparatesTheBusiestNodes) {
