@@ -9,8 +9,8 @@ namespace slotkv {
 namespace {
 
 // The work of a tick arrives at once, so a higher load raises the latency.
-constexpr double kMaxLoadPerCore = 0.55;
-constexpr double kTargetLoadPerCore = 0.47;
+constexpr double kMaxLoadPerCore = 0.37;
+constexpr double kTargetLoadPerCore = 0.32;
 // With more load on every permitted core, the kernel balances the nodes.
 constexpr double kSaturatedLoadPerCore = 0.7;
 // A core with more of other work is exchanged.
@@ -88,8 +88,8 @@ void assign_cores(const CoreSet& cores, std::span<CoreAssignment> assignments) {
   }
 
   // The busiest nodes come first. They are the primaries, which also run at the same time.
-  std::ranges::stable_sort(new_cores, std::greater(),
-                           [](const auto& entry) { return entry.first->load; });
+  std::ranges::sort(new_cores, {},
+                    [](const auto& entry) { return std::pair(-entry.first->load, entry.first); });
   for (auto& [assignment, core] : new_cores) {
     if (const auto least_loaded =
             std::ranges::min_element(new_loads, {}, &CoreLoads::value_type::second);

@@ -20,15 +20,15 @@ std::vector<int> list_cores(const std::vector<CoreAssignment>& assignments) {
 
 TEST(CoreAllocatorTest, SelectsTheIdlestPermittedCores) {
   CoreAllocator allocator(1);
-  EXPECT_EQ(allocator.select_cores(CoreSet(0b11110), {{0, 0.9, 0.1, 0.9, 0.1}}, 0.8),
+  EXPECT_EQ(allocator.select_cores(CoreSet(0b11110), {{0, 0.9, 0.1, 0.9, 0.1}}, 0.6),
             CoreSet(0b10100));
 }
 
 TEST(CoreAllocatorTest, KeepsTheCoresThatOnlyItsOwnLoadOccupies) {
   CoreAllocator allocator(1);
-  ASSERT_EQ(allocator.select_cores(kFourCores, {{0, 0, 0.4, 0.4}}, 0.8), CoreSet(0b11));
+  ASSERT_EQ(allocator.select_cores(kFourCores, {{0, 0, 0.4, 0.4}}, 0.6), CoreSet(0b11));
   for (int index = 0; index < 50; ++index) {
-    EXPECT_EQ(allocator.select_cores(kFourCores, {{0.4, 0.4, 0, 0}}, 0.8), CoreSet(0b11));
+    EXPECT_EQ(allocator.select_cores(kFourCores, {{0.3, 0.3, 0, 0}}, 0.6), CoreSet(0b11));
   }
 }
 
@@ -37,25 +37,25 @@ TEST(CoreAllocatorTest, FollowsTheLoadWithHysteresis) {
   const auto count_cores = [&](double own_load) {
     return allocator.select_cores(kFourCores, {{0, 0, 0, 0}}, own_load).count();
   };
-  EXPECT_EQ(count_cores(0.5), 1U);
-  EXPECT_EQ(count_cores(0.6), 2U);
-  EXPECT_EQ(count_cores(0.5), 2U);
-  EXPECT_EQ(count_cores(0.4), 1U);
+  EXPECT_EQ(count_cores(0.35), 1U);
+  EXPECT_EQ(count_cores(0.4), 2U);
+  EXPECT_EQ(count_cores(0.35), 2U);
+  EXPECT_EQ(count_cores(0.3), 1U);
 }
 
 TEST(CoreAllocatorTest, LeavesACoreThatAnotherProgramOccupies) {
   CoreAllocator allocator(1);
-  CoreSet cores = allocator.select_cores(kFourCores, {{0, 0.3, 0.3, 0.3}}, 0.4);
+  CoreSet cores = allocator.select_cores(kFourCores, {{0, 0.3, 0.3, 0.3}}, 0.3);
   ASSERT_EQ(cores, CoreSet(0b1));
   for (int index = 0; index < 50 && cores[0]; ++index) {
-    cores = allocator.select_cores(kFourCores, {{1, 0, 0, 0}}, 0.4);
+    cores = allocator.select_cores(kFourCores, {{1, 0, 0, 0}}, 0.3);
   }
   EXPECT_EQ(cores.count(), 1U);
   EXPECT_FALSE(cores[0]);
 }
 
 TEST(CoreAllocatorTest, SelectsNoCoresOnABusyMachine) {
-  EXPECT_TRUE(CoreAllocator(1).select_cores(kFourCores, {{1, 1, 1, 1}}, 0.4).none());
+  EXPECT_TRUE(CoreAllocator(1).select_cores(kFourCores, {{1, 1, 1, 1}}, 0.3).none());
   EXPECT_TRUE(CoreAllocator(1).select_cores(kFourCores, {{0.8, 0.8, 0.8, 0.8}}, 3.2).none());
 }
 
