@@ -85,7 +85,7 @@ ClockEvidence ClockWitnesses::collect_evidence(ClockReading now, MonotonicTime m
     sample_time = (evidence.wall_median - age).clamp(*sample_time);
     const ClockEvidence::Witness witness{evidence.wall_median.clamp(*sample_time + age),
                                          sample.report.confirmed_time, sample.is_synchronized,
-                                         sample.report.is_rate_faulty};
+                                         sample.report.is_rate_faulty, sample.report.estimate};
     if (!evidence.witness || rank_witness(witness) > rank_witness(*evidence.witness)) {
       evidence.witness = witness;
     }

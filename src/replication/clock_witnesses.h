@@ -52,6 +52,7 @@ struct ClockEvidence {
     UnixTime confirmed_time;
     bool is_synchronized = false;
     bool is_rate_faulty = false;
+    std::optional<UnixTime> estimate;  // The member's own, which its last echo has corrected.
   };
 
   // Of an even number of clocks, every time between the two middle ones is a median.

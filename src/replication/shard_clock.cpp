@@ -162,17 +162,25 @@ void ShardClock::record_sample(const ClockSample& sample) {
   }
   confirm_time(*time);
   member.receive_shard_time = get_time();
-  has_majority_ = excess_ == Duration{} &&
-                  (evidence.remote_wall_clocks.size() > 1 || is_wall_clock_confirmed(evidence));
+  has_majority_ = excess_ == Duration{} && has_wall_clock_majority(evidence);
   rate_.record_sample({reading_.monotonic, time_}, has_majority_);
 }
 
 std::optional<TimeInterval> ShardClock::bound_time(const ClockEvidence& evidence) const {
   const TimeInterval& median = evidence.wall_median;
   const std::optional<ClockEvidence::Witness>& witness = evidence.witness;
-  // If a majority has found one of two nodes faulty, the other one is right.
+  // If a majority has found one of two nodes faulty, the other one is right. That verdict does not
+  // cover a later gap, in which the local clocks may have jumped.
   if (witness && witness->is_rate_faulty && !rate_.is_faulty()) {
-    return estimate_ ? median : median.clamp(TimeInterval::from_reading(reading_.wall));
+    const bool has_witnessed_half_of_gap =
+        estimate_ && witness->estimate &&
+        *estimate_ - time_ <= 2 * (witness->estimate->time_since_epoch() - time_) + kOrdinarySkew;
+    if (is_synchronized_ || has_witnessed_half_of_gap || has_wall_clock_majority(evidence)) {
+      return estimate_ ? median : median.clamp(TimeInterval::from_reading(reading_.wall));
+    }
+    if (!is_disputed_) {
+      return std::nullopt;  // The next sample may come from the third member.
+    }
   }
   if (witness && !witness->is_rate_faulty && rate_.is_faulty()) {
     return witness->time;
@@ -203,6 +211,10 @@ std::optional<TimeInterval> ShardClock::bound_time(const ClockEvidence& evidence
 
 bool ShardClock::is_wall_clock_confirmed(const ClockEvidence& evidence) const {
   return evidence.matches_remote_wall(reading_.wall.time_since_epoch(), kOrdinarySkew);
+}
+
+bool ShardClock::has_wall_clock_majority(const ClockEvidence& evidence) const {
+  return evidence.remote_wall_clocks.size() > 1 || is_wall_clock_confirmed(evidence);
 }
 
 // `bounds` are as wide as a round trip, so a delayed reply causes no correction.

@@ -60,6 +60,7 @@ class ShardClock {
   std::optional<TimeInterval> bound_time(const ClockEvidence& evidence) const;
   std::optional<Duration> select_time(const ClockEvidence& evidence, TimeInterval bounds) const;
   bool is_wall_clock_confirmed(const ClockEvidence& evidence) const;
+  bool has_wall_clock_majority(const ClockEvidence& evidence) const;
   void confirm_time(Duration time);
   void adopt_echo(const ClockEcho& echo);
   // A very fast clock shows a gap at every reading, so only reports keep `time_` current.

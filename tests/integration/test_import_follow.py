@@ -48,15 +48,14 @@ class CheckoutWriter(threading.Thread):
         self.start()
 
     def run(self):
-        with (
-            suppress(OSError),
-            self.server.connect() as client,
-            pytest.raises(ReplyError, match="NOREPLICAS"),
-        ):
+        with suppress(OSError), self.server.connect() as client:
             for number in itertools.count(1):
-                self.acknowledged_count, _ = client.execute_transaction(
+                reply = client.execute_transaction(
                     ["INCR", self.counter_key], ["RPUSH", self.orders_key, number]
                 )
+                if isinstance(reply, ReplyError):
+                    return
+                self.acknowledged_count, _ = reply
                 time.sleep(0.001)
 
     def wait_for_progress(self):

@@ -217,6 +217,18 @@ TEST_F(ClockErrorTest, StallsAndGrowingDelayAreNoClockFault) {
   }
 }
 
+TEST_F(ClockErrorTest, OutdatedVerdictOnTheWitnessDoesNotConfirmAJump) {
+  replica.set_clock_rates(0.917, 1);
+  shard.run_for(5s);
+  other_replica.kill_process();
+  replica.set_clock_rates(1, 1);
+  shard.run_for(200ms);
+  ASSERT_TRUE(replica.get_log().get_clock_health().is_monotonic_faulty);
+  primary.advance_monotonic_clock(1h);
+  primary.set_wall_clock_offset(1h);
+  EXPECT_LE(measure_max_error_ms(1s), kMaxErrorMs);
+}
+
 TEST_F(ClockErrorTest, RepairedClockIsNoLongerReported) {
   replica.set_clock_rates(1.083, 1);
   replica.set_wall_clock_offset(-1h);
