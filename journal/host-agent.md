@@ -48,7 +48,17 @@ one paused node pin its tail.
 | To 75% | 18.4-22 | 4.2-7.6 |
 | To 45% | 21 | 4.0-4.4 |
 | One core of the set for each node, to 75% | 18.1-19.7 | |
-| The same to 55%, chosen | 17.7-19.9 | 4.3-4.9 |
+| The same to 55% | 17.7-19.9 | 4.3-4.9 |
+
+Once each node has its own core, further cores cost little. Six alternating runs on one VM:
+
+| Highest load of a core | CPU µs | p99, ms | p99 with transfers, three runs on different VMs |
+|---|---|---|---|
+| 55% | 18.75 (16.5-19.5) | 4.3 (4.2-5.6) | 7.6 (6.6-8.3) |
+| 37%, chosen | 18.7 (18.0-20.2) | 4.0 (3.7-5.05) | 6.0 (6.0-6.1) |
+
+Beside Valkey, 55% gave 2.6 times its work per core, with p99 over the limit in two of three runs. On another VM, 37% gave 2.4
+times and met the limit in all three.
 
 | Other attempt | Result |
 |---|---|

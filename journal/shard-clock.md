@@ -63,3 +63,13 @@ counts if they agree within 500 ms, and else the shard waits for the third membe
 
 A shard's first entries do not use the founder's wall clock. The time never goes backward, so a founder that
 was an hour ahead would need 20 hours to slew back.
+
+## Later seeds
+
+Three of seeds 7,000,000 to 7,009,999 failed on 3340487.
+
+| Seed | Faults | Result | State |
+|---|---|---|---|
+| 7003017 | A replica's slow clock was repaired, but still judged faulty. Then both clocks of the primary jumped | The verdict let the primary confirm its own jump, and keys expired early | Fixed: after a gap, that witness must have counted half of it |
+| 7002168 | A primary with both clocks 50% fast was isolated for 319 ms on a degraded network | 148 ms ahead, where the checker allows 100 | Open. Probably samples whose round trip spans the isolation |
+| 7003319 | A shard of format version 1, with two members paused and the wall clock of the third 3 s behind | 972 ms behind | Open. A version 1 reply has no monotonic time. Ignoring its count after a gap did not help |

@@ -54,3 +54,40 @@ From half of the limit, every reply over 64 KiB waited, and the slow readers ref
 share needs the number of contenders. Instead a reply may take half of what is free, so one of under half
 the size of the others always fits. A connection whose socket last stayed full for 100 ms gets none of that reserve, and waits
 in FIFO order.
+
+## A sweep beside checkouts
+
+The target is a checkout p99 of 5.25 ms at 430,000 operations/s beside a pipelined sweep of 5 million carts. It is
+missed. Three runs on an idle VM, where p99 without the sweep is 2.8 to 4.9 ms:
+
+| Quantum, credit of an idle connection | p99, ms |
+|---|---|
+| 200, 400 µs, chosen | 5.9, 6.2, 6.5 |
+| 200, 1,000 | 6.5, 6.5, 7.6 |
+| 100, 1,000 | 5.7, 8.1, 8.6 |
+| 400, 800 | 6.0, 7.7, 8.4 |
+| 200, 1,000, and deferred connections fill each batch | 6.4, 6.7, 7.7 |
+
+On another VM the final build gave 5.1, 6.0 and 6.0, and c155f7c 6.0, 6.0 and 6.3. So the order of requests is not the
+limit. Our untested guess is that the sweep keeps a log write in flight at all times, so that a checkout waits for two.
+The next attempt should leave the loop idle between paced batches.
+
+## The hot shard
+
+`benchmarks.paired` against c155f7c, CPU time at 400,000 operations/s, three runs:
+
+| Build | Ratio |
+|---|---|
+| With the new scheduler and shard clock | 1.09, 1.12, 1.12 |
+| A read index instead of a log entry for a key that is probably live | 1.03, 1.05, 1.07 |
+| The same with a credit of 1 ms | 1.03, 1.06, 1.08 |
+
+We first blamed batches that the quantum splits, and also tried link-time optimization, without a gain. But a replica now allows for
+frozen clocks, and so asks the primary about every key in its last 125 ms. That is five times as many barriers, each of which was an
+empty log entry. A barrier that returns only the time, and sends no entries early, might remove more of the rest.
+
+## Forgiving a debt too early
+
+Beside two clients that repeated a `ZUNIONSTORE` of 150 ms, checkouts fell behind without bound: 3.0 s after 6 s, against 0.7 s on
+c155f7c. After such a request everyone waits for the shard time to be confirmed. The scheduler took that for idleness and forgave the
+next heavy client, so a multiplexed connection got 400 µs for each 150 ms. Now a debt stands unless its connection runs: 0.8 s.
