@@ -73,3 +73,8 @@ Three of seeds 7,000,000 to 7,009,999 failed on 3340487.
 | 7003017 | A replica's slow clock was repaired, but still judged faulty. Then both clocks of the primary jumped | The verdict let the primary confirm its own jump, and keys expired early | Fixed: after a gap, that witness must have counted half of it |
 | 7002168 | A primary with both clocks 50% fast was isolated for 319 ms on a degraded network | 148 ms ahead, where the checker allows 100 | Open. Probably samples whose round trip spans the isolation |
 | 7003319 | A shard of format version 1, with two members paused and the wall clock of the third 3 s behind | 972 ms behind | Open. A version 1 reply has no monotonic time. Ignoring its count after a gap did not help |
+
+After that fix, 1 of 6,000 seeds with only single clock faults and stalls failed, as it did before (8004492). One replica's wall
+clock was corrected 23 ms before the other's jumped 3 s ahead. The first one's last sample still counted, so the median
+moved and keys expired early. A large step should wait for new samples from both; that is not built. Seed 7005559 with
+`--with slew-clocks,step-monotonic-clock` is 102 ms ahead, and has not been analyzed.
