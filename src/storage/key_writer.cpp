@@ -84,7 +84,23 @@ void KeyWriter::throw_limit_error() const {
                                                    : limits_.max_total_bytes));
 }
 
+inline void KeyWriter::record_implicit_events(const SlotKey& key, bool is_stored_afterwards) {
+  if (!keyspace_.records_events(kExpiredEvents | kNewEvents) || get_staging_id()) [[likely]] {
+    return;
+  }
+  if (const Entry* entry = find_stored_entry(key)) {
+    if (check_liveness(*entry)) {
+      return;
+    }
+    keyspace_.record_expiry(*entry);
+  }
+  if (is_stored_afterwards) {
+    record_event(KeyEvent::kNew, key);
+  }
+}
+
 bool KeyWriter::execute_effect(const SlotKey& key, Effect&& effect) {
+  record_implicit_events(key, effect.kind != EffectKind::kDeleteKey);
   effect.staging_id = get_staging_id();
   effect.key = key.get_name();
   const bool has_added_element = keyspace_.execute_key_effect(effect, key);
@@ -113,9 +129,12 @@ void KeyWriter::delete_expired_key(const SlotKey& key) {
   }
 }
 
-void KeyWriter::delete_stored_key(const SlotKey& key) {
+void KeyWriter::delete_stored_key(const SlotKey& key, bool is_rebuilt) {
+  delete_expired_key(key);
   if (find_stored_entry(key) != nullptr) {
     execute_removal(key, {.kind = EffectKind::kDeleteKey});
+  } else if (is_rebuilt) {
+    record_event(KeyEvent::kNew, key);
   }
 }
 
@@ -159,7 +178,7 @@ void KeyWriter::copy_key(const SlotKey& source, const SlotKey& destination) {
 }
 
 void KeyWriter::copy_large_collection(const Entry& source, const SlotKey& destination) {
-  delete_stored_key(destination);
+  delete_stored_key(destination, /*is_rebuilt=*/true);
   const ValueType type = source.get_type();
   const size_t count = count_collection_elements(source);
   const EffectKind kind =
@@ -185,6 +204,7 @@ void KeyWriter::rename_key(const SlotKey& source, const SlotKey& destination) {
   SLOTKV_CHECK(entry != nullptr);
   SLOTKV_CHECK(get_staging_id() ||
                keyspace_.get_slot_state(destination.get_slot()) == SlotState::kStable);
+  record_implicit_events(destination, /*is_stored_afterwards=*/true);
   execute_effect(
       source,
       {.kind = EffectKind::kRenameKey, .type = entry->get_type(), .name = destination.get_name()});
@@ -263,7 +283,7 @@ bool KeyWriter::delete_sorted_set_member(const SlotKey& key, std::string_view na
 
 void KeyWriter::set_members(const SlotKey& key, ValueType type,
                             std::span<const ScoredMember> members) {
-  delete_stored_key(key);
+  delete_stored_key(key, /*is_rebuilt=*/!members.empty());
   ElementWriter(*this, key, EffectKind::kSetElement, type, members.size()).write_members(members);
 }
 

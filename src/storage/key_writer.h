@@ -51,6 +51,23 @@ class KeyWriter : public KeyReader {
   // Whether the unit has enlarged the served data, other than by removing something.
   bool has_grown_served_data() const { return get_served_bytes() > initial_served_bytes_; }
 
+  // A handler names each of its keyspace events after the change, in Valkey's order. The primitives
+  // record `new`, and `expired` for a key that they replace. A staged key has no events.
+  void record_event(KeyEvent event, const SlotKey& key) {
+    if (keyspace_.records_events(get_event_spec(event).event_class) && !get_staging_id())
+        [[unlikely]] {
+      keyspace_.append_event(event, key.get_name());
+    }
+  }
+  // Records `event`, which has removed elements, and then `del` if the key has none left.
+  void record_removal_event(KeyEvent event, const SlotKey& key) {
+    record_event(event, key);
+    if (keyspace_.records_events(kGenericEvents) && find_stored_entry(key) == nullptr)
+        [[unlikely]] {
+      record_event(KeyEvent::kDel, key);
+    }
+  }
+
   // Creates the key or replaces its value, whatever its type.
   void set_string(const SlotKey& key, std::string_view value, UnixTime deadline);
   // Overwrites part of a live string, extending it with zero bytes as needed. Repeated appends take
@@ -116,6 +133,8 @@ class KeyWriter : public KeyReader {
   void enforce_limits() const;
   [[noreturn, gnu::cold]] void throw_limit_error() const;
 
+  // Precedes a change of `key`, after which it exists if `is_stored_afterwards`.
+  void record_implicit_events(const SlotKey& key, bool is_stored_afterwards);
   // Returns whether the effect added an element.
   bool execute_effect(const SlotKey& key, Effect&& effect);
   // Calls `remove`, which executes only removals.
@@ -123,7 +142,7 @@ class KeyWriter : public KeyReader {
   void run_removal(const Function& remove);
   void execute_removal(const SlotKey& key, Effect&& effect);
   void delete_expired_key(const SlotKey& key);
-  void delete_stored_key(const SlotKey& key);
+  void delete_stored_key(const SlotKey& key, bool is_rebuilt);
   void copy_large_collection(const Entry& source, const SlotKey& destination);
   bool set_element(const SlotKey& key, ValueType type, CollectionElement element);
   bool delete_element(const SlotKey& key, ValueType type, std::string_view name);

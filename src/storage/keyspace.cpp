@@ -86,6 +86,16 @@ void Keyspace::delete_record(std::string_view name) {
   }
 }
 
+void Keyspace::record_notification(const Effect& effect) {
+  SLOTKV_CHECK(effect.is_notification());
+  execute_structural_effect(effect);
+}
+
+void Keyspace::append_event(KeyEvent event, std::string_view key) {
+  record_notification(
+      {.kind = EffectKind::kKeyEvent, .key = key, .index = static_cast<uint64_t>(event)});
+}
+
 bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count) {
   const SlotSummaryTree& summaries = state_.tables.get_summary_tree();
   const auto is_reclaimable = [](const SlotSummary& summary) {
@@ -102,6 +112,7 @@ bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count) {
   }
   for (const Entry* entry : reclaimed_entries_) {
     SLOTKV_CHECK(entry->is_expired(now));
+    record_expiry(*entry);
     execute_key_effect({.kind = EffectKind::kDeleteKey, .key = entry->get_key()},
                        get_hasher().make_key(entry->get_key()));
   }

@@ -8,6 +8,7 @@
 
 #include "storage/effects/effect.h"
 #include "storage/effects/stream_registry.h"
+#include "storage/key_event.h"
 #include "storage/keyspace_state.h"
 #include "storage/merge_conflicts.h"
 #include "storage/slot_key.h"
@@ -120,6 +121,20 @@ class Keyspace {
     return is_bound_due(state_.tables.get_summary_tree().get_total().deadline_bound, time);
   }
 
+  // Notifications. They are effects of the open batch, so a rollback discards them.
+
+  // Selects the events that are recorded. Any class requires format version 2.
+  void set_event_classes(KeyEventFlags classes) { event_classes_ = classes; }
+  bool records_events(KeyEventFlags classes) const { return (event_classes_ & classes) != 0; }
+  void record_event(KeyEvent event, std::string_view key) {
+    if (records_events(get_event_spec(event).event_class)) [[unlikely]] {
+      append_event(event, key);
+    }
+  }
+  void record_notification(const Effect& effect);
+  // Returns whether a notification was recorded or applied since the last call.
+  bool take_notification_flag() { return std::exchange(state_.has_new_notifications, false); }
+
   // Batches.
 
   Savepoint get_savepoint() const {
@@ -208,6 +223,10 @@ class Keyspace {
   void execute_element_run(const ElementRun& run, const SlotKey& key, size_t max_effect_bytes);
   void execute_structural_effect(const Effect& effect, MergeConflicts* conflicts = nullptr);
 
+  [[gnu::noinline]] void append_event(KeyEvent event, std::string_view key);
+  // Precedes the deletion or replacement of the served, expired `entry`.
+  void record_expiry(const Entry& entry) { record_event(KeyEvent::kExpired, entry.get_key()); }
+
   uint64_t get_allocated_bytes() const { return state_.context.allocator.get_allocated_bytes(); }
   // Follows each mutation, with the allocated bytes before it. So memory grows only while there is
   // no garbage, and the writer that needs the memory spends the time to free it.
@@ -228,6 +247,7 @@ class Keyspace {
   uint64_t max_memory_bytes_ = UINT64_MAX;
   KeyPrefetcher replay_prefetcher_{state_.tables};
   ByteBuffer open_effects_;
+  KeyEventFlags event_classes_ = 0;
   StreamRegistry streams_;
   std::vector<const Entry*> reclaimed_entries_;  // Kept for its capacity.
 };

@@ -27,6 +27,7 @@ struct KeyspaceState {
   mutable WatchRegistry watches{context.hasher, undo_log};  // Read-only sessions add watches too.
   RecordMap records;
   std::set<std::string> changed_records;
+  bool has_new_notifications = false;
 };
 
 }  // namespace slotkv

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "storage/collections/packed_collection.h"
+#include "storage/key_event.h"
 #include "util/check.h"
 
 namespace slotkv {
@@ -47,6 +48,9 @@ constexpr auto kFieldsByKind = std::to_array<uint16_t>({
     kName | kValue,                           // kSetRecord
     kName,                                    // kDeleteRecord
     kKey | kValue | kType | kIndex | kCount,  // kAddElements
+    kKey | kIndex,                            // kKeyEvent
+    kName | kValue,                           // kMessage
+    kName | kValue,                           // kShardMessage
 });
 
 // Bounds the encoding of an effect, apart from the bytes of its key, name and value.
@@ -135,6 +139,8 @@ bool is_well_formed(const Effect& effect) {
       return effect.type == ValueType::kList;
     case EffectKind::kRenameKey:
       return effect.name.size() <= kMaxKeyBytes && effect.name != effect.key;
+    case EffectKind::kKeyEvent:
+      return effect.index < kKeyEventSpecs.size();
     case EffectKind::kPublishStagedSlot:
     case EffectKind::kDropStagedSlot:
     case EffectKind::kDropStaging:

@@ -43,6 +43,10 @@ enum class EffectKind : uint8_t {
   kDeleteRecord = 18,
   // From format version 2. Equals `count` kSetElement or kInsertListItem effects on one key.
   kAddElements = 19,
+  // Notifications, from format version 2. They change no state, and are delivered when they commit.
+  kKeyEvent = 20,      // The KeyEvent `index` has occurred on `key`.
+  kMessage = 21,       // PUBLISH of `value` to the channel `name`.
+  kShardMessage = 22,  // The same for SPUBLISH.
 };
 
 // A decoded effect. Each kind uses a few of the fields. Does not own its bytes.
@@ -62,6 +66,9 @@ struct Effect {
 
   bool has_key() const {
     return kind <= EffectKind::kRenameKey || kind == EffectKind::kAddElements;
+  }
+  bool is_notification() const {
+    return kind >= EffectKind::kKeyEvent && kind <= EffectKind::kShardMessage;
   }
   std::optional<SlotKey> make_key(const KeyHasher& hasher) const {
     return has_key() ? std::optional(hasher.make_key(key)) : std::nullopt;

@@ -11,6 +11,9 @@ void StreamRegistry::begin_batch(size_t effect_bytes) {
 }
 
 void StreamRegistry::forward_effect(const Effect& effect, const std::optional<SlotKey>& key) {
+  if (effect.is_notification()) {
+    return;
+  }
   for (SlotStream* stream : streams_) {
     stream->forward_effect(effect, key);
   }

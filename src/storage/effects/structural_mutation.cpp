@@ -227,6 +227,11 @@ MutationOutcome apply_structural_effect(KeyspaceState& state, const Effect& effe
     case EffectKind::kDeleteRecord:
       write_record(state, std::string(effect.name), std::nullopt);
       break;
+    case EffectKind::kKeyEvent:
+    case EffectKind::kMessage:
+    case EffectKind::kShardMessage:
+      state.has_new_notifications = true;
+      break;
     default:
       return MutationOutcome::kInapplicable;
   }
