@@ -10,6 +10,7 @@
 #include "transfer/transfer_config.h"
 #include "util/endpoint.h"
 #include "util/memory_limits.h"
+#include "util/node_profile.h"
 #include "util/tls_files.h"
 #include "wal/disk_request.h"
 
@@ -34,6 +35,7 @@ struct ScriptLimits {
 
 struct NodeSettings {
   NodeAddress address;  // As announced to clients and peers.
+  NodeProfile profile;
   std::string bind_host = "127.0.0.1";
   std::string data_directory;
   std::string marker_directory = "/dev/shm";

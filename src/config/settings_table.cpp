@@ -30,6 +30,18 @@ struct HostCodec {
   }
 };
 
+struct LocationCodec {
+  static constexpr std::string_view kValueName = "NAME";
+  static std::string format_value(const std::string& name) { return name; }
+  static Result<std::string> parse_value(std::string_view text) {
+    if (!is_valid_location_name(text)) {
+      return make_error("'{}' has a control character or more than {} bytes", sanitize_text(text),
+                        kMaxLocationNameBytes);
+    }
+    return std::string(text);
+  }
+};
+
 template <typename Integer, int64_t kMinimum, int64_t kMaximum>
 struct IntegerCodec {
   static constexpr std::string_view kValueName = "INTEGER";
@@ -163,6 +175,10 @@ std::vector<SettingSpec> build_settings_table() {
           "Address to listen on; beyond loopback it requires a password and a cluster secret"),
       define_setting<HostCodec>("announce-host", kStartup, FIELD(address.host),
           "Address at which clients and other nodes reach this node (default: bind)"),
+      define_setting<LocationCodec>("availability-zone", kRuntime, FIELD(profile.zone),
+          "Zone of this node's machine, for placement and for clients (default: none)"),
+      define_setting<LocationCodec>("host-id", kRuntime, FIELD(profile.host_id),
+          "Name of this node's machine, for placement, drain and restart (default: announce-host)"),
       define_setting<PathCodec>("password-file", kStartup, FIELD(password_file),
           "File with the password of the user 'default', who may run every command"),
       define_setting<PathCodec>("users-file", kStartup, FIELD(users_file),

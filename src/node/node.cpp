@@ -138,7 +138,7 @@ struct Node::Components final : NodeControl {
   MembershipCheck membership_check;
   TransferManager transfers;
   HealthMonitor health{log, transfers};
-  TopologyPublisher topology{keyspace, log, cluster_map};
+  TopologyPublisher topology{settings.profile, keyspace, log, cluster_map};
   ScriptEngine scripts{create_lua_interpreter};
   NodeServices services;
   Executor executor{services, keyspace, queued_transaction_bytes, random()};

@@ -116,6 +116,7 @@ void TopologyPublisher::publish_changes(MonotonicTime now) {
     return;
   }
   next_publish_time_ = now + kPublishInterval;
+  log_.set_profile(profile_);
   if (role == ServingRole::kPrimary || role == ServingRole::kReplica) {
     publish_retirement();
   }
@@ -125,17 +126,26 @@ void TopologyPublisher::publish_changes(MonotonicTime now) {
   }
 }
 
+// A member that has not answered in this term keeps the profile that the map has.
+NodeRecord TopologyPublisher::make_node_record(const MemberProgress& progress) const {
+  const Member& member = progress.member;
+  NodeRecord record{member.id, member.address, member.is_voter, progress.is_serving};
+  const ShardRecord* shard = cluster_map_.find_shard(log_.get_shard_id());
+  if (progress.profile) {
+    record.profile = *progress.profile;
+  } else if (const NodeRecord* known = shard != nullptr ? shard->find_node(member.id) : nullptr) {
+    record.profile = known->profile;
+  }
+  return record;
+}
+
 void TopologyPublisher::publish_members() {
-  const std::vector<MemberProgress> progress = log_.list_member_progress();
   ShardRecord record{.id = log_.get_shard_id(),
                      .term = log_.get_term().value,
                      .sequence = published_record_.sequence + 1,
                      .primary_id = log_.get_node_id()};
-  for (const Member& member : log_.get_committed_membership().members) {
-    const bool is_serving = std::ranges::any_of(progress, [&](const MemberProgress& candidate) {
-      return candidate.member.id == member.id && candidate.is_serving;
-    });
-    record.nodes.push_back({member.id, member.address, member.is_voter, is_serving});
+  for (const MemberProgress& progress : log_.list_member_progress()) {
+    record.nodes.push_back(make_node_record(progress));
   }
   const bool has_changed =
       record.term != published_record_.term || record.nodes != published_record_.nodes;
@@ -171,7 +181,7 @@ void TopologyPublisher::store_map(MonotonicTime now) {
       (now < stored_map_.time + interval && !has_unstored_shard())) {
     return;
   }
-  const std::string encoded_map = cluster_map_.encode_map();
+  const std::string encoded_map = cluster_map_.encode_map(log_.get_format_version());
   stored_map_ = {cluster_map_.get_version(),       cluster_map_.get_membership_version(),
                  cluster_map_.get_shards().size(), cluster_map_.get_removed_shard_ids().size(),
                  std::ssize(encoded_map),          now};

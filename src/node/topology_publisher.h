@@ -14,8 +14,9 @@ namespace slotkv {
 // first map, and so their gossip peers, from there.
 class TopologyPublisher {
  public:
-  TopologyPublisher(Keyspace& keyspace, ReplicatedLog& log, ClusterMap& cluster_map)
-      : keyspace_(keyspace), log_(log), cluster_map_(cluster_map) {}
+  TopologyPublisher(const NodeProfile& profile, Keyspace& keyspace, ReplicatedLog& log,
+                    ClusterMap& cluster_map)
+      : profile_(profile), keyspace_(keyspace), log_(log), cluster_map_(cluster_map) {}
 
   // See NodeControl.
   Status bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots);
@@ -41,11 +42,13 @@ class TopologyPublisher {
 
   bool has_shard_retired() const;
   void merge_stored_map(std::string_view encoded_map);
+  NodeRecord make_node_record(const MemberProgress& progress) const;
   void publish_members();
   void publish_retirement();
   bool has_unstored_shard() const;
   void store_map(MonotonicTime now);
 
+  const NodeProfile& profile_;
   Keyspace& keyspace_;
   ReplicatedLog& log_;
   ClusterMap& cluster_map_;

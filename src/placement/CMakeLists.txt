@@ -1,1 +1,1 @@
-slotkv_add_library(placement slotkv_util)
+slotkv_add_library(placement slotkv_topology)

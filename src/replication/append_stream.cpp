@@ -82,6 +82,9 @@ bool AppendStream::handle_reply(IncarnationId incarnation, const AppendReply& re
   }
   peer_.incarnation = incarnation;
   last_reply_ = reply;
+  if (reply.profile) [[unlikely]] {
+    profile_ = reply.profile;
+  }
   detector_.record_message();
   is_clock_confirmed_ = shard_clock_.is_confirmed() &&
                         shard_clock_.get_time() - reply.shard_time <= kMaxConfirmedClockLag;

@@ -34,6 +34,7 @@ class AppendStream {
   QuorumRound get_acknowledged_round() const { return acknowledged_round_; }
   // The latest reply of the member's present incarnation.
   const std::optional<AppendReply>& get_last_reply() const { return last_reply_; }
+  const std::optional<NodeProfile>& get_profile() const { return profile_; }
   const FailureDetector& get_detector() const { return detector_; }
   bool is_responsive() const { return detector_.is_responsive(); }
   bool is_serving() const { return is_responsive() && last_reply_ && last_reply_->is_serving; }
@@ -113,6 +114,7 @@ class AppendStream {
   LogIndex barrier_index_;
   LogIndex read_index_;
   std::optional<AppendReply> last_reply_;
+  std::optional<NodeProfile> profile_;  // The last one that the member has reported.
   MonotonicTime last_send_time_;
   MonotonicTime next_send_time_;
   MonotonicTime hedge_time_;

@@ -152,6 +152,14 @@ std::optional<LogIndex> RaftFollower::find_index_for_held_reply() const {
   return is_new && session_.is_link_shared ? index : std::nullopt;
 }
 
+std::optional<NodeProfile> RaftFollower::take_due_profile() {
+  if (clock_.get_time() < session_.next_profile_time) [[likely]] {
+    return std::nullopt;
+  }
+  session_.next_profile_time = clock_.get_time() + config_.heartbeat_interval / 2;
+  return resources_.profile;
+}
+
 void RaftFollower::flush_output(bool is_serving) {
   if (find_leader() == nullptr || !log_.get_writer().is_hard_state_durable()) {
     return;
@@ -193,7 +201,8 @@ void RaftFollower::flush_output(bool is_serving) {
       .is_serving = is_serving,
       .requests_leadership = clock_.get_time() < session_.leadership_request_deadline,
       .clock_report = clock_report,
-      .is_stream_backlogged = resources_.is_stream_backlogged};
+      .is_stream_backlogged = resources_.is_stream_backlogged,
+      .profile = take_due_profile()};
   held_index ? messenger_.send_after_write(session_.leader, reply)
              : messenger_.send_message(session_.leader, reply);
 }

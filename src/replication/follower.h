@@ -16,6 +16,7 @@ namespace slotkv {
 struct MemberResources {
   MemoryLimits memory_limits;
   bool is_stream_backlogged = false;
+  NodeProfile profile;
 };
 
 // Accepts the leader's entries and acknowledges them, with at most one reply per iteration.
@@ -68,6 +69,7 @@ class RaftFollower {
     ShardPeer leader;
     bool is_leader_alive = false;
     MonotonicTime last_reply_time;
+    MonotonicTime next_profile_time = MonotonicTime::min();
     ExchangeId stream_id;
     LogIndex match_index;  // In memory.
     LogIndex reported_index;
@@ -90,6 +92,7 @@ class RaftFollower {
   void complete_barriers();
   std::optional<LogIndex> find_index_for_held_reply() const;
   void request_read_index(bool is_serving);
+  std::optional<NodeProfile> take_due_profile();
 
   const ReplicationConfig& config_;
   const ObserverClock& clock_;

@@ -142,7 +142,7 @@ std::vector<MemberProgress> RaftLeader::list_member_progress() const {
     } else {
       const AppendStream& stream = get_stream(member.id);
       progress.push_back({member, stream.get_match_index(), stream.is_serving(),
-                          stream.get_detector().get_silence()});
+                          stream.get_detector().get_silence(), stream.get_profile()});
     }
   }
   return progress;

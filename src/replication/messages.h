@@ -12,6 +12,7 @@
 #include "replication/membership.h"
 #include "replication/replication_types.h"
 #include "util/memory_limits.h"
+#include "util/node_profile.h"
 #include "wal/disk_request.h"
 
 namespace slotkv {
@@ -67,6 +68,7 @@ struct AppendReply {
   static constexpr size_t kVersion1FieldCount = 17;
   std::optional<ClockReport> clock_report;  // Accompanies `send_time`.
   bool is_stream_backlogged = false;
+  std::optional<NodeProfile> profile;  // In about one reply per heartbeat.
 
   bool is_valid() const;
 };

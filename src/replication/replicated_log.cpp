@@ -201,6 +201,10 @@ Status ReplicatedLog::force_recovery(std::vector<NodeId> running_ids) {
 
 void ReplicatedLog::request_checkpoint() { node_->get_checkpointer().request_checkpoint(); }
 
+void ReplicatedLog::set_profile(const NodeProfile& profile) {
+  node_->get_resources().profile = profile;
+}
+
 void ReplicatedLog::set_memory_limits(const MemoryLimits& limits) {
   node_->get_resources().memory_limits = limits;
 }
@@ -233,7 +237,16 @@ const Membership& ReplicatedLog::get_committed_membership() const {
 
 std::vector<MemberProgress> ReplicatedLog::list_member_progress() const {
   const RaftLeader* leader = node_->find_leader();
-  return leader != nullptr ? leader->list_member_progress() : std::vector<MemberProgress>{};
+  if (leader == nullptr) {
+    return {};
+  }
+  std::vector<MemberProgress> members = leader->list_member_progress();
+  for (MemberProgress& progress : members) {
+    if (progress.member.id == get_node_id()) {
+      progress.profile = node_->get_resources().profile;
+    }
+  }
+  return members;
 }
 
 MemoryLimits ReplicatedLog::get_shard_memory_limits() const {

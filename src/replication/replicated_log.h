@@ -129,6 +129,8 @@ class ReplicatedLog : public StoredStateLoader {
   void set_memory_limits(const MemoryLimits& limits);
   // Sets whether this node reports that its checkpoint has fallen behind the writes.
   void set_stream_backlogged(bool is_backlogged);
+  // Sets the profile that this node reports to its primary.
+  void set_profile(const NodeProfile& profile);
 
   // State.
 

@@ -4,6 +4,7 @@
 
 #include "replication/membership.h"
 #include "util/clock.h"
+#include "util/node_profile.h"
 
 namespace slotkv {
 
@@ -30,9 +31,10 @@ enum class ServingRole : uint8_t {
 // The primary's view of one member, itself included.
 struct MemberProgress {
   Member member;
-  LogIndex match_index;     // Its log is durable through this index.
-  bool is_serving = false;  // It answers, and reports kReplica or is the primary.
-  Duration silence{};       // Time since its last reply.
+  LogIndex match_index;                // Its log is durable through this index.
+  bool is_serving = false;             // It answers, and reports kReplica or is the primary.
+  Duration silence{};                  // Time since its last reply.
+  std::optional<NodeProfile> profile;  // Absent until it has reported one in this term.
 };
 
 // How a node's clocks compare with its shard's time. Defaults while it does not know that time.

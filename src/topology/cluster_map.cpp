@@ -83,6 +83,14 @@ bool ClusterMap::is_member_discarded(ShardId shard_id, NodeId node_id, uint64_t 
   return is_member_removed(shard_id, node_id, get_first_term(get_recovery_epoch(term) + 1) - 1);
 }
 
+std::vector<NodeRecord> ClusterMap::list_members() const {
+  std::vector<NodeRecord> members;
+  for (const auto& [id, shard] : shards_) {
+    members.insert(members.end(), shard.nodes.begin(), shard.nodes.end());
+  }
+  return members;
+}
+
 void ClusterMap::merge_assignment(SlotRange slots, SlotAssignment assignment) {
   // Most calls repeat known facts, and must not pay for splitting runs.
   if (std::all_of(&runs_[find_run_index(slots.first)], &runs_[find_run_index(slots.last)] + 1,
@@ -164,9 +172,10 @@ Status ClusterMap::merge_encoded(std::string_view encoded_map) {
   return {};
 }
 
-std::string ClusterMap::encode_map() const {
+std::string ClusterMap::encode_map(FormatVersion max_version) const {
   return encode_value(
-      EncodedMap{.cluster_id = cluster_id_, .records = export_buckets(MapBucketSet().set())});
+      EncodedMap{.cluster_id = cluster_id_, .records = export_buckets(MapBucketSet().set())},
+      max_version);
 }
 
 MapDelta ClusterMap::export_buckets(const MapBucketSet& buckets) const {

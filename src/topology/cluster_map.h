@@ -9,6 +9,7 @@
 
 #include "topology/map_digest.h"
 #include "topology/map_records.h"
+#include "util/format_version.h"
 
 namespace slotkv {
 
@@ -41,10 +42,11 @@ class ClusterMap {
   std::vector<OwnedRange> list_owned_ranges() const;
   std::map<ShardId, SlotSet> group_slots_by_owner() const;
 
-  // These three omit removed shards.
+  // These four omit removed shards.
   const std::map<ShardId, ShardRecord>& get_shards() const { return shards_; }
   const ShardRecord* find_shard(ShardId id) const;
   const ShardRecord* find_shard_of_node(NodeId id) const;  // Linear in the node count.
+  std::vector<NodeRecord> list_members() const;
 
   const std::set<ShardId>& get_removed_shard_ids() const { return removed_shard_ids_; }
   bool is_shard_removed(ShardId id) const { return removed_shard_ids_.contains(id); }
@@ -62,7 +64,7 @@ class ClusterMap {
   // Adopts the cluster ID if there is none. Fails for malformed input or another cluster's map.
   Status merge_encoded(std::string_view encoded_map);
 
-  std::string encode_map() const;
+  std::string encode_map(FormatVersion max_version = kLatestFormatVersion) const;
   MapDelta export_buckets(const MapBucketSet& buckets) const;
 
   // For Gossip, the only consumer: the present value of each record that changed since the last

@@ -10,8 +10,15 @@ namespace {
 
 using Reply = std::optional<GossipMessage::Body>;
 
-std::string encode_message(const ClusterMap& map, GossipMessage::Body body) {
-  return encode_value(GossipMessage{map.get_cluster_id(), std::move(body)});
+std::string encode_message(const ClusterMap& map, GossipMessage::Body body,
+                           FormatVersion max_version = kLatestFormatVersion) {
+  return encode_value(GossipMessage{map.get_cluster_id(), std::move(body)}, max_version);
+}
+
+// A node of version 1 gets records without their newer fields. Such a copy loses against the
+// complete record in a merge, so digests restore the fields wherever it is forwarded.
+FormatVersion get_peer_version(const PeerSender& peers, const Endpoint& peer) {
+  return peers.find_peer_version(peer).value_or(kLatestFormatVersion);
 }
 
 std::vector<BucketDigest> list_digests(const ClusterMap& map, const MapBucketSet& buckets) {
@@ -100,7 +107,8 @@ std::optional<GossipMessage> Gossip::handle_message(const Endpoint& sender,
       },
       decoded->body);
   if (reply) {
-    peers_.send_message(sender, PeerChannel::kGossip, encode_message(map_, std::move(*reply)));
+    peers_.send_message(sender, PeerChannel::kGossip,
+                        encode_message(map_, std::move(*reply), get_peer_version(peers_, sender)));
   }
   return decoded;
 }
@@ -173,13 +181,18 @@ void Gossip::push_changes(MonotonicTime now) {
 
 void Gossip::push_to_neighbors(size_t neighbor_count, MapDelta changes) {
   stale_neighbor_count_ -= neighbor_count;
-  std::string message;
+  std::map<FormatVersion, std::string> messages;
   for (size_t count = 0; count < neighbor_count; ++count) {
     Neighbor& neighbor = neighbors_[push_count_++ % neighbors_.size()];
+    std::vector<AssignedRange> assignments = std::exchange(neighbor.unsent_assignments, {});
     // The first neighbor has waited longest, so it lacks every assignment that the others lack.
-    changes.assignments = std::exchange(neighbor.unsent_assignments, {});
     if (count == 0) {
-      message = encode_message(map_, changes);
+      changes.assignments = std::move(assignments);
+    }
+    const FormatVersion version = get_peer_version(peers_, neighbor.endpoint);
+    std::string& message = messages[version];
+    if (message.empty()) {
+      message = encode_message(map_, changes, version);
     }
     peers_.send_message(neighbor.endpoint, PeerChannel::kGossip, message);
   }

@@ -7,6 +7,7 @@
 
 #include "util/endpoint.h"
 #include "util/identifiers.h"
+#include "util/node_profile.h"
 #include "util/slot_set.h"
 
 namespace slotkv {
@@ -16,7 +17,14 @@ struct NodeRecord {
   NodeAddress address;
   bool is_voter = true;
   bool is_serving = true;  // As its primary sees it.
+  static constexpr size_t kVersion1FieldCount = 4;
+  NodeProfile profile;  // The last one that a primary has received.
 
+  // Identifies the node's machine.
+  const std::string& get_host() const {
+    return profile.host_id.empty() ? address.host : profile.host_id;
+  }
+  const std::string& get_zone() const { return profile.zone; }
   friend auto operator<=>(const NodeRecord&, const NodeRecord&) = default;
 };
 
