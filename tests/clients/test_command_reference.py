@@ -8,6 +8,8 @@ REFERENCE_PATH = REPOSITORY_ROOT / "docs/commands.md"
 MARKER = "<!-- `make docs` generates the rest of this page from the command table. -->\n"
 GROUP_TITLES = {
     "string": "Strings and counters",
+    "bitmap": "Bitmaps",
+    "hyperloglog": "HyperLogLog",
     "hash": "Hashes",
     "list": "Lists",
     "set": "Sets",

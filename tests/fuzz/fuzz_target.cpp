@@ -8,7 +8,7 @@ std::vector<FuzzTarget> list_fuzz_targets() {
           get_effects_target(),      get_data_file_target(),
           get_rdb_target(),          get_restore_target(),
           get_agent_ring_target(),   get_agent_link_target(),
-          get_shared_log_target()};
+          get_shared_log_target(),   get_hyperloglog_target()};
 }
 
 }  // namespace slotkv::fuzz

@@ -119,6 +119,7 @@ def test_log_of_an_application_arrives_exactly(cluster, start_reference, name):
         """FLUSHDB; SWAPDB 0 1; RENAME cart order; RENAME events archive; DEL archive;
         MULTI; SET hold 1 PX 50; PEXPIRE hold 600000; PEXPIRE renewed 50; PERSIST renewed; EXEC;
         SET expired 5 PX 50; PFADD visitors a; SET visitors 0; SETBIT bits 9 1; SETBIT bits 14 1;
+        PFADD a x y; PFCOUNT a; PFMERGE b a; BITOP NOT c b; BITFIELD c INCRBY i7 61 9;
         SETBIT bits 9 0; HINCRBYFLOAT prices a 1.5; GEOADD venues 13.4 52.5 arena;
         SELECT 2; MOVE moved 0; SADD copied a; COPY copied copy DB 0; DEL copied"""
     )
@@ -133,7 +134,7 @@ def test_log_of_an_application_arrives_exactly(cluster, start_reference, name):
         )
     expected = read_contents(reference)
 
-    assert len(expected) == 11
+    assert len(expected) == 14
     assert_equal_contents(import_contents(cluster, source.directory), expected)
 
     source.execute_script("FLUSHALL; SET later 1")
@@ -142,7 +143,9 @@ def test_log_of_an_application_arrives_exactly(cluster, start_reference, name):
 
 def test_result_that_cannot_be_replayed_is_refused_or_skipped_whole(cluster, tmp_path):
     expected_errors = {
-        "PFADD a x; RENAME a b; APPEND b y": "key 'b' has the result of a logged PFADD",
+        "GEOADD a 1 2 x; RENAME a b; ZADD b 1 y": "key 'b' has the result of a logged GEOADD",
+        "BITOP DIFF b other a": "key 'b' has the result of a logged BITOP",
+        "SETBIT a 536870912 1; BITOP OR b other a; DEL a": "the result of a logged SETBIT",
         "XADD a 1-1 f v; COPY a b; DEL a": "key 'b' has the result of a logged XADD",
         "SET b 1; EXPIRE b 100": "its expiry is relative",
         "SET b 1 px 100": "its expiry is relative",

@@ -143,6 +143,7 @@ def test_results_of_commands_that_slotkv_lacks_arrive(
     run = start_following(cluster, source)
     script = """SETBIT {a}bits 100 1; APPEND {a}bits x; COPY {a}bits {a}copy; BITOP NOT not {a}bits;
         PFADD visitors a b; GEOADD venues 13.4 52.5 arena; RPUSH list 3 1 2; SORT list STORE sorted;
+        PFADD {h}a x y; PFMERGE {h}b {h}a; PFCOUNT {h}a; PFADD {h}a z; BITFIELD n INCRBY i7 61 9;
         BITFIELD deleted SET u8 0 1; DEL deleted; SADD deleted member; PUBLISH channel message"""
     source.execute_all([command.split() for command in script.split(";")])
     source.execute("RESTORE", "restored", 600_000, source.execute("DUMP", "list"))

@@ -116,6 +116,8 @@ def test_requests_are_rolled_back_at_the_execution_timeout(shard):
     client.execute_pipeline([["SET", name, 1] for name in long_names])
     client.execute_pipeline([["SADD", "names", name] for name in long_names])
     client.execute("SET", "text", "ab" * 1000)
+    client.execute("SETBIT", "bits", 80_000_000, 1)
+    client.execute("PFADD", "sketch", *range(1500))
     client.execute("IMPORT", "BEGIN", "job", "SLOTSRANGE", 0, 16383)
     client.execute("IMPORT", "APPLY", "job", "source", 1, "SADD", "z", *range(MEMBER_COUNT))
     operands = [100_000, *["z"] * 100_000]
@@ -127,6 +129,10 @@ def test_requests_are_rolled_back_at_the_execution_timeout(shard):
             ["IMPORT", "APPLY", "job", "source", 2, "ZUNIONSTORE", "changed", *operands],
             ["ZUNIONSTORE", "changed", *operands],
             ["ZINTERCARD", *operands],
+            ["BITOP", "XOR", "changed", *["bits"] * 100_000],
+            ["PFMERGE", "changed", *["sketch"] * 100_000],
+            ["PFCOUNT", *["sketch"] * 100_000],
+            ["PFADD", "changed", *list(range(1500)) * 100],
             ["KEYS", pattern],
             ["SCAN", 0, "MATCH", pattern, "COUNT", 1000],
             ["SSCAN", "names", 0, "MATCH", pattern, "COUNT", 1000],

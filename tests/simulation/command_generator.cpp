@@ -25,6 +25,8 @@ constexpr auto kKeyKinds = std::to_array<KeyKind>({
     {"lex", "zadd", "$key 0_$member..."},
     // No member is added twice, so the size does not depend on what SPOP has drawn.
     {"pool", "sadd", "$key $unique..."},
+    // Enough elements that some HyperLogLogs become dense.
+    {"sketch", "pfadd", "$key $unique_$unique_$unique_$unique_$unique..."},
 });
 // Keys of the first kinds are sometimes confused, which tests WRONGTYPE and changes of type.
 constexpr auto kInterchangeableKinds = std::span(kKeyKinds).first<6>();
@@ -132,6 +134,9 @@ std::string CommandGenerator::expand_placeholder(std::string_view name) {
   }
   if (name == "count") {
     return std::to_string(1 + random_.draw_below(random_.draw_boolean(0.9) ? 3 : 200));
+  }
+  if (name == "bit") {
+    return std::to_string(random_.draw_below(random_.draw_boolean(0.8) ? 100 : 200'000));
   }
   if (name == "milliseconds") {
     return std::to_string(draw_lifetime() / 1ms);

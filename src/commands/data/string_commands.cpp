@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "commands/data/family_support.h"
+#include "commands/data/string_updates.h"
 
 namespace slotkv {
 namespace {
@@ -50,15 +51,14 @@ void execute_getrange(ReadContext& context, ReplyWriter& reply) {
 
 // Writes `bytes` at `offset` of `entry`, or of a new key if it is null, and replies with the size.
 void overwrite_range(WriteContext& context, const Entry* entry, size_t offset,
-                     std::string_view bytes, ReplyWriter& reply) {
+                     std::string_view bytes, KeyEvent event, ReplyWriter& reply) {
   const size_t new_size = std::max(get_string_or_empty(entry).size(), offset + bytes.size());
-  if (new_size > kMaxValueBytes) {
-    return reply.write_error("ERR string exceeds maximum allowed size (proto-max-bulk-len)");
-  }
+  SLOTKV_REPLY_IF_ERROR(check_string_size(new_size), reply);
   if (entry == nullptr) {
     context.writer.set_string(context.keys[0], "", kNoDeadline);
   }
   context.writer.write_string_range(context.keys[0], offset, bytes);
+  context.writer.record_event(event, context.keys[0]);
   reply.write_count(new_size);
 }
 
@@ -72,13 +72,14 @@ void execute_setrange(WriteContext& context, ReplyWriter& reply) {
   if (context.arguments[3].empty()) {
     return reply.write_count(get_string_or_empty(entry).size());
   }
-  overwrite_range(context, entry, offset, context.arguments[3], reply);
+  overwrite_range(context, entry, offset, context.arguments[3], KeyEvent::kSetrange, reply);
 }
 
 // APPEND key value
 void execute_append(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_string(context), reply);
-  overwrite_range(context, entry, get_string_or_empty(entry).size(), context.arguments[2], reply);
+  overwrite_range(context, entry, get_string_or_empty(entry).size(), context.arguments[2],
+                  KeyEvent::kAppend, reply);
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({

@@ -47,6 +47,7 @@ SharedBytes LargeString::share_contents() const {
 }
 
 void LargeString::detach_snapshot() {
+  cached_cardinality_ = -1;
   if (Snapshot* snapshot = std::exchange(snapshot_, nullptr)) {
     snapshot->source = nullptr;
     snapshot->view = snapshot->copy.assign(snapshot->view);

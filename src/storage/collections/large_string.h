@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "storage/allocator/slab_allocator.h"
@@ -23,6 +24,12 @@ class LargeString {
   // a result exists, and then once for all results.
   SharedBytes share_contents() const;
 
+  // The cardinality of the HyperLogLog in this string. Any change of the contents discards it.
+  std::optional<int64_t> find_cached_cardinality() const {
+    return cached_cardinality_ >= 0 ? std::optional(cached_cardinality_) : std::nullopt;
+  }
+  void cache_cardinality(int64_t cardinality) const { cached_cardinality_ = cardinality; }
+
   // Fills any gap before `offset` with zero bytes. `bytes` may point into this string.
   void write_range(size_t offset, std::string_view bytes);
   // Releases capacity that write_range would not have reserved for `new_size`.
@@ -42,6 +49,7 @@ class LargeString {
   char* data_ = nullptr;
   size_t size_ = 0;
   size_t capacity_ = 0;
+  mutable int64_t cached_cardinality_ = -1;
   mutable Snapshot* snapshot_ = nullptr;  // Owned by the results of share_contents.
 };
 

@@ -117,7 +117,9 @@ class ServerPair:
         if not actual.is_error() and (name in SAMPLED_TYPES or name == "RANDOMKEY"):
             self._check_sample(command, actual)
             return actual
-        expected = execute_normalized(self.reference, command)
+        # Given its key twice, Valkey's PFCOUNT also leaves the value unchanged.
+        repeated_keys = command[1:] if name == "PFCOUNT" and len(command) == 2 else []
+        expected = execute_normalized(self.reference, command + repeated_keys)
         assert self._is_equivalent(command, actual, expected), f"{command}: {actual} != {expected}"
         return actual
 

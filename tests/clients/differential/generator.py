@@ -90,6 +90,11 @@ def draw_text(random: Random) -> str:
     return "".join(random.choices("abc", k=random.randrange(12)))
 
 
+def draw_bit_offset(random: Random) -> str:
+    prefix = "#" if random.random() < 0.1 else ""
+    return f"{prefix}{random.randrange(6000 if random.random() < 0.03 and not prefix else 70)}"
+
+
 def draw_time(random: Random) -> str:
     if random.random() < 0.1:
         return random.choice(["0", "-1", "1"])
@@ -99,6 +104,9 @@ def draw_time(random: Random) -> str:
 PLACEHOLDERS: dict[str, Callable[[Random], str]] = {
     **{name: partial(draw_key, type_name=name) for name in TYPE_NAMES},
     "key": draw_key,
+    "sketch": partial(draw_key, type_name="sketch"),
+    "offset": draw_bit_offset,
+    "width": lambda random: f"{random.choice('iu')}{random.choice([1, 2, 3, 8, 13, 32, 63, 64])}",
     "name": draw_name,
     "value": lambda random: random.choice([draw_name, draw_integer, draw_score, draw_text])(random),
     "integer": draw_integer,

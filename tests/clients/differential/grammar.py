@@ -12,6 +12,8 @@ SCORE_OPTIONS = "[ WEIGHTS { score } ] [ AGGREGATE ( SUM | MIN | MAX ) ]"
 OPERANDS = "< zset | zset | set >"
 LIMIT = "[ LIMIT count index ]"
 RANGE = f"( index index | bound bound BYSCORE {LIMIT} | lex lex BYLEX {LIMIT} ) [ REV ]"
+BIT_RANGE = "[ index [ ( index | offset ) [ BYTE | BIT ] ] ]"
+FIELD_WRITE = "[ OVERFLOW ( WRAP | SAT | FAIL ) ] ( SET | INCRBY ) width offset integer"
 
 VALKEY_GRAMMAR = {
     "APPEND": "string value",
@@ -38,6 +40,16 @@ VALKEY_GRAMMAR = {
     "SETRANGE": "string index value",
     "STRLEN": "string",
     "SUBSTR": "string index index",
+    "BITCOUNT": f"string {BIT_RANGE}",
+    "BITFIELD": f"string {{ GET width offset | {FIELD_WRITE} }}",
+    "BITFIELD_RO": f"string ( {{ GET width offset }} | [ {FIELD_WRITE} ] )",
+    "BITOP": "( AND | OR | XOR | NOT ) string { string }",
+    "BITPOS": f"string ( 0 | 1 ) {BIT_RANGE}",
+    "GETBIT": "string offset",
+    "SETBIT": "string offset ( 0 | 1 )",
+    "PFADD": "sketch [ { name } ]",
+    "PFCOUNT": "{ sketch }",
+    "PFMERGE": "{ sketch }",
     "HDEL": "hash { name }",
     "HEXISTS": "hash name",
     "HGET": "hash name",

@@ -15,6 +15,8 @@ constexpr uint64_t kOvershootBytes = 2 * kMiB;
 // `#` stands for the index of the repetition, and `@` for a DUMP payload.
 const std::map<std::string_view, std::string_view> kWriteArguments = {
     {"append", "$string 0"},
+    {"bitfield", "$new# SET u8 400000 1"},
+    {"bitop", "NOT $new# $string"},
     {"copy", "$hash $new#"},
     {"decr", "$string"},
     {"incr", "$string"},
@@ -59,7 +61,10 @@ const std::map<std::string_view, std::string_view> kWriteArguments = {
     {"msetex", "1 $string # EX 1000"},
     {"msetnx", "$new# 1"},
     {"setnx", "$new# 1"},
+    {"pfadd", "$new# a b"},
+    {"pfmerge", "$new#"},
     {"psetex", "$string 1000000 #"},
+    {"setbit", "$new# 400000 1"},
     {"setex", "$string 1000000 #"},
     {"rename", "&# $new#"},
     {"renamenx", "&# $new#"},

@@ -1,23 +1,24 @@
 #include "cli/import/replayed_database.h"
 
 #include "cli/import/source_commands.h"
+#include "commands/data/hyperloglog_encoding.h"
 
 namespace slotkv::cli {
 namespace {
 
-// Returns the key that a command of Redis or Valkey writes, for those that slotkv lacks.
+// Returns the key that a command of Redis or Valkey writes, if slotkv has no such write.
 std::optional<std::string_view> find_foreign_output(std::string_view name, Arguments arguments) {
   if (is_one_of(name, {"sort", "georadius", "georadiusbymember"})) {
     const size_t option_index = name == "sort" ? 2 : 5;
     const auto key = find_option_value(arguments, option_index, "store");
     return key ? key : find_option_value(arguments, option_index, "storedist");
   }
-  if (arguments.size() > 2 && is_one_of(name, {"bitop", "xgroup", "pfdebug"})) {
+  if (arguments.size() > 2 && is_one_of(name, {"xgroup", "pfdebug"})) {
     return arguments[2];
   }
   // clang-format off
   if (arguments.size() > 1 && is_one_of(name, {
-          "setbit", "bitfield", "pfadd", "pfcount", "pfmerge", "geoadd", "geosearchstore", "move",
+          "pfcount", "geoadd", "geosearchstore", "move",
           "hsetex", "hgetex", "hpersist", "hexpire", "hexpireat", "hpexpire", "hpexpireat",
           "xadd", "xack", "xackdel", "xautoclaim", "xcfgset", "xclaim", "xdel", "xdelex",
           "xidmprecord", "xnack", "xsetid", "xtrim",
@@ -35,7 +36,7 @@ bool overwrites_outputs(std::string_view name, Arguments arguments) {
            (arguments.size() == 5 && equals_ignoring_case(arguments[3], "pxat"));
   }
   return name.ends_with("store") ||
-         is_one_of(name, {"del", "unlink", "mset", "copy", "restore-asking"});
+         is_one_of(name, {"del", "unlink", "mset", "copy", "bitop", "restore-asking"});
 }
 
 bool has_unequal_scores(const Entry* entry) {
@@ -61,9 +62,10 @@ Result<CommandKeys> find_command_keys(std::string_view name, Arguments arguments
         sanitize_text(to_upper_case(name)));
   }
   const bool is_overwrite = overwrites_outputs(name, arguments);
+  const bool has_one_output = name.ends_with("store") || is_one_of(name, {"bitop", "pfmerge"});
   CommandKeys result;
   for (size_t index = 0; index < keys.size(); ++index) {
-    const bool is_output = name == "copy" ? index == 1 : index == 0 || !name.ends_with("store");
+    const bool is_output = name == "copy" ? index == 1 : index == 0 || !has_one_output;
     if (is_output) {
       result.outputs.push_back(keys[index].get_name());
     }
@@ -106,8 +108,8 @@ Status ReplayedDatabase::replay_command(std::string_view name, Arguments argumen
 }
 
 Status ReplayedDatabase::execute_command(std::string_view name, Arguments arguments) {
-  if (name == "setbit" && arguments.size() == 4) {
-    return execute_setbit(arguments);
+  if (name == "pfcount" && arguments.size() == 2) {
+    return store_cardinality(arguments[1]);
   }
   if (name == "hsetex") {
     return execute_hsetex(arguments);
@@ -120,18 +122,18 @@ Status ReplayedDatabase::execute_command(std::string_view name, Arguments argume
   return values_.execute_command(arguments);
 }
 
-// SETBIT key offset bit
-Status ReplayedDatabase::execute_setbit(Arguments arguments) {
-  const auto offset = static_cast<uint64_t>(parse_int64(arguments[2]).value_or(-1));
-  const Entry* entry = values_.find_key(arguments[1]);
+// A source logs a PFCOUNT that has stored its result in the value. Later commands can read those
+// bytes.
+Status ReplayedDatabase::store_cardinality(std::string_view key) {
+  const Entry* entry = values_.find_key(key);
   const std::string_view value =
       entry != nullptr && entry->get_type() == ValueType::kString ? entry->get_string() : "";
-  const auto old_byte = static_cast<uint8_t>(offset / 8 < value.size() ? value[offset / 8] : 0);
-  const unsigned mask = 0x80U >> (offset % 8);
-  const auto new_byte = static_cast<char>(arguments[3] == "1" ? old_byte | mask : old_byte & ~mask);
-  const std::string byte_offset = std::to_string(offset / 8);
-  return values_.execute_command(
-      std::to_array<std::string_view>({"SETRANGE", arguments[1], byte_offset, {&new_byte, 1}}));
+  SLOTKV_RETURN_IF_ERROR(hyperloglog::check_header(value));
+  SLOTKV_ASSIGN_OR_RETURN(const uint64_t cardinality, hyperloglog::compute_cardinality(value));
+  std::string bytes(sizeof(cardinality), '\0');
+  store_fixed(bytes.data(), cardinality);
+  const std::string offset = std::to_string(hyperloglog::kCardinalityOffset);
+  return values_.execute_command(std::to_array<std::string_view>({"SETRANGE", key, offset, bytes}));
 }
 
 // Redis 8 logs HINCRBYFLOAT as: HSETEX key KEEPTTL FIELDS 1 field value

@@ -34,7 +34,7 @@ class ReplayedDatabase {
 
  private:
   Status execute_command(std::string_view name, Arguments arguments);
-  Status execute_setbit(Arguments arguments);
+  Status store_cardinality(std::string_view key);
   Status execute_hsetex(Arguments arguments);
 
   LocalDatabase values_;

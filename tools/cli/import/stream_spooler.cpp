@@ -64,6 +64,9 @@ Status StreamSpooler::handle_command(Arguments arguments) {
 }
 
 Status StreamSpooler::handle_write(const std::string& name, Arguments arguments) {
+  if (name == "pfcount" && arguments.size() == 2) {
+    return mark_dirty(arguments[1]);  // The source has stored the result in the value.
+  }
   keys_.clear();
   const CommandSpec* command = resolve_command(arguments, hasher_, keys_);
   if (command == nullptr || keys_.empty() ||
@@ -153,6 +156,9 @@ bool StreamSpooler::can_replay_arguments(const std::string& name, Arguments argu
   if (!check_reproducible(name, arguments) || find_name_range_key(name, arguments)) {
     return false;
   }
+  if (is_one_of(name, {"setbit", "bitfield", "setrange"})) {
+    return can_replay_offsets(arguments);
+  }
   if (!empty_database_) {
     empty_database_ = std::make_unique<LocalDatabase>();
   }
@@ -161,6 +167,16 @@ bool StreamSpooler::can_replay_arguments(const std::string& name, Arguments argu
     empty_database_->delete_key(key.get_name());
   }
   return status || status.get_error().message == "ERR no such key";
+}
+
+// These commands share one string, since filling a new one up to each offset would be slow.
+bool StreamSpooler::can_replay_offsets(Arguments arguments) {
+  if (!string_database_) {
+    string_database_ = std::make_unique<LocalDatabase>();
+  }
+  std::vector<std::string_view> command(arguments.begin(), arguments.end());
+  command[1] = "";
+  return static_cast<bool>(string_database_->execute_command(command));
 }
 
 Result<bool> StreamSpooler::register_write(std::string_view key) {

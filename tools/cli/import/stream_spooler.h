@@ -37,6 +37,7 @@ class StreamSpooler {
   Status spool_overwrite(std::string_view key, std::initializer_list<std::string_view> command);
   bool can_replay_on_keys() const;
   bool can_replay_arguments(const std::string& name, Arguments arguments);
+  bool can_replay_offsets(Arguments arguments);
   // Returns whether `key` is in an imported slot. Counts a write to any selected slot.
   Result<bool> register_write(std::string_view key);
   Status mark_dirty(std::string_view key);
@@ -55,6 +56,7 @@ class StreamSpooler {
   KeyHasher hasher_{0};
   boost::unordered_flat_set<uint64_t> skipped_key_hashes_;  // A collision only makes a key dirty.
   std::unique_ptr<LocalDatabase> empty_database_;
+  std::unique_ptr<LocalDatabase> string_database_;
   uint64_t write_count_ = 0;
   std::vector<SlotKey> keys_;  // Of the current command.
 };
