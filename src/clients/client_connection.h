@@ -92,6 +92,7 @@ struct ClientConnection {
   ByteBuffer held_replies;  // Waiting for a commit. The connection is not destroyed until empty.
   ByteBuffer output;
   SharedValueQueue shared_values;  // Of `output`, and then of `held_replies`.
+  size_t forwarded_bytes = 0;      // In a proxy: the unanswered requests and their replies so far.
   ByteCharge input_charge;
   ByteCharge output_charge;
   ByteCharge source_charge;

@@ -24,9 +24,9 @@ class ClientMemoryLimiter {
   }
 
   void charge_output(ClientConnection& connection) {
-    connection.output_charge.set_bytes(output_bytes_,
-                                       connection.output.size() + connection.held_replies.size() +
-                                           connection.shared_values.get_value_bytes());
+    connection.output_charge.set_bytes(
+        output_bytes_, connection.output.size() + connection.held_replies.size() +
+                           connection.shared_values.get_value_bytes() + connection.forwarded_bytes);
   }
   void update_charges(ClientConnection& connection) {
     charge_output(connection);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/link_frame.h"
 #include "util/byte_parts.h"
 #include "util/log.h"
 
@@ -111,7 +112,10 @@ void ClientTable::commit_input(ClientId id, size_t byte_count) {
 }
 
 void ClientTable::receive_input(ClientId id, std::string_view bytes) {
-  ClientConnection& connection = get_connection(id);
+  receive_input(get_connection(id), bytes);
+}
+
+void ClientTable::receive_input(ClientConnection& connection, std::string_view bytes) {
   reserve_input(connection);
   connection.input.append(bytes);
   record_input(connection, bytes.size());
@@ -179,6 +183,16 @@ void ClientTable::replace_reply(ClientConnection& connection, size_t byte_count,
   connection.shared_values.replace_range(offset, byte_count, connection.output.size() - offset);
   connection.has_released_replies = true;
   schedule_update(connection);
+}
+
+void ClientTable::redirect_reply(ClientConnection& connection, size_t byte_count,
+                                 std::string_view error) {
+  const size_t offset = connection.output.size();
+  replace_reply(connection, byte_count, error);
+  if (connection.session.is_proxied) {
+    connection.output.data()[offset] = kRefusalMarker;
+    connection.session.is_closing = true;
+  }
 }
 
 std::vector<ClientId> ClientTable::flush_connections() {

@@ -22,11 +22,14 @@ class ClientTable final : private ConnectionControl {
     import_flow_.set_time(now);
   }
 
+  ClientConnection& get_connection(ClientId id);
+
   // Events of the sockets. See Node.
   void open_connection(ClientId id, std::string remote_address);
   std::span<char> prepare_input(ClientId id);
   void commit_input(ClientId id, size_t byte_count);
   void receive_input(ClientId id, std::string_view bytes);
+  void receive_input(ClientConnection& connection, std::string_view bytes);
   void resume_sending(ClientId id);
   void end_input(ClientId id);
   // Discards the connection's unexecuted requests and unsent replies, and closes it at the next
@@ -60,6 +63,8 @@ class ClientTable final : private ConnectionControl {
   void release_replies(ClientConnection& connection, size_t byte_count);
   // Outputs an error in place of the oldest held reply, which has `byte_count` bytes.
   void replace_reply(ClientConnection& connection, size_t byte_count, std::string_view error);
+  // The same for a request that has changed nothing and may be sent to another node.
+  void redirect_reply(ClientConnection& connection, size_t byte_count, std::string_view error);
 
   // Sends output, applies backpressure and closes finished connections. Returns the IDs of the
   // import sources that it closed.
@@ -70,7 +75,6 @@ class ClientTable final : private ConnectionControl {
   ClientTotals get_totals() const;
 
  private:
-  ClientConnection& get_connection(ClientId id);
   void record_input(ClientConnection& connection, size_t byte_count);
   void update_connections(std::vector<ClientId>& closed_sources);
   void update_connection(ClientConnection& connection, std::vector<ClientId>& closed_sources);

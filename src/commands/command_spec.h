@@ -14,6 +14,7 @@ class ReplyWriter;
 struct ReadContext;
 struct WriteContext;
 struct ServerContext;
+struct ConnectionContext;
 struct ScriptContext;
 
 // A handler's type decides what it can reach: only a WriteHandler receives a KeyWriter, and only a
@@ -22,13 +23,14 @@ struct ScriptContext;
 using ReadHandler = void (*)(ReadContext& context, ReplyWriter& reply);
 using WriteHandler = void (*)(WriteContext& context, ReplyWriter& reply);
 using ServerHandler = void (*)(ServerContext& context, ReplyWriter& reply);
+using ConnectionHandler = void (*)(ConnectionContext& context, ReplyWriter& reply);
 // Reaches keys only through other commands. A returned error replaces what it has written.
 using ScriptHandler = Status (*)(ScriptContext& context, ReplyWriter& reply);
 // Commands that the executor implements itself.
 enum class TransactionControl : uint8_t { kMulti, kExec, kDiscard, kWatch };
 
-using CommandHandler =
-    std::variant<ServerHandler, ReadHandler, WriteHandler, ScriptHandler, TransactionControl>;
+using CommandHandler = std::variant<ServerHandler, ReadHandler, WriteHandler, ScriptHandler,
+                                    TransactionControl, ConnectionHandler>;
 
 struct CommandFlags {
   bool is_fast : 1 = false;

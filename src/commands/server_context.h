@@ -4,11 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "commands/command_table.h"
+#include "commands/connection_context.h"
 #include "commands/scripts/script_engine.h"
-#include "commands/session.h"
 #include "commands/slow_log.h"
-#include "config/node_settings.h"
 #include "metrics/health_problem.h"
 #include "metrics/node_statistics.h"
 #include "util/process_monitor.h"
@@ -22,12 +20,6 @@ class ReplicatedLog;
 class TransferManager;
 class WorkLimiter;
 
-struct ClientSummary {
-  const Session* session = nullptr;
-  size_t input_bytes = 0;
-  size_t output_bytes = 0;
-};
-
 struct ClientTotals {
   size_t client_count = 0;
   size_t waiting_client_count = 0;
@@ -35,14 +27,9 @@ struct ClientTotals {
 };
 
 // The operations that server commands need from the layer above.
-class NodeControl {
+class NodeControl : public ClientDirectory {
  public:
-  virtual ~NodeControl() = default;
-
-  virtual std::vector<ClientSummary> list_clients() const = 0;
   virtual ClientTotals get_client_totals() const = 0;
-  // Closes the connection at the end of the batch.
-  virtual void kill_client(ClientId id) = 0;
   virtual std::vector<HealthProblem> list_health_problems() const = 0;
   virtual ProcessUsage read_process_usage() = 0;
   // The time for which the present batch has been running.

@@ -8,6 +8,8 @@
 #include "protocol/reply_writer.h"
 #include "util/clock.h"
 #include "util/identifiers.h"
+#include "util/read_position.h"
+#include "util/slot_set.h"
 #include "wal/log_entry.h"
 
 namespace slotkv {
@@ -28,15 +30,20 @@ struct Session {
   PermissionSet permissions = {};
   bool allows_replica_reads = false;  // READONLY.
   bool is_closing = false;            // Close once the replies so far are sent.
+  bool is_link = false;               // Its input is a proxy's frames.
+  bool is_proxied = false;            // It is a stream of a link.
+  ReadPosition min_read_position;     // A replica that is behind it first catches up.
   const CommandSpec* last_command = nullptr;
   MonotonicTime connect_time;
   MonotonicTime last_request_time;
   TransactionQueue transaction;
   std::optional<ReplicationWait> replication_wait;
   std::shared_ptr<BackupStream> backup;
+  SlotSet refused_slots;  // Of a proxied request. The proxy learns their owners.
 
   std::string remote_address;
   std::string user_name;
+  size_t credential_index = 0;  // In the settings.
   std::string name;
   std::string library_name;
   std::string library_version;

@@ -15,6 +15,11 @@ Admission refuse_request(std::string_view message) {
   return {.refusal = Error{std::string(message)}};
 }
 
+// For a request that another node may serve, or this one later.
+Admission refuse_routing(std::string_view message) {
+  return {.refusal = Error{std::string(message), ErrorCode::kUnavailable}};
+}
+
 Error make_redirect(std::string_view code, Slot slot, const NodeAddress& address) {
   return make_error("{} {} {}:{}", code, slot.value, address.host, address.client_port)
       .with_code(ErrorCode::kRedirect);
@@ -24,7 +29,7 @@ Admission redirect_to_shard(const AdmissionState& state, std::string_view code, 
                             ShardId shard_id) {
   const ShardRecord* shard = state.cluster_map.find_shard(shard_id);
   if (shard == nullptr) {
-    return refuse_request(kSlotNotServedError);
+    return refuse_routing(kSlotNotServedError);
   }
   return {.refusal = make_redirect(code, slot, shard->get_primary().address)};
 }
@@ -91,7 +96,7 @@ Admission defer_to_primary(const AdmissionState& state, const AdmissionRequireme
     return {WaitReason::kRouting};
   }
   if (requirements.is_write && requirements.keys.empty() && state.remote_primary != nullptr) {
-    return refuse_request("READONLY You can't write against a read only replica.");
+    return refuse_routing("READONLY You can't write against a read only replica.");
   }
   return {.refusal = redirect_to_primary(state, get_first_slot(requirements.keys))};
 }
@@ -100,7 +105,7 @@ Admission admit_while_unavailable(const AdmissionState& state,
                                   const AdmissionRequirements& requirements,
                                   const RequestProgress& progress) {
   if (state.is_removed) {
-    return refuse_request("CLUSTERDOWN This node was removed from the cluster");
+    return refuse_routing("CLUSTERDOWN This node was removed from the cluster");
   }
   const bool is_replica_read =
       !requirements.is_write && (requirements.allows_replica_reads || requirements.keys.empty());
@@ -185,18 +190,18 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
     return {};
   }
   if (state.role == ServingRole::kUnconfigured) [[unlikely]] {
-    return refuse_request(kSlotNotServedError);
+    return refuse_routing(kSlotNotServedError);
   }
   if ((state.is_removed || state.role == ServingRole::kUnavailable) &&
       spans_shards(state, requirements)) [[unlikely]] {
-    return refuse_request(kCrossShardError);
+    return refuse_routing(kCrossShardError);
   }
   if (state.is_removed && (!requirements.keys.empty() || requirements.is_keyspace_wide))
       [[unlikely]] {
     const std::optional<Slot> slot = get_first_slot(requirements.keys);
     return slot ? redirect_to_shard(state, "MOVED", *slot,
                                     state.cluster_map.get_assignment(*slot).owner)
-                : refuse_request(kSlotNotServedError);
+                : refuse_routing(kSlotNotServedError);
   }
   if (state.role == ServingRole::kUnavailable) [[unlikely]] {
     return admit_while_unavailable(state, requirements, progress);
@@ -204,7 +209,7 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
   if (state.is_membership_check_pending) [[unlikely]] {
     return progress.waited < state.settings.unavailable_timeout
                ? Admission{WaitReason::kRouting}
-               : refuse_request(
+               : refuse_routing(
                      "CLUSTERDOWN This node has restarted and its membership is not confirmed");
   }
   if (state.is_time_unconfirmed) [[unlikely]] {
@@ -221,7 +226,7 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
         break;
       case SlotState::kAbsent:
         return spans_shards(state, requirements)
-                   ? refuse_request(kCrossShardError)
+                   ? refuse_routing(kCrossShardError)
                    : route_absent_slot(state, key.get_slot(), progress);
       case SlotState::kReserved:
         // CLUSTERSCAN must be able to pass through the empty slot.
@@ -270,7 +275,7 @@ Error redirect_to_primary(const AdmissionState& state, std::optional<Slot> slot)
       return make_redirect("MOVED", *served_slot, *state.remote_primary);
     }
   }
-  return Error{"CLUSTERDOWN The cluster is down"};
+  return Error{"CLUSTERDOWN The cluster is down", ErrorCode::kUnavailable};
 }
 
 }  // namespace slotkv

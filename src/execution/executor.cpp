@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "commands/server/node_role.h"
 #include "execution/memory_admission.h"
+#include "protocol/link_frame.h"
 
 namespace slotkv {
 namespace {
@@ -32,12 +34,35 @@ std::string_view get_error_message(std::string_view encoded_reply) {
   return encoded_reply.substr(1, encoded_reply.size() - 3);
 }
 
+// Tells the proxy to route the request, and those behind it, again.
+void mark_refusal(Attempt& attempt, size_t reply_offset, std::span<const SlotKey> keys) {
+  attempt.output.data()[reply_offset] = kRefusalMarker;
+  attempt.session.is_closing = true;
+  for (const SlotKey& key : keys) {
+    attempt.session.refused_slots.insert_slot(key.get_slot());
+  }
+}
+
+}  // namespace
+
 Error make_denial_error(const Session& session, const CommandSpec& command) {
   return session.is_authenticated() ? make_error("NOPERM {}", session.describe_denial(command))
                                     : Error{"NOAUTH Authentication required."};
 }
 
-}  // namespace
+void reject_request(const Request& request, const Error& error, TransactionQueue& transaction,
+                    ReplyWriter reply) {
+  // Even a malformed EXEC ends the transaction.
+  if (equals_ignoring_case(request.arguments.front(), "exec")) {
+    transaction.reset();
+    const std::string_view cause = error.message;
+    reply.write_error(make_error("EXECABORT Transaction discarded because of: {}",
+                                 cause.substr(cause.starts_with("ERR ") ? 4 : 0)));
+  } else {
+    transaction.fail_transaction();
+    reply.write_error(error);
+  }
+}
 
 Executor::Executor(NodeServices& node, Keyspace& keyspace, size_t& queued_bytes,
                    uint64_t random_seed)
@@ -64,6 +89,7 @@ void Executor::begin_batch() {
   format_version_ = log.get_format_version();
   shard_time_ = log.get_shard_time();
   state_time_ = log.get_state_time();
+  read_position_ = make_read_position(log.get_recovery_epoch(), log.get_commit_index().value);
   max_primary_time_ = log.compute_max_primary_time().value_or(kNoDeadline - 1ms);
   admission_state_.present_estimate = shard_time_;
   admission_state_.is_time_unconfirmed =
@@ -142,21 +168,10 @@ ExecutionResult Executor::execute_request(const Request& request, Attempt& attem
 
 ExecutionResult Executor::refuse_before_admission(const Request& request, Attempt& attempt,
                                                   const Error& error) {
-  TransactionQueue& transaction = attempt.session.transaction;
   if (request.command != nullptr) {
     ++get_statistics(*request.command).rejected_count;
   }
-  // Even a malformed EXEC ends the transaction.
-  if (equals_ignoring_case(request.arguments.front(), "exec")) {
-    transaction.reset();
-    const std::string_view cause = error.message;
-    make_reply_writer(attempt).write_error(
-        make_error("EXECABORT Transaction discarded because of: {}",
-                   cause.substr(cause.starts_with("ERR ") ? 4 : 0)));
-  } else {
-    transaction.fail_transaction();
-    make_reply_writer(attempt).write_error(error);
-  }
+  reject_request(request, error, attempt.session.transaction, make_reply_writer(attempt));
   return {};
 }
 
@@ -266,6 +281,12 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
       !admission.is_granted()) [[unlikely]] {
     return defer_or_refuse(admission, unit, attempt);
   }
+  if (!writer_ && !read_position_.covers(attempt.session.min_read_position) &&
+      unit.requirements.uses_replicated_state() && !attempt.progress.passed_barrier) [[unlikely]] {
+    return defer_or_refuse(admit_after_barrier(BarrierKind::kReadIndex, admission_state_,
+                                               unit.requirements, attempt.progress),
+                           unit, attempt);
+  }
 
   const size_t reply_offset = attempt.output.size();
   unit.savepoint = keyspace_.get_savepoint();
@@ -358,7 +379,12 @@ ExecutionResult Executor::defer_or_refuse(const Admission& admission, const Unit
     ++node_.statistics.redirect_count;
   }
   ++get_statistics(*unit.request.command).rejected_count;
+  const size_t reply_offset = attempt.output.size();
   make_reply_writer(attempt).write_error(*admission.refusal);
+  if (attempt.session.is_proxied && (admission.refusal->code == ErrorCode::kRedirect ||
+                                     admission.refusal->code == ErrorCode::kUnavailable)) {
+    mark_refusal(attempt, reply_offset, unit.requirements.keys);
+  }
   return {.reply_kind = writer_ ? ReplyKind::kRead : ReplyKind::kLocal,
           .is_refused = true,
           .slot = get_first_slot(unit.requirements.keys)};
@@ -444,6 +470,15 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
       SLOTKV_CHECK(context.can_wait);
       return true;
     }
+  } else if (const auto* connection_handler = std::get_if<ConnectionHandler>(&handler)) {
+    ConnectionContext context{request.arguments,
+                              attempt.session,
+                              node_.settings,
+                              node_.control,
+                              node_.now.monotonic,
+                              "cluster",
+                              is_reported_as_primary(node_.log)};
+    (*connection_handler)(context, reply);
   } else if (request.command->is_script()) {
     run_script(request, unit, attempt, reply);
   } else {

@@ -46,6 +46,12 @@ struct Attempt {
   size_t request_bytes = 0;
 };
 
+// Returns NOPERM or NOAUTH.
+Error make_denial_error(const Session& session, const CommandSpec& command);
+// Answers a request that can neither run nor be queued, and fails or ends an open transaction.
+void reject_request(const Request& request, const Error& error, TransactionQueue& transaction,
+                    ReplyWriter reply);
+
 // Runs requests: authentication, MULTI queueing, admission, the handler, and rollback on failure.
 // A single command runs as a transaction of one command.
 class Executor {
@@ -64,6 +70,8 @@ class Executor {
   Duration get_last_batch_duration() const { return last_batch_duration_; }
 
   const AdmissionState& get_admission_state() const { return admission_state_; }
+  // Covers all that the replies which this batch releases have observed.
+  ReadPosition get_read_position() const { return read_position_; }
   size_t get_max_reply_bytes() const { return node_.settings.clients.max_output_bytes / 2; }
   // Whether a reply of this batch depends on an expiry that is later than the log's last entry.
   bool needs_time_entry() const;
@@ -131,6 +139,7 @@ class Executor {
   FormatVersion format_version_ = kLatestFormatVersion;
   UnixTime shard_time_;
   UnixTime state_time_;
+  ReadPosition read_position_;
   UnixTime max_primary_time_;
   std::optional<KeyWriter> writer_;  // Only a primary has one.
   std::optional<KeyReader> reader_;  // Otherwise each request has its own.

@@ -130,8 +130,8 @@ void CommitPipeline::replace_replies(const Batch& batch, const AdmissionState& s
     } else if (reply.kind == ReplyKind::kRead ||
                (reply.kind == ReplyKind::kWrite && has_changed_nothing)) {
       ++statistics_.redirect_count;
-      clients_.replace_reply(*reply.connection, reply.size,
-                             redirect_to_primary(state, reply.slot).message);
+      clients_.redirect_reply(*reply.connection, reply.size,
+                              redirect_to_primary(state, reply.slot).message);
     } else {
       ++statistics_.unknown_outcome_count;
       clients_.replace_reply(*reply.connection, reply.size, kUnknownOutcomeError);

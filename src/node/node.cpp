@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "clients/link_server.h"
 #include "commands/backup_stream.h"
 #include "node/background_jobs.h"
 #include "node/health_monitor.h"
@@ -30,7 +31,7 @@ struct Node::Components final : NodeControl {
         random(random_seed),
         statistics{.start_time = now.monotonic, .run_id = random()},
         keyspace(random(), io.prefault_handler),
-        clients(settings, statistics, io.clients),
+        links(settings, statistics, cluster_map, io.clients),
         pipeline(settings, statistics, clients, io.peers, cluster_map),
         log(settings.replication, settings.address, state_machine, io.peers, io.disk, now,
             random()),
@@ -128,7 +129,8 @@ struct Node::Components final : NodeControl {
   ExpiryReclaimer reclaimer{keyspace};
   ClusterMap cluster_map;
   size_t queued_transaction_bytes = 0;
-  ClientTable clients;
+  LinkServer links;
+  ClientTable& clients = links.get_clients();
   CommitPipeline pipeline;
   KeyspaceStateMachine state_machine{
       settings.replication, keyspace, pipeline,
@@ -184,10 +186,10 @@ void Node::commit_client_input(ClientId id, size_t byte_count) {
 }
 
 void Node::handle_client_input(ClientId id, std::string_view bytes) {
-  components_->clients.receive_input(id, bytes);
+  components_->links.receive_input(id, bytes);
 }
 
-void Node::handle_client_writable(ClientId id) { components_->clients.resume_sending(id); }
+void Node::handle_client_writable(ClientId id) { components_->links.resume_sending(id); }
 
 void Node::handle_client_end_of_input(ClientId id) { components_->clients.end_input(id); }
 
@@ -280,7 +282,8 @@ void Node::send_replies() {
          .paced_iteration_bytes = components.transfers.get_iteration_bytes(),
          .max_iteration_bytes = components.settings.transfer.max_bytes_per_iteration});
   }
-  for (const ClientId source_id : components.clients.flush_connections()) {
+  for (const ClientId source_id : components.links.flush_connections(
+           {components.log.get_shard_id(), components.executor.get_read_position()})) {
     components.transfers.handle_client_closed(source_id);
   }
   components.background_jobs.run_jobs(components.can_propose());
@@ -362,7 +365,7 @@ void Node::seal_batch() {
 
 MonotonicTime Node::get_next_wakeup() const {
   const Components& components = *components_;
-  if (components.scheduler.has_work()) {
+  if (components.scheduler.has_work() || components.links.needs_flush()) {
     return components.services.now.monotonic;
   }
   const MonotonicTime pause_end =

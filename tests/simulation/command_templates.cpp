@@ -20,6 +20,7 @@ constexpr auto kTemplates = std::to_array<CommandTemplate>({
     {"clusterscan", "$cursor MATCH $slotpattern COUNT 100000", kUnordered},
     {"cluster|countkeysinslot", "$slot"},
     {"cluster|getkeysinslot", "$slot 1000", kUnordered},
+    {"cluster|myslots", "", kShape},
     {"copy", "$key $key REPLACE|"},
     {"dbsize", "", kShape},
     {"decr", "$counter"},

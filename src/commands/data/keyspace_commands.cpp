@@ -5,6 +5,7 @@
 
 #include "commands/data/family_support.h"
 #include "commands/data/scan_options.h"
+#include "util/slot_set.h"
 
 namespace slotkv {
 namespace {
@@ -109,6 +110,22 @@ void execute_getkeysinslot(ReadContext& context, ReplyWriter& reply) {
   write_key_names(entries, reply);
 }
 
+// CLUSTER MYSLOTS
+void execute_myslots(ReadContext& context, ReplyWriter& reply) {
+  SlotSet slots;
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    const size_t first_index = index;
+    while (index < kSlotCount &&
+           context.reader.get_keyspace().get_slot_state(make_slot(index)) != SlotState::kAbsent) {
+      ++index;
+    }
+    if (index > first_index) {
+      slots.ranges.push_back({make_slot(first_index), make_slot(index - 1)});
+    }
+  }
+  reply.write_bulk_string(format_slot_set(slots));
+}
+
 constexpr KeyPositions kNoKeys;
 constexpr CommandFlags kWide{.is_keyspace_wide = true};
 constexpr CommandFlags kFullScan{.is_keyspace_wide = true, .reads_all_keys = true};
@@ -120,6 +137,8 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Counts the live keys of a slot."},
     {"cluster|getkeysinslot", 4, execute_getkeysinslot, kNoKeys, kWide,
      "Returns live keys of a slot."},
+    {"cluster|myslots", 2, execute_myslots, kNoKeys, kWide,
+     "Returns the slots that the node's keyspace-wide commands cover."},
     {"dbsize", 1, execute_dbsize, kNoKeys, kFullCount, "Counts the node's live keys."},
     {"flushall", -1, execute_flushall, kNoKeys, kWide, "Deletes all keys of the shard."},
     {"flushdb", -1, execute_flushall, kNoKeys, kWide, "Same as FLUSHALL."},

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "commands/command_families.h"
+#include "commands/connection_context.h"
 #include "commands/server/server_flags.h"
-#include "commands/server_context.h"
 
 namespace slotkv {
 namespace {
@@ -21,13 +21,13 @@ std::map<std::string_view, const UserRole*> map_user_roles(const NodeSettings& s
 }
 
 // ACL WHOAMI
-void execute_whoami(ServerContext& context, ReplyWriter& reply) {
+void execute_whoami(ConnectionContext& context, ReplyWriter& reply) {
   reply.write_bulk_string(context.session.user_name);
 }
 
 // ACL USERS
-void execute_users(ServerContext& context, ReplyWriter& reply) {
-  const auto roles = map_user_roles(context.node.settings);
+void execute_users(ConnectionContext& context, ReplyWriter& reply) {
+  const auto roles = map_user_roles(context.settings);
   reply.write_array_header(roles.size());
   for (const auto& [name, role] : roles) {
     reply.write_bulk_string(name);
@@ -35,8 +35,8 @@ void execute_users(ServerContext& context, ReplyWriter& reply) {
 }
 
 // ACL LIST
-void execute_list(ServerContext& context, ReplyWriter& reply) {
-  const auto roles = map_user_roles(context.node.settings);
+void execute_list(ConnectionContext& context, ReplyWriter& reply) {
+  const auto roles = map_user_roles(context.settings);
   reply.write_array_header(roles.size());
   for (const auto& [name, role] : roles) {
     reply.write_bulk_string(role != nullptr ? format_text("user {} on role={}", name, role->name)

@@ -5,19 +5,20 @@
 
 #include "commands/argument_parsing.h"
 #include "commands/command_families.h"
+#include "commands/connection_context.h"
 #include "commands/server/client_attribute.h"
 #include "commands/server/server_flags.h"
-#include "commands/server_context.h"
+#include "protocol/link_frame.h"
 
 namespace slotkv {
 namespace {
 
-int64_t get_elapsed_seconds(const NodeServices& node, MonotonicTime start_time) {
-  return std::chrono::duration_cast<std::chrono::seconds>(node.now.monotonic - start_time).count();
+int64_t get_elapsed_seconds(const ConnectionContext& context, MonotonicTime start_time) {
+  return std::chrono::duration_cast<std::chrono::seconds>(context.now - start_time).count();
 }
 
-std::string format_local_address(const NodeServices& node) {
-  return format_endpoint(node.settings.address.get_client_endpoint());
+std::string format_local_address(const ConnectionContext& context) {
+  return format_endpoint(context.settings.address.get_client_endpoint());
 }
 
 std::string format_client_flags(const Session& session) {
@@ -29,14 +30,15 @@ std::string format_client_flags(const Session& session) {
 }
 
 // Clients parse the fields that are constant here, so they are present.
-std::string format_client(const NodeServices& node, const ClientSummary& client) {
+std::string format_client(const ConnectionContext& context, const ClientSummary& client) {
   const Session& session = *client.session;
   const TransactionQueue& transaction = session.transaction;
-  std::string line = format_text("id={} addr={} laddr={} name={} ", session.id.value,
-                                 session.remote_address, format_local_address(node), session.name);
+  std::string line =
+      format_text("id={} addr={} laddr={} name={} ", session.id.value, session.remote_address,
+                  format_local_address(context), session.name);
   line += format_text("age={} idle={} flags={} db=0 sub=0 psub=0 ssub=0 ",
-                      get_elapsed_seconds(node, session.connect_time),
-                      get_elapsed_seconds(node, session.last_request_time),
+                      get_elapsed_seconds(context, session.connect_time),
+                      get_elapsed_seconds(context, session.last_request_time),
                       format_client_flags(session));
   line +=
       format_text("multi={} watch={} ",
@@ -65,15 +67,15 @@ struct ClientFilter {
   bool skips_caller = false;
   bool matches_nothing = false;
 
-  bool matches_session(const ServerContext& context, const Session& session) const {
+  bool matches_session(const ConnectionContext& context, const Session& session) const {
     return !matches_nothing && !(skips_caller && session.id == context.session.id) &&
            (ids.empty() || ids.contains(session.id)) &&
            (!remote_address || remote_address == session.remote_address) &&
            (!user_name || user_name == session.user_name) && (!name || name == session.name) &&
            (!library_name || library_name == session.library_name) &&
            (!library_version || library_version == session.library_version) &&
-           get_elapsed_seconds(context.node, session.connect_time) >= min_age_seconds &&
-           get_elapsed_seconds(context.node, session.last_request_time) >= min_idle_seconds;
+           get_elapsed_seconds(context, session.connect_time) >= min_age_seconds &&
+           get_elapsed_seconds(context, session.last_request_time) >= min_idle_seconds;
   }
 };
 
@@ -99,7 +101,8 @@ Status apply_type_filter(std::string_view type_name, ClientFilter& filter) {
   return {};
 }
 
-Status consume_client_filter(const NodeServices& node, OptionReader& reader, ClientFilter& filter) {
+Status consume_client_filter(const ConnectionContext& context, OptionReader& reader,
+                             ClientFilter& filter) {
   if (reader.consume_keyword("id", 1)) {
     return consume_client_ids(reader, filter);
   }
@@ -112,14 +115,14 @@ Status consume_client_filter(const NodeServices& node, OptionReader& reader, Cli
     return apply_type_filter(value, filter);
   }
   if (keyword == "user") {
-    if (!has_user(node.settings.credentials, value)) {
+    if (!has_user(context.settings.credentials, value)) {
       return make_error("ERR No such user '{}'", sanitize_text(value));
     }
     filter.user_name = to_lower_case(value);
   } else if (keyword == "addr") {
     filter.remote_address = value;
   } else if (keyword == "laddr") {
-    filter.matches_nothing |= value != format_local_address(node);
+    filter.matches_nothing |= value != format_local_address(context);
   } else if (keyword == "name") {
     filter.name = value;
   } else if (keyword == "lib-name") {
@@ -139,17 +142,17 @@ Status consume_client_filter(const NodeServices& node, OptionReader& reader, Cli
   return {};
 }
 
-Result<ClientFilter> parse_client_filter(const ServerContext& context, ClientFilter filter) {
+Result<ClientFilter> parse_client_filter(const ConnectionContext& context, ClientFilter filter) {
   for (OptionReader reader(context.arguments, 2); reader.has_more();) {
-    SLOTKV_RETURN_IF_ERROR(consume_client_filter(context.node, reader, filter));
+    SLOTKV_RETURN_IF_ERROR(consume_client_filter(context, reader, filter));
   }
   return filter;
 }
 
 // Returns the matching clients in the order of their IDs.
-std::vector<ClientSummary> select_clients(const ServerContext& context,
+std::vector<ClientSummary> select_clients(const ConnectionContext& context,
                                           const ClientFilter& filter) {
-  std::vector<ClientSummary> clients = context.node.control.list_clients();
+  std::vector<ClientSummary> clients = context.clients.list_clients();
   std::erase_if(clients, [&](const ClientSummary& client) {
     return !filter.matches_session(context, *client.session);
   });
@@ -157,41 +160,41 @@ std::vector<ClientSummary> select_clients(const ServerContext& context,
   return clients;
 }
 
-void write_client_list(const ServerContext& context, const ClientFilter& filter,
+void write_client_list(const ConnectionContext& context, const ClientFilter& filter,
                        ReplyWriter& reply) {
   std::string text;
   for (const ClientSummary& client : select_clients(context, filter)) {
-    text += format_client(context.node, client);
+    text += format_client(context, client);
   }
   reply.write_verbatim_text(text);
 }
 
 // Returns the number of matching clients.
-size_t kill_clients(ServerContext& context, const ClientFilter& filter) {
+size_t kill_clients(ConnectionContext& context, const ClientFilter& filter) {
   const std::vector<ClientSummary> clients = select_clients(context, filter);
   for (const ClientSummary& client : clients) {
     if (client.session->id == context.session.id) {
       context.session.is_closing = true;  // The caller still receives its reply.
     } else {
-      context.node.control.kill_client(client.session->id);
+      context.clients.kill_client(client.session->id);
     }
   }
   return clients.size();
 }
 
 // CLIENT LIST [filter value ...]
-void execute_list(ServerContext& context, ReplyWriter& reply) {
+void execute_list(ConnectionContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const ClientFilter filter, parse_client_filter(context, {}), reply);
   write_client_list(context, filter, reply);
 }
 
 // CLIENT INFO
-void execute_info(ServerContext& context, ReplyWriter& reply) {
+void execute_info(ConnectionContext& context, ReplyWriter& reply) {
   write_client_list(context, {.ids = {context.session.id}}, reply);
 }
 
 // CLIENT KILL address, CLIENT KILL filter value [filter value ...]
-void execute_kill(ServerContext& context, ReplyWriter& reply) {
+void execute_kill(ConnectionContext& context, ReplyWriter& reply) {
   if (context.arguments.size() == 3) {
     const size_t killed_count = kill_clients(context, {.remote_address = context.arguments[2]});
     return killed_count > 0 ? reply.write_ok() : reply.write_error("ERR No such client");
@@ -202,25 +205,25 @@ void execute_kill(ServerContext& context, ReplyWriter& reply) {
 }
 
 // CLIENT ID
-void execute_id(ServerContext& context, ReplyWriter& reply) {
+void execute_id(ConnectionContext& context, ReplyWriter& reply) {
   reply.write_count(context.session.id.value);
 }
 
 // CLIENT GETNAME
-void execute_getname(ServerContext& context, ReplyWriter& reply) {
+void execute_getname(ConnectionContext& context, ReplyWriter& reply) {
   const std::string& name = context.session.name;
   name.empty() ? reply.write_null() : reply.write_bulk_string(name);
 }
 
 // CLIENT SETNAME name
-void execute_setname(ServerContext& context, ReplyWriter& reply) {
+void execute_setname(ConnectionContext& context, ReplyWriter& reply) {
   SLOTKV_REPLY_IF_ERROR(check_client_name(context.arguments[2]), reply);
   context.session.name = context.arguments[2];
   reply.write_ok();
 }
 
 // CLIENT SETINFO LIB-NAME name, CLIENT SETINFO LIB-VER version
-void execute_setinfo(ServerContext& context, ReplyWriter& reply) {
+void execute_setinfo(ConnectionContext& context, ReplyWriter& reply) {
   const std::string_view attribute = context.arguments[2];
   const bool is_name = equals_ignoring_case(attribute, "lib-name");
   if (!is_name && !equals_ignoring_case(attribute, "lib-ver")) {
@@ -232,12 +235,22 @@ void execute_setinfo(ServerContext& context, ReplyWriter& reply) {
 }
 
 // CLIENT CAPA capability [capability ...]. No capability applies in cluster mode.
-void execute_capa(ServerContext& /*context*/, ReplyWriter& reply) { reply.write_ok(); }
+void execute_capa(ConnectionContext& /*context*/, ReplyWriter& reply) { reply.write_ok(); }
 
 // CLIENT NO-TOUCH ON | OFF. Keys have no access time, so no command touches one.
-void execute_no_touch(ServerContext& context, ReplyWriter& reply) {
+void execute_no_touch(ConnectionContext& context, ReplyWriter& reply) {
   const std::string mode = to_lower_case(context.arguments[2]);
   mode == "on" || mode == "off" ? reply.write_ok() : reply.write_error(kSyntaxError);
+}
+
+// CLIENT LINK version. The proxy sends its first frame after the reply.
+void execute_link(ConnectionContext& context, ReplyWriter& reply) {
+  if (parse_int64(context.arguments[2]) != kLinkVersion) {
+    return reply.write_error(
+        make_error("ERR this node supports only link version {}", kLinkVersion));
+  }
+  context.session.is_link = true;
+  reply.write_ok();
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
@@ -246,6 +259,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"client|id", 2, execute_id, {}, {}, "Returns the ID of the connection."},
     {"client|info", 2, execute_info, {}, {}, "Describes the connection."},
     {"client|kill", -3, execute_kill, {}, kAdminAction, "Closes the matching connections."},
+    {"client|link", 3, execute_link, {}, kChangesSession, "Starts a link. For slotkv-proxy only."},
     {"client|list", -2, execute_list, {}, kAdminQuery, "Describes the matching connections."},
     {"client|no-touch", 3, execute_no_touch, {}, {}, "Accepted for compatibility. Has no effect."},
     {"client|setinfo", 4, execute_setinfo, {}, kChangesSession, "Records the client library."},

@@ -4,11 +4,10 @@
 
 #include "commands/argument_parsing.h"
 #include "commands/command_families.h"
+#include "commands/connection_context.h"
 #include "commands/reply_fields.h"
 #include "commands/server/client_attribute.h"
-#include "commands/server/node_role.h"
 #include "commands/server/server_flags.h"
-#include "commands/server_context.h"
 
 namespace slotkv {
 namespace {
@@ -18,8 +17,8 @@ struct Credentials {
   std::string_view password;
 };
 
-Status authenticate_session(ServerContext& context, const Credentials& given) {
-  const std::vector<UserCredential>& credentials = context.node.settings.credentials;
+Status authenticate_session(ConnectionContext& context, const Credentials& given) {
+  const std::vector<UserCredential>& credentials = context.settings.credentials;
   if (credentials.empty() && given.user_name == kDefaultUserName) {
     return {};
   }
@@ -28,17 +27,18 @@ Status authenticate_session(ServerContext& context, const Credentials& given) {
     return Error{"WRONGPASS invalid username-password pair or user is disabled."};
   }
   context.session.user_name = credential->user_name;
+  context.session.credential_index = credential - credentials.data();
   context.session.permissions = credential->role->permissions;
   return {};
 }
 
 // AUTH [username] password
-void execute_auth(ServerContext& context, ReplyWriter& reply) {
+void execute_auth(ConnectionContext& context, ReplyWriter& reply) {
   if (context.arguments.size() > 3) {
     return reply.write_error(kSyntaxError);
   }
   const bool has_user_name = context.arguments.size() == 3;
-  if (!has_user_name && context.node.settings.credentials.empty()) {
+  if (!has_user_name && context.settings.credentials.empty()) {
     return reply.write_error(
         "ERR AUTH <password> called without any password configured for the default user. Are you "
         "sure your configuration is correct?");
@@ -79,20 +79,20 @@ Result<HelloOptions> parse_hello_options(Arguments arguments) {
   return options;
 }
 
-void write_hello_reply(const ServerContext& context, ReplyWriter& reply) {
+void write_hello_reply(const ConnectionContext& context, ReplyWriter& reply) {
   reply.write_map_header(7);
   write_field(reply, "server", "slotkv");
   write_field(reply, "version", SLOTKV_VERSION);
   write_field(reply, "proto", static_cast<uint64_t>(context.session.resp_version));
   write_field(reply, "id", context.session.id.value);
-  write_field(reply, "mode", "cluster");
-  write_field(reply, "role", is_reported_as_primary(context.node.log) ? "master" : "replica");
+  write_field(reply, "mode", context.server_mode);
+  write_field(reply, "role", context.is_primary ? "master" : "replica");
   reply.write_bulk_string("modules");
   reply.write_array_header(0);
 }
 
 // HELLO [version [AUTH username password] [SETNAME name]]
-void execute_hello(ServerContext& context, ReplyWriter& reply) {
+void execute_hello(ConnectionContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const HelloOptions options, parse_hello_options(context.arguments), reply);
   if (options.credentials) {
     SLOTKV_REPLY_IF_ERROR(authenticate_session(context, *options.credentials), reply);
@@ -113,7 +113,7 @@ void execute_hello(ServerContext& context, ReplyWriter& reply) {
 }
 
 // PING [message]
-void execute_ping(ServerContext& context, ReplyWriter& reply) {
+void execute_ping(ConnectionContext& context, ReplyWriter& reply) {
   if (context.arguments.size() > 2) {
     return reply.write_error(make_arity_error("ping"));
   }
@@ -122,46 +122,46 @@ void execute_ping(ServerContext& context, ReplyWriter& reply) {
 }
 
 // ECHO message
-void execute_echo(ServerContext& context, ReplyWriter& reply) {
+void execute_echo(ConnectionContext& context, ReplyWriter& reply) {
   reply.write_bulk_string(context.arguments[1]);
 }
 
 // SELECT index
-void execute_select(ServerContext& context, ReplyWriter& reply) {
+void execute_select(ConnectionContext& context, ReplyWriter& reply) {
   reply.write_status(check_database_index(context.arguments[1]));
 }
 
 // RESET
-void execute_reset(ServerContext& context, ReplyWriter& reply) {
+void execute_reset(ConnectionContext& context, ReplyWriter& reply) {
   Session& session = context.session;
   session.transaction.reset();
   session.resp_version = RespVersion::kResp2;
-  session.reset_user(context.node.settings.credentials);
+  session.reset_user(context.settings.credentials);
   session.allows_replica_reads = false;
   session.name.clear();
   reply.write_simple_string("RESET");
 }
 
 // QUIT
-void execute_quit(ServerContext& context, ReplyWriter& reply) {
+void execute_quit(ConnectionContext& context, ReplyWriter& reply) {
   context.session.is_closing = true;
   reply.write_ok();
 }
 
 // READONLY
-void execute_readonly(ServerContext& context, ReplyWriter& reply) {
+void execute_readonly(ConnectionContext& context, ReplyWriter& reply) {
   context.session.allows_replica_reads = true;
   reply.write_ok();
 }
 
 // READWRITE
-void execute_readwrite(ServerContext& context, ReplyWriter& reply) {
+void execute_readwrite(ConnectionContext& context, ReplyWriter& reply) {
   context.session.allows_replica_reads = false;
   reply.write_ok();
 }
 
 // ASKING. A slot moves atomically, so there is no partly imported slot to give access to.
-void execute_asking(ServerContext& /*context*/, ReplyWriter& reply) { reply.write_ok(); }
+void execute_asking(ConnectionContext& /*context*/, ReplyWriter& reply) { reply.write_ok(); }
 
 constexpr CommandFlags kStateless{.is_fast = true};
 constexpr CommandFlags kStartsSession{.is_fast = true,

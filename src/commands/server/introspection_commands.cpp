@@ -5,15 +5,15 @@
 
 #include "commands/argument_parsing.h"
 #include "commands/command_families.h"
+#include "commands/connection_context.h"
 #include "commands/server/command_description.h"
-#include "commands/server_context.h"
 #include "util/glob.h"
 
 namespace slotkv {
 namespace {
 
 // COMMAND, COMMAND INFO [name ...]
-void execute_info(ServerContext& context, ReplyWriter& reply) {
+void execute_info(ConnectionContext& context, ReplyWriter& reply) {
   if (context.arguments.size() <= 2) {
     const std::vector<CommandSpec> commands = list_top_level_commands();
     reply.write_array_header(commands.size());
@@ -31,7 +31,7 @@ void execute_info(ServerContext& context, ReplyWriter& reply) {
 }
 
 // COMMAND DOCS [name ...]
-void execute_docs(ServerContext& context, ReplyWriter& reply) {
+void execute_docs(ConnectionContext& context, ReplyWriter& reply) {
   std::vector<CommandSpec> commands;
   if (context.arguments.size() == 2) {
     commands = list_top_level_commands();
@@ -49,7 +49,7 @@ void execute_docs(ServerContext& context, ReplyWriter& reply) {
 }
 
 // COMMAND COUNT
-void execute_count(ServerContext& /*context*/, ReplyWriter& reply) {
+void execute_count(ConnectionContext& /*context*/, ReplyWriter& reply) {
   reply.write_count(list_top_level_commands().size());
 }
 
@@ -74,7 +74,7 @@ Result<bool> matches_list_filter(const CommandSpec& command, Arguments filter) {
 }
 
 // COMMAND LIST [FILTERBY MODULE name | ACLCAT category | PATTERN pattern]
-void execute_list(ServerContext& context, ReplyWriter& reply) {
+void execute_list(ConnectionContext& context, ReplyWriter& reply) {
   std::vector<CommandSpec> commands = list_top_level_commands();
   std::ranges::copy_if(get_command_table(), std::back_inserter(commands),
                        &CommandSpec::is_subcommand);
@@ -93,7 +93,7 @@ void execute_list(ServerContext& context, ReplyWriter& reply) {
 }
 
 // COMMAND GETKEYS command [argument ...]
-void execute_getkeys(ServerContext& context, ReplyWriter& reply) {
+void execute_getkeys(ConnectionContext& context, ReplyWriter& reply) {
   const Arguments request = context.arguments.subspan(2);
   const CommandSpec* command = find_requested_command(request);
   if (command == nullptr) {

@@ -1,0 +1,373 @@
+#include "clients/link_server.h"
+
+#include <algorithm>
+
+#include "topology/map_update.h"
+#include "util/log.h"
+#include "util/serialization.h"
+
+namespace slotkv {
+namespace {
+
+// A stream's ClientId is this bit, a sequence number, the link's index and the stream's index.
+constexpr uint64_t kStreamIdBit = uint64_t{1} << 62;
+constexpr int kIndexBits = 16;
+constexpr size_t kMaxLinkCount = size_t{1} << kIndexBits;
+
+// Streams take turns above this, which bounds what a small reply waits for.
+constexpr size_t kMaxLinkOutputBytes = 512 * kKiB;
+
+bool is_stream_id(ClientId id) { return (id.value & kStreamIdBit) != 0; }
+
+}  // namespace
+
+void LinkServer::receive_input(ClientId id, std::string_view bytes) {
+  ClientConnection& connection = clients_.get_connection(id);
+  const Session& session = connection.session;
+  if (!session.is_link) [[likely]] {
+    return clients_.receive_input(connection, bytes);
+  }
+  if (session.is_closing) {
+    return;
+  }
+  if (Link& link = get_link(session); link.index >= kMaxLinkCount || !receive_frames(link, bytes)) {
+    log_warning("closing the link of the proxy at {}: it sent an invalid frame",
+                session.remote_address);
+    clients_.abort_connection(id);
+  }
+}
+
+LinkServer::Link& LinkServer::get_link(const Session& session) {
+  Link*& link = links_by_socket_[session.id];
+  if (link == nullptr) [[unlikely]] {
+    const size_t index = std::ranges::find_if(links_, std::logical_not()) - links_.begin();
+    links_.resize(std::max(links_.size(), index + 1));
+    links_[index] = std::make_unique<Link>(Link{session.id, index, session.remote_address});
+    link = links_[index].get();
+  }
+  return *link;
+}
+
+LinkServer::StreamAddress LinkServer::get_address(ClientId stream_id) {
+  return {*links_[static_cast<uint16_t>(stream_id.value >> kIndexBits)],
+          static_cast<uint16_t>(stream_id.value)};
+}
+
+bool LinkServer::receive_frames(Link& link, std::string_view bytes) {
+  const bool is_buffered = !link.input.empty();
+  if (is_buffered) {
+    link.input.append(bytes);
+    bytes = link.input.get_view();
+  }
+  while (const std::optional<Frame> frame = take_frame(bytes)) {
+    if (!handle_frame(link, *frame)) [[unlikely]] {
+      return false;
+    }
+  }
+  is_buffered ? link.input.consume_front(link.input.size() - bytes.size())
+              : link.input.append(bytes);
+  // Only the answers to pings and closes can take the output this far.
+  return link.input.size() < sizeof(FrameHeader) + kStreamWindowBytes &&
+         link.output.size() < 32 * kMaxLinkOutputBytes;
+}
+
+bool LinkServer::handle_frame(Link& link, const Frame& frame) {
+  const FrameHeader& header = frame.header;
+  if (header.stream_index >= link.streams.size()) [[unlikely]] {
+    if (header.stream_index > link.streams.size()) {
+      return false;
+    }
+    link.streams.emplace_back();
+  }
+  const StreamAddress address{link, header.stream_index};
+  switch (header.kind) {
+    case FrameKind::kData:
+      return handle_data(address, frame);
+    case FrameKind::kCredit:
+      if (Stream& stream = address.get_stream(); stream.connection != nullptr) {
+        stream.send_credit += std::min(header.value, kStreamWindowBytes - stream.send_credit);
+        clients_.resume_sending(stream.connection->session.id);
+      }
+      return true;
+    case FrameKind::kClose:
+      handle_close(address);
+      return true;
+    case FrameKind::kPing:
+      send_frame(link, {.kind = FrameKind::kPing, .value = header.value});
+      return true;
+    case FrameKind::kUser:
+      return add_user(link, frame.payload);
+    case FrameKind::kSubscribe:
+      link.subscribed_digest = header.value != 0 ? std::optional(MapDigest()) : std::nullopt;
+      schedule_flush(link);
+      return true;
+    case FrameKind::kMap:
+      break;
+  }
+  return false;
+}
+
+bool LinkServer::handle_data(StreamAddress address, const Frame& frame) {
+  const FrameHeader& header = frame.header;
+  Stream& stream = address.get_stream();
+  if (stream.connection == nullptr) [[unlikely]] {
+    if (stream.awaits_close) {
+      return true;
+    }
+    const uint64_t sequence_bits = (++opened_stream_count_ << 2 * kIndexBits) % kStreamIdBit;
+    const ClientId id{kStreamIdBit | sequence_bits | address.link.index << kIndexBits |
+                      address.index};
+    clients_.open_connection(id, address.link.remote_address);
+    stream.connection = &clients_.get_connection(id);
+    stream.connection->session.is_proxied = true;
+  }
+  Session& session = stream.connection->session;
+  if (stream.user_index != header.user_index) [[unlikely]] {
+    if (header.user_index >= address.link.users.size()) {
+      return false;
+    }
+    stream.user_index = header.user_index;
+    session.user_name = address.link.users[header.user_index].name;
+    session.permissions = address.link.users[header.user_index].permissions;
+  }
+  session.resp_version = header.is_resp3 ? RespVersion::kResp3 : RespVersion::kResp2;
+  session.allows_replica_reads = header.allows_replica_reads;
+  // Requests that have yet to run keep their requirement.
+  session.min_read_position =
+      std::max(ReadPosition{header.value},
+               stream.connection->input.empty() ? ReadPosition{} : session.min_read_position);
+  // Successive clients of one stream would look like one client in lockstep.
+  stream.connection->lockstep = {};
+  statistics_.lockstep_request_count += header.is_in_lockstep ? 1 : 0;
+  clients_.receive_input(*stream.connection, frame.payload);
+  stream.uncredited_bytes += frame.payload.size();
+  return_credit(address);
+  return stream.uncredited_bytes <= kStreamWindowBytes;
+}
+
+bool LinkServer::add_user(Link& link, std::string_view encoded_user) const {
+  constexpr size_t kMaxUserNameBytes = 256;
+  const std::optional<LinkUser> user = decode_value<LinkUser>(encoded_user);
+  if (!user || link.users.size() == kMaxLinkUserCount) {
+    return false;
+  }
+  PermissionSet permissions = {};
+  if (const UserCredential* credential =
+          find_credential(settings_.credentials, user->user_name, user->password)) {
+    permissions = credential->role->permissions;
+  } else if (const auto role =
+                 std::ranges::find(get_user_roles(), user->role_name, &UserRole::name);
+             settings_.credentials.empty() && role != get_user_roles().end()) {
+    permissions = role->permissions;
+  }
+  link.users.push_back({sanitize_text(user->user_name, kMaxUserNameBytes), permissions});
+  return true;
+}
+
+void LinkServer::handle_close(StreamAddress address) {
+  Stream& stream = address.get_stream();
+  if (stream.connection != nullptr) {
+    stream.is_closed_by_proxy = true;
+    return clients_.abort_connection(stream.connection->session.id);
+  }
+  stream = {};
+}
+
+void LinkServer::resume_sending(ClientId id) {
+  clients_.resume_sending(id);
+  if (const auto entry = links_by_socket_.find(id); entry != links_by_socket_.end()) {
+    entry->second->is_socket_full = false;
+    schedule_flush(*entry->second);
+  }
+}
+
+size_t LinkServer::send_to_client(ClientId id, std::string_view bytes) {
+  if (!is_stream_id(id)) {
+    return sockets_.send_to_client(id, bytes);
+  }
+  const StreamAddress address = get_address(id);
+  Stream& stream = address.get_stream();
+  if (address.link.output.size() >= kMaxLinkOutputBytes) [[unlikely]] {
+    if (!std::exchange(stream.is_blocked, true)) {
+      address.link.blocked_stream_indexes.push_back(address.index);
+    }
+    return 0;
+  }
+  bytes = bytes.substr(0, stream.send_credit);
+  stream.send_credit -= bytes.size();
+  if (!bytes.empty()) {
+    send_frame(address.link, {.stream_index = address.index, .value = state_.position.value},
+               bytes);
+  }
+  return bytes.size();
+}
+
+size_t LinkServer::send_parts_to_client(ClientId id, std::span<const std::string_view> parts) {
+  if (!is_stream_id(id)) {
+    return sockets_.send_parts_to_client(id, parts);
+  }
+  size_t total_bytes = 0;
+  for (const std::string_view part : parts) {
+    total_bytes += send_to_client(id, part);  // After a short count, it accepts nothing more.
+  }
+  return total_bytes;
+}
+
+void LinkServer::set_client_reading(ClientId id, bool is_enabled) {
+  if (!is_stream_id(id)) {
+    return sockets_.set_client_reading(id, is_enabled);
+  }
+  const StreamAddress address = get_address(id);
+  address.get_stream().is_reading = is_enabled;
+  return_credit(address);
+}
+
+void LinkServer::return_credit(StreamAddress address) {
+  if (Stream& stream = address.get_stream();
+      stream.uncredited_bytes >= kMinCreditBytes && stream.is_reading) {
+    send_frame(address.link, {.kind = FrameKind::kCredit,
+                              .stream_index = address.index,
+                              .value = std::exchange(stream.uncredited_bytes, 0)});
+  }
+}
+
+void LinkServer::close_client(ClientId id) {
+  if (is_stream_id(id)) {
+    return close_stream(get_address(id));
+  }
+  sockets_.close_client(id);
+  const auto entry = links_by_socket_.find(id);
+  if (entry == links_by_socket_.end()) {
+    return;
+  }
+  Link& link = *entry->second;
+  links_by_socket_.erase(entry);
+  link.is_closed = true;
+  schedule_flush(link);
+  for (const Stream& stream : link.streams) {
+    if (stream.connection != nullptr) {
+      clients_.abort_connection(stream.connection->session.id);
+    }
+  }
+}
+
+void LinkServer::close_stream(StreamAddress address) {
+  Stream& stream = address.get_stream();
+  const ClientConnection& connection = *stream.connection;
+  if (!connection.session.refused_slots.is_empty() && !connection.is_aborted) {
+    push_slot_owners(address.link, connection.session.refused_slots);
+  }
+  send_frame(address.link, {.kind = FrameKind::kClose,
+                            .stream_index = address.index,
+                            .value = connection.is_aborted ? 0U : 1U});
+  stream = {.awaits_close = !stream.is_closed_by_proxy};
+}
+
+void LinkServer::send_frame(Link& link, FrameHeader header, std::string_view payload) {
+  append_frame(link.output, header, payload);
+  schedule_flush(link);
+}
+
+void LinkServer::schedule_flush(Link& link) {
+  if (!std::exchange(link.is_scheduled, true)) {
+    scheduled_links_.push_back(&link);
+  }
+}
+
+std::vector<ClientId> LinkServer::flush_connections(const LinkedNodeState& state) {
+  state_ = state;
+  has_resumed_streams_ = false;
+  if (pushed_map_version_ != map_.get_version() || pushed_shard_id_ != state.shard_id)
+      [[unlikely]] {
+    push_map_changes();
+  }
+  std::vector<ClientId> closed_sources = clients_.flush_connections();
+  for (Link* link : scheduled_links_) {
+    link->is_closed ? links_[link->index].reset() : flush_link(*link);
+  }
+  scheduled_links_.clear();
+  return closed_sources;
+}
+
+void LinkServer::flush_link(Link& link) {
+  if (!link.is_socket_full) {
+    // A proxy that reads nothing gets only the latest map afterwards.
+    if (std::exchange(link.needs_own_shard, false)) [[unlikely]] {
+      push_own_shard(link);
+    }
+    if (link.subscribed_digest &&
+        link.subscribed_digest->get_root() != map_.get_digest().get_root()) [[unlikely]] {
+      push_changed_buckets(link);
+    }
+    if (!link.output.empty()) {
+      link.output.consume_front(sockets_.send_to_client(link.socket_id, link.output.get_view()));
+    }
+    link.is_socket_full = !link.output.empty();
+  }
+  link.is_scheduled = false;
+  if (link.output.size() >= kMaxLinkOutputBytes) {
+    return;
+  }
+  for (const uint16_t index : link.blocked_stream_indexes) {
+    if (Stream& stream = link.streams[index]; std::exchange(stream.is_blocked, false)) {
+      clients_.resume_sending(stream.connection->session.id);
+      has_resumed_streams_ = true;
+    }
+  }
+  link.blocked_stream_indexes.clear();
+}
+
+void LinkServer::push_map_changes() {
+  pushed_map_version_ = map_.get_version();
+  const ShardRecord* record = map_.find_shard(state_.shard_id);
+  bool has_own_change = std::exchange(pushed_shard_id_, state_.shard_id) != state_.shard_id;
+  if (record != nullptr && *record != pushed_record_) {
+    pushed_record_ = *record;
+    has_own_change = true;
+  }
+  for (const std::unique_ptr<Link>& link : links_) {
+    if (link && (has_own_change || link->subscribed_digest)) {
+      link->needs_own_shard |= has_own_change;
+      schedule_flush(*link);
+    }
+  }
+}
+
+void LinkServer::push_own_shard(Link& link) {
+  const ShardRecord* record = map_.find_shard(state_.shard_id);
+  push_delta(link, record != nullptr ? MapDelta{.shards = {*record}} : MapDelta{});
+}
+
+void LinkServer::push_changed_buckets(Link& link) {
+  const MapDigest previous = *std::exchange(link.subscribed_digest, map_.get_digest());
+  MapBucketSet buckets;
+  for (size_t index = 0; index < kMapBucketCount; ++index) {
+    buckets[index] = previous.get_bucket(index) != map_.get_digest().get_bucket(index);
+  }
+  push_delta(link, map_.export_buckets(buckets), /*is_complete=*/previous.get_root() == 0);
+}
+
+void LinkServer::push_slot_owners(Link& link, const SlotSet& slots) {
+  MapDelta delta;
+  std::set<ShardId> owners;
+  for (const Slot slot : slots.list_slots()) {
+    const SlotAssignment assignment = map_.get_assignment(slot);
+    const ShardRecord* owner = map_.find_shard(assignment.owner);
+    if (owner == nullptr) {
+      continue;
+    }
+    delta.assignments.push_back({{slot, slot}, assignment});
+    if (owners.insert(owner->id).second) {
+      delta.shards.push_back(*owner);
+    }
+  }
+  push_delta(link, std::move(delta));
+}
+
+void LinkServer::push_delta(Link& link, MapDelta delta, bool is_complete) {
+  send_frame(link, {.kind = FrameKind::kMap},
+             encode_value(
+                 MapUpdate{map_.get_cluster_id(), state_.shard_id, is_complete, std::move(delta)}));
+}
+
+}  // namespace slotkv

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "clients/client_table.h"
+#include "protocol/link_frame.h"
+#include "topology/cluster_map.h"
+
+namespace slotkv {
+
+// What a node tells its proxies.
+struct LinkedNodeState {
+  ShardId shard_id;
+  ReadPosition position;
+};
+
+// The node's end of the links from proxies. It turns each stream into a connection of the
+// ClientTable, so that waits, scheduling and memory limits apply to each of the proxy's clients
+// separately. A proxy reuses its idle streams, so these connections are few and stay in the cache.
+//
+// It is the table's ClientIo, and passes the calls for sockets on.
+class LinkServer final : public ClientIo {
+ public:
+  LinkServer(const NodeSettings& settings, NodeStatistics& statistics, const ClusterMap& map,
+             ClientIo& sockets)
+      : settings_(settings), statistics_(statistics), map_(map), sockets_(sockets) {}
+
+  ClientTable& get_clients() { return clients_; }
+
+  // Events of the sockets, whether they carry a link or not.
+  void receive_input(ClientId id, std::string_view bytes);
+  void resume_sending(ClientId id);
+
+  // Like ClientTable::flush_connections. Also pushes the changes of the map.
+  std::vector<ClientId> flush_connections(const LinkedNodeState& state);
+  // Whether the last flush has made room for replies that need another.
+  bool needs_flush() const { return has_resumed_streams_; }
+
+  size_t send_to_client(ClientId id, std::string_view bytes) override;
+  size_t send_parts_to_client(ClientId id, std::span<const std::string_view> parts) override;
+  void set_client_reading(ClientId id, bool is_enabled) override;
+  void close_client(ClientId id) override;
+
+ private:
+  struct Stream {
+    ClientConnection* connection = nullptr;  // Null unless it is open.
+    uint32_t send_credit = kStreamWindowBytes;
+    uint32_t uncredited_bytes = 0;  // Received since the last kCredit.
+    uint16_t user_index = UINT16_MAX;
+    bool is_reading = true;
+    bool is_blocked = false;
+    bool awaits_close = false;  // The proxy has yet to answer this node's kClose.
+    bool is_closed_by_proxy = false;
+  };
+  struct User {
+    std::string name;
+    PermissionSet permissions;
+  };
+  struct Link {
+    ClientId socket_id;
+    size_t index = 0;  // In `links_`.
+    std::string remote_address;
+    ByteBuffer input;  // An incomplete frame.
+    ByteBuffer output;
+    bool is_socket_full = false;
+    bool needs_own_shard = true;
+    bool is_scheduled = false;  // For the next flush.
+    bool is_closed = false;     // It is destroyed once its streams are closed.
+    std::vector<Stream> streams;
+    std::vector<uint16_t> blocked_stream_indexes;  // They wait for room in `output`.
+    std::vector<User> users;
+    std::optional<MapDigest> subscribed_digest;  // Of the map as it was last pushed.
+  };
+  struct StreamAddress {
+    Link& link;
+    uint16_t index;
+
+    Stream& get_stream() const { return link.streams[index]; }
+  };
+
+  Link& get_link(const Session& session);
+  StreamAddress get_address(ClientId stream_id);
+  // These return false if the proxy violates the protocol.
+  bool receive_frames(Link& link, std::string_view bytes);
+  bool handle_frame(Link& link, const Frame& frame);
+  bool handle_data(StreamAddress address, const Frame& frame);
+  bool add_user(Link& link, std::string_view encoded_user) const;
+  void handle_close(StreamAddress address);
+
+  void send_frame(Link& link, FrameHeader header, std::string_view payload = {});
+  void schedule_flush(Link& link);
+  void return_credit(StreamAddress address);
+  void close_stream(StreamAddress address);
+  void flush_link(Link& link);
+
+  void push_map_changes();
+  void push_own_shard(Link& link);
+  void push_changed_buckets(Link& link);
+  void push_slot_owners(Link& link, const SlotSet& slots);
+  void push_delta(Link& link, MapDelta delta, bool is_complete = false);
+
+  const NodeSettings& settings_;
+  NodeStatistics& statistics_;
+  const ClusterMap& map_;
+  ClientIo& sockets_;
+  LinkedNodeState state_;
+  uint64_t opened_stream_count_ = 0;
+  bool has_resumed_streams_ = false;
+
+  uint64_t pushed_map_version_ = 0;
+  ShardId pushed_shard_id_;
+  ShardRecord pushed_record_;
+
+  std::vector<std::unique_ptr<Link>> links_;  // Null where an index is free.
+  boost::unordered_flat_map<ClientId, Link*> links_by_socket_;
+  std::vector<Link*> scheduled_links_;
+  ClientTable clients_{settings_, statistics_, *this};
+};
+
+}  // namespace slotkv

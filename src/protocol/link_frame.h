@@ -1,0 +1,90 @@
+#pragma once
+
+// A *link* is a proxy's connection to a node. It carries many *streams*, each of which the node
+// serves as a client connection of its own. docs/formats.md describes the protocol.
+
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "util/byte_buffer.h"
+#include "util/byte_size.h"
+
+namespace slotkv {
+
+inline constexpr int64_t kLinkVersion = 1;
+
+// The bytes that either end may send on a stream before the other returns credit.
+inline constexpr size_t kStreamWindowBytes = 256 * kKiB;
+inline constexpr size_t kMinCreditBytes = kStreamWindowBytes / 4;
+inline constexpr size_t kMaxStreamCount = size_t{1} << 16;
+inline constexpr size_t kMaxLinkUserCount = size_t{1} << 13;
+
+// Replaces the '-' of an error which says that the request has not run and belongs on another node.
+// No command can write it. The node then closes the stream, so no later request overtakes this one.
+inline constexpr char kRefusalMarker = '?';
+
+enum class FrameKind : uint8_t {
+  kData,    // RESP bytes of a stream. `value` is a ReadPosition.
+  kCredit,  // The stream may send `value` more bytes.
+  // Each end sends one, after which the index is free. From a node, a `value` of one says that no
+  // unanswered request has run.
+  kClose,
+  kPing,       // The node returns it.
+  kUser,       // From a proxy: the LinkUser with the next index.
+  kSubscribe,  // From a proxy: a `value` of one requests all changes of the map, zero ends that.
+  kMap,        // From a node: a MapUpdate.
+};
+
+struct FrameHeader {
+  FrameKind kind : 8 = FrameKind::kData;
+  uint32_t payload_bytes : 24 = 0;
+  uint16_t stream_index = 0;
+  // The state of the client, in a proxy's kData. It applies to all unanswered requests of the
+  // stream.
+  uint16_t user_index : 13 = 0;
+  bool is_resp3 : 1 = false;
+  bool allows_replica_reads : 1 = false;
+  bool is_in_lockstep : 1 = false;  // See LockstepDetector.
+  uint64_t value = 0;
+};
+static_assert(sizeof(FrameHeader) == 16);
+
+struct Frame {
+  FrameHeader header;
+  std::string_view payload;
+};
+
+// The node decides what a credential permits. Only a node without credentials adopts `role_name`.
+struct LinkUser {
+  std::string user_name;
+  std::string password;
+  std::string role_name;
+};
+
+inline void append_frame(ByteBuffer& output, FrameHeader header, std::string_view payload = {}) {
+  header.payload_bytes = payload.size();
+  char* cursor = output.prepare_append(sizeof(header) + payload.size());
+  std::memcpy(cursor, &header, sizeof(header));
+  std::copy_n(payload.data(), payload.size(), cursor + sizeof(header));
+  output.commit_append(sizeof(header) + payload.size());
+}
+
+// Removes the first frame from `input`, unless it is incomplete.
+inline std::optional<Frame> take_frame(std::string_view& input) {
+  Frame frame;
+  if (input.size() < sizeof(FrameHeader)) {
+    return std::nullopt;
+  }
+  std::memcpy(&frame.header, input.data(), sizeof(FrameHeader));
+  if (input.size() - sizeof(FrameHeader) < frame.header.payload_bytes) {
+    return std::nullopt;
+  }
+  frame.payload = {input.data() + sizeof(FrameHeader), frame.header.payload_bytes};
+  input.remove_prefix(sizeof(FrameHeader) + frame.payload.size());
+  return frame;
+}
+
+}  // namespace slotkv
