@@ -38,6 +38,21 @@ std::vector<Member> LocalLog::list_members() const {
   return members;
 }
 
+void LocalLog::merge_address(const MemberAddress& moved) {
+  addresses_.merge_address(moved);
+  synchronize_addresses();
+}
+
+void LocalLog::synchronize_addresses() {
+  addresses_.merge_membership(committed_membership_);
+  if (pending_membership_) {
+    addresses_.merge_membership(*pending_membership_);
+    addresses_.update_membership(*pending_membership_);
+  }
+  addresses_.update_membership(committed_membership_);
+  has_address_change_ = true;
+}
+
 void LocalLog::set_term(Term term, NodeId voted_for) {
   HardState& hard_state = writer_.modify_hard_state();
   hard_state.term = term;
@@ -85,6 +100,7 @@ void LocalLog::store_entry(LogEntry entry) {
   if (entry.get_header().type == LogEntryType::kMembership) {
     pending_membership_ = decode_membership(entry.get_payload());
     SLOTKV_CHECK(pending_membership_);
+    synchronize_addresses();
   }
   entries_.append_entry(std::move(entry));
 }
@@ -219,6 +235,7 @@ Status LocalLog::install_snapshot(const CheckpointMetadata& metadata) {
     pending_membership_.reset();
   }
   committed_membership_ = *std::move(membership);
+  synchronize_addresses();
   commit_ = metadata.position;
   commit_time_ = metadata.shard_time;
   has_state_ = true;

@@ -4,7 +4,9 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 
+#include "replication/address_table.h"
 #include "replication/durable_log_writer.h"
 #include "replication/membership.h"
 #include "replication/memory_log.h"
@@ -42,6 +44,11 @@ class LocalLog {
   const Member* find_member(NodeId id) const;
   // The members of both. A member is a voter if it is one in either.
   std::vector<Member> list_members() const;
+  // Both memberships have the addresses of this table.
+  const AddressTable& get_addresses() const { return addresses_; }
+  void merge_address(const MemberAddress& moved);
+  // Returns whether a membership or an address may have changed since the last call.
+  bool take_address_change() { return std::exchange(has_address_change_, false); }
 
   // Creates the entry that follows the log, in the present term.
   LogEntry make_effects_entry(UnixTime shard_time, std::string_view effects) const;
@@ -96,6 +103,7 @@ class LocalLog {
   Status try_commit_through(LogIndex index);
   Status commit_entry(const LogEntry& entry);
   void truncate_after(LogIndex index);
+  void synchronize_addresses();
 
   StateMachine& state_machine_;
   MemoryLog entries_;
@@ -105,6 +113,8 @@ class LocalLog {
   LogPosition self_committing_position_;
   Membership committed_membership_;
   std::optional<Membership> pending_membership_;
+  AddressTable addresses_;
+  bool has_address_change_ = false;
   std::deque<LogIndex> proposals_;  // Unconfirmed, in increasing order.
   bool has_state_ = true;
 };

@@ -41,6 +41,16 @@ void merge_member(std::vector<Member>& members, const Member& member) {
   }
 }
 
+Status check_address_unused(std::span<const Member> members, const NodeAddress& address) {
+  for (const Member& member : members) {
+    if (member.address.get_peer_endpoint() == address.get_peer_endpoint()) {
+      return make_error("ERR peer address {} already belongs to member {}",
+                        format_endpoint(address.get_peer_endpoint()), format_identifier(member.id));
+    }
+  }
+  return {};
+}
+
 Status validate_members(const std::vector<Member>& members) {
   if (members.size() > kMaxShardMembers) {
     return make_error("ERR member_count={} exceeds the limit of {} members in a shard",
@@ -58,9 +68,8 @@ Status validate_members(const std::vector<Member>& members) {
       if (earlier->id == member->id) {
         return make_error("ERR node {} is already a member", format_identifier(member->id));
       }
-      if (earlier->address.get_peer_endpoint() == endpoint) {
-        return make_error("ERR peer address {} already belongs to member {}",
-                          format_endpoint(endpoint), format_identifier(earlier->id));
+      if (earlier->address_epoch == member->address_epoch) {
+        SLOTKV_RETURN_IF_ERROR(check_address_unused({earlier, 1}, member->address));
       }
     }
   }

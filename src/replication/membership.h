@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,6 +19,8 @@ struct Member {
   NodeId id;
   NodeAddress address;
   bool is_voter = true;  // Otherwise a learner.
+  static constexpr size_t kVersion1FieldCount = 3;
+  AddressEpoch address_epoch;
 
   friend bool operator==(const Member&, const Member&) = default;
 };
@@ -29,6 +32,7 @@ struct MemberReplacement {
   // Set from the entry before the two members exchange their roles until the entry after it. Either
   // may have the only log that can win an election then, so a recovering voter must probe both.
   bool is_swapping = false;
+  bool is_automatic = false;  // A primary has started it, and may cancel it.
 
   friend bool operator==(const MemberReplacement&, const MemberReplacement&) = default;
 };
@@ -53,8 +57,11 @@ struct Membership {
 // Adds `member` to `members`. If it is there already, it is a voter if it is one in either.
 void merge_member(std::vector<Member>& members, const Member& member);
 
-// Checks the member count, that there is a voter, and that IDs and addresses are unique.
+// Checks the member count, that there is a voter, and that IDs are unique. So are addresses, unless
+// a member has moved: it may then have an address that another one has left.
 Status validate_members(const std::vector<Member>& members);
+// Fails if one of `members` has the peer endpoint of `address`.
+Status check_address_unused(std::span<const Member> members, const NodeAddress& address);
 
 // Converts to and from the payload of a kMembership entry and CheckpointMetadata::membership.
 std::string encode_membership(const Membership& membership);

@@ -55,6 +55,7 @@ Status request_learner_addition(RaftLeader& leader, NodeId id, const NodeAddress
   std::vector<Member> members = leader.get_target_membership().members;
   const auto member = std::ranges::find(members, id, &Member::id);
   if (member == members.end() || member->address != address) {
+    SLOTKV_RETURN_IF_ERROR(check_address_unused(members, address));
     members.push_back({.id = id, .address = address, .is_voter = false});
   }
   return request_members(leader, std::move(members), id);
@@ -94,7 +95,7 @@ Status request_member_removal(RaftLeader& leader, NodeId id) {
 }
 
 Status request_member_replacement(RaftLeader& leader, NodeId old_id, NodeId new_id,
-                                  const NodeAddress& address) {
+                                  const NodeAddress& address, bool is_automatic) {
   Membership target = leader.get_target_membership();
   const Member* old_member = target.find_member(old_id);
   const Member* new_member = target.find_member(new_id);
@@ -117,9 +118,11 @@ Status request_member_replacement(RaftLeader& leader, NodeId old_id, NodeId new_
     erase_member(target.members, target.replacement->new_id);
   }
   if (!is_added) {
+    SLOTKV_RETURN_IF_ERROR(check_address_unused(target.members, address));
     target.members.push_back({.id = new_id, .address = address, .is_voter = false});
   }
   target.replacement = MemberReplacement{old_id, new_id};
+  target.replacement->is_automatic = is_automatic;
   return request_change(leader, std::move(target));
 }
 

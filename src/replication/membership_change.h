@@ -14,7 +14,7 @@ Status request_member_removal(RaftLeader& leader, NodeId id);
 // Records that `new_id` replaces the voter `old_id`, and adds it as a learner. This supersedes an
 // earlier replacement. Removing either member, or promoting the learner, cancels it.
 Status request_member_replacement(RaftLeader& leader, NodeId old_id, NodeId new_id,
-                                  const NodeAddress& address);
+                                  const NodeAddress& address, bool is_automatic);
 
 // Requests the next step of the recorded replacement, if there is one and it is due:
 //

@@ -82,9 +82,13 @@ bool is_valid_successor(LogPosition previous, const LogEntry& entry) {
 
 // The header's fields have a fixed width: most are random, so varints would be longer and slower.
 void encode_replication_message(const ReplicationHeader& header, const ReplicationBody& body,
-                                FormatVersion version, ByteBuffer& output) {
+                                FormatVersion version, ByteBuffer& output,
+                                AddressEpoch sender_address_epoch) {
   boost::pfr::for_each_field(header, [&](auto field) { append_fixed(output, field.value); });
   append_versioned_value(output, body, version);
+  if (version > kFormatVersion1) {
+    append_varint(output, sender_address_epoch.value);
+  }
 }
 
 std::optional<ReplicationMessage> decode_replication_message(std::string_view bytes) {
@@ -94,6 +98,9 @@ std::optional<ReplicationMessage> decode_replication_message(std::string_view by
   boost::pfr::for_each_field(header,
                              [&](auto& field) { field.value = reader.read_fixed<uint64_t>(); });
   message.version = read_versioned_value(reader, message.body);
+  if (message.version > kFormatVersion1) {
+    message.sender_address_epoch.value = reader.read_varint();
+  }
   if (reader.has_failed() || !header.shard_id || !header.sender_id || !header.recipient_id ||
       header.sender_id == header.recipient_id || !header.sender_incarnation ||
       !read_trailer(reader, message)) {

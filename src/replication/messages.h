@@ -17,9 +17,6 @@
 
 namespace slotkv {
 
-// Identifies one run of a process. Drawn at random, because a counter on disk could be old.
-using IncarnationId = Identifier<struct IncarnationIdTag>;
-
 // Identifies a campaign, a snapshot transfer or an append stream. Increases within an incarnation.
 using ExchangeId = Ordinal<struct ExchangeIdTag>;
 
@@ -105,6 +102,8 @@ struct VoteReply {
 // From a node that does not trust its disk.
 struct ProbeRequest {
   bool is_forced = false;  // An operator has forced recovery on the sender.
+  static constexpr size_t kVersion1FieldCount = 1;
+  std::optional<CleanStop> stop;  // Found on the sender's disk.
 };
 
 struct ProbeReply {
@@ -118,6 +117,7 @@ struct ProbeReply {
   static constexpr size_t kVersion1FieldCount = 7;
   bool is_recovering = false;              // The sender's disk may be an old copy.
   LogPosition missed_membership_position;  // See HardState.
+  bool confirms_stop = false;              // The asker's disk is current (stop_witness.h).
 };
 
 // From a recovering node that has no leader, to a peer that reaches its floor.
@@ -158,13 +158,27 @@ struct SnapshotReply {
   bool is_valid() const { return outcome <= SnapshotOutcome::kFailed; }
 };
 
+enum class AddressNoticeKind : uint8_t {
+  kRequest,
+  kReply,
+  kRefusal,  // The sender still reaches the recipient's identity at its former address.
+};
+
+// The sender's AddressTable. The only message that is accepted with any address epoch.
+struct AddressNotice {
+  AddressNoticeKind kind = AddressNoticeKind::kRequest;
+  std::vector<MemberAddress> moved_members;
+
+  bool is_valid() const { return kind <= AddressNoticeKind::kRefusal; }
+};
+
 // The most chunks that are sent and not acknowledged.
 inline constexpr uint64_t kSnapshotWindowChunks = 8;
 
 using ReplicationBody =
     std::variant<AppendRequest, AppendReply, VoteRequest, VoteReply, ProbeRequest, ProbeReply,
                  FetchRequest, FetchReply, SnapshotChunk, SnapshotReply, ReadIndexRequest,
-                 ReadIndexReply>;
+                 ReadIndexReply, AddressNotice>;
 
 struct ReplicationHeader {
   ShardId shard_id;
@@ -181,11 +195,13 @@ struct ReplicationMessage {
   std::vector<LogEntry> entries;  // What follows an AppendRequest or a FetchReply.
   std::string_view chunk_data;    // What follows a SnapshotChunk. Points into the input.
   FormatVersion version = kLatestFormatVersion;  // Fields that it lacks have their defaults.
+  AddressEpoch sender_address_epoch;             // Follows the body, from version 2.
 };
 
 // Encodes everything but the entries or the chunk data, which the caller sends after it.
 void encode_replication_message(const ReplicationHeader& header, const ReplicationBody& body,
-                                FormatVersion version, ByteBuffer& output);
+                                FormatVersion version, ByteBuffer& output,
+                                AddressEpoch sender_address_epoch = {});
 // Returns nullopt if `bytes` is malformed, or if its entries cannot follow `previous`.
 std::optional<ReplicationMessage> decode_replication_message(std::string_view bytes);
 

@@ -22,7 +22,7 @@ RaftNode::RaftNode(const ReplicationConfig& config, NodeAddress address,
       disk_health_(clock_, config.disk_stall_timeout, config.election_timeout),
       disk_(disk, disk_health_),
       log_(state_machine, disk_),
-      messenger_(log_, peers, IncarnationId{random_() | 1}),
+      messenger_(log_, peers, address, IncarnationId{random_() | 1}),
       shard_clock_(now, config.heartbeat_interval),
       address_(std::move(address)),
       initial_node_id_{std::max<uint64_t>(random_(), 1)},
@@ -48,6 +48,9 @@ void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
   }
   is_configured_ = true;
   log_.get_writer().restore_hard_state(hard_state);
+  for (const MemberAddress& moved : hard_state.moved_members) {
+    log_.merge_address(moved);
+  }
   if (log_.get_last().term > hard_state.term) {
     log_.set_term(log_.get_last().term, hard_state.node_id);  // A damaged disk lost the term.
   }
@@ -57,19 +60,28 @@ void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
     const auto* recovering = std::get_if<RecoveringMember>(&hard_state.lifecycle);
     start_recovery(trust == DiskTrust::kDamaged ||
                    (recovering != nullptr && recovering->is_damaged));
+    if (const auto* stopped = std::get_if<StoppedMember>(&hard_state.lifecycle);
+        stopped != nullptr && stopped->last == log_.get_last() && !recovery_->is_damaged()) {
+      recovery_->set_clean_stop(stopped->stop);
+    }
     recovery_->record_start();
     log_warning(
         "recovering because the data directory {}",
         recovery_->is_damaged() ? "has lost data" : "may be an old copy, as after a reboot");
+    if (address_exchange_.has_moved(address_) && verify_stored_identity()) {
+      address_exchange_.claim_address(address_, random_);
+    }
   }
 }
 
 Status RaftNode::verify_stored_identity() const {
   const Member* member = log_.find_member(get_node_id());
-  if (member != nullptr && member->address != address_) {
+  if (member != nullptr && member->address != address_ &&
+      log_.get_committed_membership().format_version == kFormatVersion1) {
     return make_error(
         "the data directory belongs to the node at {} with peer-port={}, but this node is at {} "
-        "with peer-port={}; use that address, or an empty data directory",
+        "with peer-port={}; use that address until its shard is upgraded, or an empty data "
+        "directory",
         format_endpoint(member->address.get_client_endpoint()), member->address.peer_port,
         format_endpoint(address_.get_client_endpoint()), address_.peer_port);
   }
@@ -82,6 +94,13 @@ void RaftNode::join_shard(ShardId shard_id) {
   log_.get_writer().modify_hard_state() = {shard_id, initial_node_id_};
   is_configured_ = true;
   recovery_.reset();
+}
+
+// This drops an adopted identity, which must not reach the disk before recovery confirms it.
+void RaftNode::store_spare_state(std::string state) {
+  SLOTKV_CHECK(!is_configured_);
+  recovery_.reset();
+  log_.get_writer().modify_hard_state() = {.lifecycle = SpareMember{std::move(state)}};
 }
 
 Status RaftNode::request_bootstrap(ShardId shard_id, std::vector<Member> members,
@@ -160,14 +179,53 @@ void RaftNode::force_recovery(ForceRequest request) {
   recovery_->force_completion(std::move(request.running_ids));
 }
 
-void RaftNode::discard_node(std::string_view removal_record) {
+void RaftNode::leave_term(std::string_view reason) {
   if (leader_) {
-    step_down("it was discarded");
+    step_down(reason);
   }
   recovery_.reset();
   election_.cancel_campaign();
   follower_.suspect_leader();
   fetch_responder_.cancel_snapshots();
+}
+
+void RaftNode::record_clean_stop() {
+  const ShardPeer* leader = follower_.find_leader();
+  if (get_serving_role() == ServingRole::kReplica && leader != nullptr &&
+      leader->incarnation == witness_incarnation_ && forms_blocking_pair(log_, leader->id) &&
+      log_.get_committed_membership().format_version >= kFormatVersion2) {
+    log_info("a voter is down: {} will confirm this clean stop at the next start",
+             format_endpoint(leader->endpoint));
+    leave_term("it is stopping");
+    log_.get_writer().modify_hard_state().lifecycle =
+        StoppedMember{{messenger_.get_incarnation(), witness_incarnation_}, log_.get_last()};
+  }
+}
+
+void RaftNode::query_member_at(NodeId id, const Endpoint& endpoint) {
+  if (is_configured_ && !is_inactive() && id != get_node_id()) {
+    address_exchange_.request_addresses({id, endpoint});
+  }
+}
+
+// If the shard knows this node at another address, a process there may have voted in its name. So
+// the node continues as a new incarnation with an old disk.
+void RaftNode::adopt_address_changes() {
+  if (address_exchange_.has_moved(address_) && verify_stored_identity()) {
+    const bool is_damaged = recovery_ && recovery_->is_damaged();
+    leave_term("the shard knows it at another address");
+    messenger_.set_incarnation(IncarnationId{random_() | 1});
+    address_exchange_.claim_address(address_, random_);
+    start_recovery(is_damaged);
+    recovery_->record_start();
+  }
+  if (log_.get_hard_state().moved_members != log_.get_addresses().get_members()) {
+    log_.get_writer().modify_hard_state().moved_members = log_.get_addresses().get_members();
+  }
+}
+
+void RaftNode::discard_node(std::string_view removal_record) {
+  leave_term("it was discarded");
   log_.get_writer().modify_hard_state().lifecycle = DiscardedMember{std::string(removal_record)};
   log_warning("{}", describe_unavailability());
 }
@@ -266,6 +324,12 @@ void RaftNode::run_leader() {
 }
 
 void RaftNode::run_timers() {
+  if (std::exchange(is_clean_stop_requested_, false)) [[unlikely]] {
+    record_clean_stop();
+  }
+  if (is_configured_ && log_.take_address_change() && !is_inactive()) [[unlikely]] {
+    adopt_address_changes();
+  }
   snapshot_receiver_.run_timers();
   if (const ShardPeer* leader = follower_.find_leader(); leader && election_.is_timer_expired()) {
     log_warning("the primary {} is silent", format_endpoint(leader->endpoint));
@@ -274,7 +338,7 @@ void RaftNode::run_timers() {
   if (recovery_) {
     run_recovery();
   }
-  if (!recovery_ && !leader_ && !is_discarded()) {
+  if (!recovery_ && !leader_ && !is_inactive()) {
     election_.run_timers();
     if (election_.has_won()) {
       election_.cancel_campaign();
@@ -297,7 +361,7 @@ void RaftNode::flush_output() {
   if (leader_) {
     advance_replacement(*leader_, get_node_id());
     leader_->flush_output();
-  } else if (!is_discarded()) {
+  } else if (!is_inactive()) {
     if (recovery_) {
       recovery_->flush_output(follower_.find_leader() != nullptr);
     }
@@ -329,7 +393,7 @@ ServingRole RaftNode::get_serving_role() const {
   if (!is_configured_) {
     return ServingRole::kUnconfigured;
   }
-  const bool can_serve = !recovery_ && !is_discarded() && log_.has_state() &&
+  const bool can_serve = !recovery_ && !is_inactive() && log_.has_state() &&
                          follower_.is_current() && log_.find_member(log_.get_node_id()) != nullptr;
   return can_serve ? ServingRole::kReplica : ServingRole::kUnavailable;
 }
@@ -341,6 +405,12 @@ std::string RaftNode::describe_unavailability() const {
   }
   if (is_discarded()) {
     return "this node was removed from the cluster; empty its data directory to reuse it";
+  }
+  if (is_stopped()) {
+    return "this node is stopping";
+  }
+  if (is_probing() && address_exchange_.is_refused()) {
+    return "the data directory is a copy of a member that still runs at another address";
   }
   if (recovery_) {
     return "recovering: " + recovery_->get_status();

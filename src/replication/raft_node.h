@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "replication/address_exchange.h"
 #include "replication/checkpointer.h"
 #include "replication/election.h"
 #include "replication/fetch_responder.h"
@@ -12,6 +13,7 @@
 #include "replication/observed_disk_queue.h"
 #include "replication/recovery.h"
 #include "replication/snapshot_receiver.h"
+#include "replication/stop_witness.h"
 #include "wal/stored_state.h"
 
 namespace slotkv {
@@ -44,6 +46,16 @@ class RaftNode {
   Status request_forced_recovery(std::vector<NodeId> running_ids);
   void discard_node(std::string_view removal_record);
   std::optional<std::string_view> find_removal_record() const;
+  void store_spare_state(std::string state);
+  void set_join_restriction(JoinRestriction restriction) { join_restriction_ = restriction; }
+  void set_learner_snapshot_rate(uint64_t bytes_per_second) {
+    config_.learner_snapshot_bytes_per_second = bytes_per_second;
+  }
+  void request_clean_stop() { is_clean_stop_requested_ = true; }
+  bool is_stopped() const {
+    return std::holds_alternative<StoppedMember>(log_.get_hard_state().lifecycle);
+  }
+  void query_member_at(NodeId id, const Endpoint& endpoint);
 
   bool is_configured() const { return is_configured_; }
   bool is_founding_process() const;
@@ -91,13 +103,21 @@ class RaftNode {
   void force_recovery(ForceRequest request);
   void start_recovery(bool is_damaged);
   void run_recovery();
+  void adopt_address_changes();
+  void record_clean_stop();
+  // Ends every role in the present term.
+  void leave_term(std::string_view reason);
   void run_leader();
   void step_down(std::string_view reason);
   bool is_discarded() const { return find_removal_record().has_value(); }
+  // Whether the node neither sends nor answers messages.
+  bool is_inactive() const { return is_discarded() || is_stopped(); }
   bool is_probing() const { return recovery_ && !recovery_->get_floor(); }
 
   bool is_addressed_to_this_node(const ReplicationMessage& message) const;
   bool can_raise_term(const ReplicationMessage& message) const;
+  bool is_address_durable(NodeId id) const;
+  bool can_confirm_stop(const ShardPeer& sender, const CleanStop& stop) const;
   void record_committed_membership(LogPosition position);
   AppendStream* find_stream(const Delivery& delivery);
   void handle_body(const Delivery& delivery, const AppendRequest& request);
@@ -112,9 +132,10 @@ class RaftNode {
   void handle_body(const Delivery& delivery, const FetchReply& reply);
   void handle_body(const Delivery& delivery, const SnapshotChunk& chunk);
   void handle_body(const Delivery& delivery, const SnapshotReply& reply);
+  void handle_body(const Delivery& delivery, const AddressNotice& notice);
 
   // The components below receive references to those of these that they use.
-  const ReplicationConfig config_;
+  ReplicationConfig config_;
   Random random_;
   ObserverClock clock_;
   MemberResources resources_;
@@ -129,10 +150,13 @@ class RaftNode {
   // False while the identity in the hard state is absent, or only claimed by a peer.
   bool is_configured_ = false;
   MonotonicTime next_adoption_time_ = MonotonicTime::min();
+  JoinRestriction join_restriction_;
   std::optional<BootstrapRequest> bootstrap_request_;
   std::optional<ForceRequest> force_request_;
   bool was_forced_ = false;
-  QuorumRound last_round_;  // Of the terms in which this node has led before.
+  bool is_clean_stop_requested_ = false;
+  IncarnationId witness_incarnation_;  // Of the last leader that has addressed this incarnation.
+  QuorumRound last_round_;             // Of the terms in which this node has led before.
 
   CheckpointOutput checkpoint_output_;
   Checkpointer checkpointer_;
@@ -140,6 +164,8 @@ class RaftNode {
   FetchResponder fetch_responder_;
   RaftElection election_;
   RaftFollower follower_;
+  AddressExchange address_exchange_{config_, clock_, log_, messenger_, follower_};
+  StopWitness stop_witness_;
   std::optional<RaftLeader> leader_;
   std::optional<LogRecovery> recovery_;
 };

@@ -32,8 +32,13 @@ bool is_from_discarded_member(const LocalLog& log, const ReplicationMessage& mes
 // claim can replace it until then.
 void RaftNode::adopt_identity(const ReplicationMessage& message) {
   const ReplicationHeader& header = message.header;
+  const auto [claimant_id, is_addition_committed] = join_restriction_;
+  if ((claimant_id && header.shard_id != claimant_id) ||
+      !log_.get_writer().is_hard_state_durable()) {
+    return;
+  }
   if (header.recipient_id == initial_node_id_) {
-    if (log_.get_last().index == LogIndex{}) {
+    if (log_.get_last().index == LogIndex{} && (!claimant_id || is_addition_committed)) {
       join_shard(header.shard_id);
     }
   } else if (!is_addressed_to_this_node(message) && clock_.get_time() >= next_adoption_time_ &&
@@ -50,7 +55,8 @@ bool RaftNode::is_addressed_to_this_node(const ReplicationMessage& message) cons
   const ReplicationHeader& header = message.header;
   return header.shard_id == log_.get_hard_state().shard_id &&
          header.recipient_id == log_.get_node_id() &&
-         (header.recipient_incarnation == messenger_.get_incarnation() || is_unsolicited(message));
+         (header.recipient_incarnation == messenger_.get_incarnation() || is_unsolicited(message) ||
+          has_body<AddressNotice>(message));
 }
 
 // A sender outside the membership is either newer than this node's log, or removed. A removed
@@ -71,10 +77,18 @@ void RaftNode::handle_message(const Endpoint& sender, ReplicationMessage& messag
     adopt_identity(message);
   }
   if (!is_addressed_to_this_node(message) || is_from_discarded_member(log_, message) ||
-      is_discarded()) {
+      is_inactive()) {
     return;
   }
   const Delivery delivery{sender, message};
+  if (const auto* notice = std::get_if<AddressNotice>(&message.body)) [[unlikely]] {
+    return handle_body(delivery, *notice);
+  }
+  if (message.sender_address_epoch != log_.get_addresses().get_epoch(message.header.sender_id))
+      [[unlikely]] {
+    return address_exchange_.request_addresses(delivery.get_sender());
+  }
+  stop_witness_.record_process(message.header.sender_id, message.header.sender_incarnation);
   if (recovery_) {
     recovery_->add_contact(delivery.get_sender());
     if (is_probing() && !has_body<ProbeRequest, ProbeReply, FetchRequest, SnapshotReply>(message)) {
@@ -109,6 +123,9 @@ void RaftNode::handle_body(const Delivery& delivery, const AppendRequest& reques
   if (delivery.get_header().term < log_.get_term() || leader_) {
     messenger_.send_message(delivery.get_sender(), AppendReply{});  // Its term deposes the sender.
     return;
+  }
+  if (delivery.get_header().recipient_incarnation == messenger_.get_incarnation()) {
+    witness_incarnation_ = delivery.get_header().sender_incarnation;
   }
   election_.handle_leader_contact(request.election_timeout);
   follower_.handle_append(delivery.endpoint, request, delivery.message,
@@ -163,8 +180,31 @@ void RaftNode::handle_body(const Delivery& delivery, const VoteReply& reply) {
   election_.handle_reply(delivery.get_header().sender_id, reply);
 }
 
+void RaftNode::handle_body(const Delivery& delivery, const AddressNotice& notice) {
+  address_exchange_.handle_notice(delivery.get_sender(), notice, find_leader());
+  if (is_configured_) {
+    adopt_address_changes();
+  }
+}
+
+// A node without a stored identity is damaged, and learns all addresses again if it restarts.
+bool RaftNode::is_address_durable(NodeId id) const {
+  return !is_configured_ || log_.get_addresses().find_member(id) == nullptr ||
+         (log_.get_writer().is_hard_state_durable() &&
+          log_.get_hard_state().moved_members == log_.get_addresses().get_members());
+}
+
+bool RaftNode::can_confirm_stop(const ShardPeer& sender, const CleanStop& stop) const {
+  return stop.witness_incarnation == messenger_.get_incarnation() && !recovery_ &&
+         forms_blocking_pair(log_, sender.id) &&
+         stop_witness_.is_direct_successor(sender.id, stop.stopped_incarnation, sender.incarnation);
+}
+
 void RaftNode::handle_body(const Delivery& delivery, const ProbeRequest& request) {
   const ReplicationHeader& header = delivery.get_header();
+  if (!is_address_durable(header.sender_id)) {
+    return;
+  }
   if (AppendStream* stream = find_stream(delivery)) {
     stream->handle_incarnation(header.sender_incarnation);
   }
@@ -173,14 +213,19 @@ void RaftNode::handle_body(const Delivery& delivery, const ProbeRequest& request
     recovery_->handle_forced_probe(header.term);
     is_configured_ = true;
   }
-  messenger_.send_message(
-      delivery.get_sender(),
-      make_probe_reply(log_, recovery_ ? &*recovery_ : nullptr, leader_.has_value()));
+  ProbeReply reply = make_probe_reply(log_, recovery_ ? &*recovery_ : nullptr, leader_.has_value());
+  reply.confirms_stop = request.stop && can_confirm_stop(delivery.get_sender(), *request.stop);
+  messenger_.send_message(delivery.get_sender(), reply);
 }
 
 void RaftNode::handle_body(const Delivery& delivery, const ProbeReply& reply) {
   record_committed_membership(reply.committed_membership.position);
   if (recovery_) {
+    for (const Member& member : reply.latest_membership.members) {
+      if (member.id != get_node_id()) {
+        log_.merge_address({member.id, member.address, member.address_epoch});
+      }
+    }
     recovery_->handle_probe_reply(delivery.get_sender(), delivery.get_header().term, reply);
   }
 }

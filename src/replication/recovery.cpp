@@ -233,7 +233,17 @@ void LogRecovery::run_timers(bool has_leader) {
   }
 }
 
+void LogRecovery::reset_moved_contacts() {
+  for (Contact& contact : contacts_) {
+    const MemberAddress* moved = log_.get_addresses().find_member(contact.peer.id);
+    if (moved != nullptr && moved->epoch != contact.address_epoch) {
+      contact = {{moved->id, moved->address.get_peer_endpoint()}, moved->epoch};
+    }
+  }
+}
+
 void LogRecovery::run_probes(bool is_probe_due) {
+  reset_moved_contacts();
   const Duration report_lifetime = kReportLifetimeTimeouts * config_.election_timeout;
   for (Contact& contact : contacts_) {
     contact.needs_probe = contact.needs_probe || is_probe_due;
@@ -288,7 +298,8 @@ void LogRecovery::flush_output(bool has_leader) {
   for (Contact& contact : contacts_) {
     if (std::exchange(contact.needs_probe, false)) {
       // An empty node stores the identity under which a forced probe addresses it.
-      messenger_.send_message(contact.peer, ProbeRequest{is_forced_locally_ && contact.is_member});
+      messenger_.send_message(contact.peer,
+                              ProbeRequest{is_forced_locally_ && contact.is_member, clean_stop_});
     }
   }
   if (floor_ && !has_leader && clock_.get_time() >= fetch_time_ &&

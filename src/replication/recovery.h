@@ -22,6 +22,8 @@ class LogRecovery {
   LogRecovery(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
               ShardMessenger& messenger, ShardClock& shard_clock, bool is_damaged);
 
+  // Asks the witness of `stop` to confirm that the disk is current.
+  void set_clean_stop(const CleanStop& stop) { clean_stop_ = stop; }
   // Writes the hard state, so that a restart continues the recovery.
   void record_start();
 
@@ -51,6 +53,7 @@ class LogRecovery {
  private:
   struct Contact {
     ShardPeer peer;
+    AddressEpoch address_epoch;
     bool needs_probe = true;
     bool is_member = false;
     std::optional<RecoveryReport> report;
@@ -69,6 +72,7 @@ class LogRecovery {
   void record_completion();
   void run_probes(bool is_probe_due);
   void remove_silent_members();
+  void reset_moved_contacts();
 
   const ReplicationConfig& config_;
   const ObserverClock& clock_;
@@ -76,6 +80,7 @@ class LogRecovery {
   ShardMessenger& messenger_;
   ShardClock& shard_clock_;
   bool is_damaged_;
+  std::optional<CleanStop> clean_stop_;
   std::vector<Contact> contacts_;
   bool has_new_report_ = true;
   bool is_removed_ = false;  // The reports name a membership, and it excludes this node.

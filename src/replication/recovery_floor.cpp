@@ -68,6 +68,15 @@ Status check_membership_current(std::span<const RecoveryReport> reports, const V
   return {};
 }
 
+// A missing voter may know of a promise that the recovering node has lost, unless it has lost none,
+// or has never been a voter: a majority would know of its promotion.
+bool can_ignore_missing_voters(std::span<const RecoveryReport> reports, const Membership& possible,
+                               const VoterSummary& voters) {
+  const bool is_learner = !possible.has_voter(reports.front().node_id);
+  return std::ranges::any_of(reports, &ProbeReply::confirms_stop, &RecoveryReport::reply) ||
+         (is_learner && 2 * voters.verified_count > voters.voter_count);
+}
+
 }  // namespace
 
 std::vector<Member> list_possible_members(std::span<const RecoveryReport> reports) {
@@ -106,7 +115,7 @@ Result<RecoveryFloor> compute_recovery_floor(std::span<const RecoveryReport> rep
     return floor;
   }
   const VoterSummary voters = summarize_voters(possible.members, reports);
-  if (!voters.missing_addresses.empty()) {
+  if (!voters.missing_addresses.empty() && !can_ignore_missing_voters(reports, possible, voters)) {
     return make_error(
         "waiting for an answer from {}; if it cannot return, run `slotkv shard recover`",
         voters.missing_addresses);

@@ -47,6 +47,9 @@ Status ReplicatedLog::load_entry(LogEntry entry) {
 
 void ReplicatedLog::finish_loading(const HardState& hard_state, DiskTrust trust) {
   loading_shard_id_ = {};
+  if (const auto* spare = std::get_if<SpareMember>(&hard_state.lifecycle)) {
+    loaded_spare_state_ = spare->state;
+  }
   node_->finish_loading(hard_state, trust);
 }
 
@@ -192,11 +195,44 @@ Status ReplicatedLog::replace_member(NodeId old_id, NodeId new_id, const NodeAdd
         "ERR shard_format_version={} has no replacement record: finish the upgrade first",
         get_format_version());
   }
-  return request_member_replacement(*node_->find_leader(), old_id, new_id, address);
+  return request_member_replacement(*node_->find_leader(), old_id, new_id, address,
+                                    /*is_automatic=*/false);
+}
+
+Status ReplicatedLog::start_repair(NodeId old_id, NodeId new_id, const NodeAddress& address) {
+  return request_member_replacement(*node_->find_leader(), old_id, new_id, address,
+                                    /*is_automatic=*/true);
 }
 
 Status ReplicatedLog::force_recovery(std::vector<NodeId> running_ids) {
   return node_->request_forced_recovery(std::move(running_ids));
+}
+
+void ReplicatedLog::set_learner_snapshot_rate(uint64_t bytes_per_second) {
+  node_->set_learner_snapshot_rate(bytes_per_second);
+}
+
+void ReplicatedLog::store_spare_state(std::string state) {
+  node_->store_spare_state(std::move(state));
+}
+
+bool ReplicatedLog::is_spare_state_durable() const {
+  return node_->get_log().get_writer().is_hard_state_durable();
+}
+
+void ReplicatedLog::set_join_restriction(JoinRestriction restriction) {
+  node_->set_join_restriction(restriction);
+}
+
+void ReplicatedLog::request_clean_stop() { node_->request_clean_stop(); }
+
+bool ReplicatedLog::is_recording_clean_stop() const {
+  return node_->is_stopped() && !node_->get_log().get_writer().is_hard_state_durable() &&
+         is_disk_healthy();
+}
+
+void ReplicatedLog::query_member_at(NodeId id, const Endpoint& endpoint) {
+  node_->query_member_at(id, endpoint);
 }
 
 void ReplicatedLog::request_checkpoint() { node_->get_checkpointer().request_checkpoint(); }

@@ -39,8 +39,8 @@ class ReplicatedLog : public StoredStateLoader {
   Status load_checkpoint_metadata(const CheckpointMetadata& metadata) override;
   Status load_entry(LogEntry entry) override;
   void finish_loading(const HardState& hard_state, DiskTrust trust) override;
-  // Fails if the loaded identity belongs to another address. The node must then not run, because
-  // two processes could vote under one identity.
+  // Fails if the loaded identity belongs to another address in a shard of format version 1. The
+  // node must then not run, because two processes could vote under one identity.
   Status verify_stored_identity() const;
 
   // Inputs and outputs.
@@ -116,6 +116,8 @@ class ReplicatedLog : public StoredStateLoader {
   Status remove_member(NodeId id);
   // Records the replacement of the voter `old_id` in the log. Every later primary continues it.
   Status replace_member(NodeId old_id, NodeId new_id, const NodeAddress& address);
+  // The same with MemberReplacement::is_automatic. Requires a kPrimary of format version 2.
+  Status start_repair(NodeId old_id, NodeId new_id, const NodeAddress& address);
   // An operator's decision, where recovery cannot proceed, that the newest log among this node and
   // the members that answer it is authoritative. If they are no quorum, the others are removed.
   // It waits for the members in `running_ids`, because a running node must not be discarded.
@@ -124,6 +126,13 @@ class ReplicatedLog : public StoredStateLoader {
   // opaque. Call it before run_timers, since it may roll back proposals.
   void discard_node(std::string_view removal_record);
   std::optional<std::string_view> find_removal_record() const;
+  // If this replica's primary can later confirm that its disk is current, run_timers ends this
+  // process's part in the shard and stores that. The next start then needs that primary, or all
+  // voters.
+  void request_clean_stop();
+  bool is_recording_clean_stop() const;
+  // Asks the process at `endpoint` whether it is the member `id`, and where the others are.
+  void query_member_at(NodeId id, const Endpoint& endpoint);
   void request_checkpoint();
   // Sets the limits that this node reports to its primary.
   void set_memory_limits(const MemoryLimits& limits);
@@ -131,6 +140,17 @@ class ReplicatedLog : public StoredStateLoader {
   void set_stream_backlogged(bool is_backlogged);
   // Sets the profile that this node reports to its primary.
   void set_profile(const NodeProfile& profile);
+
+  // See ReplicationConfig::learner_snapshot_bytes_per_second.
+  void set_learner_snapshot_rate(uint64_t bytes_per_second);
+
+  // Requests of a kUnconfigured node.
+
+  // Stores the opaque `state` until the node joins a shard. Empty if the node is no spare.
+  void store_spare_state(std::string state);
+  std::string_view get_loaded_spare_state() const { return loaded_spare_state_; }
+  bool is_spare_state_durable() const;
+  void set_join_restriction(JoinRestriction restriction);
 
   // State.
 
@@ -187,6 +207,7 @@ class ReplicatedLog : public StoredStateLoader {
  private:
   std::unique_ptr<RaftNode> node_;
   bool are_proposals_paused_ = false;
+  std::string loaded_spare_state_;
   ShardId loading_shard_id_;  // Zero once the data directory is loaded.
 };
 

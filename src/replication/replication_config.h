@@ -33,6 +33,8 @@ struct ReplicationConfig {
   // A checkpoint starts once the log exceeds both this size and that of the last checkpoint.
   size_t checkpoint_log_bytes = 256 * kMiB;
   size_t snapshot_chunk_bytes = 256 * kKiB;
+  // For a snapshot to a learner, without the writes that it forwards. Zero means no limit.
+  uint64_t learner_snapshot_bytes_per_second = 0;
   // Files that were kept for reuse are removed after this long with hardly any writes.
   Duration unused_file_timeout = 300s;
   // Of a shard that this node founds. Tests of upgrades lower it.

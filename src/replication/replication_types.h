@@ -28,6 +28,12 @@ enum class ServingRole : uint8_t {
   kPrimary,       // It leads, and has committed an entry of its own term.
 };
 
+// Restricts a node without a shard to the one that has claimed it as a spare.
+struct JoinRestriction {
+  ShardId shard_id;                    // Zero for no restriction.
+  bool is_addition_committed = false;  // Until then, a failover could undo the addition.
+};
+
 // The primary's view of one member, itself included.
 struct MemberProgress {
   Member member;

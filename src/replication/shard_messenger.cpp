@@ -29,6 +29,12 @@ void ShardMessenger::send_entries(const ShardPeer& recipient, const ReplicationB
   send_parts(recipient, body);
 }
 
+// An epoch belongs to one address, so no process may send another's.
+AddressEpoch ShardMessenger::get_address_epoch() const {
+  const MemberAddress* moved = log_.get_addresses().find_member(log_.get_node_id());
+  return moved != nullptr && moved->address == address_ ? moved->epoch : AddressEpoch{};
+}
+
 std::string_view ShardMessenger::encode_message(const ShardPeer& recipient,
                                                 const ReplicationBody& body) {
   const ReplicationHeader header{.shard_id = log_.get_hard_state().shard_id,
@@ -39,7 +45,7 @@ std::string_view ShardMessenger::encode_message(const ShardPeer& recipient,
                                  .term = log_.get_term()};
   encoded_message_.clear();
   encode_replication_message(header, body, get_message_version(recipient.endpoint),
-                             encoded_message_);
+                             encoded_message_, get_address_epoch());
   return encoded_message_.get_view();
 }
 

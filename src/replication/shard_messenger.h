@@ -19,10 +19,12 @@ struct ShardPeer {
 // Encodes and sends this node's messages, under the identity and the term that `log` holds.
 class ShardMessenger {
  public:
-  ShardMessenger(const LocalLog& log, PeerSender& peers, IncarnationId incarnation)
-      : log_(log), peers_(peers), incarnation_(incarnation) {}
+  ShardMessenger(const LocalLog& log, PeerSender& peers, NodeAddress address,
+                 IncarnationId incarnation)
+      : log_(log), peers_(peers), address_(std::move(address)), incarnation_(incarnation) {}
 
   IncarnationId get_incarnation() const { return incarnation_; }
+  void set_incarnation(IncarnationId incarnation) { incarnation_ = incarnation; }
   ExchangeId allocate_exchange_id() { return ++last_exchange_id_; }
   // The version of the messages for `peer`: the shard's, or a later one that both nodes read.
   FormatVersion get_message_version(const Endpoint& peer) const;
@@ -37,11 +39,13 @@ class ShardMessenger {
                     LogIndex last);
 
  private:
+  AddressEpoch get_address_epoch() const;
   std::string_view encode_message(const ShardPeer& recipient, const ReplicationBody& body);
   void send_parts(const ShardPeer& recipient, const ReplicationBody& body);
 
   const LocalLog& log_;
   PeerSender& peers_;
+  NodeAddress address_;
   IncarnationId incarnation_;
   ExchangeId last_exchange_id_;
   ByteBuffer encoded_message_;

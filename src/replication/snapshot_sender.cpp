@@ -80,6 +80,16 @@ bool SnapshotSender::can_read_chunk() const {
          unacknowledged_bytes_ < kMaxSnapshotWindowBytes;
 }
 
+// A chunk is charged without the forwarded writes, so the copy ends under any write rate. A late
+// iteration is made up for by at most one early chunk.
+void SnapshotSender::schedule_next_read() {
+  const uint64_t rate = config_.learner_snapshot_bytes_per_second;
+  if (rate > 0 && !log_.get_latest_membership().has_voter(recipient_.id)) {
+    const Duration interval(Duration(1s).count() * config_.snapshot_chunk_bytes / rate);
+    next_read_time_ = std::max(next_read_time_ + interval, clock_.get_time());
+  }
+}
+
 void SnapshotSender::send_chunk(size_t offset) {
   SnapshotChunk chunk{.transfer_id = transfer_id_,
                       .missing_position = missing_position_,
@@ -120,7 +130,8 @@ void SnapshotSender::flush_output() {
   if (clock_.get_time() >= retransmit_time_) {
     retransmit_chunks();
   }
-  if (can_read_chunk()) {
+  if (can_read_chunk() && clock_.get_time() >= next_read_time_) {
+    schedule_next_read();
     unacknowledged_.push_back(reader_.read_chunk());
     unacknowledged_bytes_ += unacknowledged_.back().size();
     send_chunk(unacknowledged_.size() - 1);
@@ -132,7 +143,7 @@ void SnapshotSender::flush_output() {
 }
 
 MonotonicTime SnapshotSender::get_next_wakeup() const {
-  return can_read_chunk() ? clock_.get_time() : retransmit_time_;
+  return can_read_chunk() ? std::min(next_read_time_, retransmit_time_) : retransmit_time_;
 }
 
 }  // namespace slotkv

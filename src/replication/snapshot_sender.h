@@ -35,6 +35,7 @@ class SnapshotSender {
  private:
   void fail_transfer(std::string_view reason);
   bool can_read_chunk() const;
+  void schedule_next_read();
   // `offset` counts from the first unacknowledged chunk. The one after the data is the metadata.
   void send_chunk(size_t offset);
   void retransmit_chunks();
@@ -55,6 +56,7 @@ class SnapshotSender {
   SnapshotOutcome outcome_ = SnapshotOutcome::kInProgress;
   MonotonicTime last_reply_time_;
   MonotonicTime retransmit_time_;
+  MonotonicTime next_read_time_ = clock_.get_time();
 };
 
 }  // namespace slotkv

@@ -45,6 +45,12 @@ using ClusterId = Identifier<struct ClusterIdTag>;
 using ShardId = Identifier<struct ShardIdTag>;
 using NodeId = Identifier<struct NodeIdTag>;
 
+// Identifies one run of a process. Drawn at random, because a counter on disk could be old.
+using IncarnationId = Identifier<struct IncarnationIdTag>;
+
+// Increases whenever a member moves to another address. Zero until its first move.
+using AddressEpoch = Ordinal<struct AddressEpochTag>;
+
 // Identifies one node's part of a host's shared log. Drawn at random.
 using SharedStreamId = Identifier<struct SharedStreamIdTag>;
 

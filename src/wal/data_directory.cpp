@@ -273,6 +273,11 @@ Status DataDirectory::flush_state() {
   DirectoryState state = state_store_.get_state();
   state.hard_state = *unwritten_hard_state_;
   state.is_damaged = false;
+  if (std::holds_alternative<StoppedMember>(state.hard_state.lifecycle)) {
+    // With a leftover marker, a copy from before this write would start without the witness.
+    is_marker_enabled_ = false;
+    SLOTKV_RETURN_IF_ERROR(marker_store_.remove_marker());
+  }
   SLOTKV_RETURN_IF_ERROR(write_state(state));
   is_marker_enabled_ = state.hard_state.is_active();
   if (!is_marker_enabled_) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "util/byte_buffer.h"
+#include "util/endpoint.h"
 #include "wal/log_entry.h"
 #include "wal/member_lifecycle.h"
 
@@ -22,6 +23,14 @@ enum class Durability : uint8_t {
   kReplicated,
 };
 
+struct MemberAddress {
+  NodeId id;
+  NodeAddress address;
+  AddressEpoch epoch;
+
+  friend bool operator==(const MemberAddress&, const MemberAddress&) = default;
+};
+
 // What a node must remember besides its log. Synced in either durability mode.
 struct HardState {
   ShardId shard_id;
@@ -32,6 +41,7 @@ struct HardState {
   static constexpr size_t kVersion1FieldCount = 5;
   // The newest committed membership that a peer has reported while the log lacked it.
   LogPosition missed_membership_position;
+  std::vector<MemberAddress> moved_members;  // See AddressTable.
 
   // Only an active member has a marker, and so can restart with DiskTrust::kVerified.
   bool is_active() const { return std::holds_alternative<ActiveMember>(lifecycle); }

@@ -5,6 +5,9 @@
 #include <string>
 #include <variant>
 
+#include "util/identifiers.h"
+#include "wal/log_entry.h"
+
 namespace slotkv {
 
 // Its disk holds every vote and acknowledgement that it has given.
@@ -26,6 +29,30 @@ struct DiscardedMember {
   friend bool operator==(const DiscardedMember&, const DiscardedMember&) = default;
 };
 
-using MemberLifecycle = std::variant<ActiveMember, RecoveringMember, DiscardedMember>;
+// A process that has stopped in order, and the leader's process at that time (stop_witness.h).
+struct CleanStop {
+  IncarnationId stopped_incarnation;
+  IncarnationId witness_incarnation;
+
+  friend bool operator==(const CleanStop&, const CleanStop&) = default;
+};
+
+// Its process was stopped while another voter was down, and has promised nothing since.
+struct StoppedMember {
+  CleanStop stop;
+  LogPosition last;  // Of its log. A shorter log has lost unsynced entries.
+
+  friend bool operator==(const StoppedMember&, const StoppedMember&) = default;
+};
+
+// It has no identity and no data yet, and waits for a shard to claim it.
+struct SpareMember {
+  std::string state;  // Opaque (node/spare_node.h).
+
+  friend bool operator==(const SpareMember&, const SpareMember&) = default;
+};
+
+using MemberLifecycle =
+    std::variant<ActiveMember, RecoveringMember, DiscardedMember, StoppedMember, SpareMember>;
 
 }  // namespace slotkv

@@ -85,13 +85,118 @@ TEST_F(RecoveryTest, MemberThatCannotCampaignStillAddressesAnEmptyNode) {
   EXPECT_THAT(primary.get_log().describe_unavailability(), HasSubstr("an answer from node:2"));
 }
 
-TEST_F(RecoveryTest, DiskOfAnotherNodeIsRefused) {
-  spare.lose_power();
-  spare.restore_disk(replica.get_disk());
-  spare.start_process();
-  EXPECT_THAT(spare.get_log().verify_stored_identity().get_error().message,
-              HasSubstr("belongs to the node at node:1"));
-  EXPECT_TRUE(replica.get_log().verify_stored_identity());
+TEST_F(RecoveryTest, RebootedLearnerNeedsOnlyAMajority) {
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::add_learner, spare.get_id(), spare.get_address()),
+            "OK");
+  ASSERT_TRUE(shard.run_until([&] { return spare.is_serving(); }));
+  other_replica.kill_process();
+  shard.cut_link(replica, spare);
+  reboot_node(spare);
+  EXPECT_FALSE(shard.run_until([&] { return spare.is_serving(); }));
+
+  shard.heal_links();
+  EXPECT_TRUE(shard.run_until([&] { return spare.is_serving(); }));
+}
+
+class CopiedDiskTest : public RecoveryTest {
+ protected:
+  void start_copy_of(TestNode& original) {
+    spare.lose_power();
+    spare.restore_disk(original.get_disk());
+    spare.start_process();
+  }
+};
+
+TEST_F(CopiedDiskTest, CopyDoesNotDisplaceARunningMember) {
+  for (TestNode* original : {&replica, &primary}) {
+    start_copy_of(*original);
+    EXPECT_FALSE(shard.run_until([&] { return spare.is_serving() || !original->is_serving(); }));
+    EXPECT_THAT(spare.get_log().describe_unavailability(), HasSubstr("is a copy of a member"));
+    EXPECT_EQ(primary.get_log().get_term(), initial_term);
+  }
+}
+
+TEST_F(CopiedDiskTest, DisplacedMemberCannotFormAQuorumWithARestartedVoter) {
+  replica.pause_process(3s);
+  shard.isolate_node(replica);
+  start_copy_of(replica);
+  ASSERT_TRUE(shard.run_until([&] { return spare.is_serving(); }, 2s));
+  shard.isolate_node(other_replica);
+  shard.commit_writes(3);
+
+  primary.kill_process();
+  spare.kill_process();
+  other_replica.kill_process();
+  other_replica.start_process();
+  shard.heal_links();
+
+  EXPECT_FALSE(elects_primary());
+  EXPECT_THAT(replica.get_log().describe_unavailability(), HasSubstr("an answer from node:0"));
+}
+
+// `replica` has stopped cleanly and lost power while `other_replica` is dead.
+class CleanStopTest : public RecoveryTest {
+ protected:
+  CleanStopTest() {
+    other_replica.kill_process();
+    shard.commit_writes(3);
+    earlier_disk = replica.get_disk();
+    shard.commit_writes(3);
+    replica.run_iteration(&ReplicatedLog::request_clean_stop);
+    shard.run_for(200ms);
+    replica.lose_power();
+    stopped_disk = replica.get_disk();
+    shard.run_for(3s);
+  }
+
+  void reboot_with(const MemoryFileSystem& disk) {
+    replica.lose_power();
+    replica.restore_disk(disk);
+    replica.start_process();
+  }
+
+  void expect_wait_for_dead_voter() {
+    EXPECT_FALSE(shard.run_until([&] { return replica.is_serving(); }));
+    EXPECT_THAT(replica.get_log().describe_unavailability(), HasSubstr("an answer from node:2"));
+  }
+
+  MemoryFileSystem earlier_disk{0};
+  MemoryFileSystem stopped_disk{0};
+};
+
+TEST_F(CleanStopTest, RebootNeedsOnlyTheWitness) {
+  const Registers committed = primary.get_state().get_registers();
+  replica.start_process();
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(replica.get_state().get_registers(), committed);
+}
+
+TEST_F(CleanStopTest, EarlierDiskWaitsForEveryVoter) {
+  reboot_with(earlier_disk);
+  expect_wait_for_dead_voter();
+}
+
+TEST_F(CleanStopTest, StopIsConfirmedOnlyOnce) {
+  replica.start_process();
+  ASSERT_TRUE(wait_until_converged());
+  reboot_with(stopped_disk);
+  expect_wait_for_dead_voter();
+}
+
+TEST_F(CleanStopTest, StopIsNotConfirmedAfterAProcessThatDidNotKnowOfIt) {
+  other_replica.start_process();
+  reboot_with(earlier_disk);
+  ASSERT_TRUE(wait_until_converged());
+  other_replica.kill_process();
+  reboot_with(stopped_disk);
+  expect_wait_for_dead_voter();
+}
+
+TEST_F(CleanStopTest, RestartedWitnessConfirmsNothing) {
+  primary.kill_process();
+  primary.start_process();
+  replica.start_process();
+  expect_wait_for_dead_voter();
 }
 
 TEST_F(RecoveryTest, AcknowledgementOfAFormerIncarnationDoesNotCommit) {

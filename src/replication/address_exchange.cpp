@@ -1,0 +1,74 @@
+#include "replication/address_exchange.h"
+
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+// The low bits of an epoch are random, so two copies of a directory claim different epochs.
+constexpr int kRandomEpochBits = 32;
+
+}  // namespace
+
+bool AddressExchange::has_moved(const NodeAddress& address) const {
+  if (const MemberAddress* moved = log_.get_addresses().find_member(log_.get_node_id())) {
+    return moved->address != address;
+  }
+  const Member* member = log_.find_member(log_.get_node_id());
+  return member != nullptr && member->address != address;
+}
+
+void AddressExchange::claim_address(const NodeAddress& address, Random& random) {
+  const NodeId id = log_.get_node_id();
+  const uint64_t move_count = (log_.get_addresses().get_epoch(id).value >> kRandomEpochBits) + 1;
+  const AddressEpoch epoch{(move_count << kRandomEpochBits) | static_cast<uint32_t>(random())};
+  log_warning("the shard knows this node at another address: announcing {} with peer-port={}",
+              format_endpoint(address.get_client_endpoint()), address.peer_port);
+  log_.merge_address({id, address, epoch});
+}
+
+void AddressExchange::send_notice(const ShardPeer& recipient, AddressNoticeKind kind) {
+  messenger_.send_message(recipient, AddressNotice{kind, log_.get_addresses().get_members()});
+}
+
+void AddressExchange::refuse_move(const ShardPeer& sender, const MemberAddress& moved) {
+  if (std::exchange(last_refused_epoch_, moved.epoch) != moved.epoch) {
+    log_warning("{} claims to be member {}, which still answers at its present address",
+                format_endpoint(moved.address.get_client_endpoint()), format_identifier(moved.id));
+  }
+  if (moved.id == sender.id) {
+    send_notice(sender, AddressNoticeKind::kRefusal);
+  }
+}
+
+// Accepting a move is always safe. While there is a leader it decides alone, so that a copy does
+// not displace a running member.
+void AddressExchange::handle_notice(const ShardPeer& sender, const AddressNotice& notice,
+                                    RaftLeader* leader) {
+  const ShardPeer* remote_leader = follower_.find_leader();
+  for (const MemberAddress& moved : notice.moved_members) {
+    if (moved.epoch <= log_.get_addresses().get_epoch(moved.id)) {
+      continue;
+    }
+    const AppendStream* stream = leader != nullptr ? leader->find_stream(moved.id) : nullptr;
+    const bool has_other_leader =
+        remote_leader != nullptr && remote_leader->incarnation != sender.incarnation;
+    if ((stream != nullptr && stream->get_last_reply() && stream->is_responsive()) ||
+        (has_other_leader && remote_leader->id == moved.id)) {
+      refuse_move(sender, moved);
+    } else if (moved.id != log_.get_node_id() && has_other_leader) {
+      request_addresses(*remote_leader);
+    } else {
+      log_info("member {} has moved to {}", format_identifier(moved.id),
+               format_endpoint(moved.address.get_client_endpoint()));
+      log_.merge_address(moved);
+    }
+  }
+  if (notice.kind == AddressNoticeKind::kRequest) {
+    send_notice(sender, AddressNoticeKind::kReply);
+  } else if (notice.kind == AddressNoticeKind::kRefusal) {
+    refusal_end_time_ = clock_.get_time() + 2 * config_.election_timeout;
+  }
+}
+
+}  // namespace slotkv

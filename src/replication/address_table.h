@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "replication/membership.h"
+#include "wal/disk_request.h"
+
+namespace slotkv {
+
+// The latest known address of each member that has moved. It overrides the addresses in the log,
+// because a shard whose members have moved can commit nothing until they reach each other.
+class AddressTable {
+ public:
+  const std::vector<MemberAddress>& get_members() const { return members_; }
+  const MemberAddress* find_member(NodeId id) const {
+    const auto member = std::ranges::find(members_, id, &MemberAddress::id);
+    return member == members_.end() ? nullptr : &*member;
+  }
+  // Zero for a member that has never moved.
+  AddressEpoch get_epoch(NodeId id) const {
+    const MemberAddress* member = find_member(id);
+    return member == nullptr ? AddressEpoch{} : member->epoch;
+  }
+
+  // Both keep the address with the greater epoch.
+  void merge_address(const MemberAddress& moved);
+  void merge_membership(const Membership& membership);
+  // Replaces the outdated addresses in `membership`.
+  void update_membership(Membership& membership) const;
+
+ private:
+  std::vector<MemberAddress> members_;
+};
+
+}  // namespace slotkv
