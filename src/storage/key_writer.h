@@ -27,6 +27,8 @@ class KeyWriter : public KeyReader {
   KeyWriter(Keyspace& keyspace, UnixTime now, StagingId staging_id = {})
       : KeyReader(keyspace, now, staging_id), keyspace_(keyspace) {}
 
+  using KeyReader::get_staging_id;
+
   // Applies `limits` and kMaxUnitEffectBytes to the changes from here on, all of which must be made
   // within run_within_limits.
   void begin_unit(const UnitLimits& limits) {
@@ -67,6 +69,20 @@ class KeyWriter : public KeyReader {
       record_event(KeyEvent::kDel, key);
     }
   }
+
+  // No event is recorded during its lifetime.
+  class EventSuppression {
+   public:
+    explicit EventSuppression(KeyWriter& writer)
+        : classes_(writer.keyspace_.event_classes_), old_classes_(std::exchange(classes_, 0)) {}
+    EventSuppression(const EventSuppression&) = delete;
+    EventSuppression& operator=(const EventSuppression&) = delete;
+    ~EventSuppression() { classes_ = old_classes_; }
+
+   private:
+    KeyEventFlags& classes_;
+    KeyEventFlags old_classes_;
+  };
 
   // Creates the key or replaces its value, whatever its type.
   void set_string(const SlotKey& key, std::string_view value, UnixTime deadline);

@@ -12,6 +12,7 @@ void increment_counter(WriteContext& context, int64_t increment, ReplyWriter& re
                          reply);
   SLOTKV_ASSIGN_OR_REPLY(const int64_t sum, add_integers(value, increment), reply);
   context.writer.set_string(context.keys[0], IntegerText(sum).get_view(), get_kept_deadline(entry));
+  context.writer.record_event(KeyEvent::kIncrby, context.keys[0]);
   reply.write_integer(sum);
 }
 
@@ -49,6 +50,7 @@ void execute_incrbyfloat(WriteContext& context, ReplyWriter& reply) {
                          reply);
   SLOTKV_ASSIGN_OR_REPLY(const std::string sum, format_float_sum(value, increment), reply);
   context.writer.set_string(context.keys[0], sum, get_kept_deadline(entry));
+  context.writer.record_event(KeyEvent::kIncrbyfloat, context.keys[0]);
   reply.write_bulk_string(sum);
 }
 

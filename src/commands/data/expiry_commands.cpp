@@ -2,6 +2,7 @@
 
 #include "commands/data/deadline.h"
 #include "commands/data/family_support.h"
+#include "commands/data/key_changes.h"
 
 namespace slotkv {
 namespace {
@@ -57,7 +58,7 @@ void execute_expire(WriteContext& context, ReplyWriter& reply) {
   if (entry == nullptr || !condition.allows_change(entry->get_deadline(), deadline)) {
     return reply.write_integer(0);
   }
-  context.writer.set_deadline(context.keys[0], deadline);
+  change_key_deadline(context, context.keys[0], deadline);
   reply.write_integer(1);
 }
 
@@ -78,7 +79,7 @@ void execute_persist(WriteContext& context, ReplyWriter& reply) {
   if (get_kept_deadline(context.writer.find_key(context.keys[0])) == kNoDeadline) {
     return reply.write_integer(0);
   }
-  context.writer.set_deadline(context.keys[0], kNoDeadline);
+  change_key_deadline(context, context.keys[0], kNoDeadline);
   reply.write_integer(1);
 }
 

@@ -1,6 +1,7 @@
 // Commands on named keys of any type.
 
 #include "commands/data/family_support.h"
+#include "commands/data/key_changes.h"
 #include "commands/data/type_names.h"
 
 namespace slotkv {
@@ -10,7 +11,7 @@ namespace {
 void execute_del(WriteContext& context, ReplyWriter& reply) {
   size_t deleted_count = 0;
   for (const SlotKey& key : context.keys) {
-    deleted_count += context.writer.delete_key(key);
+    deleted_count += delete_key_with_event(context.writer, key);
   }
   reply.write_count(deleted_count);
 }
@@ -34,13 +35,27 @@ bool has_equal_keys(const CommandContext& context) {
   return context.keys[0].get_name() == context.keys[1].get_name();
 }
 
+// The destination of RENAME or COPY is `new` even if it replaces a live key.
+void record_replaced_destination(WriteContext& context) {
+  if (context.writer.find_key(context.keys[1]) != nullptr) {
+    context.writer.record_event(KeyEvent::kNew, context.keys[1]);
+  }
+}
+
+void rename_key(WriteContext& context) {
+  record_replaced_destination(context);
+  context.writer.rename_key(context.keys[0], context.keys[1]);
+  context.writer.record_event(KeyEvent::kRenameFrom, context.keys[0]);
+  context.writer.record_event(KeyEvent::kRenameTo, context.keys[1]);
+}
+
 // RENAME key newkey
 void execute_rename(WriteContext& context, ReplyWriter& reply) {
   if (context.writer.find_key(context.keys[0]) == nullptr) {
     return reply.write_error(kNoSuchKeyError);
   }
   if (!has_equal_keys(context)) {
-    context.writer.rename_key(context.keys[0], context.keys[1]);
+    rename_key(context);
   }
   reply.write_ok();
 }
@@ -53,7 +68,7 @@ void execute_renamenx(WriteContext& context, ReplyWriter& reply) {
   if (context.writer.find_key(context.keys[1]) != nullptr) {
     return reply.write_integer(0);
   }
-  context.writer.rename_key(context.keys[0], context.keys[1]);
+  rename_key(context);
   reply.write_integer(1);
 }
 
@@ -76,7 +91,9 @@ void execute_copy(WriteContext& context, ReplyWriter& reply) {
       (!replaces_destination && context.writer.find_key(context.keys[1]) != nullptr)) {
     return reply.write_integer(0);
   }
+  record_replaced_destination(context);
   context.writer.copy_key(context.keys[0], context.keys[1]);
+  context.writer.record_event(KeyEvent::kCopyTo, context.keys[1]);
   reply.write_integer(1);
 }
 

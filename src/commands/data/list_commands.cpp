@@ -66,6 +66,11 @@ std::vector<size_t> find_items(const ListView& list, std::string_view target, It
   return indexes;
 }
 
+KeyEvent get_push_event(VisitOrder end) {
+  return end == kLeft ? KeyEvent::kLpush : KeyEvent::kRpush;
+}
+KeyEvent get_pop_event(VisitOrder end) { return end == kLeft ? KeyEvent::kLpop : KeyEvent::kRpop; }
+
 // LPUSH, RPUSH, LPUSHX and RPUSHX: key item [item ...]
 template <VisitOrder kEnd, bool kCreatesKey>
 void execute_push(WriteContext& context, ReplyWriter& reply) {
@@ -76,6 +81,7 @@ void execute_push(WriteContext& context, ReplyWriter& reply) {
       context.writer.insert_list_item(context.keys[0], kEnd == kLeft ? 0 : item_count, item);
       ++item_count;
     }
+    context.writer.record_event(get_push_event(kEnd), context.keys[0]);
   }
   reply.write_count(item_count);
 }
@@ -86,6 +92,7 @@ void pop_items(WriteContext& context, const MultiPop& pop, ReplyWriter& reply) {
   write_items(*pop.entry, range, pop.order, reply);
   if (range.count > 0) {
     context.writer.erase_list_items(*pop.key, range.first, range.count);
+    context.writer.record_removal_event(get_pop_event(pop.order), *pop.key);
   }
 }
 
@@ -109,6 +116,7 @@ void execute_pop(WriteContext& context, ReplyWriter& reply) {
   const size_t index = kEnd == kLeft ? 0 : count_items(entry) - 1;
   reply.write_bulk_string(entry->get_list().get_item(index));
   context.writer.erase_list_items(context.keys[0], index, 1);
+  context.writer.record_removal_event(get_pop_event(kEnd), context.keys[0]);
 }
 
 // LMPOP numkeys key [key ...] LEFT | RIGHT [COUNT count]
@@ -137,8 +145,10 @@ void move_item(WriteContext& context, VisitOrder source_end, VisitOrder destinat
   KeyWriter& writer = context.writer;
   writer.insert_list_item(context.keys[1], destination_end == kLeft ? 0 : count_items(destination),
                           item);
+  writer.record_event(get_push_event(destination_end), context.keys[1]);
   const size_t source_count = count_items(writer.find_key(context.keys[0]));
   writer.erase_list_items(context.keys[0], source_end == kLeft ? 0 : source_count - 1, 1);
+  writer.record_removal_event(get_pop_event(source_end), context.keys[0]);
 }
 
 // LMOVE source destination LEFT | RIGHT LEFT | RIGHT
@@ -170,6 +180,7 @@ void execute_linsert(WriteContext& context, ReplyWriter& reply) {
   reply.write_count(count_items(entry) + 1);
   context.writer.insert_list_item(context.keys[0], indexes[0] + (side == kLeft ? 0 : 1),
                                   context.arguments[4]);
+  context.writer.record_event(KeyEvent::kLinsert, context.keys[0]);
 }
 
 // LSET key index item
@@ -184,6 +195,7 @@ void execute_lset(WriteContext& context, ReplyWriter& reply) {
     return reply.write_error("ERR index out of range");
   }
   context.writer.set_list_item(context.keys[0], range.first, context.arguments[3]);
+  context.writer.record_event(KeyEvent::kLset, context.keys[0]);
   reply.write_ok();
 }
 
@@ -209,6 +221,9 @@ void execute_lrem(WriteContext& context, ReplyWriter& reply) {
                                       std::exchange(run_length, 0));
     }
   }
+  if (!indexes.empty()) {
+    context.writer.record_removal_event(KeyEvent::kLrem, context.keys[0]);
+  }
   reply.write_count(indexes.size());
 }
 
@@ -224,6 +239,9 @@ void execute_ltrim(WriteContext& context, ReplyWriter& reply) {
   }
   if (kept.first > 0) {
     context.writer.erase_list_items(context.keys[0], 0, kept.first);
+  }
+  if (item_count > 0) {
+    context.writer.record_removal_event(KeyEvent::kLtrim, context.keys[0]);
   }
   reply.write_ok();
 }

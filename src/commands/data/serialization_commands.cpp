@@ -1,5 +1,6 @@
 #include "commands/data/deadline.h"
 #include "commands/data/family_support.h"
+#include "commands/data/key_changes.h"
 #include "rdb/rdb_reader.h"
 #include "rdb/rdb_writer.h"
 #include "rdb/value_restorer.h"
@@ -70,8 +71,18 @@ void execute_restore(WriteContext& context, ReplyWriter& reply) {
   if (!has_valid_dump_footer(payload)) {
     return reply.write_error("ERR DUMP payload version or checksum are wrong");
   }
+  if (has_deadline_passed(context, deadline)) {
+    delete_key_with_event(context.writer, key);
+    // Only restoring the value validates it.
+    const KeyWriter::EventSuppression suppression(context.writer);
+    reply.write_status(restore_dump_payload(context.writer, key, payload, kNoDeadline));
+    context.writer.delete_key(key);
+    return;
+  }
   context.writer.delete_key(key);
-  reply.write_status(restore_dump_payload(context.writer, key, payload, deadline));
+  SLOTKV_REPLY_IF_ERROR(restore_dump_payload(context.writer, key, payload, deadline), reply);
+  context.writer.record_event(KeyEvent::kRestore, key);
+  reply.write_ok();
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({

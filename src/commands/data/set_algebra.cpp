@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 
+#include "commands/data/key_changes.h"
 #include "commands/data/size_limits.h"
 
 namespace slotkv {
@@ -266,8 +267,12 @@ Result<ByteBuffer> copy_member_names(std::span<ScoredMember> members) {
   return names;
 }
 
-void store_members(KeyWriter& writer, const SlotKey& key, ValueType type,
+void store_members(KeyWriter& writer, const SlotKey& key, ValueType type, KeyEvent event,
                    std::vector<ScoredMember> members, ReplyWriter& reply) {
+  if (members.empty()) {
+    delete_key_with_event(writer, key);
+    return reply.write_integer(0);
+  }
   const Result<ByteBuffer> names = copy_member_names(members);
   if (!names) {
     return reply.write_error(names.get_error());
@@ -276,6 +281,7 @@ void store_members(KeyWriter& writer, const SlotKey& key, ValueType type,
     sort_by_rank(members);
   }
   writer.set_members(key, type, members);
+  writer.record_event(event, key);
   reply.write_count(members.size());
 }
 

@@ -40,7 +40,7 @@ Result<ByteBuffer> copy_member_names(std::span<ScoredMember> members);
 
 // Replaces `key` with a persistent set or sorted set of `members`, or deletes it if there are none.
 // The names may point into any entry. Replies with their number.
-void store_members(KeyWriter& writer, const SlotKey& key, ValueType type,
+void store_members(KeyWriter& writer, const SlotKey& key, ValueType type, KeyEvent event,
                    std::vector<ScoredMember> members, ReplyWriter& reply);
 
 }  // namespace slotkv

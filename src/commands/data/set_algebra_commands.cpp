@@ -39,11 +39,12 @@ void execute_combine(ReadContext& context, ReplyWriter& reply) {
 }
 
 // SUNIONSTORE, SINTERSTORE and SDIFFSTORE: destination key [key ...]
-template <SetOperation kOperation>
+template <SetOperation kOperation, KeyEvent kEvent>
 void execute_store(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(std::vector<ScoredMember> members,
                          combine_sets(context.writer, context.keys.subspan(1), kOperation), reply);
-  store_members(context.writer, context.keys[0], ValueType::kSet, std::move(members), reply);
+  store_members(context.writer, context.keys[0], ValueType::kSet, kEvent, std::move(members),
+                reply);
 }
 
 // SINTERCARD numkeys key [key ...] [LIMIT limit]
@@ -67,15 +68,16 @@ void execute_sintercard(ReadContext& context, ReplyWriter& reply) {
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"sdiff", -2, execute_combine<kDifference>, kAllKeys, kSlow, "Returns the difference."},
-    {"sdiffstore", -3, execute_store<kDifference>, kAllKeys, kSlowGrowing,
+    {"sdiffstore", -3, execute_store<kDifference, KeyEvent::kSdiffstore>, kAllKeys, kSlowGrowing,
      "Stores the difference."},
     {"sinter", -2, execute_combine<kIntersection>, kAllKeys, kSlow, "Returns the intersection."},
     {"sintercard", -3, execute_sintercard, kCountedKeys, kSlow,
      "Returns the size of the intersection."},
-    {"sinterstore", -3, execute_store<kIntersection>, kAllKeys, kSlowGrowing,
-     "Stores the intersection."},
+    {"sinterstore", -3, execute_store<kIntersection, KeyEvent::kSinterstore>, kAllKeys,
+     kSlowGrowing, "Stores the intersection."},
     {"sunion", -2, execute_combine<kUnion>, kAllKeys, kSlow, "Returns the union."},
-    {"sunionstore", -3, execute_store<kUnion>, kAllKeys, kSlowGrowing, "Stores the union."},
+    {"sunionstore", -3, execute_store<kUnion, KeyEvent::kSunionstore>, kAllKeys, kSlowGrowing,
+     "Stores the union."},
 });
 
 }  // namespace

@@ -54,6 +54,9 @@ void execute_sadd(WriteContext& context, ReplyWriter& reply) {
   for (const std::string_view name : context.arguments.subspan(2)) {
     added_count += context.writer.add_set_member(context.keys[0], name);
   }
+  if (added_count > 0) {
+    context.writer.record_event(KeyEvent::kSadd, context.keys[0]);
+  }
   reply.write_count(added_count);
 }
 
@@ -63,6 +66,9 @@ void execute_srem(WriteContext& context, ReplyWriter& reply) {
   size_t deleted_count = 0;
   for (const std::string_view name : context.arguments.subspan(2)) {
     deleted_count += context.writer.delete_set_member(context.keys[0], name);
+  }
+  if (deleted_count > 0) {
+    context.writer.record_removal_event(KeyEvent::kSrem, context.keys[0]);
   }
   reply.write_count(deleted_count);
 }
@@ -78,7 +84,10 @@ void execute_smove(WriteContext& context, ReplyWriter& reply) {
   const bool is_member = has_member(source, name);
   if (is_member && source != destination) {
     context.writer.delete_set_member(context.keys[0], name);
-    context.writer.add_set_member(context.keys[1], name);
+    context.writer.record_removal_event(KeyEvent::kSrem, context.keys[0]);
+    if (context.writer.add_set_member(context.keys[1], name)) {
+      context.writer.record_event(KeyEvent::kSadd, context.keys[1]);
+    }
   }
   reply.write_integer(is_member);
 }
@@ -96,6 +105,7 @@ void execute_spop(WriteContext& context, ReplyWriter& reply) {
     const std::string_view name = entry->get_set().sample_member(context.random);
     reply.write_bulk_string(name);
     context.writer.delete_set_member(context.keys[0], name);
+    context.writer.record_removal_event(KeyEvent::kSpop, context.keys[0]);
     return;
   }
   SLOTKV_ASSIGN_OR_REPLY(const size_t count,
@@ -110,6 +120,9 @@ void execute_spop(WriteContext& context, ReplyWriter& reply) {
                          [](std::string_view name) { return ScoredMember{name}; });
   SLOTKV_ASSIGN_OR_REPLY(const ByteBuffer copied_names, copy_member_names(members), reply);
   context.writer.delete_members(context.keys[0], ValueType::kSet, members);
+  if (!members.empty()) {
+    context.writer.record_removal_event(KeyEvent::kSpop, context.keys[0]);
+  }
 }
 
 // SRANDMEMBER key [count]

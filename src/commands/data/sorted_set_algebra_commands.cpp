@@ -98,14 +98,15 @@ void execute_combine(ReadContext& context, ReplyWriter& reply) {
 }
 
 // ZUNIONSTORE, ZINTERSTORE and ZDIFFSTORE: a destination, then as above without WITHSCORES
-template <SetOperation kOperation>
+template <SetOperation kOperation, KeyEvent kEvent>
 void execute_store(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const CombineRequest request,
                          prepare_request(context, context.writer, kOperation, ResultUse::kStore),
                          reply);
   SLOTKV_ASSIGN_OR_REPLY(std::vector<ScoredMember> members,
                          evaluate_expression(request.expression, context.writer), reply);
-  store_members(context.writer, context.keys[0], ValueType::kSortedSet, std::move(members), reply);
+  store_members(context.writer, context.keys[0], ValueType::kSortedSet, kEvent, std::move(members),
+                reply);
 }
 
 // ZINTERCARD numkeys key [key ...] [LIMIT limit]
@@ -120,16 +121,17 @@ constexpr KeyPositions kStoreKeys{.first = 1, .count_index = 2};
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"zdiff", -3, execute_combine<kDifference>, kCountedKeys, kSlow, "Returns the difference."},
-    {"zdiffstore", -4, execute_store<kDifference>, kStoreKeys, kSlowGrowing,
+    {"zdiffstore", -4, execute_store<kDifference, KeyEvent::kZdiffstore>, kStoreKeys, kSlowGrowing,
      "Stores the difference."},
     {"zinter", -3, execute_combine<kIntersection>, kCountedKeys, kSlow,
      "Returns the intersection."},
     {"zintercard", -3, execute_zintercard, kCountedKeys, kSlow,
      "Returns the size of the intersection."},
-    {"zinterstore", -4, execute_store<kIntersection>, kStoreKeys, kSlowGrowing,
-     "Stores the intersection."},
+    {"zinterstore", -4, execute_store<kIntersection, KeyEvent::kZinterstore>, kStoreKeys,
+     kSlowGrowing, "Stores the intersection."},
     {"zunion", -3, execute_combine<kUnion>, kCountedKeys, kSlow, "Returns the union."},
-    {"zunionstore", -4, execute_store<kUnion>, kStoreKeys, kSlowGrowing, "Stores the union."},
+    {"zunionstore", -4, execute_store<kUnion, KeyEvent::kZunionstore>, kStoreKeys, kSlowGrowing,
+     "Stores the union."},
 });
 
 }  // namespace

@@ -94,6 +94,7 @@ void execute_zadd(WriteContext& context, ReplyWriter& reply) {
   const Arguments pairs = reader.get_remaining();
   SLOTKV_REPLY_IF_ERROR(check_add_request(options, pairs), reply);
   size_t changed_count = 0;
+  bool has_changed = false;
   std::optional<double> new_score;
   for (size_t index = 0; index < pairs.size(); index += 2) {
     SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_sorted_set(context), reply);
@@ -106,7 +107,12 @@ void execute_zadd(WriteContext& context, ReplyWriter& reply) {
       // Adding zero converts -0 to 0.
       context.writer.set_sorted_set_score(context.keys[0], pairs[index + 1], *new_score + 0.0);
       changed_count += !old_score || options.counts_updates;
+      has_changed = true;
     }
+  }
+  if (has_changed) {
+    context.writer.record_event(options.increments ? KeyEvent::kZincr : KeyEvent::kZadd,
+                                context.keys[0]);
   }
   options.increments ? write_optional_score(new_score, reply) : reply.write_count(changed_count);
 }
@@ -117,6 +123,9 @@ void execute_zrem(WriteContext& context, ReplyWriter& reply) {
   size_t deleted_count = 0;
   for (const std::string_view name : context.arguments.subspan(2)) {
     deleted_count += context.writer.delete_sorted_set_member(context.keys[0], name);
+  }
+  if (deleted_count > 0) {
+    context.writer.record_removal_event(KeyEvent::kZrem, context.keys[0]);
   }
   reply.write_count(deleted_count);
 }

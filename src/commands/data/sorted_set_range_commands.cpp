@@ -98,7 +98,7 @@ void write_selection(const Selection& selection, ReplyWriter& reply) {
       [&](ScoredMember member) { write_scored_member(member, selection.includes_scores, reply); });
 }
 
-void delete_selection(KeyWriter& writer, const SlotKey& key, const Selection& selection) {
+void delete_selected_members(KeyWriter& writer, const SlotKey& key, const Selection& selection) {
   if (selection.entry != nullptr &&
       selection.ranks.count == selection.entry->get_sorted_set().count_members()) {
     writer.delete_key(key);
@@ -133,6 +133,18 @@ void execute_preset_range(ReadContext& context, ReplyWriter& reply) {
   write_selection(selection, reply);
 }
 
+void delete_selection(KeyWriter& writer, const SlotKey& key, const Selection& selection,
+                      KeyEvent event) {
+  if (selection.ranks.count > 0) {
+    delete_selected_members(writer, key, selection);
+    writer.record_removal_event(event, key);
+  }
+}
+
+KeyEvent get_pop_event(VisitOrder order) {
+  return order == VisitOrder::kAscending ? KeyEvent::kZpopmin : KeyEvent::kZpopmax;
+}
+
 // ZRANGESTORE destination key start stop [BYSCORE | BYLEX] [REV] [LIMIT offset count]
 void execute_zrangestore(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Selection selection, select_range(context, {.is_stored = true}),
@@ -142,7 +154,8 @@ void execute_zrangestore(WriteContext& context, ReplyWriter& reply) {
   if (selection.entry != nullptr) {
     members = list_scored_members(selection.entry->get_sorted_set(), selection.ranks);
   }
-  store_members(context.writer, context.keys[0], ValueType::kSortedSet, std::move(members), reply);
+  store_members(context.writer, context.keys[0], ValueType::kSortedSet, KeyEvent::kZrangestore,
+                std::move(members), reply);
 }
 
 // ZCOUNT and ZLEXCOUNT: key min max
@@ -156,7 +169,10 @@ void execute_count(ReadContext& context, ReplyWriter& reply) {
 template <RangeKind kKind>
 void execute_remove(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Selection selection, select_range(context, {kKind}), reply);
-  delete_selection(context.writer, context.keys[0], selection);
+  delete_selection(context.writer, context.keys[0], selection,
+                   kKind == RangeKind::kRank    ? KeyEvent::kZremrangebyrank
+                   : kKind == RangeKind::kScore ? KeyEvent::kZremrangebyscore
+                                                : KeyEvent::kZremrangebylex);
   reply.write_count(selection.ranks.count);
 }
 
@@ -183,7 +199,7 @@ void execute_pop(WriteContext& context, ReplyWriter& reply) {
   const Selection selection = select_leading_members(entry, kOrder, count);
   has_count || entry == nullptr ? write_selection(selection, reply)
                                 : write_nested_members(selection, reply);
-  delete_selection(context.writer, context.keys[0], selection);
+  delete_selection(context.writer, context.keys[0], selection, get_pop_event(kOrder));
 }
 
 // ZMPOP numkeys key [key ...] MIN | MAX [COUNT count]
@@ -198,7 +214,7 @@ void execute_zmpop(WriteContext& context, ReplyWriter& reply) {
   reply.write_bulk_string(pop.key->get_name());
   reply.write_array_header(selection.ranks.count);
   write_nested_members(selection, reply);
-  delete_selection(context.writer, *pop.key, selection);
+  delete_selection(context.writer, *pop.key, selection, get_pop_event(pop.order));
 }
 
 constexpr auto kCommands = std::to_array<CommandSpec>({

@@ -5,9 +5,19 @@
 #include "commands/data/assignment_options.h"
 #include "commands/data/deadline.h"
 #include "commands/data/family_support.h"
+#include "commands/data/key_changes.h"
 
 namespace slotkv {
 namespace {
+
+void assign_string(KeyWriter& writer, const SlotKey& key, std::string_view value, UnixTime deadline,
+                   bool is_deadline_kept = false) {
+  writer.set_string(key, value, deadline);
+  writer.record_event(KeyEvent::kSet, key);
+  if (deadline != kNoDeadline && !is_deadline_kept) {
+    writer.record_event(KeyEvent::kExpire, key);
+  }
+}
 
 // SET key value [NX | XX | IFEQ value | IFNE value | IFDEQ digest | IFDNE digest] [GET]
 //     [EX seconds | PX milliseconds | EXAT unix-seconds | PXAT unix-milliseconds | KEEPTTL]
@@ -28,8 +38,14 @@ void execute_set(WriteContext& context, ReplyWriter& reply) {
   } else {
     is_satisfied ? reply.write_ok() : reply.write_null();
   }
-  if (is_satisfied) {
-    context.writer.set_string(key, value, options.deadline.value_or(get_kept_deadline(entry)));
+  if (!is_satisfied) {
+    return;
+  }
+  const UnixTime deadline = options.deadline.value_or(get_kept_deadline(entry));
+  if (has_deadline_passed(context, deadline)) [[unlikely]] {
+    delete_key_with_event(context.writer, key, KeyEvent::kExpired);
+  } else {
+    assign_string(context.writer, key, value, deadline, !options.deadline);
   }
 }
 
@@ -38,7 +54,7 @@ template <TimeFormat kFormat>
 void execute_setex(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const UnixTime deadline,
                          parse_deadline(context, context.arguments[2], kFormat), reply);
-  context.writer.set_string(context.keys[0], context.arguments[3], deadline);
+  assign_string(context.writer, context.keys[0], context.arguments[3], deadline);
   reply.write_ok();
 }
 
@@ -47,9 +63,9 @@ void execute_setex(WriteContext& context, ReplyWriter& reply) {
 void set_all_strings(WriteContext& context, size_t first_index, std::optional<UnixTime> deadline) {
   for (size_t index = 0; index < context.keys.size(); ++index) {
     const SlotKey& key = context.keys[index];
-    context.writer.set_string(
-        key, context.arguments[first_index + 2 * index + 1],
-        deadline ? *deadline : get_kept_deadline(context.writer.find_key(key)));
+    assign_string(context.writer, key, context.arguments[first_index + 2 * index + 1],
+                  deadline ? *deadline : get_kept_deadline(context.writer.find_key(key)),
+                  !deadline);
   }
 }
 
@@ -106,7 +122,7 @@ void execute_msetex(WriteContext& context, ReplyWriter& reply) {
 void execute_getset(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_string(context), reply);
   write_string_or_null(entry, reply);
-  context.writer.set_string(context.keys[0], context.arguments[2], kNoDeadline);
+  assign_string(context.writer, context.keys[0], context.arguments[2], kNoDeadline);
 }
 
 // GETEX key [EX ... | PX ... | EXAT ... | PXAT ... | PERSIST]
@@ -115,8 +131,9 @@ void execute_getex(WriteContext& context, ReplyWriter& reply) {
                          parse_assignment_options(context, 2, AssignmentSyntax::kGetex), reply);
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_string(context), reply);
   write_string_or_null(entry, reply);
-  if (entry != nullptr && options.deadline && *options.deadline != entry->get_deadline()) {
-    context.writer.set_deadline(context.keys[0], *options.deadline);
+  if (entry != nullptr && options.deadline &&
+      std::min(*options.deadline, entry->get_deadline()) != kNoDeadline) {
+    change_key_deadline(context, context.keys[0], *options.deadline);
   }
 }
 
@@ -125,7 +142,7 @@ void execute_getdel(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_string(context), reply);
   write_string_or_null(entry, reply);
   if (entry != nullptr) {
-    context.writer.delete_key(context.keys[0]);
+    delete_key_with_event(context.writer, context.keys[0]);
   }
 }
 
@@ -133,13 +150,13 @@ void execute_getdel(WriteContext& context, ReplyWriter& reply) {
 void execute_delifeq(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_string(context), reply);
   const bool is_equal = entry != nullptr && entry->get_string() == context.arguments[2];
-  reply.write_integer(is_equal && context.writer.delete_key(context.keys[0]));
+  reply.write_integer(is_equal && delete_key_with_event(context.writer, context.keys[0]));
 }
 
 // DELEX key [IFEQ value | IFNE value | IFDEQ digest | IFDNE digest]
 void execute_delex(WriteContext& context, ReplyWriter& reply) {
   if (context.arguments.size() == 2) {
-    return reply.write_integer(context.writer.delete_key(context.keys[0]));
+    return reply.write_integer(delete_key_with_event(context.writer, context.keys[0]));
   }
   if (context.arguments.size() != 4) {
     return reply.write_error(make_arity_error("delex"));
@@ -157,7 +174,7 @@ void execute_delex(WriteContext& context, ReplyWriter& reply) {
     return reply.write_error("ERR Invalid condition. Use IFEQ, IFNE, IFDEQ, or IFDNE");
   }
   SLOTKV_ASSIGN_OR_REPLY(const bool is_satisfied, condition->is_satisfied_by(entry), reply);
-  reply.write_integer(is_satisfied && context.writer.delete_key(context.keys[0]));
+  reply.write_integer(is_satisfied && delete_key_with_event(context.writer, context.keys[0]));
 }
 
 // DIGEST key
