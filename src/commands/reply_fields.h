@@ -16,4 +16,11 @@ inline void write_field(ReplyWriter& reply, std::string_view name, uint64_t valu
   reply.write_count(value);
 }
 
+inline void write_nonempty_field(ReplyWriter& reply, std::string_view name,
+                                 std::string_view value) {
+  if (!value.empty()) {
+    write_field(reply, name, value);
+  }
+}
+
 }  // namespace slotkv

@@ -8,8 +8,6 @@
 namespace slotkv {
 namespace {
 
-using DomainGetter = const std::string& (NodeRecord::*)() const;
-
 Status check_member_limit(const NodeRecord& candidate, std::span<const NodeRecord> members,
                           std::string_view kind, DomainGetter get_domain, size_t domain_count) {
   const std::string& domain = (candidate.*get_domain)();

@@ -8,6 +8,9 @@
 
 namespace slotkv {
 
+// NodeRecord::get_host or get_zone.
+using DomainGetter = const std::string& (NodeRecord::*)() const;
+
 // The failure domains that a cluster's members occupy.
 struct DomainCounts {
   size_t host_count = 0;

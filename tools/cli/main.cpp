@@ -154,6 +154,13 @@ class CommandLine {
         ->type_name("SLOTS");
   }
 
+  void add_unsafe_placement_flag(CLI::App& command) {
+    command.add_flag_callback(
+        std::string(kAllowUnsafeFlag),
+        [this] { replacement_.policy = placement_policy_ = PlacementPolicy::kAllowUnsafe; },
+        "Use the nodes even if a shard then stops when one zone fails");
+  }
+
   void add_fenced_flag(CLI::App& command) {
     command.add_flag(
         "--fenced", is_fenced_,
@@ -188,6 +195,10 @@ class CommandLine {
                     "Number of simulated hosts, each with one agent; 0 runs no agents")
         ->check(CLI::Range(0, UINT16_MAX))
         ->default_str(std::to_string(kDefaultLocalHostCount));
+    command
+        .add_option("--zones", local_.zone_count,
+                    "Number of zones, to which the hosts are assigned in turn. Default: none")
+        ->check(CLI::Range(kNodesPerShard, size_t{UINT16_MAX}));
     command.add_option("server-flags", local_.server_flags,
                        "Flags for every slotkv-server, after --, such as: -- --maxmemory 8gb");
   }
@@ -200,8 +211,11 @@ class CommandLine {
 
   void define_create(CLI::App& parent) {
     CLI::App& command = add_node_command(
-        parent, "create", "Form a cluster, with each shard's nodes on different hosts", 120s,
-        [this](auto& cluster) { return run_create(cluster, new_endpoints_, reserved_slots_); });
+        parent, "create", "Form a cluster, with each shard's nodes in different zones and hosts",
+        120s, [this](auto& cluster) {
+          return run_create(cluster, new_endpoints_, reserved_slots_, placement_policy_);
+        });
+    add_unsafe_placement_flag(command);
     add_new_nodes_option(command);
     add_reserve_option(command);
   }
@@ -235,9 +249,12 @@ class CommandLine {
   }
 
   void define_add_shard(CLI::App& parent) {
-    add_new_nodes_option(add_seeded_command(
-        parent, "add-shard", "Add shards that own no slots yet", 60s,
-        [this](auto& cluster) { return run_add_shard(cluster, new_endpoints_); }));
+    CLI::App& command = add_seeded_command(
+        parent, "add-shard", "Add shards that own no slots yet", 60s, [this](auto& cluster) {
+          return run_add_shard(cluster, new_endpoints_, placement_policy_);
+        });
+    add_new_nodes_option(command);
+    add_unsafe_placement_flag(command);
   }
 
   void define_remove_shard(CLI::App& parent) {
@@ -254,6 +271,7 @@ class CommandLine {
     CLI::App& command = add_seeded_command(
         parent, "replace-node", "Replace a dead or running node with a new one", 1800s,
         [this](auto& cluster) { return run_replace_node(cluster, replacement_); });
+    add_unsafe_placement_flag(command);
     add_endpoint_option(command, "--new", replacement_.new_endpoint,
                         "A running server with an empty data directory");
     CLI::App& choice = *command.add_option_group("Target", "What to replace")->require_option(1);
@@ -459,6 +477,7 @@ class CommandLine {
   BackupOptions backup_;
   TopOptions top_;
   ReplaceNodeOptions replacement_;
+  PlacementPolicy placement_policy_ = PlacementPolicy::kSafe;
   SlotSet reserved_slots_;
   SlotGroup slot_group_;
   bool is_json_ = false;

@@ -17,7 +17,9 @@ ClusterView::ClusterView(const NodeServices& node)
   }
   if (node.cluster_map.find_shard_of_node(local_node_id_) == nullptr) {
     unlisted_shard_ = {.primary_id = local_node_id_,
-                       .nodes = {{local_node_id_, node.settings.address}}};
+                       .nodes = {{.id = local_node_id_,
+                                  .address = node.settings.address,
+                                  .profile = node.settings.profile}}};
     shards_.push_back(&unlisted_shard_);
     is_local_serving_ = true;  // An empty node has not failed.
   }

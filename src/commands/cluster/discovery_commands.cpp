@@ -22,6 +22,8 @@ std::vector<const NodeRecord*> list_primary_first(const ShardRecord& shard) {
   return nodes;
 }
 
+constexpr std::string_view kZoneField = "availability-zone";
+
 // The part of a CLUSTER SLOTS element that all ranges of one shard share.
 struct EncodedNodes {
   size_t node_count = 0;
@@ -39,7 +41,8 @@ EncodedNodes encode_slot_nodes(const ClusterView& view, const ShardRecord& shard
       writer.write_bulk_string(node->address.host);
       writer.write_integer(node->address.client_port);
       writer.write_bulk_string(format_identifier(node->id));
-      writer.write_map_header(0);
+      writer.write_map_header(node->get_zone().empty() ? 0 : 1);
+      write_nonempty_field(writer, kZoneField, node->get_zone());
     }
   }
   return nodes;
@@ -81,7 +84,7 @@ void execute_slots(ServerContext& context, ReplyWriter& reply) {
 
 void write_shard_node(const NodeServices& services, const ClusterView& view,
                       const ShardRecord& shard, const NodeRecord& node, ReplyWriter& reply) {
-  reply.write_map_header(7);
+  reply.write_map_header(node.get_zone().empty() ? 7 : 8);
   write_field(reply, "id", format_identifier(node.id));
   write_field(reply, "port", node.address.client_port);
   write_field(reply, "ip", node.address.host);
@@ -91,6 +94,7 @@ void write_shard_node(const NodeServices& services, const ClusterView& view,
   write_field(reply, "replication-offset",
               view.is_local(node) ? services.log.get_commit_index().value : 0);
   write_field(reply, "health", view.is_serving(node) ? "online" : "fail");
+  write_nonempty_field(reply, kZoneField, node.get_zone());
 }
 
 // CLUSTER SHARDS

@@ -67,13 +67,16 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   const NodeServices& node = context.node;
   const KeyCounters counters = node.keyspace.get_served_counters();
   const ImportGauges gauges = node.transfers.get_import_gauges();
-  reply.write_map_header(26);
+  reply.write_map_header(29);
   write_field(reply, "id", format_identifier(node.log.get_node_id()));
   write_field(reply, "shard_id", format_identifier(node.log.get_shard_id()));
   write_field(reply, "cluster_id", format_identifier(node.cluster_map.get_cluster_id()));
   write_field(reply, "host", node.settings.address.host);
   write_field(reply, "port", node.settings.address.client_port);
   write_field(reply, "peer_port", node.settings.address.peer_port);
+  write_field(reply, "zone", node.settings.profile.zone);
+  write_field(reply, "host_id", node.settings.profile.host_id);
+  write_field(reply, "is_draining", node.settings.profile.is_draining);
   write_field(reply, "process_id", node.control.read_process_usage().process_id);
   write_field(reply, "format_version", int{kLatestFormatVersion});
   write_field(reply, "shard_format_version", int{node.log.get_format_version()});

@@ -80,7 +80,8 @@ Result<HelloOptions> parse_hello_options(Arguments arguments) {
 }
 
 void write_hello_reply(const ConnectionContext& context, ReplyWriter& reply) {
-  reply.write_map_header(7);
+  const std::string& zone = context.settings.profile.zone;
+  reply.write_map_header(zone.empty() ? 7 : 8);
   write_field(reply, "server", "slotkv");
   write_field(reply, "version", SLOTKV_VERSION);
   write_field(reply, "proto", static_cast<uint64_t>(context.session.resp_version));
@@ -89,6 +90,7 @@ void write_hello_reply(const ConnectionContext& context, ReplyWriter& reply) {
   write_field(reply, "role", context.is_primary ? "master" : "replica");
   reply.write_bulk_string("modules");
   reply.write_array_header(0);
+  write_nonempty_field(reply, "availability_zone", zone);
 }
 
 // HELLO [version [AUTH username password] [SETNAME name]]

@@ -52,6 +52,7 @@ void add_server_section(const NodeServices& node, InfoText& info) {
   info.add_number("server_time_usec", Duration(node.now.wall.time_since_epoch()).count());
   info.add_number("uptime_in_seconds", uptime / 1s);
   info.add_number("uptime_in_days", uptime / 24h);
+  info.add_text("availability_zone", node.settings.profile.zone);
 }
 
 void add_clients_section(const NodeServices& node, InfoText& info) {

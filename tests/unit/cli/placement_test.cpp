@@ -22,7 +22,7 @@ ClusterMap plan_for_hosts(const std::vector<size_t>& node_counts) {
 void expect_even_placement(const std::vector<size_t>& node_counts) {
   SCOPED_TRACE(testing::PrintToString(node_counts));
   const ClusterMap map = plan_for_hosts(node_counts);
-  EXPECT_EQ(count_colocated_shards(map), 0);
+  EXPECT_EQ(inspect_placement(map).colocated_shard_count, 0);
   std::vector<size_t> primary_counts(node_counts.size());
   for (const auto& [id, shard] : map.get_shards()) {
     ++primary_counts[std::stoul(shard.get_primary().address.host)];
@@ -50,7 +50,15 @@ TEST(PlacementTest, SpreadsShardsAndPrimariesOverUnequalHosts) {
 }
 
 TEST(PlacementTest, ColocatesOnlyTheExcessNodesOfOneHost) {
-  EXPECT_EQ(count_colocated_shards(plan_for_hosts({2, 4, 3})), 1);
+  EXPECT_EQ(inspect_placement(plan_for_hosts({2, 4, 3})).colocated_shard_count, 1);
+}
+
+TEST(PlacementTest, ReportsASharedHostAsAProblemOnlyAmongThreeMachines) {
+  EXPECT_THAT(inspect_placement(plan_for_hosts({2, 4, 3})).problems,
+              testing::ElementsAre(testing::HasSubstr("it stops if host 1 fails")));
+  const PlacementReport report = inspect_placement(plan_for_hosts({6}));
+  EXPECT_THAT(report.problems, testing::IsEmpty());
+  EXPECT_THAT(report.warnings, testing::ElementsAre(testing::HasSubstr("2 of 2 shards")));
 }
 
 TEST(PlacementTest, AssignsEqualRanges) {

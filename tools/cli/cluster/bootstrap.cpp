@@ -59,7 +59,8 @@ Result<std::vector<NodeRecord>> make_node_records(std::span<const NodeState> nod
           format_address(node.address), node.format_version, format_address(nodes.front().address),
           nodes.front().format_version);
     }
-    records.push_back({.id = node.id, .address = node.address, .is_serving = false});
+    records.push_back(
+        {.id = node.id, .address = node.address, .is_serving = false, .profile = node.profile});
   }
   if (nodes.empty() || nodes.size() % kNodesPerShard != 0) {
     return make_error(
@@ -92,7 +93,7 @@ Status bootstrap_shards(ClusterClient& cluster, ClusterMap map, std::span<const 
   }
   map.merge_delta(pending);
 
-  client::Command command{"CLUSTER", "BOOTSTRAP", map.encode_map()};
+  client::Command command{"CLUSTER", "BOOTSTRAP", map.encode_map(nodes.front().format_version)};
   if (!reserved_slots.is_empty()) {
     command.insert(command.end(), {"RESERVE", format_slot_set(reserved_slots)});
   }
@@ -103,15 +104,16 @@ Status bootstrap_shards(ClusterClient& cluster, ClusterMap map, std::span<const 
 }
 
 Result<ClusterMap> fetch_or_plan_map(ClusterClient& cluster, std::span<const Endpoint> endpoints,
-                                     std::span<const NodeState> nodes) {
+                                     std::span<const NodeState> nodes, PlacementPolicy policy) {
   if (!std::ranges::all_of(nodes, is_unconfigured)) {
     SLOTKV_RETURN_IF_ERROR(wait_for_map(cluster, endpoints));
     return cluster.get_map();
   }
-  Result<std::vector<NodeRecord>> records = make_node_records(nodes);
-  SLOTKV_RETURN_IF_ERROR(records);
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeRecord> records, make_node_records(nodes));
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeRecord> members,
+                          select_members(records, {}, policy));
   Random random = make_id_generator();
-  return plan_cluster(*std::move(records), random);
+  return plan_cluster(members, random, policy);
 }
 
 Status wait_for_map(ClusterClient& cluster, std::span<const Endpoint> endpoints) {

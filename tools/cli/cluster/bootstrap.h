@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/cluster/cluster_client.h"
+#include "cli/cluster/placement.h"
 #include "util/random.h"
 
 namespace slotkv::cli {
@@ -27,7 +28,7 @@ Status bootstrap_shards(ClusterClient& cluster, ClusterMap map, std::span<const 
 
 // Returns the map of the cluster to which some of `nodes` belong, or else that of a new cluster.
 Result<ClusterMap> fetch_or_plan_map(ClusterClient& cluster, std::span<const Endpoint> endpoints,
-                                     std::span<const NodeState> nodes);
+                                     std::span<const NodeState> nodes, PlacementPolicy policy);
 
 // Waits until one of `endpoints` has a map, and fetches it.
 Status wait_for_map(ClusterClient& cluster, std::span<const Endpoint> endpoints);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cli/cluster/placement.h"
 #include "cli/console.h"
 #include "cli/retry.h"
 #include "util/byte_size.h"
@@ -147,6 +148,7 @@ std::vector<std::string> find_problems(const ClusterSnapshot& snapshot,
   for (const auto& [id, shard] : snapshot.map.get_shards()) {
     collect_reported_problems(snapshot, shard, problems);
   }
+  std::ranges::move(inspect_placement(snapshot.map).problems, std::back_inserter(problems));
   return problems;
 }
 
@@ -183,15 +185,6 @@ bool is_node_discarded(const ClusterMap& map, const NodeState& node) {
   return map.is_member_discarded(node.shard_id, node.id, node.term);
 }
 
-size_t count_colocated_shards(const ClusterMap& map) {
-  return std::ranges::count_if(map.get_shards(), [](const auto& entry) {
-    std::set<std::string_view> hosts;
-    return std::ranges::any_of(entry.second.nodes, [&](const NodeRecord& node) {
-      return node.is_voter && !hosts.insert(node.address.host).second;
-    });
-  });
-}
-
 void print_health(const ClusterSnapshot& snapshot, const std::vector<std::string>& problems) {
   const ClusterMap& map = snapshot.map;
   for (const auto& [id, state] : snapshot.states) {
@@ -200,9 +193,8 @@ void print_health(const ClusterSnapshot& snapshot, const std::vector<std::string
                  format_address(state->address));
     }
   }
-  if (const size_t shard_count = count_colocated_shards(map); shard_count > 0) {
-    print_line("Warning: {} of {} shards have several nodes on one host, and stop if it fails.",
-               shard_count, map.get_shards().size());
+  for (const std::string& warning : inspect_placement(map).warnings) {
+    print_line("Warning: {}.", warning);
   }
   for (const std::string& problem : problems) {
     print_line("Problem: {}", problem);

@@ -34,9 +34,6 @@ std::vector<std::string> find_problems(const ClusterSnapshot& snapshot,
 Status check_silent_members_stopped(const ClusterSnapshot& snapshot, const ShardRecord& shard,
                                     size_t max_unreachable_count);
 
-// Counts the shards that have several voters on one host, and so lose their quorum with it.
-size_t count_colocated_shards(const ClusterMap& map);
-
 // Prints the problems or a line that says there are none, and any warning.
 void print_health(const ClusterSnapshot& snapshot, const std::vector<std::string>& problems);
 

@@ -61,6 +61,8 @@ NodeState parse_node_state(const Reply& reply) {
       .cluster_id = {read_identifier(reply, "cluster_id")},
       .address = {reply.get_field("host").text, static_cast<uint16_t>(read_count(reply, "port")),
                   static_cast<uint16_t>(read_count(reply, "peer_port"))},
+      .profile = {reply.get_field("zone").text, reply.get_field("host_id").text,
+                  read_count(reply, "is_draining") != 0},
       .format_version = read_format_version(reply, "format_version"),
       .shard_format_version = read_format_version(reply, "shard_format_version"),
       .role = parse_role(reply.get_field("role").text),

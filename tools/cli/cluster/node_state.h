@@ -8,6 +8,7 @@
 #include "util/endpoint.h"
 #include "util/format_version.h"
 #include "util/identifiers.h"
+#include "util/node_profile.h"
 #include "util/slot_set.h"
 
 namespace slotkv::cli {
@@ -31,6 +32,7 @@ struct NodeState {
   ShardId shard_id;
   ClusterId cluster_id;
   NodeAddress address;
+  NodeProfile profile;
   FormatVersion format_version = kFormatVersion1;  // The latest that the node reads.
   FormatVersion shard_format_version = kFormatVersion1;
   NodeRole role = NodeRole::kUnconfigured;

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "launch/server_config.h"
+#include "placement/shard_planner.h"
 
 namespace slotkv::cli {
 
@@ -17,7 +18,13 @@ inline constexpr size_t kDefaultLocalHostCount = 3;
 // because their logs may hold the latest writes.
 Result<std::vector<std::string>> assign_agent_directories(std::span<const LocalNode> nodes,
                                                           std::span<const ServerConfig> configs,
-                                                          std::optional<size_t> host_count);
+                                                          std::optional<size_t> host_count,
+                                                          size_t zone_count);
+
+// Returns the host ID and the zone of the nodes of `agent_directory`. Host i is in zone i modulo
+// `zone_count`, unless that is zero. Both are empty for a directory that `local start` did not
+// name.
+NodeLocation derive_location(const std::filesystem::path& agent_directory, size_t zone_count);
 
 std::set<std::string> list_distinct_agents(std::span<const std::string> agent_directories);
 

@@ -28,15 +28,24 @@ Status fetch_maps_of_members(ClusterClient& cluster, const std::vector<NodeState
 }
 
 // Returns `map` with new shards for the nodes that it does not list.
-Result<ClusterMap> extend_map(ClusterMap map, std::vector<NodeState> nodes) {
+Result<ClusterMap> extend_map(ClusterMap map, std::vector<NodeState> nodes,
+                              PlacementPolicy policy) {
+  size_t member_count = 0;
   for (const auto& entry : map.get_shards()) {
-    std::erase_if(nodes, [&](const NodeState& node) { return has_member(entry.second, node); });
+    member_count +=
+        std::erase_if(nodes, [&](const NodeState& node) { return has_member(entry.second, node); });
   }
-  if (!nodes.empty()) {
-    SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeRecord> records, make_node_records(nodes));
-    Random random = make_id_generator();
-    map.merge_delta({.shards = plan_shards(records, random)});
+  if (nodes.empty()) {
+    return map;
   }
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeRecord> records, make_node_records(nodes));
+  const Result<std::vector<NodeRecord>> members = select_members(records, map, policy);
+  if (!members && member_count > 0) {
+    return map;  // An earlier run has left these nodes out.
+  }
+  SLOTKV_RETURN_IF_ERROR(members);
+  Random random = make_id_generator();
+  map.merge_delta({.shards = plan_shards(*members, random)});
   return map;
 }
 
@@ -61,12 +70,13 @@ Result<std::vector<ShardId>> find_added_shards(const ClusterMap& map,
 
 }  // namespace
 
-Status run_add_shard(ClusterClient& cluster, const std::vector<Endpoint>& endpoints) {
+Status run_add_shard(ClusterClient& cluster, const std::vector<Endpoint>& endpoints,
+                     PlacementPolicy policy) {
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
                           fetch_distinct_nodes(cluster, endpoints));
   SLOTKV_RETURN_IF_ERROR(fetch_maps_of_members(cluster, nodes));
   SLOTKV_RETURN_IF_ERROR(find_added_shards(cluster.get_map(), nodes));
-  SLOTKV_ASSIGN_OR_RETURN(const ClusterMap map, extend_map(cluster.get_map(), nodes));
+  SLOTKV_ASSIGN_OR_RETURN(const ClusterMap map, extend_map(cluster.get_map(), nodes, policy));
   SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, map, nodes, /*reserved_slots=*/{}));
   const std::vector<ShardId> shard_ids = *find_added_shards(map, nodes);
   for (const ShardId id : shard_ids) {

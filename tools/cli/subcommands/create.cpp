@@ -9,11 +9,12 @@ namespace {
 
 // Distinguishes an interrupted creation of this cluster from nodes of another one.
 Status check_same_nodes(const ClusterMap& map, const std::vector<NodeState>& nodes) {
-  const std::vector<Endpoint> members = list_endpoints(map);
-  const bool has_same_nodes =
-      members.size() == nodes.size() && std::ranges::all_of(nodes, [&](const NodeState& node) {
-        return std::ranges::count(members, node.address.get_client_endpoint()) == 1;
-      });
+  std::set<Endpoint> endpoints;
+  for (const NodeState& node : nodes) {
+    endpoints.insert(node.address.get_client_endpoint());
+  }
+  const bool has_same_nodes = std::ranges::all_of(
+      list_endpoints(map), [&](const Endpoint& member) { return endpoints.contains(member); });
   for (const NodeState& node : nodes) {
     if (node.shard_id && (!has_same_nodes || map.find_shard(node.shard_id) == nullptr)) {
       return make_error(
@@ -28,10 +29,11 @@ Status check_same_nodes(const ClusterMap& map, const std::vector<NodeState>& nod
 }  // namespace
 
 Status run_create(ClusterClient& cluster, const std::vector<Endpoint>& endpoints,
-                  const SlotSet& reserved_slots) {
+                  const SlotSet& reserved_slots, PlacementPolicy policy) {
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
                           fetch_distinct_nodes(cluster, endpoints));
-  SLOTKV_ASSIGN_OR_RETURN(const ClusterMap map, fetch_or_plan_map(cluster, endpoints, nodes));
+  SLOTKV_ASSIGN_OR_RETURN(const ClusterMap map,
+                          fetch_or_plan_map(cluster, endpoints, nodes, policy));
   SLOTKV_RETURN_IF_ERROR(check_same_nodes(map, nodes));
   SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, map, nodes, reserved_slots));
   SLOTKV_RETURN_IF_ERROR(wait_for_map(cluster, endpoints));

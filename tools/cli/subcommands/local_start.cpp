@@ -58,6 +58,15 @@ std::map<std::string, std::string*> map_credential_settings(client::CredentialOp
   return settings;
 }
 
+void apply_location(const NodeLocation& location, ServerConfig& config) {
+  if (!location.host.empty()) {
+    config.emplace("host-id", location.host);
+  }
+  if (!location.zone.empty()) {
+    config["availability-zone"] = location.zone;
+  }
+}
+
 // One attempt to start a local cluster, which can be undone.
 class ClusterLauncher {
  public:
@@ -67,9 +76,9 @@ class ClusterLauncher {
         is_new_cluster_(is_new_cluster),
         credential_options_(std::move(credential_options)) {}
 
-  Status start_cluster(const ServerConfig& overrides, std::optional<size_t> host_count,
-                       Duration timeout) {
-    SLOTKV_RETURN_IF_ERROR(configure_nodes(overrides, host_count));
+  Status start_cluster(const ServerConfig& overrides, const LocalStartOptions& options) {
+    const Duration timeout = options.timeout;
+    SLOTKV_RETURN_IF_ERROR(configure_nodes(overrides, options.host_count, options.zone_count));
     SLOTKV_ASSIGN_OR_RETURN(const client::Credentials credentials,
                             client::load_credentials(credential_options_));
     SLOTKV_RETURN_IF_ERROR(start_processes(timeout));
@@ -77,14 +86,16 @@ class ClusterLauncher {
     const auto check_processes = [&] { return check_all_running(); };
     SLOTKV_RETURN_IF_ERROR(
         retry_until_success(timeout, [&] { return fetch_states(cluster); }, check_processes));
-    SLOTKV_ASSIGN_OR_RETURN(const ClusterMap map, fetch_or_plan_map(cluster, endpoints_, states_));
+    SLOTKV_ASSIGN_OR_RETURN(const ClusterMap map, fetch_or_plan_map(cluster, endpoints_, states_,
+                                                                    PlacementPolicy::kRoundRobin));
     created_directories_.clear();  // From here on they may hold acknowledged writes.
     SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, map, states_, /*reserved_slots=*/{}));
     SLOTKV_RETURN_IF_ERROR(wait_for_map(cluster, endpoints_));
     SLOTKV_RETURN_IF_ERROR(
         retry_until_success(timeout, [&] { return check_health(cluster); }, check_processes));
-    if (host_count) {
-      SLOTKV_RETURN_IF_ERROR(record_host_count(nodes_.front().cluster_directory, *host_count));
+    if (options.host_count) {
+      SLOTKV_RETURN_IF_ERROR(
+          record_host_count(nodes_.front().cluster_directory, *options.host_count));
     }
     print_line("{} shards are serving on {}-{}, with their files in {}.",
                cluster.get_map().get_shards().size(), format_endpoint(endpoints_.front()),
@@ -109,7 +120,8 @@ class ClusterLauncher {
   }
 
  private:
-  Status configure_nodes(const ServerConfig& overrides, std::optional<size_t> host_count) {
+  Status configure_nodes(const ServerConfig& overrides, std::optional<size_t> host_count,
+                         size_t zone_count) {
     for (const LocalNode& node : nodes_) {
       if (!is_new_cluster_) {
         SLOTKV_ASSIGN_OR_RETURN(previous_configs_.emplace_back(),
@@ -118,8 +130,9 @@ class ClusterLauncher {
         created_directories_.push_back(node.get_directory());
       }
     }
-    SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> agent_directories,
-                            assign_agent_directories(nodes_, previous_configs_, host_count));
+    SLOTKV_ASSIGN_OR_RETURN(
+        const std::vector<std::string> agent_directories,
+        assign_agent_directories(nodes_, previous_configs_, host_count, zone_count));
     agent_directories_ = list_distinct_agents(agent_directories);
     for (size_t index = 0; index < nodes_.size(); ++index) {
       const LocalNode& node = nodes_[index];
@@ -135,6 +148,7 @@ class ClusterLauncher {
       if (!is_new_cluster_) {
         config.insert(previous_configs_[index].begin(), previous_configs_[index].end());
       }
+      apply_location(derive_location(agent_directories[index], zone_count), config);
       SLOTKV_RETURN_IF_ERROR(configure_node(node, std::move(config)));
     }
     return {};
@@ -254,7 +268,7 @@ Status start_in_locked_directory(const LocalStartOptions& options, const ServerC
   }
   SLOTKV_RETURN_IF_ERROR(check_existing_nodes(options, nodes));
   ClusterLauncher launcher(std::move(nodes), is_new_cluster, options.credential_options);
-  Status status = launcher.start_cluster(overrides, options.host_count, options.timeout);
+  Status status = launcher.start_cluster(overrides, options);
   if (const Status cleanup = status ? Status() : launcher.roll_back(); !cleanup) {
     return make_error("{}; then {}", status.get_error().message, cleanup.get_error().message);
   }

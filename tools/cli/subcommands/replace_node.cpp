@@ -8,6 +8,7 @@
 #include "cli/console.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
+#include "placement/failure_domains.h"
 
 namespace slotkv::cli {
 namespace {
@@ -40,6 +41,29 @@ Status check_new_node(const ClusterMap& map, const Replacement& plan,
   return {};
 }
 
+// A cluster of fewer than three zones gets only a warning, since it has no safe placement to lose.
+Status check_placement(const ClusterMap& map, const Replacement& plan, PlacementPolicy policy) {
+  const ShardRecord* shard = map.find_shard(plan.shard_id);
+  if (shard == nullptr) {
+    return {};
+  }
+  std::vector<NodeRecord> members = shard->nodes;
+  std::erase_if(members, [&](const NodeRecord& node) {
+    return !node.is_voter || (plan.old_member && node.id == plan.old_member->id);
+  });
+  const DomainCounts domains = count_domains(map);
+  const Status status = check_safe_to_join(
+      {.address = plan.new_node.address, .profile = plan.new_node.profile}, members, domains);
+  if (!status && policy == PlacementPolicy::kSafe && domains.zone_count >= kNodesPerShard) {
+    return make_error("unsafe placement: {}; choose another node, or pass {}",
+                      status.get_error().message, kAllowUnsafeFlag);
+  }
+  if (!status) {
+    print_warning("unsafe placement: {}", status.get_error().message);
+  }
+  return {};
+}
+
 Result<Replacement> plan_replacement(ClusterClient& cluster, const ReplaceNodeOptions& options) {
   Replacement plan;
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
@@ -66,6 +90,9 @@ Result<Replacement> plan_replacement(ClusterClient& cluster, const ReplaceNodeOp
   if (adds_voter && count_voters(cluster.get_map(), plan.shard_id) >= kNodesPerShard) {
     return make_error("shard {} already has {} voters; pass one of them as --old",
                       abbreviate_id(plan.shard_id), kNodesPerShard);
+  }
+  if (!new_member) {
+    SLOTKV_RETURN_IF_ERROR(check_placement(cluster.get_map(), plan, options.policy));
   }
   return plan;
 }

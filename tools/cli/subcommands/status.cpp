@@ -71,7 +71,7 @@ void print_json(const ClusterSnapshot& snapshot, const std::vector<std::string>&
   Json json{{"cluster_id", format_identifier(snapshot.map.get_cluster_id())},
             {"is_healthy", problems.empty()},
             {"problems", problems},
-            {"colocated_shard_count", count_colocated_shards(snapshot.map)}};
+            {"colocated_shard_count", inspect_placement(snapshot.map).colocated_shard_count}};
   for (const ShardRow& row : list_shard_rows(snapshot)) {
     json["shards"].push_back(make_shard_json(snapshot, row));
   }

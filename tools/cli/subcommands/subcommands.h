@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cli/cluster/cluster_client.h"
+#include "cli/cluster/placement.h"
 #include "cli/import/import_options.h"
 #include "cli/local/simulated_hosts.h"
 #include "cli/rebalance/slot_usage.h"
@@ -24,6 +25,7 @@ struct LocalStartOptions {
   std::optional<size_t> shard_count;
   std::optional<uint16_t> base_port;
   std::optional<size_t> host_count;
+  size_t zone_count = 0;  // Zero leaves the zones as they are.
   client::CredentialOptions credential_options;
   std::vector<std::string> server_flags;
   Duration timeout{};
@@ -33,10 +35,11 @@ Status run_local_start(LocalStartOptions options);
 Status run_local_stop(const std::filesystem::path& directory);
 
 Status run_create(ClusterClient& cluster, const std::vector<Endpoint>& endpoints,
-                  const SlotSet& reserved_slots);
+                  const SlotSet& reserved_slots, PlacementPolicy policy);
 Status run_status(ClusterClient& cluster, bool is_json);
 Status run_check(ClusterClient& cluster);
-Status run_add_shard(ClusterClient& cluster, const std::vector<Endpoint>& endpoints);
+Status run_add_shard(ClusterClient& cluster, const std::vector<Endpoint>& endpoints,
+                     PlacementPolicy policy);
 
 struct TopOptions {
   double interval_seconds = 2;
@@ -55,6 +58,7 @@ struct ReplaceNodeOptions {
   std::string old_selector;
   std::string shard_selector;  // Instead of old_selector, for a shard that is missing a voter.
   Endpoint new_endpoint;
+  PlacementPolicy policy = PlacementPolicy::kSafe;
 };
 
 Status run_replace_node(ClusterClient& cluster, const ReplaceNodeOptions& options);
