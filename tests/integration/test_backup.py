@@ -18,6 +18,7 @@ from harness.datasets import (
 )
 from harness.imports import run_failing_import, run_import
 from harness.keys import execute_in_batches
+from harness.operations import run_operation
 from harness.programs import get_program
 from harness.reference_servers import REFERENCE_NAMES
 from harness.transfers import ImportSource, migrate_slots, set_slot_migrating
@@ -173,6 +174,41 @@ def test_manifest_lists_slot_groups(cluster, tmp_path):
     cluster.shards[0].wait_for_primary().execute("CLUSTER", "ADDGROUP", "tour", "SLOTSRANGE", 1, 5)
     run_backup(cluster, tmp_path)
     assert json.loads((tmp_path / "manifest.json").read_text())["slot_groups"] == {"tour": "1-5"}
+
+
+def test_restore_recreates_slot_groups(start_cluster, cleanup, tmp_path):
+    def list_groups():
+        result = run_program("slotkv", "cluster", "group", "list", "--seed", seed, "--json")
+        return {group["name"]: group["slots"] for group in json.loads(result.stdout)}
+
+    def restore_backup(*flags):
+        return run_program("slotkv", "import", "--to", seed, "--from", tmp_path, *flags)
+
+    source = start_cluster(1)
+    source.execute("MSET", "{a}seat", 1, "{b}order", 2)
+    groups = {"tour": "3300,15495", "reserved": "5,9000", "taken": "20", "partial": "30,16383"}
+    for name, slots in groups.items():
+        run_operation(source, "group add", name, "--slots", slots)
+    run_backup(source, tmp_path)
+    nodes = start_cluster(0).start_spare_nodes(6)
+    seed = nodes[0].address
+    run_program(
+        "slotkv", "cluster", "create", *(node.address for node in nodes), "--reserve", "0-9"
+    )
+    run_program("slotkv", "cluster", "group", "add", "taken", "--seed", seed, "--slots", 21)
+
+    restore_backup("--dry-run")
+    assert list_groups() == {"taken": "21"}
+    result = restore_backup("--slots", "0-16382")
+
+    assert list_groups() == {"tour": "3300,15495", "reserved": "5,9000", "taken": "21"}
+    clients = [cleanup.enter_context(node.connect()) for node in nodes]
+    assert ["1", "2"] in [client.try_execute("MGET", "{a}seat", "{b}order") for client in clients]
+    for name in ("taken", "partial"):
+        assert f"slot group '{name}' is not restored" in result.stderr
+
+    restore_backup("--to-shard", seed)
+    assert list_groups() == groups | {"taken": "21"}
 
 
 def test_backup_times_out_and_names_the_cause(start_cluster, tmp_path):

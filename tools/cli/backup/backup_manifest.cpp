@@ -25,18 +25,21 @@ Status write_backup_manifest(FileSystem& directory, std::span<const BackupFile> 
   for (const SlotGroup& group : slot_groups) {
     manifest["slot_groups"][group.name] = format_slot_set(group.slots);
   }
+  // A group's name need not be UTF-8.
+  const std::string text =
+      manifest.dump(2, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace);
   const std::string temporary_name = format_text("{}.tmp", kBackupManifestName);
   SLOTKV_RETURN_IF_ERROR(directory.remove_file(temporary_name));
   SLOTKV_ASSIGN_OR_RETURN(const auto output,
                           directory.open_file(temporary_name, {.should_create = true}));
-  SLOTKV_RETURN_IF_ERROR(output->write_at(0, manifest.dump(2) + '\n'));
+  SLOTKV_RETURN_IF_ERROR(output->write_at(0, text + '\n'));
   SLOTKV_RETURN_IF_ERROR(output->sync_data());
   SLOTKV_RETURN_IF_ERROR(directory.sync_directory());  // The RDB files become durable first.
   SLOTKV_RETURN_IF_ERROR(directory.rename_file(temporary_name, kBackupManifestName));
   return directory.sync_directory();
 }
 
-Result<std::vector<std::string>> read_backup_file_names(const std::filesystem::path& directory) {
+Result<BackupManifest> read_backup_manifest(const std::filesystem::path& directory) {
   const std::string path = directory / kBackupManifestName;
   const Result<std::string> text = read_text_file(path);
   if (!text) {
@@ -48,11 +51,20 @@ Result<std::vector<std::string>> read_backup_file_names(const std::filesystem::p
     if (manifest.at("version") != kManifestVersion || manifest.at("files").empty()) {
       return make_error("{}: expected version {} and at least one file", path, kManifestVersion);
     }
-    std::vector<std::string> names;
+    BackupManifest result;
     for (const nlohmann::json& file : manifest.at("files")) {
-      names.push_back(file.at("name").get<std::string>());
+      result.file_names.push_back(file.at("name").get<std::string>());
     }
-    return names;
+    for (const auto& [name, text] :
+         manifest.value("slot_groups", std::map<std::string, std::string>())) {
+      const Result<SlotSet> slots = parse_slot_set(text);
+      if (!slots) {
+        return make_error("{}: slot group '{}': {}", path, sanitize_text(name),
+                          slots.get_error().message);
+      }
+      result.slot_groups.push_back({name, *slots});
+    }
+    return result;
   } catch (const nlohmann::json::exception& error) {
     return make_error("{}: {}", path, error.what());
   }

@@ -22,8 +22,14 @@ struct BackupFile {
   uint64_t byte_count = 0;
 };
 
+// What a restore needs.
+struct BackupManifest {
+  std::vector<std::string> file_names;
+  std::vector<SlotGroup> slot_groups;
+};
+
 Status write_backup_manifest(FileSystem& directory, std::span<const BackupFile> files,
                              std::span<const SlotGroup> slot_groups);
-Result<std::vector<std::string>> read_backup_file_names(const std::filesystem::path& directory);
+Result<BackupManifest> read_backup_manifest(const std::filesystem::path& directory);
 
 }  // namespace slotkv::cli

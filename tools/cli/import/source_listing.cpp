@@ -13,14 +13,14 @@ class SourceLister {
  public:
   explicit SourceLister(const ImportContext& context) : context_(context) {}
 
-  Result<std::vector<FileSource>> open_sources() {
+  Result<SourceListing> open_sources() {
     for (const std::string& path : context_.options.sources) {
       SLOTKV_RETURN_IF_ERROR(std::filesystem::is_directory(path, ignored_error_)
                                  ? add_directory(path)
                                  : add_file(path));
     }
     omit_superseded_snapshots();
-    return std::move(sources_);
+    return SourceListing{std::move(sources_), std::move(slot_groups_)};
   }
 
  private:
@@ -32,8 +32,9 @@ class SourceLister {
         return check_no_later_snapshot(directory / "dump.rdb", sources_.back());
       }
     }
-    SLOTKV_ASSIGN_OR_RETURN(const auto names, read_backup_file_names(directory));
-    for (const std::string& name : names) {
+    SLOTKV_ASSIGN_OR_RETURN(const BackupManifest manifest, read_backup_manifest(directory));
+    std::ranges::copy(manifest.slot_groups, std::back_inserter(slot_groups_));
+    for (const std::string& name : manifest.file_names) {
       SLOTKV_RETURN_IF_ERROR(add_single_file(directory / name));
     }
     return {};
@@ -121,12 +122,13 @@ class SourceLister {
 
   const ImportContext& context_;
   std::vector<FileSource> sources_;
+  std::vector<SlotGroup> slot_groups_;
   std::error_code ignored_error_;  // Opening a file reports why it is inaccessible.
 };
 
 }  // namespace
 
-Result<std::vector<FileSource>> open_file_sources(const ImportContext& context) {
+Result<SourceListing> open_file_sources(const ImportContext& context) {
   return SourceLister(context).open_sources();
 }
 

@@ -13,8 +13,13 @@ struct FileSource {
       false;  // It is complete only if its incremental files were appended to it.
 };
 
+struct SourceListing {
+  std::vector<FileSource> sources;
+  std::vector<SlotGroup> slot_groups;  // Of the backups among them.
+};
+
 // Opens options.sources: RDB files, backup directories, and append-only files. One of several parts
 // is named by its directory, the parent of that, its manifest or any part.
-Result<std::vector<FileSource>> open_file_sources(const ImportContext& context);
+Result<SourceListing> open_file_sources(const ImportContext& context);
 
 }  // namespace slotkv::cli

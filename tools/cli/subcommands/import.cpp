@@ -59,7 +59,7 @@ class Importer {
       return outcome.get_error();
     }
     print_summary(read_monotonic_clock() - start_time);
-    return {};
+    return restore_groups(/*pinned_slots=*/{});
   }
 
  private:
@@ -69,7 +69,9 @@ class Importer {
       if (options_.follows_source || options_.uses_scan) {
         return Error{"--follow and --scan need a server: --from redis://HOST:PORT"};
       }
-      SLOTKV_ASSIGN_OR_RETURN(file_sources_, open_file_sources(context_));
+      SLOTKV_ASSIGN_OR_RETURN(SourceListing listing, open_file_sources(context_));
+      file_sources_ = std::move(listing.sources);
+      SLOTKV_RETURN_IF_ERROR(select_backup_groups(listing.slot_groups));
       std::string identity;
       for (const FileSource& source : file_sources_) {
         for (const SourceFile& file : source.files) {
@@ -99,6 +101,54 @@ class Importer {
     return topology_.identity;
   }
 
+  // As with keys, the target's own groups win.
+  Status select_backup_groups(const std::vector<SlotGroup>& backup_groups) {
+    if (backup_groups.empty()) {
+      return {};
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const auto target_groups, fetch_slot_groups(cluster_));
+    std::vector<SlotGroup> groups(target_groups.begin(), target_groups.end());
+    for (const SlotGroup& group : backup_groups) {
+      if (!group.slots.overlaps(options_.slots) || std::ranges::count(groups, group) > 0) {
+        continue;
+      }
+      SlotSet omitted_slots = group.slots;
+      omitted_slots.erase_set(options_.slots);
+      if (const Status status = omitted_slots.is_empty()
+                                    ? check_new_group(groups, group)
+                                    : Error{"--slots omits some of its slots"}) {
+        groups.push_back(group);
+        missing_groups_.push_back(group);
+      } else {
+        print_warning("slot group '{}' is not restored: {}", sanitize_text(group.name),
+                      status.get_error().message);
+      }
+    }
+    return {};
+  }
+
+  // Adds the missing groups that have none of `pinned_slots`. That can change the owners of slots.
+  Status restore_groups(const SlotSet& pinned_slots) {
+    for (SlotGroup& group : std::exchange(missing_groups_, {})) {
+      if (group.slots.overlaps(pinned_slots)) {
+        missing_groups_.push_back(std::move(group));
+      } else {
+        SLOTKV_RETURN_IF_ERROR(run_group_add(cluster_, group));
+      }
+    }
+    return {};
+  }
+
+  // Slots move fastest while they are empty. Reserved slots cannot move yet, and with --to-shard
+  // the import itself gathers each group.
+  Status restore_groups_before_keys() {
+    if (!missing_groups_.empty() && !destination_id_) {
+      SLOTKV_RETURN_IF_ERROR(restore_groups(reserved_slots_));
+      SLOTKV_ASSIGN_OR_RETURN(slots_by_owner_, target_->group_by_owner(context_.slots));
+    }
+    return {};
+  }
+
   Status skip_finished_slots(const std::string& source_identity) {
     // A followed source is identified by its replication IDs instead, so that its restart cannot
     // hide the slots that were published before.
@@ -114,6 +164,10 @@ class Importer {
     }
     // Only --follow can verify that the source has not changed since.
     if (context_.slots.is_empty() && !options_.follows_source) {
+      // The earlier run may have stopped between its last slot and its last group.
+      if (!options_.is_dry_run) {
+        SLOTKV_RETURN_IF_ERROR(restore_groups(/*pinned_slots=*/{}));
+      }
       return make_error(
           "nothing was copied, because an earlier run has finished all {} slots. Add --restart to "
           "copy the keys that the target lacks, or --restart --replace to also overwrite its keys. "
@@ -198,6 +252,7 @@ class Importer {
                           sanitize_text(format_slot_set(state->reserved_slots)));
       }
       key_count += state->key_count;
+      reserved_slots_.insert_set(state->reserved_slots);
     }
     if (key_count > 0 && !options_.replaces_keys) {
       print_line("The target shards have {} keys, which win over imported ones without --replace",
@@ -250,6 +305,7 @@ class Importer {
   }
 
   Status load_spool() {
+    SLOTKV_RETURN_IF_ERROR(restore_groups_before_keys());
     for (const auto& [owner_id, slots] : slots_by_owner_) {
       SlotLoader& loader = loaders_.emplace_back(
           context_, *target_, options_.follows_source ? &cutover_ : nullptr, slots, destination_id_,
@@ -323,6 +379,8 @@ class Importer {
   ShardId destination_id_;
   std::optional<TargetCluster> target_;
   std::map<ShardId, SlotSet> slots_by_owner_;
+  SlotSet reserved_slots_;
+  std::vector<SlotGroup> missing_groups_;  // Those of a backup that the target does not have yet.
   std::deque<SlotLoader> loaders_;
 };
 
