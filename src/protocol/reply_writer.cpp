@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "protocol/double_text.h"
+#include "util/check.h"
 
 namespace slotkv {
 
@@ -32,7 +33,8 @@ void ReplyWriter::write_double(double value) {
 
 void ReplyWriter::write_shared_bulk_string(SharedBytes bytes) {
   if (shared_values_ == nullptr) {
-    return write_bulk_string(*bytes);
+    SLOTKV_CHECK(bytes->get_part(0).size() == bytes->size());  // A new snapshot is contiguous.
+    return write_bulk_string(bytes->get_part(0));
   }
   if (!admit_bytes(bytes->size())) {
     return;

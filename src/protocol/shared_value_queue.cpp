@@ -44,7 +44,13 @@ std::vector<std::string_view> SharedValueQueue::list_parts(std::string_view buff
       return parts;
     }
     parts.push_back(buffered.substr(listed_bytes, offset - listed_bytes));
-    parts.push_back(value.bytes->substr(std::exchange(skipped_bytes, 0)));
+    for (size_t part_offset = std::exchange(skipped_bytes, 0); part_offset < value.bytes->size();
+         part_offset += parts.back().size()) {
+      if (parts.size() == 2 * max_value_count) {
+        return parts;
+      }
+      parts.push_back(value.bytes->get_part(part_offset));
+    }
     listed_bytes = offset;
   }
   parts.push_back(buffered.substr(listed_bytes));

@@ -30,7 +30,8 @@ class SharedValueQueue {
   void replace_range(size_t preceding_bytes, size_t old_size, size_t new_size);
 
   // Returns the unsent bytes in order, up to the end of `buffered` or of the `max_value_count`th
-  // value. `buffered` starts at the first unsent buffered byte, and ends with a whole reply.
+  // value, or less if values have several parts. `buffered` starts at the first unsent buffered
+  // byte, and ends with a whole reply.
   std::vector<std::string_view> list_parts(std::string_view buffered, size_t max_value_count) const;
   // Reports that the first `sent_bytes` of the parts were sent. Returns how many were buffered.
   size_t consume_front(size_t sent_bytes);

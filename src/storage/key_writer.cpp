@@ -146,6 +146,12 @@ void KeyWriter::write_string_range(const SlotKey& key, size_t offset, std::strin
   execute_effect(key, {.kind = EffectKind::kWriteStringRange, .value = bytes, .index = offset});
 }
 
+void KeyWriter::splice_string(const SlotKey& key, size_t offset, size_t count,
+                              std::string_view bytes) {
+  execute_effect(
+      key, {.kind = EffectKind::kSpliceString, .value = bytes, .index = offset, .count = count});
+}
+
 bool KeyWriter::delete_key(const SlotKey& key) {
   if (find_key(key) == nullptr) {
     return false;

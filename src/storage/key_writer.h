@@ -89,6 +89,9 @@ class KeyWriter : public KeyReader {
   // Overwrites part of a live string, extending it with zero bytes as needed. Repeated appends take
   // amortized time proportional to bytes.size().
   void write_string_range(const SlotKey& key, size_t offset, std::string_view bytes);
+  // Replaces `count` bytes of a live string with `bytes`, which must not be empty or point into it.
+  // The shard and all open streams must have format version 2.
+  void splice_string(const SlotKey& key, size_t offset, size_t count, std::string_view bytes);
 
   // Returns whether the key was live.
   bool delete_key(const SlotKey& key);

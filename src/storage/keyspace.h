@@ -150,6 +150,8 @@ class Keyspace {
   void roll_back_batches();
 
   bool has_open_streams() const { return !streams_.is_empty(); }
+  // The latest format whose effects the receiver of every open stream can apply.
+  FormatVersion get_min_stream_version() const { return streams_.get_min_format_version(); }
   // Reports a sealed batch of requests to the pacers of the open streams.
   void pace_streams(const BatchSample& batch) { streams_.record_batch(batch); }
   void set_replica_backlogged(bool is_backlogged) {

@@ -5,8 +5,21 @@
 
 namespace slotkv {
 
-// Immutable bytes with shared ownership. Their producer may move them and update the view, so a
-// holder reads the view again for each use.
-using SharedBytes = std::shared_ptr<const std::string_view>;
+// Immutable bytes. Their producer may move or split them, so a holder gets the parts again for
+// each use.
+class ByteSnapshot {
+ public:
+  explicit ByteSnapshot(size_t size) : size_(size) {}
+  virtual ~ByteSnapshot() = default;
+
+  size_t size() const { return size_; }
+  // Returns one or more bytes from `offset`, which must be less than the size.
+  virtual std::string_view get_part(size_t offset) const = 0;
+
+ private:
+  size_t size_;
+};
+
+using SharedBytes = std::shared_ptr<const ByteSnapshot>;
 
 }  // namespace slotkv

@@ -62,8 +62,7 @@ Result<bool> add_by_editing(WriteContext& context, const Entry* entry, Arguments
                             editor.raise_register(hyperloglog::hash_element(element)));
     has_changed |= was_lower;
   }
-  return has_changed &&
-         write_string_changes(context.writer, context.keys[0], entry, editor.get_sketch());
+  return has_changed && write_string_changes(context, entry, editor.get_sketch());
 }
 
 // PFADD key [element ...]
@@ -132,7 +131,7 @@ void execute_pfmerge(WriteContext& context, ReplyWriter& reply) {
       }
     }
   }
-  if (!write_string_changes(context.writer, context.keys[0], entry, editor.get_sketch())) {
+  if (!write_string_changes(context, entry, editor.get_sketch())) {
     // As in Valkey, a merge that changes nothing still counts as a write for WATCH.
     write_patch(context, hyperloglog::make_invalidation_patch(editor.get_sketch()));
   }

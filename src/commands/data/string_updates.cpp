@@ -43,11 +43,44 @@ ByteRanges find_changed_ranges(std::string_view old_value, std::string_view new_
   return ranges;
 }
 
+size_t count_common_suffix(std::string_view left, std::string_view right) {
+  const size_t max_count = std::min(left.size(), right.size());
+  size_t count = 0;
+  while (count + 8 <= max_count && load_unaligned<uint64_t>(left.end() - count - 8) ==
+                                       load_unaligned<uint64_t>(right.end() - count - 8)) {
+    count += 8;
+  }
+  while (count < max_count && left[left.size() - count - 1] == right[right.size() - count - 1]) {
+    ++count;
+  }
+  return count;
+}
+
+bool can_splice(const WriteContext& context) {
+  return context.format_version >= kFormatVersion2 &&
+         context.writer.get_keyspace().get_min_stream_version() >= kFormatVersion2;
+}
+
+// A splice must insert something, so the common prefix and suffix leave one byte of `new_value`.
+void splice_difference(KeyWriter& writer, const SlotKey& key, std::string_view old_value,
+                       std::string_view new_value) {
+  const size_t offset = find_mismatch(old_value.substr(0, new_value.size() - 1), new_value, 0);
+  const size_t common_bytes =
+      offset + count_common_suffix(old_value.substr(offset), new_value.substr(offset + 1));
+  writer.splice_string(key, offset, old_value.size() - common_bytes,
+                       new_value.substr(offset, new_value.size() - common_bytes));
+}
+
 }  // namespace
 
-bool write_string_changes(KeyWriter& writer, const SlotKey& key, const Entry* entry,
-                          std::string_view value) {
+bool write_string_changes(WriteContext& context, const Entry* entry, std::string_view value) {
   const std::string_view old_value = get_string_or_empty(entry);
+  KeyWriter& writer = context.writer;
+  const SlotKey& key = context.keys[0];
+  if (entry != nullptr && value.size() != old_value.size() && can_splice(context)) {
+    splice_difference(writer, key, old_value, value);
+    return true;
+  }
   if (entry == nullptr || value.size() < old_value.size()) {
     writer.set_string(key, value, get_kept_deadline(entry));
     return true;

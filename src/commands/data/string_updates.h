@@ -2,7 +2,7 @@
 
 // Changes to parts of a string. Their effects and undo records hold only those parts.
 
-#include "storage/key_writer.h"
+#include "commands/command_context.h"
 
 namespace slotkv {
 
@@ -13,9 +13,8 @@ inline Status check_string_size(size_t byte_count) {
   return {};
 }
 
-// Makes the string `entry` equal to `value` and keeps its deadline, or creates `key` if `entry` is
-// null. Returns whether anything has changed.
-bool write_string_changes(KeyWriter& writer, const SlotKey& key, const Entry* entry,
-                          std::string_view value);
+// Sets the command's first key, whose string is `entry` or null, to `value` and keeps its deadline.
+// Returns whether anything has changed. `value` must not be empty.
+bool write_string_changes(WriteContext& context, const Entry* entry, std::string_view value);
 
 }  // namespace slotkv

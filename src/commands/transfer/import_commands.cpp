@@ -4,6 +4,7 @@
 #include "commands/command_families.h"
 #include "commands/reply_fields.h"
 #include "commands/transfer/transfer_command_support.h"
+#include "replication/replicated_log.h"
 #include "transfer/import_jobs.h"
 #include "transfer/transfer_manager.h"
 
@@ -11,11 +12,11 @@ namespace slotkv {
 namespace {
 
 // Runs the write command `request` and discards its reply, unless that is an error.
-Status execute_staged_write(const Request& request, KeyWriter& writer, UnixTime now,
-                            Random& random) {
+Status execute_staged_write(const Request& request, KeyWriter& writer, UnixTime now, Random& random,
+                            FormatVersion format_version) {
   ByteBuffer output;
   ReplyWriter reply(output, RespVersion::kResp2, /*max_output_size=*/0);
-  WriteContext context{{request.arguments, request.keys, now, random}, writer};
+  WriteContext context{{request.arguments, request.keys, now, random, format_version}, writer};
   SLOTKV_RETURN_IF_ERROR(WorkLimiter::run_within_limit(
       [&] { std::get<WriteHandler>(request.command->handler)(context, reply); }));
   if (reply.has_error()) {
@@ -83,7 +84,8 @@ void execute_import_apply(ServerContext& context, ReplyWriter& reply) {
   if (std::holds_alternative<WriteHandler>(spec->handler) && !spec->flags.is_keyspace_wide) {
     command.execute = [&](KeyWriter& writer, UnixTime now, Random& random) {
       writer.set_work_limiter(context.work_limiter);
-      return execute_staged_write(request, writer, now, random);
+      return execute_staged_write(request, writer, now, random,
+                                  context.node.log.get_format_version());
     };
   } else if (spec->name != "ping") {
     return reply.write_error(make_error(

@@ -8,6 +8,8 @@
 
 namespace slotkv {
 
+class StringSnapshots;
+
 // A string that is modified in place and grows geometrically.
 class LargeString {
  public:
@@ -20,8 +22,8 @@ class LargeString {
     return sizeof(LargeString) + SlabAllocator::get_block_bytes(capacity_);
   }
 
-  // Returns the present contents. They are copied only if the string changes or is destroyed while
-  // a result exists, and then once for all results.
+  // Returns the present contents. While a result exists, a write first copies the pages that it
+  // overwrites, and destruction copies the contents, each once for all results.
   SharedBytes share_contents() const;
 
   // The cardinality of the HyperLogLog in this string. Any change of the contents discards it.
@@ -32,16 +34,17 @@ class LargeString {
 
   // Fills any gap before `offset` with zero bytes. `bytes` may point into this string.
   void write_range(size_t offset, std::string_view bytes);
+  // Replaces `count` existing bytes at `offset`. `bytes` must not point into this string.
+  void splice_range(size_t offset, size_t count, std::string_view bytes);
   // Releases capacity that write_range would not have reserved for `new_size`.
   void truncate_to(size_t new_size);
   // Moves the buffer if that helps to empty a slab.
   void compact_buffer();
 
  private:
-  struct Snapshot;
-
-  // Must precede every change to the contents or their address.
-  void detach_snapshot();
+  // Calls `modify`, which may move, grow or shrink the buffer. Of the present bytes, it changes or
+  // removes only those in [offset, end_offset).
+  void modify_contents(size_t offset, size_t end_offset, const auto& modify);
   // Moves the contents to a new buffer and the old buffer to the empty string `previous`.
   void reallocate_buffer(size_t new_capacity, LargeString& previous);
 
@@ -50,7 +53,7 @@ class LargeString {
   size_t size_ = 0;
   size_t capacity_ = 0;
   mutable int64_t cached_cardinality_ = -1;
-  mutable Snapshot* snapshot_ = nullptr;  // Owned by the results of share_contents.
+  mutable StringSnapshots* snapshots_ = nullptr;  // Owned by the results of share_contents.
 };
 
 }  // namespace slotkv

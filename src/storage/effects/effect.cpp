@@ -51,6 +51,7 @@ constexpr auto kFieldsByKind = std::to_array<uint16_t>({
     kKey | kIndex,                            // kKeyEvent
     kName | kValue,                           // kMessage
     kName | kValue,                           // kShardMessage
+    kKey | kValue | kIndex | kCount,          // kSpliceString
 });
 
 // Bounds the encoding of an effect, apart from the bytes of its key, name and value.
@@ -128,6 +129,8 @@ bool is_well_formed(const Effect& effect) {
              PackedCollection(effect.value).is_valid(effect.type);
     case EffectKind::kWriteStringRange:
       return effect.index <= kMaxValueBytes - effect.value.size();
+    case EffectKind::kSpliceString:
+      return !effect.value.empty();  // The prefix that a stream has sent must not become empty.
     case EffectKind::kSetElement:
       return has_named_elements && is_valid_element_value(effect.type, effect.value);
     case EffectKind::kAddElements:

@@ -47,6 +47,7 @@ enum class EffectKind : uint8_t {
   kKeyEvent = 20,      // The KeyEvent `index` has occurred on `key`.
   kMessage = 21,       // PUBLISH of `value` to the channel `name`.
   kShardMessage = 22,  // The same for SPUBLISH.
+  kSpliceString = 23,  // From format version 2. Replaces `count` bytes at `index` with `value`.
 };
 
 // A decoded effect. Each kind uses a few of the fields. Does not own its bytes.
@@ -65,7 +66,8 @@ struct Effect {
   SlotStatus status;
 
   bool has_key() const {
-    return kind <= EffectKind::kRenameKey || kind == EffectKind::kAddElements;
+    return kind <= EffectKind::kRenameKey || kind == EffectKind::kAddElements ||
+           kind == EffectKind::kSpliceString;
   }
   bool is_notification() const {
     return kind >= EffectKind::kKeyEvent && kind <= EffectKind::kShardMessage;

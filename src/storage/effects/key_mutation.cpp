@@ -129,6 +129,8 @@ class KeyMutation {
         return set_deadline();
       case EffectKind::kWriteStringRange:
         return write_string_range();
+      case EffectKind::kSpliceString:
+        return splice_string();
       case EffectKind::kSetElement:
         return set_element();
       case EffectKind::kDeleteElement:
@@ -254,6 +256,37 @@ class KeyMutation {
       };
     };
     return modify_in_place(write_range, overwritten.size());
+  }
+
+  [[gnu::noinline]] MutationOutcome splice_string() {
+    const std::string_view old_value = entry_->get_string();
+    const size_t offset = effect_.index;
+    const size_t new_size = old_value.size() - effect_.count + effect_.value.size();
+    if (offset + effect_.count > old_value.size() || new_size > kMaxValueBytes) {
+      return kInapplicable;
+    }
+    if (!is_large() && new_size <= kMaxCopiedStringBytes) {
+      std::array<char, kMaxCopiedStringBytes> buffer;
+      char* end = buffer.data();
+      for (const std::string_view part :
+           {old_value.substr(0, offset), effect_.value, old_value.substr(offset + effect_.count)}) {
+        end += part.copy(end, part.size());
+      }
+      return replace_entry(
+          Entry::create_string(state_.context, effect_.key, {buffer.data(), end}, get_deadline()));
+    }
+    if (!is_large()) {
+      convert_to_large();
+    }
+    const auto splice_range = [&](Entry& entry) {
+      std::string old_bytes(entry.get_string().substr(offset, effect_.count));
+      entry.get_large_string().splice_range(offset, effect_.count, effect_.value);
+      return
+          [offset, count = effect_.value.size(), old_bytes = std::move(old_bytes)](Entry& changed) {
+            changed.get_large_string().splice_range(offset, count, old_bytes);
+          };
+    };
+    return modify_in_place(splice_range, effect_.count);
   }
 
   // Returns whether the large collection had an element with the effect's name.

@@ -4,6 +4,14 @@
 
 namespace slotkv {
 
+FormatVersion StreamRegistry::get_min_format_version() const {
+  FormatVersion version = kLatestFormatVersion;
+  for (const SlotStream* stream : streams_) {
+    version = std::min(version, stream->format_version_);
+  }
+  return version;
+}
+
 void StreamRegistry::begin_batch(size_t effect_bytes) {
   for (SlotStream* stream : streams_) {
     stream->begin_batch(effect_bytes);

@@ -6,6 +6,7 @@
 
 #include "storage/effects/effect.h"
 #include "storage/slot_key.h"
+#include "util/format_version.h"
 
 namespace slotkv {
 
@@ -18,6 +19,7 @@ class StreamRegistry {
   bool is_empty() const { return streams_.empty(); }
   void add_stream(SlotStream& stream) { streams_.push_back(&stream); }
   void remove_stream(SlotStream& stream) { std::erase(streams_, &stream); }
+  FormatVersion get_min_format_version() const;
 
   // Precedes the effects of a batch or log entry of `effect_bytes`.
   void begin_batch(size_t effect_bytes);

@@ -241,6 +241,7 @@ bool LargeValueEncoder::clip_effect(Effect& effect) {
   } else {
     effect.count = std::min(effect.count, cursor_ - effect.index);
     cursor_ -= effect.count;
+    cursor_ += effect.kind == EffectKind::kSpliceString ? effect.value.size() : 0;
   }
   return true;
 }

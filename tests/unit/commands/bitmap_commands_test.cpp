@@ -1,6 +1,7 @@
 #include <bit>
 
 #include "commands/data/bit_operations.h"
+#include "storage/effects/slot_stream.h"
 #include "unit/commands/data_command_fixture.h"
 
 namespace slotkv {
@@ -45,13 +46,50 @@ TEST_F(BitmapCommandTest, ChangeOfALargeBitmapLogsAndRetainsOnlyItsBytes) {
 
 TEST_F(BitmapCommandTest, ChangeOfARegisterLogsAndRetainsOnlyItsBytes) {
   for (size_t element = 0; element < 3000; ++element) {
+    const size_t old_size = std::stoul(run_command("STRLEN a"));
     const auto [effect_bytes, undo_bytes] = measure_write(format_text("PFADD a {}", element));
-    if (element >= 2000) {
+    const bool has_become_dense = old_size != 12304 && run_command("STRLEN a") == "12304";
+    if (element > 0 && !has_become_dense) {
       ASSERT_LE(effect_bytes, 20) << element;
-      ASSERT_LE(undo_bytes, 200) << element;
+      // An entry of up to 512 bytes is replaced by a copy.
+      ASSERT_LE(undo_bytes, 250 + (old_size <= 512 ? 600 : 0)) << element;
     }
   }
   EXPECT_EQ(run_command("STRLEN a"), "12304");
+}
+
+// Returns a sparse HyperLogLog and the number of splices that have built it.
+std::pair<std::string, size_t> build_sketch(FormatVersion shard_version,
+                                            FormatVersion stream_version) {
+  Keyspace keyspace(/*hash_seed=*/1);
+  const SlotStream stream(keyspace, kMiB, stream_version);
+  keyspace.set_slot_status(compute_slot("a"), {SlotState::kStable});
+  KeyWriter writer(keyspace, {});
+  Random random(1);
+  ByteBuffer output;
+  ReplyWriter reply(output, RespVersion::kResp2);
+  for (size_t number = 0; number < 1500; ++number) {
+    const std::string element = std::to_string(number);
+    const auto arguments = std::to_array<std::string_view>({"PFADD", "a", element});
+    std::vector<SlotKey> keys;
+    const CommandSpec* command = resolve_command(arguments, keyspace.get_hasher(), keys);
+    WriteContext context{{arguments, keys, {}, random, shard_version}, writer};
+    std::get<WriteHandler>(command->handler)(context, reply);
+  }
+  size_t splice_count = 0;
+  visit_effects(keyspace.get_open_effects(), [&](const Effect& effect) {
+    splice_count += effect.kind == EffectKind::kSpliceString ? 1 : 0;
+  });
+  return {std::string(writer.find_key(keyspace.get_hasher().make_key("a"))->get_string()),
+          splice_count};
+}
+
+TEST(SparseHyperLogLogTest, IsNotSplicedForAShardOrStreamOfFormatVersion1) {
+  const auto [sketch, splice_count] = build_sketch(kFormatVersion2, kFormatVersion2);
+  EXPECT_GT(splice_count, 1000);
+  const std::pair<std::string, size_t> expected(sketch, 0);
+  EXPECT_EQ(build_sketch(kFormatVersion1, kFormatVersion2), expected);
+  EXPECT_EQ(build_sketch(kFormatVersion2, kFormatVersion1), expected);
 }
 
 TEST_F(BitmapCommandTest, OnlyReadsMayPassTheSizeLimit) {

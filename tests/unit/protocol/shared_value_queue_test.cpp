@@ -5,9 +5,23 @@
 namespace slotkv {
 namespace {
 
+class SplitBytes final : public ByteSnapshot {
+ public:
+  SplitBytes(std::string_view bytes, size_t part_bytes)
+      : ByteSnapshot(bytes.size()), bytes_(bytes), part_bytes_(part_bytes) {}
+  std::string_view get_part(size_t offset) const override {
+    return bytes_.substr(offset, part_bytes_);
+  }
+
+ private:
+  std::string_view bytes_;
+  size_t part_bytes_;
+};
+
 // Adds the value of the buffered reply "<>", which follows `preceding_bytes`.
-void append_value(SharedValueQueue& queue, std::string_view value, size_t preceding_bytes) {
-  std::vector<SharedValue> values = {{1, std::make_shared<std::string_view>(value)}};
+void append_value(SharedValueQueue& queue, std::string_view value, size_t preceding_bytes,
+                  size_t part_bytes = SIZE_MAX) {
+  std::vector<SharedValue> values = {{1, std::make_shared<SplitBytes>(value, part_bytes)}};
   queue.append_values(values, preceding_bytes);
 }
 
@@ -46,6 +60,13 @@ TEST_F(SharedValueQueueTest, ResumesAfterAnyTwoPartialSends) {
 TEST_F(SharedValueQueueTest, ListsNoValueBeyondTheBufferOrTheLimit) {
   EXPECT_EQ(join_parts(queue.list_parts("<>", 3)), "<abc>");
   EXPECT_EQ(join_parts(queue.list_parts("<><><>", 2)), "<abc><de");
+}
+
+TEST_F(SharedValueQueueTest, ResumesWithinAValueOfManyParts) {
+  append_value(queue, "jklmnopqr", 6, /*part_bytes=*/2);
+  EXPECT_EQ(join_parts(queue.list_parts("<><><><>", 5)), "<abc><de><fghi><jklmno");
+  EXPECT_EQ(queue.consume_front(19), 7);
+  EXPECT_EQ(join_parts(queue.list_parts(">", 5)), "mnopqr>");
 }
 
 TEST_F(SharedValueQueueTest, CountsAValueUntilItsLastByteIsSent) {

@@ -163,6 +163,14 @@ void RandomWorkload::modify_value(KeyWriter& writer, const ModelKey& key, ModelV
 
 void RandomWorkload::modify_string(const Operand& operand) {
   std::string& expected = operand.value.bytes;
+  if (random_.draw_boolean(0.3)) {
+    const size_t offset = random_.draw_below(expected.size() + 1);
+    const size_t count = random_.draw_below(expected.size() - offset + 1) >> random_.draw_below(8);
+    const std::string bytes = draw_bytes() + "x";
+    operand.writer.splice_string(operand.key, offset, count, bytes);
+    expected.replace(offset, count, bytes);
+    return;
+  }
   const size_t offset = random_.draw_below(expected.size() + 600);
   const bool is_aliased = expected.size() < 20000 && random_.draw_boolean(0.2);
   const std::string bytes = is_aliased ? expected : draw_bytes();
