@@ -15,17 +15,19 @@ def survey_bitmaps(shard: Shard) -> Iterator[Sample]:
         ("1 MB", 2**20, 640, 1),
     ):
         offset = 4 * byte_count  # A random number of valkey-benchmark has invalid leading zeros.
+        increment = f"BITFIELD {{b}}holds INCRBY u4 {offset} 1"
         for key in ("{b}seats", "{b}holds"):
             execute_command(shard.find_primary(), f"SETBIT {key} {8 * byte_count - 1} 1")
         for command, is_write, is_linear in (
             ("BITPOS {b}seats 1", False, True),
             (f"SETBIT {{b}}seats {offset} 1 ; SETBIT {{b}}seats {offset} 0", True, False),
             (f"GETBIT {{b}}seats {offset}", False, False),
-            (f"BITFIELD {{b}}holds INCRBY u4 {offset} 1", True, False),
+            (increment, True, False),
             (f"BITFIELD_RO {{b}}holds GET u4 {offset}", False, False),
             ("BITCOUNT {b}seats", False, True),
-            (f"GET {{b}}holds ; BITFIELD {{b}}holds INCRBY u4 {offset} 1", True, True),
-            ("BITOP OR {b}result {b}seats {b}holds", True, True),
+            (f"GET {{b}}holds ; {increment}", True, True),
+            ("BITOP NOT {b}seats {b}seats", True, True),
+            (f"{increment} ; BITOP XOR {{b}}result {{b}}seats {{b}}holds", True, True),
         ):
             names = ", ".join(part.split()[0] for part in command.split(";"))
             count, depth = (linear_count, linear_depth) if is_linear else (160_000, 64)

@@ -91,8 +91,9 @@ def test_ranges_of_large_bitmaps_match(pair):
         for key in "aab":
             compare_command(pair, "SETBIT", key, random.randrange(bit_count), 1)
         compare_command(pair, "BITOP", "NOT", "b", "b")
-        compare_command(pair, "BITOP", random.choice(["AND", "OR", "XOR"]), "c", "a", "b")
-        compare_command(pair, "GET", "c")
+        for operator in random.choices(["AND", "OR", "XOR"], k=2):
+            compare_command(pair, "BITOP", operator, "c", "a", "b")
+            compare_command(pair, "GET", "c")
         for key in "abc":
             unit, limit = random.choice([("BIT", bit_count), ("BYTE", bit_count // 8)])
             bounds = [random.randint(-limit, limit) for _ in range(2)]

@@ -2,6 +2,7 @@
 
 #include "commands/data/bit_operations.h"
 #include "commands/data/family_support.h"
+#include "commands/data/string_updates.h"
 
 namespace slotkv {
 namespace {
@@ -103,6 +104,23 @@ void combine_operands(BitOperator bit_operator, std::span<const std::string_view
   }
 }
 
+// A result that is recomputed after a few bits have changed mostly equals the previous one.
+void store_result(WriteContext& context, std::string_view result) {
+  constexpr size_t kMinComparedBytes = kKiB;
+  const SlotKey& destination = context.keys[0];
+  const Entry* entry =
+      result.size() < kMinComparedBytes ? nullptr : context.writer.find_key(destination);
+  if (entry == nullptr || entry->get_type() != ValueType::kString ||
+      entry->get_string().size() != result.size()) {
+    return context.writer.set_string(destination, result, kNoDeadline);
+  }
+  const bool has_deadline = entry->get_deadline() != kNoDeadline;
+  // An unchanged result still needs an effect, for WATCH.
+  if (!write_string_changes(context, entry, result) || has_deadline) {
+    context.writer.set_deadline(destination, kNoDeadline);
+  }
+}
+
 // BITOP AND | OR | XOR | NOT destination key [key ...]
 void execute_bitop(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const BitOperator bit_operator,
@@ -118,7 +136,7 @@ void execute_bitop(WriteContext& context, ReplyWriter& reply) {
     ByteBuffer buffer;
     char* result = buffer.prepare_append(size);
     combine_operands(bit_operator, operands, {result, size}, context.writer);
-    context.writer.set_string(destination, {result, size}, kNoDeadline);
+    store_result(context, {result, size});
     context.writer.record_event(KeyEvent::kSet, destination);
   } else if (context.writer.delete_key(destination)) {
     context.writer.record_event(KeyEvent::kDel, destination);

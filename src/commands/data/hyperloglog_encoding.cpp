@@ -1,5 +1,9 @@
 #include "commands/data/hyperloglog_encoding.h"
 
+#if defined(__x86_64__)
+#include <immintrin.h>
+#endif
+
 #include <bit>
 
 #include "util/byte_vector.h"
@@ -106,10 +110,39 @@ void pack_registers(const uint8_t* registers, char* bytes) {
   store_unaligned(bytes + 8, static_cast<uint32_t>(words[1] >> 16));
 }
 
+#if defined(__x86_64__)
+// Merges all but the last 32 registers, because each load reads 4 more bytes than it uses. Returns
+// the number of merged registers.
+[[gnu::target("avx2")]] size_t merge_with_avx2(std::string_view sketch, Registers& registers) {
+  using Bytes [[gnu::vector_size(32)]] = uint8_t;
+  using Groups [[gnu::vector_size(32)]] = uint32_t;  // Each has four registers.
+  const __m256i group_bytes = _mm256_broadcastsi128_si256(
+      _mm_setr_epi8(0, 1, 2, -1, 3, 4, 5, -1, 6, 7, 8, -1, 9, 10, 11, -1));
+  size_t index = 0;
+  for (; index + sizeof(Bytes) < kRegisterCount; index += sizeof(Bytes)) {
+    const char* bytes = &sketch[get_dense_offset(index)];
+    const __m256i halves =
+        _mm256_setr_m128i(load_unaligned<__m128i>(bytes), load_unaligned<__m128i>(bytes + 12));
+    auto groups = reinterpret_cast<Groups>(_mm256_shuffle_epi8(halves, group_bytes));
+    groups = (groups & 0xfff) | (groups >> 12 << 16);
+    const auto ranks =
+        reinterpret_cast<Bytes>((groups & 0x003f'003f) | (groups << 2 & 0x3f00'3f00));
+    Bytes maxima;
+    std::memcpy(&maxima, &registers[index], sizeof(maxima));
+    maxima = ranks > maxima ? ranks : maxima;
+    std::memcpy(&registers[index], &maxima, sizeof(maxima));
+  }
+  return index;
+}
+#endif
+
 void merge_dense_registers(std::string_view sketch, Registers& registers) {
-  const char* bytes = &sketch[kHeaderBytes];
-  for (size_t index = 0; index < kRegisterCount; index += sizeof(ByteVector), bytes += 12) {
-    const ByteVector ranks = unpack_registers(bytes);
+  size_t index = 0;
+#if defined(__x86_64__)
+  index = __builtin_cpu_supports("avx2") ? merge_with_avx2(sketch, registers) : 0;
+#endif
+  for (; index < kRegisterCount; index += sizeof(ByteVector)) {
+    const ByteVector ranks = unpack_registers(&sketch[get_dense_offset(index)]);
     const auto old_ranks = load_unaligned<ByteVector>(&registers[index]);
     store_unaligned<ByteVector>(&registers[index], ranks > old_ranks ? ranks : old_ranks);
   }

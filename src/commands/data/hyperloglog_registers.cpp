@@ -1,5 +1,6 @@
 #include "commands/data/hyperloglog_registers.h"
 
+#include <algorithm>
 #include <bit>
 #include <cmath>
 #include <numbers>
@@ -30,6 +31,28 @@ uint64_t compute_murmur_hash(std::string_view bytes) {
     hash *= kMultiplier;
   }
   return mix_bits(mix_bits(hash) * kMultiplier);
+}
+
+using RegisterBlock = std::array<ByteVector, 16>;
+
+uint8_t find_min_rank(const RegisterBlock& block) {
+  ByteVector minima = block[0];
+#pragma GCC unroll 16
+  for (const ByteVector ranks : block) {
+    minima = ranks < minima ? ranks : minima;
+  }
+  return std::ranges::min(std::bit_cast<std::array<uint8_t, sizeof(minima)>>(minima));
+}
+
+size_t count_rank(const RegisterBlock& block, uint8_t rank) {
+  ByteVector counts{};
+#pragma GCC unroll 16
+  for (const ByteVector ranks : block) {
+    counts -= std::bit_cast<ByteVector>(ranks == rank);
+  }
+  constexpr uint64_t kByteSumFactor = 0x0101'0101'0101'0101;  // Sums into the highest byte.
+  const auto words = std::bit_cast<WordVector>(counts);
+  return (words[0] * kByteSumFactor >> 56) + (words[1] * kByteSumFactor >> 56);
 }
 
 // The correction for the `fraction` of registers that are zero, which must be less than 1.
@@ -69,18 +92,15 @@ RegisterUpdate hash_element(std::string_view element) {
 }
 
 RankHistogram count_ranks(const Registers& registers) {
-  // Adjacent registers are often equal. Separate counters keep their increments independent.
-  std::array<RankHistogram, 8> lanes{};
-  for (size_t index = 0; index < kRegisterCount; index += lanes.size()) {
-#pragma GCC unroll 8
-    for (size_t lane = 0; lane < lanes.size(); ++lane) {
-      ++lanes[lane][registers[index + lane]];
-    }
-  }
   RankHistogram histogram{};
-  for (const RankHistogram& lane : lanes) {
-    for (size_t rank = 0; rank < histogram.size(); ++rank) {
-      histogram[rank] += lane[rank];
+  for (size_t index = 0; index < kRegisterCount; index += sizeof(RegisterBlock)) {
+    const auto block = load_unaligned<RegisterBlock>(&registers[index]);
+    // A block spans about ten ranks. A vectorized pass for each beats one increment per register.
+    size_t remaining_count = sizeof(block);
+    for (uint8_t rank = find_min_rank(block); remaining_count > 0; ++rank) {
+      const size_t count = count_rank(block, rank);
+      histogram[rank] += count;
+      remaining_count -= count;
     }
   }
   return histogram;

@@ -9,12 +9,19 @@ namespace slotkv {
 namespace {
 
 // The approximate cost of one more effect and its undo record, without the key.
-constexpr size_t kRangeOverheadBytes = 64;
+constexpr size_t kRangeOverheadBytes = 192;
+// Ranges that are closer than this, plus the size of the key, share an effect.
+constexpr size_t kMinGapBytes = 64;
+constexpr size_t kComparisonBlockBytes = 1024;
 
 using ByteRanges = boost::container::small_vector<IndexRange, 4>;
 
 // Returns the first index from `offset` at which the values differ, or the size of `old_value`.
 size_t find_mismatch(std::string_view old_value, std::string_view new_value, size_t offset) {
+  while (offset + kComparisonBlockBytes <= old_value.size() &&
+         std::memcmp(&old_value[offset], &new_value[offset], kComparisonBlockBytes) == 0) {
+    offset += kComparisonBlockBytes;
+  }
   while (offset + 8 <= old_value.size() && load_unaligned<uint64_t>(&old_value[offset]) ==
                                                load_unaligned<uint64_t>(&new_value[offset])) {
     offset += 8;
@@ -41,6 +48,16 @@ ByteRanges find_changed_ranges(std::string_view old_value, std::string_view new_
     first = find_mismatch(old_value, new_value, end);
   }
   return ranges;
+}
+
+// A replacement keeps the old value for undo, whereas range writes also copy their old bytes.
+bool is_replacement_cheaper(const ByteRanges& ranges, size_t key_bytes, size_t value_bytes) {
+  const size_t overhead_bytes = key_bytes + kRangeOverheadBytes;
+  size_t range_bytes = 0;
+  for (const IndexRange range : ranges) {
+    range_bytes += 2 * range.count + overhead_bytes;
+  }
+  return value_bytes + overhead_bytes < range_bytes;
 }
 
 size_t count_common_suffix(std::string_view left, std::string_view right) {
@@ -86,9 +103,13 @@ bool write_string_changes(WriteContext& context, const Entry* entry, std::string
     return true;
   }
   ByteRanges ranges = find_changed_ranges(old_value, value.substr(0, old_value.size()),
-                                          key.get_name().size() + kRangeOverheadBytes);
+                                          key.get_name().size() + kMinGapBytes);
   if (value.size() > old_value.size()) {
     ranges.push_back({old_value.size(), value.size() - old_value.size()});
+  }
+  if (is_replacement_cheaper(ranges, key.get_name().size(), value.size())) {
+    writer.set_string(key, value, entry->get_deadline());
+    return true;
   }
   for (const IndexRange range : ranges) {
     writer.write_string_range(key, range.first, value.substr(range.first, range.count));

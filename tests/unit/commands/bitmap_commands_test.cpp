@@ -44,6 +44,22 @@ TEST_F(BitmapCommandTest, ChangeOfALargeBitmapLogsAndRetainsOnlyItsBytes) {
   EXPECT_EQ(run_command("BITCOUNT seats"), "66");
 }
 
+TEST_F(BitmapCommandTest, RecomputedResultLogsOnlyItsChanges) {
+  for (const char* line : {"SETBIT seats 79999 1", "BITOP NOT free seats", "EXPIRE free 9",
+                           "SETBIT seats 5 1", "SETBIT seats 70000 1"}) {
+    run_command(line);
+  }
+  EXPECT_LE(measure_write("BITOP NOT free seats").first, 30);
+  EXPECT_EQ(run_command("BITCOUNT free"), "79997");
+  EXPECT_EQ(run_command("TTL free"), "-1");
+
+  for (size_t offset = 1000; offset < 80'000; offset += 1200) {
+    run_command(format_text("SETBIT seats {} 1", offset));
+  }
+  EXPECT_GT(measure_write("BITOP NOT free seats").first, 10'000);  // One effect instead of 66.
+  EXPECT_EQ(run_command("BITCOUNT free"), "79931");
+}
+
 TEST_F(BitmapCommandTest, ChangeOfARegisterLogsAndRetainsOnlyItsBytes) {
   for (size_t element = 0; element < 3000; ++element) {
     const size_t old_size = std::stoul(run_command("STRLEN a"));
