@@ -196,46 +196,62 @@ def run_peer_cluster(
             process = servers.enter_context(subprocess.Popen(command, cwd=node_directory))
             servers.callback(process.kill)
             process_ids.append(process.pid)
-        _join_peer_nodes(program_directory / f"{name}-cli", ports)
+        addresses = [f"{HOST}:{port}" for port in ports]
+        starts = range(0, len(ports), NODES_PER_SHARD)
+        join_peer_nodes([addresses[start : start + NODES_PER_SHARD] for start in starts], addresses)
         yield LocalCluster(ports, process_ids)
 
 
-def _join_peer_nodes(cli: Path, ports: range) -> None:
-    def wait_for_reply(port: int, command: str, expected_text: str, count: int = 1) -> None:
+def join_peer_nodes(
+    shards: Sequence[Sequence[str]], local_addresses: Sequence[str], password: str | None = None
+) -> None:
+    """Configures the nodes at `local_addresses`. Each of `shards` lists its primary first."""
+
+    def wait_for_reply(address: str, command: str, expected_text: str, count: int = 1) -> str:
         """Repeats `command` until its reply contains `expected_text` `count` times."""
-        arguments = [str(cli), "-p", str(port), *command.split()]
         reply = ""
 
         def has_expected_reply() -> bool:
             nonlocal reply
-            result = subprocess.run(arguments, capture_output=True, text=True)
-            reply = result.stdout + result.stderr
-            return result.stdout.count(expected_text) >= count
+            try:
+                with Client(address, password=password) as client:
+                    reply = str(client.execute(*command.split()))
+            except (OSError, ReplyError) as error:
+                reply = str(error)
+                return False
+            return reply.count(expected_text) >= count
 
+        description = f"'{command}' on {address} returns '{expected_text}'"
         try:
-            wait_until(has_expected_reply, f"'{command}' on port {port} returns '{expected_text}'")
+            wait_until(has_expected_reply, description, timeout=180)
         except BenchmarkError as error:
             raise BenchmarkError(f"{error}; last reply: {reply}") from None
+        return reply
 
-    primaries = ports[::NODES_PER_SHARD]
-    for index, primary in enumerate(primaries):
-        first, end = (SLOT_COUNT * bound // len(primaries) for bound in (index, index + 1))
-        wait_for_reply(primary, f"CLUSTER ADDSLOTSRANGE {first} {end - 1}", "OK")
-    for port in ports:
-        for other_port in range(ports[0], port):
-            wait_for_reply(port, f"CLUSTER MEET {HOST} {other_port}", "OK")
-    for primary in primaries:
-        primary_id = run_program(cli, "-p", primary, "CLUSTER", "MYID").strip()
-        for replica in range(primary + 1, primary + NODES_PER_SHARD):
+    addresses = [address for members in shards for address in members]
+    local_primaries = [members[0] for members in shards if members[0] in local_addresses]
+    for index, (primary, *_) in enumerate(shards):
+        if primary in local_addresses:
+            first, end = (SLOT_COUNT * bound // len(shards) for bound in (index, index + 1))
+            wait_for_reply(primary, f"CLUSTER ADDSLOTSRANGE {first} {end - 1}", "OK")
+    for address in local_addresses:
+        for other_address in addresses[: addresses.index(address)]:
+            host, _, port = other_address.rpartition(":")
+            wait_for_reply(address, f"CLUSTER MEET {socket.gethostbyname(host)} {port}", "OK")
+    for primary, *replicas in shards:
+        for replica in set(replicas).intersection(local_addresses):
+            primary_id = wait_for_reply(primary, "CLUSTER MYID", "")
             wait_for_reply(replica, f"CLUSTER REPLICATE {primary_id}", "OK")
-    for primary in primaries:
+    for primary in local_primaries:
         wait_for_reply(primary, "INFO replication", "state=online", NODES_PER_SHARD - 1)
         # CLUSTER SLOTS omits a replica until it has replicated something.
         wait_for_reply(primary, "FLUSHALL", "OK")
-    for port in ports:
-        # Nodes exchange replication offsets every half node timeout, or at this interval.
-        wait_for_reply(port, "CONFIG SET cluster-ping-interval 100", "OK")
-    for port in ports:
-        wait_for_reply(port, "CLUSTER INFO", "cluster_state:ok")
-        wait_for_reply(port, "CLUSTER SLOTS", HOST, len(ports))
-        wait_for_reply(port, "CONFIG SET cluster-ping-interval 0", "OK")
+    # Nodes exchange replication offsets every half node timeout, or at this interval.
+    ping_interval_ms = max(100, 10 * len(addresses))
+    for address in local_addresses:
+        wait_for_reply(address, f"CONFIG SET cluster-ping-interval {ping_interval_ms}", "OK")
+    for address in local_addresses:
+        wait_for_reply(address, "CLUSTER INFO", "cluster_state:ok")
+        # Each listed node has an IPv4 address with three dots.
+        wait_for_reply(address, "CLUSTER SLOTS", ".", 3 * len(addresses))
+        wait_for_reply(address, "CONFIG SET cluster-ping-interval 0", "OK")

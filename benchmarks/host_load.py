@@ -36,6 +36,14 @@ def read_process_cpu_times() -> Counter[tuple[str, str]]:
     return times
 
 
+def list_kernel_threads() -> set[str]:
+    """Returns their process IDs. A container shows none."""
+    with suppress(OSError):
+        if Path("/proc/2/comm").read_text() == "kthreadd\n":
+            return set(Path("/proc/2/task/2/children").read_text().split())
+    return set()
+
+
 def read_host_counters() -> Counter[str]:
     counters: Counter[str] = Counter()
     ticks = map(int, Path("/proc/stat").read_text().split()[1:9])

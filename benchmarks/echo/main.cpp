@@ -1,7 +1,9 @@
 // Measures what a network can carry without slotkv: servers echo small messages, and a client keeps
 // a fixed number in flight, each to a random server and on a connection of its own.
 // Usage: slotkv-echo-bench serve SECONDS HOST:PORT
-//        slotkv-echo-bench send SECONDS HOST:PORT...
+//        slotkv-echo-bench {send,probe} SECONDS HOST:PORT...
+// `probe` instead sends 200 messages per second in an open loop, and prints each round trip in
+// microseconds. Beside another load, that shows the share of the network and the machines.
 
 #include <array>
 #include <cstdio>
@@ -16,6 +18,7 @@ namespace {
 constexpr size_t kMessageBytes = 80;
 constexpr size_t kConcurrency = 256;
 constexpr Duration kPollTimeout = 100ms;
+constexpr Duration kProbeInterval = 5ms;
 
 void run_server(const SocketAddress& address, Duration duration) {
   Poller poller = *Poller::create();
@@ -44,67 +47,112 @@ void run_server(const SocketAddress& address, Duration duration) {
 class EchoClient {
  public:
   explicit EchoClient(std::vector<SocketAddress> addresses)
-      : addresses_(std::move(addresses)), idle_indexes_(addresses_.size()) {
-    for (size_t count = 0; count < kConcurrency; ++count) {
-      start_request();
-    }
-  }
+      : addresses_(std::move(addresses)), idle_indexes_(addresses_.size()) {}
 
   // Returns the number of completed requests.
-  int64_t run_for(Duration duration) {
+  int64_t run_closed_loop(Duration duration) {
     int64_t request_count = 0;
     const MonotonicTime end = read_monotonic_clock() + duration;
     while (read_monotonic_clock() < end) {
-      for (const PollEvent& event : poller_.wait_for_events(kPollTimeout)) {
-        Connection& connection = connections_[event.token.id];
-        if (event.is_writable()) {
-          poller_.change_interest(connection.socket, event.token, EPOLLIN);
-          send_request(connection);
-        } else if (receive_reply(connection)) {
-          ++request_count;
-          idle_indexes_[connection.server_index].push_back(event.token.id);
-          start_request();
-        }
+      for (size_t count = active_count_; count < kConcurrency; ++count) {
+        start_request();
       }
+      poll_connections(kPollTimeout, [&](Duration /*round_trip*/) { ++request_count; });
     }
     return request_count;
   }
+
+  void print_round_trips(Duration duration) {
+    MonotonicTime send_time = read_monotonic_clock();
+    for (const MonotonicTime end = send_time + duration; send_time < end;) {
+      const MonotonicTime now = read_monotonic_clock();
+      for (; send_time <= now; send_time += kProbeInterval) {
+        start_request();
+      }
+      poll_connections(send_time - now, [](Duration round_trip) {
+        std::puts(format_text("{}", round_trip / 1us).c_str());
+      });
+    }
+  }
+
+  size_t get_failure_count() const { return failure_count_; }
 
  private:
   struct Connection {
     FileDescriptor socket;
     size_t server_index = 0;
     size_t missing_bytes = 0;
+    MonotonicTime send_time;
   };
+
+  void poll_connections(Duration timeout, const auto& handle_round_trip) {
+    for (const PollEvent& event : poller_.wait_for_events(timeout)) {
+      Connection& connection = connections_[event.token.id];
+      if (!connection.socket) {
+        continue;
+      }
+      if (event.is_writable()) {
+        poller_.change_interest(connection.socket, event.token, EPOLLIN);
+        send_request(connection);
+      } else if (receive_reply(connection)) {
+        --active_count_;
+        idle_indexes_[connection.server_index].push_back(event.token.id);
+        handle_round_trip(read_monotonic_clock() - connection.send_time);
+      }
+    }
+  }
 
   void start_request() {
     const size_t server_index = random_.draw_below(addresses_.size());
     if (std::vector<size_t>& indexes = idle_indexes_[server_index]; !indexes.empty()) {
-      send_request(connections_[indexes.back()]);
-      return indexes.pop_back();
+      Connection& connection = connections_[indexes.back()];
+      indexes.pop_back();
+      ++active_count_;
+      return send_request(connection);
     }
-    FileDescriptor socket = *start_connect(addresses_[server_index]);
-    SLOTKV_CHECK(poller_.add_descriptor(socket, {.id = connections_.size()}, EPOLLOUT));
-    connections_.push_back({std::move(socket), server_index});
+    Result<FileDescriptor> socket = start_connect(addresses_[server_index]);
+    if (!socket) {
+      ++failure_count_;
+      return;
+    }
+    SLOTKV_CHECK(poller_.add_descriptor(*socket, {.id = connections_.size()}, EPOLLOUT));
+    connections_.push_back({*std::move(socket), server_index, kMessageBytes});
+    ++active_count_;
   }
 
   void send_request(Connection& connection) {
-    SLOTKV_CHECK(::send(connection.socket.get(), buffer_.data(), kMessageBytes, MSG_NOSIGNAL) ==
-                 std::ssize(buffer_));
     connection.missing_bytes = kMessageBytes;
+    connection.send_time = read_monotonic_clock();
+    if (::send(connection.socket.get(), buffer_.data(), kMessageBytes, MSG_NOSIGNAL) !=
+        std::ssize(buffer_)) {
+      close_connection(connection);
+    }
   }
 
   // Returns whether the reply is complete.
   bool receive_reply(Connection& connection) {
     const ssize_t byte_count = ::recv(connection.socket.get(), buffer_.data(), kMessageBytes, 0);
-    SLOTKV_CHECK(byte_count > 0);
+    if (byte_count <= 0) {
+      close_connection(connection);
+      return false;
+    }
     connection.missing_bytes -= byte_count;
     return connection.missing_bytes == 0;
+  }
+
+  void close_connection(Connection& connection) {
+    std::erase(idle_indexes_[connection.server_index],
+               static_cast<size_t>(&connection - connections_.data()));
+    active_count_ -= connection.missing_bytes > 0 ? 1 : 0;
+    connection.socket = {};
+    ++failure_count_;
   }
 
   const std::vector<SocketAddress> addresses_;
   std::vector<std::vector<size_t>> idle_indexes_;  // Into connections_, for each server.
   std::vector<Connection> connections_;
+  size_t active_count_ = 0;
+  size_t failure_count_ = 0;
   Poller poller_ = *Poller::create();
   Random random_{static_cast<uint64_t>(read_monotonic_clock().time_since_epoch().count())};
   std::array<char, kMessageBytes> buffer_{};
@@ -113,8 +161,9 @@ class EchoClient {
 Status run_program(const std::vector<std::string_view>& arguments) {
   const std::chrono::seconds duration(arguments.size() < 3 ? 0
                                                            : parse_int64(arguments[1]).value_or(0));
-  if (duration <= 0s || (arguments[0] != "serve" && arguments[0] != "send")) {
-    return Error{"usage: slotkv-echo-bench {serve,send} SECONDS HOST:PORT..."};
+  if (duration <= 0s ||
+      (arguments[0] != "serve" && arguments[0] != "send" && arguments[0] != "probe")) {
+    return Error{"usage: slotkv-echo-bench {serve,send,probe} SECONDS HOST:PORT..."};
   }
   std::vector<SocketAddress> addresses;
   for (const std::string_view argument : std::span(arguments).subspan(2)) {
@@ -124,10 +173,16 @@ Status run_program(const std::vector<std::string_view>& arguments) {
   raise_descriptor_limit();
   if (arguments[0] == "serve") {
     run_server(addresses.front(), duration);
+  } else if (arguments[0] == "probe") {
+    EchoClient(std::move(addresses)).print_round_trips(duration);
   } else {
     EchoClient client(std::move(addresses));
-    client.run_for(duration / 2);  // Opens the connections.
-    std::puts(format_text("{} requests/s", client.run_for(duration) / duration.count()).c_str());
+    client.run_closed_loop(duration / 2);  // Opens the connections.
+    const int64_t request_count = client.run_closed_loop(duration);
+    if (client.get_failure_count() > 0) {
+      return make_error("{} connections failed", client.get_failure_count());
+    }
+    std::puts(format_text("{} requests/s", request_count / duration.count()).c_str());
   }
   return {};
 }

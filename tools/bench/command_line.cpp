@@ -64,6 +64,9 @@ void add_cluster_options(CLI::App& command, OnsaleConfig& config) {
   group
       .add_parsed("--seed", "HOST:PORT,...", config.seeds, parse_seeds, "Any nodes of the cluster")
       ->required();
+  group.add_parsed("--proxy", "HOST:PORT", config.client.proxy, parse_endpoint,
+                   "Send the load through this slotkv-proxy. The preload,\n"
+                   "transfers and the audit still go to the nodes");
   group.add_choice(
       "--peer", config.workload.server_kind,
       {{"valkey", ServerKind::kValkey}, {"redis", ServerKind::kRedis}},
@@ -132,6 +135,7 @@ void add_workload_options(CLI::App& command, OnsaleConfig& config) {
   group.add_flag("--skip-preload", config.skips_preload,
                  "Use the keys of an earlier run with the same --keys,\n"
                  "--slots, --process-count, --partitions and value sizes");
+  group.add_flag("--preload-only", config.is_preload_only, "Exit after the preload");
   group.add_number("--carts", workload.cart_count, 1, 100'000'000, "Carts per thread");
   group.add_number("--min-value-bytes", workload.min_value_bytes, kNumberDigits, kMaxValueBytes,
                    "Lower end of the log-uniform value sizes");
@@ -223,7 +227,7 @@ Status validate_config(const OnsaleConfig& config) {
     return make_error("--partitions {} exceeds the {} slots of --slots", workload.partition_count,
                       workload.slots.count_slots());
   }
-  if (workload.process_count > 1 && !config.start_time) {
+  if (workload.process_count > 1 && !config.start_time && !config.is_preload_only) {
     return Error{"--process-count needs --start-at"};
   }
   if (workload.server_kind != ServerKind::kSlotkv && config.transfers.import_bytes > 0) {

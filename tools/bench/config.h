@@ -63,7 +63,8 @@ struct WorkloadConfig {
 
 struct ClientConfig {
   client::Credentials credentials;
-  std::string script;  // Loaded on each connection to a primary unless it is empty.
+  std::optional<Endpoint> proxy;  // Receives all operations instead of the nodes.
+  std::string script;             // Loaded on each connection to a primary unless it is empty.
   WaitMode wait_mode = WaitMode::kNone;
   size_t connections_per_node = 0;
   size_t max_pipeline_depth = 4096;
@@ -100,6 +101,7 @@ struct OnsaleConfig {
   ClientProfile profile = ClientProfile::kMultiplexed;
   std::optional<UnixTime> start_time;
   bool skips_preload = false;
+  bool is_preload_only = false;
   bool skips_server_cpu = false;
   bool is_quiet = false;
   WorkloadConfig workload;

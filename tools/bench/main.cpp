@@ -55,6 +55,9 @@ Result<int> run_program(std::vector<std::string> arguments) {
   const Result<Report> report = command_line->onsale ? run_onsale(*command_line->onsale)
                                                      : merge_reports(command_line->merge_paths);
   SLOTKV_RETURN_IF_ERROR(report);
+  if (command_line->onsale && command_line->onsale->is_preload_only) {
+    return kExitPassed;
+  }
   const std::string text =
       command_line->prints_json ? format_report_json(*report) : format_report_text(*report);
   if (std::fputs(text.c_str(), stdout) == EOF || std::fflush(stdout) != 0) {

@@ -19,6 +19,9 @@ namespace {
 constexpr uint64_t kCatalogKeysPerShard = 500'000;
 constexpr size_t kPooledConnectionsPerNode = 256;
 constexpr size_t kMaxPooledConnectionsPerProcess = 8192;
+// A connection's replies are ordered, so each request to a proxy waits for slower shards before it.
+constexpr size_t kMultiplexedProxyConnections = 32;
+constexpr size_t kPooledProxyConnections = 512;
 constexpr size_t kClosedLoopPipelineDepth = 64;
 constexpr size_t kOpenLoopConcurrency = size_t{1} << 18;
 constexpr Duration kMultiplexedTickInterval = 500us;
@@ -62,7 +65,14 @@ Status complete_config(OnsaleConfig& config, const client::SlotMap& map) {
       config.start_time ? Random(to_unix_ms(*config.start_time))() : std::random_device()();
 
   ClientConfig& client = config.client;
-  if (config.profile == ClientProfile::kPooled) {
+  const bool is_pooled = config.profile == ClientProfile::kPooled;
+  if (client.proxy) {
+    node_count = 1;
+    set_default(client.connections_per_node,
+                (is_pooled ? kPooledProxyConnections : kMultiplexedProxyConnections) /
+                    workload.thread_count);
+  }
+  if (is_pooled) {
     const size_t per_process = std::min(kPooledConnectionsPerNode / workload.process_count,
                                         kMaxPooledConnectionsPerProcess / node_count);
     set_default(client.connections_per_node, per_process / workload.thread_count);
@@ -114,6 +124,9 @@ class OnsaleRun {
 
   Result<Report> run_phases() {
     SLOTKV_RETURN_IF_ERROR(run_preload());
+    if (config_.is_preload_only) {
+      return report_;
+    }
     SLOTKV_RETURN_IF_ERROR(wait_for_start());
     run_load();
     run_audit();

@@ -30,6 +30,7 @@ void Worker::run_audit(std::span<const ImportedKeys> import_jobs) {
 uint64_t Worker::run_bulk_phase(
     const std::function<std::optional<Operation>()>& prepare_operation) {
   ClientConfig client_config = config_.client;
+  client_config.proxy.reset();
   client_config.connections_per_node = 1;
   client_config.max_pipeline_depth = kBulkConcurrency;
   client_config.tick_interval = kBulkTickInterval;

@@ -22,7 +22,11 @@ ClusterClient::ClusterClient(ClientConfig config, RoutingTable& routing, Topolog
       topology_(topology),
       handler_(handler),
       statistics_(statistics),
-      poller_(config_.tick_interval) {}
+      poller_(config_.tick_interval) {
+  if (config_.proxy) {
+    proxy_node_ = routing_.add_proxy(*config_.proxy);
+  }
+}
 
 void ClusterClient::submit_operation(const Operation& prepared_operation) {
   if (free_operations_.empty()) {
@@ -65,6 +69,9 @@ void ClusterClient::dispatch_operation(Operation& operation) {
         "an operation was not served within --operation-timeout-ms; latest cause of a retry: {}",
         last_retry_cause_));
     return abandon_operation(operation);
+  }
+  if (proxy_node_) {
+    return enqueue_operation(operation, *proxy_node_);
   }
   const ShardIndex shard = routing_.get_slot_shard(operation.slot);
   if (operation.route == Route::kReplica) {

@@ -80,6 +80,7 @@ class ClusterClient {
 
   // cluster_client_recovery.cpp: errors, timeouts and failover.
   bool handle_routing_error(Operation& operation, std::string_view error, NodeIndex node);
+  void report_stale_map(NodeIndex node);
   void follow_redirect(const client::Redirect& redirect);
   void retry_operation(Operation& operation);
   void abandon_operation(Operation& operation);
@@ -101,6 +102,7 @@ class ClusterClient {
   OperationHandler& handler_;
   Statistics& statistics_;
   Poller poller_;
+  std::optional<NodeIndex> proxy_node_;
   Random random_{0};
   MonotonicTime now_ = read_monotonic_clock();
   // Timeouts use a time before the last poll, so a pause of this thread is not blamed on a server.

@@ -42,7 +42,7 @@ bool ClusterClient::handle_routing_error(Operation& operation, std::string_view 
     if (routing_.get_slot_shard(redirect->slot) != routing_.get_node_shard(node)) {
       // A redirect names one slot, but a handoff moves many. Without the new map, a transaction
       // would need another round trip for each of its slots.
-      topology_.report_redirect(routing_.get_endpoint(node));
+      report_stale_map(node);
       // The replicas of either shard may not have applied the handoff yet.
       operation.route = Route::kPrimary;
       return true;
@@ -50,7 +50,7 @@ bool ClusterClient::handle_routing_error(Operation& operation, std::string_view 
   } else if (code == "CROSSSLOT") {
     // An operation's slots move together, so the node knows only a part of their handoff.
     ++statistics_[Metric::kRedirects];
-    topology_.report_redirect(routing_.get_endpoint(node));
+    report_stale_map(node);
     return true;
   } else if (is_unavailable_error(error)) {
     suspect_node(node);
@@ -62,6 +62,12 @@ bool ClusterClient::handle_routing_error(Operation& operation, std::string_view 
                                        : Metric::kReplicaReadsRefused];
   }
   return true;
+}
+
+// A proxy's map names only the proxy.
+void ClusterClient::report_stale_map(NodeIndex node) {
+  node == proxy_node_ ? topology_.request_refresh()
+                      : topology_.report_redirect(routing_.get_endpoint(node));
 }
 
 void ClusterClient::follow_redirect(const client::Redirect& redirect) {

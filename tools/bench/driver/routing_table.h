@@ -29,6 +29,9 @@ class RoutingTable {
   // shard of its own until a map lists it.
   NodeIndex apply_redirect(const client::Redirect& redirect);
 
+  // Returns a node that forms a shard without slots.
+  NodeIndex add_proxy(const Endpoint& endpoint) { return get_members(add_shard(endpoint)).front(); }
+
   void set_primary(NodeIndex node);
 
   ShardIndex get_slot_shard(Slot slot) const { return slot_shards_[slot.value]; }
