@@ -5,6 +5,8 @@
 
 #include <tuple>
 
+#include "runtime/termination_signals.h"
+
 namespace slotkv {
 namespace {
 
@@ -17,6 +19,7 @@ constexpr int kNiceIncrement = 5;
 void MemoryPrefaulter::start_threads() {
   for (std::jthread& thread : threads_) {
     thread = std::jthread([this](const std::stop_token& stop_token) {
+      block_termination_signals();
       std::ignore = ::nice(kNiceIncrement);  // On Linux, this affects only the calling thread.
       while (!stop_token.stop_requested()) {
         const std::span<char> range = wait_for_request(stop_token);

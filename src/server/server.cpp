@@ -18,7 +18,9 @@ Server::Server(NodeSettings settings, ServerResources resources)
       file_system_(std::move(resources.file_system)),
       marker_store_(std::move(resources.marker_store)),
       directory_(*file_system_, *marker_store_,
-                 {.durability = settings_.durability, .read_clock = read_monotonic_clock},
+                 {.durability = settings_.durability,
+                  .reads_ahead = true,
+                  .read_clock = read_monotonic_clock},
                  generate_random_seed()),
       disk_(directory_),
       clients_(poller_, std::move(resources.client_socket), std::move(resources.tls.clients),
@@ -53,6 +55,7 @@ Status Server::load_node() {
     LoadingResponder(poller_, clients_).run_until_stopped(stop_token);
   });
   const MonotonicTime start_time = read_monotonic_clock();
+  prefaulter_.start_threads();
   const auto prefault_handler = std::bind_front(&MemoryPrefaulter::request_prefault, &prefaulter_);
   // The second attempt follows a quarantine, and finds an empty directory.
   for (int attempt = 0; attempt < 2; ++attempt) {
@@ -81,7 +84,6 @@ Status Server::start_serving() {
   loop_.emplace(*node_, agent_, static_cast<LoopHost&>(*this));
   block_termination_signals();
   SLOTKV_RETURN_IF_ERROR(disk_.start_threads(poller_));
-  prefaulter_.start_threads();
   watchdog_ = start_loop_watchdog(loop_->get_monitor(), [this] { peers_.send_busy_signals(); });
   SLOTKV_RETURN_IF_ERROR(handle_termination_signals(poller_, settings_.pid_file));
   SLOTKV_RETURN_IF_ERROR(peers_.start_listening());

@@ -5,6 +5,7 @@
 #include "util/byte_size.h"
 #include "util/serialization.h"
 #include "wal/file_format.h"
+#include "wal/read_ahead.h"
 
 namespace slotkv {
 namespace {
@@ -12,52 +13,93 @@ namespace {
 // Bounds the checkpoint data that a log sync may have to flush from the device's cache.
 constexpr uint64_t kMaxUnsyncedBytes = 8 * kMiB;
 
+constexpr size_t kReadAheadBytes = 4 * kMiB;
+
+// Consecutive records whose checksums are correct.
+struct RecordBatch {
+  struct Record {
+    uint64_t file_offset = 0;
+    size_t body_offset = 0;  // In `bytes`.
+    size_t body_bytes = 0;
+  };
+
+  std::string_view get_body(const Record& record) const {
+    return bytes.get_view().substr(record.body_offset, record.body_bytes);
+  }
+
+  ByteBuffer bytes;
+  std::vector<Record> records;
+};
+
 class CheckpointReader {
  public:
   CheckpointReader(File& file, std::string name, uint64_t file_bytes)
       : file_(file), name_(std::move(name)), file_bytes_(file_bytes) {}
 
-  Status load_file(const CheckpointReference& reference, StoredStateLoader& loader) {
-    SLOTKV_ASSIGN_OR_RETURN(ByteReader header, read_bytes(kFileHeaderBytes));
+  Status load_file(const CheckpointReference& reference, bool reads_ahead,
+                   StoredStateLoader& loader) {
+    RecordBatch batch;
+    SLOTKV_ASSIGN_OR_RETURN(ByteReader header, read_bytes(kFileHeaderBytes, batch.bytes));
     SLOTKV_RETURN_IF_ERROR(read_file_header(header, kCheckpointFile, name_));
-    for (uint64_t chunk_index = 0; chunk_index < reference.chunk_count; ++chunk_index) {
-      SLOTKV_ASSIGN_OR_RETURN(const std::string_view chunk, read_record());
-      SLOTKV_RETURN_IF_ERROR(add_location(loader.load_checkpoint_chunk(chunk)));
-    }
-    SLOTKV_ASSIGN_OR_RETURN(const std::string_view trailer, read_record());
-    const std::optional<CheckpointMetadata> metadata = decode_value<CheckpointMetadata>(trailer);
+    SLOTKV_RETURN_IF_ERROR(load_chunks(reference.chunk_count, reads_ahead, loader));
+    SLOTKV_RETURN_IF_ERROR(read_records(1, batch));
+    const auto metadata = decode_value<CheckpointMetadata>(batch.get_body(batch.records.front()));
     if (!metadata || metadata->position != reference.position) {
       return make_corruption_error(name_, record_offset_, "metadata contradicts the state file");
     }
-    return add_location(loader.load_checkpoint_metadata(*metadata));
+    return add_location(loader.load_checkpoint_metadata(*metadata), record_offset_);
   }
 
  private:
-  // The result is valid until the next read.
-  Result<ByteReader> read_bytes(uint64_t byte_count) {
+  // Loads each batch while the next one is read.
+  Status load_chunks(uint64_t unread_count, bool reads_ahead, StoredStateLoader& loader) {
+    RecordBatch batch;
+    RecordBatch next_batch;
+    do {
+      std::future<Status> next_read =
+          start_read(reads_ahead, [&] { return read_records(unread_count, next_batch); });
+      for (const RecordBatch::Record& record : batch.records) {
+        SLOTKV_RETURN_IF_ERROR(
+            add_location(loader.load_checkpoint_chunk(batch.get_body(record)), record.file_offset));
+      }
+      SLOTKV_RETURN_IF_ERROR(next_read.get());
+      unread_count -= next_batch.records.size();
+      std::swap(batch, next_batch);
+    } while (!batch.records.empty());
+    return {};
+  }
+
+  // The result is valid until `buffer` grows again.
+  Result<ByteReader> read_bytes(uint64_t byte_count, ByteBuffer& buffer) {
     if (byte_count > file_bytes_ - offset_) {
       return make_corruption_error(name_, record_offset_, "record extends beyond the file");
     }
-    char* bytes = buffer_.prepare_append(byte_count);
+    char* bytes = buffer.prepare_append(byte_count);
     SLOTKV_RETURN_IF_ERROR(file_.read_at(offset_, {bytes, byte_count}));
+    buffer.commit_append(byte_count);
     offset_ += byte_count;
     return ByteReader({bytes, byte_count});
   }
 
-  Result<std::string_view> read_record() {
-    record_offset_ = offset_;
-    SLOTKV_ASSIGN_OR_RETURN(ByteReader reader, read_bytes(kRecordHeaderBytes));
-    const RecordHeader header = read_record_header(reader);
-    SLOTKV_ASSIGN_OR_RETURN(reader, read_bytes(header.body_bytes));
-    if (header != make_record_header(reader.get_remaining())) {
-      return make_corruption_error(name_, record_offset_, "wrong record checksum");
+  Status read_records(uint64_t max_count, RecordBatch& batch) {
+    batch.bytes.clear();
+    batch.records.clear();
+    while (batch.records.size() < max_count && batch.bytes.size() < kReadAheadBytes) {
+      record_offset_ = offset_;
+      SLOTKV_ASSIGN_OR_RETURN(ByteReader reader, read_bytes(kRecordHeaderBytes, batch.bytes));
+      const RecordHeader header = read_record_header(reader);
+      batch.records.push_back({record_offset_, batch.bytes.size(), header.body_bytes});
+      SLOTKV_ASSIGN_OR_RETURN(reader, read_bytes(header.body_bytes, batch.bytes));
+      if (header != make_record_header(reader.get_remaining())) {
+        return make_corruption_error(name_, record_offset_, "wrong record checksum");
+      }
     }
-    return reader.get_remaining();
+    return {};
   }
 
-  Status add_location(const Status& status) const {
+  Status add_location(const Status& status, uint64_t file_offset) const {
     if (!status) {
-      return make_error("cannot load {} at offset {}: {}", name_, record_offset_,
+      return make_error("cannot load {} at offset {}: {}", name_, file_offset,
                         status.get_error().message);
     }
     return {};
@@ -68,7 +110,6 @@ class CheckpointReader {
   uint64_t file_bytes_;
   uint64_t offset_ = 0;
   uint64_t record_offset_ = 0;
-  ByteBuffer buffer_;
 };
 
 }  // namespace
@@ -114,11 +155,12 @@ Status CheckpointWriter::sync_file() {
 }
 
 Status load_checkpoint(FileSystem& file_system, const CheckpointReference& reference,
-                       StoredStateLoader& loader) {
+                       bool reads_ahead, StoredStateLoader& loader) {
   std::string name = format_file_name(kCheckpointFile, reference.file_number);
   SLOTKV_ASSIGN_OR_RETURN(const std::unique_ptr<File> file, file_system.open_file(name, {}));
   SLOTKV_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->get_size());
-  return CheckpointReader(*file, std::move(name), file_bytes).load_file(reference, loader);
+  return CheckpointReader(*file, std::move(name), file_bytes)
+      .load_file(reference, reads_ahead, loader);
 }
 
 }  // namespace slotkv

@@ -45,6 +45,6 @@ class CheckpointWriter {
 
 // Passes the chunks and the metadata to `loader`, holding one chunk in memory at a time.
 Status load_checkpoint(FileSystem& file_system, const CheckpointReference& reference,
-                       StoredStateLoader& loader);
+                       bool reads_ahead, StoredStateLoader& loader);
 
 }  // namespace slotkv

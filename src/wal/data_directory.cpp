@@ -63,6 +63,7 @@ DataDirectory::DataDirectory(FileSystem& file_system, MarkerStore& marker_store,
     : file_system_(file_system),
       marker_store_(marker_store),
       durability_(options.durability),
+      reads_ahead_(options.reads_ahead),
       random_(random_seed),
       segment_pool_(file_system, options, random_()),
       checkpoint_store_(file_system),
@@ -107,9 +108,9 @@ Status DataDirectory::load_files(std::span<const std::string> names, StoredState
   loader.begin_loading(state.hard_state.shard_id);
   if (state.checkpoint) {
     SLOTKV_RETURN_IF_ERROR(require_file(kCheckpointFile, state.checkpoint->file_number, names));
-    SLOTKV_RETURN_IF_ERROR(load_checkpoint(file_system_, *state.checkpoint, loader));
+    SLOTKV_RETURN_IF_ERROR(load_checkpoint(file_system_, *state.checkpoint, reads_ahead_, loader));
   }
-  SLOTKV_ASSIGN_OR_RETURN(LoadedLog log, load_log(file_system_, state, loader));
+  SLOTKV_ASSIGN_OR_RETURN(LoadedLog log, load_log(file_system_, state, reads_ahead_, loader));
   SLOTKV_ASSIGN_OR_RETURN(const std::optional<Marker> marker, marker_store_.read_marker());
   DiskTrust trust = assess_trust(state, log.layout.end.batch_count, marker);
   std::optional<SharedStream> stream;

@@ -67,6 +67,7 @@ class DataDirectory {
   FileSystem& file_system_;
   MarkerStore& marker_store_;
   Durability durability_;
+  bool reads_ahead_;
   Random random_;
 
   // Shared by the lanes.

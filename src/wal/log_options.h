@@ -20,6 +20,10 @@ struct LogOptions {
   // From this mean size of batches on, a new segment is not prewritten: the zeros would cost more
   // than the metadata commits that they save (journal/large-values.md).
   uint64_t min_large_batch_bytes = 512 * kKiB;
+  // Whether other threads read the files while their contents are loaded, which gains a third of
+  // the time (journal/restart-time.md). Off by default, because a simulated disk is not
+  // thread-safe.
+  bool reads_ahead = false;
   // Times the prewriting of segments, on the bulk lane.
   std::function<MonotonicTime()> read_clock = [] { return MonotonicTime{}; };
 };

@@ -1,32 +1,30 @@
 #include "wal/segment_reader.h"
 
 #include <algorithm>
+#include <array>
 #include <deque>
+
+#include "wal/read_ahead.h"
 
 namespace slotkv {
 namespace {
 
-// A batch that replaced the entries from `first_index` on.
-struct SuffixReplacement {
-  uint64_t batch_number = 0;
-  LogIndex first_index;
-};
+constexpr size_t kReadAheadSegmentCount = 3;
 
-// Reads the log twice, with one segment in memory at a time. The first pass finds the end and the
-// replaced suffixes, and the second delivers the entries that remain.
+// Reads the log once. A later batch can replace an uncommitted entry, so each entry is held back
+// until another one shows it to be committed, or the log ends.
 class SegmentReader {
  public:
-  SegmentReader(FileSystem& file_system, const DirectoryState& state)
+  SegmentReader(FileSystem& file_system, const DirectoryState& state, StoredStateLoader& loader)
       : file_system_(file_system),
         state_(state),
+        loader_(loader),
         checkpoint_index_(state.checkpoint ? state.checkpoint->position.index : LogIndex{}),
         layout_{.end = state.log_start, .last_index = checkpoint_index_},
         synced_batch_count_(state.inherited_batch_count) {}
 
-  Result<LoadedLog> load_segments(std::span<const uint64_t> numbers, StoredStateLoader& loader) {
-    for (const uint64_t number : numbers) {
-      SLOTKV_RETURN_IF_ERROR(scan_segment(number));
-    }
+  Result<LoadedLog> load_segments(std::span<const uint64_t> numbers, bool reads_ahead) {
+    SLOTKV_RETURN_IF_ERROR(scan_segments(numbers, reads_ahead));
     if (layout_.end.batch_count < synced_batch_count_) {
       return make_error_at_end(format_text("the log ends after batch {}, but {} were synced",
                                            layout_.end.batch_count, synced_batch_count_));
@@ -37,12 +35,7 @@ class SegmentReader {
       layout_.extents = {{.start = layout_.end}};
       layout_.last_index = checkpoint_index_;
     }
-    for (const SegmentExtent& extent : layout_.extents) {
-      SLOTKV_RETURN_IF_ERROR(deliver_entries(extent.start, loader));
-    }
-    if (checkpoint_index_ + delivered_count_ != layout_.last_index) {
-      return make_error_at_end("two reads of the log returned different entries");
-    }
+    SLOTKV_RETURN_IF_ERROR(deliver_entries(layout_.last_index));
     return LoadedLog{std::move(layout_), last_segment_salt_, last_position_};
   }
 
@@ -52,20 +45,28 @@ class SegmentReader {
                                  layout_.end.offset, reason);
   }
 
-  Status read_segment(uint64_t number) {
-    if (std::exchange(segment_number_, number) == number) {
-      return {};
+  Status scan_segments(std::span<const uint64_t> numbers, bool reads_ahead) {
+    std::array<ByteBuffer, kReadAheadSegmentCount> buffers;
+    std::deque<std::future<Status>> reads;
+    for (size_t index = 0; index < numbers.size(); ++index) {
+      for (size_t next = index + reads.size();
+           next < std::min(index + buffers.size(), numbers.size()); ++next) {
+        reads.push_back(start_read(reads_ahead, [&, next] {
+          return read_durable_file(file_system_, format_file_name(kSegmentFile, numbers[next]),
+                                   buffers[next % buffers.size()]);
+        }));
+      }
+      SLOTKV_RETURN_IF_ERROR(reads.front().get());
+      reads.pop_front();
+      contents_ = buffers[index % buffers.size()].get_view();
+      SLOTKV_RETURN_IF_ERROR(scan_segment(numbers[index]));
     }
-    SLOTKV_RETURN_IF_ERROR(
-        read_durable_file(file_system_, format_file_name(kSegmentFile, number), contents_));
-    SLOTKV_ASSIGN_OR_RETURN(const uint64_t salt, read_segment_salt(contents_.get_view(), number));
-    salt_ = salt;
     return {};
   }
 
   // If the batch that follows `cursor` is intact, decodes it into entries_ and advances `cursor`.
   bool read_batch(LogCursor& cursor) {
-    const std::string_view bytes = contents_.get_view().substr(cursor.offset);
+    const std::string_view bytes = contents_.substr(cursor.offset);
     const std::optional<BatchHeader> header = decode_batch_header(bytes, salt_);
     if (!header || header->body_bytes > bytes.size() - kBatchHeaderBytes ||
         (cursor.batch_count >= state_.inherited_batch_count && header->run_id != state_.run_id)) {
@@ -88,7 +89,8 @@ class SegmentReader {
   }
 
   Status scan_segment(uint64_t number) {
-    SLOTKV_RETURN_IF_ERROR(read_segment(number));
+    SLOTKV_ASSIGN_OR_RETURN(const uint64_t salt, read_segment_salt(contents_, number));
+    salt_ = salt;
     const bool is_first = number == state_.log_start.segment_number;
     LogCursor cursor = is_first ? layout_.end : layout_.end.move_to_segment(number);
     if (cursor.offset > contents_.size()) {
@@ -104,7 +106,7 @@ class SegmentReader {
       layout_.extents.push_back(extent);
       last_segment_salt_ = salt_;
     }
-    scan_unreachable_headers(contents_.get_view().substr(cursor.offset));
+    scan_unreachable_headers(contents_.substr(cursor.offset));
     return {};
   }
 
@@ -114,14 +116,25 @@ class SegmentReader {
       return make_error_at_end(format_text("the batch at index {} leaves a gap after index {}",
                                            first_index.value, layout_.last_index.value));
     }
-    if (first_index <= layout_.last_index) {
-      while (!replacements_.empty() && replacements_.back().first_index >= first_index) {
-        replacements_.pop_back();
-      }
-      replacements_.push_back({batch_number, first_index});
+    if (last_position_.index > checkpoint_index_ && first_index <= last_position_.index) {
+      return make_error_at_end(
+          format_text("the batch at index {} replaces committed entries", first_index.value));
     }
     layout_.last_index = std::max(checkpoint_index_, entries_.back().get_position().index);
-    return {};
+    while (!held_entries_.empty() && held_entries_.back().get_position().index >= first_index) {
+      held_entries_.pop_back();
+    }
+    const LogEntryHeader last = entries_.back().get_header();
+    for (LogEntry& entry : entries_) {
+      if (entry.get_position().index > checkpoint_index_) {
+        held_entries_.push_back(std::move(entry));
+      }
+    }
+    // An entry that commits itself may have been written without ever taking effect.
+    const bool is_commit_final =
+        last.commit_index < last.position.index && batch_number >= state_.checkpoint_batch_count;
+    return is_commit_final ? deliver_entries(std::min(last.commit_index, first_index - 1))
+                           : Status();
   }
 
   // Even an abandoned batch states truthfully how many batches had been synced before it.
@@ -135,25 +148,14 @@ class SegmentReader {
     }
   }
 
-  Status deliver_entries(LogCursor cursor, StoredStateLoader& loader) {
-    SLOTKV_RETURN_IF_ERROR(read_segment(cursor.segment_number));
-    while (read_batch(cursor)) {
-      while (!replacements_.empty() && replacements_.front().batch_number <= cursor.batch_count) {
-        replacements_.pop_front();
-      }
-      for (LogEntry& entry : entries_) {
-        const LogIndex index = entry.get_position().index;
-        if (index <= checkpoint_index_ ||
-            (!replacements_.empty() && index >= replacements_.front().first_index)) {
-          continue;
-        }
-        last_position_ = entry.get_position();
-        if (const Status status = loader.load_entry(std::move(entry)); !status) {
-          return make_error("cannot load entry {} from {}: {}", index.value,
-                            format_file_name(kSegmentFile, cursor.segment_number),
-                            status.get_error().message);
-        }
-        ++delivered_count_;
+  Status deliver_entries(LogIndex last_index) {
+    for (; !held_entries_.empty() && held_entries_.front().get_position().index <= last_index;
+         held_entries_.pop_front()) {
+      last_position_ = held_entries_.front().get_position();
+      if (const Status status = loader_.load_entry(std::move(held_entries_.front())); !status) {
+        return make_error(
+            "cannot load entry {} from {} or an earlier segment: {}", last_position_.index.value,
+            format_file_name(kSegmentFile, layout_.end.segment_number), status.get_error().message);
       }
     }
     return {};
@@ -161,32 +163,31 @@ class SegmentReader {
 
   FileSystem& file_system_;
   const DirectoryState& state_;
+  StoredStateLoader& loader_;
   LogIndex checkpoint_index_;
 
   LogLayout layout_;
   uint64_t last_segment_salt_ = 0;
   uint64_t synced_batch_count_;
-  uint64_t delivered_count_ = 0;
   LogPosition last_position_ = state_.checkpoint ? state_.checkpoint->position : LogPosition{};
-  std::deque<SuffixReplacement> replacements_;  // Ascending in both fields.
+  std::deque<LogEntry> held_entries_;  // Those after last_position_.
 
-  // The segment in memory, and its last decoded batch.
-  uint64_t segment_number_ = 0;
-  ByteBuffer contents_;
+  // The segment that is being scanned, and its last decoded batch.
+  std::string_view contents_;
   uint64_t salt_ = 0;
   std::vector<LogEntry> entries_;
 };
 
 }  // namespace
 
-Result<LoadedLog> load_log(FileSystem& file_system, const DirectoryState& state,
+Result<LoadedLog> load_log(FileSystem& file_system, const DirectoryState& state, bool reads_ahead,
                            StoredStateLoader& loader) {
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_names());
   const uint64_t first_number = state.log_start.segment_number;
   std::vector<uint64_t> numbers = find_file_numbers(kSegmentFile, names);
   std::erase_if(numbers, [&](uint64_t number) { return number < first_number; });
   SLOTKV_RETURN_IF_ERROR(require_file(kSegmentFile, first_number, names));
-  return SegmentReader(file_system, state).load_segments(numbers, loader);
+  return SegmentReader(file_system, state, loader).load_segments(numbers, reads_ahead);
 }
 
 }  // namespace slotkv

@@ -30,7 +30,7 @@ struct LoadedLog {
 // Passes the entries after the checkpoint of `state` to `loader`, and leaves them synced. The log
 // ends before the first invalid batch. That is corruption if a later batch or `state` shows that
 // the batch was synced, and otherwise a torn write.
-Result<LoadedLog> load_log(FileSystem& file_system, const DirectoryState& state,
+Result<LoadedLog> load_log(FileSystem& file_system, const DirectoryState& state, bool reads_ahead,
                            StoredStateLoader& loader);
 
 }  // namespace slotkv
