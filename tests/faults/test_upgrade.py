@@ -64,6 +64,26 @@ def test_rolling_upgrade_under_load_and_transfers(old_cluster, start_load, choos
     run_program("slotkv", "cluster", "check", "--seed", old_cluster.get_seed().address)
 
 
+def test_old_replica_applies_bitmap_and_hyperloglog_writes(start_cluster):
+    [shard] = start_cluster(1, LOG_SETTINGS, program_directory=RELEASE_DIRECTORY).shards
+    new_node, old_node = shard.nodes[:2]
+    upgrade_node(shard, new_node)
+    make_primary(shard, new_node)
+    with new_node.connect() as client:
+        client.execute("IMPORT", "BEGIN", "job", "SLOTSRANGE", 0, 16383)
+        for sequence in range(1, 20):
+            client.execute("IMPORT", "APPLY", "job", "source", sequence, "PFADD", "a", sequence)
+            client.execute("PFADD", "b", sequence)
+            client.execute("SETBIT", "c", 1000 * sequence, 1)
+            client.execute("BITOP", "XOR", "c", "c", "b")
+        client.execute("IMPORT", "COMMIT", "job", 19)
+        expected = client.execute("MGET", "a", "b", "c")
+    shard.wait_until_replicated()
+
+    assert expected[0] == expected[1]
+    assert old_node.execute("MGET", "a", "b", "c") == expected
+
+
 def test_mixed_shard_survives_crashes_and_an_empty_disk(old_cluster, start_load):
     load = start_load(old_cluster)
     for upgraded_count, shard in enumerate(old_cluster.shards, start=1):

@@ -29,6 +29,12 @@ def find_owner(cluster, slot):
     return owner
 
 
+def test_backup_replaces_invalid_utf8_in_a_group_name(cluster, tmp_path):
+    cluster.shards[0].wait_for_primary().execute("CLUSTER", "ADDGROUP", b"\xff", "SLOTSRANGE", 1, 5)
+    run_program("slotkv", "backup", "--seed", cluster.get_seed().address, "--dir", tmp_path)
+    assert json.loads((tmp_path / "manifest.json").read_bytes())["slot_groups"] == {"\ufffd": "1-5"}
+
+
 def test_group_stays_whole_through_restart_shard_removal_and_rebalance(start_cluster):
     cluster = start_cluster(3)
     for key in ("{a}seat", "{b}order"):
