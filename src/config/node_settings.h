@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "config/users.h"
+#include "health/health_policy.h"
 #include "protocol/request_parser.h"
 #include "replication/replication_config.h"
 #include "transfer/transfer_config.h"
@@ -79,6 +80,7 @@ struct NodeSettings {
   ClientLimits clients;
   ScriptLimits scripts;
   ReplicationConfig replication;
+  HealthPolicy health;
   TransferConfig transfer;
 };
 

@@ -239,8 +239,9 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
   }
 
   const bool is_replica = state.role == ServingRole::kReplica;
-  if (is_replica && (requirements.is_write ||
-                     (!requirements.keys.empty() && !requirements.allows_replica_reads))) {
+  if (is_replica &&
+      (requirements.is_write || (!requirements.keys.empty() &&
+                                 (!requirements.allows_replica_reads || state.is_withdrawn)))) {
     return defer_to_primary(state, requirements, progress);
   }
   if (requirements.writes_all_slots && !migrating_slot) [[unlikely]] {

@@ -65,6 +65,7 @@ struct AdmissionState {
   bool is_removed = false;
   bool is_membership_check_pending = false;     // `is_removed` may be out of date after a restart.
   const NodeAddress* remote_primary = nullptr;  // Null if it is unknown or is this node.
+  bool is_withdrawn = false;                    // See NodeRecord::is_withdrawn.
   bool has_proposal_capacity = false;
   bool has_single_voter = false;
   MemoryBudget memory{keyspace, {}, 0};

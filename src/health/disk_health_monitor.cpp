@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "health/bulk_delay.h"
+
 namespace slotkv {
 namespace {
 
-// A disk lags if its latency reaches both this time and this multiple of the remote quorum's.
-constexpr Duration kMinLagLatency = 50ms;
-constexpr int kMinLagRatio = 4;
+// So short that the last write of an idle disk cannot make it slow by itself.
+constexpr Duration kSyncDelayLifetime = 300ms;
 
 // Longer than one stall timeout, so that a leadership transfer is tried first.
 constexpr int kMinCommitStallTimeouts = 3;
@@ -26,10 +27,11 @@ constexpr size_t kMaxUnfinishedCheckpointCount = 3;
 
 }  // namespace
 
-void DiskHealthMonitor::record_submission(DiskOperation operation) {
+void DiskHealthMonitor::record_submission(DiskOperation operation, size_t entry_bytes) {
   if (operation == DiskOperation::kLogWrite || operation == DiskOperation::kActivation) {
     SLOTKV_CHECK(!log_operation_);
     log_operation_ = operation;
+    log_entry_bytes_ = entry_bytes;
     log_start_time_ = clock_.get_time();
     return;
   }
@@ -74,6 +76,8 @@ void DiskHealthMonitor::record_log_write(const Status& status, Duration duration
     return;
   }
   const MonotonicTime now = clock_.get_time();
+  last_sync_delay_ = duration - compute_bulk_delay(log_entry_bytes_);
+  last_sync_time_ = now;
   const bool ends_fault = had_failed || duration >= stall_timeout_;
   if (ends_fault && now < std::exchange(log_recovery_time_, now) + duration + kRecurrenceInterval) {
     recurring_log_fault_ = {
@@ -107,57 +111,20 @@ void DiskHealthMonitor::collect_problems(std::vector<HealthProblem>& problems) c
   }
 }
 
-Duration DiskHealthMonitor::LatencyProbe::measure_latency(MonotonicTime now, uint64_t last_index,
-                                                          uint64_t durable_index) {
-  if (timed_index && durable_index >= *timed_index) {
-    timed_index.reset();
-    last_latency = now - start_time;
-  }
-  if (!timed_index && durable_index < last_index) {
-    timed_index = last_index;
-    start_time = now;
-  }
-  return timed_index ? std::max(last_latency, now - start_time) : last_latency;
+Duration DiskHealthMonitor::get_sync_delay() const {
+  const bool is_recent = clock_.get_time() - last_sync_time_ < kSyncDelayLifetime;
+  return std::max({Duration{}, is_recent ? last_sync_delay_ : Duration{},
+                   get_log_wait() - compute_bulk_delay(log_entry_bytes_)});
 }
 
-void DiskHealthMonitor::record_progress(const LogProgress& progress) {
-  measure_lag(progress);
-  measure_commit_wait(progress);
-}
-
-void DiskHealthMonitor::measure_lag(const LogProgress& progress) {
+void DiskHealthMonitor::record_progress(uint64_t last_index, uint64_t commit_index) {
   const MonotonicTime now = clock_.get_time();
-  const Duration local_latency =
-      term_.local_probe.measure_latency(now, progress.last_index, progress.durable_index);
-  const Duration quorum_latency =
-      term_.quorum_probe.measure_latency(now, progress.last_index, progress.remote_quorum_index);
-  term_.quorum_peak.add_sample(now, quorum_latency);
-  // On a congested disk that the members share, any one write can take many times as long as
-  // another. So replicas that are slow too count with their slowest recent entry.
-  const Duration reference_latency =
-      quorum_latency < kMinLagLatency ? quorum_latency : term_.quorum_peak.get_peak();
-  if (local_latency < std::max(kMinLagLatency, kMinLagRatio * reference_latency)) {
-    term_.lag_start_time.reset();
-  } else if (!term_.lag_start_time) {
-    term_.lag_start_time = now;
-  }
-}
-
-void DiskHealthMonitor::measure_commit_wait(const LogProgress& progress) {
-  const MonotonicTime now = clock_.get_time();
-  const bool has_advanced =
-      std::exchange(term_.commit_index, progress.commit_index) != progress.commit_index;
+  const bool has_advanced = std::exchange(term_.commit_index, commit_index) != commit_index;
   std::optional<MonotonicTime>& start_time = term_.commit_wait_start_time;
   if (has_advanced || !start_time) {
     term_.commit_wait_peak.add_sample(now, now - start_time.value_or(now));
-    start_time = progress.commit_index < progress.last_index ? std::optional(now) : std::nullopt;
+    start_time = commit_index < last_index ? std::optional(now) : std::nullopt;
   }
-}
-
-bool DiskHealthMonitor::is_impaired() const {
-  return has_failed_write_ ||
-         (term_.lag_start_time &&
-          clock_.get_time() - *term_.lag_start_time >= clock_.extend_timeout(stall_timeout_ / 2));
 }
 
 bool DiskHealthMonitor::is_commit_stalled() const {

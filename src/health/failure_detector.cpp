@@ -19,6 +19,7 @@ FailureDetector::FailureDetector(const ObserverClock& clock, Duration heartbeat_
 
 // A sample counts as one timeout at most, so that a pause does not slow the next failover much.
 void FailureDetector::record_round_trip(Duration round_trip) {
+  last_round_trip_ = round_trip;
   const Duration sample = std::clamp(round_trip, {}, get_timeout());
   smoothed_round_trip_ += (sample - smoothed_round_trip_) / kRoundTripSmoothing;
   timeout_ = std::clamp(heartbeat_interval_ + kRoundTripsPerTimeout * smoothed_round_trip_,

@@ -34,6 +34,12 @@ class FailureDetector {
 
   Duration get_silence() const { return clock_.get_time() - last_activity_time_; }
   Duration get_timeout() const { return std::max(peer_timeout_, clock_.extend_timeout(timeout_)); }
+  // The last round trip, or the time for which a reply is overdue. Zero once the peer is down.
+  Duration get_reply_delay() const {
+    return is_disconnected_ || is_down()
+               ? Duration{}
+               : std::max(last_round_trip_, get_silence() - heartbeat_interval_);
+  }
   // Whether the link was reset after the last message.
   bool is_disconnected() const { return is_disconnected_; }
   // Whether no other observer can have timed out, even one that missed the last heartbeat.
@@ -52,6 +58,7 @@ class FailureDetector {
   Duration min_timeout_;
   Duration timeout_;  // Before the extension.
   Duration peer_timeout_{};
+  Duration last_round_trip_{};
   Duration smoothed_round_trip_{};
   MonotonicTime last_activity_time_;
   bool is_disconnected_ = false;

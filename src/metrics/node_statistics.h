@@ -80,6 +80,7 @@ struct NodeStatistics {
   uint64_t expired_key_count = 0;
   uint64_t slow_request_count = 0;
   uint64_t disk_error_count = 0;
+  uint64_t replica_withdrawal_count = 0;
   uint64_t won_election_count = 0;
   std::vector<CommandStatistics> commands;  // Parallel to get_command_table.
   std::vector<SlotStatistics> slots = std::vector<SlotStatistics>(kSlotCount);

@@ -66,13 +66,18 @@ PollPlan EventLoop::plan_poll(MonotonicTime host_wakeup) {
       agent_.is_ticked() ? std::max(now, agent_.get_tick_deadline())
                          : now + (agent_.is_sharing() ? Duration{} : pacer_.get_delay(now));
   const MonotonicTime commit_time = agent_.is_sharing() ? now : commit_pacer_.get_next_batch_time();
-  return {now, wakeup > now ? std::max(wakeup, client_time) : now,
-          std::max(client_time, commit_time)};
+  const MonotonicTime deadline = wakeup > now ? std::max(wakeup, client_time) : now;
+  delay_meter_.begin_wait(now, deadline);
+  if (delay_meter_.is_sample_due(now)) {
+    node_.set_loop_delays(delay_meter_.take_sample(now, host_.read_loop_cpu_time()));
+  }
+  return {now, deadline, std::max(client_time, commit_time)};
 }
 
 void EventLoop::run_iteration() {
   const ClockReading now = host_.read_clocks();
   monitor_.begin_iteration(now.monotonic);
+  delay_meter_.begin_iteration(now.monotonic);
   agent_.begin_iteration(now.monotonic, {services_.statistics.request_count,
                                          services_.statistics.lockstep_request_count});
   node_.set_time(now);

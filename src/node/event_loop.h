@@ -1,5 +1,6 @@
 #pragma once
 
+#include "health/loop_delay_meter.h"
 #include "health/loop_monitor.h"
 #include "node/batch_pacer.h"
 #include "node/commit_pacer.h"
@@ -16,6 +17,7 @@ class LoopHost {
   virtual ~LoopHost() = default;
 
   virtual ClockReading read_clocks() = 0;
+  virtual Duration read_loop_cpu_time() = 0;
   // The result is valid until the next call.
   virtual std::span<const DiskCompletion> take_disk_completions() = 0;
   virtual void deliver_peer_events(PeerReceiver& receiver, MonotonicTime now) = 0;
@@ -64,6 +66,7 @@ class EventLoop final : private PeerReceiver {
   LoopHost& host_;
   const NodeServices& services_;
   LoopMonitor monitor_;
+  LoopDelayMeter delay_meter_;
   BatchPacer pacer_;
   CommitPacer commit_pacer_;
   BatchSummary paced_totals_;  // The node's counters at the last batch that the pacers have seen.

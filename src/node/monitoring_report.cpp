@@ -104,6 +104,17 @@ void add_log_metrics(const NodeServices& node, PrometheusText& text) {
   text.add_gauge("term", "The election term.", log.get_term().value);
   text.add_counter("elections_won_total", "Terms in which this node became the primary.",
                    node.statistics.won_election_count);
+  text.begin_counter("primary_moves_total",
+                     "Leadership transfers that this node started by itself.");
+  for (size_t index = 0; index < kPrimaryMoveReasonNames.size(); ++index) {
+    text.add_sample(format_metric_label("reason", kPrimaryMoveReasonNames[index]),
+                    log.get_primary_move_counts()[index]);
+  }
+  text.add_counter("replica_withdrawals_total",
+                   "Slow or draining replicas that this node withdrew from clients.",
+                   node.statistics.replica_withdrawal_count);
+  text.add_gauge("slow", "1 while this node is slow or in its hold-off.",
+                 log.is_member_slow(log.get_node_id()));
   text.add_gauge("commit_index", "The last committed log entry.", log.get_commit_index().value);
   text.add_histogram("commit_duration_seconds", "Time from running a write batch to its commit.",
                      node.statistics.commit_durations);

@@ -8,6 +8,7 @@
 #include "node/health_monitor.h"
 #include "node/keyspace_state_machine.h"
 #include "node/membership_check.h"
+#include "node/placement_advisor.h"
 #include "node/request_runner.h"
 #include "node/topology_publisher.h"
 #include "scripting/interpreter_factory.h"
@@ -140,7 +141,8 @@ struct Node::Components final : NodeControl {
   MembershipCheck membership_check;
   TransferManager transfers;
   HealthMonitor health{log, transfers};
-  TopologyPublisher topology{settings.profile, keyspace, log, cluster_map};
+  PlacementAdvisor advisor{settings.health, log, cluster_map};
+  TopologyPublisher topology{advisor, statistics, settings.profile, keyspace, log, cluster_map};
   ScriptEngine scripts{create_lua_interpreter};
   NodeServices services;
   Executor executor{services, keyspace, queued_transaction_bytes, random()};
@@ -172,6 +174,8 @@ void Node::set_time(ClockReading now) {
 void Node::set_timeout_extension(Duration extension) {
   components_->log.set_timeout_extension(extension);
 }
+
+void Node::set_loop_delays(const LoopDelays& delays) { components_->log.set_loop_delays(delays); }
 
 void Node::handle_client_connected(ClientId id, std::string remote_address) {
   components_->clients.open_connection(id, std::move(remote_address));
@@ -251,6 +255,10 @@ void Node::run_batch() {
   begin_batch();
   components.pipeline.resolve_batches(components.log, components.executor.get_admission_state(),
                                       now);
+  if (components.advisor.is_update_due()) {
+    components.advisor.update_advice(components.transfers.count_transfers() > 0 ||
+                                     !components.services.backup.expired());
+  }
   components.topology.publish_changes(now);
   if (components.log.get_recovery_epoch() > RecoveryEpoch{} && components.is_confirmed_primary())
       [[unlikely]] {
@@ -385,8 +393,8 @@ SleepReasons Node::get_sleep_reasons() const {
   const bool is_idle_primary = components_->is_primary() && components_->pipeline.is_empty() &&
                                log.get_commit_index() == log.get_last_position().index;
   return {.is_primary = components_->is_primary(),
-          .awaits_messages = !is_idle_primary,
-          .awaits_write = log.awaits_write_completion()};
+          .awaits_messages = !is_idle_primary || log.is_measuring_delays(),
+          .awaits_write = log.awaits_write_completion() || log.is_measuring_delays()};
 }
 
 Duration Node::get_gossip_time(MonotonicTime now) const {

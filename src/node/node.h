@@ -12,6 +12,7 @@
 
 namespace slotkv {
 
+struct LoopDelays;
 struct NodeServices;
 
 // One copy of one shard: everything between the sockets and the disk. Performs no I/O and reads no
@@ -34,6 +35,7 @@ class Node final : public ClientReceiver {
   void set_time(ClockReading now);
   // See ReplicatedLog::set_timeout_extension.
   void set_timeout_extension(Duration extension);
+  void set_loop_delays(const LoopDelays& delays);
   void set_host_sharing(HostSharing sharing) { host_sharing_ = sharing; }
 
   void handle_client_connected(ClientId id, std::string remote_address) override;

@@ -136,20 +136,42 @@ NodeRecord TopologyPublisher::make_node_record(const MemberProgress& progress) c
   } else if (const NodeRecord* known = shard != nullptr ? shard->find_node(member.id) : nullptr) {
     record.profile = known->profile;
   }
+  record.is_slow = log_.is_member_slow(member.id);
+  record.is_withdrawn =
+      progress.is_serving && member.id != log_.get_node_id() && advisor_.should_withdraw(record);
+  record.is_serving = progress.is_serving && !record.is_withdrawn;
   return record;
+}
+
+void TopologyPublisher::report_withdrawals(const ShardRecord& record) {
+  for (const NodeRecord& node : record.nodes) {
+    const NodeRecord* old_node = published_record_.find_node(node.id);
+    const bool was_withdrawn = old_node != nullptr && old_node->is_withdrawn;
+    const std::string endpoint = format_endpoint(node.address.get_client_endpoint());
+    if (node.is_withdrawn && !was_withdrawn) {
+      ++statistics_.replica_withdrawal_count;
+      log_warning("withdrawing the replica {} from clients: reason={}", endpoint,
+                  node.profile.is_draining ? "drain" : "slow_host");
+    } else if (node.is_serving && was_withdrawn) {
+      log_info("offering the replica {} to clients again", endpoint);
+    }
+  }
 }
 
 void TopologyPublisher::publish_members() {
   ShardRecord record{.id = log_.get_shard_id(),
                      .term = log_.get_term().value,
                      .sequence = published_record_.sequence + 1,
-                     .primary_id = log_.get_node_id()};
+                     .primary_id = log_.get_node_id(),
+                     .is_primary_movable = advisor_.is_primary_movable()};
   for (const MemberProgress& progress : log_.list_member_progress()) {
     record.nodes.push_back(make_node_record(progress));
   }
-  const bool has_changed =
-      record.term != published_record_.term || record.nodes != published_record_.nodes;
+  const bool has_changed = record.term != published_record_.term ||
+                           record.nodes != published_record_.nodes ||
+                           record.is_primary_movable != published_record_.is_primary_movable;
   if (has_changed && record.find_node(record.primary_id) != nullptr) {
+    report_withdrawals(record);
     cluster_map_.merge_shard(record);
     published_record_ = std::move(record);
   }

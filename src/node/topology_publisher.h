@@ -3,6 +3,8 @@
 #include <string_view>
 #include <vector>
 
+#include "metrics/node_statistics.h"
+#include "node/placement_advisor.h"
 #include "replication/replicated_log.h"
 #include "storage/keyspace.h"
 #include "topology/cluster_map.h"
@@ -14,9 +16,15 @@ namespace slotkv {
 // first map, and so their gossip peers, from there.
 class TopologyPublisher {
  public:
-  TopologyPublisher(const NodeProfile& profile, Keyspace& keyspace, ReplicatedLog& log,
+  TopologyPublisher(const PlacementAdvisor& advisor, NodeStatistics& statistics,
+                    const NodeProfile& profile, Keyspace& keyspace, ReplicatedLog& log,
                     ClusterMap& cluster_map)
-      : profile_(profile), keyspace_(keyspace), log_(log), cluster_map_(cluster_map) {}
+      : advisor_(advisor),
+        statistics_(statistics),
+        profile_(profile),
+        keyspace_(keyspace),
+        log_(log),
+        cluster_map_(cluster_map) {}
 
   // See NodeControl.
   Status bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots);
@@ -43,11 +51,14 @@ class TopologyPublisher {
   bool has_shard_retired() const;
   void merge_stored_map(std::string_view encoded_map);
   NodeRecord make_node_record(const MemberProgress& progress) const;
+  void report_withdrawals(const ShardRecord& record);
   void publish_members();
   void publish_retirement();
   bool has_unstored_shard() const;
   void store_map(MonotonicTime now);
 
+  const PlacementAdvisor& advisor_;
+  NodeStatistics& statistics_;
   const NodeProfile& profile_;
   Keyspace& keyspace_;
   ReplicatedLog& log_;

@@ -48,6 +48,14 @@ bool AppendStream::is_lagging() const {
          is_responsive() && last_reply_ && last_reply_->is_disk_healthy;
 }
 
+size_t AppendStream::count_inflight_bytes() const {
+  const auto* state = std::get_if<ReplicateState>(&progress_);
+  const MemoryLog& entries = log_.get_entries();
+  return state != nullptr && state->window_index >= entries.get_base().index
+             ? entries.count_bytes(state->window_index, state->sent_index)
+             : 0;
+}
+
 void AppendStream::handle_incarnation(IncarnationId incarnation) {
   needs_heartbeat_ = true;
   if (incarnation == peer_.incarnation) {

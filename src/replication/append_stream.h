@@ -43,6 +43,8 @@ class AppendStream {
   }
   // Whether the member is writing entries, but is more than two windows behind the commit index.
   bool is_lagging() const;
+  // The size of the entries that are sent and not yet durable on the member.
+  size_t count_inflight_bytes() const;
   bool is_sending_snapshot() const { return std::holds_alternative<SnapshotState>(progress_); }
   // The member needs the entries after this index.
   LogIndex get_resume_index() const { return resume_index_; }

@@ -19,13 +19,15 @@ NodeId get_member_id(const AppendStream& stream) { return stream.get_peer().id; 
 
 RaftLeader::RaftLeader(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
                        ShardMessenger& messenger, ShardClock& shard_clock,
-                       DiskHealthMonitor& disk_health, QuorumRound last_round)
+                       DiskHealthMonitor& disk_health, HealthExchange& health,
+                       QuorumRound last_round)
     : config_(config),
       clock_(clock),
       log_(log),
       messenger_(messenger),
       shard_clock_(shard_clock),
       disk_health_(disk_health),
+      health_(health),
       heartbeat_time_(clock_.get_time() + config_.heartbeat_interval),
       first_index_(log_.get_last().index + 1),
       status_{.last_round = last_round} {
@@ -134,6 +136,21 @@ bool RaftLeader::is_member_serving(NodeId id) const {
          (log_.find_member(id) != nullptr && get_stream(id).is_serving());
 }
 
+MemberHealth RaftLeader::get_member_health(NodeId id) const {
+  if (id != log_.get_node_id() && !get_stream(id).is_responsive()) {
+    return MemberHealth::kDown;
+  }
+  return health_.get_detector().is_slow(id) ? MemberHealth::kSlow : MemberHealth::kHealthy;
+}
+
+void RaftLeader::record_member_health() {
+  for (const Member& member : log_.get_committed_membership().members) {
+    const HealthChange change{get_member_health(member.id), clock_.get_time()};
+    HealthChange& last_change = health_changes_.try_emplace(member.id, change).first->second;
+    last_change = last_change.health == change.health ? last_change : change;
+  }
+}
+
 std::vector<MemberProgress> RaftLeader::list_member_progress() const {
   std::vector<MemberProgress> progress;
   for (const Member& member : log_.get_committed_membership().members) {
@@ -143,6 +160,11 @@ std::vector<MemberProgress> RaftLeader::list_member_progress() const {
       const AppendStream& stream = get_stream(member.id);
       progress.push_back({member, stream.get_match_index(), stream.is_serving(),
                           stream.get_detector().get_silence(), stream.get_profile()});
+    }
+    progress.back().health = get_member_health(member.id);
+    if (const auto change = health_changes_.find(member.id);
+        change != health_changes_.end() && change->second.health == progress.back().health) {
+      progress.back().health_duration = clock_.get_time() - change->second.time;
     }
   }
   return progress;
@@ -300,15 +322,17 @@ bool RaftLeader::is_eligible_successor(const AppendStream& stream) const {
          stream.get_last_reply()->is_disk_healthy;
 }
 
-const AppendStream* RaftLeader::find_best_successor() const {
-  const AppendStream* best = nullptr;
+std::vector<SuccessorCandidate> RaftLeader::list_successor_candidates() const {
+  std::vector<SuccessorCandidate> candidates;
   for (const AppendStream& stream : streams_) {
-    if (is_eligible_successor(stream) &&
-        (best == nullptr || stream.get_match_index() > best->get_match_index())) {
-      best = &stream;
+    if (is_eligible_successor(stream)) {
+      candidates.push_back({.id = get_member_id(stream),
+                            .impairment = health_.get_impairment(get_member_id(stream)),
+                            .is_caught_up = stream.get_match_index() >= selection_commit_index_,
+                            .match_index = stream.get_match_index().value});
     }
   }
-  return best;
+  return candidates;
 }
 
 Status RaftLeader::request_leadership_transfer(NodeId successor_id) {
@@ -322,7 +346,10 @@ Status RaftLeader::request_leadership_transfer(NodeId successor_id) {
   if (successor_id == log_.get_node_id()) {
     return {};
   }
-  const AppendStream* stream = successor_id ? find_stream(successor_id) : find_best_successor();
+  const std::vector<SuccessorCandidate> candidates = list_successor_candidates();
+  const SuccessorCandidate* best = select_successor(candidates, health_.get_advice());
+  const AppendStream* stream =
+      find_stream(successor_id || best == nullptr ? successor_id : best->id);
   if (stream == nullptr || !is_eligible_successor(*stream)) {
     return successor_id ? make_error("ERR node {} is not a healthy voter of this shard",
                                      format_identifier(successor_id))
@@ -333,32 +360,58 @@ Status RaftLeader::request_leadership_transfer(NodeId successor_id) {
 }
 
 void RaftLeader::record_log_progress() {
-  disk_health_.record_progress({.last_index = log_.get_last().index.value,
-                                .durable_index = log_.get_writer().get_durable_index().value,
-                                .remote_quorum_index = compute_remote_quorum_index().value,
-                                .commit_index = log_.get_commit().index.value});
+  disk_health_.record_progress(log_.get_last().index.value, log_.get_commit().index.value);
 }
 
-// The successor must have written what this node could not. Otherwise its disk is no better.
-void RaftLeader::check_disk_health() {
-  if (!disk_health_.is_impaired() || leadership_transfer_ || requested_successor_id_) {
-    return;
+// Another member must have written what this node could not. Otherwise its disk is no better. A
+// shard of version 1 has no health reports, which would reveal a stall sooner.
+bool RaftLeader::has_failed_disk() const {
+  if (!disk_health_.has_failed_write()) [[likely]] {
+    return log_.get_committed_membership().format_version < kFormatVersion2 &&
+           !disk_health_.is_healthy() && is_behind_quorum();
   }
-  const AppendStream* best = find_best_successor();
-  if (best != nullptr && best->get_match_index() > log_.get_writer().get_durable_index()) {
-    log_warning("the log writes fail, or lag behind those of the replicas");
-    requested_successor_id_ = get_member_id(*best);
-  }
+  return std::ranges::any_of(streams_, [this](const AppendStream& stream) {
+    return is_eligible_successor(stream) &&
+           stream.get_match_index() > log_.get_writer().get_durable_index();
+  });
 }
 
-void RaftLeader::check_clock_rate() {
-  if (leadership_transfer_ || !shard_clock_.is_too_slow_to_lead()) [[likely]] {
+bool RaftLeader::must_leave_at_once() const {
+  return has_failed_disk() || health_.get_detector().is_still_slow(log_.get_node_id());
+}
+
+// A replica's unfinished write is a sample by itself. Beside one of this node, the replicas must
+// write too, to show that they do not share the stall.
+bool RaftLeader::needs_disk_probe() const {
+  const SlowMemberDetector& detector = health_.get_detector();
+  return detector.is_disk_suspected(log_.get_node_id()) ||
+         std::ranges::any_of(streams_, [&](const AppendStream& stream) {
+           return stream.get_match_index() == log_.get_last().index &&
+                  detector.is_disk_suspected(get_member_id(stream));
+         });
+}
+
+Impairment RaftLeader::get_own_impairment() const {
+  if (has_failed_disk()) {
+    return Impairment::kFailedDisk;
+  }
+  return shard_clock_.is_too_slow_to_lead() ? Impairment::kSlowClock
+                                            : health_.get_impairment(log_.get_node_id());
+}
+
+void RaftLeader::check_primary_selection() {
+  const std::optional<PrimaryMove> move =
+      select_primary_move(get_own_impairment(), list_successor_candidates(), health_.get_advice());
+  if (!move || leadership_transfer_ || requested_successor_id_ ||
+      clock_.get_time() < move_backoff_.get_retry_time()) {
     return;
   }
-  if (const AppendStream* best = find_best_successor()) {
-    log_warning("the monotonic clock is too slow to time heartbeats");
-    requested_successor_id_ = get_member_id(*best);
-  }
+  log_warning("moving the primary to {}: reason={}",
+              format_endpoint(log_.find_member(move->successor_id)->address.get_client_endpoint()),
+              kPrimaryMoveReasonNames[static_cast<size_t>(move->reason)]);
+  health_.count_move(move->reason);
+  move_backoff_.record_failure(clock_.get_time());  // A success ends this term.
+  requested_successor_id_ = move->successor_id;
 }
 
 void RaftLeader::advance_leadership_transfer() {
@@ -377,12 +430,12 @@ void RaftLeader::advance_leadership_transfer() {
     leadership_transfer_.reset();
     return;
   }
-  // With a working disk, every held reply is released first, so no client sees an unknown outcome.
+  // On a working host, every held reply is released first, so no client sees an unknown outcome.
   const LogIndex last_index = log_.get_last().index;
   const bool is_drained =
       log_.get_commit().index == last_index && confirmed_round_ == status_.last_round;
   if (!leadership_transfer_->is_successor_ready && stream->get_match_index() == last_index &&
-      (is_drained || disk_health_.is_impaired())) {
+      (is_drained || must_leave_at_once())) {
     leadership_transfer_->is_successor_ready = true;
     stream->request_heartbeat();
   }
@@ -436,11 +489,12 @@ void RaftLeader::run_timers() {
   if (is_heartbeat_due()) {
     heartbeat_time_ = clock_.get_time() + config_.heartbeat_interval;
     update_streams();
-    if (is_serving() && disk_health_.is_lagging()) {
-      append_empty_entry();  // An idle shard has no other entry that could end the lag.
+    if (is_serving() && needs_disk_probe()) {
+      append_empty_entry();
     }
     std::ranges::for_each(streams_, &AppendStream::request_heartbeat);
-    check_clock_rate();
+    record_member_health();
+    is_selection_due_ = true;
   }
 }
 
@@ -530,7 +584,12 @@ void RaftLeader::flush_output() {
     append_required_entries();
   }
   record_log_progress();
-  check_disk_health();
+  if (is_selection_due_ || must_leave_at_once()) {
+    check_primary_selection();
+  }
+  if (std::exchange(is_selection_due_, false)) {
+    selection_commit_index_ = log_.get_commit().index;
+  }
   advance_leadership_transfer();
   flush_streams();
   update_trim_index();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -8,6 +9,7 @@
 #include "health/disk_health_monitor.h"
 #include "health/observer_clock.h"
 #include "replication/append_stream.h"
+#include "replication/health_exchange.h"
 #include "replication/local_log.h"
 #include "replication/replication_config.h"
 #include "replication/shard_clock.h"
@@ -22,7 +24,7 @@ class RaftLeader {
   // Appends the first entry of the term. Its rounds follow `last_round`.
   RaftLeader(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
              ShardMessenger& messenger, ShardClock& shard_clock, DiskHealthMonitor& disk_health,
-             QuorumRound last_round);
+             HealthExchange& health, QuorumRound last_round);
   RaftLeader(const RaftLeader&) = delete;
   ~RaftLeader() { shard_clock_.end_leading(); }
 
@@ -48,7 +50,7 @@ class RaftLeader {
   // Whether `id` is this node, or a member that answers and serves.
   bool is_member_serving(NodeId id) const;
 
-  // `successor_id` zero selects the voter with the longest log.
+  // `successor_id` zero selects the best voter.
   Status request_leadership_transfer(NodeId successor_id);
   // The membership once the requested change, if any, is made.
   const Membership& get_target_membership() const;
@@ -76,6 +78,10 @@ class RaftLeader {
     MonotonicTime deadline;
     bool is_successor_ready = false;
   };
+  struct HealthChange {
+    MemberHealth health{};
+    MonotonicTime time;
+  };
 
   const AppendStream& get_stream(NodeId id) const;
   bool is_sole_voter() const;
@@ -89,12 +95,17 @@ class RaftLeader {
   void append_required_entries();
   void raise_format_version();
   bool is_eligible_successor(const AppendStream& stream) const;
-  const AppendStream* find_best_successor() const;
+  std::vector<SuccessorCandidate> list_successor_candidates() const;
   // Returns the last index that is durable on a quorum without this node.
   LogIndex compute_remote_quorum_index() const;
   void record_log_progress();
-  void check_disk_health();
-  void check_clock_rate();
+  bool has_failed_disk() const;
+  bool must_leave_at_once() const;
+  bool needs_disk_probe() const;
+  Impairment get_own_impairment() const;
+  void check_primary_selection();
+  MemberHealth get_member_health(NodeId id) const;
+  void record_member_health();
   void flush_streams();
   void advance_leadership_transfer();
 
@@ -104,6 +115,7 @@ class RaftLeader {
   ShardMessenger& messenger_;
   ShardClock& shard_clock_;
   DiskHealthMonitor& disk_health_;
+  HealthExchange& health_;
   // One for each other member, and for those just removed. The fastest come first.
   std::list<AppendStream> streams_;
   MonotonicTime heartbeat_time_;
@@ -117,6 +129,11 @@ class RaftLeader {
   bool is_round_requested_ = false;
   QuorumRound confirmed_round_;
   std::optional<Membership> requested_membership_;
+  bool is_selection_due_ = false;
+  LogIndex selection_commit_index_;  // The commit index at the last heartbeat.
+  // Requests wait during a transfer, so an automatic one that has failed is not repeated at once.
+  RetryBackoff move_backoff_{1s, 60s};
+  std::map<NodeId, HealthChange> health_changes_;
   NodeId requested_successor_id_;
   std::optional<LeadershipTransfer> leadership_transfer_;
 };

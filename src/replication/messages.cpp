@@ -5,14 +5,6 @@
 namespace slotkv {
 namespace {
 
-// Beyond the year 10000, and small enough that sums of times in microseconds cannot overflow.
-constexpr Milliseconds kMaxTime{int64_t{1} << 48};
-
-template <typename Unit>
-bool is_in_time_range(Unit time) {
-  return time > -kMaxTime && time < kMaxTime;
-}
-
 bool are_times_valid(UnixTime unix_time, std::optional<MonotonicTime> send_time = std::nullopt) {
   return is_in_time_range(unix_time.time_since_epoch()) &&
          (!send_time || is_in_time_range(send_time->time_since_epoch()));

@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "health/health_report.h"
 #include "replication/clock_messages.h"
 #include "replication/membership.h"
 #include "replication/replication_types.h"
@@ -178,7 +179,7 @@ inline constexpr uint64_t kSnapshotWindowChunks = 8;
 using ReplicationBody =
     std::variant<AppendRequest, AppendReply, VoteRequest, VoteReply, ProbeRequest, ProbeReply,
                  FetchRequest, FetchReply, SnapshotChunk, SnapshotReply, ReadIndexRequest,
-                 ReadIndexReply, AddressNotice>;
+                 ReadIndexReply, AddressNotice, HealthReport>;
 
 struct ReplicationHeader {
   ShardId shard_id;

@@ -15,10 +15,20 @@ DiskOperation classify_request(const DiskRequest& request) {
   return std::holds_alternative<BeginCheckpoint>(request) ? kCheckpointStart : kCheckpointWrite;
 }
 
+size_t count_entry_bytes(const DiskRequest& request) {
+  size_t byte_count = 0;
+  if (const auto* write = std::get_if<WriteLog>(&request)) {
+    for (const LogEntry& entry : write->entries) {
+      byte_count += entry.get_encoded().size();
+    }
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 void ObservedDiskQueue::submit_request(DiskRequest request) {
-  monitor_.record_submission(classify_request(request));
+  monitor_.record_submission(classify_request(request), count_entry_bytes(request));
   disk_.submit_request(std::move(request));
 }
 

@@ -24,6 +24,7 @@ RaftNode::RaftNode(const ReplicationConfig& config, NodeAddress address,
       log_(state_machine, disk_),
       messenger_(log_, peers, address, IncarnationId{random_() | 1}),
       shard_clock_(now, config.heartbeat_interval),
+      health_(clock_, log_, messenger_, disk_health_),
       address_(std::move(address)),
       initial_node_id_{std::max<uint64_t>(random_(), 1)},
       checkpoint_output_(log_, disk_),
@@ -154,6 +155,12 @@ Status RaftNode::request_leadership_transfer(NodeId successor_id) {
   if (!log_.get_committed_membership().has_voter(successor_id)) {
     return make_error("ERR this node is a learner and cannot become the primary");
   }
+  if (const Impairment impairment = health_.get_impairment(successor_id);
+      impairment != Impairment::kNone) {
+    return make_error("ERR this node is {} and would not stay the primary",
+                      impairment == Impairment::kDraining ? "draining" : "slow");
+  }
+  requested_term_ = log_.get_term() + 1;
   follower_.request_leadership();
   return {};
 }
@@ -274,6 +281,7 @@ void RaftNode::handle_peer_progress(const Endpoint& peer) {
 }
 
 void RaftNode::handle_peer_busy(const Endpoint& peer) {
+  health_.handle_busy_member(peer);
   if (leader_) {
     leader_->handle_busy_member(peer);
   } else {
@@ -343,8 +351,12 @@ void RaftNode::run_timers() {
     if (election_.has_won()) {
       election_.cancel_campaign();
       fetch_responder_.cancel_snapshots();
-      leader_.emplace(config_, clock_, log_, messenger_, shard_clock_, disk_health_, last_round_);
+      leader_.emplace(config_, clock_, log_, messenger_, shard_clock_, disk_health_, health_,
+                      last_round_);
     }
+  }
+  if (health_.is_sample_due() && !is_discarded()) {
+    health_.take_sample(find_leader(), find_primary());
   }
   if (leader_) {
     run_leader();
@@ -383,6 +395,7 @@ MonotonicTime RaftNode::get_next_wakeup() const {
       std::min({leader_ ? leader_->get_next_wakeup() : election_.get_next_wakeup(),
                 recovery_ ? recovery_->get_next_wakeup() : MonotonicTime::max(),
                 log_.get_writer().get_next_wakeup(), checkpointer_.get_next_wakeup(),
+                is_discarded() ? MonotonicTime::max() : health_.get_next_wakeup(),
                 fetch_responder_.get_next_wakeup()}));
 }
 

@@ -59,6 +59,7 @@ class RaftNode {
 
   bool is_configured() const { return is_configured_; }
   bool is_founding_process() const;
+  bool was_term_requested() const { return requested_term_ == log_.get_term(); }
   bool is_forcing_recovery() const { return recovery_ && recovery_->is_forced(); }
   NodeId get_node_id() const { return is_configured_ ? log_.get_node_id() : initial_node_id_; }
   ServingRole get_serving_role() const;
@@ -68,6 +69,7 @@ class RaftNode {
   const ReplicationConfig& get_config() const { return config_; }
   ObserverClock& get_clock() { return clock_; }
   const DiskHealthMonitor& get_disk_health() const { return disk_health_; }
+  HealthExchange& get_health() { return health_; }
   LocalLog& get_log() { return log_; }
   ShardClock& get_shard_clock() { return shard_clock_; }
   MemberResources& get_resources() { return resources_; }
@@ -133,6 +135,7 @@ class RaftNode {
   void handle_body(const Delivery& delivery, const SnapshotChunk& chunk);
   void handle_body(const Delivery& delivery, const SnapshotReply& reply);
   void handle_body(const Delivery& delivery, const AddressNotice& notice);
+  void handle_body(const Delivery& delivery, const HealthReport& report);
 
   // The components below receive references to those of these that they use.
   ReplicationConfig config_;
@@ -144,6 +147,7 @@ class RaftNode {
   LocalLog log_;
   ShardMessenger messenger_;
   ShardClock shard_clock_;
+  HealthExchange health_;
 
   NodeAddress address_;
   NodeId initial_node_id_;  // Drawn by this process, so no state was ever stored under it.
@@ -154,6 +158,7 @@ class RaftNode {
   std::optional<BootstrapRequest> bootstrap_request_;
   std::optional<ForceRequest> force_request_;
   bool was_forced_ = false;
+  Term requested_term_;  // In which an operator has asked this node to lead.
   bool is_clean_stop_requested_ = false;
   IncarnationId witness_incarnation_;  // Of the last leader that has addressed this incarnation.
   QuorumRound last_round_;             // Of the terms in which this node has led before.

@@ -56,7 +56,7 @@ bool RaftNode::is_addressed_to_this_node(const ReplicationMessage& message) cons
   return header.shard_id == log_.get_hard_state().shard_id &&
          header.recipient_id == log_.get_node_id() &&
          (header.recipient_incarnation == messenger_.get_incarnation() || is_unsolicited(message) ||
-          has_body<AddressNotice>(message));
+          has_body<AddressNotice, HealthReport>(message));
 }
 
 // A sender outside the membership is either newer than this node's log, or removed. A removed
@@ -66,7 +66,7 @@ bool RaftNode::can_raise_term(const ReplicationMessage& message) const {
   if (const auto* request = std::get_if<VoteRequest>(&message.body)) {
     return !request->is_pre_vote && (is_member || request->last > log_.get_last());
   }
-  if (is_probing() || has_body<ProbeRequest, ProbeReply>(message)) {
+  if (is_probing() || has_body<ProbeRequest, ProbeReply, HealthReport>(message)) {
     return false;
   }
   return is_member || has_body<AppendRequest>(message) || find_primary() == nullptr;
@@ -89,7 +89,7 @@ void RaftNode::handle_message(const Endpoint& sender, ReplicationMessage& messag
     return address_exchange_.request_addresses(delivery.get_sender());
   }
   stop_witness_.record_process(message.header.sender_id, message.header.sender_incarnation);
-  if (recovery_) {
+  if (recovery_ && !has_body<HealthReport>(message)) {
     recovery_->add_contact(delivery.get_sender());
     if (is_probing() && !has_body<ProbeRequest, ProbeReply, FetchRequest, SnapshotReply>(message)) {
       return;
@@ -256,6 +256,10 @@ void RaftNode::handle_body(const Delivery& delivery, const SnapshotReply& reply)
   } else {
     fetch_responder_.handle_snapshot_reply(delivery.get_header().sender_id, reply);
   }
+}
+
+void RaftNode::handle_body(const Delivery& delivery, const HealthReport& report) {
+  health_.handle_report(delivery.get_header(), report);
 }
 
 }  // namespace slotkv

@@ -61,6 +61,32 @@ void ReplicatedLog::set_timeout_extension(Duration extension) {
   node_->get_clock().set_timeout_extension(extension);
 }
 
+void ReplicatedLog::set_loop_delays(const LoopDelays& delays) {
+  node_->get_health().set_loop_delays(delays);
+}
+
+void ReplicatedLog::set_health_policy(const HealthPolicy& policy) {
+  node_->get_health().set_policy(policy);
+}
+
+void ReplicatedLog::set_placement_advice(PlacementAdvice advice) {
+  node_->get_health().set_advice(std::move(advice));
+}
+
+bool ReplicatedLog::is_member_slow(NodeId id) const {
+  return node_->get_health().get_detector().is_slow(id);
+}
+
+bool ReplicatedLog::is_measuring_delays() const {
+  return node_->get_health().get_detector().is_exchanging_reports();
+}
+
+const PrimaryMoveCounts& ReplicatedLog::get_primary_move_counts() const {
+  return node_->get_health().get_move_counts();
+}
+
+bool ReplicatedLog::was_term_requested() const { return node_->was_term_requested(); }
+
 void ReplicatedLog::handle_message(const Endpoint& sender, std::string_view message) {
   if (std::optional<ReplicationMessage> decoded = decode_replication_message(message)) {
     node_->handle_message(sender, *decoded);

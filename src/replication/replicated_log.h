@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "metrics/primary_move_reason.h"
 #include "replication/membership.h"
 #include "replication/replication_config.h"
 #include "replication/replication_types.h"
@@ -19,6 +20,9 @@ namespace slotkv {
 
 class DiskHealthMonitor;
 class RaftNode;
+struct HealthPolicy;
+struct LoopDelays;
+struct PlacementAdvice;
 
 // One node's part in replicating a shard's log: elections, replication, group commit, the restart
 // protocol, checkpoints, snapshots, membership and the shard clock. Performs no I/O and reads no
@@ -49,6 +53,10 @@ class ReplicatedLog : public StoredStateLoader {
   // Lengthens the timeouts that detect a silent member or a slow disk, while this machine is so
   // overloaded that live threads run late.
   void set_timeout_extension(Duration extension);
+  // These three decide which members are slow, and which should be the primary.
+  void set_loop_delays(const LoopDelays& delays);
+  void set_health_policy(const HealthPolicy& policy);
+  void set_placement_advice(PlacementAdvice advice);
   // Takes a message of PeerChannel::kReplication or kSnapshot. Drops a malformed one.
   void handle_message(const Endpoint& sender, std::string_view message);
   // The replication link to `peer` was reset or refused.
@@ -72,6 +80,8 @@ class ReplicatedLog : public StoredStateLoader {
   // False if the completion of the log write in progress would cause nothing before the next
   // message.
   bool awaits_write_completion() const;
+  // Whether the members compare their delays, so that no message or completion may wait unread.
+  bool is_measuring_delays() const;
 
   // Requests of a kPrimary.
 
@@ -183,6 +193,11 @@ class ReplicatedLog : public StoredStateLoader {
   // The times from submitting a log write to receiving its successful completion.
   const DurationHistogram& get_sync_durations() const;
   const DiskHealthMonitor& get_disk_health() const;
+  // Also while the member is down, which takes precedence in MemberProgress::health.
+  bool is_member_slow(NodeId id) const;
+  const PrimaryMoveCounts& get_primary_move_counts() const;
+  // Whether an operator has asked this node to lead in the present term.
+  bool was_term_requested() const;
   bool is_disk_healthy() const;  // False while log writes fail or stall.
 
   // The shard clock, which is constant within an iteration. It never decreases on a primary. On a

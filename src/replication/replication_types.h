@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <string_view>
 
 #include "replication/membership.h"
 #include "util/clock.h"
@@ -34,6 +36,12 @@ struct JoinRestriction {
   bool is_addition_committed = false;  // Until then, a failover could undo the addition.
 };
 
+enum class MemberHealth : uint8_t { kHealthy, kSlow, kDown };
+
+// Indexed by MemberHealth.
+inline constexpr auto kMemberHealthNames =
+    std::to_array<std::string_view>({"healthy", "slow", "down"});
+
 // The primary's view of one member, itself included.
 struct MemberProgress {
   Member member;
@@ -41,6 +49,8 @@ struct MemberProgress {
   bool is_serving = false;             // It answers, and reports kReplica or is the primary.
   Duration silence{};                  // Time since its last reply.
   std::optional<NodeProfile> profile;  // Absent until it has reported one in this term.
+  MemberHealth health = MemberHealth::kHealthy;
+  Duration health_duration{};  // Since `health` changed or the term began.
 };
 
 // How a node's clocks compare with its shard's time. Defaults while it does not know that time.

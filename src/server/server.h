@@ -33,6 +33,7 @@ class Server final : private LoopHost, private ProcessMonitor {
   ProcessUsage read_process_usage() override;
   MonotonicTime read_time() override { return read_monotonic_clock(); }
   ClockReading read_clocks() override { return slotkv::read_clocks(); }
+  Duration read_loop_cpu_time() override { return agent_connection_.read_loop_cpu_time(); }
   std::span<const DiskCompletion> take_disk_completions() override {
     return disk_.take_completions();
   }

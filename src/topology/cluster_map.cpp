@@ -73,6 +73,12 @@ const ShardRecord* ClusterMap::find_shard_of_node(NodeId id) const {
   return nullptr;
 }
 
+bool ClusterMap::is_member_withdrawn(ShardId shard_id, NodeId node_id) const {
+  const ShardRecord* shard = find_shard(shard_id);
+  const NodeRecord* node = shard != nullptr ? shard->find_node(node_id) : nullptr;
+  return node != nullptr && node->is_withdrawn;
+}
+
 bool ClusterMap::is_member_removed(ShardId shard_id, NodeId node_id, uint64_t term) const {
   const ShardRecord* shard = find_shard(shard_id);
   return shard == nullptr ? is_shard_removed(shard_id)
@@ -129,6 +135,7 @@ void ClusterMap::merge_shard(const ShardRecord& record) {
   digest_.add_shard(record);
   shards_[record.id] = record;
   changed_shard_ids_.insert(record.id);
+  ++shard_version_;
   ++version_;
 }
 
@@ -142,6 +149,7 @@ void ClusterMap::merge_shard_removal(ShardId id) {
   }
   digest_.add_tombstone(id);
   changed_shard_ids_.insert(id);
+  ++shard_version_;
   ++version_;
 }
 

@@ -34,6 +34,8 @@ class ClusterMap {
   uint64_t get_version() const { return version_; }
   // Increases when a node is added or removed, or changes its address.
   uint64_t get_membership_version() const { return membership_version_; }
+  // Increases with every change of a shard record.
+  uint64_t get_shard_version() const { return shard_version_; }
   // Equal for copies that hold equal records.
   const MapDigest& get_digest() const { return digest_; }
 
@@ -54,6 +56,7 @@ class ClusterMap {
   bool is_member_removed(ShardId shard_id, NodeId node_id, uint64_t term) const;
   // The same for a primary of a later recovery epoch than that of `term`.
   bool is_member_discarded(ShardId shard_id, NodeId node_id, uint64_t term) const;
+  bool is_member_withdrawn(ShardId shard_id, NodeId node_id) const;
 
   // Each keeps the newer of the present and the given facts.
   void merge_assignment(SlotRange slots, SlotAssignment assignment);
@@ -81,6 +84,7 @@ class ClusterMap {
   ClusterId cluster_id_;
   uint64_t version_ = 0;
   uint64_t membership_version_ = 0;
+  uint64_t shard_version_ = 0;
   // Run-length encoding of all slots: ascending, and adjacent runs have different assignments.
   std::vector<AssignedRange> runs_{AssignedRange{.slots = {Slot{0}, make_slot(kSlotCount - 1)}}};
   std::map<ShardId, ShardRecord> shards_;

@@ -16,10 +16,13 @@ struct NodeRecord {
   NodeId id;
   NodeAddress address;
   bool is_voter = true;
-  bool is_serving = true;  // As its primary sees it.
+  bool is_serving = true;  // Clients may read from it, as its primary sees it.
   static constexpr size_t kVersion1FieldCount = 4;
-  NodeProfile profile;  // The last one that a primary has received.
+  NodeProfile profile;        // The last one that a primary has received.
+  bool is_slow = false;       // Compared with the other members. Includes the hold-off.
+  bool is_withdrawn = false;  // It would serve, but its host is slow or draining.
 
+  bool is_up() const { return is_serving || is_withdrawn; }
   // Identifies the node's machine.
   const std::string& get_host() const {
     return profile.host_id.empty() ? address.host : profile.host_id;
@@ -36,6 +39,8 @@ struct ShardRecord {
   uint64_t sequence = 0;
   NodeId primary_id;  // One of `nodes`.
   std::vector<NodeRecord> nodes;
+  static constexpr size_t kVersion1FieldCount = 5;
+  bool is_primary_movable = false;  // The primary would move to even out the hosts.
 
   const NodeRecord* find_node(NodeId node_id) const;
   const NodeRecord& get_primary() const;

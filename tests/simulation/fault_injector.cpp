@@ -11,6 +11,7 @@ std::span<const FaultInjector::Fault> FaultInjector::list_faults() {
       {kStopProcess, &FaultInjector::stop_process},
       {kPauseProcess, &FaultInjector::pause_process},
       {kStallEventLoop, &FaultInjector::stall_event_loop, LivenessProbe::kMaxBlockedLoopOutage},
+      {kSlowHost, &FaultInjector::slow_down_host},
       {kCutPower, &FaultInjector::cut_power},
       {kCutAllPower, &FaultInjector::cut_all_power},
       {kIsolateNode, &FaultInjector::isolate_machine},
@@ -66,6 +67,7 @@ void FaultInjector::heal_cluster() {
     network.set_extra_delay(machine, {});
     machine.get_disk().get_faults() = {};
     machine.set_clock_rates({});
+    machine.set_extra_disk_latency({});
     start_unless_fenced(machine);
   }
 }
@@ -127,6 +129,22 @@ void FaultInjector::pause_process(Machine& machine) { machine.pause_process(draw
 void FaultInjector::stall_event_loop(Machine& machine) {
   const bool is_computing = !is_single_fault_ && random_.draw_boolean(0.5);
   machine.stall_event_loop(draw_outage(), is_computing);
+}
+
+// The host flaps: its disk or its CPU is slow for random intervals.
+void FaultInjector::slow_down_host(Machine& machine) {
+  const Duration outage = draw_outage();
+  for (Duration start{}; start < outage; start += world_.draw_duration(1ms, 500ms)) {
+    const Duration duration = std::min(world_.draw_duration(100ms, 3s), outage - start);
+    if (random_.draw_boolean(0.5)) {
+      schedule_before_end(start, [&machine, duration] { machine.throttle_process(duration); });
+    } else {
+      const Duration latency = world_.draw_duration(20ms, 150ms);
+      schedule_before_end(start, [&machine, latency] { machine.set_extra_disk_latency(latency); });
+      schedule_before_end(start + duration, [&machine] { machine.set_extra_disk_latency({}); });
+    }
+    start += duration;
+  }
 }
 
 void FaultInjector::cut_power(Machine& machine) {

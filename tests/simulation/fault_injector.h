@@ -53,6 +53,7 @@ class FaultInjector final : public Actor {
   void stop_process(Machine& machine);
   void pause_process(Machine& machine);
   void stall_event_loop(Machine& machine);
+  void slow_down_host(Machine& machine);
   void cut_power(Machine& machine);
   void cut_all_power(Machine& machine);
 

@@ -32,6 +32,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kStopProcess, "stop-process"},
     {kPauseProcess, "pause-process"},
     {kStallEventLoop, "stall-event-loop"},
+    {kSlowHost, "slow-host"},
     {kCutPower, "cut-power"},
     {kCutAllPower, "cut-all-power"},
     {kIsolateNode, "isolate-node"},

@@ -35,6 +35,7 @@ enum class Feature : uint8_t {
   kStopProcess,
   kPauseProcess,
   kStallEventLoop,
+  kSlowHost,
   kCutPower,
   kCutAllPower,
   kIsolateNode,

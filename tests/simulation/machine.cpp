@@ -82,6 +82,16 @@ void Machine::lose_power() {
 void Machine::stall_event_loop(Duration duration, bool is_computing) {
   loop_resume_time_ = world_.get_elapsed() + duration;
   is_loop_computing_ = is_computing;
+  if (is_computing) {
+    world_.schedule_event(duration, [this, duration] { cpu_time_ += duration; });
+  }
+}
+
+void Machine::throttle_process(Duration duration) {
+  for (Duration delay{}; delay < duration; delay += 100ms) {
+    world_.schedule_event(
+        delay, [this] { resume_time_ = std::max(resume_time_, world_.get_elapsed() + 90ms); });
+  }
 }
 
 // This and set_clock_rates run an iteration, which converts the next wake-up to true time again.
@@ -381,7 +391,7 @@ void Machine::schedule_watchdog_sample(MonotonicTime previous_time, Duration del
 
 void Machine::schedule_disk_request(DiskLane lane) {
   const Duration max_latency = world_.get_random().draw_boolean(0.02) ? 30ms : 1ms;
-  const Duration latency = world_.draw_duration(50us, max_latency);
+  const Duration latency = world_.draw_duration(50us, max_latency) + extra_disk_latency_;
   schedule_process_event(std::max(latency, disk_resume_time_ - world_.get_elapsed()),
                          [this, lane] { run_disk_request(lane); });
 }

@@ -33,6 +33,7 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost,
   size_t get_index() const { return index_; }
   const NodeAddress& get_address() const { return settings_.address; }
   const std::string& get_name() const { return settings_.address.host; }
+  NodeSettings& get_startup_settings() { return settings_; }
   Host* find_host() const { return host_; }
   bool is_running() const { return process_ != nullptr; }
   bool has_power() const { return has_power_; }
@@ -71,6 +72,9 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost,
   // Whether the event loop reports that it uses a whole core.
   void set_cpu_busy(bool is_busy) { is_cpu_busy_ = is_busy; }
   void stall_disk(Duration duration) { disk_resume_time_ = world_.get_elapsed() + duration; }
+  void set_extra_disk_latency(Duration latency) { extra_disk_latency_ = latency; }
+  // Lets the process run for a tenth of each 100 ms, as a CPU quota does.
+  void throttle_process(Duration duration);
   // Replace it only while no process runs.
   MemoryFileSystem& get_disk() { return disk_; }
 
@@ -171,6 +175,7 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost,
   bool may_depend_on_shared_log_ = false;
   AgentCoverage agent_coverage_;
   Duration disk_resume_time_{};
+  Duration extra_disk_latency_{};
   uint64_t last_client_id_ = 0;
   uint64_t ended_process_count_ = 0;
   std::unique_ptr<Process> process_;

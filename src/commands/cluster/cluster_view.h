@@ -23,7 +23,7 @@ class ClusterView {
 
   bool is_local(const NodeRecord& record) const { return record.id == local_node_id_; }
   bool is_serving(const NodeRecord& record) const {
-    return is_local(record) ? is_local_serving_ : record.is_serving;
+    return is_local(record) ? is_local_serving_ && !record.is_withdrawn : record.is_serving;
   }
 
  private:

@@ -38,13 +38,15 @@ bool is_reserved(SlotState state) { return state == SlotState::kReserved; }
 void write_members(const std::vector<MemberProgress>& members, ReplyWriter& reply) {
   reply.write_array_header(members.size());
   for (const MemberProgress& progress : members) {
-    reply.write_map_header(6);
+    reply.write_map_header(8);
     write_field(reply, "id", format_identifier(progress.member.id));
     write_field(reply, "endpoint", format_endpoint(progress.member.address.get_client_endpoint()));
     write_field(reply, "is_voter", progress.member.is_voter);
     write_field(reply, "is_serving", progress.is_serving);
     write_field(reply, "match_index", progress.match_index.value);
     write_field(reply, "silence_ms", progress.silence / 1ms);
+    write_field(reply, "health", kMemberHealthNames[static_cast<size_t>(progress.health)]);
+    write_field(reply, "health_ms", progress.health_duration / 1ms);
   }
 }
 

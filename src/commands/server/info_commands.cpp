@@ -161,6 +161,12 @@ void add_replication_section(const NodeServices& node, InfoText& info) {
   info.add_number("last_log_index", log.get_last_position().index.value);
   info.add_number("commit_index", log.get_commit_index().value);
   info.add_number("shard_time_ms", to_unix_ms(log.get_shard_time()));
+  info.add_number("slow", log.is_member_slow(log.get_node_id()) ? 1 : 0);
+  for (size_t index = 0; index < kPrimaryMoveReasonNames.size(); ++index) {
+    info.add_number(format_text("primary_moves_{}", kPrimaryMoveReasonNames[index]),
+                    log.get_primary_move_counts()[index]);
+  }
+  info.add_number("replica_withdrawals", node.statistics.replica_withdrawal_count);
 }
 
 void add_cpu_section(const NodeServices& node, InfoText& info) {

@@ -12,22 +12,13 @@ class DiskHealthMonitorTest : public ObserverFixture {
     monitor.record_log_completion(status);
   }
 
-  void append_entry() {
-    ++progress.last_index;
-    monitor.record_progress(progress);
-  }
+  void append_entry() { monitor.record_progress(++last_index, commit_index); }
 
-  // `local_latency` must be at least `quorum_latency`.
-  void commit_entries(int entry_count, Duration local_latency, Duration quorum_latency) {
-    for (int count = 0; count < entry_count; ++count) {
-      append_entry();
-      run_for(quorum_latency);
-      progress.remote_quorum_index = progress.last_index;
-      monitor.record_progress(progress);
-      run_for(local_latency - quorum_latency);
-      progress.durable_index = progress.commit_index = progress.last_index;
-      monitor.record_progress(progress);
-    }
+  void commit_entry(Duration latency) {
+    append_entry();
+    run_for(latency);
+    commit_index = last_index;
+    monitor.record_progress(last_index, commit_index);
   }
 
   Duration measure_commit_stall_timeout() {
@@ -50,7 +41,8 @@ class DiskHealthMonitorTest : public ObserverFixture {
   }
 
   DiskHealthMonitor monitor{clock, /*stall_timeout=*/1s, /*election_timeout=*/450ms};
-  LogProgress progress;
+  uint64_t last_index = 0;
+  uint64_t commit_index = 0;
 };
 
 TEST_F(DiskHealthMonitorTest, StalledWriteIsUnhealthyUntilItCompletes) {
@@ -73,7 +65,7 @@ TEST_F(DiskHealthMonitorTest, PauseOfTheProcessIsNotAStall) {
 TEST_F(DiskHealthMonitorTest, RepeatedWriteFailuresAreReportedAfterTheyEnd) {
   for (int count = 0; count < 2; ++count) {
     write_log(Error{"no space"});
-    EXPECT_TRUE(monitor.is_impaired());
+    EXPECT_TRUE(monitor.has_failed_write());
     write_log({});
     EXPECT_TRUE(monitor.is_healthy());
   }
@@ -92,32 +84,27 @@ TEST_F(DiskHealthMonitorTest, CheckpointFailureIsReportedUntilAnActivation) {
   EXPECT_EQ(describe_problems(), "");
 }
 
-TEST_F(DiskHealthMonitorTest, LastingLagImpairsTheDiskUntilAFastWrite) {
-  commit_entries(5, 100ms, 1ms);
-  EXPECT_FALSE(monitor.is_impaired());
-  commit_entries(1, 100ms, 1ms);
-  EXPECT_TRUE(monitor.is_impaired());
-  commit_entries(1, 1ms, 1ms);
-  EXPECT_FALSE(monitor.is_lagging());
+TEST_F(DiskHealthMonitorTest, SyncDelayIsThatOfThePresentOrTheLastRecentWrite) {
+  monitor.record_submission(DiskOperation::kLogWrite);
+  run_for(45ms);
+  EXPECT_EQ(monitor.get_sync_delay(), 45ms);
+  monitor.record_log_completion({});
+  run_for(299ms);
+  EXPECT_EQ(monitor.get_sync_delay(), 45ms);
+  run_for(1ms);
+  EXPECT_EQ(monitor.get_sync_delay(), 0ms);
 }
 
-TEST_F(DiskHealthMonitorTest, OverloadExtendsTheToleratedLag) {
-  clock.set_timeout_extension(1s);
-  commit_entries(15, 100ms, 1ms);
-  EXPECT_FALSE(monitor.is_impaired());
-  commit_entries(1, 100ms, 1ms);
-  EXPECT_TRUE(monitor.is_impaired());
-}
-
-TEST_F(DiskHealthMonitorTest, ShortOrSimilarLatenciesAreNotLag) {
-  commit_entries(20, 49ms, 1ms);
-  EXPECT_FALSE(monitor.is_lagging());
-  commit_entries(20, 900ms, 300ms);
-  EXPECT_FALSE(monitor.is_lagging());
+TEST_F(DiskHealthMonitorTest, SizeOfAWriteExplainsItsDuration) {
+  monitor.record_submission(DiskOperation::kLogWrite, /*entry_bytes=*/8'000'000);
+  run_for(200ms);
+  EXPECT_EQ(monitor.get_sync_delay(), 0ms);
+  monitor.record_log_completion({});
+  EXPECT_EQ(monitor.get_sync_delay(), 0ms);
 }
 
 TEST_F(DiskHealthMonitorTest, SlowCommitsRaiseTheCommitStallTimeoutWithinATerm) {
-  commit_entries(1, 900ms, 900ms);
+  commit_entry(900ms);
   EXPECT_EQ(measure_commit_stall_timeout(), 15s);
   monitor.begin_term();
   EXPECT_EQ(measure_commit_stall_timeout(), 3s);

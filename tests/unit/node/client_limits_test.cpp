@@ -14,7 +14,7 @@ NodeSettings make_small_limits() {
   settings.memory = {.max_memory_bytes = 8 * kMiB, .import_budget_bytes = 4 * kMiB};
   settings.replication.max_uncommitted_bytes = kLimitBytes / 4;
   // A stalled disk fills the log without a leadership transfer.
-  settings.replication.disk_stall_timeout = 2s;
+  settings.health.evicts_slow_hosts = false;
   return settings;
 }
 

@@ -21,8 +21,9 @@ TEST_F(CommitTest, WaitsForThePrimaryDisk) {
   shard.run_for(299ms);
   EXPECT_EQ(shard.get_checker().get_commit_index(), index - 1);
   shard.run_for(5ms);
-  // Each heartbeat during the stall has added an entry that measures the disks.
-  EXPECT_EQ(primary.get_log().get_commit_index(), index + 3);
+  // Heartbeats during the stall have added entries that measure the disks.
+  EXPECT_GT(primary.get_log().get_commit_index(), index);
+  EXPECT_EQ(primary.get_log().get_commit_index(), primary.get_log().get_last_position().index);
 }
 
 TEST_F(CommitTest, GroupsTheEntriesThatArriveDuringAWrite) {

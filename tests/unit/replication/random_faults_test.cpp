@@ -91,8 +91,10 @@ class RandomFaultRun {
       }
     }
     const uint64_t message_count = shard_.get_message_count();
-    shard_.run_for(2s);
-    EXPECT_LT(shard_.get_message_count() - message_count, 600) << shard_.describe_nodes();
+    const uint64_t report_count = shard_.count_health_reports_in(2s);
+    EXPECT_LE(report_count, 5 * 4 * 41);  // Every 50 ms between all nodes.
+    EXPECT_LT(shard_.get_message_count() - message_count - report_count, 600)
+        << shard_.describe_nodes();
     EXPECT_TRUE(shard_.has_converged()) << shard_.describe_nodes();
     EXPECT_EQ(primary.get_log().get_term(), term) << shard_.describe_nodes();
   }

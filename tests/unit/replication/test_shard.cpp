@@ -138,6 +138,17 @@ std::string TestShard::describe_nodes() {
   return text;
 }
 
+uint64_t TestShard::count_health_reports_in(Duration duration) {
+  uint64_t report_count = 0;
+  filter_ = [&](const auto&, const auto&, const ReplicationMessage& message, auto) {
+    report_count += std::holds_alternative<HealthReport>(message.body) ? 1 : 0;
+    return true;
+  };
+  run_for(duration);
+  filter_ = {};
+  return report_count;
+}
+
 void TestShard::run_for(Duration duration) {
   run_until([] { return false; }, duration);
 }

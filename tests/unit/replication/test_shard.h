@@ -66,6 +66,8 @@ class TestShard {
   std::string describe_nodes();
 
   void run_for(Duration duration);
+  // Runs for `duration`, and removes the message filter.
+  uint64_t count_health_reports_in(Duration duration);
   bool run_until(const std::function<bool()>& condition, Duration timeout = 10s);
 
   void cut_link(const TestNode& sender, const TestNode& recipient);

@@ -1,0 +1,23 @@
+#pragma once
+
+// What a cluster map implies for the location of primaries.
+
+#include <set>
+#include <string>
+
+#include "topology/cluster_map.h"
+
+namespace slotkv {
+
+// Returns the hosts of which several nodes, and at least half, are slow. Their other nodes share
+// the fault, although their shards may be too idle to show it.
+std::set<std::string> list_slow_hosts(const ClusterMap& map);
+
+// Returns the successor of each primary that plan_primaries moves.
+std::map<ShardId, NodeId> plan_primary_moves(const ClusterMap& map,
+                                             const std::set<std::string>& excluded_hosts);
+
+// Whether no primary will move for balance.
+bool are_primaries_balanced(const ClusterMap& map);
+
+}  // namespace slotkv

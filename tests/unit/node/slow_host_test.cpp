@@ -1,0 +1,190 @@
+#include "replication/messages.h"
+#include "unit/node/host_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+enum class Slowness : uint8_t { kOutputDelay, kInputDelay, kLoss, kSyncs, kCpuQuota };
+
+class SlowHostTest : public HostFixture {
+ protected:
+  using HostFixture::HostFixture;
+
+  void slow_down_node(Machine& node, Slowness slowness, Duration duration) {
+    Network& network = cluster.get_network();
+    switch (slowness) {
+      case Slowness::kOutputDelay:
+        network.set_extra_delay(node, {.output = 100ms});
+        break;
+      case Slowness::kInputDelay:
+        network.set_extra_delay(node, {.input = 100ms});
+        break;
+      case Slowness::kLoss:  // TCP turns a loss into a stall of all later messages.
+        for (Duration delay{}; delay < duration; delay += 10ms) {
+          world.schedule_event(delay, [&] {
+            network.set_extra_delay(node, {world.get_random().draw_boolean(0.2) ? 200ms : 0ms});
+          });
+        }
+        break;
+      case Slowness::kSyncs:
+        node.set_extra_disk_latency(45ms);
+        break;
+      case Slowness::kCpuQuota:
+        world.schedule_event(world.draw_duration(0ms, 100ms),
+                             [&node, duration] { node.throttle_process(duration); });
+        break;
+    }
+    world.schedule_event(duration, [&] {
+      network.set_extra_delay(node, {});
+      node.set_extra_disk_latency({});
+    });
+  }
+
+  void slow_down_host(size_t host, Slowness slowness, Duration duration) {
+    for (Machine* node : list_nodes(host)) {
+      slow_down_node(*node, slowness, duration);
+    }
+  }
+
+  // Returns the time from the end of a fault of host 0 until all its nodes serve again.
+  Duration measure_hold_off() {
+    slow_down_host(0, Slowness::kOutputDelay, 2s);
+    world.run_for(2s);
+    const Duration start_time = world.get_elapsed();
+    EXPECT_TRUE(world.run_until([&] { return count_serving_nodes()[0] == 3; }, 100s, 100ms));
+    return world.get_elapsed() - start_time;
+  }
+
+  void expect_no_action() {
+    EXPECT_EQ(count_elections(), 0);
+    for (const Machine& node : cluster.get_machines()) {
+      if (node.is_running()) {
+        EXPECT_EQ(node.get_services().statistics.replica_withdrawal_count, 0) << node.get_name();
+      }
+    }
+  }
+};
+
+// The parameters are the fault and the random seed.
+class SlownessTest : public testing::WithParamInterface<std::tuple<Slowness, int>>,
+                     public SlowHostTest {
+ protected:
+  SlownessTest() : SlowHostTest(std::get<int>(GetParam())) {}
+
+  const Slowness slowness = std::get<Slowness>(GetParam());
+};
+
+INSTANTIATE_TEST_SUITE_P(Faults, SlownessTest,
+                         testing::Combine(testing::Values(Slowness::kOutputDelay,
+                                                          Slowness::kInputDelay, Slowness::kLoss,
+                                                          Slowness::kSyncs, Slowness::kCpuQuota),
+                                          testing::Range(1, 4)));
+
+TEST_P(SlownessTest, SlowHostLosesItsClientsWithinTwoSecondsAndRegainsThem) {
+  slow_down_host(0, slowness, 5s);
+  run_writes(2s);
+  EXPECT_EQ(count_primaries()[0], 0);
+  EXPECT_THAT(count_serving_nodes(), ElementsAre(0, 3, 3));
+  run_writes(10s);
+  EXPECT_THAT(count_serving_nodes(), ElementsAre(0, 3, 3));
+  run_writes(6s);
+  EXPECT_THAT(count_serving_nodes(), ElementsAre(3, 3, 3));
+  EXPECT_THAT(count_primaries(), ElementsAre(1, 1, 1));
+  EXPECT_EQ(count_elections(), 2);
+}
+
+TEST_P(SlownessTest, UniformSlownessMovesNothing) {
+  for (size_t host = 0; host < kHostCount; ++host) {
+    slow_down_host(host, slowness, 60s);
+  }
+  run_writes(65s);
+  expect_no_action();
+}
+
+TEST_F(SlowHostTest, HoldOffOfAFlappingHostDoublesUntilItHasLongBeenHealthy) {
+  for (const int expected_seconds : {10, 20, 40}) {
+    EXPECT_EQ((measure_hold_off() + 500ms) / 1s, expected_seconds);
+  }
+  world.run_for(601s);
+  EXPECT_LT(measure_hold_off(), 11s);
+}
+
+TEST_F(SlowHostTest, HostThatFlapsWithinItsHoldOffCausesOneElection) {
+  for (int count = 0; count < 10; ++count) {
+    slow_down_host(0, Slowness::kSyncs, 2s);
+    run_writes(6s);
+  }
+  EXPECT_EQ(count_elections(), 1);
+}
+
+TEST_F(SlowHostTest, IdleShardLeavesAHostThatTheOtherShardsFindSlow) {
+  slow_down_host(2, Slowness::kSyncs, 5s);
+  run_writes(2s, /*shard_count=*/2);
+  EXPECT_EQ(count_primaries()[2], 0);
+  EXPECT_THAT(count_serving_nodes(), ElementsAre(3, 3, 0));
+}
+
+TEST_F(SlowHostTest, SlowObserversAccuseNobody) {
+  slow_down_host(0, Slowness::kCpuQuota, 20s);
+  slow_down_host(1, Slowness::kSyncs, 20s);
+  run_writes(20s);
+  expect_no_action();
+}
+
+TEST_F(SlowHostTest, OneBadLinkAccusesNeitherEnd) {
+  for (int count = 0; count < 50; ++count) {
+    cluster.get_network().cut_link(get_node(0, 0), get_node(0, 1));
+    run_writes(300ms);
+    cluster.get_network().restore_all_links();
+    run_writes(60ms);
+  }
+  expect_no_action();
+}
+
+TEST_F(SlowHostTest, SlowCommandsDoNotMakeAPrimarySlow) {
+  for (int count = 0; count < 200; ++count) {
+    const Duration duration = world.draw_duration(30ms, 300ms);
+    get_node(0, 0).stall_event_loop(duration, /*is_computing=*/true);
+    world.run_for(duration + 1ms);
+  }
+  expect_no_action();
+}
+
+TEST_F(SlowHostTest, ReplicaServesAtOnceAfterOnePauseOrRestart) {
+  get_node(0, 1).pause_process(3s);
+  get_node(1, 0).kill_process();
+  run_writes(3s);
+  get_node(1, 0).start_process();
+  run_writes(1s);
+  EXPECT_THAT(count_serving_nodes(), ElementsAre(3, 3, 3));
+  expect_no_action();
+}
+
+TEST_F(SlowHostTest, DisabledEvictionOnlyReportsTheSlowHost) {
+  configure_cluster("evict-slow-hosts", "no");
+  slow_down_host(0, Slowness::kOutputDelay, 20s);
+  run_writes(15s);
+  EXPECT_THAT(read_info(get_node(0, 0)), HasSubstr("slow:1"));
+  expect_no_action();
+}
+
+TEST_F(SlowHostTest, HealthyClusterStopsSendingReports) {
+  measure_hold_off();
+  run_writes(5s);
+  world.run_for(30s);
+  int report_count = 0;
+  cluster.get_network().set_message_filter([&](const Endpoint&, PeerChannel, std::string& bytes) {
+    const std::optional<ReplicationMessage> message = decode_replication_message(bytes);
+    report_count += message && std::holds_alternative<HealthReport>(message->body) ? 1 : 0;
+    return true;
+  });
+  world.run_for(5s);
+  EXPECT_EQ(report_count, 0);
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
