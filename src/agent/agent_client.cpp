@@ -173,6 +173,7 @@ AgentStatistics AgentClient::get_statistics() const {
   AgentStatistics statistics = channel_.statistics;
   statistics.is_attached = is_attached();
   statistics.is_sharing = is_sharing();
+  statistics.has_log_failed = is_attached() && channel_.attachment->host.has_log_failed != 0;
   return statistics;
 }
 

@@ -36,6 +36,7 @@ struct HostMemory {
   std::atomic<int32_t> running_node_count;  // Woken by the agent, and not yet finished.
   std::atomic<uint32_t> is_gathering;       // Only the last of them wakes the agent.
   std::atomic<uint32_t> is_agent_sleeping;
+  std::atomic<uint32_t> has_log_failed;  // Until a write of the shared log succeeds.
 };
 
 struct NodeFlags {

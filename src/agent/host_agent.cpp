@@ -217,6 +217,7 @@ void HostAgent::start_write() {
 }
 
 void HostAgent::finish_write(const Status& status) {
+  memory_.has_log_failed.store(status ? 0 : 1, std::memory_order_relaxed);
   if (!status) [[unlikely]] {
     log_error("the nodes use their own logs, because a shared log write failed: {}",
               status.get_error().message);
@@ -252,11 +253,13 @@ void HostAgent::begin_tick(Duration wall_time) {
   const bool was_ticking = is_ticking();
   ticker_.advance(now_, wall_time, request_count, node_count);
   if (log_.is_writing() && now_ - write_start_time_ >= kWriteStallTimeout) {
+    memory_.has_log_failed = 1;
     ticker_.suspend_ticks(now_);
   }
   if (const Status status = is_ticking() && !was_ticking ? log_.prepare_files() : Status();
       !status) {
     log_error("the nodes use their own logs: {}", status.get_error().message);
+    memory_.has_log_failed = 1;
     ticker_.suspend_ticks(now_);
   }
   if (!is_ticking() && !was_ticking) {

@@ -158,7 +158,11 @@ class CommandLine {
     command.add_flag_callback(
         std::string(kAllowUnsafeFlag),
         [this] { replacement_.policy = placement_policy_ = PlacementPolicy::kAllowUnsafe; },
-        "Use the nodes even if a shard then stops when one zone fails");
+        "Accept shards that stop when one zone or host fails");
+  }
+
+  void add_verbose_flag(CLI::App& command) {
+    command.add_flag("--verbose", is_verbose_, "Do not shorten the lists of a large cluster");
   }
 
   void add_fenced_flag(CLI::App& command) {
@@ -221,9 +225,10 @@ class CommandLine {
   }
 
   void define_status(CLI::App& parent) {
-    CLI::App& command =
-        add_seeded_command(parent, "status", "Show the shards, their nodes and any problems", 0s,
-                           [this](auto& cluster) { return run_status(cluster, is_json_); });
+    CLI::App& command = add_seeded_command(
+        parent, "status", "Show the zones, hosts, shards and problems", 0s,
+        [this](auto& cluster) { return run_status(cluster, is_json_, is_verbose_); });
+    add_verbose_flag(command);
     command.remove_option(command.get_option("--timeout"));
     command.add_flag("--json", is_json_, "Print JSON");
   }
@@ -244,8 +249,11 @@ class CommandLine {
   }
 
   void define_check(CLI::App& parent) {
-    add_seeded_command(parent, "check",
-                       "Fail unless all nodes serve and agree on the slots' owners", 2s, run_check);
+    CLI::App& command = add_seeded_command(
+        parent, "check", "Fail unless all nodes serve, agree on the map and are placed safely", 2s,
+        [this](auto& cluster) { return run_check(cluster, placement_policy_, is_verbose_); });
+    add_unsafe_placement_flag(command);
+    add_verbose_flag(command);
   }
 
   void define_add_shard(CLI::App& parent) {
@@ -481,6 +489,7 @@ class CommandLine {
   SlotSet reserved_slots_;
   SlotGroup slot_group_;
   bool is_json_ = false;
+  bool is_verbose_ = false;
   bool is_fenced_ = false;
   RebalanceOptions rebalance_;
   std::string metric_name_ = "slots";

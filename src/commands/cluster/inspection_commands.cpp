@@ -69,7 +69,8 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   const NodeServices& node = context.node;
   const KeyCounters counters = node.keyspace.get_served_counters();
   const ImportGauges gauges = node.transfers.get_import_gauges();
-  reply.write_map_header(29);
+  const ProcessUsage usage = node.control.read_process_usage();
+  reply.write_map_header(33);
   write_field(reply, "id", format_identifier(node.log.get_node_id()));
   write_field(reply, "shard_id", format_identifier(node.log.get_shard_id()));
   write_field(reply, "cluster_id", format_identifier(node.cluster_map.get_cluster_id()));
@@ -79,7 +80,7 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "zone", node.settings.profile.zone);
   write_field(reply, "host_id", node.settings.profile.host_id);
   write_field(reply, "is_draining", node.settings.profile.is_draining);
-  write_field(reply, "process_id", node.control.read_process_usage().process_id);
+  write_field(reply, "process_id", usage.process_id);
   write_field(reply, "format_version", int{kLatestFormatVersion});
   write_field(reply, "shard_format_version", int{node.log.get_format_version()});
   write_field(reply, "role", get_role_name(node.log.get_serving_role()));
@@ -97,8 +98,11 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "import_budget_bytes", gauges.import_budget_bytes);
   write_field(reply, "secret_checksum", compute_secret_checksum(context));
   write_field(reply, "is_agent_missing",
-              !node.settings.agent_directory.empty() &&
-                  !node.control.read_process_usage().agent.is_attached);
+              !node.settings.agent_directory.empty() && !usage.agent.is_attached);
+  write_field(reply, "has_shared_log_failed", usage.agent.has_log_failed);
+  write_field(reply, "max_memory_bytes", node.settings.memory.max_memory_bytes);
+  write_field(reply, "max_served_bytes", node.settings.memory.get_serving_bytes());
+  write_field(reply, "served_bytes", node.keyspace.get_memory_usage().served_bytes);
   reply.write_bulk_string("problems");
   write_problems(node.control.list_health_problems(), reply);
   reply.write_bulk_string("members");

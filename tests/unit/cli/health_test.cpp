@@ -81,5 +81,35 @@ TEST_F(HealthTest, ReportsDisagreementsWithTheMap) {
                           "the cluster map differs on 1 of 3 nodes, including host:3"));
 }
 
+TEST_F(HealthTest, ReportsASmallerMemoryLimitAsAProblemOnceTheDataApproachesIt) {
+  ClusterSnapshot snapshot = make_snapshot();
+  const auto set_served_bytes = [&](uint64_t served_bytes) {
+    for (auto& [id, state] : snapshot.states) {
+      state->max_memory_bytes = state->max_served_bytes = id == NodeId{3} ? 100 : 400;
+      state->served_bytes = served_bytes;
+    }
+  };
+  set_served_bytes(50);
+  EXPECT_THAT(find_problems(snapshot), ElementsAre());
+  EXPECT_THAT(find_warnings(snapshot), ElementsAre(HasSubstr("host:3 has maxmemory=100B")));
+  set_served_bytes(90);
+  EXPECT_THAT(find_problems(snapshot), ElementsAre(HasSubstr("host:3 has maxmemory=100B")));
+}
+
+TEST_F(HealthTest, ReportsAFailedSharedLogOncePerHost) {
+  ClusterSnapshot snapshot = make_snapshot();
+  snapshot.states[{1}]->has_shared_log_failed = snapshot.states[{2}]->has_shared_log_failed = true;
+  EXPECT_THAT(find_problems(snapshot), ElementsAre(HasSubstr("shared log failed")));
+}
+
+TEST_F(HealthTest, AcceptsAMapWithoutZonesOnANodeOfVersion1) {
+  const std::string version1_digest = make_snapshot().map.get_digest().format_root();
+  shard.nodes[0].profile.zone = "a";
+  ClusterSnapshot snapshot = make_snapshot();
+  snapshot.states[{1}]->format_version = kFormatVersion2;
+  snapshot.states[{2}]->map_digest = snapshot.states[{3}]->map_digest = version1_digest;
+  EXPECT_THAT(find_problems(snapshot), ElementsAre());
+}
+
 }  // namespace
 }  // namespace slotkv::cli

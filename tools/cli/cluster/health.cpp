@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "cli/cluster/placement.h"
-#include "cli/console.h"
 #include "cli/retry.h"
 #include "util/byte_size.h"
 #include "util/slot_filter.h"
@@ -37,7 +35,7 @@ Status check_node(const ShardRecord& shard, const NodeRecord& node,
     return make_error("{} is a {}, but the map names {} as the primary", address,
                       get_role_name(state->role), format_address(shard.get_primary().address));
   }
-  if (!node.is_serving) {
+  if (!node.is_up()) {
     return make_error("{} is not in sync with its primary", address);
   }
   return {};
@@ -81,11 +79,18 @@ void check_slot_ownership(const ClusterSnapshot& snapshot, const ClusterSnapshot
 
 void check_map_agreement(const ClusterSnapshot& snapshot, const ClusterSnapshot* earlier,
                          Problems& problems) {
-  const std::string expected_digest = snapshot.map.get_digest().format_root();
+  // During an upgrade, the newer nodes may hold records with or without their newer fields.
+  FormatVersion version = kLatestFormatVersion;
+  for (const auto& [id, state] : snapshot.states) {
+    version = state ? std::min(version, state->format_version) : version;
+  }
+  ClusterMap expected_map;
+  SLOTKV_CHECK(expected_map.merge_encoded(snapshot.map.encode_map(version)));
+  const std::string expected_digest = expected_map.get_digest().format_root();
   std::vector<const NodeState*> differing_nodes;
   for (const auto& [id, state] : snapshot.states) {
-    if (state && state->is_serving() && state->map_digest != expected_digest &&
-        !has_map_changed(*state, earlier)) {
+    if (state && state->is_serving() && state->format_version == version &&
+        state->map_digest != expected_digest && !has_map_changed(*state, earlier)) {
       differing_nodes.push_back(&*state);
     }
   }
@@ -119,6 +124,48 @@ void collect_reported_problems(const ClusterSnapshot& snapshot, const ShardRecor
   }
 }
 
+// The member with the least memory limits the whole shard. Limits differ while they are being
+// changed, so that is a problem only once the data approaches the smallest.
+void check_memory_limits(const ClusterSnapshot& snapshot, const ShardRecord& shard,
+                         Problems& problems, Problems& warnings) {
+  constexpr double kCriticalShare = 0.8;
+  std::vector<const NodeState*> states;
+  for (const NodeRecord& node : shard.nodes) {
+    if (const NodeState* state = snapshot.find_state(node.id);
+        state != nullptr && state->max_memory_bytes > 0) {
+      states.push_back(state);
+    }
+  }
+  if (states.empty()) {
+    return;
+  }
+  const auto [smallest, largest] = std::ranges::minmax(states, {}, &NodeState::max_served_bytes);
+  if (smallest->max_served_bytes < largest->max_served_bytes) {
+    const bool is_critical = static_cast<double>(largest->served_bytes) >=
+                             kCriticalShare * static_cast<double>(smallest->max_served_bytes);
+    (is_critical ? problems : warnings)
+        .push_back(format_text("shard {}: {} has maxmemory={}, which limits the shard's data to {} "
+                               "instead of {}; it holds {}",
+                               abbreviate_id(shard.id), format_address(smallest->address),
+                               format_byte_size(smallest->max_memory_bytes),
+                               format_byte_size(smallest->max_served_bytes),
+                               format_byte_size(largest->max_served_bytes),
+                               format_byte_size(largest->served_bytes)));
+  }
+}
+
+void check_shared_logs(const ClusterSnapshot& snapshot, Problems& problems) {
+  std::set<std::string> hosts;
+  for (const NodeRecord& node : snapshot.map.list_members()) {
+    const NodeState* state = snapshot.find_state(node.id);
+    if (state != nullptr && state->has_shared_log_failed && hosts.insert(node.get_host()).second) {
+      problems.push_back(format_text(
+          "host {}: the last write of its shared log failed or stalled; see the agent's log",
+          node.get_host()));
+    }
+  }
+}
+
 Status to_status(const Problems& problems) {
   return problems.empty() ? Status() : Error{problems.front()};
 }
@@ -145,11 +192,28 @@ ClusterSnapshot fetch_snapshot(ClusterClient& cluster) {
 std::vector<std::string> find_problems(const ClusterSnapshot& snapshot,
                                        const ClusterSnapshot* earlier) {
   Problems problems = find_topology_problems(snapshot, earlier);
+  Problems warnings;
   for (const auto& [id, shard] : snapshot.map.get_shards()) {
     collect_reported_problems(snapshot, shard, problems);
+    check_memory_limits(snapshot, shard, problems, warnings);
   }
-  std::ranges::move(inspect_placement(snapshot.map).problems, std::back_inserter(problems));
+  check_shared_logs(snapshot, problems);
   return problems;
+}
+
+std::vector<std::string> find_warnings(const ClusterSnapshot& snapshot) {
+  Problems problems;
+  Problems warnings;
+  for (const auto& [id, shard] : snapshot.map.get_shards()) {
+    check_memory_limits(snapshot, shard, problems, warnings);
+  }
+  for (const auto& [id, state] : snapshot.states) {
+    if (state && state->is_agent_missing) {
+      warnings.push_back(format_text("{} is not attached to the agent of its agent-dir",
+                                     format_address(state->address)));
+    }
+  }
+  return warnings;
 }
 
 Status check_silent_members_stopped(const ClusterSnapshot& snapshot, const ShardRecord& shard,
@@ -183,27 +247,6 @@ Status check_silent_members_stopped(const ClusterSnapshot& snapshot, const Shard
 
 bool is_node_discarded(const ClusterMap& map, const NodeState& node) {
   return map.is_member_discarded(node.shard_id, node.id, node.term);
-}
-
-void print_health(const ClusterSnapshot& snapshot, const std::vector<std::string>& problems) {
-  const ClusterMap& map = snapshot.map;
-  for (const auto& [id, state] : snapshot.states) {
-    if (state && state->is_agent_missing) {
-      print_line("Warning: {} is not attached to the agent of its agent-dir.",
-                 format_address(state->address));
-    }
-  }
-  for (const std::string& warning : inspect_placement(map).warnings) {
-    print_line("Warning: {}.", warning);
-  }
-  for (const std::string& problem : problems) {
-    print_line("Problem: {}", problem);
-  }
-  if (problems.empty()) {
-    print_line(
-        "OK: all {} slots have one owner, and all {} nodes are in sync and agree on the map.",
-        kSlotCount, list_endpoints(map).size());
-  }
 }
 
 Status check_health(ClusterClient& cluster) {

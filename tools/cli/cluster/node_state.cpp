@@ -80,6 +80,10 @@ NodeState parse_node_state(const Reply& reply) {
       .import_budget_bytes = read_count(reply, "import_budget_bytes"),
       .secret_checksum = reply.get_field("secret_checksum").text,
       .is_agent_missing = read_count(reply, "is_agent_missing") != 0,
+      .has_shared_log_failed = read_count(reply, "has_shared_log_failed") != 0,
+      .max_memory_bytes = read_count(reply, "max_memory_bytes"),
+      .max_served_bytes = read_count(reply, "max_served_bytes"),
+      .served_bytes = read_count(reply, "served_bytes"),
   };
   std::ranges::transform(reply.get_field("problems").elements, std::back_inserter(state.problems),
                          &Reply::text);

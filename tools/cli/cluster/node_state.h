@@ -50,6 +50,10 @@ struct NodeState {
   uint64_t import_budget_bytes = 0;
   std::string secret_checksum;  // Empty for a node of format version 1, and unless an admin asks.
   bool is_agent_missing = false;
+  bool has_shared_log_failed = false;
+  uint64_t max_memory_bytes = 0;  // Zero for a node of format version 1.
+  uint64_t max_served_bytes = 0;  // The limit of served_bytes.
+  uint64_t served_bytes = 0;
   std::vector<std::string> problems;
   std::vector<MemberState> members;  // Empty unless the node leads its shard.
 

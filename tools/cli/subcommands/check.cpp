@@ -1,11 +1,12 @@
 #include "cli/cluster/health.h"
+#include "cli/cluster/status_report.h"
 #include "cli/console.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
 
 namespace slotkv::cli {
 
-Status run_check(ClusterClient& cluster) {
+Status run_check(ClusterClient& cluster, PlacementPolicy policy, bool is_verbose) {
   constexpr Duration kComparisonInterval = 1s;
   ClusterSnapshot earlier;  // One or two intervals old, or the first.
   std::optional<ClusterSnapshot> next_earlier;
@@ -22,8 +23,12 @@ Status run_check(ClusterClient& cluster) {
     const std::vector<std::string> problems = find_problems(snapshot);
     return problems.empty() ? refresh_status : Error{problems.front()};
   });
-  const std::vector<std::string> problems = find_problems(snapshot, &earlier);
-  print_health(snapshot, problems);
+  std::vector<std::string> problems = find_problems(snapshot, &earlier);
+  if (policy == PlacementPolicy::kSafe) {
+    std::ranges::move(inspect_placement(snapshot.map).problems, std::back_inserter(problems));
+  }
+  print_lines(format_summary(snapshot, is_verbose));
+  print_lines(format_health(snapshot, problems, is_verbose));
   if (!problems.empty()) {
     return make_error("the cluster is not healthy: problem_count={}", problems.size());
   }

@@ -2,6 +2,7 @@
 
 #include "cli/cluster/bootstrap.h"
 #include "cli/cluster/health.h"
+#include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
 
 namespace slotkv::cli {
@@ -26,6 +27,23 @@ Status check_same_nodes(const ClusterMap& map, const std::vector<NodeState>& nod
   return {};
 }
 
+// Polls only one node while the map is incomplete, so that the others can use their time to form.
+Status wait_until_formed(ClusterClient& cluster) {
+  const Status status = retry_until_success(cluster.get_timeout(), [&]() -> Status {
+    SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
+    const std::vector<NodeRecord> members = cluster.get_map().list_members();
+    const auto missing_member = std::ranges::find_if_not(members, &NodeRecord::is_up);
+    return missing_member == members.end()
+               ? check_health(cluster)
+               : make_error("{} has not joined its shard", format_address(missing_member->address));
+  });
+  if (const Status health = status ? status : check_health(cluster); !health) {
+    return make_error("timed out after {} s: {}", cluster.get_timeout() / 1s,
+                      health.get_error().message);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status run_create(ClusterClient& cluster, const std::vector<Endpoint>& endpoints,
@@ -37,8 +55,8 @@ Status run_create(ClusterClient& cluster, const std::vector<Endpoint>& endpoints
   SLOTKV_RETURN_IF_ERROR(check_same_nodes(map, nodes));
   SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, map, nodes, reserved_slots));
   SLOTKV_RETURN_IF_ERROR(wait_for_map(cluster, endpoints));
-  SLOTKV_RETURN_IF_ERROR(wait_until_healthy(cluster));
-  return run_status(cluster, /*is_json=*/false);
+  SLOTKV_RETURN_IF_ERROR(wait_until_formed(cluster));
+  return run_status(cluster, /*is_json=*/false, /*is_verbose=*/false);
 }
 
 }  // namespace slotkv::cli

@@ -1,7 +1,9 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "cli/cluster/cluster_summary.h"
 #include "cli/cluster/health.h"
+#include "cli/cluster/status_report.h"
 #include "cli/console.h"
 #include "cli/subcommands/subcommands.h"
 #include "util/byte_size.h"
@@ -31,16 +33,16 @@ std::vector<ShardRow> list_shard_rows(const ClusterSnapshot& snapshot) {
   return rows;
 }
 
-std::string_view describe_role(const NodeState* state) {
-  return state == nullptr ? "unreachable" : get_role_name(state->role);
-}
-
 Json make_node_json(const NodeRecord& node, const NodeState* state) {
   Json json{{"id", format_identifier(node.id)},
             {"address", format_address(node.address)},
             {"peer_port", node.address.peer_port},
             {"role", describe_role(state)},
-            {"is_voter", node.is_voter}};
+            {"is_voter", node.is_voter},
+            {"host", node.get_host()},
+            {"zone", node.get_zone()},
+            {"is_slow", node.is_slow},
+            {"is_draining", node.profile.is_draining}};
   if (state != nullptr) {
     json["reason"] = state->reason;
     json["term"] = state->term;
@@ -67,26 +69,43 @@ Json make_shard_json(const ClusterSnapshot& snapshot, const ShardRow& row) {
   return json;
 }
 
+Json make_counts_json(Json json, const NodeCounts& counts) {
+  json.update({{"state", counts.describe_state()},
+               {"node_count", counts.node_count},
+               {"in_sync_count", counts.in_sync_count},
+               {"primary_count", counts.primary_count},
+               {"spare_count", counts.spare_count}});
+  return json;
+}
+
+Json make_summary_json(const ClusterSummary& summary) {
+  Json json{{"stopped_shard_count", summary.stopped_shard_ids.size()},
+            {"degraded_shard_count", summary.degraded_shard_ids.size()},
+            {"repair_count", summary.repairs.size()},
+            {"spare_count", summary.totals.spare_count},
+            {"zones", Json::array()}};
+  for (const auto& [zone, counts] : summary.zones) {
+    json["zones"].push_back(make_counts_json({{"zone", zone}}, counts));
+  }
+  for (const auto& [location, counts] : summary.hosts) {
+    json["hosts"].push_back(
+        make_counts_json({{"host", location.host}, {"zone", location.zone}}, counts));
+  }
+  return json;
+}
+
 void print_json(const ClusterSnapshot& snapshot, const std::vector<std::string>& problems) {
+  const PlacementReport placement = inspect_placement(snapshot.map);
   Json json{{"cluster_id", format_identifier(snapshot.map.get_cluster_id())},
             {"is_healthy", problems.empty()},
             {"problems", problems},
-            {"colocated_shard_count", inspect_placement(snapshot.map).colocated_shard_count}};
+            {"colocated_shard_count", placement.colocated_shard_count},
+            {"zone_unsafe_shard_count", placement.zone_unsafe_shard_count}};
+  json.update(make_summary_json(summarize_cluster(snapshot)));
   for (const ShardRow& row : list_shard_rows(snapshot)) {
     json["shards"].push_back(make_shard_json(snapshot, row));
   }
   print_line("{}", json.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace));
-}
-
-std::string summarize_slots(const SlotSet& slots) {
-  constexpr size_t kMaxListedRangeCount = 6;
-  if (slots.is_empty()) {
-    return "no slots";
-  }
-  return format_text("{} slots ({})", slots.count_slots(),
-                     slots.ranges.size() > kMaxListedRangeCount
-                         ? format_text("{} ranges", slots.ranges.size())
-                         : format_slot_set(slots));
 }
 
 std::string summarize_data(const NodeState& primary) {
@@ -119,17 +138,23 @@ void print_shard(const ClusterSnapshot& snapshot, const ShardRow& row) {
 
 }  // namespace
 
-Status run_status(ClusterClient& cluster, bool is_json) {
+Status run_status(ClusterClient& cluster, bool is_json, bool is_verbose) {
   const ClusterSnapshot snapshot = fetch_snapshot(cluster);
-  const std::vector<std::string> problems = find_problems(snapshot);
+  std::vector<std::string> problems = find_problems(snapshot);
+  std::ranges::move(inspect_placement(snapshot.map).problems, std::back_inserter(problems));
   if (is_json) {
     print_json(snapshot, problems);
     return {};
   }
-  for (const ShardRow& row : list_shard_rows(snapshot)) {
-    print_shard(snapshot, row);
+  print_lines(format_summary(snapshot, is_verbose));
+  if (is_verbose || snapshot.map.get_shards().size() <= kMaxListedCount) {
+    for (const ShardRow& row : list_shard_rows(snapshot)) {
+      print_shard(snapshot, row);
+    }
+  } else {
+    print_line("--verbose lists the shards and their nodes.");
   }
-  print_health(snapshot, problems);
+  print_lines(format_health(snapshot, problems, is_verbose));
   return {};
 }
 

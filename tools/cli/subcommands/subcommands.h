@@ -36,8 +36,8 @@ Status run_local_stop(const std::filesystem::path& directory);
 
 Status run_create(ClusterClient& cluster, const std::vector<Endpoint>& endpoints,
                   const SlotSet& reserved_slots, PlacementPolicy policy);
-Status run_status(ClusterClient& cluster, bool is_json);
-Status run_check(ClusterClient& cluster);
+Status run_status(ClusterClient& cluster, bool is_json, bool is_verbose);
+Status run_check(ClusterClient& cluster, PlacementPolicy policy, bool is_verbose);
 Status run_add_shard(ClusterClient& cluster, const std::vector<Endpoint>& endpoints,
                      PlacementPolicy policy);
 
