@@ -195,7 +195,7 @@ void measure_carts(const Options& options) {
   dataset.print_results("create cart and set deadline", options.key_count);
   dataset.run_operations(
       options.operation_count, draw_uniform, [](KeyWriter& reader, const SlotKey& key) {
-        SLOTKV_CHECK(reader.find_key(key)->get_hash().find_field("seat3") == kCartValue);
+        SLOTKV_CHECK(reader.view_hash(*reader.find_key(key)).find_field("seat3") == kCartValue);
       });
   dataset.print_results("get cart field", options.operation_count);
   dataset.run_operations(options.operation_count, draw_uniform,

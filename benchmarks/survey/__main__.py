@@ -19,7 +19,13 @@ from queue import Queue
 
 from benchmarks.clusters import NODES_PER_SHARD, BenchmarkError, find_free_ports, run_script
 from benchmarks.options import add_system_options, assign_cores, select_systems
-from benchmarks.survey import bitmap_cases, process_cases, request_cases, size_cases
+from benchmarks.survey import (
+    bitmap_cases,
+    field_ttl_cases,
+    process_cases,
+    request_cases,
+    size_cases,
+)
 from benchmarks.survey.report import Results, format_results, format_summary
 from benchmarks.survey.shard import KEY, Sample, Shard
 from benchmarks.systems import System
@@ -38,6 +44,7 @@ GROUPS = {
     "collections": size_cases.survey_collections,
     "bitmaps": bitmap_cases.survey_bitmaps,
     "hyperloglogs": bitmap_cases.survey_hyperloglogs,
+    "field-ttls": field_ttl_cases.survey_field_ttls,
     "expiry": size_cases.survey_expiry,
 }
 PORTS_PER_SHARD = 30

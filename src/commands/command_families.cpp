@@ -17,6 +17,7 @@ std::vector<CommandSpec> collect_family_commands() {
       {"bitmap", get_bit_field_commands()},
       {"hyperloglog", get_hyperloglog_commands()},
       {"hash", get_hash_commands()},
+      {"hash", get_field_expiry_commands()},
       {"list", get_list_commands()},
       {"set", get_set_commands()},
       {"sorted-set", get_sorted_set_commands()},

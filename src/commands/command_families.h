@@ -22,6 +22,7 @@ std::span<const CommandSpec> get_bitmap_commands();
 std::span<const CommandSpec> get_bit_field_commands();
 std::span<const CommandSpec> get_hyperloglog_commands();
 std::span<const CommandSpec> get_hash_commands();
+std::span<const CommandSpec> get_field_expiry_commands();
 std::span<const CommandSpec> get_list_commands();
 std::span<const CommandSpec> get_set_commands();
 std::span<const CommandSpec> get_sorted_set_commands();

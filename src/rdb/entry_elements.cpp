@@ -6,7 +6,8 @@ bool insert_rdb_element(KeyWriter& writer, const SlotKey& key, ValueType type,
                         const RdbElement& element, size_t index, UnixTime deadline) {
   switch (type) {
     case ValueType::kHash:
-      return writer.set_hash_field(key, element.text, element.field_value);
+      return !writer.check_field_liveness(element.field_deadline) ||
+             writer.set_hash_field(key, element.text, element.field_value, element.field_deadline);
     case ValueType::kSet:
       return writer.add_set_member(key, element.text);
     case ValueType::kSortedSet:  // The addition converts -0 to 0, as ZADD does.
@@ -26,8 +27,9 @@ void visit_rdb_elements(const Entry& entry, const RdbElementVisitor& visitor) {
     case ValueType::kString:
       return visitor({entry.get_string()});
     case ValueType::kHash:
-      return entry.get_hash().visit_fields(
-          [&](HashField field) { visitor({field.name, field.value}); });
+      return HashView(entry).visit_fields([&](const HashField& field) {
+        visitor({.text = field.name, .field_value = field.value, .field_deadline = field.deadline});
+      });
     case ValueType::kSet:
       return entry.get_set().visit_members([&](std::string_view member) { visitor({member}); });
     case ValueType::kSortedSet:

@@ -8,7 +8,7 @@
 namespace slotkv {
 
 // Adds `element`, which has `index` in its value, to `key`. Only a string receives `deadline`.
-// Returns false for a duplicate.
+// Omits an expired field. Returns false for a duplicate.
 bool insert_rdb_element(KeyWriter& writer, const SlotKey& key, ValueType type,
                         const RdbElement& element, size_t index, UnixTime deadline);
 

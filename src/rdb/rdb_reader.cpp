@@ -89,9 +89,6 @@ class RecordReader {
     });
     SLOTKV_RETURN_IF_ERROR(status);
     SLOTKV_RETURN_IF_ERROR(input_.get_status());
-    if (support == RdbValueSupport::kFieldDeadline) {
-      return report_unsupported(&key, describe_unsupported_rdb_tag(RdbTag::kRedisExpiringHash));
-    }
     if (support == RdbValueSupport::kOversizedElement) {
       return report_unsupported(
           &key, format_text("a string or element of over {} bytes", kMaxValueBytes));

@@ -9,10 +9,13 @@ namespace {
 
 void append_tag(ByteBuffer& output, RdbTag tag) { output.push_back(static_cast<char>(tag)); }
 
-void append_value_tag(ByteBuffer& output, ValueType type) {
+RdbTag select_value_tag(KeyReader& reader, const Entry& entry) {
+  if (entry.is_expiring_hash() && reader.view_hash(entry).has_field_deadlines()) {
+    return RdbTag::kValkeyExpiringHash;
+  }
   constexpr std::array kTagsByType{RdbTag::kString, RdbTag::kHash, RdbTag::kSet, RdbTag::kSortedSet,
                                    RdbTag::kList};
-  append_tag(output, kTagsByType.at(static_cast<size_t>(type)));
+  return kTagsByType.at(static_cast<size_t>(entry.get_type()));
 }
 
 void append_length(ByteBuffer& output, uint64_t length) {
@@ -50,16 +53,25 @@ void append_list(ByteBuffer& output, ListView list) {
   });
 }
 
-void append_value(ByteBuffer& output, const Entry& entry) {
+void append_hash(ByteBuffer& output, HashView hash) {
+  const bool has_deadlines = hash.has_field_deadlines();
+  append_length(output, hash.count_fields());
+  hash.visit_fields([&](const HashField& field) {
+    append_string(output, field.name);
+    append_string(output, field.value);
+    if (has_deadlines) {
+      append_fixed<int64_t>(output,
+                            field.deadline == kNoDeadline ? -1 : to_unix_ms(field.deadline));
+    }
+  });
+}
+
+void append_value(ByteBuffer& output, KeyReader& reader, const Entry& entry) {
   switch (entry.get_type()) {
     case ValueType::kString:
       return append_string(output, entry.get_string());
     case ValueType::kHash:
-      append_length(output, entry.get_hash().count_fields());
-      return entry.get_hash().visit_fields([&](HashField field) {
-        append_string(output, field.name);
-        append_string(output, field.value);
-      });
+      return append_hash(output, reader.view_hash(entry));
     case ValueType::kSet:
       append_length(output, entry.get_set().count_members());
       return entry.get_set().visit_members(
@@ -73,29 +85,32 @@ void append_value(ByteBuffer& output, const Entry& entry) {
 
 }  // namespace
 
-ByteBuffer encode_dump_payload(const Entry& entry) {
+ByteBuffer encode_dump_payload(KeyReader& reader, const Entry& entry) {
   ByteBuffer payload;
-  append_value_tag(payload, entry.get_type());
-  append_value(payload, entry);
-  append_fixed(payload, kWrittenRdbVersion);
+  const RdbTag tag = select_value_tag(reader, entry);
+  append_tag(payload, tag);
+  append_value(payload, reader, entry);
+  append_fixed(payload,
+               tag == RdbTag::kValkeyExpiringHash ? kValkeyRdbVersion : kWrittenRdbVersion);
   append_fixed(payload, extend_crc64(0, payload.get_view()));
   return payload;
 }
 
-RdbWriter::RdbWriter() {
-  output_.append(format_text("REDIS{:04}", kWrittenRdbVersion));
+RdbWriter::RdbWriter(bool has_field_deadlines) {
+  output_.append(has_field_deadlines ? format_text("VALKEY{:03}", kValkeyRdbVersion)
+                                     : format_text("REDIS{:04}", kWrittenRdbVersion));
   append_tag(output_, RdbTag::kSelectDatabase);
   append_length(output_, 0);
 }
 
-void RdbWriter::append_entry(const Entry& entry) {
-  if (entry.get_deadline() != kNoDeadline) {
+void RdbWriter::append_entry(KeyReader& reader, const Entry& entry) {
+  if (entry.get_key_deadline() != kNoDeadline) {
     append_tag(output_, RdbTag::kDeadlineMilliseconds);
-    append_fixed(output_, to_unix_ms(entry.get_deadline()));
+    append_fixed(output_, to_unix_ms(entry.get_key_deadline()));
   }
-  append_value_tag(output_, entry.get_type());
+  append_tag(output_, select_value_tag(reader, entry));
   append_string(output_, entry.get_key());
-  append_value(output_, entry);
+  append_value(output_, reader, entry);
 }
 
 void RdbWriter::finish_snapshot() {

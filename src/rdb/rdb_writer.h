@@ -1,19 +1,20 @@
 #pragma once
 
-#include "storage/table/entry.h"
+#include "storage/key_reader.h"
 #include "util/byte_buffer.h"
 
 namespace slotkv {
 
-// Returns the reply of DUMP for `entry`.
-ByteBuffer encode_dump_payload(const Entry& entry);
+// Returns the reply of DUMP for `entry`, which `reader` has found.
+ByteBuffer encode_dump_payload(KeyReader& reader, const Entry& entry);
 
 // Encodes a snapshot of database 0 incrementally.
 class RdbWriter {
  public:
-  RdbWriter();
+  // Only with `has_field_deadlines` may entries have any. Redis cannot load that format.
+  explicit RdbWriter(bool has_field_deadlines);
 
-  void append_entry(const Entry& entry);
+  void append_entry(KeyReader& reader, const Entry& entry);
   // Appends the end marker and the checksum. No entry may follow.
   void finish_snapshot();
 

@@ -77,9 +77,6 @@ std::string_view describe_unsupported_rdb_tag(RdbTag tag) {
     case kStream4:
     case kStream5:
       return "a stream";
-    case kValkeyExpiringHash:
-    case kRedisExpiringHash:
-      return "a hash with per-field TTLs";
     case kArray:
       return "an array";
     default:
@@ -92,19 +89,6 @@ void skip_unsupported_rdb_value(RdbInput& input, RdbTag tag) {
     case RdbTag::kModule:
       input.skip_lengths(1);  // Module ID.
       return skip_rdb_module_fields(input);
-    case RdbTag::kValkeyExpiringHash:
-      return input.read_sequence([&] {
-        input.skip_string();
-        input.skip_string();
-        input.skip_bytes(kTimestampBytes);
-      });
-    case RdbTag::kRedisExpiringHash:
-      input.skip_bytes(kTimestampBytes);
-      return input.read_sequence([&] {
-        input.skip_lengths(1);
-        input.skip_string();
-        input.skip_string();
-      });
     case RdbTag::kArray:
       return skip_array(input);
     default:

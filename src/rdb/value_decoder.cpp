@@ -3,6 +3,8 @@
 #include <charconv>
 #include <cmath>
 
+#include "util/text.h"
+
 namespace slotkv {
 namespace {
 
@@ -27,6 +29,8 @@ std::optional<ValueType> find_rdb_value_type(RdbTag tag) {
     case kHashZipmap:
     case kHashZiplist:
     case kHashListpack:
+    case kValkeyExpiringHash:
+    case kRedisExpiringHash:
     case kRedisExpiringHashListpack:
       return ValueType::kHash;
     case kSet:
@@ -53,7 +57,6 @@ RdbValueSupport RdbValueDecoder::decode_value(RdbTag tag, const RdbElementVisito
   visitor_ = &visitor;
   type_ = find_rdb_value_type(tag).value();
   is_within_limits_ = true;
-  has_field_deadline_ = false;
   switch (tag) {
     case kString:
       decode_plain_element(tag);
@@ -78,6 +81,9 @@ RdbValueSupport RdbValueDecoder::decode_value(RdbTag tag, const RdbElementVisito
       input_.skip_bytes(sizeof(int64_t));  // The earliest deadline.
       decode_container(decode_listpack, /*has_deadline_items=*/true);
       break;
+    case kRedisExpiringHash:
+      decode_redis_expiring_hash();
+      break;
     case kListOfZiplists:
       input_.read_sequence([&] { decode_container(decode_ziplist); });
       break;
@@ -87,19 +93,50 @@ RdbValueSupport RdbValueDecoder::decode_value(RdbTag tag, const RdbElementVisito
     default:
       input_.read_sequence([&] { decode_plain_element(tag); });
   }
-  if (has_field_deadline_) {
-    return RdbValueSupport::kFieldDeadline;
-  }
   return is_within_limits_ ? RdbValueSupport::kSupported : RdbValueSupport::kOversizedElement;
 }
 
+RdbElement RdbValueDecoder::read_field() {
+  is_within_limits_ &= input_.read_string(kMaxValueBytes, text_);
+  is_within_limits_ &= input_.read_string(kMaxValueBytes, field_value_);
+  return {text_, field_value_};
+}
+
+UnixTime RdbValueDecoder::make_field_deadline(std::optional<int64_t> unix_ms,
+                                              int64_t persistent_value) {
+  if (unix_ms == persistent_value) {
+    return kNoDeadline;
+  }
+  if (unix_ms.value_or(-1) < 0) {
+    input_.mark_corrupt("the deadline of a field is negative or not an integer");
+  }
+  return make_unix_time(std::clamp<int64_t>(unix_ms.value_or(0), 1, to_unix_ms(kNoDeadline) - 1));
+}
+
+// Each field starts with its deadline less the earliest one plus 1, or with 0 if it has none.
+void RdbValueDecoder::decode_redis_expiring_hash() {
+  const auto earliest_ms = input_.read_fixed<uint64_t>();
+  input_.read_sequence([&] {
+    const uint64_t offset_ms = input_.read_length();
+    RdbElement element = read_field();
+    if (offset_ms != 0) {
+      element.field_deadline = make_field_deadline(earliest_ms + offset_ms - 1, INT64_MAX);
+    }
+    visit_element(element);
+  });
+}
+
 void RdbValueDecoder::decode_plain_element(RdbTag tag) {
+  if (type_ == ValueType::kHash) {
+    RdbElement element = read_field();
+    if (tag == RdbTag::kValkeyExpiringHash) {
+      element.field_deadline = make_field_deadline(input_.read_fixed<int64_t>(), -1);
+    }
+    return visit_element(element);
+  }
   is_within_limits_ &= input_.read_string(kMaxValueBytes, text_);
   RdbElement element{text_};
-  if (tag == RdbTag::kHash) {
-    is_within_limits_ &= input_.read_string(kMaxValueBytes, field_value_);
-    element.field_value = field_value_;
-  } else if (tag == RdbTag::kSortedSet) {
+  if (tag == RdbTag::kSortedSet) {
     element.score = std::bit_cast<double>(input_.read_fixed<uint64_t>());
   } else if (tag == RdbTag::kSortedSetWithTextScores) {
     element.score = read_text_score();
@@ -148,7 +185,11 @@ void RdbValueDecoder::decode_container(CompactDecoder decode_items, bool has_dea
     } else if (++item_count % items_per_pair == 1) {
       text_ = item;
     } else if (has_deadline_items && item_count % items_per_pair == 0) {
-      has_field_deadline_ |= item != "0";
+      visit_element({.text = text_,
+                     .field_value = field_value_,
+                     .field_deadline = make_field_deadline(parse_int64(item), 0)});
+    } else if (has_deadline_items) {
+      field_value_ = item;
     } else if (type_ == ValueType::kHash) {
       visit_element({text_, item});
     } else {

@@ -13,7 +13,7 @@ namespace slotkv {
 std::optional<ValueType> find_rdb_value_type(RdbTag tag);
 
 // Whether slotkv can store a value. If not, the decoder may have omitted elements.
-enum class RdbValueSupport : uint8_t { kSupported, kOversizedElement, kFieldDeadline };
+enum class RdbValueSupport : uint8_t { kSupported, kOversizedElement };
 
 // Decodes values one element at a time, so a collection of any size takes bounded memory.
 class RdbValueDecoder {
@@ -27,6 +27,9 @@ class RdbValueDecoder {
   using CompactDecoder = bool (*)(std::string_view, const CompactItemVisitor&);
 
   void decode_plain_element(RdbTag tag);
+  void decode_redis_expiring_hash();
+  RdbElement read_field();
+  UnixTime make_field_deadline(std::optional<int64_t> unix_ms, int64_t persistent_value);
   void decode_list_node();
   void decode_container(CompactDecoder decode_items, bool has_deadline_items = false);
   double read_text_score();
@@ -41,7 +44,6 @@ class RdbValueDecoder {
   const RdbElementVisitor* visitor_ = nullptr;
   ValueType type_ = ValueType::kString;
   bool is_within_limits_ = true;
-  bool has_field_deadline_ = false;
 };
 
 }  // namespace slotkv

@@ -12,7 +12,8 @@ constexpr size_t kElementOverheadBytes = 32;
 
 class ValueRestorer final : public RdbHandler {
  public:
-  ValueRestorer(KeyWriter& writer, const SlotKey& key) : writer_(writer), key_(key) {}
+  ValueRestorer(KeyWriter& writer, const SlotKey& key, FormatVersion format_version)
+      : writer_(writer), key_(key), format_version_(format_version) {}
 
   // The reply for a failed decoding.
   const Error& get_error() const { return error_; }
@@ -29,6 +30,11 @@ class ValueRestorer final : public RdbHandler {
     if (effect_bytes_ > kMaxEffectBytes) {
       return error_ = make_error("ERR the restored value exceeds {} bytes", kMaxEffectBytes);
     }
+    if (element.field_deadline != kNoDeadline) {
+      if (const Status status = check_field_deadline_support(format_version_); !status) {
+        return error_ = status.get_error();
+      }
+    }
     return insert_rdb_element(writer_, key_, type_, element, element_count_++, deadline_) ? Status{}
                                                                                           : error_;
   }
@@ -37,7 +43,8 @@ class ValueRestorer final : public RdbHandler {
     if (effect_bytes_ == 0) {
       return error_;  // A collection is never empty.
     }
-    if (type_ != ValueType::kString && deadline_ != kNoDeadline) {
+    if (type_ != ValueType::kString && deadline_ != kNoDeadline &&
+        writer_.find_key(key_) != nullptr) {
       writer_.set_deadline(key_, deadline_);
     }
     return {};
@@ -50,6 +57,7 @@ class ValueRestorer final : public RdbHandler {
  private:
   KeyWriter& writer_;
   const SlotKey& key_;
+  FormatVersion format_version_;
   ValueType type_ = ValueType::kString;
   UnixTime deadline_ = kNoDeadline;
   size_t element_count_ = 0;
@@ -60,8 +68,8 @@ class ValueRestorer final : public RdbHandler {
 }  // namespace
 
 Status restore_dump_payload(KeyWriter& writer, const SlotKey& key, std::string_view payload,
-                            UnixTime deadline) {
-  ValueRestorer restorer(writer, key);
+                            UnixTime deadline, FormatVersion format_version) {
+  ValueRestorer restorer(writer, key, format_version);
   const RdbKey rdb_key{.name = key.get_name(), .deadline = deadline};
   return read_dump_payload(payload, rdb_key, restorer) ? Status{} : restorer.get_error();
 }

@@ -5,8 +5,9 @@
 namespace slotkv {
 
 // Creates `key`, which must not be live, from a DUMP `payload` that has a valid footer. An error
-// starts with an error code, and the caller must then roll the changes back.
+// starts with an error code, and the caller must then roll the changes back. A hash
+// whose fields are all expired is not created.
 Status restore_dump_payload(KeyWriter& writer, const SlotKey& key, std::string_view payload,
-                            UnixTime deadline);
+                            UnixTime deadline, FormatVersion format_version = kLatestFormatVersion);
 
 }  // namespace slotkv

@@ -1,5 +1,7 @@
 #include "storage/key_reader.h"
 
+#include "storage/collections/expiring_hash.h"
+
 namespace slotkv {
 namespace {
 
@@ -20,6 +22,28 @@ bool matches_filter(const Entry& entry, const KeyFilter& filter) {
 }
 
 }  // namespace
+
+bool KeyReader::check_field_liveness(UnixTime deadline) {
+  if (deadline > now_ || staging_id_) {
+    depend_on_live_deadline(deadline);
+    return true;
+  }
+  dependency_.latest_expired = std::max(dependency_.latest_expired, deadline);
+  return false;
+}
+
+HashView KeyReader::view_expiring_hash(const Entry& entry) {
+  const UnixTime now = staging_id_ ? UnixTime::min() : now_;
+  const AdjacentDeadlines deadlines = ExpiringHash(entry, now).find_adjacent_deadlines();
+  dependency_.latest_expired = std::max(dependency_.latest_expired, deadlines.latest_expired);
+  depend_on_live_deadline(deadlines.earliest_live);
+  return HashView(entry, now);
+}
+
+std::optional<HashField> KeyReader::find_expiring_field(const Entry& entry, std::string_view name) {
+  const std::optional<HashField> field = ExpiringHash(entry, now_).find_stored_field(name);
+  return field && check_field_liveness(field->deadline) ? field : std::nullopt;
+}
 
 // Must precede every result that skips marked keys.
 void KeyReader::depend_on_marks() {

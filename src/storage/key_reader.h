@@ -59,6 +59,24 @@ class KeyReader {
     return entry;
   }
 
+  // Returns the live fields of the live hash `entry`, and depends on the deadlines of all fields.
+  HashView view_hash(const Entry& entry) {
+    return entry.is_expiring_hash() ? view_expiring_hash(entry) : HashView(entry);
+  }
+  // Returns a live field of `entry`, a live hash or null. Depends on no other field's deadline.
+  std::optional<HashField> find_hash_field(const Entry* entry, std::string_view name) {
+    if (entry == nullptr) {
+      return std::nullopt;
+    }
+    if (entry->is_expiring_hash()) [[unlikely]] {
+      return find_expiring_field(*entry, name);
+    }
+    const std::optional<std::string_view> value = HashView(*entry).find_field(name);
+    return value ? std::optional(HashField{{name, *value}}) : std::nullopt;
+  }
+  // Returns whether a field with `deadline` is live, and depends on that. Staged fields always are.
+  bool check_field_liveness(UnixTime deadline);
+
   // Both are exact. Without a forecast, they take time proportional to the keys that have expired
   // since the expiry index last advanced.
   uint64_t count_keys();
@@ -107,6 +125,8 @@ class KeyReader {
   void depend_on_live_deadline(UnixTime deadline) {
     dependency_.earliest_live = std::min(dependency_.earliest_live, deadline);
   }
+  HashView view_expiring_hash(const Entry& entry);
+  std::optional<HashField> find_expiring_field(const Entry& entry, std::string_view name);
   void depend_on_marks();
   // Every expired key under `summary` must be marked.
   uint64_t count_unmarked_keys(const SlotSummary& summary);

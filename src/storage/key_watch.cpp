@@ -25,9 +25,17 @@ KeyWatch::~KeyWatch() {
   }
 }
 
+size_t KeyWatch::count_live_parts(KeyReader& reader, const SlotKey& key) {
+  const Entry* entry = reader.find_key(key);
+  if (entry == nullptr) {
+    return 0;
+  }
+  return entry->get_type() == ValueType::kHash ? reader.view_hash(*entry).count_fields() : 1;
+}
+
 KeyWatch::Observation KeyWatch::observe_key(KeyReader& reader) const {
   return {registry_->get_generation(), watched_key_->version,
-          reader.find_key(get_slot_key()) != nullptr};
+          count_live_parts(reader, get_slot_key())};
 }
 
 }  // namespace slotkv

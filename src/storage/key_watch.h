@@ -12,17 +12,21 @@ class KeyWatch {
   KeyWatch& operator=(KeyWatch&& other) noexcept;
   ~KeyWatch();
 
+  // Makes `reader` depend on all that a watch of `key` observes, and returns
+  // Observation::live_count.
+  static size_t count_live_parts(KeyReader& reader, const SlotKey& key);
+
   const SlotKey& get_slot_key() const { return watched_key_->key; }
 
   // Returns whether, since construction, the key was written, deleted, flushed, imported or has
-  // expired, its slot has left the shard, or sealed batches were rolled back.
+  // expired wholly or in a field, its slot has left the shard, or sealed batches were rolled back.
   bool has_changed(KeyReader& reader) const { return observe_key(reader) != observation_; }
 
  private:
   struct Observation {
     uint64_t generation = 0;
     uint64_t version = 0;
-    bool is_live = false;
+    size_t live_count = 0;  // Of the fields of a hash, otherwise of the key.
 
     friend bool operator==(const Observation&, const Observation&) = default;
   };

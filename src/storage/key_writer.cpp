@@ -2,6 +2,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "storage/collections/expiring_hash.h"
 #include "storage/collections/large_collection.h"
 #include "storage/collections/packed_collection.h"
 #include "storage/effects/mutation.h"
@@ -85,7 +86,8 @@ void KeyWriter::throw_limit_error() const {
 }
 
 inline void KeyWriter::record_implicit_events(const SlotKey& key, bool is_stored_afterwards) {
-  if (!keyspace_.records_events(kExpiredEvents | kNewEvents) || get_staging_id()) [[likely]] {
+  if (!keyspace_.records_events(kExpiredEvents | kNewEvents | kGenericEvents) || get_staging_id())
+      [[likely]] {
     return;
   }
   if (const Entry* entry = find_stored_entry(key)) {
@@ -122,11 +124,13 @@ void KeyWriter::execute_removal(const SlotKey& key, Effect&& effect) {
 }
 
 // Effects never consult a clock, so one that extends a collection must not find an expired key.
-void KeyWriter::delete_expired_key(const SlotKey& key) {
+const Entry* KeyWriter::delete_expired_key(const SlotKey& key) {
   const Entry* entry = find_stored_entry(key);
   if (entry != nullptr && !check_liveness(*entry)) {
     execute_removal(key, {.kind = EffectKind::kDeleteKey});
+    return nullptr;
   }
+  return entry;
 }
 
 void KeyWriter::delete_stored_key(const SlotKey& key, bool is_rebuilt) {
@@ -178,13 +182,19 @@ void KeyWriter::copy_key(const SlotKey& source, const SlotKey& destination) {
     return;
   }
   copy_large_collection(*entry, destination);
-  if (entry->get_deadline() != kNoDeadline) {
-    set_deadline(destination, entry->get_deadline());
+  if (entry->get_key_deadline() != kNoDeadline) {
+    set_deadline(destination, entry->get_key_deadline());
   }
 }
 
 void KeyWriter::copy_large_collection(const Entry& source, const SlotKey& destination) {
   delete_stored_key(destination, /*is_rebuilt=*/true);
+  if (source.is_expiring_hash()) {
+    const EventSuppression suppression(*this);
+    return view_hash(source).visit_fields([&](const HashField& field) {
+      set_hash_field(destination, field.name, field.value, field.deadline);
+    });
+  }
   const ValueType type = source.get_type();
   const size_t count = count_collection_elements(source);
   const EffectKind kind =
@@ -227,29 +237,60 @@ bool KeyWriter::set_element(const SlotKey& key, ValueType type, CollectionElemen
 bool KeyWriter::delete_element(const SlotKey& key, ValueType type, std::string_view name) {
   const Entry* entry = find_key(key);
   SLOTKV_CHECK(entry == nullptr || entry->get_type() == type);
-  if (entry == nullptr || !HashView(*entry).find_field(name)) {
+  if (!find_hash_field(entry, name)) {
     return false;
   }
   execute_removal(key, {.kind = EffectKind::kDeleteElement, .type = type, .name = name});
   return true;
 }
 
-bool KeyWriter::set_hash_field(const SlotKey& key, std::string_view name, std::string_view value) {
-  return set_element(key, ValueType::kHash, {name, value});
+bool KeyWriter::set_hash_field(const SlotKey& key, std::string_view name, std::string_view value,
+                               UnixTime deadline) {
+  const Entry* entry = delete_expired_key(key);
+  const bool was_expired =
+      entry != nullptr && entry->is_expiring_hash() && record_expired_field(*entry, name);
+  keyspace_.new_field_deadline_count_ += deadline != kNoDeadline;
+  const EffectKind kind =
+      deadline == kNoDeadline ? EffectKind::kSetElement : EffectKind::kSetExpiringField;
+  const bool was_absent = execute_effect(
+      key,
+      {.kind = kind, .type = ValueType::kHash, .name = name, .value = value, .time = deadline});
+  return was_absent || was_expired;
+}
+
+bool KeyWriter::record_expired_field(const Entry& hash, std::string_view name) {
+  const std::optional<HashField> field = ExpiringHash(hash, {}).find_stored_field(name);
+  if (!field || check_field_liveness(field->deadline)) {
+    return false;
+  }
+  keyspace_.record_field_expiry(hash.get_key(), field->deadline);
+  return true;
+}
+
+void KeyWriter::set_field_deadline(const SlotKey& key, std::string_view name, UnixTime deadline) {
+  ++keyspace_.new_field_deadline_count_;
+  execute_effect(key, {.kind = EffectKind::kSetFieldDeadline,
+                       .type = ValueType::kHash,
+                       .name = name,
+                       .time = deadline});
 }
 
 size_t KeyWriter::set_hash_fields(const SlotKey& key,
-                                  std::span<const std::string_view> names_and_values) {
+                                  std::span<const std::string_view> names_and_values,
+                                  UnixTime deadline) {
   SLOTKV_CHECK(names_and_values.size() % 2 == 0);
   if (find_key(key) == nullptr) {
     PackedCollectionBuilder builder;
     for (size_t index = 0; index < names_and_values.size(); index += 2) {
-      builder.append_element({names_and_values[index], names_and_values[index + 1]});
+      const CollectionElement element{names_and_values[index], names_and_values[index + 1]};
+      deadline == kNoDeadline ? builder.append_element(element)
+                              : builder.append_field({element, deadline});
     }
     // The encoding is invalid if a name repeats.
     if (!builder.has_overflowed() &&
         PackedCollection(builder.get_bytes()).is_valid(ValueType::kHash)) {
-      execute_effect(key, {.kind = EffectKind::kSetCollection,
+      execute_effect(key, {.kind = deadline == kNoDeadline ? EffectKind::kSetCollection
+                                                           : EffectKind::kSetExpiringHash,
                            .type = ValueType::kHash,
                            .value = builder.get_bytes()});
       return names_and_values.size() / 2;
@@ -257,7 +298,8 @@ size_t KeyWriter::set_hash_fields(const SlotKey& key,
   }
   size_t added_count = 0;
   for (size_t index = 0; index < names_and_values.size(); index += 2) {
-    added_count += set_hash_field(key, names_and_values[index], names_and_values[index + 1]);
+    added_count +=
+        set_hash_field(key, names_and_values[index], names_and_values[index + 1], deadline);
   }
   return added_count;
 }

@@ -15,6 +15,14 @@ struct UnitLimits {
   uint64_t max_total_bytes = 0;  // Those, the undo records and the copies of the effects.
 };
 
+// Fails unless a shard of `version` can store field deadlines.
+inline Status check_field_deadline_support(FormatVersion version) {
+  if (version < kFormatVersion2) {
+    return Error{"ERR field TTLs need a shard of format version 2: finish the upgrade first"};
+  }
+  return {};
+}
+
 // The primitives that change keys. Each one records an effect and an undo record in the Keyspace,
 // and aborts the process if a served key's slot is not stable. Arguments may point into entries.
 //
@@ -103,11 +111,15 @@ class KeyWriter : public KeyReader {
   void rename_key(const SlotKey& source, const SlotKey& destination);
 
   // The key must be a live hash, or not live, which creates a hash. Returns whether the field is
-  // new.
-  bool set_hash_field(const SlotKey& key, std::string_view name, std::string_view value);
+  // new. A field deadline must satisfy check_field_liveness, and needs format version 2.
+  bool set_hash_field(const SlotKey& key, std::string_view name, std::string_view value,
+                      UnixTime deadline = kNoDeadline);
   // Equals set_hash_field for each pair, but creates a small hash with a single effect. Returns the
   // number of new fields.
-  size_t set_hash_fields(const SlotKey& key, std::span<const std::string_view> names_and_values);
+  size_t set_hash_fields(const SlotKey& key, std::span<const std::string_view> names_and_values,
+                         UnixTime deadline = kNoDeadline);
+  // The field must be live.
+  void set_field_deadline(const SlotKey& key, std::string_view name, UnixTime deadline);
   // The key must be a live hash, or not live. Deleting the last field deletes the key. Returns
   // whether the field existed.
   bool delete_hash_field(const SlotKey& key, std::string_view name);
@@ -160,9 +172,12 @@ class KeyWriter : public KeyReader {
   template <typename Function>
   void run_removal(const Function& remove);
   void execute_removal(const SlotKey& key, Effect&& effect);
-  void delete_expired_key(const SlotKey& key);
+  // Returns the live entry of `key`, or null.
+  const Entry* delete_expired_key(const SlotKey& key);
   void delete_stored_key(const SlotKey& key, bool is_rebuilt);
   void copy_large_collection(const Entry& source, const SlotKey& destination);
+  // Precedes the replacement of a field. Returns whether it is stored but expired.
+  bool record_expired_field(const Entry& hash, std::string_view name);
   bool set_element(const SlotKey& key, ValueType type, CollectionElement element);
   bool delete_element(const SlotKey& key, ValueType type, std::string_view name);
 

@@ -96,25 +96,51 @@ void Keyspace::append_event(KeyEvent event, std::string_view key) {
       {.kind = EffectKind::kKeyEvent, .key = key, .index = static_cast<uint64_t>(event)});
 }
 
+void Keyspace::record_expiry(const Entry& entry) {
+  if (entry.get_deadline() == entry.get_key_deadline()) {
+    return record_event(KeyEvent::kExpired, entry.get_key());
+  }
+  record_event(KeyEvent::kHexpired, entry.get_key());
+  record_event(KeyEvent::kDel, entry.get_key());
+}
+
+void Keyspace::record_field_expiry(std::string_view key, UnixTime /*deadline*/) {
+  record_event(KeyEvent::kHexpired, key);
+}
+
 bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count) {
   const SlotSummaryTree& summaries = state_.tables.get_summary_tree();
   const auto is_reclaimable = [](const SlotSummary& summary) {
     return summary.reclaimable_key_count > 0;
   };
   state_.tables.validate_marks(now);
-  const bool has_unmarked_keys = !state_.tables.mark_expired_keys(now, max_key_count);
+  bool has_unmarked_keys = !state_.tables.mark_expired_keys(now, max_key_count);
+  // Deleting as many fields again as were added lets a backlog shrink under a high write rate.
+  constexpr size_t kMaxExtraFieldCount = 4096;
+  const size_t extra_field_count =
+      std::min(std::exchange(new_field_deadline_count_, 0), kMaxExtraFieldCount);
+  std::vector<const Entry*> hashes;
+  size_t slot_count = 0;
   reclaimed_entries_.clear();
   for (std::optional<Slot> slot = summaries.find_next_slot(0, is_reclaimable);
-       slot && reclaimed_entries_.size() < max_key_count;
+       slot && reclaimed_entries_.size() < max_key_count &&
+       slot_count < max_key_count + extra_field_count;
        slot = summaries.find_next_slot(slot->value + 1, is_reclaimable)) {
     state_.tables.find_served_table(*slot)->collect_marked_entries(max_key_count,
                                                                    reclaimed_entries_);
+    state_.tables.collect_due_hashes(now, *slot, (max_key_count + 1) / 2 + extra_field_count,
+                                     hashes);
+    ++slot_count;
   }
   for (const Entry* entry : reclaimed_entries_) {
     SLOTKV_CHECK(entry->is_expired(now));
     record_expiry(*entry);
     execute_key_effect({.kind = EffectKind::kDeleteKey, .key = entry->get_key()},
                        get_hasher().make_key(entry->get_key()));
+  }
+  if (!hashes.empty()) {
+    reclaim_expired_fields(hashes, now, max_key_count + extra_field_count);
+    has_unmarked_keys = !state_.tables.mark_expired_keys(now, max_key_count + hashes.size());
   }
   return has_unmarked_keys || is_reclaimable(summaries.get_total());
 }

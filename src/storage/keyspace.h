@@ -114,9 +114,10 @@ class Keyspace {
   void drop_staging(StagingId staging_id);
   void set_record(std::string_view name, std::string_view value);
   void delete_record(std::string_view name);
-  // Deletes up to `max_key_count` expired keys of stable slots. Returns whether more may be due.
+  // Deletes up to `max_key_count` expired keys of stable slots, and about as many expired fields.
+  // Returns whether more may be due.
   bool reclaim_expired_keys(UnixTime now, size_t max_key_count);
-  // Returns whether a served key that is not known to be expired may be expired at `time`.
+  // Returns whether a served key or field that is not known to be expired may be expired at `time`.
   bool may_expire_keys_by(UnixTime time) const {
     return is_bound_due(state_.tables.get_summary_tree().get_total().deadline_bound, time);
   }
@@ -226,8 +227,16 @@ class Keyspace {
   void execute_structural_effect(const Effect& effect, MergeConflicts* conflicts = nullptr);
 
   [[gnu::noinline]] void append_event(KeyEvent event, std::string_view key);
+  // Precedes the deletion or replacement of fields of `key`, of which the last expired at
+  // `deadline`.
+  void record_field_expiry(std::string_view key, UnixTime deadline);
   // Precedes the deletion or replacement of the served, expired `entry`.
-  void record_expiry(const Entry& entry) { record_event(KeyEvent::kExpired, entry.get_key()); }
+  void record_expiry(const Entry& entry);
+
+  // Each of `hashes` is live and has expired fields.
+  void reclaim_expired_fields(std::span<const Entry* const> hashes, UnixTime now,
+                              size_t max_field_count);
+  void delete_hash_fields(const SlotKey& key, std::span<const CollectionElement> fields);
 
   uint64_t get_allocated_bytes() const { return state_.context.allocator.get_allocated_bytes(); }
   // Follows each mutation, with the allocated bytes before it. So memory grows only while there is
@@ -252,6 +261,7 @@ class Keyspace {
   KeyEventFlags event_classes_ = 0;
   StreamRegistry streams_;
   std::vector<const Entry*> reclaimed_entries_;  // Kept for its capacity.
+  size_t new_field_deadline_count_ = 0;          // Since the last reclaim_expired_keys.
 };
 
 }  // namespace slotkv

@@ -82,12 +82,13 @@ uint64_t digest_entry(const Entry& entry) {
       return true;
     });
   } else {
-    HashView(entry).visit_fields([&](CollectionElement element) {
-      digest += mix_bytes(mix_bytes(0, element.name), element.value);
+    HashView(entry).visit_fields([&](const HashField& field) {
+      const uint64_t seed = to_unix_ms(field.deadline) ^ to_unix_ms(kNoDeadline);
+      digest += mix_bytes(mix_bytes(seed, field.name), field.value);
     });
   }
   digest = mix_number(digest, static_cast<uint64_t>(entry.get_type()));
-  return mix_bytes(mix_number(digest, to_unix_ms(entry.get_deadline())), entry.get_key());
+  return mix_bytes(mix_number(digest, to_unix_ms(entry.get_key_deadline())), entry.get_key());
 }
 
 uint64_t digest_table(StagingId staging_id, const EntryTable& table) {

@@ -10,8 +10,8 @@
 namespace slotkv {
 
 // Counts the writes to each watched key. Undoing a write restores the count, so a transaction that
-// is rolled back fails no watcher. Deletions are not counted: KeyWatch sees them as a change of
-// liveness, which ignores the reclaiming of a key that was already expired.
+// is rolled back fails no watcher. Deletions of keys and hash fields are not counted: KeyWatch sees
+// them as a change of liveness, which ignores the reclaiming of what was already expired.
 class WatchRegistry {
  public:
   struct WatchedKey : boost::intrusive::list_base_hook<

@@ -5,8 +5,9 @@ import time
 import pytest
 
 from faults.conftest import LOG_SETTINGS
-from harness import convert_to_dict, run_program, wait_until
+from harness import convert_to_dict, make_key, run_program, wait_until
 from harness.programs import RELEASE_DIRECTORY, get_program
+from harness.transfers import get_migration_states, start_migration
 
 pytestmark = pytest.mark.skipif(
     not RELEASE_DIRECTORY.exists(), reason="scripts/build_release.sh needs the git history"
@@ -82,6 +83,27 @@ def test_old_replica_applies_bitmap_and_hyperloglog_writes(start_cluster):
 
     assert expected[0] == expected[1]
     assert old_node.execute("MGET", "a", "b", "c") == expected
+
+
+def test_field_ttls_never_reach_an_old_node(old_cluster):
+    shard, old_shard = old_cluster.shards
+    key = make_key(0, "cart")
+    command = ["HSETEX", key, "EX", 1000, "FIELDS", 1, "seat", "A12"]
+    upgrade_node(shard, shard.nodes[0])
+    make_primary(shard, shard.nodes[0])
+    with shard.nodes[0].connect() as client:
+        assert "finish the upgrade first" in str(client.try_execute(*command))
+    for node in shard.nodes[1:]:
+        upgrade_node(shard, node)
+    wait_for_shard_version(shard)
+    assert old_cluster.execute(*command) == 1
+
+    start_migration(shard, old_shard, range(1))
+
+    wait_until(lambda: get_migration_states(shard) == ["failed"], "the migration fails")
+    primary = shard.wait_for_primary()
+    assert "finish the upgrade first" in str(primary.execute("CLUSTER", "GETSLOTMIGRATIONS"))
+    assert primary.execute("HTTL", key, "FIELDS", 1, "seat")[0] > 0
 
 
 def test_mixed_shard_survives_crashes_and_an_empty_disk(old_cluster, start_load):

@@ -22,10 +22,13 @@ void write_every_type(Keyspace& keyspace, StagingId staging_id, const std::strin
   writer.write_string_range(hasher.make_key("{a}string"), 2, value);
   for (const std::string& name : {value, std::string("other")}) {
     writer.set_hash_field(hasher.make_key("{a}hash"), name, value);
+    writer.set_hash_field(hasher.make_key("{a}cart"), name, value, kNow + 1s);
     writer.add_set_member(hasher.make_key("{a}set"), name);
     writer.set_sorted_set_score(hasher.make_key("{a}zset"), name, 1.5);
     writer.insert_list_item(hasher.make_key("{a}list"), 0, name);
   }
+  writer.set_field_deadline(hasher.make_key("{a}cart"), "other", kNoDeadline);
+  writer.copy_key(hasher.make_key("{a}cart"), hasher.make_key("{a}copy"));
   writer.set_list_item(hasher.make_key("{a}list"), 1, "item");
   writer.erase_list_items(hasher.make_key("{a}list"), 0, 1);
   writer.copy_key(hasher.make_key("{a}hash"), hasher.make_key("{a}copy"));
@@ -39,6 +42,7 @@ void run_input(std::string_view input) {
   std::ignore = keyspace.apply_effects(input);
   const uint64_t digest = keyspace.compute_digest();
   std::ignore = keyspace.stage_effects(kStagingId, get_slots(), input);
+  keyspace.reclaim_expired_keys(kNow + 1s, /*max_key_count=*/100);
   SLOTKV_CHECK(keyspace.verify_invariants());
   keyspace.seal_batch();
   keyspace.roll_back_batches();
@@ -60,7 +64,8 @@ std::vector<std::string> make_corpus() {
     keyspace.seal_batch();
 
     ByteBuffer chunk;
-    SlotStream(keyspace, get_slots(), SIZE_MAX).read_chunk(/*target_bytes=*/100'000, chunk);
+    SlotStream(keyspace, get_slots(), SIZE_MAX, kLatestFormatVersion)
+        .read_chunk(/*target_bytes=*/100'000, chunk);
     corpus.emplace_back(chunk.get_view());
   }
   return corpus;

@@ -47,7 +47,7 @@ void restore_input(std::string_view input) {
   }
   SLOTKV_CHECK(keyspace.verify_invariants());
   const uint64_t digest = keyspace.compute_digest();
-  const ByteBuffer payload = encode_dump_payload(*writer.find_key(key));
+  const ByteBuffer payload = encode_dump_payload(writer, *writer.find_key(key));
   writer.delete_key(key);
   SLOTKV_CHECK(has_valid_dump_footer(payload.get_view()));
   SLOTKV_CHECK(restore_dump_payload(writer, key, payload.get_view(), kNoDeadline));

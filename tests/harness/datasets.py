@@ -3,7 +3,7 @@
 import random
 from collections.abc import Iterable
 
-from checker.resp import Argument, Command, Reply, convert_to_dict
+from checker.resp import Argument, Client, Command, Reply, convert_to_dict
 from harness.cluster import Cluster
 from harness.keys import execute_in_batches, scan_keys
 from harness.node import Node
@@ -71,8 +71,11 @@ def read_contents(*servers: Node | ReferenceServer) -> Contents:
                 name, *options = _READ_COMMANDS[type_name]
                 commands += [[name, key, *options], ["PEXPIRETIME", key]]
             replies = iter(execute_in_batches(client, commands))
-        for key, type_name in zip(keys, types, strict=True):
-            contents[key] = (type_name, _normalize_value(type_name, next(replies)), next(replies))
+            for key, type_name in zip(keys, types, strict=True):
+                value = _normalize_value(type_name, next(replies))
+                if isinstance(value, dict):
+                    _add_field_deadlines(client, key, value)
+                contents[key] = (type_name, value, next(replies))
     return contents
 
 
@@ -85,6 +88,15 @@ def assert_equal_contents(actual: Contents, expected: Contents) -> None:
     for key in sorted(actual.keys() | expected.keys()):
         if actual.get(key) != expected.get(key):
             raise AssertionError(f"{key!r}: {actual.get(key)!r:.300} != {expected.get(key)!r:.300}")
+
+
+def _add_field_deadlines(client: Client, key: str, fields: dict[str, object]) -> None:
+    """Replaces the value of each field that has a deadline with a pair of both."""
+    deadlines = client.try_execute("HPEXPIRETIME", key, "FIELDS", len(fields), *fields)
+    if not str(deadlines).startswith("ERR unknown command"):
+        for name, deadline_ms in zip(fields, deadlines, strict=True):
+            if deadline_ms != -1:
+                fields[name] = (fields[name], deadline_ms)
 
 
 def _normalize_value(type_name: str, reply: Reply) -> object:

@@ -215,15 +215,15 @@ def test_unsupported_writes_are_listed_when_skipped(
     cluster, start_reference, start_following, cutover_path
 ):
     source = start_reference("valkey")
-    source.execute_all([["HSET", "hash", "f", "v"], ["SET", "leaving", 1]])
+    source.execute_all([["SET", "leaving", 1]])
     run = start_following(cluster, source, "--skip-unsupported")
-    script = "HEXPIRE hash 99 FIELDS 1 f; MOVE leaving 1; SELECT 1; SET arriving 1; MOVE arriving 0"
+    script = "XADD stream * f v; MOVE leaving 1; SELECT 1; SET arriving 1; MOVE arriving 0"
     source.execute_all([command.split() for command in script.split(";")])
 
     cutover_path.touch()
     output = run.wait_for_exit()
 
-    assert "Skipped: key 'hash' has a hash with per-field TTLs" in output
+    assert "Skipped: key 'stream' has a stream" in output
     assert "Skipped: key 'leaving' has a write to database 1" in output
     assert list(read_cluster_contents(cluster)) == ["arriving"]
 
@@ -234,15 +234,43 @@ def test_writes_to_a_skipped_key_create_no_partial_value(
 ):
     source = start_reference("valkey", "--dual-channel-replication-enabled", "yes")
     for key in ("extended", "trimmed"):
-        source.execute("HSET", key, "expiring", 1, "permanent", 2)
-        source.execute("HEXPIRE", key, 1000, "FIELDS", 1, "expiring")
+        source.execute("HSET", key, "oversized", "x" * (2**26 + 1), "small", 2)
     run = start_following(cluster, source, "--skip-unsupported")
-    source.execute_all([["HSET", "extended", "added", 3], ["HDEL", "trimmed", "expiring"]])
+    source.execute_all([["HSET", "extended", "added", 3], ["HDEL", "trimmed", "oversized"]])
 
     cutover_path.touch()
     run.wait_for_exit()
 
     assert read_cluster_contents(cluster) == {"trimmed": read_contents(source)["trimmed"]}
+
+
+@pytest.mark.parametrize("name", ["redis", "valkey"])
+def test_fields_that_expire_or_are_renewed_while_staged_arrive_as_on_the_source(
+    cluster, start_reference, start_following, cutover_path, name
+):
+    source = start_reference(name)
+    source.execute("DEBUG", "SET-ACTIVE-EXPIRE", 0)
+    run = start_following(cluster, source)
+    writes = """HLEN @; HSET @ f 2; HSETNX @ f 2; HINCRBY @ f 2; HINCRBYFLOAT @ f 2;
+        HSETEX @ KEEPTTL FIELDS 1 f 2; HSETEX @ FNX EX 9999 FIELDS 1 f 2;
+        HGETEX @ EX 9999 FIELDS 2 f g; HGETEX @ PERSIST FIELDS 2 f g;
+        HEXPIRE @ 9999 FIELDS 2 f g; HPERSIST @ FIELDS 2 f g; HGETDEL @ FIELDS 1 f"""
+    commands = [
+        [word if word != "@" else write.strip() for word in write.split()]
+        for write in writes.split(";")
+    ]
+    for _, key, *_ in commands:
+        creation = ["HSETEX", key, "PX", 50, "FIELDS", 2, "f", 1, "g", 1]
+        source.execute_all(
+            [["MULTI"], creation, ["HEXPIRE", key, 5000, "FIELDS", 1, "g"], ["EXEC"]]
+        )
+    time.sleep(0.06)
+    source.execute_all(commands)
+
+    cutover_path.touch()
+    run.wait_for_exit()
+
+    assert read_cluster_contents(cluster) == read_contents(source)
 
 
 def test_following_survives_a_lost_source_link_and_a_target_failover(

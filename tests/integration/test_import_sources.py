@@ -127,10 +127,6 @@ def write_unsupported_keys(source, name):
     script = """XADD stream 1-1 f v; XADD stream 2-1 f v; XGROUP CREATE stream group 0;
         XREADGROUP GROUP group consumer STREAMS stream >"""
     reasons = {"stream": "a stream"}
-    if name != "debian-redis":
-        for key, value in (("small", "v"), ("large", "v" * 100)):
-            script += f"; HSET {key} f {value} g 1; HEXPIRE {key} 1000 FIELDS 1 f"
-            reasons[key] = "a hash with per-field TTLs"
     if name == "redis":
         script += """; XNACK stream group FAIL IDS 1 1-1; XADD stream IDMP producer id * f v;
             ARSET array 5 1 1.5 abc long-element-of-an-array; ARINSERT array x"""

@@ -9,7 +9,9 @@ namespace slotkv::simulation {
 // Draws rows of the command table, and arguments on the keys of one group from their templates.
 class CommandGenerator {
  public:
-  CommandGenerator(World& world, const KeyGroup& group);
+  // Omits the commands that a shard of `format_version` refuses.
+  CommandGenerator(World& world, const KeyGroup& group,
+                   FormatVersion format_version = kLatestFormatVersion);
 
   // Returns every key that the commands can create.
   static std::vector<std::string> list_keys(const KeyGroup& group);

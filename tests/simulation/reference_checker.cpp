@@ -35,6 +35,9 @@ std::string format_comparable(const Reply& reply, Comparison comparison, bool is
     case Comparison::kUnorderedPairs:
       return format_unordered(reply, 2);
     case Comparison::kTimeToLive:
+      if (reply.elements.size() == 1) {  // Of one field.
+        return format_comparable(reply.elements[0], comparison, is_time_exact);
+      }
       return std::to_string(is_time_exact ? reply.integer : std::min<int64_t>(reply.integer, 0));
     case Comparison::kShape:
       return format_text("type={} size={}", static_cast<int>(reply.type), reply.elements.size());
@@ -81,11 +84,13 @@ class ReferenceChecker {
     }
     Status status = run_operation(read, time_, /*is_time_exact=*/false);
     const auto matches_at_deadline = [&](const std::string& key) {
-      const UnixTime deadline =
-          make_unix_time(reference_.run_command({"PEXPIRETIME", key}, time_).integer);
-      return deadline > time_ &&
-             deadline <= World::to_wall_time(read.end_time + clock_tolerance_) &&
-             run_operation(read, deadline, /*is_time_exact=*/false);
+      const UnixTime end_time = World::to_wall_time(read.end_time + clock_tolerance_);
+      for (UnixTime time = time_; (time = reference_.find_next_deadline(key, time)) <= end_time;) {
+        if (run_operation(read, time, /*is_time_exact=*/false)) {
+          return true;
+        }
+      }
+      return false;
     };
     return status || std::ranges::any_of(keys_, matches_at_deadline) ? Status{} : status;
   }

@@ -39,4 +39,9 @@ Reply ReferenceKeyspace::run_command(const Command& command, UnixTime now) {
   return client::copy_reply(parser.get_reply());
 }
 
+UnixTime ReferenceKeyspace::find_next_deadline(std::string_view key, UnixTime now) const {
+  const Entry* entry = KeyReader(keyspace_, now).find_key(keyspace_.get_hasher().make_key(key));
+  return entry == nullptr ? kNoDeadline : entry->get_next_deadline(now);
+}
+
 }  // namespace slotkv::simulation

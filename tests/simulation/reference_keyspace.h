@@ -14,6 +14,8 @@ class ReferenceKeyspace {
   explicit ReferenceKeyspace(std::span<const Slot> slots);
 
   Reply run_command(const Command& command, UnixTime now);
+  // Returns the first instant after `now` at which `key` or a field of it expires, or kNoDeadline.
+  UnixTime find_next_deadline(std::string_view key, UnixTime now) const;
 
  private:
   Keyspace keyspace_{/*hash_seed=*/1};

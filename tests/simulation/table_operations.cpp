@@ -68,6 +68,7 @@ std::vector<Command> list_table_key_reads(const KeyGroup& group) {
     commands.insert(commands.end(), {{"PEXPIRETIME", key},
                                      {"GET", key},
                                      {"HGETALL", key},
+                                     {"HPEXPIRETIME", key, "FIELDS", "4", "m0", "m1", "m2", "m3"},
                                      {"LRANGE", key, "0", "-1"},
                                      {has_random_members ? "SCARD" : "SMEMBERS", key},
                                      {"ZRANGE", key, "0", "-1", "WITHSCORES"}});

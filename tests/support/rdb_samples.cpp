@@ -33,9 +33,10 @@ std::vector<RdbSample> list_rdb_samples() {
       {"11 0f 0f000000 0200 816102 83696e6604 ff", "a=inf "},
       {"12 02 01 0161 02 09 09000000 ffff 7f01 ff", "a 127 "},
       {"14 0c 0c000000 0100 f200008004 ff", "-8388608 "},
-      {"18 0000000000000000 01 01 0161 0162", "a hash with per-field TTLs"},
+      {"16 02 0161 0162 0900000000000000 0163 0164 ffffffffffffffff", "a@9=b c=d "},
+      {"18 0500000000000000 02 03 0161 0162 00 0163 0164", "a@7=b c=d "},
       {"19 0000000000000000 0f 0f000000 0300 816102 816202 0001 ff", "a=b "},
-      {"19 0100000000000000 0f 0f000000 0300 816102 816202 0101 ff", "a hash with per-field TTLs"},
+      {"19 0100000000000000 0f 0f000000 0300 816102 816202 0101 ff", "a@1=b "},
       {"1c 01 00 05 00 0161", "an array"},
   };
   for (RdbSample& sample : samples) {
@@ -53,7 +54,8 @@ std::string decode_hexadecimal(std::string_view digits) {
 std::string add_dump_footer(std::string_view encoded) {
   ByteBuffer payload;
   payload.append(encoded);
-  append_fixed(payload, kMaxRedisRdbVersion);
+  const bool is_valkey = encoded.starts_with(static_cast<char>(RdbTag::kValkeyExpiringHash));
+  append_fixed(payload, is_valkey ? kValkeyRdbVersion : kMaxRedisRdbVersion);
   append_fixed(payload, extend_crc64(0, payload.get_view()));
   return std::string(payload.get_view());
 }

@@ -9,38 +9,6 @@ namespace {
 
 using ConditionKind = WriteCondition::Kind;
 
-struct DeadlineOption {
-  enum class Kind : uint8_t { kKeep, kPersist, kExplicit };
-
-  Kind kind = Kind::kKeep;
-  TimeFormat format;
-  std::string_view text;
-};
-
-std::optional<DeadlineOption> consume_deadline_option(OptionReader& reader,
-                                                      AssignmentSyntax syntax) {
-  using enum DeadlineOption::Kind;
-  if (reader.consume_keyword("ex", 1)) {
-    return {{kExplicit, kRelativeSeconds, reader.consume_argument()}};
-  }
-  if (reader.consume_keyword("px", 1)) {
-    return {{kExplicit, kRelativeMilliseconds, reader.consume_argument()}};
-  }
-  if (reader.consume_keyword("exat", 1)) {
-    return {{kExplicit, kUnixSeconds, reader.consume_argument()}};
-  }
-  if (reader.consume_keyword("pxat", 1)) {
-    return {{kExplicit, kUnixMilliseconds, reader.consume_argument()}};
-  }
-  if (syntax == AssignmentSyntax::kGetex && reader.consume_keyword("persist")) {
-    return {{kPersist}};
-  }
-  if (syntax != AssignmentSyntax::kGetex && reader.consume_keyword("keepttl")) {
-    return {{kKeep}};
-  }
-  return std::nullopt;
-}
-
 std::optional<WriteCondition> consume_condition(OptionReader& reader, AssignmentSyntax syntax) {
   if (syntax == AssignmentSyntax::kGetex) {
     return std::nullopt;
@@ -99,8 +67,9 @@ Result<AssignmentOptions> parse_assignment_options(const CommandContext& context
   AssignmentOptions options;
   std::optional<DeadlineOption> deadline;
   for (OptionReader reader(context.arguments, first_index); reader.has_more();) {
-    if (const std::optional<DeadlineOption> next = consume_deadline_option(reader, syntax)) {
-      if (deadline && (deadline->kind != next->kind || deadline->format != next->format)) {
+    if (const std::optional<DeadlineOption> next =
+            consume_deadline_option(reader, syntax != AssignmentSyntax::kGetex)) {
+      if (deadline && deadline->contradicts_option(*next)) {
         return make_error(kSyntaxError);
       }
       deadline = next;

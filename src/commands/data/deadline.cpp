@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "commands/argument_parsing.h"
-
 namespace slotkv {
 
 Result<UnixTime> parse_deadline(const CommandContext& context, std::string_view text,
@@ -17,6 +15,40 @@ Result<UnixTime> parse_deadline(const CommandContext& context, std::string_view 
                       to_lower_case(context.arguments[0]));
   }
   return make_unix_time(std::clamp<int64_t>(unix_ms, 0, to_unix_ms(kNoDeadline) - 1));
+}
+
+int64_t convert_deadline(const CommandContext& context, UnixTime deadline, TimeFormat format) {
+  if (deadline == kNoDeadline) {
+    return -1;
+  }
+  const int64_t base_ms = format.is_relative ? to_unix_ms(context.now) : 0;
+  const uint64_t time_ms = std::max<int64_t>(to_unix_ms(deadline) - base_ms, 0);
+  return static_cast<int64_t>((time_ms + format.unit_ms / 2) / format.unit_ms);
+}
+
+Result<DeadlineCondition> parse_deadline_condition(Arguments arguments) {
+  DeadlineCondition condition;
+  for (OptionReader reader(arguments, 3); reader.has_more();) {
+    if (reader.consume_keyword("nx")) {
+      condition.requires_persistent = true;
+    } else if (reader.consume_keyword("xx")) {
+      condition.requires_expiring = true;
+    } else if (reader.consume_keyword("gt")) {
+      condition.requires_later = true;
+    } else if (reader.consume_keyword("lt")) {
+      condition.requires_earlier = true;
+    } else {
+      return make_error("ERR Unsupported option {}", sanitize_text(reader.consume_argument()));
+    }
+  }
+  if (condition.requires_persistent &&
+      (condition.requires_expiring || condition.requires_later || condition.requires_earlier)) {
+    return Error{"ERR NX and XX, GT or LT options at the same time are not compatible"};
+  }
+  if (condition.requires_later && condition.requires_earlier) {
+    return Error{"ERR GT and LT options at the same time are not compatible"};
+  }
+  return condition;
 }
 
 }  // namespace slotkv

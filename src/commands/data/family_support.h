@@ -61,7 +61,7 @@ inline void write_string_or_null(const Entry* entry, ReplyWriter& reply) {
 
 // The deadline that a command keeps when it changes `entry` or, if that is null, creates the key.
 inline UnixTime get_kept_deadline(const Entry* entry) {
-  return entry != nullptr ? entry->get_deadline() : kNoDeadline;
+  return entry != nullptr ? entry->get_key_deadline() : kNoDeadline;
 }
 
 inline constexpr KeyPositions kOneKey{.first = 1, .last = 1};

@@ -3,6 +3,7 @@
 
 #include "commands/data/arithmetic.h"
 #include "commands/data/family_support.h"
+#include "commands/data/field_list.h"
 #include "commands/data/pair_reply.h"
 #include "commands/data/sampling.h"
 #include "commands/data/scan_options.h"
@@ -10,20 +11,27 @@
 namespace slotkv {
 namespace {
 
-// `entry` is a hash or null in these three functions.
+// `entry` is a hash or null in these four functions.
 
-std::optional<std::string_view> find_field(const Entry* entry, std::string_view name) {
-  return entry != nullptr ? entry->get_hash().find_field(name) : std::nullopt;
+void write_field_value(KeyReader& reader, const Entry* entry, std::string_view name,
+                       ReplyWriter& reply) {
+  const std::optional<HashField> field = reader.find_hash_field(entry, name);
+  field ? reply.write_bulk_string(field->value) : reply.write_null();
 }
 
-size_t count_fields(const Entry* entry) {
-  return entry != nullptr ? entry->get_hash().count_fields() : 0;
+// Returns the field that an increment changes.
+HashField find_counter(WriteContext& context, const Entry* entry) {
+  return context.writer.find_hash_field(entry, context.arguments[2]).value_or(HashField{{{}, "0"}});
 }
 
-void visit_fields(const Entry* entry, ElementEncoding encoding, ReplyWriter& reply,
-                  const std::function<void(HashField)>& visitor) {
-  if (entry != nullptr && admit_value(*entry, encoding, reply)) {
-    entry->get_hash().visit_fields(visitor);
+size_t count_fields(KeyReader& reader, const Entry* entry) {
+  return entry != nullptr ? reader.view_hash(*entry).count_fields() : 0;
+}
+
+void visit_fields(KeyReader& reader, const Entry* entry, ElementEncoding encoding,
+                  ReplyWriter& reply, const std::function<void(const HashField&)>& visitor) {
+  if (entry != nullptr && admit_value(reader, *entry, encoding, reply)) {
+    reader.view_hash(*entry).visit_fields(visitor);
   }
 }
 
@@ -51,7 +59,7 @@ void execute_hmset(WriteContext& context, ReplyWriter& reply) {
 // HSETNX key field value
 void execute_hsetnx(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
-  if (find_field(entry, context.arguments[2])) {
+  if (context.writer.find_hash_field(entry, context.arguments[2])) {
     return reply.write_integer(0);
   }
   context.writer.set_hash_field(context.keys[0], context.arguments[2], context.arguments[3]);
@@ -70,19 +78,14 @@ void execute_hdel(WriteContext& context, ReplyWriter& reply) {
 
 // HGETDEL key FIELDS numfields field [field ...]
 void execute_hgetdel(WriteContext& context, ReplyWriter& reply) {
-  const Arguments names = context.arguments.subspan(4);
-  SLOTKV_ASSIGN_OR_REPLY(const int64_t field_count, parse_integer(context.arguments[3]), reply);
-  if (field_count != std::ssize(names)) {
-    return reply.write_error(
-        "ERR numfields should be greater than 0 and match the provided number of fields");
-  }
+  SLOTKV_ASSIGN_OR_REPLY(const Arguments names, parse_field_list(context.arguments, 2), reply);
   if (!equals_ignoring_case(context.arguments[2], "fields")) {
     return reply.write_error(kSyntaxError);
   }
   SLOTKV_REPLY_IF_ERROR(find_hash(context), reply);
   reply.write_array_header(names.size());
   for (const std::string_view name : names) {
-    reply.write_optional_string(find_field(context.writer.find_key(context.keys[0]), name));
+    write_field_value(context.writer, context.writer.find_key(context.keys[0]), name, reply);
     context.writer.delete_hash_field(context.keys[0], name);
   }
 }
@@ -91,11 +94,12 @@ void execute_hgetdel(WriteContext& context, ReplyWriter& reply) {
 void execute_hincrby(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const int64_t increment, parse_integer(context.arguments[3]), reply);
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
-  const std::string_view text = find_field(entry, context.arguments[2]).value_or("0");
+  const HashField field = find_counter(context, entry);
   SLOTKV_ASSIGN_OR_REPLY(const int64_t value,
-                         parse_integer(text, "ERR hash value is not an integer"), reply);
+                         parse_integer(field.value, "ERR hash value is not an integer"), reply);
   SLOTKV_ASSIGN_OR_REPLY(const int64_t sum, add_integers(value, increment), reply);
-  context.writer.set_hash_field(context.keys[0], context.arguments[2], IntegerText(sum).get_view());
+  context.writer.set_hash_field(context.keys[0], context.arguments[2], IntegerText(sum).get_view(),
+                                field.deadline);
   reply.write_integer(sum);
 }
 
@@ -107,18 +111,18 @@ void execute_hincrbyfloat(WriteContext& context, ReplyWriter& reply) {
     return reply.write_error("ERR value is NaN or Infinity");
   }
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
-  const std::string_view text = find_field(entry, context.arguments[2]).value_or("0");
+  const HashField field = find_counter(context, entry);
   SLOTKV_ASSIGN_OR_REPLY(const long double value,
-                         parse_long_double(text, "ERR hash value is not a float"), reply);
+                         parse_long_double(field.value, "ERR hash value is not a float"), reply);
   SLOTKV_ASSIGN_OR_REPLY(const std::string sum, format_float_sum(value, increment), reply);
-  context.writer.set_hash_field(context.keys[0], context.arguments[2], sum);
+  context.writer.set_hash_field(context.keys[0], context.arguments[2], sum, field.deadline);
   reply.write_bulk_string(sum);
 }
 
 // HGET key field
 void execute_hget(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
-  reply.write_optional_string(find_field(entry, context.arguments[2]));
+  write_field_value(context.reader, entry, context.arguments[2], reply);
 }
 
 // HMGET key field [field ...]
@@ -126,35 +130,37 @@ void execute_hmget(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
   reply.write_array_header(context.arguments.size() - 2);
   for (const std::string_view name : context.arguments.subspan(2)) {
-    reply.write_optional_string(find_field(entry, name));
+    write_field_value(context.reader, entry, name, reply);
   }
 }
 
 // HEXISTS key field
 void execute_hexists(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
-  reply.write_integer(find_field(entry, context.arguments[2]).has_value());
+  reply.write_integer(context.reader.find_hash_field(entry, context.arguments[2]).has_value());
 }
 
 // HSTRLEN key field
 void execute_hstrlen(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
-  reply.write_count(find_field(entry, context.arguments[2]).value_or("").size());
+  const std::optional<HashField> field =
+      context.reader.find_hash_field(entry, context.arguments[2]);
+  reply.write_count(field ? field->value.size() : 0);
 }
 
 // HLEN key
 void execute_hlen(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
-  reply.write_count(count_fields(entry));
+  reply.write_count(count_fields(context.reader, entry));
 }
 
 // HGETALL key
 void execute_hgetall(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
-  reply.write_map_header(count_fields(entry));
+  reply.write_map_header(count_fields(context.reader, entry));
   constexpr ElementEncoding kEncoding{.includes_value = true,
                                       .min_overhead_bytes = 2 * ReplyWriter::kMinBulkFramingBytes};
-  visit_fields(entry, kEncoding, reply, [&reply](HashField field) {
+  visit_fields(context.reader, entry, kEncoding, reply, [&reply](const HashField& field) {
     reply.write_bulk_string(field.name);
     reply.write_bulk_string(field.value);
   });
@@ -163,17 +169,17 @@ void execute_hgetall(ReadContext& context, ReplyWriter& reply) {
 // HKEYS key
 void execute_hkeys(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
-  reply.write_array_header(count_fields(entry));
-  visit_fields(entry, {}, reply,
-               [&reply](HashField field) { reply.write_bulk_string(field.name); });
+  reply.write_array_header(count_fields(context.reader, entry));
+  visit_fields(context.reader, entry, {}, reply,
+               [&reply](const HashField& field) { reply.write_bulk_string(field.name); });
 }
 
 // HVALS key
 void execute_hvals(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
-  reply.write_array_header(count_fields(entry));
-  visit_fields(entry, {.includes_name = false, .includes_value = true}, reply,
-               [&reply](HashField field) { reply.write_bulk_string(field.value); });
+  reply.write_array_header(count_fields(context.reader, entry));
+  visit_fields(context.reader, entry, {.includes_name = false, .includes_value = true}, reply,
+               [&reply](const HashField& field) { reply.write_bulk_string(field.value); });
 }
 
 // HSCAN key cursor [MATCH pattern] [COUNT count] [NOVALUES]
@@ -185,11 +191,12 @@ void execute_hscan(ReadContext& context, ReplyWriter& reply) {
   }
   std::vector<HashField> fields;
   const uint64_t next_cursor =
-      scan.entry->get_hash().scan_fields(scan.cursor, scan.options.count, [&](HashField field) {
-        if (scan.options.matches_pattern(context.reader, field.name)) {
-          fields.push_back(field);
-        }
-      });
+      context.reader.view_hash(*scan.entry)
+          .scan_fields(scan.cursor, scan.options.count, [&](const HashField& field) {
+            if (scan.options.matches_pattern(context.reader, field.name)) {
+              fields.push_back(field);
+            }
+          });
   write_scan_header(kElementCursorCodec.encode_cursor(context.reader, next_cursor),
                     fields.size() * (scan.options.omits_values ? 1 : 2), reply);
   for (const HashField& field : fields) {
@@ -204,7 +211,7 @@ Result<std::vector<HashField>> sample_fields(const HashView& hash, const SampleR
                                              Random& random, const KeyReader& reader) {
   const auto list_fields = [&hash] {
     std::vector<HashField> fields;
-    hash.visit_fields([&fields](HashField field) { fields.push_back(field); });
+    hash.visit_fields([&fields](const HashField& field) { fields.push_back(field); });
     return fields;
   };
   const auto draw_field = [&] {
@@ -219,7 +226,8 @@ Result<std::vector<HashField>> sample_fields(const HashView& hash, const SampleR
 void execute_hrandfield(ReadContext& context, ReplyWriter& reply) {
   if (context.arguments.size() == 2) {
     SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_hash(context), reply);
-    return entry ? reply.write_bulk_string(entry->get_hash().sample_field(context.random).name)
+    return entry ? reply.write_bulk_string(
+                       context.reader.view_hash(*entry).sample_field(context.random).name)
                  : reply.write_null();
   }
   SLOTKV_ASSIGN_OR_REPLY(const SampleRequest request,
@@ -228,9 +236,10 @@ void execute_hrandfield(ReadContext& context, ReplyWriter& reply) {
   if (entry == nullptr) {
     return reply.write_array_header(0);
   }
-  SLOTKV_ASSIGN_OR_REPLY(const std::vector<HashField> fields,
-                         sample_fields(entry->get_hash(), request, context.random, context.reader),
-                         reply);
+  SLOTKV_ASSIGN_OR_REPLY(
+      const std::vector<HashField> fields,
+      sample_fields(context.reader.view_hash(*entry), request, context.random, context.reader),
+      reply);
   write_pair_array_header(fields.size(), request.includes_values, reply);
   for (const HashField& field : fields) {
     write_pair_name(field.name, request.includes_values, reply);

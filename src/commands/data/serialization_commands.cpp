@@ -13,8 +13,9 @@ void execute_dump(ReadContext& context, ReplyWriter& reply) {
   const Entry* entry = context.reader.find_key(context.keys[0]);
   if (entry == nullptr) {
     reply.write_null();
-  } else if (admit_value(*entry, {.includes_value = true, .min_overhead_bytes = 1}, reply)) {
-    reply.write_bulk_string(encode_dump_payload(*entry).get_view());
+  } else if (admit_value(context.reader, *entry, {.includes_value = true, .min_overhead_bytes = 1},
+                         reply)) {
+    reply.write_bulk_string(encode_dump_payload(context.reader, *entry).get_view());
   }
 }
 
@@ -50,10 +51,14 @@ Result<RestoreOptions> parse_restore_options(Arguments arguments) {
   return options;
 }
 
+// Also checks the payload's footer, which Valkey reports before an overflow of the deadline.
 Result<UnixTime> parse_restore_deadline(const CommandContext& context, TimeFormat format) {
   SLOTKV_ASSIGN_OR_RETURN(const int64_t time_ms, parse_integer(context.arguments[2]));
   if (time_ms < 0) {
     return Error{"ERR Invalid TTL value, must be >= 0"};
+  }
+  if (!has_valid_dump_footer(context.arguments[3])) {
+    return Error{"ERR DUMP payload version or checksum are wrong"};
   }
   return time_ms == 0 ? kNoDeadline : parse_deadline(context, context.arguments[2], format);
 }
@@ -68,19 +73,18 @@ void execute_restore(WriteContext& context, ReplyWriter& reply) {
   }
   SLOTKV_ASSIGN_OR_REPLY(const UnixTime deadline,
                          parse_restore_deadline(context, options.time_format), reply);
-  if (!has_valid_dump_footer(payload)) {
-    return reply.write_error("ERR DUMP payload version or checksum are wrong");
-  }
   if (has_deadline_passed(context, deadline)) {
     delete_key_with_event(context.writer, key);
     // Only restoring the value validates it.
     const KeyWriter::EventSuppression suppression(context.writer);
-    reply.write_status(restore_dump_payload(context.writer, key, payload, kNoDeadline));
+    reply.write_status(
+        restore_dump_payload(context.writer, key, payload, kNoDeadline, context.format_version));
     context.writer.delete_key(key);
     return;
   }
   context.writer.delete_key(key);
-  SLOTKV_REPLY_IF_ERROR(restore_dump_payload(context.writer, key, payload, deadline), reply);
+  SLOTKV_REPLY_IF_ERROR(
+      restore_dump_payload(context.writer, key, payload, deadline, context.format_version), reply);
   context.writer.record_event(KeyEvent::kRestore, key);
   reply.write_ok();
 }

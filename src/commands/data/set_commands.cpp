@@ -169,7 +169,7 @@ void execute_smismember(ReadContext& context, ReplyWriter& reply) {
 void execute_smembers(ReadContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const Entry* entry, find_set(context), reply);
   reply.write_set_header(count_members(entry));
-  if (entry != nullptr && admit_value(*entry, {}, reply)) {
+  if (entry != nullptr && admit_value(context.reader, *entry, {}, reply)) {
     entry->get_set().visit_members(
         [&reply](std::string_view name) { reply.write_bulk_string(name); });
   }

@@ -33,7 +33,8 @@ class ReplyMeter {
 
 }  // namespace
 
-bool admit_value(const Entry& entry, ElementEncoding encoding, ReplyWriter& reply) {
+bool admit_value(KeyReader& reader, const Entry& entry, ElementEncoding encoding,
+                 ReplyWriter& reply) {
   if (!entry.is_large()) [[likely]] {
     return true;
   }
@@ -43,11 +44,12 @@ bool admit_value(const Entry& entry, ElementEncoding encoding, ReplyWriter& repl
   if (entry.get_type() == ValueType::kList) {
     return admit_range(entry, {0, count_collection_elements(entry)}, encoding, reply);
   }
-  ReplyMeter meter(count_collection_elements(entry), encoding, reply);
+  const HashView elements = reader.view_hash(entry);
+  ReplyMeter meter(elements.count_fields(), encoding, reply);
   bool has_more = !meter.can_hold_contents(entry);
   for (uint64_t cursor = 0; has_more && meter.is_within_limit(); has_more = cursor != 0) {
-    cursor = HashView(entry).scan_fields(cursor, kMeasuredGroupSize,
-                                         [&meter](HashField field) { meter.add_element(field); });
+    cursor = elements.scan_fields(cursor, kMeasuredGroupSize,
+                                  [&meter](HashField field) { meter.add_element(field); });
   }
   return meter.is_within_limit();
 }

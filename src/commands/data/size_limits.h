@@ -4,7 +4,7 @@
 
 #include "commands/data/index_range.h"
 #include "protocol/reply_writer.h"
-#include "storage/table/entry.h"
+#include "storage/key_reader.h"
 
 namespace slotkv {
 
@@ -29,7 +29,8 @@ struct ElementEncoding {
 // elements only if the value is large enough to exceed the limit, and only up to the limit.
 //
 // The first takes a value of any type, and the second a list or sorted set.
-bool admit_value(const Entry& entry, ElementEncoding encoding, ReplyWriter& reply);
+bool admit_value(KeyReader& reader, const Entry& entry, ElementEncoding encoding,
+                 ReplyWriter& reply);
 bool admit_range(const Entry& entry, IndexRange range, ElementEncoding encoding,
                  ReplyWriter& reply);
 

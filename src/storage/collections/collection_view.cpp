@@ -2,6 +2,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "storage/collections/expiring_hash.h"
 #include "storage/collections/large_collection.h"
 #include "storage/collections/packed_collection.h"
 #include "util/check.h"
@@ -78,9 +79,21 @@ void prefetch_members(const Entry* collection, std::span<const ScoredMember> gro
   collection->get_large_collection().prefetch_elements(elements);
 }
 
-size_t HashView::count_fields() const { return count_collection_elements(*entry_); }
+bool HashView::has_field_deadlines() const {
+  return entry_->is_expiring_hash() &&
+         ExpiringHash(*entry_, now_).find_adjacent_deadlines().earliest_live != kNoDeadline;
+}
+
+size_t HashView::count_fields() const {
+  return entry_->is_expiring_hash() ? ExpiringHash(*entry_, now_).count_live_fields()
+                                    : count_collection_elements(*entry_);
+}
 
 std::optional<std::string_view> HashView::find_field(std::string_view name) const {
+  if (entry_->is_expiring_hash()) [[unlikely]] {
+    const std::optional<HashField> field = ExpiringHash(*entry_, now_).find_stored_field(name);
+    return field && !field->is_expired(now_) ? std::optional(field->value) : std::nullopt;
+  }
   if (entry_->is_large()) {
     const Entry* element = entry_->get_large_collection().find_element(name);
     return element == nullptr ? std::nullopt : std::optional(element->get_string());
@@ -90,15 +103,22 @@ std::optional<std::string_view> HashView::find_field(std::string_view name) cons
   return iterator == packed.end() ? std::nullopt : std::optional((*iterator).value);
 }
 
-void HashView::visit_fields(const std::function<void(HashField)>& visitor) const {
+void HashView::visit_fields(const std::function<void(const HashField&)>& visitor) const {
+  if (entry_->is_expiring_hash()) [[unlikely]] {
+    return ExpiringHash(*entry_, now_).visit_live_fields(visitor);
+  }
   scan_fields(0, SIZE_MAX, visitor);
 }
 
 uint64_t HashView::scan_fields(uint64_t cursor, size_t count,
-                               const std::function<void(HashField)>& visitor) const {
+                               const std::function<void(const HashField&)>& visitor) const {
   if (!entry_->is_large()) {
+    if (entry_->is_expiring_hash()) [[unlikely]] {
+      ExpiringHash(*entry_, now_).visit_live_fields(visitor);
+      return 0;
+    }
     for (const CollectionElement element : PackedCollection(entry_->get_payload())) {
-      visitor(element);
+      visitor({element});
     }
     return 0;
   }
@@ -109,17 +129,22 @@ uint64_t HashView::scan_fields(uint64_t cursor, size_t count,
     cursor = table.scan_entries(cursor, count, MarkedEntries::kInclude, elements);
     count -= std::min(count, elements.size());
     for (const Entry* element : elements) {
-      visitor(element->get_element());
+      if (!element->is_expired(now_)) {
+        visitor(element->get_field());
+      }
     }
   }
   return cursor < kEndTablePosition ? cursor : 0;
 }
 
 HashField HashView::sample_field(Random& random) const {
-  if (entry_->is_large()) {
-    return entry_->get_large_collection().get_table().sample_unmarked_entry(random)->get_element();
+  if (entry_->is_expiring_hash()) {
+    return ExpiringHash(*entry_, now_).sample_live_field(random);
   }
-  return get_element_at(*entry_, random.draw_below(count_fields()));
+  if (entry_->is_large()) {
+    return entry_->get_large_collection().get_table().sample_unmarked_entry(random)->get_field();
+  }
+  return {get_element_at(*entry_, random.draw_below(count_fields()))};
 }
 
 void SetView::visit_members(const std::function<void(std::string_view)>& visitor) const {
@@ -128,7 +153,7 @@ void SetView::visit_members(const std::function<void(std::string_view)>& visitor
 
 uint64_t SetView::scan_members(uint64_t cursor, size_t count,
                                const std::function<void(std::string_view)>& visitor) const {
-  return fields_.scan_fields(cursor, count, [&](HashField field) { visitor(field.name); });
+  return fields_.scan_fields(cursor, count, [&](const HashField& field) { visitor(field.name); });
 }
 
 size_t SortedSetView::count_members() const { return count_collection_elements(*entry_); }
@@ -179,8 +204,8 @@ void SortedSetView::visit_members(size_t first_rank, size_t count, VisitOrder or
 
 uint64_t SortedSetView::scan_members(uint64_t cursor, size_t count,
                                      const std::function<void(ScoredMember)>& visitor) const {
-  return HashView(*entry_).scan_fields(cursor, count,
-                                       [&](HashField field) { visitor(decode_member(field)); });
+  return HashView(*entry_).scan_fields(
+      cursor, count, [&](const HashField& field) { visitor(decode_member(field)); });
 }
 
 ScoredMember SortedSetView::sample_member(Random& random) const {

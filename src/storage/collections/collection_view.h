@@ -9,6 +9,7 @@
 #include <span>
 #include <string_view>
 
+#include "util/clock.h"
 #include "util/random.h"
 
 namespace slotkv {
@@ -22,7 +23,11 @@ struct CollectionElement {
   std::string_view value;
 };
 
-using HashField = CollectionElement;
+struct HashField : CollectionElement {
+  UnixTime deadline = kNoDeadline;  // Never before the epoch.
+
+  bool is_expired(UnixTime now) const { return deadline <= now; }
+};
 
 struct ScoredMember {
   std::string_view name;
@@ -42,19 +47,23 @@ void prefetch_members(const Entry* collection, std::span<const ScoredMember> gro
 // An element that is present during a whole iteration is visited at least once. Each sample
 // function draws uniformly.
 
+// Omits the fields that are expired at `now`. Commands get it from KeyReader::view_hash.
 class HashView {
  public:
-  explicit HashView(const Entry& entry) : entry_(&entry) {}
+  explicit HashView(const Entry& entry, UnixTime now = UnixTime::min())
+      : entry_(&entry), now_(now) {}
 
+  bool has_field_deadlines() const;
   size_t count_fields() const;
   std::optional<std::string_view> find_field(std::string_view name) const;
-  void visit_fields(const std::function<void(HashField)>& visitor) const;
+  void visit_fields(const std::function<void(const HashField&)>& visitor) const;
   uint64_t scan_fields(uint64_t cursor, size_t count,
-                       const std::function<void(HashField)>& visitor) const;
+                       const std::function<void(const HashField&)>& visitor) const;
   HashField sample_field(Random& random) const;
 
  private:
   const Entry* entry_;
+  UnixTime now_;
 };
 
 class SetView {

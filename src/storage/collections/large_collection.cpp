@@ -23,26 +23,43 @@ void LargeCollection::prefetch_elements(std::span<const CollectionElement> eleme
   }
 }
 
+Entry* LargeCollection::put_element(Entry* element, uint64_t hash) {
+  Entry* old_element = table_.put_entry(element, hash);
+  if (element->get_deadline() != kNoDeadline) {
+    table_.mark_entry(element->get_key(), hash);
+  }
+  return old_element;
+}
+
 Entry* LargeCollection::exchange_element(std::string_view name, Entry* element) {
   const uint64_t hash = hasher_.hash_bytes(name);
   Entry* old_element =
-      element != nullptr ? table_.put_entry(element, hash) : table_.erase_entry(name, hash);
-  if (type_ == ValueType::kSortedSet) {
-    if (old_element != nullptr) {
-      sequence_.erase_entry(find_rank(old_element->get_element()));
-    }
-    if (element != nullptr) {
-      sequence_.insert_entry(find_rank(element->get_element()), element);
-    }
+      element != nullptr ? put_element(element, hash) : table_.erase_entry(name, hash);
+  if (is_ranked(old_element)) {
+    sequence_.erase_entry(find_sequence_index(*old_element));
+  }
+  if (is_ranked(element)) {
+    sequence_.insert_entry(find_sequence_index(*element), element);
   }
   return old_element;
 }
 
 Entry* LargeCollection::relink_element(Entry* copy) {
-  if (type_ == ValueType::kSortedSet) {
-    sequence_.replace_entry(find_rank(copy->get_element()), copy);
+  if (is_ranked(copy)) {
+    sequence_.replace_entry(find_sequence_index(*copy), copy);
   }
-  return table_.put_entry(copy, hasher_.hash_bytes(copy->get_key()));
+  return put_element(copy, hasher_.hash_bytes(copy->get_key()));
+}
+
+size_t LargeCollection::find_sequence_index(const Entry& element) const {
+  if (type_ == ValueType::kSortedSet) {
+    return find_rank(element.get_element());
+  }
+  return sequence_.find_partition_index(
+      [&element, deadline = element.get_deadline()](const Entry* other) {
+        return other->get_deadline() == deadline ? other->get_key() < element.get_key()
+                                                 : other->get_deadline() < deadline;
+      });
 }
 
 size_t LargeCollection::find_rank(CollectionElement element) const {
@@ -65,14 +82,15 @@ size_t LargeCollection::drain_elements(std::vector<Entry*>& elements) {
 bool LargeCollection::is_consistent() const {
   size_t index = 0;
   bool is_ordered = true;
-  sequence_.visit_entries(0, sequence_.count_entries(), VisitOrder::kAscending,
-                          [&](const Entry& element) {
-                            is_ordered = find_element(element.get_key()) == &element &&
-                                         find_rank(element.get_element()) == index++;
-                            return is_ordered;
-                          });
+  sequence_.visit_entries(
+      0, sequence_.count_entries(), VisitOrder::kAscending, [&](const Entry& element) {
+        is_ordered = find_element(element.get_key()) == &element && is_ranked(&element) &&
+                     find_sequence_index(element) == index++;
+        return is_ordered;
+      });
   return is_ordered && table_.is_consistent() && items_.is_consistent() && count_elements() > 0 &&
-         (type_ != ValueType::kSortedSet || index == count_elements());
+         index ==
+             (type_ == ValueType::kSortedSet ? count_elements() : table_.count_marked_entries());
 }
 
 size_t count_collection_elements(const Entry& entry) {

@@ -8,6 +8,9 @@ namespace slotkv {
 
 // A collection that exceeds the packed encoding. A list is an ItemTree. Otherwise each element is a
 // string entry in a table, and a sorted set also keeps its elements in a sequence.
+//
+// The fields of a hash that have a deadline are marked in the table, and are in the sequence by
+// ascending (deadline, name).
 class LargeCollection {
  public:
   LargeCollection(StorageContext& context, ValueType type)
@@ -43,7 +46,7 @@ class LargeCollection {
   ItemTree& get_items() { return items_; }
   const ItemTree& get_items() const { return items_; }
 
-  // The number of elements that have an index: all of a list or sorted set, otherwise none.
+  // The number of elements that have an index: all of a list or sorted set, and expiring fields.
   size_t count_ordered_elements() const { return items_.count_items() + sequence_.count_entries(); }
   // Moves the tree nodes at `index` out of partly used slabs. Returns the next index to pass.
   size_t compact_nodes(size_t index) {
@@ -59,6 +62,14 @@ class LargeCollection {
   bool is_consistent() const;
 
  private:
+  bool is_ranked(const Entry* element) const {
+    return element != nullptr &&
+           (type_ == ValueType::kSortedSet || element->get_deadline() != kNoDeadline);
+  }
+  // Returns the index in the sequence of an element that is_ranked.
+  size_t find_sequence_index(const Entry& element) const;
+  Entry* put_element(Entry* element, uint64_t hash);
+
   EntryTable table_;
   EntrySequence sequence_;
   ItemTree items_;

@@ -42,6 +42,14 @@ bool PackedCollection::is_valid(ValueType type) const {
   return true;
 }
 
+bool PackedCollection::is_valid_expiring_hash() const {
+  bool has_deadlines = is_valid(ValueType::kHash);
+  for (Iterator iterator = begin(); has_deadlines && iterator != end(); ++iterator) {
+    has_deadlines = (*iterator).value.size() >= kPackedDeadlineBytes;
+  }
+  return has_deadlines;
+}
+
 size_t PackedCollection::count_elements() const {
   size_t count = 0;
   for (Iterator iterator = begin(); iterator != end(); ++iterator) {
@@ -73,6 +81,19 @@ void PackedCollectionBuilder::append_element(CollectionElement element) {
   append_bytes({header.data(), header.size()});
   append_bytes(element.name);
   append_bytes(element.value);
+}
+
+void PackedCollectionBuilder::append_field(const HashField& field) {
+  const size_t value_size = field.value.size() + kPackedDeadlineBytes;
+  const int64_t unix_ms = std::min(to_unix_ms(field.deadline), kNoPackedDeadline);
+  const size_t value_size_offset = size_ + 1;
+  append_element(field);
+  append_bytes({reinterpret_cast<const char*>(&unix_ms), kPackedDeadlineBytes});
+  has_overflowed_ |=
+      value_size > UINT8_MAX || (unix_ms == kNoPackedDeadline && field.deadline != kNoDeadline);
+  if (!has_overflowed_) {
+    buffer_[value_size_offset] = static_cast<char>(value_size);
+  }
 }
 
 void PackedCollectionBuilder::append_range(PackedCollection::Iterator first,

@@ -33,6 +33,19 @@ inline bool is_ranked_before(CollectionElement left, CollectionElement right) {
 // Returns whether a collection of `type` can hold an element with `value`.
 bool is_valid_element_value(ValueType type, std::string_view value);
 
+// In a packed expiring hash, each element's value ends with the field's deadline: 48 bits of Unix
+// milliseconds, all of them set for a persistent field.
+inline constexpr size_t kPackedDeadlineBytes = 6;
+inline constexpr int64_t kNoPackedDeadline = (int64_t{1} << 48) - 1;
+
+inline HashField decode_packed_field(CollectionElement element) {
+  element.value.remove_suffix(kPackedDeadlineBytes);
+  // The load starts two bytes early, at worst in the element's header.
+  const auto unix_ms = static_cast<int64_t>(
+      load_fixed<uint64_t>(element.value.data() + element.value.size() - 2) >> 16);
+  return {element, unix_ms == kNoPackedDeadline ? kNoDeadline : make_unix_time(unix_ms)};
+}
+
 // Reads the encoding of small collections: for each element, a one-byte name size, a one-byte value
 // size, the name and the value. Sorted sets and lists are in rank order, others in insertion order.
 // The encoding and its limits are part of the effect format.
@@ -66,6 +79,7 @@ class PackedCollection {
 
   // Checks untrusted bytes. Every other function requires a valid or empty encoding.
   bool is_valid(ValueType type) const;
+  bool is_valid_expiring_hash() const;
 
   Iterator begin() const { return Iterator(bytes_.data()); }
   Iterator end() const { return Iterator(bytes_.data() + bytes_.size()); }
@@ -82,6 +96,8 @@ class PackedCollection {
 class PackedCollectionBuilder {
  public:
   void append_element(CollectionElement element);
+  // For an expiring hash.
+  void append_field(const HashField& field);
   void append_range(PackedCollection::Iterator first, PackedCollection::Iterator last);
 
   // Returns whether the elements exceed the limits of the encoding, which invalidates get_bytes.

@@ -52,6 +52,10 @@ constexpr auto kFieldsByKind = std::to_array<uint16_t>({
     kName | kValue,                           // kMessage
     kName | kValue,                           // kShardMessage
     kKey | kValue | kIndex | kCount,          // kSpliceString
+    kKey | kValue | kType,                    // kSetExpiringHash
+    kKey | kName | kValue | kType,            // kSetExpiringField
+    kKey | kName | kType,                     // kSetFieldDeadline
+    kKey | kValue | kType | kCount,           // kAddExpiringFields
 });
 
 // Bounds the encoding of an effect, apart from the bytes of its key, name and value.
@@ -104,15 +108,15 @@ void read_numeric_fields(ByteReader& reader, Effect& effect, unsigned fields) {
   }
 }
 
-[[gnu::noinline]] bool is_valid_element_batch(ValueType type, std::string_view batch,
-                                              uint64_t expected_count) {
+[[gnu::noinline]] bool is_valid_element_batch(Effect effect) {
   uint64_t count = 0;
-  for (ByteReader reader(batch); !reader.is_at_end(); ++count) {
-    if (!is_valid_element_value(type, read_batched_element(reader).value) || reader.has_failed()) {
+  for (ByteReader reader(effect.value); !reader.is_at_end(); ++count) {
+    if (!is_valid_element_value(effect.type, read_batched_field(effect.kind, reader).value) ||
+        reader.has_failed()) {
       return false;
     }
   }
-  return type != ValueType::kString && count > 0 && count == expected_count;
+  return effect.type != ValueType::kString && count > 0 && count == effect.count;
 }
 
 // Checks everything that does not depend on the state of the keyspace.
@@ -121,6 +125,7 @@ bool is_well_formed(const Effect& effect) {
       effect.value.size() > kMaxValueBytes) {
     return false;
   }
+  const bool is_hash = effect.type == ValueType::kHash;
   const bool has_named_elements =
       effect.type != ValueType::kString && effect.type != ValueType::kList;
   switch (effect.kind) {
@@ -134,7 +139,14 @@ bool is_well_formed(const Effect& effect) {
     case EffectKind::kSetElement:
       return has_named_elements && is_valid_element_value(effect.type, effect.value);
     case EffectKind::kAddElements:
-      return is_valid_element_batch(effect.type, effect.value, effect.count);
+      return is_valid_element_batch(effect);
+    case EffectKind::kSetExpiringHash:
+      return is_hash && PackedCollection(effect.value).is_valid_expiring_hash();
+    case EffectKind::kSetExpiringField:
+    case EffectKind::kSetFieldDeadline:
+      return is_hash && effect.time >= UnixTime{};
+    case EffectKind::kAddExpiringFields:
+      return is_hash && is_valid_element_batch(effect);
     case EffectKind::kDeleteElement:
       return has_named_elements;
     case EffectKind::kInsertListItem:

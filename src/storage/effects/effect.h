@@ -48,6 +48,11 @@ enum class EffectKind : uint8_t {
   kMessage = 21,       // PUBLISH of `value` to the channel `name`.
   kShardMessage = 22,  // The same for SPUBLISH.
   kSpliceString = 23,  // From format version 2. Replaces `count` bytes at `index` with `value`.
+  // Field deadlines, from format version 2.
+  kSetExpiringHash = 24,    // Like kSetCollection, with a deadline after each field's value.
+  kSetExpiringField = 25,   // Like kSetElement. The time is the field's deadline.
+  kSetFieldDeadline = 26,   // Of the existing field `name`.
+  kAddExpiringFields = 27,  // Like kAddElements, with a deadline after each element.
 };
 
 // A decoded effect. Each kind uses a few of the fields. Does not own its bytes.
@@ -62,12 +67,15 @@ struct Effect {
   std::string_view value;
   uint64_t index = 0;  // Into a string or list.
   uint64_t count = 0;
-  UnixTime time = kNoDeadline;  // A key's deadline, or the instant of a publication.
+  UnixTime time = kNoDeadline;  // A key's or field's deadline, or the instant of a publication.
   SlotStatus status;
 
   bool has_key() const {
     return kind <= EffectKind::kRenameKey || kind == EffectKind::kAddElements ||
-           kind == EffectKind::kSpliceString;
+           kind == EffectKind::kSpliceString || has_field_deadlines();
+  }
+  bool has_field_deadlines() const {
+    return kind >= EffectKind::kSetExpiringHash && kind <= EffectKind::kAddExpiringFields;
   }
   bool is_notification() const {
     return kind >= EffectKind::kKeyEvent && kind <= EffectKind::kShardMessage;
@@ -81,12 +89,14 @@ struct Effect {
 inline Effect make_inline_entry_effect(const Entry& entry, std::string_view key,
                                        StagingId staging_id) {
   const bool is_string = entry.get_type() == ValueType::kString;
-  return {.kind = is_string ? EffectKind::kSetString : EffectKind::kSetCollection,
+  const EffectKind collection_kind =
+      entry.is_expiring_hash() ? EffectKind::kSetExpiringHash : EffectKind::kSetCollection;
+  return {.kind = is_string ? EffectKind::kSetString : collection_kind,
           .type = entry.get_type(),
           .staging_id = staging_id,
           .key = key,
           .value = entry.get_payload(),
-          .time = entry.get_deadline()};
+          .time = entry.get_key_deadline()};
 }
 
 // The value of a kAddElements effect is a sequence of elements in this encoding.
@@ -96,6 +106,18 @@ inline void append_batched_element(CollectionElement element, ByteBuffer& batch)
 }
 inline CollectionElement read_batched_element(ByteReader& reader) {
   return {reader.read_sized_bytes(), reader.read_sized_bytes()};
+}
+// In kAddExpiringFields, a varint follows each element: its deadline plus one, or zero for none.
+inline void append_batched_deadline(UnixTime deadline, ByteBuffer& batch) {
+  append_varint(batch, deadline == kNoDeadline ? 0 : to_unix_ms(deadline) + 1);
+}
+inline HashField read_batched_field(EffectKind kind, ByteReader& reader) {
+  const CollectionElement element = read_batched_element(reader);
+  const uint64_t number = kind == EffectKind::kAddExpiringFields ? reader.read_varint() : 0;
+  if (number > INT64_MAX) {
+    reader.mark_failed();
+  }
+  return {element, number == 0 ? kNoDeadline : make_unix_time(static_cast<int64_t>(number - 1))};
 }
 
 void encode_effect(const Effect& effect, ByteBuffer& output);

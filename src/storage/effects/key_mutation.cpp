@@ -1,5 +1,6 @@
 #include <boost/container/static_vector.hpp>
 
+#include "storage/collections/expiring_hash.h"
 #include "storage/collections/large_collection.h"
 #include "storage/collections/large_string.h"
 #include "storage/collections/packed_collection.h"
@@ -42,6 +43,12 @@ void transfer_value_ownership(TableStore& tables, const EntryLocation& source,
   tables.exchange_entry(target.id, target.entry->get_key(), target.hash, target.entry);
 }
 
+// KeyWatch sees the deletion of a live key or field as a change of their number.
+bool signals_watches(const Effect& effect) {
+  return !effect.staging_id && effect.kind != EffectKind::kDeleteKey &&
+         (effect.kind != EffectKind::kDeleteElement || effect.type != ValueType::kHash);
+}
+
 // Applies one effect to one key. An inline entry is replaced by a modified copy. A large entry is
 // modified in place, and never becomes inline again.
 class KeyMutation {
@@ -57,6 +64,11 @@ class KeyMutation {
       case EffectKind::kSetCollection:
         return replace_entry(Entry::create_inline(state_.context, effect_.type, effect_.key,
                                                   effect_.value, effect_.time));
+      case EffectKind::kSetExpiringHash:
+        return replace_entry(
+            Entry::create_expiring_hash(state_.context, effect_.key, effect_.value, effect_.time));
+      case EffectKind::kAddExpiringFields:
+        return add_batched_fields();
       case EffectKind::kDeleteKey:
         return replace_entry(nullptr);
       case EffectKind::kAddElements:
@@ -91,7 +103,10 @@ class KeyMutation {
   using Iterator = PackedCollection::Iterator;
 
   TableId get_table_id() const { return {key_.get_slot(), effect_.staging_id}; }
-  UnixTime get_deadline() const { return entry_ == nullptr ? kNoDeadline : entry_->get_deadline(); }
+  UnixTime get_deadline() const {
+    return entry_ == nullptr ? kNoDeadline : entry_->get_key_deadline();
+  }
+  bool is_expiring_hash() const { return entry_ != nullptr && entry_->is_expiring_hash(); }
   bool is_large() const { return entry_ != nullptr && entry_->is_large(); }
   PackedCollection get_packed_collection() const {
     return PackedCollection(entry_ == nullptr ? std::string_view() : entry_->get_payload());
@@ -115,10 +130,26 @@ class KeyMutation {
     return kApplied;
   }
 
+  [[gnu::noinline]] MutationOutcome add_batched_fields() {
+    Effect effect = effect_;
+    effect.kind = EffectKind::kSetExpiringField;
+    for (ByteReader reader(effect_.value); !reader.is_at_end();) {
+      const HashField field = read_batched_field(effect_.kind, reader);
+      effect.name = field.name;
+      effect.value = field.value;
+      effect.time = field.deadline;
+      if (apply_key_effect(state_, effect, key_) == kInapplicable) {
+        return kInapplicable;  // Only the first field can fail.
+      }
+    }
+    return kApplied;
+  }
+
   MutationOutcome apply_partial_effect() {
     entry_ = state_.tables.find_entry(effect_.staging_id, key_);
-    const bool can_create_key =
-        effect_.kind == EffectKind::kSetElement || effect_.kind == EffectKind::kInsertListItem;
+    const bool can_create_key = effect_.kind == EffectKind::kSetElement ||
+                                effect_.kind == EffectKind::kInsertListItem ||
+                                effect_.kind == EffectKind::kSetExpiringField;
     if (entry_ == nullptr
             ? !can_create_key
             : effect_.kind != EffectKind::kSetDeadline && entry_->get_type() != effect_.type) {
@@ -132,7 +163,11 @@ class KeyMutation {
       case EffectKind::kSpliceString:
         return splice_string();
       case EffectKind::kSetElement:
-        return set_element();
+        return is_expiring_hash() ? set_field({{effect_.name, effect_.value}}) : set_element();
+      case EffectKind::kSetExpiringField:
+        return set_field({{effect_.name, effect_.value}, effect_.time});
+      case EffectKind::kSetFieldDeadline:
+        return set_field_deadline();
       case EffectKind::kDeleteElement:
         return delete_element();
       case EffectKind::kInsertListItem:
@@ -161,7 +196,12 @@ class KeyMutation {
     const auto run_modification = [&tables = state_.tables, id = get_table_id(),
                                    hash = key_.get_hash(), entry = entry_](const auto& function) {
       tables.modify_table(id, entry->get_key(), hash, [&](EntryTable& table) {
-        table.modify_entry(*entry, hash, [&] { function(*entry); });
+        table.modify_entry(*entry, hash, [&] {
+          function(*entry);
+          if (entry->is_expiring_hash()) {
+            entry->update_hash_deadline();
+          }
+        });
       });
     };
     run_modification([&](Entry& entry) {
@@ -171,8 +211,18 @@ class KeyMutation {
     return kApplied;
   }
 
-  Entry* create_element(CollectionElement element) {
-    return Entry::create_string(state_.context, element.name, element.value, kNoDeadline);
+  Entry* create_element(CollectionElement element, UnixTime deadline = kNoDeadline) {
+    return Entry::create_string(state_.context, element.name, element.value, deadline);
+  }
+
+  // Returns an expiring hash that shares the value of the large hash `source`.
+  Entry* create_expiring_alias(const Entry& source) {
+    return Entry::create_expiring_hash(state_.context, effect_.key, source.get_payload(),
+                                       source.get_key_deadline(), /*is_large=*/true);
+  }
+
+  HashField decode_field(CollectionElement packed_element) const {
+    return is_expiring_hash() ? decode_packed_field(packed_element) : HashField{packed_element};
   }
 
   // Replaces the inline or absent entry with an equal large one.
@@ -186,9 +236,15 @@ class KeyMutation {
         if (effect_.type == ValueType::kList) {
           collection.get_items().insert_item(collection.count_elements(), element.name);
         } else {
-          collection.exchange_element(element.name, create_element(element));
+          const HashField field = decode_field(element);
+          collection.exchange_element(field.name, create_element(field, field.deadline));
         }
       }
+    }
+    if (is_expiring_hash()) {
+      Entry* original = std::exchange(entry, create_expiring_alias(*entry));
+      original->release_value();
+      Entry::destroy_entry(state_.context, original);
     }
     replace_entry(entry);
   }
@@ -212,20 +268,28 @@ class KeyMutation {
       convert_to_large();
       return false;
     }
-    replace_entry(builder.get_bytes().empty()
-                      ? nullptr
-                      : Entry::create_inline(state_.context, effect_.type, effect_.key,
-                                             builder.get_bytes(), get_deadline()));
+    replace_entry(create_packed_entry(builder.get_bytes()));
     return true;
   }
 
+  // Returns null for an empty collection.
+  Entry* create_packed_entry(std::string_view payload) {
+    return payload.empty() ? nullptr
+                           : Entry::create_inline(state_.context, effect_.type, effect_.key,
+                                                  payload, get_deadline());
+  }
+
   MutationOutcome set_deadline() {
+    if (is_expiring_hash() && !is_large()) {
+      return replace_entry(Entry::create_expiring_hash(state_.context, effect_.key,
+                                                       entry_->get_payload(), effect_.time));
+    }
     if (!is_large()) {
       return replace_entry(Entry::create_inline(state_.context, entry_->get_type(), effect_.key,
                                                 entry_->get_payload(), effect_.time));
     }
     return modify_in_place([&](Entry& entry) {
-      const UnixTime old_deadline = entry.get_deadline();
+      const UnixTime old_deadline = entry.get_key_deadline();
       entry.overwrite_deadline(effect_.time);
       return [old_deadline](Entry& changed) { changed.overwrite_deadline(old_deadline); };
     });
@@ -352,13 +416,109 @@ class KeyMutation {
     return exchange_large_element(create_element(element)) ? kApplied : kAddedElement;
   }
 
+  // Replaces the packed field `existing`, which may be the end, with `field`, which may be null.
+  // The result is an expiring hash only if it has a field deadline. Fails as
+  // splice_packed_collection does.
+  [[gnu::noinline]] bool rewrite_packed_hash(Iterator existing, const HashField* field) {
+    const PackedCollection packed = get_packed_collection();
+    const auto visit_new_fields = [&](const auto& visitor) {
+      for (Iterator iterator = packed.begin();; ++iterator) {
+        if (iterator == existing && field != nullptr) {
+          visitor(*field);
+        }
+        if (iterator == packed.end()) {
+          return;
+        }
+        if (iterator != existing) {
+          visitor(decode_field(*iterator));
+        }
+      }
+    };
+    bool has_deadline = false;
+    visit_new_fields(
+        [&](const HashField& other) { has_deadline |= other.deadline != kNoDeadline; });
+    PackedCollectionBuilder builder;
+    if (has_deadline && is_expiring_hash()) {
+      builder.append_range(packed.begin(), existing);
+      if (field != nullptr) {
+        builder.append_field(*field);
+      }
+      builder.append_range(existing.skip_elements(existing == packed.end() ? 0 : 1), packed.end());
+    } else {
+      visit_new_fields([&](const HashField& other) {
+        has_deadline ? builder.append_field(other) : builder.append_element(other);
+      });
+    }
+    if (builder.has_overflowed()) {
+      convert_to_large();
+      return false;
+    }
+    replace_entry(has_deadline ? Entry::create_expiring_hash(state_.context, effect_.key,
+                                                             builder.get_bytes(), get_deadline())
+                               : create_packed_entry(builder.get_bytes()));
+    return true;
+  }
+
+  [[gnu::noinline]] MutationOutcome set_field(const HashField& field) {
+    if (!is_large()) {
+      const Iterator existing = get_packed_collection().find_element(field.name);
+      const bool is_new = existing == get_packed_collection().end();
+      if (rewrite_packed_hash(existing, &field)) {
+        return is_new ? kAddedElement : kApplied;
+      }
+    }
+    convert_to_expiring_hash();
+    return exchange_large_element(create_element(field, field.deadline)) ? kApplied : kAddedElement;
+  }
+
+  // The hash must be large. Takes constant time.
+  void convert_to_expiring_hash() {
+    if (!is_expiring_hash()) {
+      entry_ = move_large_value(key_, create_expiring_alias(*entry_));
+    }
+  }
+
+  [[gnu::noinline]] MutationOutcome set_field_deadline() {
+    if (!is_large()) {
+      // A conversion to a large hash may free the entry that holds the value.
+      std::array<char, UINT8_MAX> buffer;
+      const std::optional<std::string_view> value = HashView(*entry_).find_field(effect_.name);
+      return value ? set_field({{effect_.name,
+                                 {buffer.data(), value->copy(buffer.data(), buffer.size())}},
+                                effect_.time})
+                   : kInapplicable;
+    }
+    const Entry* element = entry_->get_large_collection().find_element(effect_.name);
+    if (element == nullptr) {
+      return kInapplicable;
+    }
+    if (!element->is_large()) {
+      return set_field({element->get_element(), effect_.time});
+    }
+    convert_to_expiring_hash();
+    const auto overwrite_deadline = [element](Entry& entry, UnixTime deadline) {
+      Entry* unlinked = entry.get_large_collection().exchange_element(element->get_key(), nullptr);
+      unlinked->overwrite_deadline(deadline);
+      entry.get_large_collection().exchange_element(element->get_key(), unlinked);
+    };
+    return modify_in_place([&](Entry& entry) {
+      const UnixTime old_deadline = element->get_deadline();
+      overwrite_deadline(entry, effect_.time);
+      return [=](Entry& changed) { overwrite_deadline(changed, old_deadline); };
+    });
+  }
+
   MutationOutcome delete_element() {
     if (!is_large()) {
       const Iterator existing = get_packed_collection().find_element(effect_.name);
       if (existing == get_packed_collection().end()) {
         return kInapplicable;
       }
-      splice_packed_collection(existing, existing.skip_elements(1), std::nullopt);
+      if (is_expiring_hash()) {
+        rewrite_packed_hash(existing, nullptr);
+      } else {
+        splice_packed_collection(existing, existing.skip_elements(1), std::nullopt);
+      }
       return kApplied;
     }
     const LargeCollection& collection = entry_->get_large_collection();
@@ -434,15 +594,19 @@ class KeyMutation {
     if (apply_key_effect(state_, write, destination) == kInapplicable) {
       return kInapplicable;
     }
-    return is_large() ? move_large_value(destination) : replace_entry(nullptr);
+    if (!is_large()) {
+      return replace_entry(nullptr);
+    }
+    move_large_value(destination, Entry::create_alias(state_.context, effect_.name, *entry_));
+    return kApplied;
   }
 
-  // Takes constant time. `destination` must be absent.
-  MutationOutcome move_large_value(const SlotKey& destination) {
+  // Replaces the entry with its `alias`, and returns that. `destination` is the key of `alias`, and
+  // has no other entry.
+  Entry* move_large_value(const SlotKey& destination, Entry* alias) {
     const EntryLocation from{get_table_id(), key_.get_hash(), entry_};
-    const EntryLocation to{{destination.get_slot(), effect_.staging_id},
-                           destination.get_hash(),
-                           Entry::create_alias(state_.context, effect_.name, *entry_)};
+    const EntryLocation to{
+        {destination.get_slot(), effect_.staging_id}, destination.get_hash(), alias};
     transfer_value_ownership(state_.tables, from, to);
     state_.undo_log.record_action([&state = state_, from, to] {
       transfer_value_ownership(state.tables, to, from);
@@ -452,7 +616,7 @@ class KeyMutation {
     if (!effect_.staging_id) {
       state_.watches.signal_key(destination);
     }
-    return kApplied;
+    return alias;
   }
 
   KeyspaceState& state_;
@@ -468,7 +632,7 @@ MutationOutcome apply_key_effect(KeyspaceState& state, const Effect& effect, con
     return kInapplicable;
   }
   const MutationOutcome outcome = KeyMutation(state, effect, key).apply_effect();
-  if (!effect.staging_id && effect.kind != EffectKind::kDeleteKey) {
+  if (signals_watches(effect)) {
     state.watches.signal_key(key);
   }
   return outcome;
@@ -480,7 +644,7 @@ bool apply_element_run(KeyspaceState& state, const ElementRun& run, const SlotKe
                                run.reserved_count};
     if (const size_t count = KeyMutation(state, remainder.effect, key).apply_large_run(remainder)) {
       offset += count;
-      if (!run.effect.staging_id) {
+      if (signals_watches(run.effect)) {
         state.watches.signal_key(key);
       }
     } else if (apply_key_effect(state, remainder.effect, key) == kInapplicable) {

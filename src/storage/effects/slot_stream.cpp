@@ -136,7 +136,7 @@ void SlotStream::copy_entry(TableId table_id, const Entry& entry, ByteBuffer& ch
   } else if (entry.is_large()) {
     partial_values_.emplace(std::tuple(table_id, std::string(entry.get_key())),
                             make_progress(entry.get_type()));
-  } else {
+  } else if (!entry.is_expiring_hash() || admit_field_deadlines()) {
     encode_effect(make_inline_entry_effect(entry, entry.get_key(), table_id.staging_id), chunk);
   }
 }
@@ -146,7 +146,7 @@ void SlotStream::copy_partial_value(size_t target_bytes, ByteBuffer& chunk) {
   LargeValueEncoder& encoder = partial_values_.begin()->second.encoder;
   const Entry* entry =
       keyspace_.state_.tables.find_entry(id.staging_id, keyspace_.get_hasher().make_key(key));
-  if (entry != nullptr) {
+  if (entry != nullptr && (!HashView(*entry).has_field_deadlines() || admit_field_deadlines())) {
     encoder.encode_piece(*entry, key, id.staging_id, target_bytes, chunk);
   }
   if (entry == nullptr || encoder.is_finished()) {

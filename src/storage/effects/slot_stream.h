@@ -55,7 +55,8 @@ class SlotStream {
   const StreamPacer& get_pacer() const { return pacer_; }
 
   // A broken stream must be discarded: the keyspace was rolled back or cleared, a streamed slot has
-  // left or received published keys, or the backlog exceeded `max_backlog_bytes`.
+  // left or received published keys, the backlog exceeded `max_backlog_bytes`, or the format
+  // version cannot express a value.
   bool is_broken() const { return !status_; }
   // The reason why it is broken.
   const Status& get_status() const { return status_; }
@@ -113,6 +114,8 @@ class SlotStream {
   void forward_to_state_receiver(const Effect& effect);
   // Forgets the progress of the values in the tables that satisfy `is_dropped`.
   void drop_progress(const std::function<bool(TableId)>& is_dropped);
+  // Breaks the stream and returns false if its format version has no field deadlines.
+  bool admit_field_deadlines();
   void mark_broken(std::string reason);
 
   Keyspace& keyspace_;

@@ -13,7 +13,8 @@ constexpr size_t kMaxElementBatchBytes = kMinPieceBytesPerKeyByte * kMaxKeyBytes
 // Adds elements to one collection, with as few effects as the format version permits.
 class ElementBatchEncoder {
  public:
-  // `effect` has the key, staging ID and type, and the index of a list's first new item.
+  // `effect` has the key, staging ID and type, and the index of a list's first new item. Fields
+  // keep their deadlines if its kind is kAddExpiringFields.
   ElementBatchEncoder(const Effect& effect, FormatVersion format_version, ByteBuffer& output)
       : effect_(effect), can_batch_(format_version >= kFormatVersion2), output_(output) {
     effect_.count = 0;
@@ -22,12 +23,15 @@ class ElementBatchEncoder {
   size_t count_encoded_bytes() const { return output_.size() - start_size_ + batch_.size(); }
   size_t get_element_overhead_bytes() const { return can_batch_ ? 0 : effect_.key.size(); }
 
-  void add_element(CollectionElement element) {
+  void add_element(const HashField& element) {
     if (!can_batch_ || element.name.size() + element.value.size() >= kMaxElementBatchBytes) {
       flush_batch();
       return encode_single_element(element);
     }
     append_batched_element(element, batch_);
+    if (has_deadlines()) {
+      append_batched_deadline(element.deadline, batch_);
+    }
     ++effect_.count;
     if (batch_.size() >= kMaxElementBatchBytes) {
       flush_batch();
@@ -36,7 +40,7 @@ class ElementBatchEncoder {
 
   void flush_batch() {
     if (effect_.count > 0) {
-      effect_.kind = EffectKind::kAddElements;
+      effect_.kind = has_deadlines() ? effect_.kind : EffectKind::kAddElements;
       effect_.value = batch_.get_view();
       encode_effect(effect_, output_);
       effect_.index += std::exchange(effect_.count, 0);
@@ -45,10 +49,16 @@ class ElementBatchEncoder {
   }
 
  private:
-  void encode_single_element(CollectionElement element) {
+  bool has_deadlines() const { return effect_.kind == EffectKind::kAddExpiringFields; }
+
+  void encode_single_element(const HashField& element) {
     Effect effect = effect_;
     effect.kind =
         effect.type == ValueType::kList ? EffectKind::kInsertListItem : EffectKind::kSetElement;
+    if (element.deadline != kNoDeadline) {
+      effect.kind = EffectKind::kSetExpiringField;
+      effect.time = element.deadline;
+    }
     effect.name = element.name;
     effect.value = element.value;
     encode_effect(effect, output_);
@@ -117,12 +127,15 @@ void LargeValueEncoder::encode_piece(const Entry& entry, std::string_view key, S
   } else if (type_ == ValueType::kList) {
     is_finished_ = encode_list_piece(entry, effect, target_bytes, output);
   } else {
+    if (HashView(entry).has_field_deadlines()) {
+      effect.kind = EffectKind::kAddExpiringFields;
+    }
     is_finished_ = encode_table_piece(entry, effect, target_bytes, output);
   }
   // The deadline comes last, because until then the receiver's part can become empty and vanish.
-  if (is_finished_ && entry.get_deadline() != kNoDeadline) {
+  if (is_finished_ && entry.get_key_deadline() != kNoDeadline) {
     effect.kind = EffectKind::kSetDeadline;
-    effect.time = entry.get_deadline();
+    effect.time = entry.get_key_deadline();
     encode_effect(effect, output);
   }
 }
@@ -145,7 +158,7 @@ bool LargeValueEncoder::encode_list_piece(const Entry& entry, Effect effect, siz
   list.visit_items(cursor_, list.count_items() - cursor_, VisitOrder::kAscending,
                    [&](std::string_view item) {
                      ++cursor_;
-                     encoder.add_element({item, {}});
+                     encoder.add_element({{item, {}}});
                      return encoder.count_encoded_bytes() < target_bytes;
                    });
   encoder.flush_batch();
@@ -164,13 +177,13 @@ bool LargeValueEncoder::encode_table_piece(const Entry& entry, const Effect& eff
                                encoder.get_element_overhead_bytes(), elements);
     for (const Entry* element : elements) {
       if (!element->get_key().empty()) {
-        encoder.add_element(element->get_element());
+        encoder.add_element(element->get_field());
       }
     }
   }
   const bool is_last_piece = cursor_ == kEndTablePosition;
   if (const Entry* element = is_last_piece ? collection.find_element("") : nullptr) {
-    encoder.add_element(element->get_element());
+    encoder.add_element(element->get_field());
   }
   encoder.flush_batch();
   return is_last_piece;
@@ -183,8 +196,11 @@ void LargeValueEncoder::forward_effect(Effect effect, ByteBuffer& output) {
   // An effect of another type creates the key anew after its last element was deleted.
   is_finished_ |= effect.kind == EffectKind::kSetString ||
                   effect.kind == EffectKind::kSetCollection ||
+                  effect.kind == EffectKind::kSetExpiringHash ||
                   effect.kind == EffectKind::kDeleteKey || effect.type != type_;
-  if (!is_finished_ && effect.kind == EffectKind::kAddElements && type_ != ValueType::kList) {
+  const bool is_batch =
+      effect.kind == EffectKind::kAddElements || effect.kind == EffectKind::kAddExpiringFields;
+  if (!is_finished_ && is_batch && type_ != ValueType::kList) {
     forward_added_elements(effect, output);
   } else if (is_finished_ || clip_effect(effect)) {
     encode_effect(effect, output);
@@ -217,7 +233,7 @@ bool LargeValueEncoder::has_passed_element(std::string_view name) const {
 void LargeValueEncoder::forward_added_elements(const Effect& effect, ByteBuffer& output) const {
   ElementBatchEncoder encoder(effect, format_version_, output);
   for (ByteReader reader(effect.value); !reader.is_at_end();) {
-    if (const CollectionElement element = read_batched_element(reader);
+    if (const HashField element = read_batched_field(effect.kind, reader);
         has_passed_element(element.name)) {
       encoder.add_element(element);
     }
@@ -226,7 +242,8 @@ void LargeValueEncoder::forward_added_elements(const Effect& effect, ByteBuffer&
 }
 
 bool LargeValueEncoder::clip_effect(Effect& effect) {
-  if (effect.kind == EffectKind::kSetElement || effect.kind == EffectKind::kDeleteElement) {
+  if (effect.kind == EffectKind::kSetElement || effect.kind == EffectKind::kDeleteElement ||
+      effect.has_field_deadlines()) {
     return has_passed_element(effect.name);
   }
   if (effect.index >= cursor_) {

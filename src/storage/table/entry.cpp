@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "storage/collections/expiring_hash.h"
 #include "storage/collections/large_collection.h"
 #include "storage/collections/large_string.h"
 #include "storage/collections/packed_collection.h"
@@ -64,6 +65,24 @@ Entry* Entry::create_inline(StorageContext& context, ValueType type, std::string
   return create_entry(context, static_cast<uint32_t>(type), key, payload, deadline);
 }
 
+Entry* Entry::create_expiring_hash(StorageContext& context, std::string_view key,
+                                   std::string_view payload, UnixTime key_deadline, bool is_large) {
+  constexpr size_t kKeyOffset = get_wide_key_offset(Layout::kExpiringHash);
+  static_assert(kKeyOffset == kKeyDeadlineOffset + sizeof(int64_t));
+  static_assert(get_wide_key_offset(Layout::kWide) == get_key_offset(Layout::kWide));
+  char* block = static_cast<char*>(
+      context.allocator.allocate_block(kKeyOffset + key.size() + payload.size()));
+  auto* entry =
+      new (block) Entry(static_cast<uint32_t>(ValueType::kHash) | (is_large ? kLargeFlag : 0) |
+                        static_cast<uint32_t>(Layout::kExpiringHash) << kLayoutShift |
+                        payload.size() << kPayloadSizeShift);
+  store_fixed<uint32_t>(block + kWideKeySizeOffset, key.size());
+  store_fixed(block + kKeyDeadlineOffset, to_unix_ms(key_deadline));
+  std::ranges::copy(payload, std::ranges::copy(key, block + kKeyOffset).out);
+  entry->update_hash_deadline();
+  return entry;
+}
+
 Entry* Entry::create_large(StorageContext& context, ValueType type, std::string_view key,
                            UnixTime deadline) {
   void* value = nullptr;
@@ -78,6 +97,10 @@ Entry* Entry::create_large(StorageContext& context, ValueType type, std::string_
 }
 
 Entry* Entry::create_alias(StorageContext& context, std::string_view key, const Entry& source) {
+  if (source.is_expiring_hash()) {
+    return create_expiring_hash(context, key, source.get_payload(), source.get_key_deadline(),
+                                source.is_large());
+  }
   return create_entry(context, source.header_ & (kTypeMask | kLargeFlag), key, source.get_payload(),
                       source.get_deadline());
 }
@@ -106,9 +129,20 @@ void Entry::destroy_entry(StorageContext& context, Entry* entry) {
   context.allocator.free_block(entry, entry->get_size());
 }
 
-void Entry::overwrite_deadline(UnixTime deadline) {
-  SLOTKV_CHECK(get_layout() == Layout::kWide);
-  store_fixed(reinterpret_cast<char*>(this) + kDeadlineOffset, to_unix_ms(deadline));
+void Entry::overwrite_deadline(UnixTime key_deadline) {
+  SLOTKV_CHECK(get_layout() >= Layout::kWide);
+  const size_t offset = is_expiring_hash() ? kKeyDeadlineOffset : kDeadlineOffset;
+  store_fixed(reinterpret_cast<char*>(this) + offset, to_unix_ms(key_deadline));
+}
+
+void Entry::update_hash_deadline() {
+  const UnixTime last_deadline = ExpiringHash(*this, UnixTime::min()).find_last_deadline();
+  store_fixed(reinterpret_cast<char*>(this) + kDeadlineOffset,
+              to_unix_ms(std::min(get_key_deadline(), last_deadline)));
+}
+
+UnixTime Entry::find_next_hash_deadline(UnixTime now) const {
+  return std::min(get_deadline(), ExpiringHash(*this, now).find_adjacent_deadlines().earliest_live);
 }
 
 size_t Entry::get_large_value_bytes() const {

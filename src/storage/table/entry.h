@@ -33,14 +33,15 @@ class Entry {
   Entry& operator=(const Entry&) = delete;
 
   std::string_view get_key() const {
-    if (get_layout() == Layout::kWide) [[unlikely]] {
-      return {get_bytes() + get_key_offset(Layout::kWide),
+    if (get_layout() >= Layout::kWide) [[unlikely]] {
+      return {get_bytes() + get_wide_key_offset(get_layout()),
               load_fixed<uint32_t>(get_bytes() + kWideKeySizeOffset)};
     }
     return {get_bytes() + get_key_offset(get_layout()), header_ >> kKeySizeShift};
   }
   ValueType get_type() const { return static_cast<ValueType>(header_ & kTypeMask); }
-  // Returns kNoDeadline for a persistent key.
+  // The instant at which the key expires, or kNoDeadline. A hash expires with its last field, if
+  // that precedes get_key_deadline.
   UnixTime get_deadline() const {
     if (get_layout() == Layout::kExpiring) {  // The load starts in the header's last two bytes.
       return make_unix_time(load_fixed<int64_t>(get_bytes() + kDeadlineOffset - 2) >> 16);
@@ -48,6 +49,19 @@ class Entry {
     return get_layout() == Layout::kPersistent
                ? kNoDeadline
                : make_unix_time(load_fixed<int64_t>(get_bytes() + kDeadlineOffset));
+  }
+  // The deadline that EXPIRE sets and TTL reports.
+  UnixTime get_key_deadline() const {
+    return is_expiring_hash()
+               ? make_unix_time(load_fixed<int64_t>(get_bytes() + kKeyDeadlineOffset))
+               : get_deadline();
+  }
+  // The instant at which the key expires, or earlier a field that is live at `now`.
+  UnixTime get_next_deadline(UnixTime now = UnixTime::min()) const {
+    if (is_expiring_hash()) [[unlikely]] {
+      return find_next_hash_deadline(now);
+    }
+    return get_deadline();
   }
   // The one expiry predicate.
   bool is_expired(UnixTime now) const { return get_deadline() <= now; }
@@ -57,12 +71,13 @@ class Entry {
 
   // Each requires the matching type.
   std::string_view get_string() const { return is_large() ? view_large_string() : get_payload(); }
-  HashView get_hash() const { return HashView(*this); }
   SetView get_set() const { return SetView(*this); }
   SortedSetView get_sorted_set() const { return SortedSetView(*this); }
   ListView get_list() const { return ListView(*this); }
 
   bool is_large() const { return (header_ & kLargeFlag) != 0; }
+  // Whether this is a hash whose encoding has field deadlines. A large one keeps that encoding.
+  bool is_expiring_hash() const { return get_layout() == Layout::kExpiringHash; }
 
   // The remaining functions are for the storage layer.
 
@@ -70,6 +85,9 @@ class Entry {
                               UnixTime deadline);
   static Entry* create_inline(StorageContext& context, ValueType type, std::string_view key,
                               std::string_view payload, UnixTime deadline);
+  static Entry* create_expiring_hash(StorageContext& context, std::string_view key,
+                                     std::string_view payload, UnixTime key_deadline,
+                                     bool is_large = false);
   // The value starts empty.
   static Entry* create_large(StorageContext& context, ValueType type, std::string_view key,
                              UnixTime deadline);
@@ -90,6 +108,7 @@ class Entry {
     return payload.data() + payload.size() - get_bytes();
   }
   CollectionElement get_element() const { return {get_key(), get_string()}; }
+  HashField get_field() const { return {get_element(), get_deadline()}; }
 
   // Each requires a large entry.
   LargeString& get_large_string() { return *get_large_value<LargeString>(); }
@@ -98,7 +117,9 @@ class Entry {
   const LargeCollection& get_large_collection() const {
     return *get_large_value<LargeCollection>();
   }
-  void overwrite_deadline(UnixTime deadline);
+  void overwrite_deadline(UnixTime key_deadline);
+  // Must follow each change of a large expiring hash.
+  void update_hash_deadline();
   // An entry without ownership may only be destroyed, which keeps the value, or regain it.
   void release_value() { header_ &= ~kLargeFlag; }
   // Makes a former or present alias of the large `owner` share its value, which may have moved.
@@ -118,6 +139,8 @@ class Entry {
     // A 64-bit deadline and a 32-bit key size. For values that exceed the other layouts, and for
     // large entries, whose deadline changes in place.
     kWide,
+    // The fields of kWide, and the 64-bit key deadline.
+    kExpiringHash,
   };
 
   static constexpr uint32_t kTypeMask = 7;
@@ -129,11 +152,15 @@ class Entry {
   static constexpr size_t kDeadlineOffset = sizeof(uint32_t);
   static constexpr size_t kShortDeadlineBytes = 6;
   static constexpr size_t kWideKeySizeOffset = kDeadlineOffset + sizeof(int64_t);
+  static constexpr size_t kKeyDeadlineOffset = kWideKeySizeOffset + sizeof(uint32_t);
 
   explicit Entry(uint32_t header) : header_(header) {}
 
   static constexpr size_t get_key_offset(Layout layout) {
     return kDeadlineOffset + static_cast<size_t>(layout) * kShortDeadlineBytes;
+  }
+  static constexpr size_t get_wide_key_offset(Layout layout) {
+    return static_cast<size_t>(layout) * sizeof(int64_t);
   }
   // `flags` holds the type and kLargeFlag.
   static Layout choose_layout(uint32_t flags, size_t key_size, UnixTime deadline);
@@ -149,6 +176,7 @@ class Entry {
   void set_large_value(void* value) {
     store_fixed(const_cast<char*>(get_payload().data()), std::bit_cast<uintptr_t>(value));
   }
+  [[gnu::pure]] UnixTime find_next_hash_deadline(UnixTime now) const;
   size_t get_large_value_bytes() const;
   std::string_view view_large_string() const;
 

@@ -25,6 +25,7 @@ EntryTable::EntryTable(StorageContext& context)
 
 EntryTable::EntryTable(EntryTable&& other) noexcept
     : depth_(std::exchange(other.depth_, 0)),
+      has_due_fields_(other.has_due_fields_),
       only_segment_(other.context_.bucket_pool, other.only_segment_),
       counters_(other.counters_),
       marked_count_(other.marked_count_),
@@ -52,7 +53,8 @@ void EntryTable::reserve_entries(size_t count) {
 
 Entry* EntryTable::put_entry(Entry* entry, uint64_t hash) {
   counters_ += measure_entry(*entry);
-  deadline_bound_ = std::min(deadline_bound_, make_deadline_bound(entry->get_deadline()));
+  const DeadlineBound bound = make_deadline_bound(entry->get_next_deadline());
+  deadline_bound_ = std::min(deadline_bound_, bound);
   const uint64_t position = get_table_position(hash);
   TableSegment* segment = &get_segment(position);
   const TableSegment::Cell cell = segment->find_cell(entry->get_key(), hash);
@@ -61,13 +63,13 @@ Entry* EntryTable::put_entry(Entry* entry, uint64_t hash) {
       rebuild_segment(position);
       segment = &get_segment(position);
     }
-    segment->insert_entry(entry, hash);
+    segment->insert_entry(entry, hash, bound);
     return nullptr;
   }
   Entry* old_entry = cell.bucket->get_entry(cell.index);
   counters_ -= measure_entry(*old_entry);
   marked_count_ -= cell.bucket->is_marked(cell.index) ? 1 : 0;
-  segment->replace_entry(cell, entry, hash);
+  segment->replace_entry(cell, entry, hash, bound);
   return old_entry;
 }
 
@@ -153,6 +155,7 @@ void EntryTable::build_segments(uint64_t first_position, unsigned depth,
   }
   counters_.memory_bytes += segment->get_memory_bytes();
   segment->fill_buckets(items);
+  deadline_bound_ = std::min(deadline_bound_, segment->get_deadline_bound());  // Of due fields.
 }
 
 size_t EntryTable::get_directory_bytes() const {
@@ -268,11 +271,18 @@ void EntryTable::mark_expired_entries(ExpiryMarkPass& pass) {
       marked_count_ -= segment.count_marked_entries();
       segment.mark_expired_entries(pass);
       marked_count_ += segment.count_marked_entries();
+      has_due_fields_ |= segment.has_due_fields();
     }
     table_bound = std::min(table_bound, segment.get_deadline_bound());
   }
   deadline_bound_ = table_bound;
   ++pass.step_count;
+}
+
+void EntryTable::mark_entry(std::string_view key, uint64_t hash) {
+  TableSegment& segment = get_segment(get_table_position(hash));
+  segment.mark_cell(segment.find_cell(key, hash));
+  ++marked_count_;
 }
 
 void EntryTable::clear_marks() {
@@ -290,6 +300,22 @@ void EntryTable::collect_marked_entries(size_t max_size, std::vector<const Entry
       segment->collect_marked_entries(max_size, entries);
     }
   }
+}
+
+void EntryTable::collect_due_hashes(UnixTime now, size_t min_size,
+                                    std::vector<const Entry*>& entries) {
+  for (TableSegment& segment : get_directory()) {
+    while (segment.has_due_fields()) {
+      if (entries.size() >= min_size) {
+        return;
+      }
+      const size_t old_size = entries.size();
+      segment.collect_due_hashes(now, entries);
+      min_size -= entries.size() == old_size ? 1 : 0;  // Bounds the work for outdated flags.
+      deadline_bound_ = std::min(deadline_bound_, segment.get_deadline_bound());
+    }
+  }
+  has_due_fields_ = false;
 }
 
 size_t EntryTable::measure_index_bytes() const {
@@ -311,7 +337,8 @@ bool EntryTable::is_consistent() const {
   bool is_indexed = true;
   for (const TableSegment& segment : get_directory()) {
     marked_count += segment.count_marked_entries();
-    is_indexed &= segment.is_consistent() && deadline_bound_ <= segment.get_deadline_bound();
+    is_indexed &= segment.is_consistent() && deadline_bound_ <= segment.get_deadline_bound() &&
+                  (has_due_fields_ || !segment.has_due_fields());
   }
   visit_entries([&](const Entry& entry) {
     is_indexed &=

@@ -109,9 +109,16 @@ class EntryTable {
   // Starts loading `level` for the first few due segments.
   void prefetch_due_segments(UnixTime now, ExpiryLevel level) const;
   void mark_expired_entries(ExpiryMarkPass& pass);
+  // Marks the stored, unmarked entry of `key`, whatever its deadline.
+  void mark_entry(std::string_view key, uint64_t hash);
   void clear_marks();
   // Appends marked entries until `entries` has `max_size` elements.
   void collect_marked_entries(size_t max_size, std::vector<const Entry*>& entries) const;
+  // Whether marking may have found a live hash with expired fields.
+  bool has_due_fields() const { return has_due_fields_; }
+  // Appends such hashes until `entries` has at least `min_size` elements. Marking finds them again
+  // if the caller leaves expired fields.
+  void collect_due_hashes(UnixTime now, size_t min_size, std::vector<const Entry*>& entries);
 
   // Returns whether a recount agrees with the counters and the expiry index.
   bool is_consistent() const;
@@ -141,7 +148,8 @@ class EntryTable {
   void resize_directory(unsigned new_depth);
 
   TableSegment* directory_ = &only_segment_;
-  uint32_t depth_ = 0;
+  uint16_t depth_ = 0;
+  bool has_due_fields_ = false;
   uint32_t drained_segment_count_ = 0;
   TableSegment only_segment_;  // The directory while depth_ is zero.
   KeyCounters counters_;

@@ -11,7 +11,7 @@ namespace slotkv {
 
 struct SlotSummary {
   uint64_t unmarked_key_count = 0;
-  uint64_t reclaimable_key_count = 0;
+  uint64_t reclaimable_key_count = 0;  // The marked keys, and one for each table with due fields.
   DeadlineBound deadline_bound = kMaxDeadlineBound;
 
   friend bool operator==(const SlotSummary&, const SlotSummary&) = default;

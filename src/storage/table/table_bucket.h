@@ -53,7 +53,7 @@ class TableBucket {
     return std::bit_cast<Entry*>(load_field(kAddressesOffset + cell * kFieldBytes) &
                                  ~kLineCodeMask);
   }
-  void set_entry(size_t cell, Entry* entry, uint64_t hash) {
+  [[gnu::always_inline]] void set_entry(size_t cell, Entry* entry, uint64_t hash) {
     bytes_[cell] = static_cast<char>(make_tag(hash));
     const auto address = std::bit_cast<uintptr_t>(entry);
     // memcmp waits for the cache lines of a whole vector, even if the key is shorter.

@@ -31,6 +31,7 @@ TableSegment::TableSegment(DenseBlockPool& pool, TableSegment& source)
     : bucket_count_(std::exchange(source.bucket_count_, 0)),
       depth_(source.depth_),
       marked_groups_(std::exchange(source.marked_groups_, 0)),
+      due_field_groups_(std::exchange(source.due_field_groups_, 0)),
       entry_count_(std::exchange(source.entry_count_, 0)),
       marked_count_(std::exchange(source.marked_count_, 0)),
       deadline_bound_(std::exchange(source.deadline_bound_, kMaxDeadlineBound)) {
@@ -43,7 +44,7 @@ void TableSegment::free_buckets(DenseBlockPool& pool) {
   if (bucket_count_ > 0) {
     pool.free_block(buckets_, get_allocation_bytes(bucket_count_));
   }
-  bucket_count_ = marked_groups_ = entry_count_ = marked_count_ = 0;
+  bucket_count_ = marked_groups_ = due_field_groups_ = entry_count_ = marked_count_ = 0;
   deadline_bound_ = kMaxDeadlineBound;
 }
 
@@ -74,14 +75,14 @@ size_t TableSegment::get_memory_bytes() const {
   return SlabAllocator::get_block_bytes(get_allocation_bytes(bucket_count_));
 }
 
-void TableSegment::insert_entry(Entry* entry, uint64_t hash) {
+void TableSegment::insert_entry(Entry* entry, uint64_t hash, DeadlineBound bound) {
   size_t index = get_home_index(get_table_position(hash));
   while (get_bucket_data()[index].get_empty_cells().bits == 0) {
     get_bucket_data()[index].adjust_overflow_count(1);
     index = get_next_index(index);
   }
   TableBucket& bucket = get_bucket_data()[index];
-  lower_bounds(bucket, entry->get_deadline());
+  lower_bounds(bucket, bound);
   bucket.set_entry(*bucket.get_empty_cells(), entry, hash);
   ++entry_count_;
 }
@@ -104,12 +105,12 @@ void TableSegment::fill_buckets(std::span<const RehashItem> items) {
     if (item.is_marked) {
       mark_cell({&buckets[index], state.cell_count});
     } else {
-      state.bound = std::min(state.bound, make_deadline_bound(item.entry->get_deadline()));
+      state.bound = std::min(state.bound, make_deadline_bound(item.entry->get_next_deadline()));
     }
     buckets[index].set_entry(state.cell_count++, item.entry, item.hash);
   }
   for (size_t index = 0; index < states.size(); ++index) {
-    lower_bounds(buckets[index], make_unix_time(static_cast<int64_t>(states[index].bound)));
+    lower_bounds(buckets[index], states[index].bound);
   }
   entry_count_ = items.size();
 }
@@ -121,9 +122,9 @@ void TableSegment::prefetch_rebuild(const DenseBlockPool& pool) const {
   pool.prefetch_free(buckets_, get_allocation_bytes(bucket_count_));
 }
 
-void TableSegment::replace_entry(Cell cell, Entry* entry, uint64_t hash) {
+void TableSegment::replace_entry(Cell cell, Entry* entry, uint64_t hash, DeadlineBound bound) {
   unmark_cell(cell);
-  lower_bounds(*cell.bucket, entry->get_deadline());
+  lower_bounds(*cell.bucket, bound);
   cell.bucket->set_entry(cell.index, entry, hash);
 }
 
@@ -182,8 +183,7 @@ void TableSegment::set_group_bound(size_t group, DeadlineBound bound) {
   (count_groups() == 1 ? deadline_bound_ : get_group_bounds()[group]) = bound;
 }
 
-void TableSegment::lower_bounds(TableBucket& bucket, UnixTime deadline) {
-  const DeadlineBound bound = make_deadline_bound(deadline);
+void TableSegment::lower_bounds(TableBucket& bucket, DeadlineBound bound) {
   if (bound >= bucket.get_deadline_bound()) {
     return;
   }
@@ -215,6 +215,11 @@ void TableSegment::mark_bucket(TableBucket& bucket, ExpiryMarkPass& pass) {
     if (entry.is_expired(pass.now)) {
       mark_cell({&bucket, cell});
       pass.latest_marked_deadline = std::max(pass.latest_marked_deadline, entry.get_deadline());
+    } else if (entry.is_expiring_hash()) [[unlikely]] {
+      earliest_deadline = std::min(earliest_deadline, entry.get_next_deadline(pass.now));
+      if (entry.get_next_deadline() <= pass.now) {
+        due_field_groups_ |= get_group_bit((&bucket - get_bucket_data()) / kGroupBucketCount);
+      }
     } else {
       earliest_deadline = std::min(earliest_deadline, entry.get_deadline());
     }
@@ -285,7 +290,7 @@ void TableSegment::clear_marks() {
   for (TableBucket* bucket = get_bucket_data(); marked_count_ > 0; ++bucket) {
     for (const unsigned cell : bucket->get_marked_cells()) {
       unmark_cell({bucket, cell});
-      lower_bounds(*bucket, UnixTime::min());
+      lower_bounds(*bucket, 0);
     }
   }
 }
@@ -307,6 +312,24 @@ void TableSegment::collect_marked_entries(size_t max_size,
   }
 }
 
+void TableSegment::collect_due_hashes(UnixTime now, std::vector<const Entry*>& entries) {
+  const size_t first_group = std::countr_zero(due_field_groups_);
+  due_field_groups_ ^= get_group_bit(first_group);
+  for (size_t group = first_group; group < count_groups(); group += kGroupBitCount) {
+    prefetch_due_entries(group, kNoDeadline);
+    for (TableBucket& bucket : get_group(group)) {
+      for (const unsigned cell : bucket.get_unmarked_cells()) {
+        const Entry* entry = bucket.get_entry(cell);
+        const UnixTime deadline = entry->get_next_deadline();
+        lower_bounds(bucket, make_deadline_bound(deadline));
+        if (deadline <= now && !entry->is_expired(now)) {
+          entries.push_back(entry);
+        }
+      }
+    }
+  }
+}
+
 bool TableSegment::is_consistent() const {
   size_t entry_count = 0;
   size_t marked_count = 0;
@@ -320,8 +343,11 @@ bool TableSegment::is_consistent() const {
       is_indexed &=
           bucket.get_marked_cells().bits == 0 || (marked_groups_ & get_group_bit(group)) != 0;
       for (const unsigned cell : bucket.get_unmarked_cells()) {
-        is_indexed &= bucket.get_deadline_bound() <=
-                      make_deadline_bound(bucket.get_entry(cell)->get_deadline());
+        const Entry& entry = *bucket.get_entry(cell);
+        const bool is_flagged = (due_field_groups_ & get_group_bit(group)) != 0;
+        is_indexed &=
+            bucket.get_deadline_bound() <=
+            make_deadline_bound(is_flagged ? entry.get_deadline() : entry.get_next_deadline());
       }
     }
   }

@@ -39,6 +39,9 @@ struct RehashItem {
 //
 // Deadline bounds are kept for each bucket, each group of eight buckets and the segment. Writes
 // only lower them. mark_expired_entries makes the due ones exact again.
+//
+// The bounds also cover the field deadlines of hashes. Once such a deadline has passed, marking
+// flags the hash's group as having *due fields* instead.
 class TableSegment {
  public:
   struct Cell {
@@ -101,14 +104,14 @@ class TableSegment {
   }
   std::span<const TableBucket> get_buckets() const { return {get_bucket_data(), bucket_count_}; }
 
-  // The key must be absent and the segment not full.
-  void insert_entry(Entry* entry, uint64_t hash);
+  // The key must be absent and the segment not full. `bound` covers the next deadline of `entry`.
+  void insert_entry(Entry* entry, uint64_t hash, DeadlineBound bound);
   // Inserts `items` into a new segment that has room for them.
   void fill_buckets(std::span<const RehashItem> items);
   // Starts loading what reading all buckets and then free_buckets will touch.
   void prefetch_rebuild(const DenseBlockPool& pool) const;
   // Both clear the cell's mark.
-  void replace_entry(Cell cell, Entry* entry, uint64_t hash);
+  void replace_entry(Cell cell, Entry* entry, uint64_t hash, DeadlineBound bound);
   void erase_entry(Cell cell, uint64_t hash);
 
   // Appends and prefetches a superset of the entries with positions in [first, last].
@@ -119,21 +122,28 @@ class TableSegment {
   // Starts loading `level` for the first due group.
   void prefetch_due_group(UnixTime now, ExpiryLevel level) const;
   void mark_expired_entries(ExpiryMarkPass& pass);
+  void mark_cell(Cell cell);
   void clear_marks();
   // Appends marked entries until `entries` has `max_size` elements.
   void collect_marked_entries(size_t max_size, std::vector<const Entry*>& entries) const;
+
+  bool has_due_fields() const { return due_field_groups_ != 0; }
+  // Clears the lowest flag of due fields, and restores the bounds that it replaced. Appends the
+  // live hashes under it that have expired fields.
+  void collect_due_hashes(UnixTime now, std::vector<const Entry*>& entries);
 
   // Returns whether the counters and deadline bounds agree with the buckets.
   bool is_consistent() const;
 
  private:
   static constexpr size_t kGroupBucketCount = 8;
+  static constexpr size_t kGroupBitCount = 16;
 
   // The maximum load is 6.5 of 8 cells.
   static constexpr size_t get_capacity(size_t bucket_count) { return bucket_count * 13 / 2; }
   static size_t choose_bucket_count(size_t entry_count);
   static size_t get_allocation_bytes(size_t bucket_count);
-  static uint16_t get_group_bit(size_t group) { return 1U << group % 16; }
+  static uint16_t get_group_bit(size_t group) { return 1U << group % kGroupBitCount; }
 
   TableBucket* get_bucket_data() const { return static_cast<TableBucket*>(buckets_.get_data()); }
   size_t get_home_index(uint64_t position) const {
@@ -150,8 +160,7 @@ class TableSegment {
   DeadlineBound get_group_bound(size_t group) const;
   void set_group_bound(size_t group, DeadlineBound bound);
 
-  void lower_bounds(TableBucket& bucket, UnixTime deadline);
-  void mark_cell(Cell cell);
+  void lower_bounds(TableBucket& bucket, DeadlineBound bound);
   void unmark_cell(Cell cell);
   void mark_bucket(TableBucket& bucket, ExpiryMarkPass& pass);
   void prefetch_group_buckets(size_t group) const;
@@ -162,7 +171,8 @@ class TableSegment {
   [[no_unique_address]] MovableBlock buckets_;
   uint16_t bucket_count_ = 0;
   uint16_t depth_ = 0;
-  uint16_t marked_groups_ = 0;  // A superset of get_group_bit of the groups with marked cells.
+  uint16_t marked_groups_ = 0;     // A superset of get_group_bit of the groups with marked cells.
+  uint16_t due_field_groups_ = 0;  // The same for the groups with due fields.
   uint16_t entry_count_ = 0;
   uint16_t marked_count_ = 0;
   DeadlineBound deadline_bound_ = kMaxDeadlineBound;

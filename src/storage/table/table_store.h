@@ -114,6 +114,14 @@ class TableStore {
   // them.
   bool mark_expired_keys(UnixTime now, size_t max_step_count) const;
   void mark_expired_keys_in_slot(UnixTime now, Slot slot) const;
+  // See EntryTable::collect_due_hashes.
+  void collect_due_hashes(UnixTime now, Slot slot, size_t min_size,
+                          std::vector<const Entry*>& entries) const {
+    if (EntryTable* table = find_served_table(slot); table->has_due_fields()) {
+      table->collect_due_hashes(now, min_size, entries);
+      update_summary(slot);
+    }
+  }
   // At or after the deadline of every marked key.
   UnixTime get_latest_marked_deadline() const { return latest_marked_deadline_; }
   // Draws uniformly among the served keys. There must be an unmarked one.
@@ -130,7 +138,8 @@ class TableStore {
 
  private:
   static SlotSummary summarize_table(const EntryTable& table) {
-    return {table.count_unmarked_entries(), table.count_marked_entries(),
+    return {table.count_unmarked_entries(),
+            table.count_marked_entries() + (table.has_due_fields() ? 1 : 0),
             table.get_deadline_bound()};
   }
 

@@ -20,6 +20,8 @@ UNORDERED_GROUP_SIZES = {
 }
 # The two servers run a command at different instants.
 TIME_TOLERANCES = {"TTL": 60, "EXPIRETIME": 60, "PTTL": 60_000, "PEXPIRETIME": 60_000}
+TIME_TOLERANCES |= {f"H{name}": tolerance for name, tolerance in TIME_TOLERANCES.items()}
+FIELD_LIST_COMMANDS = {"HGETDEL", "HPERSIST", "HTTL", "HPTTL", "HEXPIRETIME", "HPEXPIRETIME"}
 READ_ALL_COMMANDS = {
     "string": ["GET"],
     "hash": ["HGETALL"],
@@ -63,6 +65,11 @@ def get_structure(reply: TypedReply) -> TypedReply:
     return TypedReply(reply.marker, elements=tuple(map(get_structure, reply.elements)))
 
 
+def is_close_time(actual: TypedReply, expected: TypedReply, tolerance: int) -> bool:
+    difference = abs(int(actual.text) - int(expected.text))
+    return difference <= (tolerance if int(expected.text) >= 0 else 0)
+
+
 def scan_to_end(client: TypedClient, command: list[str]) -> Set[object]:
     cursor_index = 1 if command[0] == "SCAN" else 2
     options = re.sub(r"(MATCH|COUNT)\0[^\0]*", "", "\0".join(command[3:]).upper())
@@ -95,7 +102,9 @@ def is_deliberate_refusal(command: list[str], reply: TypedReply) -> bool:
                 re.search(r" IFD?(EQ|NE) .* (NX|XX|IF)", " ".join(command).upper(), re.DOTALL)
             )
         case "ERR syntax error":
-            return name == "RANDOMKEY" or (name == "HGETDEL" and command[2].upper() != "FIELDS")
+            return name == "RANDOMKEY" or (
+                name in FIELD_LIST_COMMANDS and command[2].upper() != "FIELDS"
+            )
         case "ERR value is out of range, count must be at least -100000":
             return int(command[2]) < -MAX_REPEATED_SAMPLE_COUNT
     return False
@@ -129,13 +138,17 @@ class ServerPair:
             type_name = self.reference.execute("TYPE", key).text
             self.compare_command(make_read_all_command(type_name, key))
             self.compare_command(["PEXPIRETIME", key])
+            if type_name == "hash":
+                names = self.reference.execute("HKEYS", key).list_texts()
+                self.compare_command(["HPEXPIRETIME", key, "FIELDS", str(len(names)), *names])
 
     def _is_equivalent(self, command: list[str], actual: TypedReply, expected: TypedReply) -> bool:
         name = command[0]
         if actual.is_error() or actual.marker != expected.marker:
             return actual == expected
-        if name in TIME_TOLERANCES and int(expected.text) >= 0:
-            return abs(int(actual.text) - int(expected.text)) <= TIME_TOLERANCES[name]
+        if name in TIME_TOLERANCES:
+            pairs = zip(actual.elements or [actual], expected.elements or [expected], strict=True)
+            return all(is_close_time(*pair, TIME_TOLERANCES[name]) for pair in pairs)
         if name.endswith("SCAN"):
             return scan_to_end(self.slotkv, command) == scan_to_end(self.reference, command)
         if name == "DBSIZE":  # Valkey also counts the expired keys that it has not reclaimed.

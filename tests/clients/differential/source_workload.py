@@ -2,6 +2,7 @@
 
 import itertools
 
+from checker.resp import Client
 from clients.differential.generator import generate_commands
 from clients.differential.grammar import REDIS_GRAMMAR, VALKEY_GRAMMAR
 from harness.reference_servers import ReferenceServer
@@ -14,6 +15,12 @@ def is_excluded(command: list[str]) -> bool:
     # A source does not replicate a BITFIELD whose writes all fail, although it extends the string.
     may_fail = command[0] == "BITFIELD" and "FAIL" in map(str.upper, command)
     return may_fail or command[0].startswith(EXCLUDED_NAME_PREFIXES)
+
+
+def persist_fields_near_deadline(client: Client, key: str) -> None:
+    for field in client.execute("HKEYS", key):
+        if 0 <= client.execute("HTTL", key, "FIELDS", 1, field)[0] < 1000:
+            client.execute("HPERSIST", key, "FIELDS", 1, field)
 
 
 def run_random_commands(source: ReferenceServer, name: str, seed: int) -> None:
@@ -30,3 +37,5 @@ def run_random_commands(source: ReferenceServer, name: str, seed: int) -> None:
         for key in client.execute("KEYS", "*"):
             if 0 <= client.execute("TTL", key) < 1000:
                 client.execute("PERSIST", key)
+            if name != "debian-redis" and client.execute("TYPE", key) == "hash":
+                persist_fields_near_deadline(client, key)

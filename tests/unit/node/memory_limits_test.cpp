@@ -41,6 +41,13 @@ const std::map<std::string_view, std::string_view> kWriteArguments = {
     {"set", "$string #"},
     {"hdel", "$hash #"},
     {"hgetdel", "$hash FIELDS 1 #"},
+    {"hexpire", "$hash 9000000000000 FIELDS 1 #"},
+    {"hexpireat", "$hash 9000000000000 FIELDS 1 #"},
+    {"hpexpire", "$hash 9000000000000 FIELDS 1 #"},
+    {"hpexpireat", "$hash 9000000000000 FIELDS 1 #"},
+    {"hgetex", "$hash EX 1000 FIELDS 1 #"},
+    {"hpersist", "$expiring FIELDS 1 #"},
+    {"hsetex", "$hash EX 1000 FIELDS 1 # 1"},
     {"hincrby", "$hash # 1"},
     {"hincrbyfloat", "$hash # 1"},
     {"hmset", "$hash # 1"},
@@ -152,12 +159,13 @@ class WriteCommandMemoryTest : public MemoryLimitsTest,
         redis.call('RPUSH', KEYS[3], index)
         redis.call('SADD', KEYS[4], index)
         redis.call('ZADD', KEYS[5], index, index)
+        redis.call('HSETEX', KEYS[6], 'EX', 100000, 'FIELDS', 1, index, 1)
       end
       return redis.call('DUMP', KEYS[1]))";
     set_max_memory(16 * kMiB);
-    client.send_command({"EVAL", script, "5", make_long_key("string"), make_long_key("hash"),
+    client.send_command({"EVAL", script, "6", make_long_key("string"), make_long_key("hash"),
                          make_long_key("list"), make_long_key("set"), make_long_key("sorted"),
-                         std::to_string(kRepeatCount), make_key(1, "")});
+                         make_long_key("expiring"), std::to_string(kRepeatCount), make_key(1, "")});
     payload_ = client.receive_reply().text;
     set_max_memory(kServingBytes + kMiB);
   }

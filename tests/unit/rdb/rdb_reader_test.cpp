@@ -20,6 +20,9 @@ struct RecordingHandler final : RdbHandler {
   }
   Status add_element(const RdbElement& element) override {
     text += element.text;
+    if (element.field_deadline != kNoDeadline) {
+      text += format_text("@{}", to_unix_ms(element.field_deadline));
+    }
     text += type == ValueType::kHash        ? format_text("={} ", element.field_value)
             : type == ValueType::kSortedSet ? format_text("={} ", element.score)
                                             : " ";
@@ -65,8 +68,8 @@ class RdbTest : public testing::Test {
 
   std::string make_snapshot() {
     EXPECT_TRUE(restore_value("key", "05 01 0161 000000000000f83f"));
-    RdbWriter snapshot;
-    snapshot.append_entry(*writer.find_key(keyspace.get_hasher().make_key("key")));
+    RdbWriter snapshot(/*has_field_deadlines=*/false);
+    snapshot.append_entry(writer, *writer.find_key(keyspace.get_hasher().make_key("key")));
     std::string bytes(snapshot.take_output().get_view());
     snapshot.finish_snapshot();
     return bytes.append(snapshot.take_output().get_view());
@@ -104,7 +107,8 @@ TEST_F(RdbTest, NamesTheCauseOfAnUnreadableValue) {
            {"0b 0b 03000000 01000000 000000", "malformed"},
            {"10 0a 0a000000 0100 816102 ff", "malformed"},  // A field without a value.
            {"14 0a 0a000000 0200 816102 ff", "malformed"},
-           {"16 00", "unknown type or opcode 22"},  // Valkey's tag in a payload of Redis.
+           {"f3 00 16 00", "unknown type or opcode 22"},  // Valkey's tag in a payload of Redis.
+           {"16 01 0161 0162 feffffffffffffff", "deadline of a field is negative"},
            {"00 0161 00", "bytes follow the value"},
            {"f3 01 00000000 0101 00 00 0161", "a value with module metadata"}}) {
     EXPECT_THAT(decode_payload(decode_hexadecimal(digits)), testing::HasSubstr(cause)) << digits;

@@ -12,8 +12,15 @@ void expect_equal_hash(HashView hash, const ModelValue& expected, Random& random
     cursor = hash.scan_fields(cursor, 1 + random.draw_below(200), [&](HashField field) {
       EXPECT_TRUE(fields.emplace(field.name, field.value).second);
       EXPECT_EQ(hash.find_field(field.name), field.value);
+      const auto deadline = expected.field_deadlines.find(std::string(field.name));
+      EXPECT_EQ(field.deadline,
+                deadline == expected.field_deadlines.end() ? kNoDeadline : deadline->second);
     });
   } while (cursor != 0);
+  EXPECT_EQ(fields, expected.fields);
+  fields.clear();
+  hash.visit_fields(
+      [&](HashField field) { EXPECT_TRUE(fields.emplace(field.name, field.value).second); });
   EXPECT_EQ(fields, expected.fields);
   EXPECT_EQ(hash.count_fields(), expected.fields.size());
   EXPECT_EQ(hash.find_field("absent"), std::nullopt);
@@ -81,16 +88,17 @@ void expect_equal_list(ListView list, const ModelValue& expected, Random& random
   EXPECT_EQ(list.get_item(index), expected.items[index]);
 }
 
-void expect_equal_value(const Entry* entry, const ModelValue& expected, Random& random) {
+void expect_equal_value(KeyReader& reader, const Entry* entry, const ModelValue& expected,
+                        Random& random) {
   ASSERT_NE(entry, nullptr);
   ASSERT_EQ(entry->get_type(), expected.type);
-  EXPECT_EQ(entry->get_deadline(), expected.deadline);
+  EXPECT_EQ(entry->get_key_deadline(), expected.deadline);
   switch (expected.type) {
     case ValueType::kString:
       EXPECT_EQ(entry->get_string(), expected.bytes);
       return;
     case ValueType::kHash:
-      return expect_equal_hash(entry->get_hash(), expected, random);
+      return expect_equal_hash(reader.view_hash(*entry), expected, random);
     case ValueType::kSet:
       return expect_equal_set(entry->get_set(), expected, random);
     case ValueType::kSortedSet:
@@ -103,6 +111,17 @@ void expect_equal_value(const Entry* entry, const ModelValue& expected, Random& 
 }  // namespace
 
 void KeyspaceModel::erase_expired_keys() {
+  for (auto& [key, value] : values) {
+    const auto is_expired = [this](const auto& field) { return field.second <= now; };
+    if (!key.staging_id && std::ranges::any_of(value->field_deadlines, is_expired)) {
+      const auto live_value = std::make_shared<ModelValue>(*value);
+      std::erase_if(live_value->field_deadlines, [&](const auto& field) {
+        return is_expired(field) && live_value->fields.erase(field.first) == 1;
+      });
+      live_value->deadline = live_value->fields.empty() ? now : value->deadline;
+      value = live_value;
+    }
+  }
   std::erase_if(values, [this](const auto& item) {
     return !item.first.staging_id && item.second->deadline <= now;
   });
@@ -116,7 +135,8 @@ void expect_equal_contents(Keyspace& keyspace, const KeyspaceModel& model, Rando
   for (const auto& [key, value] : model.values) {
     SCOPED_TRACE(key.name);
     KeyWriter reader(keyspace, model.now, key.staging_id);
-    expect_equal_value(reader.find_key(keyspace.get_hasher().make_key(key.name)), *value, random);
+    expect_equal_value(reader, reader.find_key(keyspace.get_hasher().make_key(key.name)), *value,
+                       random);
     if (key.staging_id) {
       ++staged_key_counts[key.staging_id];
     } else {

@@ -15,6 +15,7 @@ struct ModelValue {
   UnixTime deadline = kNoDeadline;
   std::string bytes;
   std::map<std::string, std::string> fields;
+  std::map<std::string, UnixTime> field_deadlines;  // Of the fields that have one.
   std::map<std::string, double> scores;
   std::vector<std::string> items;
 };

@@ -14,8 +14,8 @@ size_t draw_chunk_bytes(const SlotStream& stream, const WorkloadShape& shape, Ra
          random.draw_below(8 * (shape.keys_per_slot + shape.elements_per_key) + 100);
 }
 
-FormatVersion draw_format_version(Random& random) {
-  return random.draw_boolean(0.5) ? kFormatVersion1 : kFormatVersion2;
+FormatVersion draw_format_version(const WorkloadShape& shape, Random& random) {
+  return !shape.has_field_deadlines && random.draw_boolean(0.5) ? kFormatVersion1 : kFormatVersion2;
 }
 
 // Copies the whole state of `source` again and again, and compares each finished copy.
@@ -25,7 +25,7 @@ class SnapshotChecker {
 
   void copy_chunk(const WorkloadShape& shape, Random& random) {
     if (!stream_ || stream_->is_broken()) {
-      stream_.emplace(source_, SIZE_MAX, draw_format_version(random));
+      stream_.emplace(source_, SIZE_MAX, draw_format_version(shape, random));
       receiver_.clear();
     }
     ByteBuffer chunk;
@@ -57,7 +57,7 @@ class MigrationChecker {
 
   void copy_chunk(const WorkloadShape& shape, const KeyspaceModel& model, Random& random) {
     if (!stream_ || stream_->is_broken()) {
-      stream_.emplace(source_, slots_, SIZE_MAX, draw_format_version(random));
+      stream_.emplace(source_, slots_, SIZE_MAX, draw_format_version(shape, random));
       target_.drop_staging(kTestStagingId);
     }
     ByteBuffer chunk;
@@ -249,6 +249,17 @@ TEST(KeyspacePropertyTest, MatchesModelWhileSegmentsSplit) {
 TEST(KeyspacePropertyTest, MatchesModelWithLargeCollections) {
   check_workload({.keys_per_slot = 2, .elements_per_key = 3000, .structural_probability = 0.01},
                  /*seed_count=*/2, /*min_step_count=*/1500);
+}
+
+TEST(KeyspacePropertyTest, MatchesModelWithFieldDeadlines) {
+  for (const auto& [key_count, field_count] :
+       {std::pair<size_t, size_t>{2, 3}, {2, 12}, {100, 6}, {2, 1500}}) {
+    check_workload({.keys_per_slot = key_count,
+                    .elements_per_key = field_count,
+                    .structural_probability = 0.005,
+                    .has_field_deadlines = true},
+                   /*seed_count=*/2, /*min_step_count=*/1500);
+  }
 }
 
 }  // namespace

@@ -161,7 +161,7 @@ TEST_F(KeyspaceTest, StoresKeysAndElementsOfMaximumSize) {
   const std::string name(kMaxKeyBytes, 'k');
   const std::string bytes(kMaxValueBytes, 'v');
   EXPECT_TRUE(writer.set_hash_field(make_key(name), bytes, bytes));
-  EXPECT_TRUE(writer.find_key(make_key(name))->get_hash().find_field(bytes) == bytes);
+  EXPECT_TRUE(HashView(*writer.find_key(make_key(name))).find_field(bytes) == bytes);
 }
 
 TEST_F(KeyspaceTest, RollbackReleasesCapacityOfExtendedString) {

@@ -110,7 +110,10 @@ void RandomWorkload::run_key_operation(const ModelKey& key) {
     writer.set_string(slot_key, value.bytes, value.deadline);
     model_.values[key] = std::make_shared<ModelValue>(value);
   } else if (!model_.values.contains(key)) {
-    modify_value(writer, key, {.type = static_cast<ValueType>(1 + random_.draw_below(4))});
+    modify_value(
+        writer, key,
+        {.type = shape_.has_field_deadlines ? ValueType::kHash
+                                            : static_cast<ValueType>(1 + random_.draw_below(4))});
   } else if (choice == 2) {
     move_or_copy_key(writer, key);
   } else if (choice < 6) {
@@ -150,6 +153,8 @@ void RandomWorkload::modify_value(KeyWriter& writer, const ModelKey& key, ModelV
   for (; step_count > 0; --step_count) {
     if (value.type == ValueType::kList) {
       modify_list(operand, random_.draw_boolean(insertion_probability));
+    } else if (shape_.has_field_deadlines && random_.draw_boolean(insertion_probability)) {
+      modify_field_deadline(operand);
     } else {
       modify_named_element(operand, random_.draw_boolean(insertion_probability));
     }
@@ -184,6 +189,7 @@ void RandomWorkload::modify_named_element(const Operand& operand, bool is_insert
   const auto& [writer, key, value] = operand;
   const std::string name = draw_element_name();
   const bool was_present = value.fields.erase(name) + value.scores.erase(name) == 1;
+  value.field_deadlines.erase(name);
   bool result = false;
   if (value.type == ValueType::kHash) {
     result = is_insertion ? writer.set_hash_field(key, name, value.fields[name] = draw_bytes())
@@ -197,6 +203,20 @@ void RandomWorkload::modify_named_element(const Operand& operand, bool is_insert
                           : writer.delete_sorted_set_member(key, name);
   }
   EXPECT_EQ(result, is_insertion != was_present);
+}
+
+void RandomWorkload::modify_field_deadline(const Operand& operand) {
+  const auto& [writer, key, value] = operand;
+  const std::string name = draw_element_name();
+  const UnixTime deadline = std::max(draw_deadline(), model_.now + 1ms);
+  const bool is_new = !value.fields.contains(name);
+  if (is_new || random_.draw_boolean(0.3)) {
+    EXPECT_EQ(writer.set_hash_field(key, name, value.fields[name] = draw_bytes(), deadline),
+              is_new);
+  } else {
+    writer.set_field_deadline(key, name, deadline);
+  }
+  value.field_deadlines[name] = deadline;
 }
 
 void RandomWorkload::modify_list(const Operand& operand, bool is_insertion) {

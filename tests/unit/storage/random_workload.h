@@ -9,6 +9,7 @@ struct WorkloadShape {
   size_t keys_per_slot = 0;
   size_t elements_per_key = 0;
   double structural_probability = 0;
+  bool has_field_deadlines = false;  // Then every collection is a hash.
 };
 
 // Applies the same random primitives to a keyspace and its model, and compares their results.
@@ -43,6 +44,7 @@ class RandomWorkload {
   void modify_value(KeyWriter& writer, const ModelKey& key, ModelValue value);
   void modify_string(const Operand& operand);
   void modify_named_element(const Operand& operand, bool is_insertion);
+  void modify_field_deadline(const Operand& operand);
   void modify_list(const Operand& operand, bool is_insertion);
 
   void run_structural_operation();

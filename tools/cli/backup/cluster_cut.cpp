@@ -153,7 +153,7 @@ Result<BackupFile> write_shard_file(FileSystem& directory, ShardId shard_id, con
   SLOTKV_RETURN_IF_ERROR(directory.remove_file(file.name));
   SLOTKV_ASSIGN_OR_RETURN(const auto output,
                           directory.open_file(file.name, {.should_create = true}));
-  RdbWriter writer;
+  RdbWriter writer(spool.has_field_deadlines());
   const auto flush_output = [&] {
     const ByteBuffer bytes = writer.take_output();
     return output->write_at(std::exchange(file.byte_count, file.byte_count + bytes.size()),
@@ -167,7 +167,7 @@ Result<BackupFile> write_shard_file(FileSystem& directory, ShardId shard_id, con
       reader.scan_slot(slot, 0, SIZE_MAX, {}, entries);
       file.key_count += entries.size();
       for (const Entry* entry : entries) {
-        writer.append_entry(*entry);
+        writer.append_entry(reader, *entry);
         if (writer.count_buffered_bytes() >= kMiB) {
           SLOTKV_RETURN_IF_ERROR(flush_output());
         }

@@ -26,6 +26,8 @@ class EffectSpool {
   Status append_bytes(std::string_view bytes);
   // The size of the whole effects so far.
   uint64_t get_end_offset() const { return end_offset_; }
+  // Whether any effect so far has written a field deadline.
+  bool has_field_deadlines() const { return has_field_deadlines_; }
 
   // Returns a keyspace with the slot statuses and control records at `end_offset`, and no keys.
   Result<std::unique_ptr<Keyspace>> build_control_state(uint64_t end_offset) const;
@@ -49,6 +51,7 @@ class EffectSpool {
 
   RecordSpool spool_;  // The effects, tagged with their offsets.
   uint64_t end_offset_ = 0;
+  bool has_field_deadlines_ = false;
   ByteBuffer incomplete_effect_;
   std::set<std::string, std::less<>> renamed_keys_;
 };

@@ -103,7 +103,7 @@ void LocalDatabase::commit_changes() {
 }
 
 Status export_entry(const Entry& entry, RdbKey key, RdbHandler& handler) {
-  key.deadline = entry.get_deadline();
+  key.deadline = entry.get_key_deadline();
   Status status = handler.begin_value(key, entry.get_type());
   visit_rdb_elements(entry, [&](const RdbElement& element) {
     if (status) {

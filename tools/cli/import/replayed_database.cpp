@@ -19,7 +19,6 @@ std::optional<std::string_view> find_foreign_output(std::string_view name, Argum
   // clang-format off
   if (arguments.size() > 1 && is_one_of(name, {
           "pfcount", "geoadd", "geosearchstore", "move",
-          "hsetex", "hgetex", "hpersist", "hexpire", "hexpireat", "hpexpire", "hpexpireat",
           "xadd", "xack", "xackdel", "xautoclaim", "xcfgset", "xclaim", "xdel", "xdelex",
           "xidmprecord", "xnack", "xsetid", "xtrim",
           "arset", "armset", "ardel", "ardelrange", "arinsert", "arring", "arseek"})) {
@@ -111,9 +110,6 @@ Status ReplayedDatabase::execute_command(std::string_view name, Arguments argume
   if (name == "pfcount" && arguments.size() == 2) {
     return store_cardinality(arguments[1]);
   }
-  if (name == "hsetex") {
-    return execute_hsetex(arguments);
-  }
   SLOTKV_RETURN_IF_ERROR(check_reproducible(name, arguments));
   if (const auto key = find_name_range_key(name, arguments);
       key && has_unequal_scores(values_.find_key(*key))) {
@@ -134,17 +130,6 @@ Status ReplayedDatabase::store_cardinality(std::string_view key) {
   store_fixed(bytes.data(), cardinality);
   const std::string offset = std::to_string(hyperloglog::kCardinalityOffset);
   return values_.execute_command(std::to_array<std::string_view>({"SETRANGE", key, offset, bytes}));
-}
-
-// Redis 8 logs HINCRBYFLOAT as: HSETEX key KEEPTTL FIELDS 1 field value
-Status ReplayedDatabase::execute_hsetex(Arguments arguments) {
-  if (arguments.size() < 7 || !equals_ignoring_case(arguments[2], "keepttl") ||
-      !equals_ignoring_case(arguments[3], "fields")) {
-    return Error{"slotkv lacks per-field TTLs"};
-  }
-  std::vector<std::string_view> command{"HSET", arguments[1]};
-  command.insert(command.end(), arguments.begin() + 5, arguments.end());
-  return values_.execute_command(command);
 }
 
 Status ReplayedDatabase::copy_key(std::string_view key, ReplayedDatabase& destination,

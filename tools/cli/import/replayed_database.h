@@ -35,7 +35,6 @@ class ReplayedDatabase {
  private:
   Status execute_command(std::string_view name, Arguments arguments);
   Status store_cardinality(std::string_view key);
-  Status execute_hsetex(Arguments arguments);
 
   LocalDatabase values_;
   std::map<std::string, std::string, std::less<>> unsupported_keys_;  // With their descriptions.

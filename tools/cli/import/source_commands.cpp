@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "commands/data/field_list.h"
+
 namespace slotkv::cli {
 namespace {
 
@@ -19,12 +21,15 @@ bool has_relative_deadline(std::string_view name, Arguments arguments) {
   size_t option_index = arguments.size();
   if (name == "set" || name == "getex") {
     option_index = name == "set" ? 3 : 2;
+  } else if (name == "hsetex" || name == "hgetex") {
+    option_index = 2;
+    arguments = arguments.first(find_fields_keyword(arguments, 2).value_or(2));
   } else if (name == "msetex") {
     option_index = 2 + 2 * static_cast<size_t>(parse_int64(arguments[1]).value_or(0));
   }
   return find_option_value(arguments, option_index, "ex") ||
          find_option_value(arguments, option_index, "px") ||
-         is_one_of(name, {"expire", "pexpire", "setex", "psetex"});
+         is_one_of(name, {"expire", "pexpire", "setex", "psetex", "hexpire", "hpexpire"});
 }
 
 }  // namespace

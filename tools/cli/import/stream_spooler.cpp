@@ -1,6 +1,7 @@
 #include "cli/import/stream_spooler.h"
 
 #include "cli/import/source_commands.h"
+#include "commands/data/field_list.h"
 
 namespace slotkv::cli {
 namespace {
@@ -19,6 +20,13 @@ bool declares_single_key(const client::Reply& row) {
   const std::vector<client::Reply>& fields = row.elements;
   return fields.size() > 4 && fields[3].integer == 1 && fields[4].integer == 1 &&
          std::ranges::count(fields[2].elements, "movablekeys", &client::Reply::text) == 0;
+}
+
+// Valkey and Redis replicate these with all of their fields if one has changed. The others may have
+// been expired on the source, and a replay would revive them.
+bool may_name_expired_field(std::string_view name, Arguments arguments) {
+  return is_one_of(name, {"hpersist", "hpexpireat"}) &&
+         find_fields_keyword(arguments, 2) != arguments.size() - 3;
 }
 
 }  // namespace
@@ -153,7 +161,8 @@ bool StreamSpooler::can_replay_on_keys() const {
 // A handler validates its arguments before it reads a key, so an empty database reveals what the
 // target would refuse. A source replicates LSET and RENAME only if their key exists.
 bool StreamSpooler::can_replay_arguments(const std::string& name, Arguments arguments) {
-  if (!check_reproducible(name, arguments) || find_name_range_key(name, arguments)) {
+  if (!check_reproducible(name, arguments) || find_name_range_key(name, arguments) ||
+      may_name_expired_field(name, arguments)) {
     return false;
   }
   if (is_one_of(name, {"setbit", "bitfield", "setrange"})) {

@@ -14,6 +14,11 @@ std::string_view get_insertion_command(ValueType type) {
   return kCommandsByType.at(static_cast<size_t>(type));
 }
 
+// An expired key or field is spooled too, since the replication stream may renew it.
+std::string format_deadline(UnixTime deadline) {
+  return std::to_string(std::max<int64_t>(to_unix_ms(deadline), 1));
+}
+
 }  // namespace
 
 Status check_source_ownership(const SlotSet& source_slots, std::string_view key, Slot slot) {
@@ -50,6 +55,12 @@ Status ValueSpooler::add_element(const RdbElement& element) {
   if (!is_spooling_) {
     return {};
   }
+  if (element.field_deadline != kNoDeadline) {
+    SLOTKV_RETURN_IF_ERROR(flush_elements());
+    return context_.spool.append_command(
+        slot_, {"HSETEX", key_.name, "PXAT", format_deadline(element.field_deadline), "FIELDS", "1",
+                element.text, element.field_value});
+  }
   if (argument_count_ == 0) {
     add_argument(get_insertion_command(type_));
     add_argument(key_.name);
@@ -62,7 +73,7 @@ Status ValueSpooler::add_element(const RdbElement& element) {
     add_argument(element.field_value);
   } else if (type_ == ValueType::kString && key_.deadline != kNoDeadline) {
     add_argument("PXAT");
-    add_argument(format_deadline());
+    add_argument(format_deadline(key_.deadline));
   }
   // The server logs the key with each element.
   const size_t logged_bytes = arguments_.size() + argument_count_ * key_.name.size();
@@ -73,7 +84,8 @@ Status ValueSpooler::end_value() {
   SLOTKV_RETURN_IF_ERROR(flush_elements());
   if (std::exchange(is_spooling_, false) && type_ != ValueType::kString &&
       key_.deadline != kNoDeadline) {
-    return context_.spool.append_command(slot_, {"PEXPIREAT", key_.name, format_deadline()});
+    return context_.spool.append_command(slot_,
+                                         {"PEXPIREAT", key_.name, format_deadline(key_.deadline)});
   }
   return {};
 }
@@ -115,11 +127,6 @@ Status ValueSpooler::flush_elements() {
     arguments_.clear();
   }
   return {};
-}
-
-// An expired key is spooled too, since the replication stream may renew it.
-std::string ValueSpooler::format_deadline() const {
-  return std::to_string(std::max<int64_t>(to_unix_ms(key_.deadline), 1));
 }
 
 }  // namespace slotkv::cli

@@ -35,7 +35,6 @@ class ValueSpooler final : public RdbHandler {
  private:
   void add_argument(std::string_view argument);
   Status flush_elements();
-  std::string format_deadline() const;
 
   ImportContext& context_;
   const SlotSet& source_slots_;
