@@ -80,6 +80,8 @@ struct NodeSettings {
   ClientLimits clients;
   ScriptLimits scripts;
   ReplicationConfig replication;
+  // While false, the election timeout grows with a heartbeat interval above the default.
+  bool has_explicit_election_timeout = false;
   HealthPolicy health;
   TransferConfig transfer;
 };

@@ -159,6 +159,20 @@ void mark_import_budget_explicit(NodeSettings& settings) {
   settings.has_explicit_import_budget = true;
 }
 
+void derive_election_timeout(NodeSettings& settings) {
+  const ReplicationConfig defaults;
+  if (!settings.has_explicit_election_timeout) {
+    const Duration interval =
+        std::max(settings.replication.heartbeat_interval, defaults.heartbeat_interval);
+    settings.replication.election_timeout =
+        defaults.election_timeout + 3 * (interval - defaults.heartbeat_interval);
+  }
+}
+
+void mark_election_timeout_explicit(NodeSettings& settings) {
+  settings.has_explicit_election_timeout = true;
+}
+
 #define FIELD(path) ([](auto& settings) -> auto& { return settings.path; })
 
 std::vector<SettingSpec> build_settings_table() {
@@ -280,7 +294,7 @@ std::vector<SettingSpec> build_settings_table() {
       define_setting<DurationCodec>("execution-timeout-ms", kRuntime, FIELD(execution_timeout),
           "A transaction, pattern search or set operation is rolled back after running this long"),
       define_setting<DurationCodec>("script-timeout-ms", kRuntime, FIELD(scripts.timeout),
-          "A script rolls back after this time, or a third of election-timeout-ms if that is less"),
+          "A script rolls back after this time; over 150 needs thrice that as election-timeout-ms"),
       define_setting<SizeCodec<kMiB, 256 * kMiB>>("max-script-memory", kRuntime,
           FIELD(scripts.max_memory_bytes), "A script rolls back if it allocates more than this"),
       define_setting<SizeCodec<>>("script-cache-size", kRuntime, FIELD(scripts.max_cache_bytes),
@@ -299,10 +313,12 @@ std::vector<SettingSpec> build_settings_table() {
           FIELD(health.balance_delay),
           "No primary moves for balance this soon after its election or its successor's outage"),
       define_setting<DurationCodec>("heartbeat-interval-ms", kStartup,
-          FIELD(replication.heartbeat_interval), "Time between the messages of an idle primary"),
+          FIELD(replication.heartbeat_interval), "Time between the messages of an idle primary",
+          derive_election_timeout),
       define_setting<DurationCodec>("election-timeout-ms", kStartup,
           FIELD(replication.election_timeout),
-          "Minimum silence that starts an election; slow round trips raise it"),
+          "Minimum silence that starts an election; slow round trips raise it, and "
+          "heartbeat-interval-ms its default", mark_election_timeout_explicit),
       define_setting<MicrosecondCodec>("replica-coalescing-us", kStartup,
           FIELD(replication.coalescing_interval),
           "Minimum time between messages to a replica outside the fastest quorum; 0 disables it"),

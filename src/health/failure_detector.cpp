@@ -22,8 +22,9 @@ void FailureDetector::record_round_trip(Duration round_trip) {
   last_round_trip_ = round_trip;
   const Duration sample = std::clamp(round_trip, {}, get_timeout());
   smoothed_round_trip_ += (sample - smoothed_round_trip_) / kRoundTripSmoothing;
-  timeout_ = std::clamp(heartbeat_interval_ + kRoundTripsPerTimeout * smoothed_round_trip_,
-                        min_timeout_, kMaxTimeoutMultiplier * min_timeout_);
+  timeout_ =
+      std::clamp(heartbeat_interval_ + kRoundTripsPerTimeout * smoothed_round_trip_, min_timeout_,
+                 kMaxTimeoutMultiplier * std::max(min_timeout_, kMinResponseTimeout));
 }
 
 }  // namespace slotkv

@@ -15,8 +15,8 @@ constexpr Duration kRequiredEvidence = 1s;
 // Every commit waits for the primary's disk, and no election timeout covers a stall of it.
 constexpr Duration kRequiredStallEvidence = 450ms;
 constexpr int kStallThresholdMultiplier = 5;
-// A longer silence is an outage, which yields at most kMaxOutageEvidence. So one pause makes no
-// member slow, but the repeated stalls of a lossy link do.
+// A longer time without a round trip is an outage, which yields at most kMaxOutageEvidence. So one
+// pause makes no member slow, but the repeated stalls of a lossy link do.
 constexpr Duration kMinOutage = 450ms;
 constexpr Duration kMaxOutageEvidence = 600ms;
 constexpr Duration kEvidenceLifetime = 5s;  // Without any message from the member.
@@ -56,7 +56,7 @@ void SlowMemberDetector::prolong_exchange() {
     sample_time_ = clock_.get_time();
     exchange_start_reading_ = get_reading();
     for (MemberState& state : states_) {
-      state.activity_time = clock_.get_time();
+      state.activity_time = state.last_echo_time = clock_.get_time();
       state.round_trip = state.witness_congestion = {};
       state.link_samples = {};
     }
@@ -97,6 +97,9 @@ void SlowMemberDetector::record_report(NodeId sender_id, uint64_t process_id,
   if (std::exchange(sender->process_id, process_id) != process_id) {
     sender->evidence = {};
   }
+  if (report.echo_time != sender->report.echo_time) {
+    sender->last_echo_time = clock_.get_time();
+  }
   sender->report = report;
   sender->report_time = sender->activity_time = clock_.get_time();
   sender->round_trip = get_reading() - std::max(report.echo_time, exchange_start_reading_);
@@ -105,6 +108,7 @@ void SlowMemberDetector::record_report(NodeId sender_id, uint64_t process_id,
 void SlowMemberDetector::record_busy_signal(NodeId id) {
   if (MemberState* state = find_state(id)) {
     state->activity_time = clock_.get_time();
+    state->round_trip = {};
   }
 }
 
@@ -181,6 +185,15 @@ SlowMemberDetector::Delay SlowMemberDetector::compute_delay(
                    Delay{delays.loop.scheduling_delay, "scheduling delay"}});
 }
 
+bool SlowMemberDetector::has_outage(const MemberState& suspect,
+                                    std::span<const MemberState* const> witnesses) const {
+  const auto is_link_down = [this](const MemberState* peer) {
+    return clock_.get_time() - peer->last_echo_time >= kMinOutage;
+  };
+  return suspect.member.id == local_id_ ? std::ranges::all_of(witnesses, is_link_down)
+                                        : is_link_down(&suspect);
+}
+
 bool SlowMemberDetector::stalls_commits(const MemberState& state) const {
   return state.member.is_primary && has_recent_report(state) &&
          state.report.delays.sync_delay >= kStallThresholdMultiplier * policy_.slow_threshold;
@@ -220,8 +233,9 @@ void SlowMemberDetector::judge_member(MemberState& suspect, Duration elapsed) {
   if (delay.duration < std::max(policy_.slow_threshold, kMinDelayRatio * witness_delay)) {
     return;
   }
-  suspect.evidence = std::min(old_evidence + elapsed,
-                              silence < kMinOutage ? kRequiredEvidence : kMaxOutageEvidence);
+  suspect.evidence =
+      std::min(old_evidence + elapsed,
+               has_outage(suspect, witnesses) ? kMaxOutageEvidence : kRequiredEvidence);
   if (suspect.evidence < kRequiredEvidence &&
       !(stalls_commits(suspect) &&
         suspect.evidence >= clock_.extend_timeout(kRequiredStallEvidence))) {

@@ -74,6 +74,7 @@ class SlowMemberDetector {
     HealthReport report;  // The latest.
     MonotonicTime report_time = MonotonicTime::min();
     MonotonicTime activity_time;
+    MonotonicTime last_echo_time;  // When a report last echoed a new one of this node.
     Duration round_trip{};
     std::array<Duration, 16> link_samples{};  // The newest comes first.
     RecentPeak witness_peak;
@@ -92,6 +93,7 @@ class SlowMemberDetector {
   // Empty unless at least two voters can be compared with `suspect`.
   std::vector<const MemberState*> list_witnesses(const MemberState& suspect) const;
   Delay compute_delay(const MemberState& state, std::span<const MemberState* const> peers) const;
+  bool has_outage(const MemberState& suspect, std::span<const MemberState* const> witnesses) const;
   bool stalls_commits(const MemberState& state) const;
   // Returns the delay with which that of `suspect` is compared.
   Duration record_witness_delay(MemberState& suspect, std::span<const MemberState* const> witnesses,

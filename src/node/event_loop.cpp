@@ -58,7 +58,7 @@ PollPlan EventLoop::plan_poll(MonotonicTime host_wakeup) {
     wakeup = now;
   }
   if (const Duration delay = monitor_.get_overdue_time(now);
-      delay >= services_.settings.replication.election_timeout) [[unlikely]] {
+      delay >= services_.settings.replication.get_response_timeout()) [[unlikely]] {
     warnings_.write_warning(now, format_text("the event loop was delayed by {} ms", delay / 1ms));
   }
   monitor_.begin_wait(wakeup);

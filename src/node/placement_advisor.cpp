@@ -33,7 +33,7 @@ void PlacementAdvisor::record_outages(const ShardRecord& shard, MonotonicTime no
   std::erase_if(outages_, [&](const auto& entry) { return !shard.find_node(entry.first); });
   for (const NodeRecord& node : shard.nodes) {
     MemberOutages& outages = outages_[node.id];
-    if (node.is_up()) {
+    if (node.is_up() || node.profile.is_draining) {  // A planned restart is no fault.
       outages.last_up_time = now;
     } else if (now - kMinOutage >= outages.last_up_time) {
       outages.hold_off.record_fault(now, policy_.balance_delay);

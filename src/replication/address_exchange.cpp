@@ -67,7 +67,7 @@ void AddressExchange::handle_notice(const ShardPeer& sender, const AddressNotice
   if (notice.kind == AddressNoticeKind::kRequest) {
     send_notice(sender, AddressNoticeKind::kReply);
   } else if (notice.kind == AddressNoticeKind::kRefusal) {
-    refusal_end_time_ = clock_.get_time() + 2 * config_.election_timeout;
+    refusal_end_time_ = clock_.get_time() + 2 * config_.get_response_timeout();
   }
 }
 

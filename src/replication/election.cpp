@@ -20,6 +20,9 @@ MonotonicTime RaftElection::draw_deadline(Duration timeout) {
 }
 
 void RaftElection::handle_leader_contact(Duration timeout) {
+  if (std::exchange(contact_term_, log_.get_term()) == log_.get_term()) {
+    leader_detector_.record_stall();
+  }
   leader_detector_.record_message();
   leader_detector_.set_peer_timeout(timeout);
   restart_timer();
@@ -108,7 +111,7 @@ void RaftElection::handle_vote(const ShardPeer& sender, Term term, const VoteReq
     log_.set_term(term, sender.id);
   }
   campaign_.reset();
-  restart_timer();
+  timer_deadline_ = draw_deadline(get_timeout());
   pending_vote_ = PendingVote{sender, term, request.campaign_id};
 }
 

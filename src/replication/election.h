@@ -34,6 +34,7 @@ class RaftElection {
   void handle_leader_contact(Duration timeout);
   // The leader is busy, or its heartbeats are queued behind a large message.
   void handle_leader_activity() {
+    leader_detector_.record_stall();
     leader_detector_.record_activity();
     restart_timer();
   }
@@ -71,8 +72,8 @@ class RaftElection {
     ExchangeId campaign_id;
   };
 
-  Duration get_timeout() const { return leader_detector_.get_timeout(); }
-  void restart_timer() { timer_deadline_ = draw_deadline(get_timeout()); }
+  Duration get_timeout() const { return leader_detector_.get_response_timeout(); }
+  void restart_timer() { timer_deadline_ = draw_deadline(leader_detector_.get_timeout()); }
   MonotonicTime draw_deadline(Duration timeout);
   void start_campaign(bool is_pre_vote);
   bool has_granted(NodeId id) const;
@@ -90,6 +91,7 @@ class RaftElection {
   Random& random_;
   FailureDetector leader_detector_;
   MonotonicTime timer_deadline_ = MonotonicTime::min();
+  Term contact_term_;       // Of the last contact with a leader.
   int election_count_ = 0;  // Since the last contact with a leader.
   std::optional<Campaign> campaign_;
   std::optional<PendingVote> pending_vote_;

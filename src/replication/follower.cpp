@@ -23,7 +23,7 @@ BarrierId RaftFollower::get_completed_barrier(BarrierKind kind) const {
 }
 
 void RaftFollower::request_leadership() {
-  session_.leadership_request_deadline = clock_.get_time() + config_.election_timeout;
+  session_.leadership_request_deadline = clock_.get_time() + config_.get_response_timeout();
   session_.needs_reply = true;
 }
 

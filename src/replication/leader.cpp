@@ -86,7 +86,7 @@ bool RaftLeader::is_sole_voter() const {
 bool RaftLeader::has_active_quorum() const {
   if (clock_wait_start_time_ && shard_clock_.is_disputed() &&
       clock_.get_time() - *clock_wait_start_time_ >=
-          2 * clock_.extend_timeout(config_.election_timeout)) {
+          2 * clock_.extend_timeout(config_.get_response_timeout())) {
     return false;
   }
   return has_quorum(log_, [&](NodeId id) {
@@ -417,7 +417,8 @@ void RaftLeader::check_primary_selection() {
 void RaftLeader::advance_leadership_transfer() {
   if (const NodeId id = std::exchange(requested_successor_id_, {}); id && !leadership_transfer_) {
     log_info("transferring leadership to node {}", format_identifier(id));
-    leadership_transfer_ = LeadershipTransfer{id, clock_.get_time() + 2 * config_.election_timeout};
+    leadership_transfer_ =
+        LeadershipTransfer{id, clock_.get_time() + 2 * config_.get_response_timeout()};
   }
   if (!leadership_transfer_) {
     return;

@@ -19,7 +19,7 @@ RaftNode::RaftNode(const ReplicationConfig& config, NodeAddress address,
     : config_(config),
       random_(random_seed),
       clock_(now, config.heartbeat_interval),
-      disk_health_(clock_, config.disk_stall_timeout, config.election_timeout),
+      disk_health_(clock_, config.disk_stall_timeout, config.get_response_timeout()),
       disk_(disk, disk_health_),
       log_(state_machine, disk_),
       messenger_(log_, peers, address, IncarnationId{random_() | 1}),
@@ -258,7 +258,7 @@ void RaftNode::step_down(std::string_view reason) {
   if (was_established) {
     log_.roll_back_proposals();
   }
-  election_.handle_leader_contact(config_.election_timeout);
+  election_.handle_leader_contact(config_.get_response_timeout());
 }
 
 void RaftNode::handle_peer_disconnect(const Endpoint& peer) {

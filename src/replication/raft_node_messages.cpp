@@ -45,7 +45,7 @@ void RaftNode::adopt_identity(const ReplicationMessage& message) {
              !(recovery_ && recovery_->has_sufficient_reports())) {
     log_warning("recovering because the data directory is empty and peers know this node as {}",
                 format_identifier(header.recipient_id));
-    next_adoption_time_ = clock_.get_time() + 2 * config_.election_timeout;
+    next_adoption_time_ = clock_.get_time() + 2 * config_.get_response_timeout();
     log_.get_writer().restore_hard_state({header.shard_id, header.recipient_id});
     start_recovery(/*is_damaged=*/true);
   }

@@ -108,7 +108,7 @@ void LogRecovery::handle_forced_probe(Term term) {
     log_.set_term(term, log_.get_node_id());
   }
   if (!force_time_) {
-    force_time_ = clock_.get_time() + 2 * config_.election_timeout;
+    force_time_ = clock_.get_time() + 2 * config_.get_response_timeout();
   }
 }
 
@@ -171,7 +171,7 @@ Status LogRecovery::check_expected_reports(std::span<const RecoveryReport> repor
   };
   if (!is_forced() && is_reported(&ProbeReply::is_damaged) &&
       !is_reported(&ProbeReply::is_leader) &&
-      clock_.get_time() < *sufficient_reports_time_ + 2 * config_.election_timeout) {
+      clock_.get_time() < *sufficient_reports_time_ + 2 * config_.get_response_timeout()) {
     return make_error("waiting for members that no reported log names");
   }
   return {};
@@ -219,7 +219,7 @@ void LogRecovery::run_timers(bool has_leader) {
   if (is_probe_due) {
     // A removed node keeps probing until an operator stops it, so it does so less often.
     probe_time_ = clock_.get_time() +
-                  (is_removed_ ? 2 * config_.election_timeout : config_.heartbeat_interval);
+                  (is_removed_ ? 2 * config_.get_response_timeout() : config_.heartbeat_interval);
   }
   if (is_completion_recorded_) {
     return;
@@ -244,7 +244,7 @@ void LogRecovery::reset_moved_contacts() {
 
 void LogRecovery::run_probes(bool is_probe_due) {
   reset_moved_contacts();
-  const Duration report_lifetime = kReportLifetimeTimeouts * config_.election_timeout;
+  const Duration report_lifetime = kReportLifetimeTimeouts * config_.get_response_timeout();
   for (Contact& contact : contacts_) {
     contact.needs_probe = contact.needs_probe || is_probe_due;
     if (contact.report && (floor_ || force_time_) &&

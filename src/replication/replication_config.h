@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
+#include "health/response_timeout.h"
 #include "util/byte_size.h"
 #include "util/clock.h"
 #include "util/format_version.h"
@@ -9,13 +11,12 @@
 namespace slotkv {
 
 struct ReplicationConfig {
-  Duration heartbeat_interval = 100ms;
+  Duration heartbeat_interval = 50ms;
   // Lower bound of the silence that starts an election. Slow round trips raise it.
-  Duration election_timeout = 450ms;
+  Duration election_timeout = 180ms;
   // A replica stops serving reads after this long without contact with a primary.
   Duration replica_read_timeout = 5s;
-  // A disk is unhealthy while a log write takes this long. A primary transfers leadership once its
-  // disk has lagged behind the replicas' for half of this time.
+  // A disk is unhealthy while a log write takes this long.
   Duration disk_stall_timeout = 1s;
   // How long a new commit index waits for a message to carry it before it is sent alone.
   Duration commit_notification_delay = 2ms;
@@ -39,6 +40,8 @@ struct ReplicationConfig {
   Duration unused_file_timeout = 300s;
   // Of a shard that this node founds. Tests of upgrades lower it.
   FormatVersion initial_format_version = kLatestFormatVersion;
+
+  Duration get_response_timeout() const { return std::max(election_timeout, kMinResponseTimeout); }
 };
 
 }  // namespace slotkv

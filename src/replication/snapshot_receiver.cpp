@@ -15,7 +15,7 @@ bool SnapshotReceiver::is_superseded_by(const ShardPeer& sender, ExchangeId tran
     return transfer_id > transfer_.id;
   }
   return !is_receiving() || log_.get_term() > transfer_.term ||
-         clock_.get_time() - transfer_.last_chunk_time >= 2 * config_.election_timeout;
+         clock_.get_time() - transfer_.last_chunk_time >= 2 * config_.get_response_timeout();
 }
 
 bool SnapshotReceiver::needs_snapshot(LogPosition missing_position) const {
@@ -103,7 +103,7 @@ void SnapshotReceiver::run_timers() {
   }
   const CheckpointOutput::Phase phase = output_.get_phase();
   const bool is_sender_silent = clock_.get_time() - transfer_.last_chunk_time >=
-                                config_.election_timeout * kMaxSilentTimeouts;
+                                config_.get_response_timeout() * kMaxSilentTimeouts;
   if (phase == CheckpointOutput::Phase::kActive) {
     SLOTKV_CHECK(log_.install_snapshot(output_.get_metadata()));
     log_info("installed a snapshot: index={} bytes={}", output_.get_active_index().value,

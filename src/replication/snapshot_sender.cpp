@@ -31,7 +31,7 @@ SnapshotSender::SnapshotSender(const ReplicationConfig& config, const ObserverCl
       transfer_id_(messenger_.allocate_exchange_id()),
       reader_(log_, config_.snapshot_chunk_bytes),
       last_reply_time_(clock_.get_time()),
-      retransmit_time_(clock_.get_time() + config_.election_timeout) {
+      retransmit_time_(clock_.get_time() + config_.get_response_timeout()) {
   log_info("sending a snapshot to {}", format_endpoint(recipient_.endpoint));
 }
 
@@ -64,7 +64,7 @@ void SnapshotSender::handle_reply(const SnapshotReply& reply) {
     unacknowledged_bytes_ -= unacknowledged_.front().size();
     unacknowledged_.pop_front();
     ++acknowledged_count_;
-    retransmit_time_ = clock_.get_time() + config_.election_timeout;
+    retransmit_time_ = clock_.get_time() + config_.get_response_timeout();
   }
 }
 
@@ -112,7 +112,7 @@ void SnapshotSender::retransmit_chunks() {
   if (first_missing >= chunk_count) {
     messenger_.send_message(recipient_, SnapshotChunk{.transfer_id = transfer_id_});
   }
-  retransmit_time_ = clock_.get_time() + config_.election_timeout;
+  retransmit_time_ = clock_.get_time() + config_.get_response_timeout();
 }
 
 void SnapshotSender::flush_output() {
@@ -124,7 +124,7 @@ void SnapshotSender::flush_output() {
     return fail_transfer(reader_.get_error().message);
   }
   if (const Duration silence = clock_.get_time() - last_reply_time_;
-      silence >= config_.election_timeout * kMaxSilentTimeouts) {
+      silence >= config_.get_response_timeout() * kMaxSilentTimeouts) {
     return fail_transfer(format_text("the recipient did not respond for {} ms", silence / 1ms));
   }
   if (clock_.get_time() >= retransmit_time_) {

@@ -100,7 +100,7 @@ int run_task(lua_State* lua) {
 
 // The rest of the election timeout is left for the instruction that overruns, and the rollback.
 Duration get_timeout(const NodeSettings& settings) {
-  return std::min(settings.scripts.timeout, settings.replication.election_timeout / 3);
+  return std::min(settings.scripts.timeout, settings.replication.get_response_timeout() / 3);
 }
 
 }  // namespace

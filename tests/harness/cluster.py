@@ -11,7 +11,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from checker.resp import Argument, Reply, ReplyError, get_error_code
+from checker.resp import Argument, Reply, ReplyError, convert_to_dict, get_error_code
 from harness.agent import Agent
 from harness.network import PeerNetwork
 from harness.node import Node
@@ -26,6 +26,8 @@ LOG_TAIL_LINE_COUNT = 60
 EXTENDED_TIMEOUTS = {
     "election-timeout-ms": 2000,
     "disk-stall-timeout-ms": 10000,
+    "slow-host-threshold-ms": 200,
+    "slow-host-hold-off-ms": 500,
     "unavailable-timeout-ms": 3000,
     "script-timeout-ms": 600,
 }
@@ -68,6 +70,13 @@ class Shard:
         # On a replica, a keyspace-wide command first waits for a new entry from the primary.
         nodes = [node for node in self.nodes if node.is_running() and not node.is_paused]
         wait_until(lambda: [node.execute("DBSIZE") for node in nodes], f"{nodes} serve reads", 60)
+        wait_until(lambda: all(map(_is_advertised, nodes)), f"{nodes} are not withdrawn", 60)
+
+
+def _is_advertised(node: Node) -> bool:
+    shards = map(convert_to_dict, node.execute("CLUSTER", "SHARDS"))
+    members = [convert_to_dict(member) for shard in shards for member in shard["nodes"]]
+    return all(member["health"] == "online" for member in members if member["port"] == node.port)
 
 
 class Cluster:

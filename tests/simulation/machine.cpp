@@ -27,6 +27,7 @@ Machine::Machine(World& world, Network& network, size_t index, NodeSettings sett
   settings_.address = {format_text("machine{}", index), 7000, 17000};
   if (host_ != nullptr) {
     settings_.address.peer_port += index;  // An agent identifies its nodes by this port.
+    settings_.profile.host_id = host_->get_endpoint().host;
     host_->add_machine(*this);
   }
   network_.add_machine(*this);

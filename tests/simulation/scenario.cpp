@@ -47,6 +47,7 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
   settings.replication.max_uncommitted_bytes = draw_size(2 * kKiB, 8);
   settings.replication.max_inflight_bytes = settings.replication.max_uncommitted_bytes / 4;
   settings.replication.max_backlog_bytes = draw_size(8 * kKiB, 6);
+  settings.health.slow_hold_off = 1s;
   settings.replication.unused_file_timeout = 2s;
   settings.replication.checkpoint_log_bytes = draw_size(8 * kKiB, 6);
   settings.replication.snapshot_chunk_bytes = draw_size(256, 6);
@@ -76,6 +77,7 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
     const bool separates_members =
         features.contains(Feature::kSingleFault) || random.draw_boolean(0.75);
     options.host_count = separates_members ? Cluster::kFounderCount + 1 : 1 + random.draw_below(2);
+    settings.health.balance_delay = 300ms;
   }
   return options;
 }
@@ -291,6 +293,15 @@ class Scenario {
     scheduler_.emplace(cluster_, end_time, features_, *injector_, probe_ ? &*probe_ : nullptr);
   }
 
+  // The final reads expect each primary to stay.
+  void stop_balancing() {
+    for (const Machine& machine : cluster_.get_machines()) {
+      if (machine.is_running()) {
+        machine.get_services().settings.health.balances_primaries = false;
+      }
+    }
+  }
+
   Status wait_for_convergence() {
     log_info("healing the cluster");
     injector_->heal_cluster();
@@ -302,6 +313,7 @@ class Scenario {
     const auto has_converged = [&] {
       injector_->heal_cluster();
       operator_->cancel_manual_moves();
+      stop_balancing();
       status = check_final_state();
       return static_cast<bool>(status);
     };

@@ -26,6 +26,15 @@ TEST(SettingsTableTest, EverySettingAcceptsItsOwnValueAndRevealsNoSecret) {
   EXPECT_TRUE(validate_settings(settings));
 }
 
+TEST(SettingsTableTest, HeartbeatIntervalRaisesOnlyADefaultElectionTimeout) {
+  NodeSettings settings;
+  assign_and_format(settings, "heartbeat-interval-ms", "200");
+  EXPECT_EQ(settings.replication.election_timeout, 630ms);
+  assign_and_format(settings, "election-timeout-ms", "500");
+  assign_and_format(settings, "heartbeat-interval-ms", "100");
+  EXPECT_EQ(settings.replication.election_timeout, 500ms);
+}
+
 TEST(SettingsTableTest, InvalidValueIsNamedAndChangesNothing) {
   NodeSettings settings;
   EXPECT_EQ(assign_and_format(settings, "port", "65536"),

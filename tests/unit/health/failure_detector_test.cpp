@@ -64,7 +64,7 @@ TEST_F(FailureDetectorTest, LongerOfTheLocalAndThePeerTimeoutApplies) {
   detector.set_peer_timeout(1s);
   EXPECT_EQ(detector.get_timeout(), 1s);
   clock.set_timeout_extension(2s);
-  EXPECT_EQ(detector.get_timeout(), 2450ms);
+  EXPECT_EQ(detector.get_response_timeout(), 2450ms);
 }
 
 }  // namespace

@@ -5,6 +5,8 @@ namespace {
 
 class ReplicaExpiryTest : public ShardTest {
  protected:
+  using ShardTest::ShardTest;
+
   void delay_messages(Duration delay) {
     network.get_conditions().min_delay = delay;
     network.get_conditions().max_delay = delay + 1ms;
@@ -166,7 +168,14 @@ TEST_F(PrimaryExpiryTest, ClockJumpEndsNoImportLease) {
   EXPECT_EQ(client.run_command({"IMPORT", "APPLY", "job", "source", "1", "SET", key, "v"}), "OK");
 }
 
-TEST_F(PrimaryExpiryTest, KeyThatExpiresDuringAPauseIsNotServed) {
+// No pause in these tests causes an election.
+class PausedPrimaryExpiryTest : public ReplicaExpiryTest {
+ protected:
+  PausedPrimaryExpiryTest()
+      : ReplicaExpiryTest(NodeSettings{.replication = {.election_timeout = 450ms}}) {}
+};
+
+TEST_F(PausedPrimaryExpiryTest, KeyThatExpiresDuringAPauseIsNotServed) {
   delay_messages(5ms);
   for (BlockingClient* reader : {&client, &replica_client}) {
     ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "250"}), "OK");

@@ -59,8 +59,8 @@ class SlowHostTest : public HostFixture {
     return world.get_elapsed() - start_time;
   }
 
-  void expect_no_action() {
-    EXPECT_EQ(count_elections(), 0);
+  void expect_no_action(uint64_t election_count = 0) {
+    EXPECT_EQ(count_elections(), election_count);
     for (const Machine& node : cluster.get_machines()) {
       if (node.is_running()) {
         EXPECT_EQ(node.get_services().statistics.replica_withdrawal_count, 0) << node.get_name();
@@ -101,8 +101,28 @@ TEST_P(SlownessTest, UniformSlownessMovesNothing) {
   for (size_t host = 0; host < kHostCount; ++host) {
     slow_down_host(host, slowness, 60s);
   }
-  run_writes(65s);
-  expect_no_action();
+  run_writes(1s);
+  // The first stall of both its links cannot be told from a silent primary.
+  const uint64_t election_count = slowness == Slowness::kLoss ? count_elections() : 0;
+  configure_cluster("balance-primaries", election_count > 0 ? "no" : "yes");
+  run_writes(64s);
+  expect_no_action(election_count);
+}
+
+TEST_F(SlowHostTest, WithdrawnReplicaRedirectsItsReadersAndRefusesAFailover) {
+  BlockingClient reader = cluster.connect_to(get_node(1, 0));
+  const Command read{"GET", get_hash_tag(cluster.get_shards()[1].pinned_slot) + "absent"};
+  ASSERT_EQ(reader.run_command({"READONLY"}), "OK");
+  slow_down_host(0, Slowness::kSyncs, 3s);
+  run_writes(2s);
+  EXPECT_THAT(reader.run_command(read), testing::EndsWith(get_node(1, 1).get_name() + ":7000"));
+  EXPECT_THAT(reader.run_command({"CLUSTER", "SLOTS"}),
+              testing::Not(HasSubstr(get_node(1, 0).get_name())));
+  EXPECT_THAT(reader.run_command({"CLUSTER", "FAILOVER"}), StartsWith("-ERR this node is slow"));
+  EXPECT_THAT(read_info(get_node(0, 0)), HasSubstr("primary_moves_slow_host:1"));
+  EXPECT_THAT(read_info(get_node(1, 1)), HasSubstr("replica_withdrawals:1"));
+  run_writes(13s);
+  EXPECT_EQ(reader.run_command(read), "nil");
 }
 
 TEST_F(SlowHostTest, HoldOffOfAFlappingHostDoublesUntilItHasLongBeenHealthy) {
@@ -154,11 +174,25 @@ TEST_F(SlowHostTest, SlowCommandsDoNotMakeAPrimarySlow) {
   expect_no_action();
 }
 
-TEST_F(SlowHostTest, ReplicaServesAtOnceAfterOnePauseOrRestart) {
+TEST_F(SlowHostTest, WritesThatAreSlowOnEveryMemberInTurnMakeNoneSlow) {
+  for (int count = 0; count < 20; ++count) {
+    get_node(0, 1).stall_event_loop(800ms, /*is_computing=*/true);
+    get_node(0, 2).stall_event_loop(800ms, /*is_computing=*/true);
+    world.run_for(801ms);
+    get_node(0, 0).stall_event_loop(1600ms, /*is_computing=*/true);
+    world.run_for(1601ms);
+  }
+  expect_no_action();
+}
+
+TEST_F(SlowHostTest, ReplicaServesAtOnceAfterOnePauseRestartOrPartition) {
+  cluster.get_network().cut_link(get_node(2, 0), get_node(2, 1));
+  cluster.get_network().cut_link(get_node(2, 0), get_node(2, 2));
   get_node(0, 1).pause_process(3s);
   get_node(1, 0).kill_process();
   run_writes(3s);
   get_node(1, 0).start_process();
+  cluster.get_network().restore_all_links();
   run_writes(1s);
   EXPECT_THAT(count_serving_nodes(), ElementsAre(3, 3, 3));
   expect_no_action();

@@ -95,8 +95,8 @@ TEST_F(CommitTest, IdleShardExchangesOnlyHeartbeats) {
   const uint64_t iteration_count = replica.get_iteration_count();
   const uint64_t write_count = primary.get_log_write_count();
   shard.run_for(10s);
-  EXPECT_EQ(shard.get_message_count() - message_count, 100 * 4);
-  EXPECT_EQ(replica.get_iteration_count() - iteration_count, 100);
+  EXPECT_EQ(shard.get_message_count() - message_count, 200 * 4);
+  EXPECT_EQ(replica.get_iteration_count() - iteration_count, 200);
   EXPECT_EQ(primary.get_log_write_count(), write_count);
 }
 
@@ -112,10 +112,10 @@ TEST_F(CommitTest, QuorumRoundNeedsAReplyToALaterMessage) {
   shard.cut_link(primary, replica);
   shard.cut_link(primary, other_replica);
   const QuorumRound second_round = primary.request_read();
-  shard.run_for(200ms);
+  shard.run_for(100ms);
   EXPECT_EQ(primary.get_log().get_confirmed_round(), first_round);
   shard.heal_links();
-  shard.run_for(101ms);
+  shard.run_for(51ms);
   EXPECT_EQ(primary.get_log().get_confirmed_round(), second_round);
 }
 

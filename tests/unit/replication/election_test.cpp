@@ -28,7 +28,7 @@ TEST(FailoverTest, ResetLinkElectsInOneTermWithoutATimeout) {
 }
 
 TEST(FailoverTest, SilenceElectsInOneTermAfterOneTimeout) {
-  check_failover(&TestNode::lose_power, 535ms);
+  check_failover(&TestNode::lose_power, 220ms);
 }
 
 TEST_F(ElectionTest, ReplicaWithTheNewestLogRetriesIfItSeesTheResetFirst) {
@@ -64,6 +64,14 @@ TEST_F(ElectionTest, PauseOfEveryNodeIsNotTakenForSilence) {
   EXPECT_EQ(primary.get_log().get_term(), initial_term);
 }
 
+TEST_F(ElectionTest, RecentStallOfThePrimaryRaisesTheTimeout) {
+  for (const Duration pause : {120ms, 180ms, 300ms, 390ms}) {
+    primary.pause_process(pause);
+    shard.run_for(2s);
+  }
+  EXPECT_EQ(primary.get_log().get_term(), initial_term);
+}
+
 void extend_timeouts(TestNode& node, Duration extension) {
   node.run_iteration([&](ReplicatedLog& log) { log.set_timeout_extension(extension); });
 }
@@ -72,14 +80,14 @@ TEST_F(ElectionTest, TimeoutExtensionOfAnyOneMemberToleratesALongerSilence) {
   for (TestNode* node : {&primary, &replica, &other_replica}) {
     extend_timeouts(*node, 1s);
     shard.run_for(200ms);
-    primary.pause_process(1200ms);
+    primary.pause_process(520ms);
     shard.run_for(2s);
     ASSERT_EQ(primary.get_log().get_term(), initial_term) << "node_index=" << node->get_index();
     extend_timeouts(*node, 0s);
   }
-  shard.run_for(200ms);
-  primary.pause_process(1200ms);
-  shard.run_for(535ms);
+  shard.run_for(5s);
+  primary.pause_process(1000ms);
+  shard.run_for(220ms);
   EXPECT_THAT(shard.find_primary(), testing::AnyOf(&replica, &other_replica));
 }
 
@@ -98,6 +106,16 @@ TEST_F(ElectionTest, TimeoutExtensionDoesNotDelayTheFailoverAfterALinkReset) {
   shard.run_for(200ms);
   primary.kill_process();
   shard.run_for(10ms);
+  EXPECT_THAT(shard.find_primary(), testing::AnyOf(&replica, &other_replica));
+}
+
+TEST_F(ElectionTest, LongestTimeoutExtensionReplacesASilentPrimaryWithinASecond) {
+  for (TestNode* node : {&primary, &replica, &other_replica}) {
+    extend_timeouts(*node, 2s);
+  }
+  shard.run_for(200ms);
+  primary.lose_power();
+  shard.run_for(800ms);
   EXPECT_THAT(shard.find_primary(), testing::AnyOf(&replica, &other_replica));
 }
 

@@ -60,6 +60,9 @@ bool ClusterClient::handle_routing_error(Operation& operation, std::string_view 
   if (std::exchange(operation.route, Route::kPrimary) == Route::kReplica) {
     ++statistics_[operation.is_write() ? Metric::kReplicaWritesRefused
                                        : Metric::kReplicaReadsRefused];
+    if (redirect && !operation.is_write()) {
+      topology_.report_redirect(redirect->endpoint);  // The replica may have left the map.
+    }
   }
   return true;
 }
