@@ -6,7 +6,7 @@ TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 2) / 3 )))
 PYTEST = /usr/bin/python3 -m pytest -n $(TEST_JOBS) $(PYTEST_FLAGS)
 FUZZ_SECONDS ?= 60
 SOAK_MINUTES ?= 60
-PROGRAMS = slotkv-server slotkv-agent slotkv slotkv-bench
+PROGRAMS = slotkv-server slotkv-agent slotkv-proxy slotkv slotkv-bench
 
 .DEFAULT_GOAL := build
 .NOTPARALLEL:

@@ -2,11 +2,11 @@
 # `make package`, adds the component "service", whose paths are fixed.
 
 include(GNUInstallDirs)
-install(TARGETS slotkv-server slotkv-agent slotkv slotkv-bench COMPONENT programs)
+install(TARGETS slotkv-server slotkv-agent slotkv-proxy slotkv slotkv-bench COMPONENT programs)
 install(DIRECTORY docs TYPE DOC COMPONENT programs)
 install(FILES CHANGELOG.md TYPE DOC COMPONENT programs)
-set(config_files packaging/slotkv.conf packaging/agent.env)
-set(unit_files packaging/slotkv-agent.service packaging/slotkv@.service)
+set(config_files packaging/slotkv.conf packaging/agent.env packaging/proxy.env)
+set(unit_files packaging/slotkv-agent.service packaging/slotkv-proxy.service packaging/slotkv@.service)
 install(FILES ${config_files} ${unit_files} packaging/prometheus/alerts.yml
         DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples COMPONENT programs)
 

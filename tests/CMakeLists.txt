@@ -11,6 +11,7 @@ foreach(directory ${unit_directories})
 endforeach()
 target_link_libraries(scripting_test PRIVATE lua_archives)
 target_link_libraries(node_test PRIVATE slotkv_simulation)
+target_link_libraries(proxy_test PRIVATE slotkv_simulation)
 
 file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/data/format_v1.tar.xz
      DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/data)

@@ -130,7 +130,7 @@ void ClientTable::record_input(ClientConnection& connection, size_t byte_count) 
   }
   connection.last_input_time = now_;
   statistics_.lockstep_request_count += connection.lockstep.record_input(
-      connection.held_replies.empty() &&
+      connection.held_replies.empty() && connection.forwarded_bytes == 0 &&
       now_ - connection.last_send_time < 2 * settings_.batch_interval);
   if (!connection.has_backlog()) {
     ready_.push_back(connection);

@@ -11,6 +11,12 @@
 
 namespace slotkv {
 
+// Enough for HELLO with AUTH and SETNAME, and for an ordinary command to get its NOAUTH error.
+inline constexpr RequestLimits kUnauthenticatedLimits{.max_argument_count = 10,
+                                                      .max_argument_bytes = 16 * kKiB,
+                                                      .max_request_bytes = 32 * kKiB,
+                                                      .max_inline_bytes = 16 * kKiB};
+
 // Owns the client connections and moves their bytes.
 class ClientTable final : private ConnectionControl {
  public:

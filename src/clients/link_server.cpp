@@ -44,6 +44,7 @@ LinkServer::Link& LinkServer::get_link(const Session& session) {
     links_.resize(std::max(links_.size(), index + 1));
     links_[index] = std::make_unique<Link>(Link{session.id, index, session.remote_address});
     link = links_[index].get();
+    schedule_flush(*link);
   }
   return *link;
 }

@@ -11,6 +11,7 @@ namespace slotkv {
 class LockstepDetector {
  public:
   void record_request() { ++request_count_; }
+  bool is_in_lockstep() const { return repetition_count_ == kMinRepetitionCount; }
 
   // Reports new input. `follows_reply` says that all earlier requests have just been answered.
   // Returns the number of requests in the previous input, or zero unless in lockstep.
@@ -18,7 +19,7 @@ class LockstepDetector {
     const bool is_repetition = follows_reply && request_count_ == previous_request_count_;
     repetition_count_ = is_repetition ? std::min(repetition_count_ + 1, kMinRepetitionCount) : 0;
     previous_request_count_ = std::exchange(request_count_, 0);
-    return repetition_count_ == kMinRepetitionCount ? previous_request_count_ : 0;
+    return is_in_lockstep() ? previous_request_count_ : 0;
   }
 
  private:

@@ -50,6 +50,10 @@ Error make_denial_error(const Session& session, const CommandSpec& command) {
                                     : Error{"NOAUTH Authentication required."};
 }
 
+Error make_forbidden_in_transaction_error(const CommandSpec& command) {
+  return make_error("ERR Command '{}' not allowed inside a transaction", command.name);
+}
+
 void reject_request(const Request& request, const Error& error, TransactionQueue& transaction,
                     ReplyWriter reply) {
   // Even a malformed EXEC ends the transaction.
@@ -194,9 +198,8 @@ std::optional<Error> Executor::check_queue_limit(const Session& session, size_t 
 
 ExecutionResult Executor::queue_request(const Request& request, Attempt& attempt) {
   if (request.command->flags.forbids_transaction) {
-    return refuse_before_admission(
-        request, attempt,
-        make_error("ERR Command '{}' not allowed inside a transaction", request.command->name));
+    return refuse_before_admission(request, attempt,
+                                   make_forbidden_in_transaction_error(*request.command));
   }
   const size_t request_bytes = TransactionQueue::measure_request_bytes(request.arguments);
   if (const std::optional<Error> error = check_queue_limit(attempt.session, request_bytes)) {

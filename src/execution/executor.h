@@ -48,6 +48,7 @@ struct Attempt {
 
 // Returns NOPERM or NOAUTH.
 Error make_denial_error(const Session& session, const CommandSpec& command);
+Error make_forbidden_in_transaction_error(const CommandSpec& command);
 // Answers a request that can neither run nor be queued, and fails or ends an open transaction.
 void reject_request(const Request& request, const Error& error, TransactionQueue& transaction,
                     ReplyWriter reply);

@@ -7,12 +7,6 @@ namespace {
 
 constexpr size_t kWindowRequests = 96;
 
-// Enough for HELLO with AUTH and SETNAME, and for an ordinary command to get its NOAUTH error.
-constexpr RequestLimits kUnauthenticatedLimits{.max_argument_count = 10,
-                                               .max_argument_bytes = 16 * kKiB,
-                                               .max_request_bytes = 32 * kKiB,
-                                               .max_inline_bytes = 16 * kKiB};
-
 bool may_write(const Request& request) {
   const CommandSpec* command = request.command;
   return command != nullptr &&

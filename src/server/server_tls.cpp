@@ -8,17 +8,27 @@
 #include "util/log.h"
 
 namespace slotkv {
+namespace {
 
-void reload_certificates(const NodeSettings& settings, const ServerTlsContexts& contexts) {
+Status replace_certificates(const NodeSettings& settings, const ServerTlsContexts& contexts) {
   const Result<ServerTlsContexts> loaded = load_tls_contexts(settings);
-  if (!loaded) {
-    return log_error("received SIGHUP: keeping the previous TLS certificates: {}",
-                     loaded.get_error().message);
-  }
+  SLOTKV_RETURN_IF_ERROR(loaded);
   contexts.clients.replace_configuration(loaded->clients);
   contexts.accepted_peers.replace_configuration(loaded->accepted_peers);
   contexts.dialed_peers.replace_configuration(loaded->dialed_peers);
-  log_info("received SIGHUP: reloaded the TLS certificates");
+  return {};
+}
+
+void log_reload(const Status& status) {
+  status ? log_info("received SIGHUP: reloaded the TLS certificates")
+         : log_error("received SIGHUP: keeping the previous TLS certificates: {}",
+                     status.get_error().message);
+}
+
+}  // namespace
+
+void reload_certificates(const NodeSettings& settings, const ServerTlsContexts& contexts) {
+  log_reload(replace_certificates(settings, contexts));
 }
 
 Result<ServerTlsContexts> load_tls_contexts(const NodeSettings& settings) {
@@ -46,12 +56,17 @@ std::jthread start_certificate_reloader(const NodeSettings& settings,
   if (!contexts.clients.is_enabled()) {
     return {};
   }
-  return start_thread_with_blocked_signals([settings, contexts](const std::stop_token& stop_token) {
-    const std::stop_callback wake_thread(stop_token, [] { ::kill(::getpid(), SIGHUP); });
-    for (wait_for_hangup_signal(); !stop_token.stop_requested(); wait_for_hangup_signal()) {
-      reload_certificates(settings, contexts);
-    }
-  });
+  return start_certificate_reloader([=] { return replace_certificates(settings, contexts); });
+}
+
+std::jthread start_certificate_reloader(std::function<Status()> reload_files) {
+  return start_thread_with_blocked_signals(
+      [reload = std::move(reload_files)](const std::stop_token& stop_token) {
+        const std::stop_callback wake_thread(stop_token, [] { ::kill(::getpid(), SIGHUP); });
+        for (wait_for_hangup_signal(); !stop_token.stop_requested(); wait_for_hangup_signal()) {
+          log_reload(reload());
+        }
+      });
 }
 
 }  // namespace slotkv

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <thread>
 
 #include "config/node_settings.h"
@@ -24,5 +25,7 @@ void reload_certificates(const NodeSettings& settings, const ServerTlsContexts& 
 // thread of the process must block SIGHUP.
 std::jthread start_certificate_reloader(const NodeSettings& settings,
                                         const ServerTlsContexts& contexts);
+// The same with any `reload_files`.
+std::jthread start_certificate_reloader(std::function<Status()> reload_files);
 
 }  // namespace slotkv

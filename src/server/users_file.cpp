@@ -64,7 +64,7 @@ Status add_credential(const ConfigLine& line, std::vector<UserCredential>& crede
 
 }  // namespace
 
-Result<std::vector<UserCredential>> load_user_credentials(const std::string& password_file,
+Result<std::vector<UserCredential>> read_user_credentials(const std::string& password_file,
                                                           const std::string& users_file) {
   std::vector<UserCredential> credentials;
   SLOTKV_ASSIGN_OR_RETURN(std::string password, read_secret_file(password_file));
@@ -85,7 +85,15 @@ Result<std::vector<UserCredential>> load_user_credentials(const std::string& pas
       return make_error("{}:{}: {}", users_file, line.line_number, status.get_error().message);
     }
   }
-  if (std::ranges::count(credentials, &get_admin_role(), &UserCredential::role) == 0) {
+  return credentials;
+}
+
+Result<std::vector<UserCredential>> load_user_credentials(const std::string& password_file,
+                                                          const std::string& users_file) {
+  SLOTKV_ASSIGN_OR_RETURN(std::vector<UserCredential> credentials,
+                          read_user_credentials(password_file, users_file));
+  if (!users_file.empty() &&
+      std::ranges::count(credentials, &get_admin_role(), &UserCredential::role) == 0) {
     return make_error("{} has no user with the role admin: add one, or set password-file",
                       users_file);
   }

@@ -11,6 +11,7 @@ from harness.cluster import Cluster, Shard
 from harness.imports import ImportRun
 from harness.onsale import OnsaleRun
 from harness.ports import reserve_port_range
+from harness.proxy import Proxy
 from harness.reference_servers import ReferenceServer
 from harness.waiting import wait_until
 
@@ -84,6 +85,22 @@ def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
 def shard(start_cluster: Callable[..., Cluster]) -> Shard:
     """The only shard of a new cluster."""
     return start_cluster(1).shards[0]
+
+
+@pytest.fixture
+def start_proxy(
+    cleanup: ExitStack, tmp_path_factory: pytest.TempPathFactory
+) -> Callable[..., Proxy]:
+    """Starts slotkv-proxy for a cluster, with further flags."""
+
+    def start(cluster: Cluster, *flags: object) -> Proxy:
+        [port] = cleanup.enter_context(reserve_port_range(1))
+        proxy = Proxy(tmp_path_factory.mktemp("proxy"), port, cluster, flags)
+        cleanup.callback(proxy.close)
+        proxy.start()
+        return proxy
+
+    return start
 
 
 @pytest.fixture

@@ -26,7 +26,7 @@ std::string format_reply(const Reply& reply) {
   return text + "]";
 }
 
-BlockingClient::BlockingClient(World& world, Machine& machine)
+BlockingClient::BlockingClient(World& world, SocketServer& machine)
     : world_(world), socket_(Socket::connect_to(world, machine)) {}
 
 void BlockingClient::send_command(const Command& command) {

@@ -14,7 +14,7 @@ std::string format_reply(const Reply& reply);
 // A client for straight-line code. Waiting for a reply advances the simulation.
 class BlockingClient {
  public:
-  BlockingClient(World& world, Machine& machine);
+  BlockingClient(World& world, SocketServer& machine);
 
   Socket& get_socket() { return *socket_; }
 

@@ -142,7 +142,7 @@ ClientId Machine::accept_socket(std::shared_ptr<Socket> socket) {
   return id;
 }
 
-void Machine::post_client_input(ClientId id, std::function<void(Node&)> input) {
+void Machine::post_client_input(ClientId id, std::function<void(ClientReceiver&)> input) {
   if (!is_running()) {
     return;
   }

@@ -14,16 +14,21 @@
 #include "simulation/host.h"
 #include "simulation/machine_clock.h"
 #include "simulation/network.h"
+#include "simulation/socket_server.h"
 #include "support/memory_file_system.h"
 #include "wal/data_directory.h"
 
 namespace slotkv::simulation {
 
-class Socket;
-
 // A machine with a disk, clocks and at most one process. The process runs the production EventLoop,
 // Node and DataDirectory; this class replaces the server's sockets and threads.
-class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost, AgentSignals {
+class Machine final : public SocketServer,
+                      ClientIo,
+                      PeerSender,
+                      DiskQueue,
+                      ProcessMonitor,
+                      LoopHost,
+                      AgentSignals {
  public:
   // Without a `host`, the process has no agent.
   Machine(World& world, Network& network, size_t index, NodeSettings settings,
@@ -32,8 +37,8 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost,
 
   size_t get_index() const { return index_; }
   const NodeAddress& get_address() const { return settings_.address; }
-  const std::string& get_name() const { return settings_.address.host; }
   NodeSettings& get_startup_settings() { return settings_; }
+  const std::string& get_name() const override { return settings_.address.host; }
   Host* find_host() const { return host_; }
   bool is_running() const { return process_ != nullptr; }
   bool has_power() const { return has_power_; }
@@ -91,11 +96,8 @@ class Machine final : ClientIo, PeerSender, DiskQueue, ProcessMonitor, LoopHost,
   // Passes `input` to the next iteration of the present process, if there is one.
   void post_input(std::function<void(Node&)> input);
   void post_peer_input(std::function<void(PeerReceiver&)> input);
-  // Returns zero if no process listens.
-  ClientId accept_socket(std::shared_ptr<Socket> socket);
-  // Like post_input, but subject to batch pacing, and dropped if the node has closed the connection
-  // by then.
-  void post_client_input(ClientId id, std::function<void(Node&)> input);
+  ClientId accept_socket(std::shared_ptr<Socket> socket) override;
+  void post_client_input(ClientId id, std::function<void(ClientReceiver&)> input) override;
   // Runs after every iteration.
   void set_observer(std::function<void(const Machine&)> observer) {
     observer_ = std::move(observer);

@@ -13,7 +13,7 @@ size_t draw_piece_size(Random& random, size_t available_bytes) {
 
 }  // namespace
 
-std::shared_ptr<Socket> Socket::connect_to(World& world, Machine& machine) {
+std::shared_ptr<Socket> Socket::connect_to(World& world, SocketServer& machine) {
   auto socket = std::make_shared<Socket>(world, machine);
   socket->id_ = machine.accept_socket(socket);
   if (!socket->id_) {
@@ -38,7 +38,7 @@ void Socket::send_bytes(std::string_view bytes, size_t reply_count, ReplyHandler
     return close_from_server();
   }
   unread_requests_.append(bytes);
-  notify_server([this](Node& node) { deliver_requests(node); });
+  notify_server([this](ClientReceiver& server) { deliver_requests(server); });
 }
 
 void Socket::send_with_timeout(const std::vector<Command>& commands, Duration timeout,
@@ -54,12 +54,12 @@ void Socket::send_with_timeout(const std::vector<Command>& commands, Duration ti
 
 void Socket::end_output() {
   has_unread_end_ = true;
-  notify_server([this](Node& node) { deliver_requests(node); });
+  notify_server([this](ClientReceiver& server) { deliver_requests(server); });
 }
 
 void Socket::close_socket() {
   if (is_open_) {
-    notify_server([this](Node& node) { node.handle_client_error(id_); });
+    notify_server([this](ClientReceiver& server) { server.handle_client_error(id_); });
     fail_pending_requests();
   }
 }
@@ -67,7 +67,7 @@ void Socket::close_socket() {
 void Socket::set_client_reading(bool is_enabled) {
   is_client_reading_ = is_enabled;
   if (is_enabled) {
-    notify_server([this](Node& node) { node.handle_client_writable(id_); });
+    notify_server([this](ClientReceiver& server) { server.handle_client_writable(id_); });
   }
 }
 
@@ -80,7 +80,7 @@ size_t Socket::accept_from_server(std::string_view bytes) {
       last_reply_arrival_,
       [this, piece = std::string(bytes.substr(0, accepted_bytes))] { receive_replies(piece); });
   if (accepted_bytes < bytes.size()) {
-    notify_server([this](Node& node) { node.handle_client_writable(id_); });
+    notify_server([this](ClientReceiver& server) { server.handle_client_writable(id_); });
   }
   return accepted_bytes;
 }
@@ -88,7 +88,7 @@ size_t Socket::accept_from_server(std::string_view bytes) {
 void Socket::set_server_reading(bool is_enabled) {
   is_server_reading_ = is_enabled;
   if (is_enabled) {
-    notify_server([this](Node& node) { deliver_requests(node); });
+    notify_server([this](ClientReceiver& server) { deliver_requests(server); });
   }
 }
 
@@ -103,14 +103,14 @@ void Socket::schedule_arrival(Duration& last_arrival_time, std::function<void()>
                         [self = shared_from_this(), event = std::move(event)] { event(); });
 }
 
-void Socket::notify_server(std::function<void(Node&)> input) {
+void Socket::notify_server(std::function<void(ClientReceiver&)> input) {
   schedule_arrival(last_request_arrival_, [this, input = std::move(input)] {
-    machine_.post_client_input(id_,
-                               [self = shared_from_this(), input](Node& node) { input(node); });
+    machine_.post_client_input(
+        id_, [self = shared_from_this(), input](ClientReceiver& server) { input(server); });
   });
 }
 
-void Socket::deliver_requests(Node& node) {
+void Socket::deliver_requests(ClientReceiver& server) {
   if (!is_server_reading_) {
     return;
   }
@@ -118,20 +118,23 @@ void Socket::deliver_requests(Node& node) {
     const size_t size =
         draw_piece_size(world_.get_random(), std::min(unread_requests_.size(), kMaxReadBytes));
     std::string_view bytes = unread_requests_.get_view().substr(0, size);
-    if (const std::span<char> room = node.prepare_client_input(id_); room.size() >= size) {
+    if (const std::span<char> room = server.prepare_client_input(id_); room.size() >= size) {
       bytes = {room.data(), bytes.copy(room.data(), size)};
     }
-    node.handle_client_input(id_, bytes);
+    server.handle_client_input(id_, bytes);
     unread_requests_.consume_front(size);
     if (!unread_requests_.empty() || has_unread_end_) {
-      notify_server([this](Node& same_node) { deliver_requests(same_node); });
+      notify_server([this](ClientReceiver& same_server) { deliver_requests(same_server); });
     }
   } else if (std::exchange(has_unread_end_, false)) {
-    node.handle_client_end_of_input(id_);
+    server.handle_client_end_of_input(id_);
   }
 }
 
 void Socket::receive_replies(std::string_view bytes) {
+  if (byte_handler_) {
+    return is_open_ ? byte_handler_(bytes) : void();
+  }
   unparsed_replies_.append(bytes);
   while (is_open_) {
     const client::ReplyParseStatus status = parser_.parse_reply(unparsed_replies_.get_view());
@@ -159,7 +162,9 @@ void Socket::complete_oldest_request() {
 }
 
 void Socket::fail_pending_requests() {
-  is_open_ = false;
+  if (std::exchange(is_open_, false) && byte_handler_) {
+    byte_handler_({});
+  }
   for (size_t count = pending_.size(); count > 0; --count) {
     complete_oldest_request();
   }

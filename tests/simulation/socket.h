@@ -21,17 +21,22 @@ class Socket : public std::enable_shared_from_this<Socket> {
   // Receives fewer replies than requested if the connection closes first.
   using ReplyHandler = std::function<void(const std::vector<Reply>&)>;
 
-  Socket(World& world, Machine& machine) : world_(world), machine_(machine) {}
-  static std::shared_ptr<Socket> connect_to(World& world, Machine& machine);
+  Socket(World& world, SocketServer& machine) : world_(world), machine_(machine) {}
+  static std::shared_ptr<Socket> connect_to(World& world, SocketServer& machine);
 
   // The client's side.
 
+  const SocketServer& get_server() const { return machine_; }
   bool is_open() const { return is_open_; }
   void send_commands(const std::vector<Command>& commands, ReplyHandler handler);
   void send_bytes(std::string_view bytes, size_t reply_count, ReplyHandler handler);
   // Sends commands, and closes the connection if their replies take longer than `timeout`.
   void send_with_timeout(const std::vector<Command>& commands, Duration timeout,
                          ReplyHandler handler);
+  // Passes the server's bytes to `handler` instead of parsing them. An empty view reports the end.
+  void set_byte_handler(std::function<void(std::string_view)> handler) {
+    byte_handler_ = std::move(handler);
+  }
   void end_output();
   void close_socket();
   // While the client does not read, the server can send nothing.
@@ -54,14 +59,14 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   // Schedules `event` after a network delay, and after the earlier events of the same direction.
   void schedule_arrival(Duration& last_arrival_time, std::function<void()> event);
-  void notify_server(std::function<void(Node&)> input);
-  void deliver_requests(Node& node);
+  void notify_server(std::function<void(ClientReceiver&)> input);
+  void deliver_requests(ClientReceiver& server);
   void receive_replies(std::string_view bytes);
   void complete_oldest_request();
   void fail_pending_requests();
 
   World& world_;
-  Machine& machine_;
+  SocketServer& machine_;
   ClientId id_;
   bool is_open_ = true;
   bool is_server_reading_ = true;
@@ -73,6 +78,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   ByteBuffer unparsed_replies_;
   client::ReplyParser parser_;
   std::deque<PendingRequest> pending_;
+  std::function<void(std::string_view)> byte_handler_;
   uint64_t completed_count_ = 0;
 };
 

@@ -28,12 +28,20 @@ Status ClientTransport::start_listening() {
   return listener_.start_listening();
 }
 
+Status ClientTransport::listen_on_unix_socket(FileDescriptor socket) {
+  return unix_listener_.emplace(poller_, EventSource::kClientListener, std::move(socket), /*id=*/1)
+      .start_listening();
+}
+
 void ClientTransport::handle_events(std::span<const PollEvent> events, MonotonicTime now,
                                     ClientReceiver& receiver) {
   now_ = now;
   has_advanced_tls_handshake_ = false;
   in_place_input_bytes_ = 0;
   listener_.run_timers(now);
+  if (unix_listener_) {
+    unix_listener_->run_timers(now);
+  }
   while (!linger_deadlines_.empty() && linger_deadlines_.front().time <= now) {
     close_oldest_lingering_connection();
   }
@@ -43,16 +51,18 @@ void ClientTransport::handle_events(std::span<const PollEvent> events, Monotonic
     if (event.token.source == EventSource::kClient) {
       handle_connection_event(event, max_input_bytes, receiver);
     } else if (event.token.source == EventSource::kClientListener) {
-      listener_.accept_connections(
+      Listener& listener = unix_listener_ && event.token.id != 0 ? *unix_listener_ : listener_;
+      listener.accept_connections(
           now, [&](AcceptedSocket accepted) { add_connection(std::move(accepted), receiver); });
     }
   }
 }
 
 MonotonicTime ClientTransport::get_next_wakeup() const {
-  return std::min(listener_.get_next_wakeup(), linger_deadlines_.empty()
-                                                   ? MonotonicTime::max()
-                                                   : linger_deadlines_.front().time);
+  return std::min(
+      {listener_.get_next_wakeup(),
+       unix_listener_ ? unix_listener_->get_next_wakeup() : MonotonicTime::max(),
+       linger_deadlines_.empty() ? MonotonicTime::max() : linger_deadlines_.front().time});
 }
 
 size_t ClientTransport::send_to_client(ClientId id, std::string_view bytes) {
@@ -112,7 +122,8 @@ void ClientTransport::add_connection(AcceptedSocket accepted, ClientReceiver& re
   while (connections_.size() >= max_connection_count_ && !linger_deadlines_.empty()) {
     close_oldest_lingering_connection();
   }
-  SocketStream stream(std::move(accepted.socket), tls_.create_server_session());
+  const bool is_unix = accepted.remote_address.storage.ss_family == AF_UNIX;
+  SocketStream stream(std::move(accepted.socket), is_unix ? nullptr : tls_.create_server_session());
   if (connections_.size() >= max_connection_count_) {
     std::ignore = stream.send_bytes("-ERR max number of clients reached\r\n");
     return warnings_.write_warning(
@@ -126,7 +137,8 @@ void ClientTransport::add_connection(AcceptedSocket accepted, ClientReceiver& re
     return warnings_.write_warning(now_, "refusing clients: " + status.get_error().message);
   }
   connections_.emplace(id, Connection{.stream = std::move(stream)});
-  receiver.handle_client_connected(id, format_endpoint(to_endpoint(accepted.remote_address)));
+  receiver.handle_client_connected(
+      id, is_unix ? "unix:0" : format_endpoint(to_endpoint(accepted.remote_address)));
 }
 
 // Each call into `receiver` may close connections, so no reference is kept across one.

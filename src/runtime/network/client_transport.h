@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <optional>
 
 #include "runtime/network/listener.h"
 #include "runtime/socket/socket_stream.h"
@@ -18,6 +19,8 @@ class ClientTransport final : public ClientIo {
                   size_t max_connection_count);
 
   Status start_listening();
+  // Also accepts clients on the bound Unix domain `socket`, without TLS.
+  Status listen_on_unix_socket(FileDescriptor socket);
 
   // Passes the input of the client events among `events` to `receiver`.
   void handle_events(std::span<const PollEvent> events, MonotonicTime now,
@@ -61,6 +64,7 @@ class ClientTransport final : public ClientIo {
 
   Poller& poller_;
   Listener listener_;
+  std::optional<Listener> unix_listener_;
   TlsContext tls_;
   size_t max_connection_count_;
   boost::unordered_flat_map<ClientId, Connection> connections_;

@@ -16,8 +16,8 @@ struct AcceptedSocket {
 class Listener {
  public:
   // `socket` is bound.
-  Listener(Poller& poller, EventSource source, FileDescriptor socket)
-      : poller_(poller), token_{source}, socket_(std::move(socket)) {}
+  Listener(Poller& poller, EventSource source, FileDescriptor socket, uint64_t id = 0)
+      : poller_(poller), token_{source, id}, socket_(std::move(socket)) {}
 
   const FileDescriptor& get_socket() const { return socket_; }
 

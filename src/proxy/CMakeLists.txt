@@ -1,0 +1,1 @@
+slotkv_add_library(proxy slotkv_clients)

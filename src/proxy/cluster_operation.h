@@ -1,0 +1,28 @@
+#pragma once
+
+#include "proxy/request_pipeline.h"
+
+namespace slotkv {
+
+// A command that needs several shards. It runs in rounds, while its client has no other request.
+class ClusterOperation {
+ public:
+  struct Round {
+    std::vector<std::string> commands;  // Several form a transaction.
+    std::vector<Slot> slots;            // The owner of each runs them.
+    bool is_repetition = false;         // It waits briefly for the map to change.
+  };
+
+  virtual ~ClusterOperation() = default;
+
+  // Takes the replies of the previous round, among which is no error. Either returns the next
+  // round or writes the reply.
+  virtual std::optional<Round> plan_round(std::vector<ShardReply> replies, ReplyWriter& reply) = 0;
+};
+
+bool is_cluster_operation(const CommandSpec& command);
+std::unique_ptr<ClusterOperation> create_cluster_operation(const Request& request,
+                                                           ProxyServices& proxy,
+                                                           const RequestPipeline& pipeline);
+
+}  // namespace slotkv

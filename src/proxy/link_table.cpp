@@ -1,0 +1,139 @@
+#include "proxy/link_table.h"
+
+#include <set>
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kRemovalInterval = 1s;
+
+}  // namespace
+
+LinkTable::LinkTable(const ProxySettings& settings, ProxyStatistics& statistics, LinkIo& io,
+                     const MonotonicTime& now, uint64_t random_seed)
+    : environment_{settings, statistics, io, *this, now},
+      random_(random_seed),
+      routes_(settings.common.profile.zone, std::bind_front(&LinkTable::get_link, this),
+              random_()) {
+  for (const Endpoint& seed : settings.seeds) {
+    get_link(seed);
+  }
+}
+
+NodeLink& LinkTable::get_link(const Endpoint& endpoint) {
+  return links_.try_emplace(endpoint, environment_, endpoint).first->second;
+}
+
+NodeLink* LinkTable::find_link(LinkId id) {
+  const auto entry = links_by_id_.find(id);
+  return entry != links_by_id_.end() && entry->second->get_id() == id ? entry->second : nullptr;
+}
+
+void LinkTable::handle_link_input(LinkId id, std::string_view bytes) {
+  if (NodeLink* link = find_link(id)) {
+    link->receive_input(bytes);
+  }
+}
+
+void LinkTable::handle_link_writable(LinkId id) {
+  if (NodeLink* link = find_link(id)) {
+    link->resume_sending();
+  }
+}
+
+void LinkTable::handle_link_error(LinkId id, std::string_view reason) {
+  if (NodeLink* link = find_link(id)) {
+    link->disconnect(reason);
+  }
+}
+
+void LinkTable::handle_usability_change(NodeLink& link) {
+  has_route_changed_ = true;
+  if (&link == subscribed_link_ && !link.is_ready()) {
+    subscribed_link_ = nullptr;
+  }
+}
+
+Status LinkTable::handle_map_update(const MapUpdate& update) {
+  has_route_changed_ = true;
+  ++environment_.statistics.map_update_count;
+  return routes_.merge_update(update);
+}
+
+void LinkTable::maintain_links() {
+  if (environment_.now >= next_removal_time_) {
+    next_removal_time_ = environment_.now + kRemovalInterval;
+    remove_unlisted_links();
+  }
+  for (auto& [endpoint, link] : links_) {
+    link.run_timers();
+    if (!link.get_id()) {
+      link.connect_if_due();
+      links_by_id_[link.get_id()] = &link;
+    }
+  }
+  select_subscription();
+}
+
+// A link stays until its last requests are answered.
+void LinkTable::remove_unlisted_links() {
+  std::set<Endpoint> endpoints(environment_.settings.seeds.begin(),
+                               environment_.settings.seeds.end());
+  for (const auto& [id, shard] : routes_.get_shards()) {
+    for (const NodeRecord& node : shard->record.nodes) {
+      endpoints.insert(node.address.get_client_endpoint());
+    }
+  }
+  links_by_id_.clear();
+  for (auto entry = links_.begin(); entry != links_.end();) {
+    NodeLink& link = entry->second;
+    if (endpoints.contains(entry->first) || (link.is_usable() && link.has_open_streams())) {
+      links_by_id_[link.get_id()] = &link;
+      ++entry;
+    } else {
+      link.disconnect("the node has left the cluster");
+      std::erase(scheduled_links_, &link);
+      entry = links_.erase(entry);
+    }
+  }
+}
+
+// A silent node keeps the subscription for a while, because each new one transfers the whole map.
+// A node outside the map, such as a spare, serves only until it has named a member.
+void LinkTable::select_subscription() {
+  const auto is_member = [this](const NodeLink* link) {
+    const auto entry = routes_.get_shards().find(link->get_shard_id());
+    return entry != routes_.get_shards().end() && !entry->second->is_removed;
+  };
+  if (subscribed_link_ != nullptr && subscribed_link_->get_silence() < 1s &&
+      (is_member(subscribed_link_) || environment_.now < subscription_time_ + 100ms)) {
+    return;
+  }
+  subscription_time_ = environment_.now;
+  std::vector<NodeLink*> candidates;
+  for (auto& [endpoint, link] : links_) {
+    if (link.is_usable()) {
+      candidates.push_back(&link);
+    }
+  }
+  if (std::ranges::any_of(candidates, is_member)) {
+    std::erase_if(candidates, std::not_fn(is_member));
+  }
+  if (candidates.empty()) {
+    return;
+  }
+  if (subscribed_link_ != nullptr) {
+    subscribed_link_->set_subscribed(false);
+  }
+  subscribed_link_ = candidates[random_.draw_below(candidates.size())];
+  subscribed_link_->set_subscribed(true);
+}
+
+void LinkTable::flush_links() {
+  for (NodeLink* link : scheduled_links_) {
+    link->flush_output();
+  }
+  scheduled_links_.clear();
+}
+
+}  // namespace slotkv

@@ -1,0 +1,160 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "protocol/link_frame.h"
+#include "proxy/link_io.h"
+#include "proxy/proxy_settings.h"
+#include "proxy/proxy_statistics.h"
+#include "topology/map_update.h"
+#include "util/read_position.h"
+#include "util/retry_backoff.h"
+
+namespace slotkv {
+
+class NodeLink;
+struct LinkStream;
+
+// The user of a stream. It may release or close any stream during either call.
+class StreamReceiver {
+ public:
+  // `bytes` continue the output of the node's connection, and may end anywhere. `position` covers
+  // all that they have observed.
+  virtual void handle_stream_data(LinkStream& stream, std::string_view bytes,
+                                  ReadPosition position) = 0;
+  // The owner no longer has the stream. If `is_clean`, no unanswered request has run or will run.
+  virtual void handle_stream_closed(bool is_clean) = 0;
+
+ protected:
+  ~StreamReceiver() = default;
+};
+
+// One client connection at the node.
+struct LinkStream {
+  NodeLink& link;
+  uint16_t index = 0;
+  bool is_reading = true;
+  bool is_closing = false;  // The node has yet to answer this proxy's kClose.
+  uint32_t send_credit = kStreamWindowBytes;
+  uint32_t uncredited_bytes = 0;
+  StreamReceiver* owner = nullptr;
+  FrameHeader unsent_header;
+  ByteBuffer unsent;  // Beyond the window.
+};
+
+class LinkObserver {
+ public:
+  // The link has output for its next flush.
+  virtual void schedule_flush(NodeLink& link) = 0;
+  // The result of is_usable has changed.
+  virtual void handle_usability_change(NodeLink& link) = 0;
+  // An error closes the link.
+  virtual Status handle_map_update(const MapUpdate& update) = 0;
+
+ protected:
+  ~LinkObserver() = default;
+};
+
+// What all links of a proxy share.
+struct LinkEnvironment {
+  const ProxySettings& settings;
+  ProxyStatistics& statistics;
+  LinkIo& io;
+  LinkObserver& observer;
+  const MonotonicTime& now;
+};
+
+// The proxy's end of its link to the node at one endpoint. It reconnects by itself.
+class NodeLink {
+ public:
+  NodeLink(const LinkEnvironment& environment, Endpoint endpoint)
+      : environment_(environment), endpoint_(std::move(endpoint)) {}
+  NodeLink(const NodeLink&) = delete;
+  NodeLink& operator=(const NodeLink&) = delete;
+
+  const Endpoint& get_endpoint() const { return endpoint_; }
+  // Changes with each connection, and is zero between them.
+  LinkId get_id() const { return id_; }
+  // Whether the node has accepted the link.
+  bool is_ready() const { return state_ == State::kReady; }
+  // Whether it also answers. Requests to a silent node are held, so that they can go elsewhere.
+  bool is_usable() const {
+    return is_ready() && !is_unresponsive_ &&
+           (!idle_streams_.empty() || streams_.size() < kMaxStreamCount);
+  }
+  bool serves_shard(ShardId shard_id) const { return is_usable() && shard_id_ == shard_id; }
+  ShardId get_shard_id() const { return shard_id_; }
+  // For how much longer than two round trips a ping has gone unanswered.
+  Duration get_silence() const;
+  Duration get_round_trip() const { return round_trip_; }
+  bool has_open_streams() const { return idle_streams_.size() < streams_.size(); }
+  size_t count_unsent_bytes() const { return output_.size(); }
+  // The Script::id of each script that the node is known to have.
+  boost::unordered_flat_set<uint64_t>& get_loaded_scripts() { return loaded_scripts_; }
+
+  // The link must be usable. The owner must send something on the stream at once.
+  LinkStream& open_stream(StreamReceiver& owner);
+  // `header` has the client's state and position.
+  void send_data(LinkStream& stream, FrameHeader header, std::string_view bytes);
+  // Without reading, at most a window of further data arrives.
+  void set_stream_reading(LinkStream& stream, bool is_enabled);
+  // For a stream that has no unanswered request and no state at the node. Another owner reuses it.
+  void release_stream(LinkStream& stream);
+  // For any other stream. Its owner gets no further call.
+  void close_stream(LinkStream& stream);
+
+  void set_subscribed(bool is_subscribed);
+
+  void connect_if_due();
+  // The node is known to run, so the next attempt need not wait.
+  void clear_backoff() { backoff_.clear_failures(); }
+  void run_timers();
+  void receive_input(std::string_view bytes);
+  void resume_sending();
+  void flush_output();
+  // Closes the connection and its streams.
+  void disconnect(std::string_view reason);
+
+ private:
+  enum class State : uint8_t { kDisconnected, kAuthenticating, kAwaitingMap, kReady };
+
+  Status receive_handshake_replies(std::string_view& bytes);
+  void send_users();
+  Status handle_frame(const Frame& frame);
+  Status handle_stream_frame(LinkStream& stream, const Frame& frame);
+  Status handle_map_frame(std::string_view payload);
+  void handle_close(LinkStream& stream, bool is_clean);
+  void send_unsent(LinkStream& stream);
+  void return_credit(LinkStream& stream);
+  void send_frame(FrameHeader header, std::string_view payload = {});
+  void schedule_flush();
+
+  const LinkEnvironment& environment_;
+  State state_ = State::kDisconnected;
+  bool is_unresponsive_ = false;
+  bool is_flush_scheduled_ = false;
+  bool is_socket_full_ = false;
+  ShardId shard_id_;
+  LinkId id_;
+  ByteBuffer input_;  // An incomplete frame or reply.
+  ByteBuffer output_;
+  std::deque<LinkStream> streams_;
+  std::vector<LinkStream*> idle_streams_;  // The most recently used is last.
+
+  MonotonicTime last_input_time_;
+  std::optional<MonotonicTime> first_send_time_;  // Since the last input.
+  std::optional<MonotonicTime> ping_time_;        // Likewise.
+  MonotonicTime last_request_time_;
+  Duration round_trip_{};
+
+  Endpoint endpoint_;
+  size_t missing_reply_count_ = 0;  // Of the handshake.
+  RetryBackoff backoff_{10ms, 500ms};
+  std::string logged_reason_;
+  boost::unordered_flat_set<uint64_t> loaded_scripts_;
+};
+
+}  // namespace slotkv

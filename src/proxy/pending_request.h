@@ -1,0 +1,97 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "commands/command_table.h"
+#include "proxy/routing_table.h"
+
+namespace slotkv {
+
+class ShardStream;
+
+// The keys that a client watches, from its first WATCH until its EXEC. The node holds them.
+struct WatchState {
+  std::string first_key;
+  Slot slot;
+  uint64_t stream_number = 0;  // Of the ShardStream that holds them. Zero before the first reply.
+  bool is_lost = false;        // The transaction must fail as if a key had changed.
+};
+
+// The reply to a request that the proxy has generated.
+struct ShardReply {
+  Slot slot;                          // By which the request was routed.
+  size_t* available_bytes = nullptr;  // For this reply and the others of its command.
+  const ShardLinks* shard = nullptr;
+  ByteBuffer bytes;
+};
+
+// Where a command, or all commands of a transaction together, may run.
+struct RequestRoute {
+  std::optional<Slot> slot;       // Absent if any shard will do.
+  std::vector<Slot> other_slots;  // Of further keys.
+  bool may_write = false;
+  bool reads_keys = false;
+  bool allows_replica = false;
+  bool is_expensive = false;  // A late reply does not show that the node is slow.
+
+  void add_slot(Slot added) {
+    if (!slot) {
+      slot = added;
+    } else if (added != *slot && (other_slots.empty() || added != other_slots.back())) {
+      other_slots.push_back(added);
+    }
+  }
+  void add_request(const Request& request) {
+    for (const SlotKey& key : request.keys) {
+      add_slot(key.get_slot());
+    }
+    const CommandSpec& command = *request.command;
+    const bool runs_script = command.is_script() && !command.is_subcommand();
+    may_write |= command.is_write() || (runs_script && !command.flags.is_read_only_script);
+    reads_keys |= !request.keys.empty() || command.flags.is_keyspace_wide;
+    is_expensive |= runs_script || (command.flags.reads_all_keys && !command.flags.is_fast);
+  }
+};
+
+// A command or a whole transaction whose reply the client has yet to get.
+struct PendingRequest {
+  enum class State : uint8_t { kWaiting, kSent, kAnswered };
+
+  std::unique_ptr<PendingRequest> next;  // Of the same client.
+  PendingRequest* next_in_stream = nullptr;
+  ShardStream* stream = nullptr;  // While it is sent.
+  State state = State::kWaiting;
+  bool is_refused = false;  // In its present stream.
+  bool is_hedged = false;
+  bool loads_scripts = false;      // In its present stream.
+  bool has_partial_reply = false;  // The start of the reply was output or dropped.
+  bool has_missed_script = false;
+  bool discards_reply = false;
+  bool ends_watch = false;
+
+  // Its bytes stay in the client's input, unless it has `generated_bytes`.
+  uint64_t input_offset = 0;
+  uint64_t input_bytes = 0;
+  uint32_t preceding_reply_count = 0;  // For MULTI and the queued commands.
+  uint32_t skipped_reply_count = 0;    // That have yet to arrive.
+  RequestRoute route;
+  uint64_t first_map_version = 0;  // When it was submitted.
+  uint64_t last_map_version = 0;   // When it was last sent.
+  MonotonicTime send_time;
+  ByteBuffer reply;
+
+  std::shared_ptr<WatchState> watch;  // For WATCH, and for the request that ends it.
+  ShardReply* capture = nullptr;      // Receives the reply instead of the client.
+  std::string generated_bytes;
+  std::vector<std::string> script_digests;
+
+  LinkId refusing_link_id;
+  std::string last_error;  // From a node.
+  MonotonicTime retry_time;
+  std::optional<MonotonicTime> deadline;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,120 @@
+#include "proxy/proxy.h"
+
+namespace slotkv {
+namespace {
+
+// All timeouts are checked at these intervals, so that a request needs no timer.
+constexpr Duration kBusyMaintenanceInterval = 4ms;
+constexpr Duration kIdleMaintenanceInterval = 50ms;
+constexpr Duration kShutdownTimeout = 2s;
+
+}  // namespace
+
+Proxy::Proxy(ProxySettings settings, const ProxyIo& io, MonotonicTime now, uint64_t random_seed)
+    : settings_(std::move(settings)),
+      sockets_(io.clients),
+      now_(now),
+      maintenance_time_(now),
+      random_(random_seed),
+      client_statistics_{.start_time = now, .run_id = random_()},
+      links_(settings_, statistics_, io.links, now_, random_()),
+      services_{settings_,           client_statistics_, statistics_, connections_, *this, links_,
+                links_.get_routes(), scripts_,           io.process,  random_,      now_} {}
+
+void Proxy::set_time(MonotonicTime now) {
+  now_ = now;
+  connections_.set_time(now);
+}
+
+void Proxy::handle_client_connected(ClientId id, std::string remote_address) {
+  connections_.open_connection(id, std::move(remote_address));
+  clients_.emplace(id, std::make_unique<ProxyClient>(services_, connections_.get_connection(id)));
+}
+
+void Proxy::handle_client_input(ClientId id, std::string_view bytes) {
+  connections_.receive_input(id, bytes);
+}
+
+void Proxy::handle_client_end_of_input(ClientId id) {
+  ProxyClient& client = *clients_.at(id);
+  client.end_input();
+  connections_.wake_connection(client.get_connection());
+}
+
+void Proxy::close_client(ClientId id) {
+  clients_.erase(id);
+  sockets_.close_client(id);
+}
+
+void Proxy::run_iteration() {
+  if (links_.take_route_change() || now_ >= maintenance_time_) {
+    run_maintenance();
+  }
+  run_ready_clients();
+  links_.flush_links();  // The nodes work while the replies are sent.
+  connections_.flush_connections();
+  links_.flush_links();  // Closing a client closes its streams.
+  if (!services_.streams.empty() || !services_.waiting_client_ids.empty()) {
+    maintenance_time_ = std::min(maintenance_time_, now_ + kBusyMaintenanceInterval);
+  }
+}
+
+void Proxy::run_maintenance() {
+  maintenance_time_ = now_ + kIdleMaintenanceInterval;
+  links_.maintain_links();
+  check_streams();
+  for (const ClientId id : std::exchange(services_.waiting_client_ids, {})) {
+    if (const auto entry = clients_.find(id); entry != clients_.end()) {
+      entry->second->get_pipeline().retry_requests();
+    }
+  }
+}
+
+// A check can destroy and create streams.
+void Proxy::check_streams() {
+  AutoUnlinkList<ShardStream> unchecked;
+  unchecked.swap(services_.streams);
+  while (!unchecked.empty()) {
+    ShardStream& stream = unchecked.front();
+    unchecked.pop_front();
+    services_.streams.push_back(stream);
+    stream.pipeline.check_stream(stream);
+  }
+}
+
+void Proxy::run_ready_clients() {
+  for (ScheduleList& ready = connections_.get_ready_connections(); !ready.empty();) {
+    ClientConnection& connection = ready.front();
+    ProxyClient& client = *clients_.at(connection.session.id);
+    const bool is_blocked = !client.run_requests(requests_, scratch_);
+    connection.leave_queues();
+    if (is_blocked) {
+      connection.wait.reason = WaitReason::kOutput;  // Each send wakes it, as does each reply.
+      blocked_connections_.push_back(connection);
+    }
+    client.get_pipeline().advance();
+  }
+  if (scratch_.capacity() > kSmallBufferBytes) {
+    scratch_ = {};
+  }
+}
+
+void Proxy::begin_shutdown() {
+  services_.is_stopping = true;
+  shutdown_deadline_ = now_ + kShutdownTimeout;
+}
+
+bool Proxy::is_shutdown_complete() const {
+  const auto is_idle = [](const auto& entry) {
+    return entry.second->get_pipeline().is_empty() && entry.second->get_connection().output.empty();
+  };
+  return services_.is_stopping &&
+         (now_ >= shutdown_deadline_ || std::ranges::all_of(clients_, is_idle));
+}
+
+MonotonicTime Proxy::get_next_wakeup() const {
+  return links_.has_route_changed() ? now_
+                                    : std::min(maintenance_time_, connections_.get_next_wakeup());
+}
+
+}  // namespace slotkv

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "proxy/proxy_client.h"
+
+namespace slotkv {
+
+struct ProxyIo {
+  ClientIo& clients;
+  LinkIo& links;
+  ProcessMonitor& process;
+};
+
+// Everything between a proxy's sockets. Performs no I/O and reads no clock, so equal inputs and
+// `random_seed` give equal outputs. Not thread-safe.
+//
+// Each loop iteration calls set_time, the input functions, and run_iteration.
+class Proxy final : public ClientReceiver, private ClientIo, private ClientDirectory {
+ public:
+  Proxy(ProxySettings settings, const ProxyIo& io, MonotonicTime now, uint64_t random_seed);
+
+  void set_time(MonotonicTime now);
+
+  void handle_client_connected(ClientId id, std::string remote_address) override;
+  void handle_client_input(ClientId id, std::string_view bytes) override;
+  void handle_client_writable(ClientId id) override { connections_.resume_sending(id); }
+  void handle_client_end_of_input(ClientId id) override;
+  void handle_client_error(ClientId id) override { connections_.abort_connection(id); }
+  LinkReceiver& get_link_receiver() { return links_; }
+
+  // Routes the requests that have arrived, and sends requests and replies.
+  void run_iteration();
+  // The latest time for the next iteration if no input arrives.
+  MonotonicTime get_next_wakeup() const;
+
+  // Starts an orderly stop, in which the requests that have started are answered.
+  void begin_shutdown();
+  // Becomes true within a bounded time after begin_shutdown.
+  bool is_shutdown_complete() const;
+
+  // The proxy's state, for tests.
+  const ProxyServices& get_services() const { return services_; }
+
+ private:
+  size_t send_to_client(ClientId id, std::string_view bytes) override {
+    return sockets_.send_to_client(id, bytes);
+  }
+  size_t send_parts_to_client(ClientId id, std::span<const std::string_view> parts) override {
+    return sockets_.send_parts_to_client(id, parts);
+  }
+  void set_client_reading(ClientId id, bool is_enabled) override {
+    sockets_.set_client_reading(id, is_enabled);
+  }
+  void close_client(ClientId id) override;
+  std::vector<ClientSummary> list_clients() const override { return connections_.list_clients(); }
+  void kill_client(ClientId id) override { connections_.abort_connection(id); }
+
+  void run_maintenance();
+  void check_streams();
+  void run_ready_clients();
+
+  ProxySettings settings_;
+  ClientIo& sockets_;
+  MonotonicTime now_;
+  MonotonicTime maintenance_time_;
+  MonotonicTime shutdown_deadline_;
+  Random random_;
+  NodeStatistics client_statistics_;
+  ProxyStatistics statistics_;
+  LinkTable links_;
+  ScriptRegistry scripts_{settings_.common.scripts, links_};
+  ScheduleList blocked_connections_;
+  ClientTable connections_{settings_.common, client_statistics_, *this};
+  ProxyServices services_;
+  boost::unordered_flat_map<ClientId, std::unique_ptr<ProxyClient>> clients_;
+  RequestList requests_;
+  ByteBuffer scratch_;
+};
+
+}  // namespace slotkv

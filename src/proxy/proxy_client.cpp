@@ -1,0 +1,282 @@
+#include "proxy/proxy_client.h"
+
+#include "execution/executor.h"
+#include "proxy/local_commands.h"
+
+namespace slotkv {
+namespace {
+
+Error make_unsupported_error(const CommandSpec& command) {
+  return make_error("ERR The command '{}' is not available through a proxy; send it to a node",
+                    command.name);
+}
+
+}  // namespace
+
+bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
+  Session& session = connection_.session;
+  session.last_request_time = proxy_.now;
+  connection_.parser.release_arguments();
+  bool is_unblocked = true;
+  for (bool has_more_input = true; is_unblocked && has_more_input && !session.is_closing;) {
+    ReplyWriter reply(scratch, session.resp_version);
+    is_unblocked =
+        operation_ ? advance_operation(reply) : run_next_request(requests, reply, has_more_input);
+    if (!scratch.empty()) {
+      pipeline_.append_output(scratch.get_view());
+      scratch.clear();
+    }
+    pipeline_.release_input(transaction_ ? transaction_->input_offset : parse_offset_);
+  }
+  if (has_ended_input_ && is_unblocked) [[unlikely]] {
+    is_unblocked = pipeline_.is_empty();
+    session.is_closing |= is_unblocked;
+  }
+  return is_unblocked;
+}
+
+bool ProxyClient::advance_operation(ReplyWriter& reply) {
+  pipeline_.advance();
+  if (!pipeline_.is_empty()) {
+    return false;
+  }
+  if (operation_->run_round(reply)) {
+    operation_.reset();
+  }
+  return true;
+}
+
+bool ProxyClient::run_next_request(RequestList& requests, ReplyWriter& reply,
+                                   bool& has_more_input) {
+  const std::string_view input =
+      connection_.input.get_view().substr(parse_offset_ - connection_.input_offset);
+  has_more_input = !input.empty();
+  if (!has_more_input || !pipeline_.accepts_requests() || proxy_.is_stopping) {
+    return !has_more_input;
+  }
+  const RequestLimits& limits = connection_.session.is_authenticated()
+                                    ? proxy_.settings.common.requests
+                                    : kUnauthenticatedLimits;
+  requests.clear();
+  const ParseResult result =
+      connection_.parser.parse_request(input, limits, requests.get_argument_sink());
+  if (result.status == ParseStatus::kIncomplete) {
+    has_more_input = false;
+    return true;
+  }
+  if (result.status == ParseStatus::kInvalid) [[unlikely]] {
+    if (pipeline_.is_empty()) {
+      proxy_.clients.close_with_error(connection_, connection_.parser.get_error());
+    }
+    return pipeline_.is_empty();
+  }
+  const Request request = requests.finish_request(KeyHasher(0));
+  if (!request.arguments.empty() && !run_request(request, result.request_bytes, reply)) {
+    return false;
+  }
+  parse_offset_ += result.request_bytes;
+  connection_.lockstep.record_request();
+  ++proxy_.client_statistics.request_count;
+  return true;
+}
+
+bool ProxyClient::run_request(const Request& request, size_t request_bytes, ReplyWriter& reply) {
+  Session& session = connection_.session;
+  if (request.command == nullptr) [[unlikely]] {
+    reject_command(request, describe_invalid_request(request.arguments), reply);
+    return true;
+  }
+  session.last_command = request.command;
+  if (!session.is_permitted(*request.command)) [[unlikely]] {
+    reject_command(request, make_denial_error(session, *request.command), reply);
+    return true;
+  }
+  if (session.transaction.is_open() && !request.command->flags.bypasses_transaction) {
+    queue_command(request, request_bytes, reply);
+    return true;
+  }
+  return run_command(request, request_bytes, reply);
+}
+
+bool ProxyClient::run_command(const Request& request, size_t request_bytes, ReplyWriter& reply) {
+  TransactionQueue& transaction = connection_.session.transaction;
+  const CommandPolicy policy = get_command_policy(*request.command);
+  if ((policy == CommandPolicy::kLocal || policy == CommandPolicy::kClusterWide) &&
+      !pipeline_.is_empty()) {
+    return false;
+  }
+  switch (policy) {
+    case CommandPolicy::kForward:
+    case CommandPolicy::kForwardScript:
+    case CommandPolicy::kForwardToSlot:
+      forward_request(create_request(request, request_bytes));
+      break;
+    case CommandPolicy::kStateless:
+    case CommandPolicy::kLocal:
+      // The request that ends the watch needs the present user.
+      if (request.command->name == "reset" && (watch_ || transaction.is_open())) {
+        reset_transaction();
+        return run_command(request, request_bytes, reply);
+      }
+      run_local_command(request, reply);
+      break;
+    case CommandPolicy::kClusterWide:
+      operation_ =
+          std::make_unique<OperationRunner>(request, connection_.session, proxy_, pipeline_);
+      break;
+    case CommandPolicy::kMulti:
+      transaction.open_transaction();
+      transaction_ = create_request(request, request_bytes);
+      transaction_->preceding_reply_count = 1;
+      has_keyspace_command_ = false;
+      reply.write_ok();
+      break;
+    case CommandPolicy::kExec:
+      run_exec(request_bytes, reply);
+      break;
+    case CommandPolicy::kDiscard:
+      if (!transaction.is_open()) {
+        reply.write_error("ERR DISCARD without MULTI");
+        break;
+      }
+      [[fallthrough]];
+    case CommandPolicy::kUnwatch:
+      reset_transaction();
+      reply.write_ok();
+      break;
+    case CommandPolicy::kWatch:
+      run_watch(request, request_bytes);
+      break;
+    case CommandPolicy::kUnsupported:
+      reply.write_error(make_unsupported_error(*request.command));
+      break;
+  }
+  return true;
+}
+
+void ProxyClient::run_local_command(const Request& request, ReplyWriter& reply) {
+  const auto* handler = std::get_if<ConnectionHandler>(&request.command->handler);
+  if (handler == nullptr) {
+    return find_local_handler(*request.command)(proxy_, request.arguments, reply);
+  }
+  ConnectionContext context{request.arguments,       connection_.session, proxy_.settings.common,
+                            proxy_.client_directory, proxy_.now,          "standalone"};
+  (*handler)(context, reply);
+}
+
+void ProxyClient::reject_command(const Request& request, const Error& error, ReplyWriter& reply) {
+  transaction_.reset();
+  reject_request(request, error, connection_.session.transaction, reply);
+  if (equals_ignoring_case(request.arguments.front(), "exec")) {
+    reset_transaction();
+  }
+}
+
+void ProxyClient::queue_command(const Request& request, size_t request_bytes, ReplyWriter& reply) {
+  const CommandSpec& command = *request.command;
+  if (command.flags.forbids_transaction) {
+    return reject_command(request, make_forbidden_in_transaction_error(command), reply);
+  }
+  if (get_command_policy(command) == CommandPolicy::kUnsupported) {
+    return reject_command(request, make_unsupported_error(command), reply);
+  }
+  if (transaction_) {
+    const size_t max_bytes = proxy_.settings.common.clients.max_queued_transaction_bytes;
+    if (parse_offset_ + request_bytes - transaction_->input_offset > max_bytes) {
+      return reject_command(
+          request, make_error("OOM the transaction exceeds max-transaction-memory={}", max_bytes),
+          reply);
+    }
+    add_command(request, *transaction_);
+    ++transaction_->preceding_reply_count;
+    has_keyspace_command_ |= command.flags.is_keyspace_wide && command.name != "randomkey";
+  }
+  reply.write_simple_string("QUEUED");
+}
+
+void ProxyClient::run_exec(size_t request_bytes, ReplyWriter& reply) {
+  if (!connection_.session.transaction.is_open()) {
+    return reply.write_error("ERR EXEC without MULTI");
+  }
+  if (!transaction_) {
+    reset_transaction();
+    return reply.write_error("EXECABORT Transaction discarded because of previous errors.");
+  }
+  RequestRoute& route = transaction_->route;
+  if (!route.slot && route.reads_keys) {
+    if (has_keyspace_command_ && proxy_.routes.select_slot_per_owner({{kAllSlots}}).size() != 1) {
+      reset_transaction();
+      return reply.write_error(
+          "CROSSSLOT A transaction covers one shard, so its keyspace-wide commands need another "
+          "command with a key");
+    }
+    route.slot = make_slot(proxy_.random.draw_below(kSlotCount));
+  }
+  connection_.session.transaction.reset();
+  transaction_->input_bytes = parse_offset_ + request_bytes - transaction_->input_offset;
+  transaction_->ends_watch = true;
+  watch_.reset();
+  forward_request(std::move(transaction_));
+}
+
+void ProxyClient::run_watch(const Request& request, size_t request_bytes) {
+  if (!watch_) {
+    const SlotKey& key = request.keys.front();
+    watch_ = std::make_shared<WatchState>(WatchState{std::string(key.get_name()), key.get_slot()});
+  }
+  forward_request(create_request(request, request_bytes));
+}
+
+void ProxyClient::reset_transaction() {
+  connection_.session.transaction.reset();
+  transaction_.reset();
+  if (!watch_) {
+    return;
+  }
+  auto pending = std::make_unique<PendingRequest>();
+  pending->generated_bytes = encode_command({"UNWATCH"});
+  pending->discards_reply = pending->ends_watch = true;
+  attach_watch(*pending);
+  watch_.reset();
+  pipeline_.submit_request(std::move(pending));
+}
+
+std::unique_ptr<PendingRequest> ProxyClient::create_request(const Request& request,
+                                                            size_t request_bytes) {
+  auto pending = std::make_unique_for_overwrite<PendingRequest>();
+  pending->input_offset = parse_offset_;
+  pending->input_bytes = request_bytes;
+  // It goes to the shard of the watched keys, which refuses any keys of other shards.
+  if (std::holds_alternative<TransactionControl>(request.command->handler)) {
+    attach_watch(*pending);
+  }
+  add_command(request, *pending);
+  return pending;
+}
+
+void ProxyClient::add_command(const Request& request, PendingRequest& pending) {
+  pending.route.add_request(request);
+  if (const CommandPolicy policy = get_command_policy(*request.command);
+      policy == CommandPolicy::kForwardScript) {
+    proxy_.scripts.record_request(request, connection_.session.credential_index,
+                                  pending.script_digests);
+  } else if (policy == CommandPolicy::kForwardToSlot) {
+    pending.route.add_slot(parse_slot(request.arguments[2]).value_or(Slot{}));
+  }
+}
+
+void ProxyClient::attach_watch(PendingRequest& pending) {
+  if (watch_) {
+    pending.watch = watch_;
+    pending.route.add_slot(watch_->slot);
+  }
+}
+
+void ProxyClient::forward_request(std::unique_ptr<PendingRequest> pending) {
+  RequestRoute& route = pending->route;
+  route.allows_replica = connection_.session.allows_replica_reads && route.reads_keys &&
+                         !route.may_write && !pending->watch;
+  pipeline_.submit_request(std::move(pending));
+}
+
+}  // namespace slotkv

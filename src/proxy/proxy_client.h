@@ -1,0 +1,54 @@
+#pragma once
+
+#include "proxy/command_policy.h"
+#include "proxy/operation_runner.h"
+
+namespace slotkv {
+
+// Interprets one client's requests: answers those about the connection, collects transactions, and
+// passes the rest to its pipeline.
+class ProxyClient {
+ public:
+  ProxyClient(ProxyServices& proxy, ClientConnection& connection)
+      : proxy_(proxy), connection_(connection), pipeline_(proxy, connection) {}
+
+  ClientConnection& get_connection() { return connection_; }
+  RequestPipeline& get_pipeline() { return pipeline_; }
+
+  // Returns false if requests remain that must wait for replies or for the client to read.
+  // `requests` and `scratch` are working memory.
+  bool run_requests(RequestList& requests, ByteBuffer& scratch);
+  void end_input() { has_ended_input_ = true; }
+
+ private:
+  // These return false if the request must be passed again later.
+  bool run_next_request(RequestList& requests, ReplyWriter& reply, bool& has_more_input);
+  bool run_request(const Request& request, size_t request_bytes, ReplyWriter& reply);
+  bool run_command(const Request& request, size_t request_bytes, ReplyWriter& reply);
+  bool advance_operation(ReplyWriter& reply);
+
+  void run_local_command(const Request& request, ReplyWriter& reply);
+  void reject_command(const Request& request, const Error& error, ReplyWriter& reply);
+  void queue_command(const Request& request, size_t request_bytes, ReplyWriter& reply);
+  void run_exec(size_t request_bytes, ReplyWriter& reply);
+  void run_watch(const Request& request, size_t request_bytes);
+  // Leaves MULTI, and makes the node forget the watched keys.
+  void reset_transaction();
+
+  std::unique_ptr<PendingRequest> create_request(const Request& request, size_t request_bytes);
+  void add_command(const Request& request, PendingRequest& pending);
+  void attach_watch(PendingRequest& pending);
+  void forward_request(std::unique_ptr<PendingRequest> pending);
+
+  ProxyServices& proxy_;
+  ClientConnection& connection_;
+  uint64_t parse_offset_ = 0;  // Of the next request, counted like ClientConnection::input_offset.
+  bool has_ended_input_ = false;
+  bool has_keyspace_command_ = false;            // In the open transaction, other than RANDOMKEY.
+  std::unique_ptr<PendingRequest> transaction_;  // From MULTI on, unless it has failed.
+  std::shared_ptr<WatchState> watch_;
+  std::unique_ptr<OperationRunner> operation_;
+  RequestPipeline pipeline_;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "clients/client_table.h"
+#include "proxy/script_registry.h"
+#include "proxy/shard_stream.h"
+
+namespace slotkv {
+
+// The recent number of keys of the shard that owns `slot`.
+struct ShardSize {
+  Slot slot;
+  uint64_t key_count = 0;
+};
+
+// The parts of a proxy that its clients use.
+struct ProxyServices {
+  const ProxySettings& settings;
+  NodeStatistics& client_statistics;
+  ProxyStatistics& statistics;
+  ClientTable& clients;
+  ClientDirectory& client_directory;
+  LinkTable& links;
+  RoutingTable& routes;
+  ScriptRegistry& scripts;
+  ProcessMonitor& process;
+  Random& random;
+  const MonotonicTime& now;
+
+  bool is_stopping = false;  // No further request starts.
+  uint64_t last_stream_number = 0;
+  AutoUnlinkList<ShardStream> streams;
+  std::vector<ClientId> waiting_client_ids;  // They have a request that no node accepts yet.
+  std::vector<ShardSize> shard_sizes;
+  MonotonicTime shard_sizes_expiry;
+};
+
+}  // namespace slotkv

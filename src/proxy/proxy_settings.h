@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "config/node_settings.h"
+
+namespace slotkv {
+
+struct ProxySettings {
+  // What a proxy has in common with a node: its address, zone, users, TLS files and client limits.
+  NodeSettings common;
+  std::vector<Endpoint> seeds;
+  // How long a request waits for a node that accepts it.
+  Duration retry_timeout = 5s;
+  // How long a replica may take before its reads go to another member. Zero disables that.
+  Duration hedge_delay = 20ms;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,393 @@
+#include "proxy/request_pipeline.h"
+
+#include <algorithm>
+
+namespace slotkv {
+namespace {
+
+using State = PendingRequest::State;
+
+constexpr size_t kMaxRequestCount = 2048;
+constexpr size_t kMaxRequestBytes = kMiB;
+// Beyond this much unsent output, a client's streams get no more credit.
+constexpr size_t kMaxReplyBytes = 2 * kMiB;
+
+// Before a request returns to the node that has refused it.
+constexpr Duration kRetryDelay = 2ms;
+// The silence after which a node's requests are given up, unless it is still their primary.
+constexpr Duration kMaxPrimarySilence = 100ms;
+constexpr Duration kMaxReplicaSilence = 500ms;
+
+constexpr std::string_view kUnknownOutcomeReply =
+    "-UNKNOWN The link to the node failed before the command was confirmed; it may have been "
+    "applied\r\n";
+constexpr std::string_view kOvertakenReply =
+    "-TRYAGAIN The node failed, and a retry could observe a later write of this connection\r\n";
+
+}  // namespace
+
+RequestPipeline::RequestPipeline(ProxyServices& proxy, ClientConnection& connection)
+    : proxy_(proxy),
+      connection_(connection),
+      home_slot_(make_slot(proxy.random.draw_below(kSlotCount))) {}
+
+RequestPipeline::~RequestPipeline() {
+  shards_.clear();
+  while (first_request_) {
+    first_request_ = std::move(first_request_->next);
+  }
+}
+
+RequestPipeline::ShardState& RequestPipeline::get_state(const ShardLinks& shard) {
+  if (shard.index >= shards_.size()) [[unlikely]] {
+    shards_.resize(proxy_.routes.get_shards().size() + 1);
+  }
+  return shards_[shard.index];
+}
+
+bool RequestPipeline::accepts_requests() const {
+  proxy_.clients.charge_output(connection_);
+  return waiting_count_ == 0 && request_count_ < kMaxRequestCount &&
+         (is_empty() || last_request_->input_offset + last_request_->input_bytes <
+                            first_request_->input_offset + kMaxRequestBytes) &&
+         proxy_.clients.get_memory_limiter().get_reply_allowance(connection_) > 0;
+}
+
+void RequestPipeline::submit_request(std::unique_ptr<PendingRequest> request) {
+  PendingRequest& added = *request;
+  (is_empty() ? first_request_ : last_request_->next) = std::move(request);
+  last_request_ = &added;
+  ++request_count_;
+  connection_.forwarded_bytes += sizeof(PendingRequest);
+  added.first_map_version = proxy_.routes.get_version();
+  added.input_offset = std::max(added.input_offset, released_offset_);
+  if (added.state == State::kWaiting && ++waiting_count_ == 1) {
+    dispatch_request(added);
+  }
+}
+
+void RequestPipeline::append_output(std::string_view bytes) {
+  proxy_.clients.schedule_update(connection_);
+  if (is_empty()) {
+    return connection_.output.append(bytes);
+  }
+  if (last_request_->state != State::kAnswered) {
+    auto request = std::make_unique_for_overwrite<PendingRequest>();
+    request->state = State::kAnswered;
+    submit_request(std::move(request));
+  }
+  last_request_->reply.append(bytes);
+  connection_.forwarded_bytes += bytes.size();
+}
+
+void RequestPipeline::release_input(uint64_t offset) { released_offset_ = offset; }
+
+std::vector<Slot> RequestPipeline::list_written_shards() const {
+  std::vector<Slot> slots = proxy_.routes.select_slot_per_owner({{kAllSlots}});
+  std::erase_if(slots, [this](Slot slot) {
+    const size_t index = proxy_.routes.find_owner(slot)->index;
+    return index >= shards_.size() || !shards_[index].has_written;
+  });
+  return slots;
+}
+
+void RequestPipeline::retry_requests() {
+  is_registered_as_waiting_ = false;
+  advance();
+}
+
+void RequestPipeline::advance() {
+  if (connection_.is_aborted) [[unlikely]] {
+    return;
+  }
+  const size_t old_count = request_count_ + waiting_count_;
+  dispatch_waiting_requests();
+  output_replies();
+  if (has_paused_stream_) [[unlikely]] {
+    resume_streams();
+  }
+  if (request_count_ + waiting_count_ < old_count && connection_.has_backlog()) {
+    proxy_.clients.wake_connection(connection_);
+  }
+}
+
+void RequestPipeline::output_replies() {
+  while (first_request_ && first_request_->state == State::kAnswered) {
+    connection_.output.append(first_request_->reply.get_view());
+    connection_.forwarded_bytes -= sizeof(PendingRequest) + first_request_->reply.size();
+    first_request_ = std::move(first_request_->next);
+    --request_count_;
+  }
+  // A large reply passes through in parts. It can then no longer be retried.
+  if (PendingRequest* request = first_request_.get();
+      request != nullptr && request->reply.size() >= kSmallBufferBytes &&
+      request->capture == nullptr && !request->stream->is_refusing) [[unlikely]] {
+    connection_.output.append(take_reply(*request).get_view());
+    request->has_partial_reply = true;
+  }
+  if (!connection_.session.is_closing) {
+    const uint64_t needed_offset = first_request_
+                                       ? std::min(first_request_->input_offset, released_offset_)
+                                       : released_offset_;
+    connection_.input.consume_front(needed_offset - connection_.input_offset);
+    connection_.input_offset = needed_offset;
+  }
+  proxy_.clients.schedule_update(connection_);
+}
+
+ByteBuffer RequestPipeline::take_reply(PendingRequest& request) {
+  connection_.forwarded_bytes -= request.reply.size();
+  return std::exchange(request.reply, {});
+}
+
+void RequestPipeline::handle_partial_reply(PendingRequest& request, std::string_view part) {
+  if (request.capture != nullptr) [[unlikely]] {
+    size_t& available_bytes = *request.capture->available_bytes;
+    available_bytes = subtract_saturating(available_bytes, part.size());
+    request.has_partial_reply |= available_bytes == 0;
+    if (available_bytes == 0) {
+      return;
+    }
+  }
+  request.reply.append(part);
+  connection_.forwarded_bytes += part.size();
+}
+
+void RequestPipeline::handle_reply(PendingRequest& request, std::string_view last_part,
+                                   ReadPosition position) {
+  std::string_view reply = last_part;
+  ByteBuffer joined_parts;
+  if (!request.reply.empty() || request.capture != nullptr) [[unlikely]] {
+    handle_partial_reply(request, last_part);
+    joined_parts = take_reply(request);
+    reply = joined_parts.get_view();
+  }
+  if (request.has_partial_reply) [[unlikely]] {
+    return finish_request(request, reply);
+  }
+  ShardStream& stream = *request.stream;
+  if (reply.front() == kRefusalMarker) [[unlikely]] {
+    return handle_refusal(request, reply);
+  }
+  // A deposed primary can refuse a request that it has run, and still answer a later one.
+  if (stream.is_refusing) [[unlikely]] {
+    if (!request.route.may_write) {
+      request.is_refused = true;
+      return;
+    }
+    fail_overtaken_requests(request);
+  }
+  if (!request.script_digests.empty() && retry_for_missing_script(request, reply)) {
+    return;
+  }
+  if (ShardLinks& shard = stream.shard; reply.front() != '-' && request.route.reads_keys) {
+    shard.is_down &= !stream.was_primary;
+    if (shard.min_position == kUnknownReadPosition &&
+        request.last_map_version >= shard.gain_version) {
+      shard.min_position = position;
+    }
+    if (request.watch) {
+      request.watch->stream_number = stream.number;
+    }
+  }
+  finish_request(request, reply);
+}
+
+void RequestPipeline::handle_refusal(PendingRequest& request, std::string_view reply) {
+  ShardStream& stream = *request.stream;
+  stream.is_refusing = true;
+  request.is_refused = true;
+  request.last_error = reply;
+  request.last_error.front() = '-';
+  request.refusing_link_id = stream.link_id;
+  request.retry_time = proxy_.now + kRetryDelay;
+  request.route.allows_replica = false;
+  // A script without declared keys is routed by the slot that the redirect names.
+  if (!request.route.slot) {
+    const std::string_view arguments = reply.substr(reply.find(' ') + 1);
+    request.route.slot = parse_slot(arguments.substr(0, arguments.find(' ')));
+  }
+}
+
+// A node loses a loaded script through SCRIPT FLUSH, or when its cache is full.
+bool RequestPipeline::retry_for_missing_script(PendingRequest& request, std::string_view reply) {
+  const ShardStream& stream = *request.stream;
+  if (!reply.starts_with('-') || reply.find("NOSCRIPT") == std::string_view::npos) {
+    if (request.loads_scripts) {
+      proxy_.scripts.mark_loaded(request.script_digests, stream.link);
+    }
+    return false;
+  }
+  stream.link.get_loaded_scripts().clear();
+  if (request.loads_scripts || request.watch || stream.find_first_request() != nullptr ||
+      std::exchange(request.has_missed_script, true)) {
+    return false;
+  }
+  requeue_request(request);
+  return true;
+}
+
+void RequestPipeline::finish_stream_input(ShardStream& stream, ReadPosition position) {
+  ShardState& state = shards_[stream.shard.index];
+  state.position = std::max(state.position, position);
+  stream.last_progress_time = proxy_.now;
+  if (stream.find_first_request() == nullptr && !stream.watch && !stream.is_refusing) {
+    state.stream.reset();
+  } else if (!should_read(stream)) [[unlikely]] {
+    stream.set_reading(false);
+    has_paused_stream_ = true;
+  }
+  advance();
+}
+
+bool RequestPipeline::should_read(const ShardStream& stream) const {
+  const size_t max_bytes = proxy_.clients.get_memory_limiter().has_output_pressure()
+                               ? kSmallBufferBytes
+                               : kMaxReplyBytes;
+  // Buffered replies cannot leave before the first one.
+  const bool is_blocking =
+      !is_empty() && (first_request_->stream == &stream ||
+                      (stream.is_awaited && first_request_->state == State::kWaiting));
+  return connection_.output.size() + (is_blocking ? 0 : connection_.forwarded_bytes) < max_bytes;
+}
+
+void RequestPipeline::resume_streams() {
+  has_paused_stream_ = false;
+  for (const ShardState& state : shards_) {
+    if (state.stream && !state.stream->is_reading()) {
+      state.stream->set_reading(should_read(*state.stream));
+      state.stream->last_progress_time = proxy_.now;
+      has_paused_stream_ |= !state.stream->is_reading();
+    }
+  }
+  if (has_paused_stream_) {
+    connection_.wait.reason = WaitReason::kOutput;  // The next send wakes the client.
+  }
+}
+
+void RequestPipeline::abandon_stream(ShardStream& stream, bool is_clean) {
+  std::vector<PendingRequest*> requests;
+  const PendingRequest* last_unknown_write = nullptr;
+  const auto has_unknown_outcome = [&](const PendingRequest& request) {
+    return request.route.may_write && !is_clean && !request.is_refused;
+  };
+  for (PendingRequest* request = first_request_.get(); request != nullptr;
+       request = request->next.get()) {
+    if (request->stream == &stream) {
+      requests.push_back(request);
+      last_unknown_write = has_unknown_outcome(*request) ? request : last_unknown_write;
+    }
+  }
+  // A replica that still owns the slot is cut off or withdrawn.
+  if (stream.is_refusing && !stream.was_primary && !requests.empty() &&
+      proxy_.routes.find_owner(requests.front()->route.slot.value_or(home_slot_)) ==
+          &stream.shard) {
+    RoutingTable::avoid_replica(stream.shard, stream.link, proxy_.now);
+  }
+  for (PendingRequest* request : requests) {
+    take_reply(*request);
+    if (request->has_partial_reply) {
+      proxy_.clients.abort_connection(connection_.session.id);
+    }
+    if (has_unknown_outcome(*request)) {
+      ++proxy_.statistics.unknown_outcome_count;
+      fail_request(*request, kUnknownOutcomeReply);
+    } else if (last_unknown_write != nullptr) {
+      fail_request(*request, kOvertakenReply);
+    } else if (is_clean && !request->refusing_link_id && !request->last_error.empty()) {
+      fail_request(*request, request->last_error);  // The node has closed it within a transaction.
+    } else {
+      requeue_request(*request);
+    }
+    last_unknown_write = request == last_unknown_write ? nullptr : last_unknown_write;
+  }
+  shards_[stream.shard.index].stream.reset();
+  advance();
+}
+
+void RequestPipeline::fail_overtaken_requests(const PendingRequest& write) {
+  for (PendingRequest* request = first_request_.get(); request != &write;
+       request = request->next.get()) {
+    if (request->stream == write.stream && request->is_refused) {
+      fail_request(*request, kOvertakenReply);
+    }
+  }
+}
+
+void RequestPipeline::finish_request(PendingRequest& request, std::string_view reply) {
+  if (request.capture != nullptr) [[unlikely]] {
+    request.capture->shard = request.stream != nullptr ? &request.stream->shard : nullptr;
+    request.capture->bytes.append(*request.capture->available_bytes > 0
+                                      ? reply
+                                      : "-ERR the reply exceeds half of max-output-memory\r\n");
+  } else if (&request == first_request_.get() && !request.discards_reply) {
+    connection_.output.append(reply);
+  } else if (!request.discards_reply) {
+    handle_partial_reply(request, reply);
+  }
+  waiting_count_ -= request.state == State::kWaiting ? 1 : 0;
+  request.state = State::kAnswered;
+  request.stream = nullptr;
+}
+
+void RequestPipeline::fail_request(PendingRequest& request, std::string_view reply) {
+  finish_request(request, reply);
+  if (!request.watch) {
+    return;
+  }
+  request.watch->is_lost = true;
+  for (const ShardState& state : shards_) {
+    if (state.stream && state.stream->watch == request.watch) {
+      state.stream->watch.reset();
+      state.stream->has_stale_watch = true;
+    }
+  }
+}
+
+void RequestPipeline::requeue_request(PendingRequest& request) {
+  ++proxy_.statistics.retried_request_count;
+  ++waiting_count_;
+  request.state = State::kWaiting;
+  request.stream = nullptr;
+  request.is_refused = false;
+}
+
+void RequestPipeline::check_stream(ShardStream& stream) {
+  const PendingRequest* first = stream.find_first_request();
+  if (first == nullptr && stream.has_stale_watch && !stream.is_refusing) {
+    return abandon_stream(stream, /*is_clean=*/true);
+  }
+  if (&stream.link == stream.shard.primary) {
+    return;
+  }
+  if (stream.link.get_silence() >= (stream.was_primary ? kMaxPrimarySilence : kMaxReplicaSilence)) {
+    return abandon_stream(stream, /*is_clean=*/false);
+  }
+  if (first == nullptr || !should_hedge(stream, *first)) {
+    return;
+  }
+  for (PendingRequest* request = first_request_.get(); request != nullptr;
+       request = request->next.get()) {
+    if (request->stream == &stream) {
+      request->is_hedged = true;
+      ++proxy_.statistics.hedged_request_count;
+    }
+  }
+  abandon_stream(stream, /*is_clean=*/false);
+}
+
+bool RequestPipeline::should_hedge(const ShardStream& stream, const PendingRequest& request) const {
+  const Duration delay = proxy_.settings.hedge_delay;
+  if (stream.was_primary || delay == Duration{} || request.is_hedged ||
+      request.route.is_expensive || request.has_partial_reply || !request.reply.empty() ||
+      !stream.is_reading() ||
+      proxy_.now - std::max(request.send_time, stream.last_progress_time) <
+          delay + 2 * stream.link.get_round_trip() ||
+      !RoutingTable::avoid_replica(stream.shard, stream.link, proxy_.now)) {
+    return false;
+  }
+  const NodeLink* other_link = RoutingTable::select_reader(stream.shard, proxy_.now);
+  return other_link != nullptr && other_link->serves_shard(stream.shard.id);
+}
+
+}  // namespace slotkv

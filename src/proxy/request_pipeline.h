@@ -1,0 +1,95 @@
+#pragma once
+
+#include "proxy/proxy_services.h"
+
+namespace slotkv {
+
+// One client's unanswered requests. It sends each to a node, retries those that are refused, and
+// outputs the replies in order.
+//
+// All unanswered requests for one shard are on one stream, which the node runs in order and closes
+// at its first refusal. A request that needs another member of the shard waits until that stream is
+// idle. No request is sent while an earlier one waits.
+class RequestPipeline {
+ public:
+  RequestPipeline(ProxyServices& proxy, ClientConnection& connection);
+  RequestPipeline(const RequestPipeline&) = delete;
+  RequestPipeline& operator=(const RequestPipeline&) = delete;
+  ~RequestPipeline();
+
+  bool is_empty() const { return !first_request_; }
+  bool accepts_requests() const;
+  void submit_request(std::unique_ptr<PendingRequest> request);
+  // Outputs `bytes` after the replies of all submitted requests.
+  void append_output(std::string_view bytes);
+  // The client's input before `offset` is needed only by the submitted requests.
+  void release_input(uint64_t offset);
+  // Returns one slot of each shard to which the client has written.
+  std::vector<Slot> list_written_shards() const;
+
+  // Sends the waiting requests, outputs the due replies and adjusts the backpressure.
+  void advance();
+  // For a client in ProxyServices::waiting_client_ids, which the caller removes from there.
+  void retry_requests();
+  // Gives up `stream` if its node is silent or late, and another can take over. That may destroy
+  // any stream of this pipeline.
+  void check_stream(ShardStream& stream);
+
+  // Events of the streams.
+  void handle_partial_reply(PendingRequest& request, std::string_view part);
+  void handle_reply(PendingRequest& request, std::string_view last_part, ReadPosition position);
+  void finish_stream_input(ShardStream& stream, ReadPosition position);
+  // Destroys `stream`. If `is_clean`, none of its unanswered requests has run.
+  void abandon_stream(ShardStream& stream, bool is_clean);
+
+ private:
+  struct ShardState {
+    ReadPosition position;  // Covers all that the client has seen of the shard.
+    std::unique_ptr<ShardStream> stream;
+    bool has_written = false;
+  };
+
+  // request_pipeline_dispatch.cpp. Each bool function returns false if the request still waits.
+  void dispatch_waiting_requests();
+  bool dispatch_request(PendingRequest& request);
+  bool dispatch_to_shard(PendingRequest& request, ShardLinks& shard);
+  bool wait_for_route(PendingRequest& request, ShardLinks* shard);
+  bool finish_without_watch(PendingRequest& request, const ShardStream* stream);
+  Slot select_home_slot();
+  NodeLink* select_link(const PendingRequest& request, const ShardLinks& shard,
+                        const ShardStream* stream) const;
+  bool may_overtake_moved_request(const PendingRequest& request, const ShardLinks& shard) const;
+  void send_request(PendingRequest& request, ShardStream& stream);
+  void register_as_waiting();
+  std::string_view get_request_bytes(const PendingRequest& request) const;
+  std::string describe_split_keys(const PendingRequest& request) const;
+
+  ShardState& get_state(const ShardLinks& shard);
+  void handle_refusal(PendingRequest& request, std::string_view reply);
+  bool retry_for_missing_script(PendingRequest& request, std::string_view reply);
+  void fail_overtaken_requests(const PendingRequest& write);
+  void finish_request(PendingRequest& request, std::string_view reply);
+  void fail_request(PendingRequest& request, std::string_view reply);
+  void requeue_request(PendingRequest& request);
+  ByteBuffer take_reply(PendingRequest& request);
+  void output_replies();
+  bool should_read(const ShardStream& stream) const;
+  void resume_streams();
+  bool should_hedge(const ShardStream& stream, const PendingRequest& request) const;
+
+  ProxyServices& proxy_;
+  ClientConnection& connection_;
+  std::unique_ptr<PendingRequest> first_request_;
+  PendingRequest* last_request_ = nullptr;
+  uint32_t request_count_ = 0;
+  uint32_t waiting_count_ = 0;
+  uint64_t released_offset_ = 0;
+  bool has_paused_stream_ = false;
+  bool is_registered_as_waiting_ = false;
+  Slot home_slot_;  // For requests without keys.
+  // A write has had to wait for a read on a replica, so reads stay on the primary for a while.
+  MonotonicTime prefers_primary_until_;
+  std::vector<ShardState> shards_;  // By ShardLinks::index.
+};
+
+}  // namespace slotkv

@@ -1,0 +1,252 @@
+// Where and when a RequestPipeline sends a request.
+
+#include <algorithm>
+
+#include "proxy/request_pipeline.h"
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kStickyDuration = 100ms;
+constexpr Duration kPrimaryPreferenceDuration = 1s;
+constexpr std::string_view kGroupingAdvice =
+    "Give them one hash tag, or keep their slots together with 'slotkv cluster group add'";
+
+}  // namespace
+
+void RequestPipeline::dispatch_waiting_requests() {
+  for (PendingRequest* request = first_request_.get(); waiting_count_ > 0;
+       request = request->next.get()) {
+    if (request->state == PendingRequest::State::kWaiting && !dispatch_request(*request)) {
+      return;
+    }
+  }
+}
+
+bool RequestPipeline::dispatch_request(PendingRequest& request) {
+  if (!request.refusing_link_id && proxy_.now < request.retry_time) [[unlikely]] {
+    register_as_waiting();
+    return false;
+  }
+  const RoutingTable& routes = proxy_.routes;
+  if (!routes.is_complete()) [[unlikely]] {
+    return wait_for_route(request, nullptr);
+  }
+  const Slot slot = request.route.slot ? *request.route.slot : select_home_slot();
+  if (ShardLinks* shard = routes.find_owner(slot)) [[likely]] {
+    return dispatch_to_shard(request, *shard);
+  }
+  fail_request(request, "-CLUSTERDOWN Hash slot not served\r\n");
+  return true;
+}
+
+bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& shard) {
+  const bool is_split = std::ranges::any_of(request.route.other_slots, [&](Slot slot) {
+    return proxy_.routes.find_owner(slot) != &shard;
+  });
+  std::unique_ptr<ShardStream>& stream = get_state(shard).stream;
+  NodeLink* link = is_split ? shard.primary : select_link(request, shard, stream.get());
+  if (link == nullptr || !link->serves_shard(shard.id)) [[unlikely]] {
+    return wait_for_route(request, &shard);
+  }
+  if (link->get_id() == request.refusing_link_id) [[unlikely]] {
+    // The map alone does not decide this, because it may show only a part of a group's move.
+    if (is_split || request.last_error.starts_with("-CROSSSLOT")) {
+      fail_request(request, encode_error(describe_split_keys(request)));
+      return true;
+    }
+    if (proxy_.now < request.retry_time) {
+      return wait_for_route(request, &shard);
+    }
+  }
+  if (stream && (&stream->link != link || stream->is_refusing || stream->has_stale_watch))
+      [[unlikely]] {
+    if (stream->find_first_request() != nullptr || stream->is_refusing) {
+      if (request.route.may_write && !stream->was_primary) {
+        prefers_primary_until_ = proxy_.now + kPrimaryPreferenceDuration;
+      }
+      stream->is_awaited = true;
+      return false;
+    }
+    stream.reset();
+  }
+  if (may_overtake_moved_request(request, shard)) [[unlikely]] {
+    return false;
+  }
+  if (request.watch && finish_without_watch(request, stream.get())) [[unlikely]] {
+    return true;
+  }
+  if (!stream) {
+    stream = std::make_unique<ShardStream>(*this, shard, *link, ++proxy_.last_stream_number);
+    stream->sticky_until = proxy_.now + kStickyDuration;
+    proxy_.streams.push_back(*stream);
+  }
+  send_request(request, *stream);
+  return true;
+}
+
+bool RequestPipeline::wait_for_route(PendingRequest& request, ShardLinks* shard) {
+  request.deadline = request.deadline.value_or(proxy_.now + proxy_.settings.retry_timeout);
+  const bool is_down = shard != nullptr ? shard->is_down
+                                        : proxy_.now - proxy_.client_statistics.start_time >=
+                                              proxy_.settings.retry_timeout;
+  if (proxy_.now < *request.deadline && !is_down) {
+    register_as_waiting();
+    return false;
+  }
+  ++proxy_.statistics.timed_out_request_count;
+  if (shard == nullptr) {
+    fail_request(request, "-CLUSTERDOWN The proxy has reached no node yet; see its log\r\n");
+    return true;
+  }
+  shard->is_down = true;
+  const std::string_view cause = request.last_error;
+  fail_request(
+      request,
+      encode_error(format_text(
+          "CLUSTERDOWN Shard {} accepts no requests: {}", format_identifier(shard->id),
+          cause.empty() ? "its primary does not answer" : cause.substr(1, cause.size() - 3))));
+  return true;
+}
+
+void RequestPipeline::register_as_waiting() {
+  if (!std::exchange(is_registered_as_waiting_, true)) {
+    proxy_.waiting_client_ids.push_back(connection_.session.id);
+  }
+}
+
+// The watched keys end with their stream. Any of them may have changed since.
+bool RequestPipeline::finish_without_watch(PendingRequest& request, const ShardStream* stream) {
+  WatchState& watch = *request.watch;
+  watch.is_lost |=
+      watch.stream_number != 0 && (stream == nullptr || stream->number != watch.stream_number);
+  if (!watch.is_lost || !request.ends_watch) {
+    return false;
+  }
+  fail_request(request,
+               connection_.session.resp_version == RespVersion::kResp3 ? "_\r\n" : "*-1\r\n");
+  return true;
+}
+
+// It stays the same while it works, so that a client's requests without keys keep their order.
+Slot RequestPipeline::select_home_slot() {
+  constexpr int kMaxDrawCount = 32;
+  for (int draw_count = 0; draw_count < kMaxDrawCount; ++draw_count) {
+    const ShardLinks* shard = proxy_.routes.find_owner(home_slot_);
+    if (shard != nullptr &&
+        (get_state(*shard).stream ||
+         (shard->primary != nullptr && shard->primary->serves_shard(shard->id)))) {
+      break;
+    }
+    home_slot_ = make_slot(proxy_.random.draw_below(kSlotCount));
+  }
+  return home_slot_;
+}
+
+NodeLink* RequestPipeline::select_link(const PendingRequest& request, const ShardLinks& shard,
+                                       const ShardStream* stream) const {
+  if (!request.route.allows_replica) {
+    return shard.primary;
+  }
+  if (stream != nullptr && (stream->watch || proxy_.now < stream->sticky_until)) {
+    return stream->was_primary ? shard.primary : &stream->link;
+  }
+  return proxy_.now < prefers_primary_until_ ? shard.primary
+                                             : RoutingTable::select_reader(shard, proxy_.now);
+}
+
+// An earlier request that is still at the former owner of its slot may be refused, and would then
+// reach `shard` after this one.
+bool RequestPipeline::may_overtake_moved_request(const PendingRequest& request,
+                                                 const ShardLinks& shard) const {
+  if (shard.gain_version <= first_request_->first_map_version) [[likely]] {
+    return false;
+  }
+  const auto is_owned = [&](Slot slot) { return proxy_.routes.find_owner(slot) == &shard; };
+  for (const PendingRequest* earlier = first_request_.get(); earlier != &request;
+       earlier = earlier->next.get()) {
+    if (earlier->stream != nullptr && &earlier->stream->shard != &shard &&
+        (is_owned(earlier->route.slot.value_or(home_slot_)) ||
+         std::ranges::any_of(earlier->route.other_slots, is_owned))) {
+      earlier->stream->is_awaited = true;
+      return true;
+    }
+  }
+  return false;
+}
+
+void RequestPipeline::send_request(PendingRequest& request, ShardStream& stream) {
+  ShardState& state = shards_[stream.shard.index];
+  const Session& session = connection_.session;
+  const FrameHeader header{.user_index = static_cast<uint16_t>(session.credential_index),
+                           .is_resp3 = session.resp_version == RespVersion::kResp3,
+                           .allows_replica_reads = session.allows_replica_reads,
+                           .is_in_lockstep = connection_.lockstep.is_in_lockstep(),
+                           .value = std::max(state.position, stream.shard.min_position).value};
+  request.skipped_reply_count = request.preceding_reply_count;
+  if (!request.script_digests.empty()) {
+    for (const std::string& load :
+         proxy_.scripts.encode_missing_scripts(request.script_digests, stream.link)) {
+      stream.send_bytes(header, load);
+      ++request.skipped_reply_count;
+    }
+    request.loads_scripts = request.skipped_reply_count > request.preceding_reply_count;
+  }
+  stream.send_bytes(header, get_request_bytes(request));
+  stream.await_reply(request);
+
+  --waiting_count_;
+  request.state = PendingRequest::State::kSent;
+  request.stream = &stream;
+  request.send_time = proxy_.now;
+  request.last_map_version = proxy_.routes.get_version();
+  state.has_written |= request.route.may_write;
+  if (!request.route.allows_replica) {
+    stream.sticky_until = proxy_.now + kStickyDuration;
+  }
+  if (request.watch || request.ends_watch) {
+    // A retried transaction can follow a later WATCH, whose keys the node then forgets.
+    if (stream.watch && stream.watch != request.watch) {
+      stream.watch->is_lost = true;
+    }
+    stream.watch = request.ends_watch ? nullptr : request.watch;
+  }
+  ++(stream.was_primary ? proxy_.statistics.primary_request_count
+                        : proxy_.statistics.replica_request_count);
+}
+
+std::string_view RequestPipeline::get_request_bytes(const PendingRequest& request) const {
+  return request.input_bytes == 0
+             ? request.generated_bytes
+             : connection_.input.get_view().substr(request.input_offset - connection_.input_offset,
+                                                   request.input_bytes);
+}
+
+std::string RequestPipeline::describe_split_keys(const PendingRequest& request) const {
+  const KeyHasher hasher(0);
+  RequestParser parser;
+  RequestList requests;
+  if (request.watch) {
+    requests.get_argument_sink() = {"WATCH", request.watch->first_key};
+    requests.finish_request(hasher);
+  }
+  for (std::string_view bytes = get_request_bytes(request); !bytes.empty();) {
+    bytes.remove_prefix(
+        parser.parse_request(bytes, proxy_.settings.common.requests, requests.get_argument_sink())
+            .request_bytes);
+    requests.finish_request(hasher);
+  }
+  for (const SlotKey& key : requests.get_all_keys()) {
+    const SlotKey& first_key = requests.get_all_keys().front();
+    if (proxy_.routes.find_owner(key.get_slot()) !=
+        proxy_.routes.find_owner(first_key.get_slot())) {
+      return format_text("CROSSSLOT Keys '{}' and '{}' are on different shards. {}",
+                         sanitize_text(first_key.get_name()), sanitize_text(key.get_name()),
+                         kGroupingAdvice);
+    }
+  }
+  return format_text("CROSSSLOT The script uses undeclared keys on different shards. {}",
+                     kGroupingAdvice);
+}
+
+}  // namespace slotkv

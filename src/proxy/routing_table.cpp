@@ -1,0 +1,153 @@
+#include "proxy/routing_table.h"
+
+#include <algorithm>
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kAvoidanceDuration = 1s;
+
+}  // namespace
+
+RoutingTable::RoutingTable(std::string zone, LinkGetter get_link, uint64_t random_seed)
+    : shards_(1),
+      zone_(std::move(zone)),
+      get_link_(std::move(get_link)),
+      random_seed_(random_seed) {}
+
+Status RoutingTable::merge_update(const MapUpdate& update) {
+  if (!update.cluster_id) {
+    return {};
+  }
+  if (cluster_id_ && cluster_id_ != update.cluster_id) {
+    return make_error("it belongs to cluster {}, but this proxy serves cluster {}",
+                      format_identifier(update.cluster_id), format_identifier(cluster_id_));
+  }
+  cluster_id_ = update.cluster_id;
+  is_complete_ |= update.is_complete;
+  for (const ShardId id : update.delta.removed_shard_ids) {
+    ShardLinks& shard = get_shard(id);
+    shard.is_removed = true;
+    shard.record = {};
+    shard.primary = nullptr;
+    shard.replicas.clear();
+  }
+  for (const ShardRecord& record : update.delta.shards) {
+    merge_shard(record);
+  }
+  for (const uint64_t new_version = version_ + 1;
+       const AssignedRange& range : update.delta.assignments) {
+    merge_assignment(range, new_version);
+  }
+  return {};
+}
+
+ShardLinks& RoutingTable::get_shard(ShardId id) {
+  ShardLinks*& shard = shards_by_id_[id];
+  if (shard == nullptr) {
+    SLOTKV_CHECK(shards_.size() <= UINT16_MAX);
+    shards_.push_back(
+        std::make_unique<ShardLinks>(ShardLinks{id, static_cast<uint16_t>(shards_.size())}));
+    shard = shards_.back().get();
+  }
+  return *shard;
+}
+
+void RoutingTable::merge_shard(const ShardRecord& record) {
+  ShardLinks& shard = get_shard(record.id);
+  if (shard.is_removed || record <= shard.record) {
+    return;
+  }
+  shard.record = record;
+  shard.is_down = false;
+  shard.replicas.clear();
+  const auto is_in_own_zone = [this](const NodeRecord& node) {
+    return !zone_.empty() && node.get_zone() == zone_;
+  };
+  // Each proxy has its own order, so that it fills batches on one replica while all proxies
+  // together use every replica.
+  std::vector<NodeRecord> nodes = record.nodes;
+  std::ranges::sort(nodes, {}, [&](const NodeRecord& node) {
+    return std::pair(!is_in_own_zone(node), Random(random_seed_ ^ node.id.value)());
+  });
+  for (const NodeRecord& node : nodes) {
+    NodeLink& link = get_link_(node.address.get_client_endpoint());
+    if (node.id == record.primary_id) {
+      shard.primary = &link;
+      shard.is_primary_in_own_zone = is_in_own_zone(node);
+    } else if (node.is_serving) {
+      shard.replicas.push_back({&link, is_in_own_zone(node)});
+    }
+    if (node.is_serving) {
+      link.clear_backoff();
+    }
+  }
+}
+
+void RoutingTable::merge_assignment(const AssignedRange& range, uint64_t new_version) {
+  if (!range.assignment.owner) {
+    return;
+  }
+  ShardLinks& owner = get_shard(range.assignment.owner);
+  for (size_t index = range.slots.first.value; index <= range.slots.last.value; ++index) {
+    if (range.assignment <= assignments_[index]) {
+      continue;
+    }
+    assignments_[index] = range.assignment;
+    owner_indexes_[index] = owner.index;
+    owner.gain_version = version_ = new_version;
+    owner.min_position = kUnknownReadPosition;
+  }
+}
+
+std::vector<Slot> RoutingTable::select_slot_per_owner(const SlotSet& slots) const {
+  std::vector<Slot> selected;
+  std::vector<uint8_t> has_slot(shards_.size());
+  has_slot[0] = 1;
+  for (const SlotRange range : slots.ranges) {
+    for (size_t index = range.first.value; index <= range.last.value; ++index) {
+      if (has_slot[owner_indexes_[index]] == 0) {
+        has_slot[owner_indexes_[index]] = 1;
+        selected.push_back(make_slot(index));
+      }
+    }
+  }
+  return selected;
+}
+
+SlotSet RoutingTable::list_assigned_slots() const {
+  SlotSet unassigned;
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    if (owner_indexes_[index] == 0) {
+      unassigned.insert_slot(make_slot(index));
+    }
+  }
+  SlotSet assigned{{kAllSlots}};
+  assigned.erase_set(unassigned);
+  return assigned;
+}
+
+NodeLink* RoutingTable::select_reader(const ShardLinks& shard, MonotonicTime now) {
+  for (const ShardLinks::Replica& replica : shard.replicas) {
+    if (!replica.is_in_own_zone && shard.is_primary_in_own_zone &&
+        shard.primary->serves_shard(shard.id)) {
+      break;
+    }
+    if (replica.link->serves_shard(shard.id) &&
+        (replica.link != shard.avoided_replica || now >= shard.avoided_until)) {
+      return replica.link;
+    }
+  }
+  return shard.primary;
+}
+
+bool RoutingTable::avoid_replica(ShardLinks& shard, const NodeLink& link, MonotonicTime now) {
+  if (now < shard.avoided_until) {
+    return shard.avoided_replica == &link;
+  }
+  shard.avoided_replica = &link;
+  shard.avoided_until = now + kAvoidanceDuration;
+  return true;
+}
+
+}  // namespace slotkv

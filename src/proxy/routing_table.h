@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <map>
+
+#include "proxy/node_link.h"
+#include "util/random.h"
+
+namespace slotkv {
+
+// The links to one shard's members. It lasts as long as the proxy, even if the shard is removed.
+struct ShardLinks {
+  struct Replica {
+    NodeLink* link = nullptr;
+    bool is_in_own_zone = false;
+  };
+
+  ShardId id;
+  uint16_t index = 0;  // Dense, for the tables of the clients.
+  // A request has timed out since the primary last served one, so others do not wait.
+  bool is_down = false;
+  NodeLink* primary = nullptr;
+  bool is_primary_in_own_zone = false;
+  std::vector<Replica> replicas;  // The serving ones, in the order of preference.
+  const NodeLink* avoided_replica = nullptr;
+  MonotonicTime avoided_until;
+
+  // The RoutingTable version at which the shard last gained a slot.
+  uint64_t gain_version = 0;
+  // A position that was current after the last gain. A replica behind it may still have a slot from
+  // before that slot left the shard and returned.
+  ReadPosition min_position = kUnknownReadPosition;
+
+  bool is_removed = false;
+  ShardRecord record;
+};
+
+// A proxy's copy of the cluster map, in the form that routing needs.
+class RoutingTable {
+ public:
+  using LinkGetter = std::function<NodeLink&(const Endpoint&)>;
+
+  RoutingTable(std::string zone, LinkGetter get_link, uint64_t random_seed);
+
+  // Fails for another cluster's map.
+  Status merge_update(const MapUpdate& update);
+
+  // Whether a node has sent its whole map.
+  bool is_complete() const { return is_complete_; }
+  // Increases when slots change their owner.
+  uint64_t get_version() const { return version_; }
+  ShardLinks* find_owner(Slot slot) const { return shards_[owner_indexes_[slot.value]].get(); }
+  // Returns one of `slots` for each of their owners.
+  std::vector<Slot> select_slot_per_owner(const SlotSet& slots) const;
+  SlotSet list_assigned_slots() const;
+  // Includes the removed ones.
+  const std::map<ShardId, ShardLinks*>& get_shards() const { return shards_by_id_; }
+
+  // Returns the member that should serve the shard's replica reads. It may be unusable or null.
+  static NodeLink* select_reader(const ShardLinks& shard, MonotonicTime now);
+  // Prefers other members for a while. Returns false if that would leave the replicas unused,
+  // which would only move a uniform overload to the primary.
+  static bool avoid_replica(ShardLinks& shard, const NodeLink& link, MonotonicTime now);
+
+ private:
+  ShardLinks& get_shard(ShardId id);
+  void merge_shard(const ShardRecord& record);
+  void merge_assignment(const AssignedRange& range, uint64_t new_version);
+
+  std::array<uint16_t, kSlotCount> owner_indexes_{};
+  std::vector<std::unique_ptr<ShardLinks>> shards_;  // The first is null.
+  uint64_t version_ = 0;
+  bool is_complete_ = false;
+  ClusterId cluster_id_;
+  std::vector<SlotAssignment> assignments_{kSlotCount};
+  std::map<ShardId, ShardLinks*> shards_by_id_;
+  std::string zone_;
+  LinkGetter get_link_;
+  uint64_t random_seed_;
+};
+
+}  // namespace slotkv

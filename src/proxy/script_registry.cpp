@@ -1,0 +1,75 @@
+#include "proxy/script_registry.h"
+
+#include "proxy/resp_text.h"
+
+namespace slotkv {
+
+void ScriptRegistry::record_request(const Request& request, size_t credential_index,
+                                    std::vector<std::string>& digests) {
+  const auto add_digest = [&](std::string_view digest) {
+    const Script* script = cache_.find_by_digest(digest);
+    if (script != nullptr && std::ranges::find(digests, script->digest) == digests.end()) {
+      digests.push_back(script->digest);
+    }
+  };
+  const std::string_view name = request.command->name;
+  if (name.starts_with("evalsha")) {
+    add_digest(request.arguments[1]);
+  } else if (name.starts_with("eval")) {
+    add_script(request.arguments[1]);
+  } else if (name == "script|exists" || name == "script|show") {
+    std::ranges::for_each(request.arguments.subspan(2), add_digest);
+  } else if (name == "script|load") {
+    const uint64_t previous_id = last_script_id_;
+    if (const Script* script = add_script(request.arguments[2])) {
+      cache_.pin_script(*script);
+      if (script->id > previous_id) {
+        broadcast_script(*script, credential_index);
+      }
+    }
+  }
+}
+
+const Script* ScriptRegistry::add_script(std::string_view source) {
+  if (const Script* script = cache_.find_by_source(source)) {
+    return script;
+  }
+  Result<Script> script = parse_script(source, ++last_script_id_);
+  return script ? &cache_.insert_script(*std::move(script), limits_.max_cache_bytes) : nullptr;
+}
+
+// For the clients of other proxies. Nobody waits for it, so a shard that is down delays nothing.
+void ScriptRegistry::broadcast_script(const Script& script, size_t credential_index) {
+  const std::string request = encode_command({"SCRIPT", "LOAD", script.source});
+  for (auto& [endpoint, link] : links_.get_links()) {
+    if (link.is_usable() && link.count_unsent_bytes() < kStreamWindowBytes) {
+      link.send_data(link.open_stream(*this),
+                     {.user_index = static_cast<uint16_t>(credential_index)}, request);
+    }
+  }
+}
+
+std::vector<std::string> ScriptRegistry::encode_missing_scripts(
+    std::span<const std::string> digests, NodeLink& link) {
+  std::vector<std::string> requests;
+  for (const std::string& digest : digests) {
+    const Script* script = cache_.find_by_digest(digest);
+    if (script != nullptr && !link.get_loaded_scripts().contains(script->id)) {
+      requests.push_back(encode_command({"SCRIPT", "LOAD", script->source}));
+    }
+  }
+  return requests;
+}
+
+void ScriptRegistry::mark_loaded(std::span<const std::string> digests, NodeLink& link) {
+  if (link.get_loaded_scripts().size() > 2 * cache_.count_scripts()) {
+    link.get_loaded_scripts().clear();  // Most of them were evicted.
+  }
+  for (const std::string& digest : digests) {
+    if (const Script* script = cache_.find_by_digest(digest)) {
+      link.get_loaded_scripts().insert(script->id);
+    }
+  }
+}
+
+}  // namespace slotkv

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "commands/command_table.h"
+#include "commands/scripts/script_cache.h"
+#include "proxy/link_table.h"
+
+namespace slotkv {
+
+// Remembers the scripts that pass through a proxy, so that EVALSHA works on every node.
+class ScriptRegistry final : private StreamReceiver {
+ public:
+  ScriptRegistry(const ScriptLimits& limits, LinkTable& links) : limits_(limits), links_(links) {}
+
+  // Takes a request of the group "scripting". Appends the digests that it names to `digests`.
+  void record_request(const Request& request, size_t credential_index,
+                      std::vector<std::string>& digests);
+  // Returns SCRIPT LOAD for each known script among `digests` that the node may lack.
+  std::vector<std::string> encode_missing_scripts(std::span<const std::string> digests,
+                                                  NodeLink& link);
+  void mark_loaded(std::span<const std::string> digests, NodeLink& link);
+  void flush_scripts() { cache_ = {}; }
+
+ private:
+  const Script* add_script(std::string_view source);
+  void broadcast_script(const Script& script, size_t credential_index);
+
+  void handle_stream_data(LinkStream& stream, std::string_view /*bytes*/,
+                          ReadPosition /*position*/) override {
+    stream.link.close_stream(stream);
+  }
+  void handle_stream_closed(bool /*is_clean*/) override {}
+
+  const ScriptLimits& limits_;
+  LinkTable& links_;
+  ScriptCache cache_;
+  uint64_t last_script_id_ = 0;
+};
+
+}  // namespace slotkv

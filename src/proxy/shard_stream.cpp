@@ -1,0 +1,59 @@
+#include "proxy/shard_stream.h"
+
+#include "proxy/request_pipeline.h"
+
+namespace slotkv {
+
+ShardStream::ShardStream(RequestPipeline& owner, ShardLinks& shard_links, NodeLink& node_link,
+                         uint64_t unique_number)
+    : pipeline(owner),
+      shard(shard_links),
+      link(node_link),
+      link_id(link.get_id()),
+      number(unique_number),
+      was_primary(&link == shard.primary),
+      stream_(&link.open_stream(*this)) {}
+
+ShardStream::~ShardStream() {
+  if (stream_ == nullptr) {
+    return;
+  }
+  const bool has_state = first_request_ != nullptr || watch || has_stale_watch || is_refusing;
+  has_state ? link.close_stream(*stream_) : link.release_stream(*stream_);
+}
+
+void ShardStream::await_reply(PendingRequest& request) {
+  request.next_in_stream = nullptr;
+  (first_request_ == nullptr ? first_request_ : last_request_->next_in_stream) = &request;
+  last_request_ = &request;
+}
+
+void ShardStream::handle_stream_data(LinkStream& /*stream*/, std::string_view bytes,
+                                     ReadPosition position) {
+  while (!bytes.empty() && first_request_ != nullptr) {
+    PendingRequest& request = *first_request_;
+    const bool is_first_part = scanner_.is_between_replies();
+    const std::string_view part = bytes.substr(0, scanner_.scan_reply(bytes));
+    const bool is_last_part = scanner_.is_between_replies();
+    bytes.remove_prefix(part.size());
+    if (request.skipped_reply_count > 0) {
+      request.skipped_reply_count -= is_last_part ? 1 : 0;
+      if (is_first_part && is_last_part && part.starts_with('-')) [[unlikely]] {
+        request.last_error = part;
+      }
+    } else if (is_last_part) {
+      first_request_ = request.next_in_stream;
+      pipeline.handle_reply(request, part, position);
+    } else {
+      pipeline.handle_partial_reply(request, part);
+    }
+  }
+  pipeline.finish_stream_input(*this, position);  // May destroy this object.
+}
+
+void ShardStream::handle_stream_closed(bool is_clean) {
+  stream_ = nullptr;
+  pipeline.abandon_stream(*this, is_clean);
+}
+
+}  // namespace slotkv

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include "proxy/pending_request.h"
+#include "proxy/resp_text.h"
+
+namespace slotkv {
+
+class RequestPipeline;
+
+using AutoUnlinkHook =
+    boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+template <typename Element>
+using AutoUnlinkList = boost::intrusive::list<Element, boost::intrusive::constant_time_size<false>>;
+
+// One client's use of a stream, while it has unanswered requests or watched keys in a shard. It
+// divides the node's output among those requests.
+class ShardStream final : public AutoUnlinkHook, private StreamReceiver {
+ public:
+  ShardStream(RequestPipeline& owner, ShardLinks& shard_links, NodeLink& node_link,
+              uint64_t unique_number);
+  ShardStream(const ShardStream&) = delete;
+  ShardStream& operator=(const ShardStream&) = delete;
+  // Releases the stream, or closes it if it has any state at the node.
+  ~ShardStream();
+
+  void send_bytes(const FrameHeader& header, std::string_view bytes) {
+    link.send_data(*stream_, header, bytes);
+  }
+  void await_reply(PendingRequest& request);
+  // Returns the oldest unanswered request, or null.
+  const PendingRequest* find_first_request() const { return first_request_; }
+  bool is_reading() const { return stream_->is_reading; }
+  void set_reading(bool is_enabled) { link.set_stream_reading(*stream_, is_enabled); }
+
+  RequestPipeline& pipeline;
+  ShardLinks& shard;
+  NodeLink& link;
+  const LinkId link_id;
+  const uint64_t number;
+  const bool was_primary;    // When it was opened.
+  bool is_refusing = false;  // The node is about to close it.
+  bool has_stale_watch = false;
+  bool is_awaited = false;     // A request waits for its replies, so it is read in any case.
+  MonotonicTime sticky_until;  // Until then, reads follow the earlier requests to this node.
+  MonotonicTime last_progress_time;
+  std::shared_ptr<WatchState> watch;
+
+ private:
+  void handle_stream_data(LinkStream& stream, std::string_view bytes,
+                          ReadPosition position) override;
+  void handle_stream_closed(bool is_clean) override;
+
+  LinkStream* stream_;  // Null once the node has closed it.
+  PendingRequest* first_request_ = nullptr;
+  PendingRequest* last_request_ = nullptr;
+  ReplyScanner scanner_;
+};
+
+}  // namespace slotkv

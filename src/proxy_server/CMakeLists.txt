@@ -1,0 +1,3 @@
+slotkv_add_library(proxy_server slotkv_proxy slotkv_server)
+
+slotkv_add_server_program(slotkv-proxy slotkv_proxy_server)

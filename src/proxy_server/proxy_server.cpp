@@ -1,0 +1,164 @@
+#include "proxy_server/proxy_server.h"
+
+#include <sys/stat.h>
+#include <sys/un.h>
+
+#include "proxy/proxy.h"
+#include "proxy_server/link_transport.h"
+#include "runtime/network/client_transport.h"
+#include "runtime/process.h"
+#include "runtime/termination_signals.h"
+#include "runtime/time_slice.h"
+#include "server/server_tls.h"
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kResolverPollInterval = 1ms;
+
+// Replaces the socket of a process that has ended, but no other file.
+Result<FileDescriptor> bind_unix_socket(const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.size() >= sizeof(address.sun_path)) {
+    return make_error("unix-socket={} exceeds {} bytes", path, sizeof(address.sun_path) - 1);
+  }
+  path.copy(address.sun_path, path.size());
+  const auto* pointer = reinterpret_cast<const sockaddr*>(&address);
+  constexpr int kType = SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
+  const FileDescriptor probe(::socket(AF_UNIX, kType, 0));
+  if (struct stat status{}; ::lstat(path.c_str(), &status) == 0 && S_ISSOCK(status.st_mode) &&
+                            ::connect(probe.get(), pointer, sizeof(address)) != 0 &&
+                            errno == ECONNREFUSED) {
+    ::unlink(path.c_str());
+  }
+  FileDescriptor socket(::socket(AF_UNIX, kType, 0));
+  if (::bind(socket.get(), pointer, sizeof(address)) != 0) {
+    return make_system_error(format_text("cannot bind unix-socket={}", path));
+  }
+  return socket;
+}
+
+struct ProxyTlsContexts {
+  TlsContext clients;
+  TlsContext links;
+};
+
+Result<ProxyTlsContexts> load_proxy_tls(const ProxyOptions& options) {
+  const NodeSettings& settings = options.settings.common;
+  const TlsGroups groups =
+      settings.uses_system_tls_groups ? TlsGroups::kSystem : TlsGroups::kPreferFast;
+  ProxyTlsContexts contexts;
+  if (options.uses_client_tls.value_or(false)) {
+    SLOTKV_ASSIGN_OR_RETURN(
+        contexts.clients,
+        TlsContext::create_for_server(settings.tls, groups, settings.requires_client_certificate));
+  }
+  if (options.uses_link_tls.value_or(false)) {
+    SLOTKV_ASSIGN_OR_RETURN(contexts.links, TlsContext::create_for_client(settings.tls, groups));
+  }
+  return contexts;
+}
+
+Status reload_proxy_tls(const ProxyOptions& options, const ProxyTlsContexts& contexts) {
+  SLOTKV_ASSIGN_OR_RETURN(const ProxyTlsContexts loaded, load_proxy_tls(options));
+  for (const auto member : {&ProxyTlsContexts::clients, &ProxyTlsContexts::links}) {
+    if ((contexts.*member).is_enabled()) {
+      (contexts.*member).replace_configuration(loaded.*member);
+    }
+  }
+  return {};
+}
+
+class ProxyLoop final : private ProcessMonitor {
+ public:
+  ProxyLoop(const ProxySettings& settings, Poller& poller, ClientTransport& clients,
+            const TlsContext& link_tls)
+      : poller_(poller),
+        clients_(clients),
+        links_(poller, link_tls),
+        proxy_(settings, {clients, links_, *this}, read_monotonic_clock(), generate_random_seed()) {
+  }
+
+  void run_until_stopped() {
+    while (!proxy_.is_shutdown_complete()) {
+      run_iteration(wait_for_events());
+    }
+  }
+
+ private:
+  std::span<const PollEvent> wait_for_events() {
+    const MonotonicTime now = read_monotonic_clock();
+    const MonotonicTime wakeup = std::min(
+        {proxy_.get_next_wakeup(), clients_.get_next_wakeup(),
+         links_.has_unresolved_links() ? now + kResolverPollInterval : MonotonicTime::max()});
+    return poller_.wait_for_events(wakeup - now);
+  }
+
+  void run_iteration(std::span<const PollEvent> events) {
+    const MonotonicTime now = read_monotonic_clock();
+    proxy_.set_time(now);
+    links_.handle_events(events, proxy_.get_link_receiver());
+    clients_.handle_events(events, now, proxy_);
+    for (const PollEvent& event : events) {
+      if (event.token.source == EventSource::kSignal) [[unlikely]] {
+        log_info("received {}: stopping", get_termination_signal_name());
+        proxy_.begin_shutdown();
+      }
+    }
+    proxy_.run_iteration();
+    links_.connect_links(now, proxy_.get_link_receiver());
+  }
+
+  ProcessUsage read_process_usage() override { return slotkv::read_process_usage(); }
+  MonotonicTime read_time() override { return read_monotonic_clock(); }
+
+  Poller& poller_;
+  ClientTransport& clients_;
+  LinkTransport links_;
+  Proxy proxy_;
+};
+
+}  // namespace
+
+Status run_proxy_server(const ProxyOptions& options) {
+  const NodeSettings& settings = options.settings.common;
+  const uint64_t descriptor_limit = raise_descriptor_limit();
+  SLOTKV_ASSIGN_OR_RETURN(const DescriptorBudget budget, divide_descriptors(descriptor_limit));
+  reserve_descriptor_table(descriptor_limit);
+  block_termination_signals();
+  start_allocator_thread();
+  SLOTKV_ASSIGN_OR_RETURN(Poller poller, Poller::create());
+  SLOTKV_ASSIGN_OR_RETURN(const ProxyTlsContexts tls, load_proxy_tls(options));
+  SLOTKV_ASSIGN_OR_RETURN(
+      const SocketAddress address,
+      resolve_numeric_endpoint({settings.bind_host, settings.address.client_port}));
+  SLOTKV_ASSIGN_OR_RETURN(FileDescriptor socket, bind_socket(address));
+  ClientTransport clients(poller, std::move(socket), tls.clients, budget.max_client_count);
+  if (!options.unix_socket.empty()) {
+    SLOTKV_ASSIGN_OR_RETURN(FileDescriptor unix_socket, bind_unix_socket(options.unix_socket));
+    SLOTKV_RETURN_IF_ERROR(clients.listen_on_unix_socket(std::move(unix_socket)));
+  }
+  SLOTKV_RETURN_IF_ERROR(clients.start_listening());
+  if (!settings.pid_file.empty()) {
+    SLOTKV_RETURN_IF_ERROR(write_pid_file(settings.pid_file));
+  }
+  const std::jthread certificate_reloader =
+      tls.clients.is_enabled() || tls.links.is_enabled()
+          ? start_certificate_reloader([&] { return reload_proxy_tls(options, tls); })
+          : std::jthread();
+  SLOTKV_RETURN_IF_ERROR(handle_termination_signals(poller, settings.pid_file));
+  log_info("slotkv-proxy {} is listening on {} with port={}", SLOTKV_VERSION, settings.bind_host,
+           settings.address.client_port);
+
+  request_time_slice(kEventLoopTimeSlice);
+  std::make_unique<ProxyLoop>(options.settings, poller, clients, tls.links)->run_until_stopped();
+  for (const std::string& path : {options.unix_socket, settings.pid_file}) {
+    if (!path.empty()) {
+      ::unlink(path.c_str());
+    }
+  }
+  log_info("stopped");
+  return {};
+}
+
+}  // namespace slotkv

@@ -1,0 +1,87 @@
+#include "unit/proxy/proxy_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+class ProxyReplicaReadTest : public ProxyTest {
+ protected:
+  explicit ProxyReplicaReadTest(ProxySettings settings = {}) : ProxyTest(std::move(settings)) {
+    application.run_command({"READONLY"});
+    application.run_command({"SET", key, "0"});
+  }
+
+  Machine& reader = find_reader();
+};
+
+TEST_F(ProxyReplicaReadTest, ReadsItsOwnWritesOnAReplica) {
+  network.set_extra_delay(reader, {.input = 3ms});
+  for (int value = 1; value <= 20; ++value) {
+    ASSERT_EQ(application.run_command({"INCR", key}), std::to_string(value));
+    ASSERT_EQ(application.run_command({"GET", key}), std::to_string(value));
+  }
+  EXPECT_EQ(count_calls(reader, "get"), 20);
+}
+
+TEST_F(ProxyReplicaReadTest, PipelinedReadsAndWritesTakeEffectInOrder) {
+  reader.pause_process(10ms);
+  for (int index = 0; index < 20; ++index) {
+    application.send_command({"GET", key});
+    application.send_command({"INCR", key});
+  }
+  for (int value = 0; value < 20; ++value) {
+    ASSERT_EQ(application.receive_text(), std::to_string(value));
+    ASSERT_EQ(application.receive_text(), std::to_string(value + 1));
+  }
+}
+
+TEST_F(ProxyReplicaReadTest, DoesNotReadACopyFromBeforeTheSlotLeftAndReturned) {
+  ASSERT_EQ(application.run_command({"GET", key}), "0");
+  network.isolate_machine(reader);
+  start_migration(1);
+  ASSERT_TRUE(world.run_until([&] { return cluster.find_owner(Slot{1}) == &foreign_primary; }, 1s));
+  ASSERT_EQ(application.run_command({"INCR", key}), "1");
+  world.run_for(20ms);
+  start_migration(1);
+  ASSERT_TRUE(world.run_until([&] { return cluster.find_owner(Slot{1}) == &primary; }, 1s));
+  ASSERT_EQ(other_application.run_command({"GET", key}), "1");
+  EXPECT_EQ(application.run_command({"GET", key}), "1");
+}
+
+TEST_F(ProxyReplicaReadTest, HedgesALateReadAndAvoidsThatReplica) {
+  reader.pause_process(200ms);
+  const Duration start_time = world.get_elapsed();
+  for (int index = 0; index < 5; ++index) {
+    EXPECT_EQ(application.run_command({"GET", key}), "0");
+  }
+  EXPECT_LT(world.get_elapsed() - start_time, 50ms);
+  EXPECT_EQ(get_statistics().hedged_request_count, 1);
+  EXPECT_EQ(count_calls(primary, "get"), 0);
+}
+
+TEST_F(ProxyReplicaReadTest, ReadsContinueWhenTheirReplicaIsKilled) {
+  application.send_command({"GET", key});
+  reader.kill_process();
+  EXPECT_EQ(application.receive_text(), "0");
+}
+
+TEST_F(ProxyReplicaReadTest, PrefersTheMemberInItsOwnZone) {
+  for (Machine* machine : {&primary, &replica, &other_replica}) {
+    ASSERT_EQ(cluster.connect_to(*machine).run_command(
+                  {"CONFIG", "SET", "availability-zone", machine->get_name()}),
+              "OK");
+  }
+  world.run_for(1s);
+  std::deque<ProxyMachine> proxies;
+  for (const Machine* machine : {&primary, &replica, &other_replica}) {
+    ProxySettings settings;
+    settings.common.profile.zone = machine->get_name();
+    BlockingClient zoned_client = proxies.emplace_back(cluster, settings).connect();
+    world.run_for(100ms);
+    zoned_client.run_command({"READONLY"});
+    EXPECT_EQ(zoned_client.run_command({"GET", key}), "0");
+    EXPECT_EQ(count_calls(*machine, "get"), 1) << machine->get_name();
+  }
+}
+
+}  // namespace
+}  // namespace slotkv::simulation

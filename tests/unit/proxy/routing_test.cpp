@@ -1,0 +1,151 @@
+#include "unit/proxy/proxy_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+using ProxyRoutingTest = ProxyTest;
+
+TEST_F(ProxyRoutingTest, RepliesKeepTheirOrderWhenOneShardIsLate) {
+  primary.pause_process(10ms);
+  application.send_command({"INCRBY", key, "1"});
+  application.send_command({"PING"});
+  application.send_command({"INCRBY", foreign_key, "2"});
+  application.send_command({"NOSUCH"});
+  application.send_command({"CLIENT", "GETNAME"});
+  application.get_socket().end_output();
+  EXPECT_EQ(application.receive_text(), "1");
+  EXPECT_EQ(application.receive_text(), "PONG");
+  EXPECT_EQ(application.receive_text(), "2");
+  EXPECT_THAT(application.receive_text(), StartsWith("-ERR unknown command"));
+  EXPECT_EQ(application.receive_text(), "nil");
+  EXPECT_TRUE(world.run_until([&] { return !application.get_socket().is_open(); }, 1s));
+}
+
+TEST_F(ProxyRoutingTest, PipelinedWritesApplyOnceAndInOrderWhileTheirSlotMoves) {
+  int sent_count = 0;
+  for (int round = 0; round < 4; ++round) {
+    start_migration(1);
+    for (int index = 0; index < 1500; ++index, ++sent_count) {
+      application.send_command({"INCR", key});
+      world.run_for(100us);
+    }
+  }
+  for (int expected = 1; expected <= sent_count; ++expected) {
+    ASSERT_EQ(application.receive_text(), std::to_string(expected));
+  }
+  EXPECT_GT(get_statistics().retried_request_count, 0);
+}
+
+TEST_F(ProxyRoutingTest, PipelinedWritesSurviveALeadershipTransfer) {
+  replica_client.send_command({"CLUSTER", "FAILOVER"});
+  for (int index = 0; index < 1000; ++index) {
+    application.send_command({"INCR", key});
+    world.run_for(100us);
+  }
+  for (int expected = 1; expected <= 1000; ++expected) {
+    ASSERT_EQ(application.receive_text(), std::to_string(expected));
+  }
+  EXPECT_EQ(Cluster::find_primary(shard), &replica);
+}
+
+TEST_F(ProxyRoutingTest, LearnsOfAMigrationWithoutARefusal) {
+  migrate_slot(1);
+  EXPECT_EQ(application.run_command({"SET", key, "1"}), "OK");
+  EXPECT_EQ(get_statistics().retried_request_count, 0);
+  const uint64_t update_count = get_statistics().map_update_count;
+  world.run_for(3s);
+  EXPECT_EQ(get_statistics().map_update_count, update_count);
+}
+
+TEST_F(ProxyRoutingTest, HoldsRequestsUntilASilentPrimaryIsReplaced) {
+  primary.pause_process(30s);
+  application.send_command({"INCR", key});
+  world.run_for(100ms);
+  application.send_command({"INCR", other_key});
+  EXPECT_EQ(other_application.run_command({"INCR", foreign_key}), "1");
+  EXPECT_FALSE(application.has_reply());
+
+  wait_for_new_primary();
+  const Duration election_time = world.get_elapsed();
+  EXPECT_THAT(application.receive_text(), StartsWith("-UNKNOWN"));
+  EXPECT_EQ(application.receive_text(), "1");
+  EXPECT_LT(world.get_elapsed() - election_time, 10ms);
+}
+
+TEST_F(ProxyRoutingTest, ResendsNoWriteAfterALinkFailsAndNoReadBeforeOne) {
+  for (const char* name : {"GET", "INCR", "GET"}) {
+    application.send_command({name, key});
+  }
+  replica.pause_process(15ms);
+  other_replica.pause_process(15ms);
+  ASSERT_TRUE(world.run_until([&] { return count_calls(primary, "get") == 2; }, 10ms));
+  proxy.reset_link(primary);
+  EXPECT_THAT(application.receive_text(), StartsWith("-TRYAGAIN"));
+  EXPECT_THAT(application.receive_text(), StartsWith("-UNKNOWN"));
+  EXPECT_EQ(application.receive_text(), "1");
+}
+
+TEST_F(ProxyRoutingTest, OnlyTheFirstRequestWaitsForAShardThatIsDown) {
+  for (Machine* machine : shard.machines) {
+    machine->kill_process();
+  }
+  world.run_for(10ms);
+  EXPECT_THAT(application.run_command({"INCR", key}), StartsWith("-CLUSTERDOWN"));
+  const Duration start_time = world.get_elapsed();
+  EXPECT_THAT(application.run_command({"INCR", key}), StartsWith("-CLUSTERDOWN"));
+  EXPECT_LT(world.get_elapsed() - start_time, 5ms);
+  for (Machine* machine : {&primary, &replica, &other_replica}) {
+    machine->start_process();
+  }
+  world.run_for(3s);
+  EXPECT_EQ(application.run_command({"INCR", key}), "1");
+}
+
+TEST_F(ProxyRoutingTest, CountsEachKeyOnceWhileItsSlotMoves) {
+  for (const std::string& name : {key, other_key, foreign_key}) {
+    ASSERT_EQ(application.run_command({"SET", name, "1"}), "OK");
+  }
+  for (int round = 0; round < 4; ++round) {
+    start_migration(1);
+    for (int index = 0; index < 40; ++index) {
+      other_application.send_command({"KEYS", "*"});
+      ASSERT_EQ(application.run_command({"DBSIZE"}), "3");
+      ASSERT_EQ(other_application.receive_reply().elements.size(), 3);
+    }
+    world.run_for(300ms);
+  }
+}
+
+TEST_F(ProxyRoutingTest, ClientThatReadsNothingIsBoundedAndDelaysNoOther) {
+  const std::string value(300 * kKiB, 'x');
+  ASSERT_EQ(application.run_command({"SET", key, value}), "OK");
+  ASSERT_EQ(application.run_command({"SET", foreign_key, value}), "OK");
+  application.get_socket().set_client_reading(false);
+  for (int index = 0; index < 100; ++index) {
+    application.send_command({"GET", index % 3 == 0 ? key : foreign_key});
+  }
+  world.run_for(200ms);
+  EXPECT_LT(proxy.get_services().clients.get_totals().buffer_bytes, 5 * kMiB);
+  const Duration start_time = world.get_elapsed();
+  EXPECT_EQ(other_application.run_command({"STRLEN", key}), std::to_string(value.size()));
+  EXPECT_LT(world.get_elapsed() - start_time, 5ms);
+
+  application.get_socket().set_client_reading(true);
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_TRUE(application.receive_text() == value) << index;
+  }
+  world.run_for(10ms);
+  EXPECT_EQ(proxy.get_services().clients.get_totals().buffer_bytes, 0);
+}
+
+TEST_F(ProxyRoutingTest, RequestThatWaitsAtTheNodeDelaysNoOtherClient) {
+  ASSERT_EQ(application.run_command({"SET", key, "1"}), "OK");
+  application.send_command({"WAIT", "3", "500"});
+  world.run_for(10ms);
+  EXPECT_EQ(other_application.run_command({"INCR", key}), "2");
+  EXPECT_FALSE(application.has_reply());
+  EXPECT_EQ(application.receive_text(), "2");
+}
+
+}  // namespace
+}  // namespace slotkv::simulation

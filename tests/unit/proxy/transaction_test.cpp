@@ -1,0 +1,106 @@
+#include "unit/proxy/proxy_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+using ProxyTransactionTest = ProxyTest;
+
+TEST_F(ProxyTransactionTest, SpansSlotsButNotShards) {
+  EXPECT_EQ(application.run_transaction({{"INCR", key}, {"INCR", other_key}, {"DBSIZE"}}),
+            "[1, 1, 2]");
+  const auto names_both_keys =
+      testing::AllOf(StartsWith("-CROSSSLOT"), HasSubstr(key), HasSubstr(foreign_key),
+                     HasSubstr("slotkv cluster group"));
+  EXPECT_THAT(application.run_transaction({{"INCR", key}, {"INCR", foreign_key}}), names_both_keys);
+  EXPECT_THAT(application.run_command({"DEL", key, foreign_key}), names_both_keys);
+  EXPECT_EQ(application.run_command({"WATCH", key}), "OK");
+  EXPECT_THAT(application.run_transaction({{"INCR", foreign_key}}), names_both_keys);
+  EXPECT_THAT(application.run_transaction({{"DBSIZE"}}), StartsWith("-CROSSSLOT"));
+  EXPECT_EQ(application.run_command({"GET", key}), "1");
+  EXPECT_EQ(application.run_command({"GET", foreign_key}), "nil");
+}
+
+TEST_F(ProxyTransactionTest, WatchBelongsToOneClient) {
+  ASSERT_EQ(application.run_command({"WATCH", key}), "OK");
+  EXPECT_EQ(other_application.run_command({"INCR", key}), "1");
+  EXPECT_EQ(other_application.run_transaction({{"INCR", key}}), "[2]");
+  EXPECT_EQ(application.run_transaction({{"INCR", key}}), "nil");
+  ASSERT_EQ(application.run_command({"WATCH", key}), "OK");
+  EXPECT_EQ(application.run_transaction({{"INCR", key}}), "[3]");
+}
+
+TEST_F(ProxyTransactionTest, EndedWatchAffectsNoLaterTransaction) {
+  const std::vector<std::vector<Command>> endings = {{{"UNWATCH"}},
+                                                     {{"RESET"}},
+                                                     {{"MULTI"}, {"DISCARD"}},
+                                                     {{"MULTI"}, {"NOSUCH"}, {"EXEC"}},
+                                                     {{"MULTI"}, {"EXEC", "1"}},
+                                                     {{"QUIT"}}};
+  for (const std::vector<Command>& ending : endings) {
+    ASSERT_EQ(application.run_command({"WATCH", key}), "OK");
+    for (const Command& command : ending) {
+      application.run_command(command);
+    }
+    ASSERT_EQ(client.run_command({"SET", key, "1"}), "OK");
+    BlockingClient& next = ending == endings.back() ? other_application : application;
+    EXPECT_EQ(next.run_transaction({{"INCR", key}}), "[2]") << ending.back()[0];
+  }
+}
+
+TEST_F(ProxyTransactionTest, FailsIfItsWatchWasLost) {
+  const std::vector<std::function<void()>> losses = {
+      [&] { proxy.reset_link(primary); },
+      [&] { EXPECT_THAT(application.run_command({"WATCH", foreign_key}), StartsWith("-CROSS")); },
+      [&] { migrate_slot(1); }};
+  for (const std::function<void()>& lose_watch : losses) {
+    ASSERT_EQ(application.run_command({"WATCH", key}), "OK");
+    lose_watch();
+    world.run_for(50ms);
+    ASSERT_EQ(other_application.run_command({"SET", key, "1"}), "OK");
+    ASSERT_EQ(application.run_command({"WATCH", key}), "OK");
+    EXPECT_EQ(application.run_transaction({{"INCR", key}}), "nil");
+    ASSERT_EQ(other_application.run_command({"SET", key, "1"}), "OK");
+    EXPECT_EQ(application.run_transaction({{"INCR", key}}), "[2]");
+  }
+}
+
+TEST_F(ProxyTransactionTest, KilledProxyLeavesNoConnectionAtTheNode) {
+  ASSERT_EQ(application.run_command({"WATCH", key}), "OK");
+  proxy.kill_process();
+  world.run_for(10ms);
+  const ClientTotals totals = primary.get_services().control.get_client_totals();
+  ProxyMachine second_proxy(cluster);
+  ASSERT_EQ(second_proxy.connect().run_command({"WATCH", key}), "OK");
+  second_proxy.kill_process();
+  world.run_for(10ms);
+  EXPECT_EQ(primary.get_services().control.get_client_totals().client_count, totals.client_count);
+  EXPECT_EQ(totals.buffer_bytes, 0);
+}
+
+TEST_F(ProxyTransactionTest, EvalshaRunsOnEveryShard) {
+  const std::string source = "return redis.call('INCR', KEYS[1])";
+  ASSERT_EQ(application.run_command({"EVAL", source, "1", key}), "1");
+  const std::string digest = client.run_command({"SCRIPT", "LOAD", source});
+  EXPECT_EQ(application.run_transaction({{"EVALSHA", digest, "1", foreign_key}}), "[1]");
+  ASSERT_EQ(cluster.connect_to(foreign_primary).run_command({"SCRIPT", "FLUSH"}), "OK");
+  EXPECT_EQ(application.run_command({"EVALSHA", digest, "1", foreign_key}), "2");
+
+  EXPECT_EQ(application.run_command({"SCRIPT", "FLUSH"}), "OK");
+  EXPECT_THAT(application.run_command({"EVALSHA", digest, "1", key}), StartsWith("-NOSCRIPT"));
+  EXPECT_EQ(application.run_command({"SCRIPT", "LOAD", source}), digest);
+  ProxyMachine second_proxy(cluster);
+  EXPECT_EQ(second_proxy.connect().run_command({"EVALSHA", digest, "1", key}), "2");
+  EXPECT_EQ(second_proxy.connect().run_command({"EVALSHA", digest, "1", foreign_key}), "3");
+}
+
+TEST_F(ProxyTransactionTest, ScriptWithUndeclaredKeysFollowsThem) {
+  const std::string source = "for _, key in ipairs(ARGV) do redis.call('INCR', key) end return 1";
+  EXPECT_EQ(application.run_command({"EVAL", source, "0", key}), "1");
+  EXPECT_EQ(application.run_command({"EVAL", source, "0", foreign_key}), "1");
+  EXPECT_THAT(application.run_command({"EVAL", source, "0", key, foreign_key}),
+              StartsWith("-CROSSSLOT"));
+  EXPECT_EQ(application.run_command({"EVAL", "return {err='MOVED 1 a:1'}", "0"}), "-MOVED 1 a:1");
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
