@@ -109,6 +109,10 @@ void add_client_options(CLI::App& command, OnsaleConfig& config) {
   group.add_number("--connections", client.connections_per_node, 1, 30'000,
                    "Per node and thread (default: 1 if multiplexed;\n"
                    "256 per node over all threads if pooled)");
+  group.add_flag("--lifo", client.is_pool_lifo,
+                 "Reuse the pooled connection that became idle last,\ninstead of all in turn");
+  group.add_flag("--nagle", client.uses_nagle,
+                 "Enable Nagle's algorithm on the load's connections");
   group.add_duration("--batch-interval-us", client.tick_interval, 1us, 10us,
                      "Open loop: how often due operations are sent\n"
                      "(default: 500 if multiplexed, 100 if pooled)");

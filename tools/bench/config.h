@@ -65,8 +65,14 @@ struct ClientConfig {
   client::Credentials credentials;
   std::optional<Endpoint> proxy;  // Receives all operations instead of the nodes.
   std::string script;             // Loaded on each connection to a primary unless it is empty.
+  bool may_span_shards =
+      false;  // One connection may reach several shards, as that to a proxy does.
   WaitMode wait_mode = WaitMode::kNone;
   size_t connections_per_node = 0;
+  bool is_pool_lifo = false;
+  // Lets a packet-limited network carry more load, but delays requests, so it is off. Use it to
+  // model clients without TCP_NODELAY. See journal/congestion.md.
+  bool uses_nagle = false;
   size_t max_pipeline_depth = 4096;
   Duration tick_interval{};
   Duration suspect_timeout = 50ms;

@@ -72,6 +72,7 @@ Status complete_config(OnsaleConfig& config, const client::SlotMap& map) {
                 (is_pooled ? kPooledProxyConnections : kMultiplexedProxyConnections) /
                     workload.thread_count);
   }
+  client.may_span_shards = node_count == 1;  // As the seed, a proxy names only itself.
   if (is_pooled) {
     const size_t per_process = std::min(kPooledConnectionsPerNode / workload.process_count,
                                         kMaxPooledConnectionsPerProcess / node_count);

@@ -1,5 +1,8 @@
 #include "bench/driver/cluster_client.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include <atomic>
 
 namespace slotkv::bench {
@@ -162,6 +165,10 @@ Status ClusterClient::open_socket(PipelinedConnection& connection) {
                             resolve_endpoint(routing_.get_endpoint(connection.get_node())));
   }
   SLOTKV_ASSIGN_OR_RETURN(FileDescriptor socket, start_connect(*node.address));
+  if (config_.uses_nagle) {
+    const int no_delay = 0;
+    ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &no_delay, sizeof(no_delay));
+  }
   SLOTKV_RETURN_IF_ERROR(poller_.add_socket(socket, &connection));
   TlsSession session = config_.credentials.tls.create_client_session(
       routing_.get_endpoint(connection.get_node()).host);
@@ -187,9 +194,10 @@ void ClusterClient::receive_replies(PipelinedConnection& connection) {
       break;
     }
     if (!was_available) {
-      pool.available.push_back(connection);
+      config_.is_pool_lifo ? pool.available.push_front(connection)
+                           : pool.available.push_back(connection);
     }
-    now_ = attempt->response.received_at;
+    now_ = get_node_state(node).last_reply_at = attempt->response.received_at;
     handle_attempt(*attempt, node);
   }
   if (const std::string& error = connection.get_protocol_error(); !error.empty()) {

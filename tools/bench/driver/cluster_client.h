@@ -51,6 +51,7 @@ class ClusterClient {
 
   struct NodeState {
     std::array<ConnectionPool, kRouteCount> pools;
+    MonotonicTime last_reply_at;    // On any connection.
     MonotonicTime suspected_since;  // The start of the latest series of suspicions.
     MonotonicTime suspected_until;
     bool is_probe_active = false;

@@ -232,7 +232,9 @@ void ClusterClient::check_silent_connections() {
                                      : routing_.is_member(node);
       if (!has_same_role) {
         close_connection(connection);
-      } else if (silence > suspect_timeout) {
+      } else if (std::min(silence, polled_at_ - get_node_state(node).last_reply_at) >
+                 suspect_timeout) {
+        // If the node answers elsewhere, this connection only waits for a retransmission.
         suspect_node(node);
       }
     }

@@ -163,11 +163,25 @@ std::optional<PipelinedConnection::FinishedAttempt> PipelinedConnection::take_fi
       __builtin_prefetch(in_flight_.begin().pointed_node());
       const bool has_error = std::exchange(state_.has_attempt_error, false);
       return FinishedAttempt{operation,
-                             {*reply, received_at_, state_.history},
+                             {*reply, received_at_, get_history(operation.slot)},
                              has_error ? state_.attempt_error : std::string_view()};
     }
   }
   return std::nullopt;
+}
+
+// A proxy shows a prefix of each shard's log. Only the keys of one slot are certain to share a log.
+ConnectionHistory& PipelinedConnection::get_history(Slot slot) {
+  constexpr size_t kSlotHistoryCount = 256;
+  if (!config_.may_span_shards) {
+    return state_.history;
+  }
+  state_.slot_histories.resize(kSlotHistoryCount, {slot, state_.history});
+  auto& entry = state_.slot_histories[slot.value % kSlotHistoryCount];
+  if (entry.first != slot) {
+    entry = {slot, state_.history};
+  }
+  return entry.second;
 }
 
 std::optional<client::ReplyView> PipelinedConnection::parse_reply(client::ReplyParser& parser,

@@ -68,6 +68,7 @@ class PipelinedConnection : public QueueHook {
   struct SocketState {
     SocketStream socket;
     ConnectionHistory history;
+    std::vector<std::pair<Slot, ConnectionHistory>> slot_histories;  // A direct-mapped cache.
     ByteBuffer next_batch;
     ByteBuffer output;
     ByteBuffer input;
@@ -93,6 +94,7 @@ class PipelinedConnection : public QueueHook {
   };
 
   void append_handshake_command(std::initializer_list<std::string_view> command);
+  ConnectionHistory& get_history(Slot slot);
   void append_wait_commands();
   bool is_waiting() const { return state_.unscanned_wait_count > 0; }
   void scan_for_wait_replies();
