@@ -67,14 +67,19 @@ class MachineGroup:
     def wait_for_all(self) -> float:
         """A barrier. Returns the coordinator's wall clock at its end."""
         hosts = self.gather_values(None)
+        if self._layout.is_coordinator and (failed_hosts := self._channels.keys() - hosts):
+            raise BenchmarkError(f"the command failed on {', '.join(sorted(failed_hosts))}")
+        return self.wait_for_coordinator()
+
+    def wait_for_coordinator(self) -> float:
+        """Returns the coordinator's wall clock when it makes this call."""
         if not self._layout.is_coordinator:
             return float(self._get_coordinator().receive_value())
-        if failed_hosts := self._channels.keys() - hosts:
-            raise BenchmarkError(f"the command failed on {', '.join(sorted(failed_hosts))}")
-        end_time = time.time()
+        call_time = time.time()
         for channel in self._channels.values():
-            channel.send_value(end_time)
-        return end_time
+            with suppress(OSError):  # gather_values omits that machine.
+                channel.send_value(call_time)
+        return call_time
 
     def measure_clock_offset(self) -> float:
         """Returns by how many seconds the coordinator's wall clock is ahead."""

@@ -184,7 +184,7 @@ def measure_onsale(layout: Layout, options: argparse.Namespace) -> None:
                 run_program(*list_generator_arguments(layout, options), "--preload-only")
         start_time = machines.wait_for_all() + 1 + len(layout.hosts) / 100
         results = machines.gather_values(measure_machine(layout, options, start_time))
-        time.sleep(0.5)  # The echo servers outlast the clients' probes.
+        machines.wait_for_coordinator()  # A server must not end before the clients' audits.
     if layout.is_coordinator:
         write_summary(layout, options.tools, options.name, results)
 
