@@ -131,6 +131,26 @@ size_t EntrySequence::find_partition_index(
     return count_entries();
   }
   size_t index = 0;
+  const LeafNode& leaf = get_node<LeafNode>(find_partition_leaf(is_before, index));
+  return index + count_leading_items(leaf, is_before);
+}
+
+size_t EntrySequence::find_entry_index(
+    const Entry* entry, const std::function<bool(const Entry*)>& is_at_or_before) const {
+  if (entry == get_front()) {
+    return 0;
+  }
+  size_t index = 0;
+  const LeafNode& leaf = get_node<LeafNode>(find_partition_leaf(is_at_or_before, index));
+  return index + leaf.index_of(std::find(leaf.begin(), leaf.end(), entry));
+}
+
+const Entry* EntrySequence::get_back() const {
+  return root_.node == nullptr ? nullptr : get_last_entry(root_, height_);
+}
+
+const Subtree& EntrySequence::find_partition_leaf(
+    const std::function<bool(const Entry*)>& is_before, size_t& index) const {
   const Subtree* subtree = &root_;
   for (size_t height = height_; height > 0; --height) {
     const InnerNode& node = get_node<InnerNode>(*subtree);
@@ -140,7 +160,7 @@ size_t EntrySequence::find_partition_index(
     }
   }
   prefetch_leaf(*subtree);
-  return index + count_leading_items(get_node<LeafNode>(*subtree), is_before);
+  return *subtree;
 }
 
 void EntrySequence::visit_entries(size_t first_index, size_t count, VisitOrder order,

@@ -31,6 +31,13 @@ class EntrySequence {
 
   // Returns the index of the first entry for which `is_before` is false, or count_entries().
   size_t find_partition_index(const std::function<bool(const Entry*)>& is_before) const;
+  // Returns the index of the stored `entry`, the last for which `is_at_or_before` is true. Unlike
+  // find_partition_index, it reads no entry of the leaf.
+  size_t find_entry_index(const Entry* entry,
+                          const std::function<bool(const Entry*)>& is_at_or_before) const;
+  // Both return null if the sequence is empty.
+  const Entry* get_front() const { return root_.first_entry; }
+  const Entry* get_back() const;
   // Visits [first_index, first_index + count), from either end, until `visitor` returns false.
   void visit_entries(size_t first_index, size_t count, VisitOrder order,
                      const std::function<bool(const Entry&)>& visitor) const;
@@ -53,6 +60,10 @@ class EntrySequence {
   template <typename Item>
   std::optional<Subtree> insert_item(Subtree& subtree, size_t index, Item item);
   std::optional<Subtree> insert_below(Subtree& subtree, size_t height, size_t index, Entry* entry);
+
+  // Returns the leaf that has the partition point, and adds the entries before it to `index`.
+  const Subtree& find_partition_leaf(const std::function<bool(const Entry*)>& is_before,
+                                     size_t& index) const;
 
   Entry* erase_below(Subtree& subtree, size_t height, size_t index);
   template <typename Node>

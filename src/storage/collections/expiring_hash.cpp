@@ -50,7 +50,7 @@ UnixTime ExpiringHash::find_last_deadline() const {
   if (entry_.is_large()) {
     const size_t count = count_ranked_fields(entry_);
     return count > 0 && count == count_collection_elements(entry_)
-               ? get_ranked_field(entry_, count - 1).deadline
+               ? entry_.get_large_collection().get_sequence().get_back()->get_deadline()
                : kNoDeadline;
   }
   UnixTime deadline = UnixTime::min();
@@ -69,6 +69,10 @@ AdjacentDeadlines ExpiringHash::find_adjacent_deadlines() const {
     }
   };
   if (entry_.is_large()) {
+    const Entry* first = entry_.get_large_collection().get_sequence().get_front();
+    if (first != nullptr && !first->is_expired(now_)) {
+      return {.earliest_live = first->get_deadline()};
+    }
     const size_t rank = count_expired_fields();
     visit_ranked_fields(entry_, subtract_saturating(rank, 1),
                         std::min(rank + 1, count_ranked_fields(entry_)), add_field);

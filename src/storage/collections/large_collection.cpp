@@ -3,6 +3,14 @@
 #include "storage/collections/packed_collection.h"
 
 namespace slotkv {
+namespace {
+
+bool expires_before(const Entry& left, const Entry& right) {
+  return left.get_deadline() == right.get_deadline() ? left.get_key() < right.get_key()
+                                                     : left.get_deadline() < right.get_deadline();
+}
+
+}  // namespace
 
 size_t LargeCollection::get_memory_bytes() const {
   return sizeof(LargeCollection) - sizeof(EntryTable) + table_.get_memory_bytes() +
@@ -36,7 +44,7 @@ Entry* LargeCollection::exchange_element(std::string_view name, Entry* element) 
   Entry* old_element =
       element != nullptr ? put_element(element, hash) : table_.erase_entry(name, hash);
   if (is_ranked(old_element)) {
-    sequence_.erase_entry(find_sequence_index(*old_element));
+    sequence_.erase_entry(find_stored_index(*old_element));
   }
   if (is_ranked(element)) {
     sequence_.insert_entry(find_sequence_index(*element), element);
@@ -56,10 +64,15 @@ size_t LargeCollection::find_sequence_index(const Entry& element) const {
     return find_rank(element.get_element());
   }
   return sequence_.find_partition_index(
-      [&element, deadline = element.get_deadline()](const Entry* other) {
-        return other->get_deadline() == deadline ? other->get_key() < element.get_key()
-                                                 : other->get_deadline() < deadline;
-      });
+      [&element](const Entry* other) { return expires_before(*other, element); });
+}
+
+size_t LargeCollection::find_stored_index(const Entry& element) const {
+  if (type_ == ValueType::kSortedSet) {
+    return find_rank(element.get_element());
+  }
+  return sequence_.find_entry_index(
+      &element, [&element](const Entry* other) { return !expires_before(element, *other); });
 }
 
 size_t LargeCollection::find_rank(CollectionElement element) const {

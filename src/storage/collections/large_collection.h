@@ -66,8 +66,10 @@ class LargeCollection {
     return element != nullptr &&
            (type_ == ValueType::kSortedSet || element->get_deadline() != kNoDeadline);
   }
-  // Returns the index in the sequence of an element that is_ranked.
+  // Returns the index at which an element that is_ranked belongs in the sequence.
   size_t find_sequence_index(const Entry& element) const;
+  // The same for an element that is in the sequence.
+  size_t find_stored_index(const Entry& element) const;
   Entry* put_element(Entry* element, uint64_t hash);
 
   EntryTable table_;
