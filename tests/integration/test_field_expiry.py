@@ -55,6 +55,17 @@ def test_deadlines_arrive_from_a_server_a_file_and_dump_payloads(
     assert_equal_contents(read_contents(primary), expected)
 
 
+def test_log_of_redis_may_have_options_after_the_fields(start_cluster, start_reference):
+    cluster = start_cluster(1)
+    source = start_reference("redis", "--appendonly", "yes", "--appendfsync", "always")
+    source.execute("HSETEX", "cart", "FIELDS", 2, "EX", 1, "FIELDS", 2, "EX", 5000, "FNX")
+    source.execute("HEXPIRE", "cart", 9000, "FIELDS", 1, "EX", "GT")
+
+    run_import(cluster, source.directory)
+
+    assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
+
+
 def test_deadlines_survive_migration_restart_snapshot_and_backup(
     cluster, start_reference, tmp_path
 ):

@@ -1,6 +1,7 @@
 #include "cli/import/replayed_database.h"
 
 #include "cli/import/source_commands.h"
+#include "commands/data/field_list.h"
 #include "commands/data/hyperloglog_encoding.h"
 
 namespace slotkv::cli {
@@ -44,6 +45,18 @@ bool has_unequal_scores(const Entry* entry) {
   }
   const SortedSetView set = entry->get_sorted_set();
   return set.get_member(0).score != set.get_member(set.count_members() - 1).score;
+}
+
+// Redis also accepts and logs options after the fields. Returns `arguments` with those before them.
+std::vector<std::string_view> move_fields_to_end(std::string_view name, Arguments arguments) {
+  std::vector<std::string_view> result(arguments.begin(), arguments.end());
+  if (const std::optional<size_t> keyword_index = find_fields_keyword(arguments, 2)) {
+    const std::span tail = std::span(result).subspan(*keyword_index);
+    const auto field_count = static_cast<size_t>(parse_int64(tail[1]).value_or(0));
+    const size_t clause_size = std::min(2 + field_count * (name == "hsetex" ? 2 : 1), tail.size());
+    std::ranges::rotate(tail, tail.subspan(clause_size).begin());
+  }
+  return result;
 }
 
 }  // namespace
@@ -109,6 +122,10 @@ Status ReplayedDatabase::replay_command(std::string_view name, Arguments argumen
 Status ReplayedDatabase::execute_command(std::string_view name, Arguments arguments) {
   if (name == "pfcount" && arguments.size() == 2) {
     return store_cardinality(arguments[1]);
+  }
+  std::vector<std::string_view> reordered_arguments;
+  if (is_one_of(name, {"hsetex", "hpexpireat"})) {
+    arguments = reordered_arguments = move_fields_to_end(name, arguments);
   }
   SLOTKV_RETURN_IF_ERROR(check_reproducible(name, arguments));
   if (const auto key = find_name_range_key(name, arguments);
