@@ -60,8 +60,8 @@ struct DeadlineOption {
 };
 
 // Consumes EX, PX, EXAT, PXAT, and KEEPTTL of an assignment or otherwise PERSIST, if one is next.
-inline std::optional<DeadlineOption> consume_deadline_option(OptionReader& reader,
-                                                             bool is_assignment) {
+[[gnu::always_inline]] inline std::optional<DeadlineOption> consume_deadline_option(
+    OptionReader& reader, bool is_assignment) {
   using enum DeadlineOption::Kind;
   if (reader.consume_keyword("ex", 1)) {
     return {{kExplicit, kRelativeSeconds, reader.consume_argument()}};

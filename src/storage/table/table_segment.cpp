@@ -183,7 +183,8 @@ void TableSegment::set_group_bound(size_t group, DeadlineBound bound) {
   (count_groups() == 1 ? deadline_bound_ : get_group_bounds()[group]) = bound;
 }
 
-void TableSegment::lower_bounds(TableBucket& bucket, DeadlineBound bound) {
+[[gnu::always_inline]] inline void TableSegment::lower_bounds(TableBucket& bucket,
+                                                              DeadlineBound bound) {
   if (bound >= bucket.get_deadline_bound()) {
     return;
   }

@@ -85,7 +85,7 @@ class TableSegment {
                     get_home_index(get_table_position(hash)) / kGroupBucketCount);
     }
   }
-  Cell find_cell(std::string_view key, uint64_t hash) const {
+  [[gnu::always_inline]] Cell find_cell(std::string_view key, uint64_t hash) const {
     const size_t home_index = get_home_index(get_table_position(hash));
     size_t index = home_index;
     do {
