@@ -1,14 +1,11 @@
 """Cases for the TTLs of hash fields, in many small hashes and in one large hash."""
 
-import time
 from collections.abc import Iterator
 
-from benchmarks.clusters import wait_until
 from benchmarks.survey.shard import RANDOM, Load, Sample, Shard, execute_command
 
 CART_COUNT = 200_000
 SEAT_COUNT = 1_000_000
-EXPIRED_COUNT = 50_000
 # "@" stands for the key, and "#" for a field.
 COMMANDS = [
     ("HSETEX", "HSETEX @ EX 9000 FIELDS 1 # __data__", True),
@@ -59,16 +56,6 @@ def survey_seat_map(shard: Shard) -> Iterator[Sample]:
     creation = f"HSETEX seats EX 9000 FIELDS 1 {RANDOM} __data__"
     yield from measure_fill(shard, "New expiring field of a large hash", creation, SEAT_COUNT)
     yield from measure_commands(shard, "among 1M expiring fields", "seats", RANDOM, SEAT_COUNT)
-
-    port = shard.find_primary()
-    deadline_ms = int(1000 * (time.time() + 2))
-    shard.run_sequentially(f"HPEXPIREAT seats {deadline_ms} FIELDS 1 {RANDOM}", EXPIRED_COUNT)
-    time.sleep(max(0, deadline_ms / 1000 - time.time()))
-    wait_until(
-        lambda: execute_command(port, "HLEN seats") <= SEAT_COUNT - EXPIRED_COUNT,
-        "the expired fields are gone",
-    )
-    yield Sample("50,000 fields expire: HLEN is exact", "ms", 1000 * time.time() - deadline_ms)
 
 
 def survey_field_ttls(shard: Shard) -> Iterator[Sample]:
