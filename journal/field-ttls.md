@@ -1,0 +1,54 @@
+# Hash field TTLs
+
+## Problem
+
+One cart with a field TTL stopped an import. Valkey's behaviour is weaker than this store's guarantees for keys:
+`HLEN` counts expired fields, and a hash whose fields have all expired exists until it is reclaimed. Here every
+count and listing is exact, on replicas too, and nothing may cost more while the feature is unused.
+
+## Design
+
+The rejected options were judged by reasoning and were not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| When does the hash expire? | The spare fourth entry layout stores the earlier of the key's and the last field's deadline where a deadline always is. Marks, forecasts, merges and replica barriers needed no change | A second predicate, which every listing would have to call |
+| Small hashes | Still packed, with 6 bytes per field | A table at the first TTL, as in Valkey 9.1: 433 bytes for four fields against 173 |
+| Order of deadlines in a large hash | The counted B+ tree that a `LargeCollection` already has for sorted sets. `HLEN` is one search | The table's deadline bounds. They give no maximum, and `HLEN` would have to mark a million fields |
+| `HRANDFIELD` among mostly expired fields | The table's marks mean "has a deadline", so a draw comes from the unmarked entries or from the live part of the tree | Rejection sampling, which is linear then |
+| Finding hashes to reclaim | The bounds of the key index, plus 16 flags in a segment's padding | An index of hashes, which costs memory and would have to follow slot drops, publications and their rollback |
+| `WATCH` | It compares the number of live fields, and deleting a field signals nothing | A separate effect for reclaiming |
+
+## What went wrong
+
+- Rebuilding a segment restored a field's past deadline as its bound, but not the table's bound. The property test found it.
+- I assumed that a source's replication stream can be replayed on fields that never expire. With active expiry off,
+  `HPERSIST key FIELDS 2 expired live` is replicated whole by Valkey 9.1 and Redis 8.8, and so is `HEXPIRE` by Valkey. The
+  import revived the expired field. `--follow` now fetches such keys. An append-only file has no times that could tell.
+- Redis accepts and logs options after the fields. The replay reorders them.
+- A survey case that waited for 50,000 or a million fields to expire timed out after 60 s on both peers, whose counters of
+  expired fields stayed at zero. I did not find the cause, and removed the case.
+
+## Cost when unused
+
+Callgrind, millions of instructions in `execute_request` and `apply_effects`, for 37,000 scripted commands on holds, carts,
+counters and checkouts. `MEMORY USAGE` stayed 52 for a hold, 116 for a cart and 589 for a table-encoded hash.
+
+| Build | Primary | Replica |
+|---|---|---|
+| Before | 65.06 | 35.41 |
+| With field TTLs | 66.02 | 35.95 |
+| And `find_cell`, `lower_bounds` and the option parser inlined | 65.09 | 35.18 |
+
+A 22-byte header with a 16-bit key size made `get_key` large enough that GCC stopped inlining `set_entry`. The storage
+benchmark's strings took 1.4% more instructions. With 24 bytes, forced inlining and one bound per write it was 0.4%.
+
+## The worst gap
+
+Renewing a field among a million was only level with Valkey, because each node erases it from the tree, and each comparison
+reads another field. Finding it in its leaf by address, and reading the tree's ends directly, took `HEXPIRE` from
+12 (11-12) to 11 (9.5-12) CPU µs over three nodes, and `HPERSIST` with `HEXPIRE` from 19 (18-20) to 16 (16-18). Valkey took
+13 and 23. The machine was loaded, so only the second gain is beyond the noise. Deadlines in the inner nodes would save more misses.
+
+Two million fields of one hash with one deadline were reclaimed in 2.3 s. Meanwhile `HLEN` was exact, and took 0.6 ms at the
+median and 5 ms at most (one run, in closed loop).
