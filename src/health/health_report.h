@@ -37,7 +37,8 @@ struct LinkDelays {
 struct MemberObservation {
   NodeId id;
   LinkDelays link_delays;
-  bool is_slow = false;
+  bool is_slow = false;  // Includes the hold-off.
+  bool is_still_slow = false;
 };
 
 struct HealthReport {

@@ -12,6 +12,7 @@ namespace {
 // A sample is bad if it reaches both the threshold and this multiple of the witnesses' delay.
 constexpr int kMinDelayRatio = 4;
 constexpr Duration kRequiredEvidence = 1s;
+constexpr Duration kMaxRecoveredEvidence = 400ms;
 // Every commit waits for the primary's disk, and no election timeout covers a stall of it.
 constexpr Duration kRequiredStallEvidence = 450ms;
 constexpr int kStallThresholdMultiplier = 5;
@@ -262,6 +263,7 @@ void SlowMemberDetector::record_sample(const LocalDelays& delays) {
     MemberState& state = *find_state(observation.id);
     judge_member(state, elapsed);
     observation.is_slow = state.hold_off.is_active(now);
+    observation.is_still_slow = observation.is_slow && state.evidence > kMaxRecoveredEvidence;
     if (observation.is_slow || state.evidence > Duration{} ||
         state.witness_congestion >= kMinCongestion) {
       record_symptom(policy_.slow_threshold);
@@ -275,17 +277,12 @@ void SlowMemberDetector::record_sample(const LocalDelays& delays) {
   }
 }
 
-bool SlowMemberDetector::is_slow(NodeId id) const {
+bool SlowMemberDetector::has_verdict(NodeId id, bool MemberObservation::* verdict) const {
   return is_exchanging_reports() && std::ranges::any_of(states_, [&](const MemberState& observer) {
            const MemberObservation* observation = find_observation(observer.report, id);
-           return observation != nullptr && observation->is_slow &&
+           return observation != nullptr && observation->*verdict &&
                   clock_.get_time() - kEvidenceLifetime < observer.report_time;
          });
-}
-
-bool SlowMemberDetector::is_still_slow(NodeId id) const {
-  const MemberState* state = is_slow(id) ? find_state(id) : nullptr;
-  return state != nullptr && state->evidence > kReportLifetime;
 }
 
 bool SlowMemberDetector::is_disk_suspected(NodeId id) const {

@@ -55,9 +55,9 @@ class SlowMemberDetector {
   // Verdicts.
 
   // Whether this node or a peer has found the member slow, and its hold-off has not ended.
-  bool is_slow(NodeId id) const;
+  bool is_slow(NodeId id) const { return has_verdict(id, &MemberObservation::is_slow); }
   // The same, but false once the member's recent samples are good.
-  bool is_still_slow(NodeId id) const;
+  bool is_still_slow(NodeId id) const { return has_verdict(id, &MemberObservation::is_still_slow); }
   // Only further writes can confirm or end this suspicion.
   bool is_disk_suspected(NodeId id) const;
 
@@ -87,6 +87,7 @@ class SlowMemberDetector {
   const MemberState* find_state(NodeId id) const;
   MemberState* find_state(NodeId id);
   void prolong_exchange();
+  bool has_verdict(NodeId id, bool MemberObservation::* verdict) const;
   bool has_recent_report(const MemberState& state) const;
   LinkDelays measure_link_delays(MemberState& peer, const LocalDelays& delays) const;
   LinkDelays get_link_delays(const MemberState& first, const MemberState& second) const;

@@ -1,5 +1,6 @@
 #include "placement/primary_placement.h"
 
+#include <algorithm>
 #include <map>
 #include <unordered_map>
 
@@ -8,6 +9,12 @@
 namespace slotkv {
 
 std::set<std::string> list_slow_hosts(const ClusterMap& map) {
+  const auto has_slow_node = [](const auto& entry) {
+    return std::ranges::any_of(entry.second.nodes, &NodeRecord::is_slow);
+  };
+  if (std::ranges::none_of(map.get_shards(), has_slow_node)) [[likely]] {
+    return {};
+  }
   struct NodeCounts {
     size_t total_count = 0;
     size_t slow_count = 0;

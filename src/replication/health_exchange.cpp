@@ -7,7 +7,7 @@
 
 namespace slotkv {
 
-Impairment HealthExchange::get_impairment(NodeId id) const {
+Impairment HealthExchange::get_impairment(NodeId id, bool is_primary) const {
   if (std::ranges::count(advice_.draining_ids, id) > 0) {
     return Impairment::kDraining;
   }
@@ -17,7 +17,7 @@ Impairment HealthExchange::get_impairment(NodeId id) const {
   if (detector_.is_still_slow(id)) {
     return Impairment::kSlow;
   }
-  return detector_.is_slow(id) || std::ranges::count(advice_.slow_host_ids, id) > 0
+  return (detector_.is_slow(id) && !is_primary) || std::ranges::count(advice_.slow_host_ids, id) > 0
              ? Impairment::kSuspected
              : Impairment::kNone;
 }

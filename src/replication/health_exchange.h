@@ -26,8 +26,8 @@ class HealthExchange {
   const SlowMemberDetector& get_detector() const { return detector_; }
   const PlacementAdvice& get_advice() const { return advice_; }
   const PrimaryMoveCounts& get_move_counts() const { return move_counts_; }
-  // At most Impairment::kDraining.
-  Impairment get_impairment(NodeId id) const;
+  // At most Impairment::kDraining. A hold-off bars a successor, but deposes no primary.
+  Impairment get_impairment(NodeId id, bool is_primary = false) const;
 
   void handle_report(const ReplicationHeader& header, const HealthReport& report);
   void handle_busy_member(const Endpoint& endpoint);

@@ -395,8 +395,9 @@ Impairment RaftLeader::get_own_impairment() const {
   if (has_failed_disk()) {
     return Impairment::kFailedDisk;
   }
-  return shard_clock_.is_too_slow_to_lead() ? Impairment::kSlowClock
-                                            : health_.get_impairment(log_.get_node_id());
+  return shard_clock_.is_too_slow_to_lead()
+             ? Impairment::kSlowClock
+             : health_.get_impairment(log_.get_node_id(), /*is_primary=*/true);
 }
 
 void RaftLeader::check_primary_selection() {
