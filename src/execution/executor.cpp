@@ -489,7 +489,7 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
   } else {
     // WATCH looks its keys up here. execute_watch registers them once nothing has to be repeated.
     for (const SlotKey& key : request.keys) {
-      get_reader().find_key(key);
+      KeyWatch::count_live_parts(get_reader(), key);
     }
     reply.write_ok();
   }

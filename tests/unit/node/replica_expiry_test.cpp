@@ -98,6 +98,19 @@ TEST_F(ReplicaExpiryTest, GrowingDelayAndASlowWallClockKeepNoKeyAlive) {
   EXPECT_EQ(replica_client.run_command({"EXISTS", key}), "0");
 }
 
+TEST_F(ReplicaExpiryTest, DelayAndASlowWallClockKeepNoFieldAlive) {
+  ASSERT_EQ(client.run_command({"HSET", key, "owner", "7"}), "1");
+  ASSERT_EQ(replica_client.run_command({"READONLY"}), "OK");
+  replica.set_wall_clock_error(-1h);
+  delay_messages(70ms);
+  for (const auto& [command, expected] : std::initializer_list<std::pair<Command, std::string>>{
+           {{"HEXISTS", key, "seat"}, "0"}, {{"HLEN", key}, "1"}}) {
+    ASSERT_EQ(client.run_command({"HSETEX", key, "PX", "2000", "FIELDS", "1", "seat", "A1"}), "1");
+    run_until_primary_time(primary.get_services().log.get_state_time() + 2s);
+    EXPECT_EQ(replica_client.run_command(command), expected);
+  }
+}
+
 TEST_F(ReplicaExpiryTest, ConstantDelayAndSlowClocksKeepNoKeyAlive) {
   delay_messages(40ms);
   replica.kill_process();
