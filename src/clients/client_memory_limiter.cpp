@@ -47,6 +47,16 @@ size_t ClientMemoryLimiter::get_awaited_free_bytes(const ClientConnection& conne
              : std::min(free_bytes_without_pressure, 4 * get_allowance_under_pressure(connection));
 }
 
+bool ClientMemoryLimiter::admits_large_push(const ClientConnection& connection,
+                                            size_t byte_count) const {
+  constexpr Duration kMaxBlockedDuration = 100ms;
+  const size_t queued_bytes = connection.output_charge.get_bytes();
+  const bool is_slow = now_ - connection.blocked_since.value_or(now_) >= kMaxBlockedDuration;
+  return (queued_bytes < kKiB ||
+          queued_bytes + byte_count <= limits_.max_subscriber_output_bytes) &&
+         byte_count <= get_free_output_bytes() && !(is_slow && has_output_pressure());
+}
+
 void ClientMemoryLimiter::run_pressure_check() {
   if (next_pressure_check_ && *next_pressure_check_ <= now_) {
     next_pressure_check_.reset();

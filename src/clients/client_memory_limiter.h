@@ -43,6 +43,13 @@ class ClientMemoryLimiter {
   }
   // The free output memory from which a reply that has exceeded its allowance is worth a retry.
   size_t get_awaited_free_bytes(const ClientConnection& connection) const;
+  // A push cannot wait as a reply does, so a connection that does not admit one must be closed.
+  bool admits_push(const ClientConnection& connection, size_t byte_count) const {
+    const size_t queued_bytes = connection.output_charge.get_bytes();
+    return queued_bytes + byte_count <=
+               std::min(kSmallBufferBytes, limits_.max_subscriber_output_bytes) ||
+           admits_large_push(connection, byte_count);
+  }
   // Whether `byte_count` more bytes of input would cause no input pressure.
   bool has_input_capacity(size_t byte_count) const {
     return input_bytes_ + byte_count < limits_.max_input_bytes / 2;
@@ -63,6 +70,7 @@ class ClientMemoryLimiter {
 
   bool has_input_pressure() const { return input_bytes_ >= limits_.max_input_bytes / 2; }
 
+  bool admits_large_push(const ClientConnection& connection, size_t byte_count) const;
   void start_pressure_timer();
   size_t get_allowance_under_pressure(const ClientConnection& connection) const;
   void relieve_input_pressure();

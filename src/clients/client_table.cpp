@@ -238,6 +238,11 @@ ClientConnection& ClientTable::get_connection(ClientId id) {
   return *position->second;
 }
 
+ClientConnection* ClientTable::find_connection(ClientId id) {
+  const auto position = connections_.find(id);
+  return position != connections_.end() ? position->second.get() : nullptr;
+}
+
 void ClientTable::update_connections(std::vector<ClientId>& closed_sources) {
   while (!updated_.empty()) {
     ClientConnection& connection = updated_.front();
@@ -271,6 +276,8 @@ void ClientTable::update_connection(ClientConnection& connection,
     connection.is_closed = true;
     --open_count_;
     unauthenticated_.update_connection(connection, now_);
+    connection.session.subscriber.reset();
+    subscriptions_.get_feeds().erase(id);
     io_.close_client(id);
     if (connection.is_import_source) {
       closed_sources.push_back(id);
@@ -283,6 +290,7 @@ void ClientTable::update_connection(ClientConnection& connection,
     return;
   }
   const bool should_read = memory_.should_read(connection) && !connection.has_ended_input &&
+                           connection.session.awaited_filter_version == 0 &&
                            import_flow_.allows_reading(connection);
   if (should_read != connection.is_reading) {
     connection.is_reading = !connection.is_reading;
@@ -295,7 +303,7 @@ void ClientTable::send_output(ClientConnection& connection) {
   // Replies that need no commit, such as QUEUED, share one send with the held reply behind them.
   const bool is_due = connection.has_released_replies || connection.held_replies.empty();
   if (connection.output.empty() || connection.is_socket_full || !is_due ||
-      should_coalesce_replies(connection, now_)) {
+      connection.session.awaited_filter_version != 0 || should_coalesce_replies(connection, now_)) {
     return;
   }
   if (connection.shared_values.empty()) [[likely]] {
@@ -334,6 +342,12 @@ void ClientTable::update_buffers(ClientConnection& connection) {
       buffer->shrink_to_fit();
     }
   }
+}
+
+void ClientTable::evict_subscriber(ClientConnection& connection) {
+  ++statistics_.pubsub.evicted_subscriber_count;
+  evict_connection(connection, "subscriber output",
+                   "ERR a message exceeds the free part of max-output-memory");
 }
 
 void ClientTable::evict_unauthenticated(ClientConnection& connection) {

@@ -29,6 +29,8 @@ class ClientTable final : private ConnectionControl {
   }
 
   ClientConnection& get_connection(ClientId id);
+  ClientConnection* find_connection(ClientId id);
+  SubscriptionTable& get_subscriptions() { return subscriptions_; }
 
   // Events of the sockets. See Node.
   void open_connection(ClientId id, std::string remote_address);
@@ -65,6 +67,24 @@ class ClientTable final : private ConnectionControl {
     }
   }
 
+  // Returns whether a push of `byte_count` bytes may be output, after which finish_push must be
+  // called. Otherwise it aborts the connection.
+  bool admit_push(ClientConnection& connection, size_t byte_count) {
+    if (memory_.admits_push(connection, byte_count)) [[likely]] {
+      return true;
+    }
+    evict_subscriber(connection);
+    return false;
+  }
+  void finish_push(ClientConnection& connection) {
+    // One batch can multiply its input by the number of subscribers.
+    if (connection.output.size() >= kEarlySendBytes) [[unlikely]] {
+      send_output(connection);
+    }
+    memory_.charge_output(connection);
+    schedule_update(connection);
+  }
+
   // Moves the oldest `byte_count` bytes of held replies to the output.
   void release_replies(ClientConnection& connection, size_t byte_count);
   // Outputs an error in place of the oldest held reply, which has `byte_count` bytes.
@@ -81,6 +101,9 @@ class ClientTable final : private ConnectionControl {
   ClientTotals get_totals() const;
 
  private:
+  static constexpr size_t kEarlySendBytes = 48 * kKiB;
+
+  void evict_subscriber(ClientConnection& connection);
   void record_input(ClientConnection& connection, size_t byte_count);
   void update_connections(std::vector<ClientId>& closed_sources);
   void update_connection(ClientConnection& connection, std::vector<ClientId>& closed_sources);
@@ -103,6 +126,8 @@ class ClientTable final : private ConnectionControl {
   ClientMemoryLimiter memory_{settings_.clients, connections_, *this};
   ImportFlowController import_flow_{connections_, *this};
   AuthenticationDeadlines unauthenticated_{settings_.clients};
+  SubscriptionTable subscriptions_{
+      KeyHasher(statistics_.run_id).hash_bytes(settings_.cluster_secret)};
   ClientConnectionMap connections_;  // Their charges refer to the members above.
 };
 

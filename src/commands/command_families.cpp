@@ -40,6 +40,7 @@ std::vector<CommandSpec> collect_family_commands() {
       {"server", get_info_commands()},
       {"server", get_replication_commands()},
       {"server", get_backup_commands()},
+      {"pubsub", get_pubsub_commands()},
 
       // cluster/
       {"cluster", get_cluster_admin_commands()},

@@ -28,9 +28,10 @@ using ConnectionHandler = void (*)(ConnectionContext& context, ReplyWriter& repl
 using ScriptHandler = Status (*)(ScriptContext& context, ReplyWriter& reply);
 // Commands that the executor implements itself.
 enum class TransactionControl : uint8_t { kMulti, kExec, kDiscard, kWatch };
+enum class Publication : uint8_t { kClusterWide, kSharded };
 
 using CommandHandler = std::variant<ServerHandler, ReadHandler, WriteHandler, ScriptHandler,
-                                    TransactionControl, ConnectionHandler>;
+                                    TransactionControl, ConnectionHandler, Publication>;
 
 struct CommandFlags {
   bool is_fast : 1 = false;
@@ -54,7 +55,9 @@ struct CommandFlags {
   bool reads_replicated_state : 1 = false;
   bool forbids_script : 1 = false;  // Other flags can imply it: see is_allowed_in_script.
   bool is_read_only_script : 1 = false;
-  bool has_secret_arguments : 1 = false;  // The slow log redacts them.
+  bool has_secret_arguments : 1 = false;    // The slow log redacts them.
+  bool is_pubsub : 1 = false;               // Its keys are shard channels.
+  bool allows_subscribed_mode : 1 = false;  // See Session::is_in_subscribed_mode.
 };
 
 // Which arguments are keys. The command name has index 0.
@@ -89,6 +92,7 @@ struct CommandSpec {
   bool is_write() const {
     return std::holds_alternative<WriteHandler>(handler) || flags.requires_primary;
   }
+  bool is_publication() const { return std::holds_alternative<Publication>(handler); }
   bool is_script() const { return std::holds_alternative<ScriptHandler>(handler); }
   bool is_allowed_in_script() const {
     return !is_script() && !std::holds_alternative<TransactionControl>(handler) &&

@@ -36,6 +36,9 @@ Permission derive_permission(const CommandSpec& command) {
     return flags.is_keyspace_wide || flags.requires_primary ? Permission::kAdminister
                                                             : Permission::kWrite;
   }
+  if (flags.is_pubsub) {
+    return command.is_publication() ? Permission::kWrite : Permission::kRead;
+  }
   // Each command that a script calls is checked as well.
   if (std::holds_alternative<ReadHandler>(command.handler) || command.keys.first != 0 ||
       command.group == "scripting") {

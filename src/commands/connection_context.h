@@ -20,6 +20,7 @@ class ClientDirectory {
   virtual ~ClientDirectory() = default;
 
   virtual std::vector<ClientSummary> list_clients() const = 0;
+  virtual SubscriptionTable& get_subscriptions() = 0;
   // Closes the connection at the end of the batch.
   virtual void kill_client(ClientId id) = 0;
 };

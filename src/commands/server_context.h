@@ -16,6 +16,7 @@ namespace slotkv {
 
 class ClusterMap;
 class Keyspace;
+class PubSubRouter;
 class ReplicatedLog;
 class TransferManager;
 class WorkLimiter;
@@ -62,6 +63,7 @@ struct NodeServices {
   ClusterMap& cluster_map;
   TransferManager& transfers;
   ScriptEngine& scripts;
+  PubSubRouter& pubsub;
   NodeControl& control;
   ClockReading now;
   bool is_membership_check_pending = false;

@@ -6,6 +6,7 @@
 #include "commands/command_spec.h"
 #include "commands/transaction_queue.h"
 #include "protocol/reply_writer.h"
+#include "pubsub/subscription_table.h"
 #include "util/clock.h"
 #include "util/identifiers.h"
 #include "util/read_position.h"
@@ -34,6 +35,9 @@ struct Session {
   bool is_proxied = false;            // It is a stream of a link.
   ReadPosition min_read_position;     // A replica that is behind it first catches up.
   const CommandSpec* last_command = nullptr;
+  std::unique_ptr<Subscriber> subscriber;  // Null without subscriptions.
+  // Unless it is zero, nothing is sent or read until the publishers have this ChannelFilter.
+  uint64_t awaited_filter_version = 0;
   MonotonicTime connect_time;
   MonotonicTime last_request_time;
   TransactionQueue transaction;
@@ -49,6 +53,10 @@ struct Session {
   std::string library_version;
 
   bool is_authenticated() const { return permissions.contains(Permission::kConnect); }
+  // Messages and replies look alike in RESP2, so a subscriber may run only a few commands.
+  bool is_in_subscribed_mode() const {
+    return subscriber != nullptr && resp_version == RespVersion::kResp2;
+  }
   bool is_permitted(const CommandSpec& command) const {
     return permissions.contains(command.permission);
   }

@@ -8,6 +8,7 @@
 #include "health/health_policy.h"
 #include "protocol/request_parser.h"
 #include "replication/replication_config.h"
+#include "storage/key_event.h"
 #include "transfer/transfer_config.h"
 #include "util/endpoint.h"
 #include "util/memory_limits.h"
@@ -26,6 +27,8 @@ struct ClientLimits {
   size_t max_input_bytes = 256 * kMiB;
   size_t max_queued_transaction_bytes = 128 * kMiB;  // Queued commands and watched keys.
   size_t max_output_bytes = 256 * kMiB;              // Held and unsent replies.
+  size_t max_subscription_bytes = 128 * kMiB;
+  size_t max_subscriber_output_bytes = 32 * kMiB;  // For each connection.
 };
 
 struct ScriptLimits {
@@ -72,6 +75,8 @@ struct NodeSettings {
   Duration execution_timeout = 5s;
   // How long one loop iteration may compute before the other members treat this node as silent.
   Duration busy_timeout = 60s;
+
+  KeyEventFlags keyspace_event_flags = 0;
 
   MemoryLimits memory;
   // While false, the import budget is a quarter of max_memory_bytes.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "pubsub/event_settings.h"
 #include "storage/table/entry.h"
 
 namespace slotkv {
@@ -122,6 +123,14 @@ struct DurabilityCodec {
   }
   static Result<Durability> parse_value(std::string_view text) {
     return parse_choice<DurabilityCodec>(text, Durability::kFsync, Durability::kReplicated);
+  }
+};
+
+struct EventFlagsCodec {
+  static constexpr std::string_view kValueName = "FLAGS";
+  static std::string format_value(KeyEventFlags flags) { return format_event_flags(flags); }
+  static Result<KeyEventFlags> parse_value(std::string_view text) {
+    return parse_event_flags(text);
   }
 };
 
@@ -290,6 +299,16 @@ std::vector<SettingSpec> build_settings_table() {
           FIELD(requests.max_inline_bytes), "Limit on the size of one inline request"),
       define_setting<IntegerCodec<size_t, 16, INT32_MAX>>("max-argument-count", kRuntime,
           FIELD(requests.max_argument_count), "Limit on the arguments of one request"),
+
+      define_setting<EventFlagsCodec>("notify-keyspace-events", kRuntime,
+          FIELD(keyspace_event_flags),
+          "The keyspace events that this node publishes, such as Ex for expiries (default: none)"),
+      define_setting<SizeCodec<>>("max-subscriber-output", kRuntime,
+          FIELD(clients.max_subscriber_output_bytes),
+          "A subscriber is disconnected if its unsent messages would exceed this"),
+      define_setting<SizeCodec<>>("max-subscription-memory", kRuntime,
+          FIELD(clients.max_subscription_bytes),
+          "Limit on the subscriptions of all clients together"),
 
       define_setting<DurationCodec>("execution-timeout-ms", kRuntime, FIELD(execution_timeout),
           "A transaction, pattern search or set operation is rolled back after running this long"),

@@ -156,11 +156,17 @@ ExecutionResult Executor::execute_request(const Request& request, Attempt& attem
   if (!session.is_permitted(command)) [[unlikely]] {
     return refuse_before_admission(request, attempt, make_denial_error(session, command));
   }
+  if (session.is_in_subscribed_mode() && !command.flags.allows_subscribed_mode) [[unlikely]] {
+    return refuse_before_admission(request, attempt, make_subscribed_mode_error(command));
+  }
   if (session.transaction.is_open() && !command.flags.bypasses_transaction) {
     return queue_request(request, attempt);
   }
   if (std::holds_alternative<TransactionControl>(command.handler)) {
     return execute_control(request, attempt);
+  }
+  if (command.flags.is_pubsub) [[unlikely]] {
+    return execute_pubsub_request(request, attempt);
   }
   if (attempt.progress.retry_term && command.flags.requires_primary &&
       (!writer_ || attempt.progress.retry_term != node_.log.get_term())) [[unlikely]] {
@@ -448,6 +454,9 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
     (*read_handler)(context, reply);
     node_.statistics.keyspace_hit_count += context.reader.get_lookup_counts().hit_count;
     node_.statistics.keyspace_miss_count += context.reader.get_lookup_counts().miss_count;
+    if ((node_.settings.keyspace_event_flags & kMissEvents) != 0) [[unlikely]] {
+      record_misses(request);
+    }
     for (const SlotKey& key : request.keys) {
       ++node_.statistics.slots[key.get_slot().value].read_count;
     }
@@ -486,6 +495,8 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
     (*connection_handler)(context, reply);
   } else if (request.command->is_script()) {
     run_script(request, unit, attempt, reply);
+  } else if (request.command->is_publication()) {
+    run_publish(request, unit, attempt, reply);
   } else {
     // WATCH looks its keys up here. execute_watch registers them once nothing has to be repeated.
     for (const SlotKey& key : request.keys) {

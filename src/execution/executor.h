@@ -49,6 +49,7 @@ struct Attempt {
 // Returns NOPERM or NOAUTH.
 Error make_denial_error(const Session& session, const CommandSpec& command);
 Error make_forbidden_in_transaction_error(const CommandSpec& command);
+Error make_subscribed_mode_error(const CommandSpec& command);
 // Answers a request that can neither run nor be queued, and fails or ends an open transaction.
 void reject_request(const Request& request, const Error& error, TransactionQueue& transaction,
                     ReplyWriter reply);
@@ -76,6 +77,9 @@ class Executor {
   size_t get_max_reply_bytes() const { return node_.settings.clients.max_output_bytes / 2; }
   // Whether a reply of this batch depends on an expiry that is later than the log's last entry.
   bool needs_time_entry() const;
+  // The effects of the last request's notifications that bypass the log. The caller delivers them
+  // if the request has succeeded, and clears them.
+  ByteBuffer& get_immediate_notifications() { return immediate_notifications_; }
 
  private:
   // The commands that run atomically: one request, or the queue of an EXEC.
@@ -117,6 +121,13 @@ class Executor {
                         CommandStatistics& statistics);
   void run_script(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
 
+  // executor_pubsub.cpp
+  ExecutionResult execute_pubsub_request(const Request& request, Attempt& attempt);
+  void run_publish(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
+  Admission admit_message(const PublishedMessage& message, bool is_logged, const Unit& unit,
+                          const RequestProgress& progress) const;
+  void record_misses(const Request& request);
+
   // Calls `run_call`, which returns whether it must be retried, and times it if a sample is due.
   template <typename Call>
   bool sample_call(CommandStatistics& statistics, Call run_call);
@@ -151,6 +162,7 @@ class Executor {
   WorkLimiter work_limiter_{[this] { return check_execution_time(); }};
   RequestList transaction_requests_;
   UndeclaredKey undeclared_key_;
+  ByteBuffer immediate_notifications_;
 };
 
 }  // namespace slotkv

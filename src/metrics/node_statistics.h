@@ -58,6 +58,13 @@ struct SlotStatistics {
   uint64_t write_count = 0;
 };
 
+struct PubSubStatistics {
+  uint64_t delivered_message_count = 0;  // Once for each subscription.
+  uint64_t forwarded_message_count = 0;  // Once for each peer.
+  uint64_t dropped_message_count = 0;    // Not forwarded, because the peer was too far behind.
+  uint64_t evicted_subscriber_count = 0;
+};
+
 // Counters since the process started.
 struct NodeStatistics {
   MonotonicTime start_time;
@@ -85,6 +92,7 @@ struct NodeStatistics {
   std::vector<CommandStatistics> commands;  // Parallel to get_command_table.
   std::vector<SlotStatistics> slots = std::vector<SlotStatistics>(kSlotCount);
   ErrorStatistics errors;
+  PubSubStatistics pubsub;
   DurationHistogram commit_durations;             // Of batches with a log entry.
   DurationHistogram read_confirmation_durations;  // Of a primary's other batches.
   // The older sample comes first.

@@ -10,6 +10,13 @@ CommitPipeline::CommitPipeline(const NodeSettings& settings, NodeStatistics& sta
       peers_(peers),
       cluster_map_(cluster_map) {}
 
+void CommitPipeline::hold_push(ClientConnection& connection, std::string_view push) {
+  connection.held_replies.append(push);
+  (has_open_output() ? open_batch_ : batches_.back())
+      .replies.push_back(
+          {&connection, static_cast<uint32_t>(push.size()), std::nullopt, ReplyKind::kLocal});
+}
+
 void CommitPipeline::send_parts(const Endpoint& recipient, PeerChannel channel,
                                 std::span<const std::string_view> parts) {
   open_batch_.messages.push_back({recipient, channel});

@@ -37,6 +37,8 @@ class CommitPipeline : public PeerSender {
     reply.kind = result.reply_kind;
     open_batch_.has_writes |= result.reply_kind >= ReplyKind::kWrite;
   }
+  // Outputs `push` after the connection's held replies, of which there must be one.
+  void hold_push(ClientConnection& connection, std::string_view push);
   // Adds a message to the open batch.
   void send_parts(const Endpoint& recipient, PeerChannel channel,
                   std::span<const std::string_view> parts) override;

@@ -38,6 +38,10 @@ Status KeyspaceStateMachine::apply_effects(std::string_view effects) {
 
 void KeyspaceStateMachine::confirm_proposal(const LogEntry& entry) {
   keyspace_.confirm_oldest_batch();
+  if (!notifying_proposals_.empty() && notifying_proposals_.front() == entry.get_position()) {
+    notifying_proposals_.pop_front();
+    notifying_entries_.push_back(entry);
+  }
   pipeline_.handle_committed_entry(entry.get_position());
 }
 
@@ -46,11 +50,17 @@ Status KeyspaceStateMachine::apply_entry(const LogEntry& entry) {
   if (entry.get_header().type != LogEntryType::kEffects || entry.get_payload().empty()) {
     return {};
   }
-  return apply_effects(entry.get_payload());
+  SLOTKV_RETURN_IF_ERROR(apply_effects(entry.get_payload()));
+  if (keyspace_.take_notification_flag() &&
+      entry.get_header().shard_time >= min_notification_time_) {
+    notifying_entries_.push_back(entry);
+  }
+  return {};
 }
 
 void KeyspaceStateMachine::roll_back_proposals() {
   keyspace_.roll_back_batches();
+  notifying_proposals_.clear();
   pipeline_.handle_deposition();
 }
 

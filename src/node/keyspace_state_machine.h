@@ -31,6 +31,22 @@ class KeyspaceStateMachine : public StateMachine {
   void clear_state() override;
   Status apply_snapshot_chunk(std::string_view chunk) override;
 
+  // The committed entries that may have notifications. The caller delivers and removes them.
+  std::vector<LogEntry>& get_notifying_entries() { return notifying_entries_; }
+  // Notifications are ignored unless their entry is at least as late as one of these calls.
+  void enable_notifications_from(UnixTime time) {
+    min_notification_time_ = std::min(min_notification_time_, time);
+  }
+  // The last term in which this process has proposed a notification.
+  Term get_own_term() const { return own_term_; }
+  // Follows each proposal.
+  void handle_proposal(LogPosition position) {
+    if (keyspace_.take_notification_flag()) [[unlikely]] {
+      notifying_proposals_.push_back(position);
+      own_term_ = position.term;
+    }
+  }
+
  private:
   Status apply_effects(std::string_view effects);
 
@@ -39,6 +55,10 @@ class KeyspaceStateMachine : public StateMachine {
   CommitPipeline& pipeline_;
   std::function<uint64_t()> get_hash_seed_;
   bool has_hash_seed_ = false;
+  UnixTime min_notification_time_ = UnixTime::max();
+  Term own_term_;
+  std::deque<LogPosition> notifying_proposals_;
+  std::vector<LogEntry> notifying_entries_;
 };
 
 }  // namespace slotkv

@@ -39,7 +39,10 @@ struct Node::Components final : NodeControl {
         gossip(cluster_map, io.peers, random()),
         membership_check(keyspace, log, cluster_map, io.peers, statistics.run_id),
         transfers(settings.transfer, keyspace, cluster_map, pipeline, io.peers, random()),
-        services{settings, statistics, keyspace, log, cluster_map, transfers, scripts, *this, now} {
+        pubsub(cluster_map, io.peers, clients.get_subscriptions().get_filter(), statistics.pubsub,
+               statistics.run_id),
+        services{settings,  statistics, keyspace, log,   cluster_map,
+                 transfers, scripts,    pubsub,   *this, now} {
     keyspace.set_max_memory_bytes(settings.memory.max_memory_bytes);
   }
 
@@ -50,6 +53,7 @@ struct Node::Components final : NodeControl {
     totals.buffer_bytes += queued_transaction_bytes;
     return totals;
   }
+  SubscriptionTable& get_subscriptions() override { return clients.get_subscriptions(); }
   void kill_client(ClientId id) override { clients.abort_connection(id); }
   std::vector<HealthProblem> list_health_problems() const override {
     return health.list_problems();
@@ -144,12 +148,15 @@ struct Node::Components final : NodeControl {
   PlacementAdvisor advisor{settings.health, log, cluster_map};
   TopologyPublisher topology{advisor, statistics, settings.profile, keyspace, log, cluster_map};
   ScriptEngine scripts{create_lua_interpreter};
+  PubSubRouter pubsub;
   NodeServices services;
   Executor executor{services, keyspace, queued_transaction_bytes, random()};
   WaitQueue wait_queue{services, clients};
   WorkScheduler scheduler{*this};
   BackgroundJobs background_jobs{services, keyspace, scheduler, wait_queue};
-  RequestRunner request_runner{services, clients, scheduler, wait_queue, executor, pipeline};
+  Notifier notifier{services, keyspace, clients, pipeline, wait_queue};
+  RequestRunner request_runner{services, clients,  scheduler, wait_queue,
+                               executor, pipeline, notifier};
 };
 
 Node::Node(NodeSettings settings, const NodeIo& io, ClockReading now, uint64_t random_seed)
@@ -213,6 +220,8 @@ void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
       return;
     case PeerChannel::kTransfer:
       return components_->transfers.handle_message(sender, message);
+    case PeerChannel::kPubSub:
+      return components_->notifier.handle_peer_message(sender, message);
   }
 }
 
@@ -227,6 +236,9 @@ void Node::handle_peer_progress(const Endpoint& sender, PeerChannel channel) {
 void Node::handle_peer_busy(const Endpoint& sender) { components_->log.handle_peer_busy(sender); }
 
 void Node::handle_peer_disconnect(const Endpoint& peer, PeerChannel channel) {
+  if (channel == PeerChannel::kPubSub) {
+    components_->notifier.handle_peer_disconnect(peer);
+  }
   if (channel != PeerChannel::kReplication) {
     return;
   }
@@ -252,6 +264,7 @@ void Node::run_batch() {
   components.log.run_timers();
   adopt_state_changes();
   components.run_membership_check();
+  deliver_notifications();
   begin_batch();
   components.pipeline.resolve_batches(components.log, components.executor.get_admission_state(),
                                       now);
@@ -267,6 +280,7 @@ void Node::run_batch() {
   components.wait_queue.wake_connections();
 
   components.request_runner.run_requests();
+  components.notifier.flush_if_due();
   components.transfers.finish_client_batch();
   reclaim_expired_keys();
   seal_batch();
@@ -306,7 +320,11 @@ void Node::adopt_state_changes() {
   }
   // In other roles the state may be part of an uncommitted snapshot.
   const ServingRole role = components.log.get_serving_role();
-  if (role == ServingRole::kPrimary || role == ServingRole::kReplica) {
+  const bool is_serving = role == ServingRole::kPrimary || role == ServingRole::kReplica;
+  // A new process does not announce what was committed before it accepted subscribers.
+  components.state_machine.enable_notifications_from(is_serving ? UnixTime::min()
+                                                                : components.services.now.wall);
+  if (is_serving) {
     for (const SlotAssignmentUpdate& update : components.take_assignment_updates()) {
       components.cluster_map.merge_assignment({update.slot, update.slot}, update.assignment);
     }
@@ -346,11 +364,25 @@ void Node::begin_batch() {
   components.executor.begin_batch();
 }
 
+// Precedes the release of replies, so that a connection's next message cannot overtake these.
+void Node::deliver_notifications() {
+  std::vector<LogEntry>& entries = components_->state_machine.get_notifying_entries();
+  if (!entries.empty()) [[unlikely]] {
+    for (const LogEntry& entry : entries) {
+      components_->notifier.deliver_committed_entry(entry,
+                                                    components_->state_machine.get_own_term());
+    }
+    entries.clear();
+  }
+  components_->notifier.flush_if_due();
+}
+
 void Node::reclaim_expired_keys() {
   Components& components = *components_;
   if (components.can_propose()) {
     components.statistics.expired_key_count += components.reclaimer.reclaim_keys(
-        components.services.now.monotonic, components.log.get_shard_time());
+        components.services.now.monotonic, components.log.get_shard_time(),
+        components.notifier.are_expiry_subscribers_behind());
     return;
   }
   components.reclaimer.suspend_steps();
@@ -362,7 +394,9 @@ void Node::seal_batch() {
   if (!components.is_primary()) {
     SLOTKV_CHECK(effects.empty() && !components.pipeline.has_open_output());
   } else if (!effects.empty() || components.executor.needs_time_entry()) {
-    components.pipeline.seal_with_entry(components.log.propose_effects(effects), effects.size(),
+    const LogPosition position = components.log.propose_effects(effects);
+    components.state_machine.handle_proposal(position);
+    components.pipeline.seal_with_entry(position, effects.size(),
                                         components.take_assignment_updates());
     components.keyspace.seal_batch();
   } else if (components.pipeline.has_open_output()) {
@@ -382,6 +416,7 @@ MonotonicTime Node::get_next_wakeup() const {
           : MonotonicTime::max();
   return std::min({pause_end, components.log.get_next_wakeup(), components.gossip.get_next_wakeup(),
                    components.membership_check.get_next_wakeup(),
+                   components.notifier.get_next_wakeup(),
                    components.log.compute_wakeup(components.transfers.get_next_wakeup()),
                    components.clients.get_next_wakeup(), components.wait_queue.get_next_wakeup(),
                    components.pipeline.get_next_wakeup(), components.reclaimer.get_next_wakeup(),

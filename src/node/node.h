@@ -81,6 +81,7 @@ class Node final : public ClientReceiver {
 
   void adopt_state_changes();
   void begin_batch();
+  void deliver_notifications();
   void reclaim_expired_keys();
   void seal_batch();
   void transfer_leadership_if_stopping();

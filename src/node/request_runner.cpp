@@ -16,13 +16,15 @@ bool may_write(const Request& request) {
 }  // namespace
 
 RequestRunner::RequestRunner(NodeServices& node, ClientTable& clients, WorkScheduler& scheduler,
-                             WaitQueue& wait_queue, Executor& executor, CommitPipeline& pipeline)
+                             WaitQueue& wait_queue, Executor& executor, CommitPipeline& pipeline,
+                             Notifier& notifier)
     : node_(node),
       clients_(clients),
       scheduler_(scheduler),
       wait_queue_(wait_queue),
       executor_(executor),
-      pipeline_(pipeline) {}
+      pipeline_(pipeline),
+      notifier_(notifier) {}
 
 void RequestRunner::run_requests() {
   scheduler_.begin_iteration(clients_.get_ready_connections(), node_.now.monotonic);
@@ -233,8 +235,9 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
 
   const size_t reply_offset = attempt.output.size();
   const ExecutionResult result = executor_.execute_request(request, attempt);
-  if (const std::string_view output = attempt.output.get_view();
-      output.size() > reply_offset && output[reply_offset] == '-') [[unlikely]] {
+  const std::string_view output = attempt.output.get_view();
+  const bool is_error = output.size() > reply_offset && output[reply_offset] == '-';
+  if (is_error) [[unlikely]] {
     node_.statistics.errors.record_error(output.substr(reply_offset + 1));
   }
   if (!shared_values_.empty()) [[unlikely]] {
@@ -245,6 +248,10 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
     hold_reply(connection, reply_offset, result);
   }
   clients_.charge_output(connection);
+  if (!executor_.get_immediate_notifications().empty()) [[unlikely]] {
+    finish_notifications(result.wait_reason == WaitReason::kNone && !result.is_refused &&
+                         !is_error);
+  }
   client_request_count_ += connection.is_import_source ? 0 : 1;
   if (connection.is_import_source ||
       (request.command != nullptr && request.command->flags.requires_primary)) {
@@ -263,6 +270,23 @@ void RequestRunner::hold_reply(ClientConnection& connection, size_t reply_offset
     connection.held_replies.clear();
   } else {
     pipeline_.hold_reply(connection, connection.held_replies.size() - reply_offset, result);
+  }
+}
+
+void RequestRunner::finish_notifications(bool has_succeeded) {
+  constexpr uint64_t kMaxUntimedDeliveryCount = 16;
+  ByteBuffer& effects = executor_.get_immediate_notifications();
+  const uint64_t old_delivery_count = node_.statistics.pubsub.delivered_message_count;
+  if (has_succeeded) {
+    notifier_.deliver_immediate(effects.get_view());
+  }
+  effects.clear();
+  if (effects.capacity() > kMiB) {
+    effects.shrink_to_fit();
+  }
+  if (node_.statistics.pubsub.delivered_message_count >
+      old_delivery_count + kMaxUntimedDeliveryCount) {
+    executor_.start_timing();
   }
 }
 

@@ -6,6 +6,7 @@
 #include "clients/wait_queue.h"
 #include "execution/executor.h"
 #include "node/commit_pipeline.h"
+#include "node/notifier.h"
 #include "node/work_scheduler.h"
 
 namespace slotkv {
@@ -17,7 +18,8 @@ namespace slotkv {
 class RequestRunner {
  public:
   RequestRunner(NodeServices& node, ClientTable& clients, WorkScheduler& scheduler,
-                WaitQueue& wait_queue, Executor& executor, CommitPipeline& pipeline);
+                WaitQueue& wait_queue, Executor& executor, CommitPipeline& pipeline,
+                Notifier& notifier);
 
   // Runs requests for a bounded time. Connections with more stay in the scheduler.
   void run_requests();
@@ -47,6 +49,7 @@ class RequestRunner {
                                   uint64_t end_offset);
   // Passes on the reply that starts at `reply_offset` of the held replies.
   void hold_reply(ClientConnection& connection, size_t reply_offset, const ExecutionResult& result);
+  void finish_notifications(bool has_succeeded);
   void report_protocol_error(ClientConnection& connection);
 
   NodeServices& node_;
@@ -55,6 +58,7 @@ class RequestRunner {
   WaitQueue& wait_queue_;
   Executor& executor_;
   CommitPipeline& pipeline_;
+  Notifier& notifier_;
   uint64_t client_request_count_ = 0;
   Duration last_bulk_duration_{};
 

@@ -96,6 +96,9 @@ class ReplyWriter {
   void write_array_header(size_t element_count) {
     write_header('*', static_cast<int64_t>(element_count));
   }
+  void write_push_header(size_t element_count) {
+    write_header(is_resp3() ? '>' : '*', static_cast<int64_t>(element_count));
+  }
   void write_set_header(size_t element_count) {
     write_header(is_resp3() ? '~' : '*', static_cast<int64_t>(element_count));
   }

@@ -52,6 +52,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   }
   void close_client(ClientId id) override;
   std::vector<ClientSummary> list_clients() const override { return connections_.list_clients(); }
+  SubscriptionTable& get_subscriptions() override { return connections_.get_subscriptions(); }
   void kill_client(ClientId id) override { connections_.abort_connection(id); }
 
   void run_maintenance();

@@ -1,18 +1,13 @@
 #pragma once
 
-#include <boost/intrusive/list.hpp>
 
 #include "proxy/pending_request.h"
 #include "proxy/resp_text.h"
+#include "util/auto_unlink_list.h"
 
 namespace slotkv {
 
 class RequestPipeline;
-
-using AutoUnlinkHook =
-    boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
-template <typename Element>
-using AutoUnlinkList = boost::intrusive::list<Element, boost::intrusive::constant_time_size<false>>;
 
 // One client's use of a stream, while it has unanswered requests or watched keys in a shard. It
 // divides the node's output among those requests.

@@ -95,7 +95,7 @@ Result<Request> resolve_call(lua_State* lua, LuaRuntime& runtime) {
   if (const Session& session = runtime.context->session; !session.is_permitted(*command)) {
     return make_error("ERR ACL failure in script: {}", session.describe_denial(*command));
   }
-  if (runtime.is_read_only && command->is_write()) {
+  if (runtime.is_read_only && (command->is_write() || command->is_publication())) {
     return Error{"ERR Write commands are not allowed from read-only scripts."};
   }
   return Request{command, arguments, runtime.call_keys};

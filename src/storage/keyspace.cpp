@@ -97,6 +97,9 @@ void Keyspace::append_event(KeyEvent event, std::string_view key) {
 }
 
 void Keyspace::record_expiry(const Entry& entry) {
+if (event_classes_ == 0 || has_expired_while_staged(entry.get_key(), entry.get_deadline())) {
+return;
+}
   if (entry.get_deadline() == entry.get_key_deadline()) {
     return record_event(KeyEvent::kExpired, entry.get_key());
   }
@@ -104,8 +107,28 @@ void Keyspace::record_expiry(const Entry& entry) {
   record_event(KeyEvent::kDel, entry.get_key());
 }
 
-void Keyspace::record_field_expiry(std::string_view key, UnixTime /*deadline*/) {
-  record_event(KeyEvent::kHexpired, key);
+void Keyspace::record_field_expiry(std::string_view key, UnixTime deadline) {
+if (!has_expired_while_staged(key, deadline)) {
+record_event(KeyEvent::kHexpired, key);
+}
+}
+
+bool Keyspace::has_expired_while_staged(std::string_view key, UnixTime deadline) const {
+const auto entry = import_times_.empty() ? import_times_.end() : import_times_.find(compute_slot(key));
+return entry != import_times_.end() && deadline <= entry->second;
+}
+
+void Keyspace::suppress_staged_expiries(const SlotSet& slots, UnixTime now) {
+  if (!records_events(kExpiredEvents)) {
+    return;
+  }
+  constexpr size_t kKeysPerStep = 4096;
+  while (reclaim_expired_keys(now, kKeysPerStep) &&
+         open_effects_.size() < kMaxUnitEffectBytes / 2) {
+  }
+  for (const Slot slot : slots.list_slots()) {
+    import_times_[slot] = now;
+  }
 }
 
 bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count) {
@@ -198,6 +221,7 @@ void Keyspace::roll_back_batches() {
     state_.watches.signal_all_keys();
   }
   state_.undo_log.roll_back_batches();
+  import_times_.clear();
   open_effects_.clear();
   streams_.close_open_batch();
   streams_.break_streams("the node has lost its leadership or discarded its state");

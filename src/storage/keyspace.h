@@ -133,6 +133,9 @@ class Keyspace {
     }
   }
   void record_notification(const Effect& effect);
+  // Precedes the publication of an import into `slots`. Its keys that are expired at `now` were
+  // never visible, so their deletion is not announced. That of the served keys is announced first.
+  void suppress_staged_expiries(const SlotSet& slots, UnixTime now);
   // Returns whether a notification was recorded or applied since the last call.
   bool take_notification_flag() { return std::exchange(state_.has_new_notifications, false); }
 
@@ -232,6 +235,7 @@ class Keyspace {
   void record_field_expiry(std::string_view key, UnixTime deadline);
   // Precedes the deletion or replacement of the served, expired `entry`.
   void record_expiry(const Entry& entry);
+  bool has_expired_while_staged(std::string_view key, UnixTime deadline) const;
 
   // Each of `hashes` is live and has expired fields.
   void reclaim_expired_fields(std::span<const Entry* const> hashes, UnixTime now,
@@ -260,6 +264,7 @@ class Keyspace {
   ByteBuffer open_effects_;
   KeyEventFlags event_classes_ = 0;
   StreamRegistry streams_;
+  std::map<Slot, UnixTime> import_times_;        // See suppress_staged_expiries.
   std::vector<const Entry*> reclaimed_entries_;  // Kept for its capacity.
   size_t new_field_deadline_count_ = 0;          // Since the last reclaim_expired_keys.
 };

@@ -37,6 +37,7 @@ void publish_import(TransferContext& context, const ImportJob& job) {
   Keyspace& keyspace = context.keyspace;
   const StagingId staging_id = get_staging_id(job.number);
   const KeyCounters counters = keyspace.get_staging_counters(staging_id);
+  keyspace.suppress_staged_expiries(job.slots, context.environment.shard_time);
   MergeConflicts conflicts;
   for (const Slot slot : job.slots.list_slots()) {
     if (const SlotStatus status = keyspace.get_slot_status(slot);

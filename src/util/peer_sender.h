@@ -15,8 +15,8 @@ inline constexpr size_t kMaxPeerMessageBytes = kGiB;
 
 // Selects the receiving state machine. Each channel has its own connection, so bulk data does not
 // delay log replication.
-enum class PeerChannel : uint8_t { kReplication, kSnapshot, kGossip, kTransfer };
-inline constexpr size_t kPeerChannelCount = 4;
+enum class PeerChannel : uint8_t { kReplication, kSnapshot, kGossip, kTransfer, kPubSub };
+inline constexpr size_t kPeerChannelCount = 5;
 
 // Sends messages to other nodes. A message arrives whole or not at all, and may be delayed, lost,
 // duplicated or reordered. Sending never blocks and never calls back into the sender.

@@ -17,6 +17,7 @@ GROUP_TITLES = {
     "generic": "Keys and expiry",
     "transactions": "Transactions",
     "scripting": "Scripts",
+    "pubsub": "Pub/sub",
     "connection": "Connections",
     "server": "Server",
     "cluster": "Cluster, migration and import",

@@ -22,7 +22,7 @@ struct SentMessage {
   std::string bytes;
 };
 
-// Writes, a replica read, a migration, a failover and a snapshot for an empty disk.
+// A message, writes, a replica read, a migration, a failover and a snapshot for an empty disk.
 void run_scenario(const std::function<void(SentMessage&)>& edit_message) {
   Cluster cluster({.shard_count = 2, .settings = {.replication = {.max_backlog_bytes = 256}}});
   Network& network = cluster.get_network();
@@ -39,6 +39,10 @@ void run_scenario(const std::function<void(SentMessage&)>& edit_message) {
   const Machine& target = *cluster.get_shards()[1].machines[0];
   BlockingClient primary = cluster.connect_to(source);
   BlockingClient replica = cluster.connect_to(*cluster.get_shards()[0].machines[1]);
+  BlockingClient subscriber = cluster.connect_to(*cluster.get_shards()[1].machines[1]);
+  subscriber.send_command({"PSUBSCRIBE", "news*"});
+  primary.send_command({"CONFIG", "SET", "notify-keyspace-events", "KEA"});
+  primary.send_command({"PUBLISH", "news", "message"});
   primary.send_command({"SET", get_hash_tag(Slot{0}), "value", "EX", "100"});
   primary.send_command({"HSET", get_hash_tag(Slot{1}), "field", "value"});
   primary.send_command({"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "0", "0", "NODE",

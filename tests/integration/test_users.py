@@ -91,10 +91,11 @@ def test_each_role_is_denied_exactly_its_commands(primary, connect_as):
     denied = {user: list_denied_commands(connect_as(user), commands) for user in ROLES}
     scripting = {name for name in commands if name.startswith(("eval", "script|"))}
     keyed = select_by_flag("write") | select_by_flag("readonly") | scripting | {"watch"}
+    keyed |= select_by_flag("pubsub")
 
     assert denied["ops"] == list_denied_commands(connect_as("default"), commands) == set()
     assert denied["shop"] == select_by_flag("admin") | {"flushall", "flushdb"}
-    assert denied["reports"] == denied["shop"] | select_by_flag("write")
+    assert denied["reports"] == denied["shop"] | select_by_flag("write") | {"publish", "spublish"}
     assert denied["exporter"] == (denied["shop"] | keyed) - INSPECTING_COMMANDS
     unauthenticated = list_denied_commands(connect_as(), commands, "NOAUTH")
     assert set(commands) - unauthenticated == {"auth", "quit", "reset"}

@@ -28,6 +28,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kUpgrade, "upgrade", 0.15},
     {kLowMemory, "low-memory", 0.2},
     {kSlotGroup, "slot-group"},
+    {kPubSub, "pubsub", 0.25},
     {kKillProcess, "kill-process"},
     {kStopProcess, "stop-process"},
     {kPauseProcess, "pause-process"},
@@ -79,6 +80,7 @@ constexpr auto kConflicts = std::to_array<std::pair<Feature, Feature>>({
     // A flush deletes their keys.
     {kFlush, kImport},
     {kFlush, kScan},
+    {kFlush, kPubSub},
     {kFlush, kReadAtDeadline},
     // Their writes must not be refused.
     {kLowMemory, kSingleFault},

@@ -24,6 +24,7 @@ enum class Feature : uint8_t {
   kImport,
   kLowMemory,
   kManualMove,
+  kPubSub,
   kReadAtDeadline,
   kReplaceNode,
   kScan,

@@ -50,10 +50,12 @@ class SeedRunner {
         total_.unknown_operation_count, total_.slot_handoff_count, total_.published_import_count,
         total_.rolled_back_import_count, total_.fault_count);
     fmt::print(
-        "scans: {}; node replacements: {}; forced recoveries: {}; upgraded shards: {}; longest "
+        "scans: {}; messages: {}; node replacements: {}; forced recoveries: {}; upgraded shards: "
+        "{}; longest "
         "outage under a single fault: {} ms\n",
-        total_.scan_count, total_.replacement_count, total_.forced_recovery_count,
-        total_.upgraded_shard_count, total_.longest_single_fault_outage / 1ms);
+        total_.scan_count, total_.delivered_message_count, total_.replacement_count,
+        total_.forced_recovery_count, total_.upgraded_shard_count,
+        total_.longest_single_fault_outage / 1ms);
     fmt::print(
         "agents: {} shared writes, {} held acknowledgements, {} ticks; streams: {} recovered, {} "
         "missing\n",

@@ -59,6 +59,12 @@ void Network::reset_links(Machine& machine) {
   for (const auto& [endpoint, other] : machines_) {
     if (other != &machine) {
       send_reset(machine, *other, PeerChannel::kReplication);
+      if (last_arrival_times_.contains(
+              {{machine.get_index(), other->get_index()}, PeerChannel::kPubSub}) ||
+          last_arrival_times_.contains(
+              {{other->get_index(), machine.get_index()}, PeerChannel::kPubSub})) {
+        send_reset(machine, *other, PeerChannel::kPubSub);
+      }
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <cstdio>
 
+#include "pubsub/event_settings.h"
 #include "simulation/cluster_inspector.h"
 #include "simulation/data_client.h"
 #include "simulation/expiry_probe.h"
@@ -11,6 +12,7 @@
 #include "simulation/node_replacement.h"
 #include "simulation/operation_generator.h"
 #include "simulation/operator.h"
+#include "simulation/pubsub_client.h"
 #include "simulation/scan_client.h"
 #include "simulation/table_operations.h"
 #include "util/log.h"
@@ -68,6 +70,9 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
   if (features.contains(Feature::kLowMemory)) {
     settings.memory.max_memory_bytes =
         settings.memory.import_budget_bytes + draw_size(16 * kKiB, 4);
+  }
+  if (features.contains(Feature::kPubSub)) {
+    settings.keyspace_event_flags = *parse_event_flags(random.draw_boolean(0.5) ? "Ex" : "KEAnm");
   }
   if (features.contains(Feature::kUpgrade)) {
     settings.replication.initial_format_version = kFormatVersion1;
@@ -219,6 +224,11 @@ class Scenario {
     world_.run_for(kFaultPhase);
     if (const Status status = wait_for_convergence()) {
       Auditor(cluster_, history_).audit_keys();
+      if (pubsub_client_) {
+        pubsub_client_->check_deliveries(scheduler_->count_faults() > 0 ||
+                                         features_.contains(Feature::kReplaceNode) ||
+                                         features_.contains(Feature::kUpgrade));
+      }
     } else {
       world_.report_violation("the cluster does not recover: " + status.get_error().message);
     }
@@ -259,6 +269,9 @@ class Scenario {
     }
     if (features_.contains(Feature::kScan)) {
       scan_client_.emplace(cluster_, end_time, get_scanned_slot());
+    }
+    if (features_.contains(Feature::kPubSub)) {
+      pubsub_client_.emplace(cluster_, end_time, get_scanned_slot());
     }
     // A replica that is cut off needs one clock that is not slow.
     if (features_.contains(Feature::kReadAtDeadline) &&
@@ -338,6 +351,7 @@ class Scenario {
       coverage.agent += machine.get_agent_coverage();
     }
     coverage.fault_count = scheduler_->count_faults();
+    coverage.delivered_message_count = pubsub_client_ ? pubsub_client_->count_deliveries() : 0;
     coverage.scan_count = scan_client_ ? scan_client_->count_iterations() : 0;
     coverage.replacement_count =
         std::ranges::count_if(replacements_, &NodeReplacement::has_replaced_node);
@@ -364,6 +378,7 @@ class Scenario {
   std::deque<DataClient> data_clients_;
   std::deque<ImportSource> import_sources_;
   std::optional<ScanClient> scan_client_;
+  std::optional<PubSubClient> pubsub_client_;
   std::optional<ExpiryProbe> expiry_probe_;
   std::optional<Operator> operator_;
   std::deque<NodeReplacement> replacements_;
@@ -383,6 +398,7 @@ Coverage& Coverage::operator+=(const Coverage& other) {
   rolled_back_import_count += other.rolled_back_import_count;
   fault_count += other.fault_count;
   scan_count += other.scan_count;
+  delivered_message_count += other.delivered_message_count;
   replacement_count += other.replacement_count;
   forced_recovery_count += other.forced_recovery_count;
   upgraded_shard_count += other.upgraded_shard_count;

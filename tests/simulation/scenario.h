@@ -20,6 +20,7 @@ struct Coverage {
   uint64_t rolled_back_import_count = 0;
   uint64_t fault_count = 0;
   uint64_t scan_count = 0;
+  uint64_t delivered_message_count = 0;
   uint64_t replacement_count = 0;
   uint64_t forced_recovery_count = 0;
   uint64_t upgraded_shard_count = 0;

@@ -141,13 +141,18 @@ void Socket::receive_replies(std::string_view bytes) {
     if (status == client::ReplyParseStatus::kIncomplete) {
       return;
     }
-    if (status == client::ReplyParseStatus::kMalformed || pending_.empty()) {
+    if (status == client::ReplyParseStatus::kMalformed || (pending_.empty() && !push_handler_)) {
       world_.report_violation(
           format_text("{} sent a malformed or unrequested reply", machine_.get_name()));
       return close_socket();
     }
-    pending_.front().replies.push_back(client::copy_reply(parser_.get_reply()));
+    Reply reply = client::copy_reply(parser_.get_reply());
     unparsed_replies_.consume_front(parser_.get_reply_size());
+    if (pending_.empty()) {
+      push_handler_(reply);
+      continue;
+    }
+    pending_.front().replies.push_back(std::move(reply));
     if (pending_.front().replies.size() == pending_.front().reply_count) {
       complete_oldest_request();
     }

@@ -37,6 +37,10 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void set_byte_handler(std::function<void(std::string_view)> handler) {
     byte_handler_ = std::move(handler);
   }
+  // Receives the replies that no request awaits, which are otherwise violations.
+  void set_push_handler(std::function<void(const Reply&)> handler) {
+    push_handler_ = std::move(handler);
+  }
   void end_output();
   void close_socket();
   // While the client does not read, the server can send nothing.
@@ -80,6 +84,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::deque<PendingRequest> pending_;
   std::function<void(std::string_view)> byte_handler_;
   uint64_t completed_count_ = 0;
+  std::function<void(const Reply&)> push_handler_;
 };
 
 }  // namespace slotkv::simulation

@@ -41,7 +41,10 @@ Result<size_t> set_fields(WriteContext& context) {
     return make_arity_error(context.arguments[0]);
   }
   SLOTKV_RETURN_IF_ERROR(find_hash(context));
-  return context.writer.set_hash_fields(context.keys[0], context.arguments.subspan(2));
+  const size_t added_count =
+      context.writer.set_hash_fields(context.keys[0], context.arguments.subspan(2));
+  context.writer.record_event(KeyEvent::kHset, context.keys[0]);
+  return added_count;
 }
 
 // HSET key field value [field value ...]
@@ -63,6 +66,7 @@ void execute_hsetnx(WriteContext& context, ReplyWriter& reply) {
     return reply.write_integer(0);
   }
   context.writer.set_hash_field(context.keys[0], context.arguments[2], context.arguments[3]);
+  context.writer.record_event(KeyEvent::kHset, context.keys[0]);
   reply.write_integer(1);
 }
 
@@ -72,6 +76,9 @@ void execute_hdel(WriteContext& context, ReplyWriter& reply) {
   size_t deleted_count = 0;
   for (const std::string_view name : context.arguments.subspan(2)) {
     deleted_count += context.writer.delete_hash_field(context.keys[0], name);
+  }
+  if (deleted_count > 0) {
+    context.writer.record_removal_event(KeyEvent::kHdel, context.keys[0]);
   }
   reply.write_count(deleted_count);
 }
@@ -84,9 +91,13 @@ void execute_hgetdel(WriteContext& context, ReplyWriter& reply) {
   }
   SLOTKV_REPLY_IF_ERROR(find_hash(context), reply);
   reply.write_array_header(names.size());
+  bool has_deleted = false;
   for (const std::string_view name : names) {
     write_field_value(context.writer, context.writer.find_key(context.keys[0]), name, reply);
-    context.writer.delete_hash_field(context.keys[0], name);
+    has_deleted |= context.writer.delete_hash_field(context.keys[0], name);
+  }
+  if (has_deleted) {
+    context.writer.record_removal_event(KeyEvent::kHdel, context.keys[0]);
   }
 }
 
@@ -100,6 +111,7 @@ void execute_hincrby(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const int64_t sum, add_integers(value, increment), reply);
   context.writer.set_hash_field(context.keys[0], context.arguments[2], IntegerText(sum).get_view(),
                                 field.deadline);
+  context.writer.record_event(KeyEvent::kHincrby, context.keys[0]);
   reply.write_integer(sum);
 }
 
@@ -116,6 +128,7 @@ void execute_hincrbyfloat(WriteContext& context, ReplyWriter& reply) {
                          parse_long_double(field.value, "ERR hash value is not a float"), reply);
   SLOTKV_ASSIGN_OR_REPLY(const std::string sum, format_float_sum(value, increment), reply);
   context.writer.set_hash_field(context.keys[0], context.arguments[2], sum, field.deadline);
+  context.writer.record_event(KeyEvent::kHincrbyfloat, context.keys[0]);
   reply.write_bulk_string(sum);
 }
 

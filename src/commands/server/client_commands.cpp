@@ -23,10 +23,15 @@ std::string format_local_address(const ConnectionContext& context) {
 
 std::string format_client_flags(const Session& session) {
   std::string flags;
+  flags += session.subscriber != nullptr ? "P" : "";
   flags += session.transaction.is_open() ? "x" : "";
   flags += session.is_closing ? "c" : "";
   flags += session.allows_replica_reads ? "r" : "";
   return flags.empty() ? "N" : flags;
+}
+
+size_t count_subscriptions(const Session& session, SubscriptionKind kind) {
+  return session.subscriber != nullptr ? session.subscriber->count_subscriptions(kind) : 0;
 }
 
 // Clients parse the fields that are constant here, so they are present.
@@ -36,10 +41,13 @@ std::string format_client(const ConnectionContext& context, const ClientSummary&
   std::string line =
       format_text("id={} addr={} laddr={} name={} ", session.id.value, session.remote_address,
                   format_local_address(context), session.name);
-  line += format_text("age={} idle={} flags={} db=0 sub=0 psub=0 ssub=0 ",
+  line += format_text("age={} idle={} flags={} db=0 sub={} psub={} ssub={} ",
                       get_elapsed_seconds(context, session.connect_time),
                       get_elapsed_seconds(context, session.last_request_time),
-                      format_client_flags(session));
+                      format_client_flags(session),
+                      count_subscriptions(session, SubscriptionKind::kChannel),
+                      count_subscriptions(session, SubscriptionKind::kPattern),
+                      count_subscriptions(session, SubscriptionKind::kShardChannel));
   line +=
       format_text("multi={} watch={} ",
                   transaction.is_open() ? static_cast<int64_t>(transaction.count_requests()) : -1,
@@ -62,6 +70,7 @@ struct ClientFilter {
   std::optional<std::string_view> name;
   std::optional<std::string_view> library_name;
   std::optional<std::string_view> library_version;
+  std::optional<bool> is_subscriber;
   int64_t min_age_seconds = 0;
   int64_t min_idle_seconds = 0;
   bool skips_caller = false;
@@ -72,6 +81,7 @@ struct ClientFilter {
            (ids.empty() || ids.contains(session.id)) &&
            (!remote_address || remote_address == session.remote_address) &&
            (!user_name || user_name == session.user_name) && (!name || name == session.name) &&
+           (!is_subscriber || is_subscriber == (session.subscriber != nullptr)) &&
            (!library_name || library_name == session.library_name) &&
            (!library_version || library_version == session.library_version) &&
            get_elapsed_seconds(context, session.connect_time) >= min_age_seconds &&
@@ -89,13 +99,14 @@ Status consume_client_ids(OptionReader& reader, ClientFilter& filter) {
   return {};
 }
 
-// Peers use their own port, so every client has the type "normal".
+// Peers use their own port, so every client has the type "normal" or "pubsub".
 Status apply_type_filter(std::string_view type_name, ClientFilter& filter) {
   const std::string type = to_lower_case(type_name);
-  if (type == "master" || type == "primary" || type == "slave" || type == "replica" ||
-      type == "pubsub") {
+  if (type == "master" || type == "primary" || type == "slave" || type == "replica") {
     filter.matches_nothing = true;
-  } else if (type != "normal") {
+  } else if (type == "normal" || type == "pubsub") {
+    filter.is_subscriber = type == "pubsub";
+  } else {
     return make_error("ERR Unknown client type '{}'", sanitize_text(type_name));
   }
   return {};

@@ -28,6 +28,7 @@ std::vector<std::string_view> list_flags(const CommandSpec& command) {
                        {"readonly", is_read(command)},
                        {"denyoom", command.flags.grows_memory},
                        {"admin", command.flags.is_admin},
+                       {"pubsub", command.flags.is_pubsub},
                        {"noscript", !command.is_allowed_in_script()},
                        {"fast", command.flags.is_fast},
                        {"no_auth", command.flags.allows_unauthenticated},
@@ -63,7 +64,7 @@ void begin_key_specification(const CommandSpec& command, int first_index, ReplyW
   reply.write_map_header(3);
   reply.write_bulk_string("flags");
   const bool may_write = command.is_write() || (command.is_script() && !is_read(command));
-  write_name_set({may_write ? "RW" : "RO"}, "", reply);
+  write_name_set({command.flags.is_pubsub ? "not_key" : may_write ? "RW" : "RO"}, "", reply);
   write_key_search_step("begin_search", "index", {{"index", first_index}}, reply);
 }
 
@@ -127,6 +128,7 @@ std::vector<CommandSpec> list_top_level_commands() {
 std::vector<std::string_view> list_acl_categories(const CommandSpec& command) {
   return select_names({{"read", is_read(command)},
                        {"write", command.is_write()},
+                       {"pubsub", command.flags.is_pubsub},
                        {"admin", command.flags.is_admin},
                        {"fast", command.flags.is_fast},
                        {"slow", !command.flags.is_fast}});

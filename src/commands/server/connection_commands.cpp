@@ -119,6 +119,11 @@ void execute_ping(ConnectionContext& context, ReplyWriter& reply) {
   if (context.arguments.size() > 2) {
     return reply.write_error(make_arity_error("ping"));
   }
+  if (context.session.is_in_subscribed_mode()) {
+    reply.write_array_header(2);
+    reply.write_bulk_string("pong");
+    return reply.write_bulk_string(context.arguments.size() == 2 ? context.arguments[1] : "");
+  }
   context.arguments.size() == 2 ? reply.write_bulk_string(context.arguments[1])
                                 : reply.write_simple_string("PONG");
 }
@@ -137,6 +142,7 @@ void execute_select(ConnectionContext& context, ReplyWriter& reply) {
 void execute_reset(ConnectionContext& context, ReplyWriter& reply) {
   Session& session = context.session;
   session.transaction.reset();
+  session.subscriber.reset();
   session.resp_version = RespVersion::kResp2;
   session.reset_user(context.settings.credentials);
   session.allows_replica_reads = false;
@@ -166,19 +172,22 @@ void execute_readwrite(ConnectionContext& context, ReplyWriter& reply) {
 void execute_asking(ConnectionContext& /*context*/, ReplyWriter& reply) { reply.write_ok(); }
 
 constexpr CommandFlags kStateless{.is_fast = true};
+constexpr CommandFlags kPingFlags{.is_fast = true, .allows_subscribed_mode = true};
 constexpr CommandFlags kStartsSession{.is_fast = true,
                                       .allows_unauthenticated = true,
                                       .forbids_transaction = true,
                                       .has_secret_arguments = true};
-constexpr CommandFlags kEndsSession{
-    .is_fast = true, .allows_unauthenticated = true, .bypasses_transaction = true};
+constexpr CommandFlags kEndsSession{.is_fast = true,
+                                    .allows_unauthenticated = true,
+                                    .bypasses_transaction = true,
+                                    .allows_subscribed_mode = true};
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"asking", 1, execute_asking, {}, kStateless, "Accepted for compatibility. Has no effect."},
     {"auth", -2, execute_auth, {}, kStartsSession, "Authenticates the connection."},
     {"echo", 2, execute_echo, {}, kStateless, "Returns its argument."},
     {"hello", -1, execute_hello, {}, kStartsSession, "Selects RESP2 or RESP3 and authenticates."},
-    {"ping", -1, execute_ping, {}, kStateless, "Returns PONG or its argument."},
+    {"ping", -1, execute_ping, {}, kPingFlags, "Returns PONG or its argument."},
     {"quit", -1, execute_quit, {}, kEndsSession, "Closes the connection."},
     {"readonly", 1, execute_readonly, {}, kChangesSession, "Enables reads on a replica."},
     {"readwrite", 1, execute_readwrite, {}, kChangesSession, "Disables reads on a replica."},

@@ -60,6 +60,7 @@ void add_clients_section(const NodeServices& node, InfoText& info) {
   info.add_number("connected_clients", totals.client_count);
   info.add_number("maxclients", node.settings.clients.max_client_count);
   info.add_number("blocked_clients", totals.waiting_client_count);
+  info.add_number("pubsub_clients", node.control.get_subscriptions().count_subscribers());
 }
 
 void add_memory_section(const NodeServices& node, InfoText& info) {
@@ -110,6 +111,16 @@ void add_stats_section(const NodeServices& node, InfoText& info) {
   info.add_number("keyspace_hits", statistics.keyspace_hit_count);
   info.add_number("keyspace_misses", statistics.keyspace_miss_count);
   info.add_number("evicted_clients", statistics.evicted_connection_count);
+  const SubscriptionTable& subscriptions = node.control.get_subscriptions();
+  info.add_number("pubsub_channels", subscriptions.count_topics(SubscriptionKind::kChannel));
+  info.add_number("pubsub_patterns", subscriptions.count_topics(SubscriptionKind::kPattern));
+  info.add_number("pubsubshard_channels",
+                  subscriptions.count_topics(SubscriptionKind::kShardChannel));
+  info.add_number("pubsub_delivered_messages", statistics.pubsub.delivered_message_count);
+  info.add_number("pubsub_forwarded_messages", statistics.pubsub.forwarded_message_count);
+  info.add_number("pubsub_dropped_messages", statistics.pubsub.dropped_message_count);
+  info.add_number("client_output_buffer_limit_disconnections",
+                  statistics.pubsub.evicted_subscriber_count);
   info.add_number("total_error_replies", statistics.errors.count_errors());
   info.add_number("eventloop_cycles", statistics.batch_count);
   info.add_number("total_redirects", statistics.redirect_count);

@@ -49,8 +49,8 @@ constexpr auto kFieldsByKind = std::to_array<uint16_t>({
     kName,                                    // kDeleteRecord
     kKey | kValue | kType | kIndex | kCount,  // kAddElements
     kKey | kIndex,                            // kKeyEvent
-    kName | kValue,                           // kMessage
-    kName | kValue,                           // kShardMessage
+    kName | kValue | kIndex,                  // kMessage
+    kName | kValue | kIndex,                  // kShardMessage
     kKey | kValue | kIndex | kCount,          // kSpliceString
     kKey | kValue | kType,                    // kSetExpiringHash
     kKey | kName | kValue | kType,            // kSetExpiringField

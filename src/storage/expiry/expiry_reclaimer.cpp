@@ -5,15 +5,21 @@
 namespace slotkv {
 namespace {
 
-constexpr Duration kIdleInterval = 50ms;
+constexpr Milliseconds kIdleInterval = 50ms;
 constexpr Duration kBacklogInterval = 500us;
+constexpr Duration kThrottledBacklogInterval = 20ms;
+constexpr Duration kNotificationInterval =
+    5ms;  // Replaces kIdleInterval while deletions are announced.
 constexpr uint64_t kBacklogKeysPerStep = 512;
 constexpr uint64_t kMaxKeysPerStep = 4096;
 
 }  // namespace
 
-uint64_t ExpiryReclaimer::reclaim_keys(MonotonicTime now, UnixTime shard_time) {
+uint64_t ExpiryReclaimer::reclaim_keys(MonotonicTime now, UnixTime shard_time, bool is_throttled) {
   if (now < next_step_time_) {
+    if (keyspace_.records_events(kExpiredEvents)) {
+      next_wakeup_ = next_step_time_;  // The batch may have set an earlier deadline.
+    }
     return 0;
   }
   const KeyCounters old_counters = keyspace_.get_served_counters();
@@ -23,7 +29,17 @@ uint64_t ExpiryReclaimer::reclaim_keys(MonotonicTime now, UnixTime shard_time) {
   const bool has_backlog = keyspace_.reclaim_expired_keys(
       shard_time, std::min(kBacklogKeysPerStep + added_count, kMaxKeysPerStep));
   const KeyCounters counters = keyspace_.get_served_counters();
-  next_step_time_ = now + (has_backlog ? kBacklogInterval : kIdleInterval);
+  if (has_backlog) {
+    next_wakeup_ = next_step_time_ =
+        now + (is_throttled ? kThrottledBacklogInterval : kBacklogInterval);
+  } else if (keyspace_.records_events(kExpiredEvents)) {
+    next_step_time_ = now + kNotificationInterval;
+    next_wakeup_ = keyspace_.may_expire_keys_by(shard_time + kIdleInterval) ? next_step_time_
+                                                                            : now + kIdleInterval;
+  } else {
+    next_step_time_ = now + kIdleInterval;
+    next_wakeup_ = MonotonicTime::max();
+  }
   backlog_expiring_count_ = has_backlog ? std::optional(counters.expiring_key_count) : std::nullopt;
   return old_counters.key_count - counters.key_count;
 }

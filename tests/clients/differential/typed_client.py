@@ -33,7 +33,7 @@ class TypedClient(Client):
             return TypedReply(marker + text)
         if marker in "$=":
             return TypedReply(marker, self._read_string(int(text)))
-        if marker in "*~%":
+        if marker in "*~%>":
             count = int(text) * (2 if marker == "%" else 1)
             return TypedReply(marker, elements=tuple(self.read_reply() for _ in range(count)))
         return TypedReply(marker, text)

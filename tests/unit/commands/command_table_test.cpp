@@ -47,12 +47,14 @@ TEST(CommandTableTest, ArityOfEveryRowCoversItsKeyPositions) {
   for (const CommandSpec& row : get_command_table()) {
     const int last_read_index =
         row.keys.count_index != 0 ? row.keys.count_index : std::max(row.keys.first, row.keys.last);
-    EXPECT_LT(last_read_index, std::abs(row.arity)) << row.name;
+    const int optional_key_count = row.name == "sunsubscribe" ? 1 : 0;
+    EXPECT_LT(last_read_index - optional_key_count, std::abs(row.arity)) << row.name;
   }
 }
 
 TEST(CommandTableTest, ExtractsKeysInArgumentOrder) {
   EXPECT_EQ(describe_resolution({"Set", "a", "1", "NX"}), "set a");
+  EXPECT_EQ(describe_resolution({"SUNSUBSCRIBE"}), "sunsubscribe");
   EXPECT_EQ(describe_resolution({"MSET", "a", "1", "b", "2"}), "mset a b");
   EXPECT_EQ(describe_resolution({"MSETEX", "2", "a", "1", "b", "2", "EX", "5"}), "msetex a b");
   EXPECT_EQ(describe_resolution({"ZUNIONSTORE", "a", "1", "b", "WEIGHTS", "2"}), "zunionstore a b");

@@ -15,6 +15,7 @@ class SlowBatchControl final : public NodeControl {
 
   std::vector<ClientSummary> list_clients() const override { return {}; }
   ClientTotals get_client_totals() const override { return {}; }
+  SubscriptionTable& get_subscriptions() override { std::abort(); }
   void kill_client(ClientId /*id*/) override {}
   std::vector<HealthProblem> list_health_problems() const override { return {}; }
   ProcessUsage read_process_usage() override { return {}; }

@@ -1,0 +1,88 @@
+#include "clients/message_dispatcher.h"
+
+#include "pubsub/subscription_replies.h"
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kMaxConfirmationDelay = 1s;
+
+// By SubscriptionKind.
+constexpr auto kMessageHeaders = std::to_array<std::string_view>(
+    {"*3\r\n$7\r\nmessage\r\n", "*4\r\n$8\r\npmessage\r\n", "*3\r\n$8\r\nsmessage\r\n"});
+
+}  // namespace
+
+void MessageDispatcher::deliver_message(const PublishedMessage& message) {
+  clients_.get_subscriptions().visit_matching_topics(
+      message, [&](const Topic& topic) { deliver_to_topic(topic, message); });
+  if (push_.capacity() > kMiB) {
+    push_ = {};
+  }
+}
+
+void MessageDispatcher::deliver_to_topic(const Topic& topic, const PublishedMessage& message) {
+  push_.clear();
+  push_.append(kMessageHeaders[static_cast<size_t>(topic.kind)]);
+  ReplyWriter writer(push_, RespVersion::kResp2);
+  if (topic.kind == SubscriptionKind::kPattern) {
+    writer.write_bulk_string(topic.name);
+  }
+  writer.write_bulk_string(message.channel);
+  writer.write_bulk_string(message.payload);
+  for (const Subscription& subscription : topic.subscriptions) {
+    ClientConnection& connection = clients_.get_connection(subscription.client_id);
+    // The two protocols differ only in this byte.
+    *push_.data() = connection.session.resp_version == RespVersion::kResp3 ? '>' : '*';
+    write_push(connection, push_.get_view());
+  }
+  statistics_.delivered_message_count += topic.subscriber_count;
+}
+
+void MessageDispatcher::write_push(ClientConnection& connection, std::string_view push) {
+  if (connection.session.is_closing || !clients_.admit_push(connection, push.size())) {
+    return;
+  }
+  if (connection.held_replies.empty() && connection.forwarded_bytes == 0) [[likely]] {
+    connection.output.append(push);
+  } else {
+    hold_push_(connection, push);
+  }
+  clients_.finish_push(connection);
+}
+
+void MessageDispatcher::end_slot_subscriptions(Slot slot) {
+  const auto& shard_channels = clients_.get_subscriptions().get_shard_channels();
+  while (shard_channels.contains(slot)) {
+    const Topic& topic = shard_channels.at(slot).front();
+    ClientConnection& connection = clients_.get_connection(topic.subscriptions.front().client_id);
+    push_.clear();
+    ReplyWriter writer(push_, connection.session.resp_version);
+    end_subscription(connection.session.subscriber, SubscriptionKind::kShardChannel,
+                     std::string(topic.name), writer);
+    write_push(connection, push_.get_view());
+  }
+}
+
+MonotonicTime MessageDispatcher::confirm_subscriptions(uint64_t confirmed_version,
+                                                       MonotonicTime now) {
+  MonotonicTime next_deadline = MonotonicTime::max();
+  std::erase_if(
+      clients_.get_subscriptions().get_unconfirmed_clients(), [&](const UnconfirmedClient& client) {
+        ClientConnection* connection = clients_.find_connection(client.id);
+        if (connection == nullptr) {
+          return true;
+        }
+        const MonotonicTime deadline = client.subscribe_time + kMaxConfirmationDelay;
+        if (connection->session.awaited_filter_version > confirmed_version && now < deadline) {
+          next_deadline = std::min(next_deadline, deadline);
+          return false;
+        }
+        connection->session.awaited_filter_version = 0;
+        clients_.schedule_update(*connection);
+        return true;
+      });
+  return next_deadline;
+}
+
+}  // namespace slotkv

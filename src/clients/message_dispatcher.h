@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+
+#include "clients/client_table.h"
+
+namespace slotkv {
+
+// Writes messages to the subscribed connections of a node or a proxy.
+class MessageDispatcher {
+ public:
+  // Outputs a push after the connection's pending replies.
+  using PushHolder = std::function<void(ClientConnection& connection, std::string_view push)>;
+
+  MessageDispatcher(ClientTable& clients, PubSubStatistics& statistics, PushHolder hold_push)
+      : clients_(clients), statistics_(statistics), hold_push_(std::move(hold_push)) {}
+
+  // None of these may be called while a request runs.
+
+  void deliver_message(const PublishedMessage& message);
+  // Closes the connection instead if its output would exceed a limit.
+  void write_push(ClientConnection& connection, std::string_view push);
+  // Unsubscribes every client from the shard channels of `slot`, and tells it so.
+  void end_slot_subscriptions(Slot slot);
+  // Resumes the connections whose subscriptions the publishers know of, because they have
+  // `confirmed_version` of the filter. Returns the time at which the next of the others times out.
+  MonotonicTime confirm_subscriptions(uint64_t confirmed_version, MonotonicTime now);
+
+ private:
+  void deliver_to_topic(const Topic& topic, const PublishedMessage& message);
+
+  ClientTable& clients_;
+  PubSubStatistics& statistics_;
+  PushHolder hold_push_;
+  ByteBuffer push_;  // Kept for its capacity.
+};
+
+}  // namespace slotkv

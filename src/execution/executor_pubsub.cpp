@@ -1,0 +1,90 @@
+// A message is either *logged*, as an effect that is delivered when it commits, or *immediate*,
+// and then delivered as soon as its request has succeeded. See docs/pubsub.md.
+
+#include "execution/executor.h"
+#include "pubsub/pubsub_router.h"
+
+namespace slotkv {
+
+Error make_subscribed_mode_error(const CommandSpec& command) {
+  return make_error(
+      "ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are "
+      "allowed in this context",
+      command.name);
+}
+
+// A shard channel is routed as a key, but every member serves it and no reply depends on its slot's
+// data.
+ExecutionResult Executor::execute_pubsub_request(const Request& request, Attempt& attempt) {
+  Unit unit{request, {.keys = request.keys, .allows_replica_reads = true}};
+  ExecutionResult result = execute_unit(unit, attempt);
+  if (!unit.requirements.is_write && !result.is_refused) {
+    result.reply_kind = ReplyKind::kLocal;
+  }
+  return result;
+}
+
+void Executor::run_publish(const Request& request, Unit& unit, Attempt& attempt,
+                           ReplyWriter& reply) {
+  PublishedMessage message{
+      request.arguments[1], request.arguments[2],
+      std::get<Publication>(request.command->handler) == Publication::kSharded};
+  // A message must not overtake the connection's earlier requests, whose replies are still held.
+  const bool is_logged = writer_ && (unit.requirements.is_transaction || !attempt.output.empty());
+  node_.pubsub.set_environment(
+      {node_.now.monotonic, node_.log.get_node_id(), admission_state_.shard_id});
+  MessageForwarder& forwarder = node_.pubsub.get_forwarder();
+  forwarder.follow_recipients(message);
+  message.is_replica_copy = writer_ && !is_logged && forwarder.may_reach_own_shard(message);
+  unit.outcome = admit_message(message, is_logged, unit, attempt.progress);
+  if (!unit.outcome.is_granted()) {
+    return;
+  }
+  unit.requirements.is_write |= is_logged;
+  if (is_logged || message.is_replica_copy) {
+    keyspace_.record_notification(make_message_effect(message));
+  }
+  if (!is_logged) {
+    encode_effect(make_message_effect(message), immediate_notifications_);
+  }
+  reply.write_count(node_.control.get_subscriptions().count_receivers(message));
+}
+
+Admission Executor::admit_message(const PublishedMessage& message, bool is_logged, const Unit& unit,
+                                  const RequestProgress& progress) const {
+  if (writer_ && format_version_ < kFormatVersion2) {
+    return {.refusal = Error{"ERR publishing needs format version 2 on every member of the shard: "
+                             "finish the upgrade first"}};
+  }
+  const size_t unit_bytes = keyspace_.get_open_effects().size() - unit.savepoint.effect_bytes +
+                            immediate_notifications_.size();
+  if (unit_bytes + message.channel.size() + message.payload.size() > kMaxUnitEffectBytes) {
+    return {.refusal = make_effect_limit_error()};
+  }
+  if (is_logged && !unit.requirements.is_write) {
+    if (Admission admission = admit_request(admission_state_, {.is_write = true}, progress);
+        !admission.is_granted()) {
+      return admission;
+    }
+  }
+  // A transaction, such as a checkout, never waits for the subscribers of another node.
+  const bool must_wait =
+      (message.is_replica_copy && !admission_state_.has_proposal_capacity) ||
+      (!unit.requirements.is_transaction && node_.pubsub.get_forwarder().is_congested());
+  return {must_wait ? WaitReason::kLog : WaitReason::kNone};
+}
+
+void Executor::record_misses(const Request& request) {
+  for (const SlotKey& key :
+       request.command->keys.is_cursor ? request.keys.first(0) : request.keys) {
+    if (get_reader().find_key(key) == nullptr &&
+        immediate_notifications_.size() < kMaxUnitEffectBytes) {
+      encode_effect({.kind = EffectKind::kKeyEvent,
+                     .key = key.get_name(),
+                     .index = static_cast<uint64_t>(KeyEvent::kKeymiss)},
+                    immediate_notifications_);
+    }
+  }
+}
+
+}  // namespace slotkv

@@ -1,0 +1,200 @@
+#include "node/notifier.h"
+
+#include "pubsub/event_settings.h"
+#include "pubsub/feed_batch.h"
+#include "util/serialization.h"
+
+namespace slotkv {
+namespace {
+
+// A new primary forwards the messages that its predecessor may not have, unless they are older.
+constexpr Duration kMaxInheritedMessageAge = 10s;
+
+}  // namespace
+
+Notifier::Notifier(NodeServices& node, Keyspace& keyspace, ClientTable& clients,
+                   CommitPipeline& pipeline, WaitQueue& wait_queue)
+    : node_(node),
+      keyspace_(keyspace),
+      clients_(clients),
+      wait_queue_(wait_queue),
+      dispatcher_(clients, node.statistics.pubsub,
+                  std::bind_front(&CommitPipeline::hold_push, &pipeline)) {}
+
+PubSubRouter& Notifier::get_router() {
+  node_.pubsub.set_environment(
+      {node_.now.monotonic, node_.log.get_node_id(), node_.log.get_shard_id()});
+  return node_.pubsub;
+}
+
+void Notifier::deliver_notification(const Effect& effect, bool is_for_feeds) {
+  const auto& feeds = subscriptions_.get_feeds();
+  if (subscriptions_.count_subscribers() == 0 && feeds.empty()) {
+    return;
+  }
+  visit_effect_messages(effect, node_.settings.keyspace_event_flags, channel_buffer_,
+                        [&](const PublishedMessage& message) {
+                          dispatcher_.deliver_message(message);
+                          for (const auto& [client_id, filter] : feeds) {
+                            if (is_for_feeds && filter.may_match(message)) {
+                              encode_effect(make_message_effect(message), feed_buffers_[client_id]);
+                            }
+                          }
+                        });
+}
+
+void Notifier::deliver_committed_entry(const LogEntry& entry, Term own_term) {
+  const ReplicatedLog& log = node_.log;
+  const Member* primary = log.find_primary();
+  const bool is_own_entry = entry.get_position().term == own_term;
+  const bool is_inherited =
+      primary != nullptr && primary->id == log.get_node_id() &&
+      entry.get_header().shard_time + kMaxInheritedMessageAge > log.get_shard_time();
+  MessageForwarder& forwarder = get_router().get_forwarder();
+  ByteBuffer forwarded_messages;
+  visit_notifications(entry.get_payload(), [&](const Effect& effect, std::string_view encoded) {
+    const bool is_copy = is_message_effect(effect) && get_effect_message(effect).is_replica_copy;
+    if (!is_copy || !is_own_entry) {
+      deliver_notification(effect, /*is_for_feeds=*/!is_copy);
+    }
+    if (effect.kind == EffectKind::kMessage && !is_copy && (is_own_entry || is_inherited)) {
+      forwarder.follow_recipients(get_effect_message(effect));
+      forwarded_messages.append(encoded);
+    }
+  });
+  const MessageOrigin origin{log.get_shard_id(), entry.get_position(), /*is_logged=*/true};
+  flush_feeds(origin);
+  if (!forwarded_messages.empty()) {
+    last_position_ = entry.get_position();
+    forwarder.forward_messages(forwarded_messages.get_view(), origin, /*includes_own_shard=*/false);
+    next_wakeup_ = node_.now.monotonic;
+  }
+}
+
+void Notifier::deliver_immediate(std::string_view effects) {
+  visit_notifications(effects, [this](const Effect& effect, std::string_view encoded) {
+    deliver_notification(effect, /*is_for_feeds=*/true);
+    if (is_message_effect(effect)) {
+      unforwarded_messages_.append(encoded);
+    }
+  });
+  next_wakeup_ = node_.now.monotonic;
+}
+
+void Notifier::flush_immediate_messages() {
+  const MessageOrigin origin{node_.log.get_shard_id(), last_position_};
+  flush_feeds(origin);
+  if (!unforwarded_messages_.empty()) {
+    get_router().get_forwarder().forward_messages(
+        std::exchange(unforwarded_messages_, {}).get_view(), origin,
+        /*includes_own_shard=*/node_.log.get_serving_role() != ServingRole::kPrimary);
+  }
+}
+
+void Notifier::flush_feeds(const MessageOrigin& origin) {
+  for (const auto& [client_id, effects] : std::exchange(feed_buffers_, {})) {
+    ByteBuffer push;
+    ReplyWriter(push, RespVersion::kResp2)
+        .write_bulk_string(encode_value(FeedBatch{origin, effects.get_view()}));
+    dispatcher_.write_push(clients_.get_connection(client_id), push.get_view());
+  }
+}
+
+void Notifier::handle_peer_message(const Endpoint& sender, std::string_view message) {
+  PubSubRouter& router = get_router();
+  const bool was_congested = router.get_forwarder().is_congested();
+  const std::string_view effects = router.handle_message(sender, message);
+  visit_notifications(effects, [this](const Effect& effect, std::string_view /*encoded*/) {
+    if (is_message_effect(effect)) {
+      dispatcher_.deliver_message(get_effect_message(effect));
+    }
+  });
+  if (was_congested && !router.get_forwarder().is_congested()) {
+    wait_queue_.handle_progress();
+  }
+  has_router_input_ |= effects.empty();
+  next_wakeup_ = node_.now.monotonic;
+}
+
+void Notifier::handle_peer_disconnect(const Endpoint& peer) {
+  get_router().handle_disconnect(peer);
+  has_router_input_ = true;
+  next_wakeup_ = node_.now.monotonic;
+}
+
+void Notifier::flush_output() {
+  const MonotonicTime now = node_.now.monotonic;
+  if (!unforwarded_messages_.empty() || !feed_buffers_.empty()) {
+    flush_immediate_messages();
+  }
+  end_lost_subscriptions();
+  const uint64_t change_count = subscriptions_.get_filter().get_change_count();
+  if (std::exchange(has_router_input_, false) || now >= node_.pubsub.get_next_wakeup() ||
+      change_count != change_count_ || node_.settings.keyspace_event_flags != event_flags_) {
+    change_count_ = change_count;
+    event_flags_ = node_.settings.keyspace_event_flags;
+    get_router().flush_output(get_published_classes(event_flags_) & ~kMissEvents);
+  }
+  const KeyEventFlags classes = node_.pubsub.get_shard_event_classes();
+  keyspace_.set_event_classes(node_.log.get_format_version() >= kFormatVersion2 ? classes : 0);
+  has_events_ = classes != 0;
+  had_subscribers_ = subscriptions_.count_subscribers() > 0;
+  next_wakeup_ =
+      std::min(node_.pubsub.get_next_wakeup(),
+               dispatcher_.confirm_subscriptions(node_.pubsub.get_confirmed_filter_version(), now));
+}
+
+// The map holds only committed facts, and also reaches a replica that has lost its primary.
+void Notifier::end_lost_subscriptions() {
+  const ClusterMap& map = node_.cluster_map;
+  const ReplicatedLog& log = node_.log;
+  std::vector<Slot> slots = subscriptions_.take_new_slots();
+  if (std::exchange(map_version_, map.get_version()) != map.get_version()) {
+    is_removed_ =
+        map.is_member_removed(log.get_shard_id(), log.get_node_id(), log.get_term().value);
+    for (const auto& [slot, topics] : subscriptions_.get_shard_channels()) {
+      slots.push_back(slot);
+    }
+  }
+  for (const Slot slot : slots) {
+    const SlotAssignment assignment = map.get_assignment(slot);
+    if (assignment.owner != log.get_shard_id() &&
+        assignment.epoch >= keyspace_.get_slot_status(slot).epoch) {
+      dispatcher_.end_slot_subscriptions(slot);
+    }
+  }
+  // No message reaches a removed node, so its subscribers must connect to another.
+  if (is_removed_ && subscriptions_.count_subscribers() > 0) {
+    for (const ClientSummary& client : clients_.list_clients()) {
+      if (client.session->subscriber != nullptr) {
+        clients_.abort_connection(client.session->id);
+      }
+    }
+  }
+}
+
+std::optional<size_t> Notifier::find_min_expiry_backlog() {
+  size_t min_output_bytes = SIZE_MAX;
+  const auto add_client = [&](ClientId id) {
+    min_output_bytes =
+        std::min(min_output_bytes, clients_.get_connection(id).output_charge.get_bytes());
+  };
+  // Without a key, it finds the subscribers that receive the events of all keys.
+  const Effect event{.kind = EffectKind::kKeyEvent,
+                     .index = static_cast<uint64_t>(KeyEvent::kExpired)};
+  visit_effect_messages(event, event_flags_, channel_buffer_, [&](const PublishedMessage& message) {
+    subscriptions_.visit_matching_topics(message, [&](const Topic& topic) {
+      for (const Subscription& subscription : topic.subscriptions) {
+        add_client(subscription.client_id);
+      }
+    });
+    for (const auto& [client_id, filter] : subscriptions_.get_feeds()) {
+      if (filter.may_match(message)) {
+        add_client(client_id);
+      }
+    }
+  });
+  return min_output_bytes != SIZE_MAX ? std::optional(min_output_bytes) : std::nullopt;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <vector>
+
+#include "clients/message_dispatcher.h"
+#include "clients/wait_queue.h"
+#include "node/commit_pipeline.h"
+#include "pubsub/pubsub_router.h"
+
+namespace slotkv {
+
+// Takes messages and keyspace events from requests, committed log entries and peers to this node's
+// subscribers, to the feeds of proxies and to other nodes.
+class Notifier {
+ public:
+  Notifier(NodeServices& node, Keyspace& keyspace, ClientTable& clients, CommitPipeline& pipeline,
+           WaitQueue& wait_queue);
+
+  // This process has proposed the entries of `own_term`.
+  void deliver_committed_entry(const LogEntry& entry, Term own_term);
+  // Takes the notifications of a request that has succeeded.
+  void deliver_immediate(std::string_view effects);
+  void handle_peer_message(const Endpoint& sender, std::string_view message);
+  void handle_peer_disconnect(const Endpoint& peer);
+
+  // Runs before and after the requests of each batch.
+  void flush_if_due() {
+    if (node_.now.monotonic >= next_wakeup_ ||
+        node_.settings.keyspace_event_flags != event_flags_ ||
+        subscriptions_.count_subscribers() > 0 || had_subscribers_ || has_events_) [[unlikely]] {
+      flush_output();
+    }
+  }
+  MonotonicTime get_next_wakeup() const { return next_wakeup_; }
+
+  // Whether `expired` events have local subscribers or feeds, all of which are far behind.
+  bool are_expiry_subscribers_behind() {
+    return has_events_ && clients_.get_totals().buffer_bytes > kExpiryBacklogBytes &&
+           find_min_expiry_backlog() > kExpiryBacklogBytes;
+  }
+
+ private:
+  static constexpr size_t kExpiryBacklogBytes = 2 * kMiB;
+
+  // The messages for one feed since its last batch.
+  using FeedBuffers = std::map<ClientId, ByteBuffer>;
+
+  void flush_output();
+  PubSubRouter& get_router();
+  void deliver_notification(const Effect& effect, bool is_for_feeds);
+  void flush_immediate_messages();
+  void flush_feeds(const MessageOrigin& origin);
+  void end_lost_subscriptions();
+  std::optional<size_t> find_min_expiry_backlog();
+
+  NodeServices& node_;
+  Keyspace& keyspace_;
+  ClientTable& clients_;
+  WaitQueue& wait_queue_;
+  SubscriptionTable& subscriptions_ = clients_.get_subscriptions();
+  MessageDispatcher dispatcher_;
+
+  std::string channel_buffer_;
+  ByteBuffer unforwarded_messages_;  // The immediate ones of this batch.
+  FeedBuffers feed_buffers_;
+  LogPosition last_position_;  // Of the last entry that this node has forwarded.
+
+  // The inputs and results of the last flush_output.
+  MonotonicTime next_wakeup_ = MonotonicTime::max();
+  KeyEventFlags event_flags_ = 0;
+  uint64_t change_count_ = 0;
+  uint64_t map_version_ = 0;
+  bool has_router_input_ = false;
+  bool had_subscribers_ = false;
+  bool has_events_ = false;
+  bool is_removed_ = false;
+};
+
+}  // namespace slotkv

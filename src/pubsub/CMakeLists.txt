@@ -1,0 +1,1 @@
+slotkv_add_library(pubsub slotkv_metrics slotkv_protocol slotkv_storage slotkv_topology slotkv_wal)

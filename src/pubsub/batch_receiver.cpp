@@ -1,0 +1,37 @@
+#include "pubsub/batch_receiver.h"
+
+#include "pubsub/message_forwarder.h"
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kSourceLifetime = 10min;
+
+}  // namespace
+
+bool BatchReceiver::accept_batch(const Endpoint& peer, uint64_t run_id, const MessageBatch& batch,
+                                 MonotonicTime now) {
+  if (!sources_.contains(run_id)) {
+    std::erase_if(sources_, [now](const auto& entry) {
+      return entry.second.receive_time + kSourceLifetime < now;
+    });
+  }
+  Source& source = sources_[run_id];
+  source.receive_time = now;
+  const bool is_new = batch.end_offset > source.end_offset && !batch.effects.empty();
+  if (batch.effects.empty() ||
+      batch.end_offset >= source.acknowledged_offset + MessageForwarder::kAcknowledgementBytes) {
+    source.acknowledged_offset = batch.end_offset;
+    sender_.send_message(peer, BatchAcknowledgement{run_id, batch.end_offset});
+  }
+  if (!is_new) {
+    return false;
+  }
+  source.end_offset = batch.end_offset;
+  LogPosition& position = shard_positions_[batch.origin.shard_id];
+  const bool is_repeated = batch.origin.is_logged && batch.origin.position <= position;
+  position = std::max(position, batch.origin.position);
+  return !is_repeated;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,47 @@
+#pragma once
+
+// The value of notify-keyspace-events, and the messages that it derives from an event.
+
+#include <string>
+
+#include "pubsub/message.h"
+#include "storage/key_event.h"
+#include "util/result.h"
+
+namespace slotkv {
+
+inline constexpr KeyEventFlags kKeyspaceChannels = 1 << 9;
+inline constexpr KeyEventFlags kKeyeventChannels = 1 << 10;
+
+Result<KeyEventFlags> parse_event_flags(std::string_view text);
+std::string format_event_flags(KeyEventFlags flags);
+
+// Returns the classes of the events for which `flags` publishes anything.
+inline KeyEventFlags get_published_classes(KeyEventFlags flags) {
+  return (flags & (kKeyspaceChannels | kKeyeventChannels)) != 0 ? flags & (kKeyspaceChannels - 1)
+                                                                : 0;
+}
+
+// Calls `visitor` with each message that `flags` publishes for the notification `effect`.
+// `channel_buffer` holds the name of an event's channel.
+template <typename Visitor>
+void visit_effect_messages(const Effect& effect, KeyEventFlags flags, std::string& channel_buffer,
+                           const Visitor& visitor) {
+  if (is_message_effect(effect)) {
+    return visitor(get_effect_message(effect));
+  }
+  const KeyEventSpec& event = kKeyEventSpecs[effect.index];
+  if ((flags & event.event_class) == 0) {
+    return;
+  }
+  if ((flags & kKeyspaceChannels) != 0) {
+    visitor(
+        PublishedMessage{channel_buffer.assign("__keyspace@0__:").append(effect.key), event.name});
+  }
+  if ((flags & kKeyeventChannels) != 0) {
+    visitor(
+        PublishedMessage{channel_buffer.assign("__keyevent@0__:").append(event.name), effect.key});
+  }
+}
+
+}  // namespace slotkv

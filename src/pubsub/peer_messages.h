@@ -1,0 +1,90 @@
+#pragma once
+
+// The messages of PeerChannel::kPubSub, between a publishing node P and any other node S:
+//
+//   P -> S  FilterRequest        repeated while P publishes, and after each FilterUpdate
+//   S -> P  FilterUpdate         whenever P's copy of the filter is out of date
+//   P -> S  MessageBatch         the messages that match the filter
+//   S -> P  BatchAcknowledgement for flow control only. Nothing is sent twice
+
+#include <variant>
+
+#include "pubsub/channel_filter.h"
+#include "storage/key_event.h"
+#include "topology/cluster_map.h"
+#include "util/peer_sender.h"
+#include "wal/log_entry.h"
+
+namespace slotkv {
+
+// A FilterRequest or EventRequest holds for this long.
+inline constexpr Duration kPubSubLease = 10s;
+inline constexpr Duration kPubSubRenewalInterval = 3s;
+
+// Where a sequence of messages stands relative to its shard's log.
+struct MessageOrigin {
+  ShardId shard_id;
+  LogPosition position;
+  // They are in the entry at `position`, so that a later primary may forward them again. Otherwise
+  // they were published after it.
+  bool is_logged = false;
+};
+
+// Names the recipient's filter that the sender holds, or zeros.
+struct FilterRequest {
+  uint64_t run_id = 0;
+  uint64_t version = 0;
+  uint64_t lease_number = 0;  // Changes whenever the sender discards its copy.
+};
+
+struct FilterUpdate {
+  uint64_t version = 0;
+  ChannelFilter filter;
+  uint64_t lease_number =
+      0;  // Of the last request, so that an update which was queued for long is ignored.
+};
+
+struct MessageBatch {
+  uint64_t end_offset = 0;  // Increases by the size of each batch to this recipient.
+  MessageOrigin origin;
+  std::string_view effects;  // An empty batch requests an acknowledgement.
+};
+
+struct BatchAcknowledgement {
+  uint64_t run_id = 0;  // Of the recipient.
+  uint64_t end_offset = 0;
+};
+
+// Asks the members of the sender's shard to log the events of `classes` while they are primary.
+struct EventRequest {
+  KeyEventFlags classes = 0;
+};
+
+struct PubSubPeerMessage {
+  using Body =
+      std::variant<FilterRequest, FilterUpdate, MessageBatch, BatchAcknowledgement, EventRequest>;
+
+  ClusterId cluster_id;
+  uint64_t run_id = 0;  // Of the sending process.
+  Body body;
+};
+
+class PubSubSender {
+ public:
+  PubSubSender(const ClusterMap& map, PeerSender& peers, uint64_t run_id)
+      : map_(map), peers_(peers), run_id_(run_id) {}
+
+  uint64_t get_run_id() const { return run_id_; }
+  // A node of format version 1 refuses the channel, and has no subscribers.
+  bool is_version1_peer(const Endpoint& peer) const {
+    return peers_.find_peer_version(peer) == kFormatVersion1;
+  }
+  void send_message(const Endpoint& recipient, PubSubPeerMessage::Body body);
+
+ private:
+  const ClusterMap& map_;
+  PeerSender& peers_;
+  uint64_t run_id_;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,49 @@
+#include "pubsub/pubsub_router.h"
+
+#include "util/serialization.h"
+
+namespace slotkv {
+
+PubSubRouter::PubSubRouter(const ClusterMap& map, PeerSender& peers, CountingFilter& filter,
+                           PubSubStatistics& statistics, uint64_t run_id)
+    : map_(map),
+      sender_(map, peers, run_id),
+      advertiser_(filter, sender_),
+      forwarder_(map, environment_, sender_, statistics) {}
+
+std::string_view PubSubRouter::handle_message(const Endpoint& sender, std::string_view message) {
+  const std::optional<PubSubPeerMessage> decoded = decode_value<PubSubPeerMessage>(message);
+  if (!decoded || !decoded->cluster_id || decoded->cluster_id != map_.get_cluster_id()) {
+    return {};
+  }
+  const MonotonicTime now = environment_.now;
+  const PubSubPeerMessage::Body& body = decoded->body;
+  if (const auto* batch = std::get_if<MessageBatch>(&body)) {
+    return receiver_.accept_batch(sender, decoded->run_id, *batch, now) ? batch->effects
+                                                                        : std::string_view();
+  }
+  if (const auto* request = std::get_if<FilterRequest>(&body)) {
+    advertiser_.handle_request(sender, *request, now);
+  } else if (const auto* update = std::get_if<FilterUpdate>(&body)) {
+    forwarder_.handle_update(sender, decoded->run_id, *update);
+  } else if (const auto* acknowledgement = std::get_if<BatchAcknowledgement>(&body)) {
+    forwarder_.handle_acknowledgement(sender, *acknowledgement);
+  } else {
+    event_demand_.handle_request(sender, std::get<EventRequest>(body).classes, now);
+  }
+  return {};
+}
+
+void PubSubRouter::handle_disconnect(const Endpoint& peer) {
+  advertiser_.handle_disconnect(peer);
+  forwarder_.handle_disconnect(peer);
+  event_demand_.handle_disconnect(environment_.now);
+}
+
+void PubSubRouter::flush_output(KeyEventFlags local_event_classes) {
+  forwarder_.run_timers();
+  next_wakeup_ = advertiser_.flush_output(environment_.now);
+  next_wakeup_ = std::min(next_wakeup_, event_demand_.flush_output(local_event_classes));
+}
+
+}  // namespace slotkv

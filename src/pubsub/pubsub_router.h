@@ -1,0 +1,43 @@
+#pragma once
+
+#include "pubsub/batch_receiver.h"
+#include "pubsub/event_demand.h"
+#include "pubsub/filter_advertiser.h"
+#include "pubsub/message_forwarder.h"
+
+namespace slotkv {
+
+// A node's end of PeerChannel::kPubSub. Performs no I/O and reads no clock.
+class PubSubRouter {
+ public:
+  PubSubRouter(const ClusterMap& map, PeerSender& peers, CountingFilter& filter,
+               PubSubStatistics& statistics, uint64_t run_id);
+
+  void set_environment(const PubSubEnvironment& environment) { environment_ = environment; }
+  MessageForwarder& get_forwarder() { return forwarder_; }
+  uint64_t get_confirmed_filter_version() const { return advertiser_.get_confirmed_version(); }
+  // The classes of the keyspace events that any member of the shard publishes.
+  KeyEventFlags get_shard_event_classes() const { return event_demand_.get_shard_classes(); }
+
+  // Returns the effects of the messages for this node's subscribers, which point into `message`.
+  // Drops a malformed or foreign message.
+  std::string_view handle_message(const Endpoint& sender, std::string_view message);
+  void handle_disconnect(const Endpoint& peer);
+  // Must follow each of those, and each change of the filter or of `local_event_classes`.
+  void flush_output(KeyEventFlags local_event_classes);
+  MonotonicTime get_next_wakeup() const {
+    return std::min(next_wakeup_, forwarder_.get_next_wakeup());
+  }
+
+ private:
+  const ClusterMap& map_;
+  PubSubEnvironment environment_;
+  PubSubSender sender_;
+  FilterAdvertiser advertiser_;
+  MessageForwarder forwarder_;
+  BatchReceiver receiver_{sender_};
+  EventDemand event_demand_{map_, environment_, sender_};
+  MonotonicTime next_wakeup_ = MonotonicTime::max();
+};
+
+}  // namespace slotkv

@@ -1,0 +1,126 @@
+#include "pubsub/subscription_table.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace slotkv {
+namespace {
+
+std::vector<std::string_view> list_keys(const auto& map) {
+  std::vector<std::string_view> keys(map.size());
+  std::ranges::copy(std::views::keys(map), keys.begin());
+  return keys;
+}
+
+void erase_group_if_empty(auto& groups, const auto& key) {
+  if (const auto group = groups.find(key); group->second.empty()) {
+    groups.erase(group);
+  }
+}
+
+}  // namespace
+
+Subscriber::Subscriber(SubscriptionTable& table, ClientId client_id)
+    : table_(table), client_id_(client_id) {
+  ++table_.subscriber_count_;
+}
+
+Subscriber::~Subscriber() {
+  for (size_t index = 0; index < kSubscriptionKindCount; ++index) {
+    while (!subscriptions_[index].empty()) {
+      remove_subscription(static_cast<SubscriptionKind>(index),
+                          subscriptions_[index].begin()->first);
+    }
+  }
+  --table_.subscriber_count_;
+}
+
+void Subscriber::add_subscription(SubscriptionKind kind, std::string_view name) {
+  auto& subscriptions = subscriptions_[static_cast<size_t>(kind)];
+  if (!subscriptions.contains(name)) {
+    Topic& topic = table_.acquire_topic(kind, name);
+    Subscription& subscription = subscriptions[topic.name];
+    subscription.client_id = client_id_;
+    topic.subscriptions.push_back(subscription);
+  }
+}
+
+void Subscriber::remove_subscription(SubscriptionKind kind, std::string_view name) {
+  if (subscriptions_[static_cast<size_t>(kind)].erase(name) > 0) {
+    table_.release_topic(kind, name);
+  }
+}
+
+bool Subscriber::is_empty() const {
+  return std::ranges::all_of(subscriptions_, [](const auto& names) { return names.empty(); });
+}
+
+std::vector<std::string_view> Subscriber::list_names(SubscriptionKind kind) const {
+  return list_keys(subscriptions_[static_cast<size_t>(kind)]);
+}
+
+SubscriptionTable::SubscriptionTable(uint64_t hash_seed) {
+  for (TopicMap& topics : topics_) {
+    topics = TopicMap(0, NameHash{KeyHasher(hash_seed)});
+  }
+}
+
+size_t SubscriptionTable::count_receivers(const PublishedMessage& message) const {
+  size_t receiver_count = 0;
+  visit_matching_topics(message,
+                        [&](const Topic& topic) { receiver_count += topic.subscriber_count; });
+  return receiver_count;
+}
+
+const Topic* SubscriptionTable::find_topic(SubscriptionKind kind, std::string_view name) const {
+  const TopicMap& topics = topics_[static_cast<size_t>(kind)];
+  const auto position = topics.empty() ? topics.end() : topics.find(name);
+  return position == topics.end() ? nullptr : position->second.get();
+}
+
+std::vector<std::string_view> SubscriptionTable::list_names(SubscriptionKind kind) const {
+  return list_keys(topics_[static_cast<size_t>(kind)]);
+}
+
+Topic& SubscriptionTable::acquire_topic(SubscriptionKind kind, std::string_view name) {
+  TopicMap& topics = topics_[static_cast<size_t>(kind)];
+  auto position = topics.find(name);
+  if (position == topics.end()) {
+    auto topic = std::make_unique<Topic>(kind, name);
+    if (kind == SubscriptionKind::kPattern) {
+      patterns_by_prefix_[std::string(get_pattern_prefix(name))].push_back(*topic);
+    } else if (kind == SubscriptionKind::kShardChannel) {
+      const auto [group, is_new] = shard_channels_by_slot_.try_emplace(compute_slot(name));
+      group->second.push_back(*topic);
+      if (is_new) {
+        new_slots_.push_back(group->first);
+      }
+    }
+    filter_.add_name(kind, name);
+    const std::string_view key = topic->name;
+    position = topics.emplace(key, std::move(topic)).first;
+  }
+  memory_bytes_ += kSubscriptionOverheadBytes + name.size();
+  ++position->second->subscriber_count;
+  return *position->second;
+}
+
+void SubscriptionTable::release_topic(SubscriptionKind kind, std::string_view name) {
+  TopicMap& topics = topics_[static_cast<size_t>(kind)];
+  const auto position = topics.find(name);
+  Topic& topic = *position->second;
+  memory_bytes_ -= kSubscriptionOverheadBytes + name.size();
+  if (--topic.subscriber_count > 0) {
+    return;
+  }
+  topic.unlink();
+  if (kind == SubscriptionKind::kPattern) {
+    erase_group_if_empty(patterns_by_prefix_, get_pattern_prefix(name));
+  } else if (kind == SubscriptionKind::kShardChannel) {
+    erase_group_if_empty(shard_channels_by_slot_, compute_slot(name));
+  }
+  filter_.remove_name(kind, name);
+  topics.erase(position);
+}
+
+}  // namespace slotkv

@@ -1,0 +1,142 @@
+#pragma once
+
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "pubsub/channel_filter.h"
+#include "util/auto_unlink_list.h"
+#include "util/glob.h"
+#include "util/identifiers.h"
+
+namespace slotkv {
+
+class Subscriber;
+class SubscriptionTable;
+
+struct Subscription : AutoUnlinkHook {
+  ClientId client_id;
+};
+
+// A channel, pattern or shard channel that has subscribers. Its hook links a pattern to those with
+// the same prefix, and a shard channel to those of its slot.
+struct Topic : AutoUnlinkHook {
+  Topic(SubscriptionKind topic_kind, std::string_view topic_name)
+      : kind(topic_kind), name(topic_name) {}
+
+  SubscriptionKind kind;
+  std::string name;
+  GlobPattern pattern{name};
+  AutoUnlinkList<Subscription> subscriptions;
+  size_t subscriber_count = 0;
+};
+
+// The subscriptions of one connection. Destruction ends them.
+class Subscriber {
+ public:
+  Subscriber(SubscriptionTable& table, ClientId client_id);
+  Subscriber(const Subscriber&) = delete;
+  Subscriber& operator=(const Subscriber&) = delete;
+  ~Subscriber();
+
+  // Both are idempotent. `name` may come from list_names.
+  void add_subscription(SubscriptionKind kind, std::string_view name);
+  void remove_subscription(SubscriptionKind kind, std::string_view name);
+
+  size_t count_subscriptions(SubscriptionKind kind) const {
+    return subscriptions_[static_cast<size_t>(kind)].size();
+  }
+  bool is_empty() const;
+  // Each name is valid until its subscription ends.
+  std::vector<std::string_view> list_names(SubscriptionKind kind) const;
+
+ private:
+  SubscriptionTable& table_;
+  ClientId client_id_;
+  // The keys refer to Topic::name.
+  std::array<std::map<std::string_view, Subscription>, kSubscriptionKindCount> subscriptions_;
+};
+
+// A client that has subscribed, and whose output waits until all publishers know of that.
+struct UnconfirmedClient {
+  ClientId id;
+  MonotonicTime subscribe_time;
+};
+
+// The subscriptions of all connections of a process. It must outlive its Subscribers.
+class SubscriptionTable {
+ public:
+  // Bounds the memory of one subscription and its topic, apart from the name.
+  static constexpr size_t kSubscriptionOverheadBytes = 288;
+
+  explicit SubscriptionTable(uint64_t hash_seed);
+
+  // Calls `visitor`, which must not change the table, with each topic that receives `message`. A
+  // pattern is evaluated only if the channel starts with its prefix.
+  template <typename Visitor>
+  void visit_matching_topics(const PublishedMessage& message, const Visitor& visitor) const {
+    using enum SubscriptionKind;
+    if (const Topic* topic =
+            find_topic(message.is_sharded ? kShardChannel : kChannel, message.channel)) {
+      visitor(*topic);
+    }
+    const uint64_t prefix_sizes = message.is_sharded ? 0 : filter_.get_filter().prefix_sizes;
+    visit_prefixes(message.channel, prefix_sizes, [&](std::string_view prefix) {
+      if (const auto group = patterns_by_prefix_.find(prefix); group != patterns_by_prefix_.end()) {
+        for (const Topic& topic : group->second) {
+          if (topic.pattern.matches(message.channel)) {
+            visitor(topic);
+          }
+        }
+      }
+    });
+  }
+  size_t count_receivers(const PublishedMessage& message) const;
+
+  const Topic* find_topic(SubscriptionKind kind, std::string_view name) const;
+  size_t count_topics(SubscriptionKind kind) const {
+    return topics_[static_cast<size_t>(kind)].size();
+  }
+  std::vector<std::string_view> list_names(SubscriptionKind kind) const;
+  const std::map<Slot, AutoUnlinkList<Topic>>& get_shard_channels() const {
+    return shard_channels_by_slot_;
+  }
+  size_t count_subscribers() const { return subscriber_count_; }
+  size_t get_memory_bytes() const { return memory_bytes_; }
+  CountingFilter& get_filter() { return filter_; }
+  // Returns the slots that have gained their first shard channel since the last call.
+  std::vector<Slot> take_new_slots() { return std::exchange(new_slots_, {}); }
+  std::vector<UnconfirmedClient>& get_unconfirmed_clients() { return unconfirmed_clients_; }
+  // The filters of the connections that have sent PUBSUB FEED.
+  std::map<ClientId, ChannelFilter>& get_feeds() { return feeds_; }
+
+ private:
+  friend class Subscriber;
+
+  struct NameHash {
+    using is_avalanching = void;
+
+    KeyHasher hasher{0};
+    size_t operator()(std::string_view name) const { return hasher.hash_bytes(name); }
+  };
+  using TopicMap = boost::unordered_flat_map<std::string_view, std::unique_ptr<Topic>, NameHash>;
+
+  // Each counts one subscriber, and creates or destroys the topic as needed.
+  Topic& acquire_topic(SubscriptionKind kind, std::string_view name);
+  void release_topic(SubscriptionKind kind, std::string_view name);
+
+  std::array<TopicMap, kSubscriptionKindCount> topics_;
+  std::map<std::string, AutoUnlinkList<Topic>, std::less<>> patterns_by_prefix_;
+  std::map<Slot, AutoUnlinkList<Topic>> shard_channels_by_slot_;
+  CountingFilter filter_;
+  std::vector<Slot> new_slots_;
+  std::vector<UnconfirmedClient> unconfirmed_clients_;
+  std::map<ClientId, ChannelFilter> feeds_;
+  size_t subscriber_count_ = 0;
+  size_t memory_bytes_ = 0;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,176 @@
+"""Pub/sub and keyspace notifications between real processes."""
+
+import time
+from collections import Counter
+
+import pytest
+
+from harness import (
+    Client,
+    ReplyError,
+    get_error_code,
+    make_key,
+    make_strings,
+    wait_until,
+    write_strings,
+)
+from harness.keys import execute_in_batches
+from harness.operations import run_operation
+from harness.programs import RELEASE_DIRECTORY, get_program
+from harness.subscribers import read_payloads, read_until_pong
+from harness.transfers import ImportSource, migrate_slots
+
+pytestmark = pytest.mark.sanitize
+
+EXPIRY_CHANNEL = "__keyevent@0__:expired"
+EXPIRY_SETTINGS = {"notify-keyspace-events": "Ex"}
+
+
+@pytest.fixture
+def subscribe(cleanup):
+    def connect_subscriber(node, *command):
+        subscriber = cleanup.enter_context(node.connect())
+        subscriber.execute(*command)
+        return subscriber
+
+    return connect_subscriber
+
+
+def test_pipelined_messages_from_each_node_reach_all_nodes_in_order(cluster, subscribe):
+    subscribers = [subscribe(node, "SUBSCRIBE", "news") for node in cluster.nodes]
+    payloads = [*map(str, range(1000)), "\0\r\n" * 1_000_000, "last"]
+    for node in cluster.nodes:
+        with node.connect() as client:
+            execute_in_batches(client, [["PUBLISH", "news", payload] for payload in payloads])
+        for subscriber in subscribers:
+            assert read_payloads(subscriber, len(payloads)) == payloads
+
+
+def test_message_right_after_a_subscription_on_another_node_arrives(cluster):
+    with cluster.nodes[0].connect() as publisher, cluster.nodes[-1].connect() as subscriber:
+        for index in range(200):
+            subscriber.execute("SUBSCRIBE", f"lock:{index}")
+            publisher.execute("PUBLISH", f"lock:{index}", "released")
+            assert subscriber.read_reply() == ["message", f"lock:{index}", "released"]
+
+
+def test_each_hold_is_announced_once_through_a_migration_and_a_crash(start_cluster, subscribe):
+    source, target = start_cluster(2, EXPIRY_SETTINGS).shards
+    subscribers = [
+        subscribe(shard.get_replicas()[0], "SUBSCRIBE", EXPIRY_CHANNEL)
+        for shard in (source, target)
+    ]
+    keys = list(make_strings(3000, range(200)))
+    with source.wait_for_primary().connect() as client:
+        execute_in_batches(
+            client, [["SET", key, "cart", "PX", 1 + index // 2] for index, key in enumerate(keys)]
+        )
+    migrate_slots(source, target, range(100))
+    source.wait_for_primary().kill()
+    announced_keys = []
+
+    def has_all_events():
+        announced_keys.extend(
+            event[-1] for subscriber in subscribers for event in read_until_pong(subscriber)
+        )
+        return len(announced_keys) >= len(keys)
+
+    wait_until(has_all_events, "every hold is announced")
+    assert Counter(announced_keys) == Counter(keys)
+
+
+def test_key_that_expires_while_staged_is_never_announced(start_cluster, subscribe):
+    primary = start_cluster(1, {"notify-keyspace-events": "EAn"}).shards[0].wait_for_primary()
+    subscriber = subscribe(primary, "PSUBSCRIBE", "*")
+    with primary.connect() as client:
+        source = ImportSource(client, range(16384))
+        source.try_apply("SET", "stale", "cart", "PX", 1)
+        source.try_apply("SET", "live", "cart", "EX", 600)
+        time.sleep(0.1)
+        assert not get_error_code(source.try_commit())
+        wait_until(lambda: client.get_info("stats")["expired_keys"] == 1, "the key is reclaimed")
+        client.execute("PEXPIRE", "live", 1)
+    events = [subscriber.read_reply()[2:] for _ in range(2)]
+    assert events == [["__keyevent@0__:expire", "live"], [EXPIRY_CHANNEL, "live"]]
+
+
+def test_misses_are_announced_by_the_node_that_reads(start_cluster, subscribe):
+    shard = start_cluster(1, {"notify-keyspace-events": "Em"}).shards[0]
+    subscribers = [subscribe(node, "SUBSCRIBE", "__keyevent@0__:keymiss") for node in shard.nodes]
+    for node in shard.nodes:
+        node.execute("GET", node.port)
+    for node, subscriber in zip(shard.nodes, subscribers, strict=True):
+        assert [event[-1] for event in read_until_pong(subscriber)] == [str(node.port)]
+
+
+def test_subscribers_that_do_not_read_are_closed_and_a_reading_one_stays(start_cluster, subscribe):
+    primary = (
+        start_cluster(1, {"max-output-memory": "16mb", "max-subscriber-output": "2mb"})
+        .shards[0]
+        .wait_for_primary()
+    )
+    reader, *_ = (subscribe(primary, "SUBSCRIBE", "news") for _ in range(20))
+    with primary.connect() as client:
+        for _ in range(600):
+            client.execute("PUBLISH", "news", "x" * 50_000)
+            assert read_payloads(reader, 1) == ["x" * 50_000]
+            assert client.get_info("memory")["mem_clients_normal"] < 18 * 2**20
+        assert client.execute("PUBSUB", "NUMSUB", "news") == ["news", 1]
+        assert " flags=P db=0 sub=1 " in client.execute("CLIENT", "LIST", "TYPE", "pubsub")
+
+
+def test_subscribers_of_a_removed_shard_are_disconnected(cluster, subscribe):
+    node = cluster.shards[1].get_replicas()[0]
+    subscriber = subscribe(node, "SUBSCRIBE", "news")
+    run_operation(cluster, "remove-shard", "--shard", node.address)
+    with pytest.raises(ConnectionError):
+        subscriber.read_reply()
+
+
+def test_subscribing_needs_the_read_permission_and_publishing_the_write_permission(
+    start_cluster, tmp_path
+):
+    expected_codes = {
+        "application": [None] * 4,
+        "read-only": ["NOPERM", "NOPERM", "ERR", None],
+        "monitor": ["NOPERM"] * 4,
+    }
+    (tmp_path / "users").write_text(
+        "".join(f"{role} = {role} secret-{role}\n" for role in expected_codes)
+    )
+    cluster = start_cluster(1, {"users-file": tmp_path / "users"}, password="admin")
+    commands = [
+        ["PUBLISH", "a", 1],
+        ["SPUBLISH", "a", 1],
+        ["EVAL", "redis.call('PUBLISH', 'a', 1)", 0],
+        ["PSUBSCRIBE", "*"],
+    ]
+    for role, codes in expected_codes.items():
+        with Client(cluster.shards[0].wait_for_primary().address) as client:
+            client.execute("AUTH", role, f"secret-{role}")
+            assert list(map(get_error_code, client.execute_pipeline(commands))) == codes
+
+
+@pytest.mark.skipif(not RELEASE_DIRECTORY.exists(), reason="needs the released build")
+def test_upgraded_nodes_exchange_messages_in_a_mixed_cluster(start_cluster, subscribe):
+    cluster = start_cluster(2, program_directory=RELEASE_DIRECTORY)
+    mixed_shard, upgraded_shard = cluster.shards
+    upgraded_replica = mixed_shard.get_replicas()[0]
+    for node in (upgraded_replica, *upgraded_shard.nodes):
+        node.terminate()
+        node.program = get_program("slotkv-server")
+        node.update_config({"notify-keyspace-events": "KEA"})
+        node.start()
+        cluster.wait_until_replicated()
+    subscriber = subscribe(upgraded_replica, "SUBSCRIBE", "news")
+    wait_until(
+        lambda: upgraded_shard.wait_for_primary().execute("PUBLISH", "news", "a") == 0,
+        "the shard has version 2",
+    )
+    assert read_payloads(subscriber, 1) == ["a"]
+
+    upgraded_replica.execute("CLUSTER", "FAILOVER")
+    wait_until(lambda: upgraded_replica.execute("SET", make_key(0, "key"), 1), "it is the primary")
+    mixed_shard.wait_until_replicated()
+    with pytest.raises(ReplyError, match="finish the upgrade first"):
+        upgraded_replica.execute("PUBLISH", "news", "b")

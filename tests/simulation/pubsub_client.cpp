@@ -1,0 +1,141 @@
+#include "simulation/pubsub_client.h"
+
+#include <sstream>
+
+#include "topology/cluster_map.h"
+
+namespace slotkv::simulation {
+namespace {
+
+constexpr std::string_view kAnnouncedHoldPrefix = "pubsub-hold:";
+constexpr std::string_view kPublicationJournalName = "pubsub-journal";
+
+}  // namespace
+
+void PubSubClient::run_step() {
+  schedule_step(80ms);
+  const bool is_first_step = connections_.empty();
+  connect_subscribers();
+  Machine& machine = world_.draw_element(cluster_.get_machines());
+  if (const auto entry = connections_.find(machine.get_index()); entry != connections_.end()) {
+    entry->second.socket->send_bytes(format_text("SSUBSCRIBE {}\r\n", make_name("channel")), 0, {});
+  }
+  Machine* owner = cluster_.find_owner(slot_);
+  if (is_first_step || random_.draw_boolean(0.3)) {
+    send_with_redirects(machine, {"PUBLISH", "immediate", std::to_string(next_number_++)},
+                        [](const Reply& /*reply*/) {});
+  } else {
+    send_transaction(owner != nullptr && random_.draw_boolean(0.8) ? *owner : machine,
+                     random_.draw_boolean(0.2));
+  }
+}
+
+void PubSubClient::connect_subscribers() {
+  for (Machine& machine : cluster_.get_machines()) {
+    const auto entry = connections_.find(machine.get_index());
+    if (!machine.is_running() || (entry != connections_.end() && entry->second.socket->is_open())) {
+      continue;
+    }
+    const Connection connection{Socket::connect_to(world_, machine), history_.subscribers.size()};
+    history_.subscribers.push_back({machine.get_name(), cluster_.get_shard_of(machine).id});
+    connection.socket->set_push_handler(
+        std::bind_front(&PubSubClient::record_push, this, connection.history_index));
+    connection.socket->send_bytes(
+        "PSUBSCRIBE imm* __keyevent@*:expired\r\nSUBSCRIBE transaction\r\n", 0, {});
+    connections_[machine.get_index()] = connection;
+  }
+}
+
+void PubSubClient::record_push(size_t history_index, const Reply& push) {
+  if (push.is_error()) {
+    return;  // The node does not serve the shard channel.
+  }
+  SubscriberHistory& subscriber = history_.subscribers[history_index];
+  const std::string& kind = push.elements.front().text;
+  const std::string& channel = push.elements.end()[-2].text;
+  const std::string& payload = push.elements.back().text;
+  const std::string hold_prefix = make_name(kAnnouncedHoldPrefix);
+  delivery_count_ += kind.ends_with("message") ? 1 : 0;
+  if (kind == "subscribe") {
+    // A spare belongs to no shard, and so receives nothing.
+    const bool is_member = cluster_.get_machine_at(subscriber.machine_name).is_serving();
+    subscriber.first_required_number = is_member ? next_number_ : 0;
+  } else if (kind == "message") {
+    subscriber.transaction_messages.push_back(std::stoull(payload));
+  } else if (kind == "smessage") {
+    subscriber.shard_messages.push_back(std::stoull(payload));
+  } else if (channel == "immediate") {
+    subscriber.immediate_messages.push_back(std::stoull(payload));
+  } else if (payload.starts_with(hold_prefix)) {
+    subscriber.expired_holds.push_back(std::stoull(payload.substr(hold_prefix.size())));
+  }
+}
+
+void PubSubClient::send_transaction(Machine& machine, bool is_rolled_back) {
+  const uint64_t number = next_number_++;
+  const std::string text = std::to_string(number);
+  const std::string journal_key = make_name(kPublicationJournalName);
+  const Duration lifetime = world_.draw_duration(20ms, 400ms);
+  Socket::connect_to(world_, machine)
+      ->send_with_timeout({{"MULTI"},
+                           {"PUBLISH", "transaction", text},
+                           {"APPEND", journal_key, " " + text},
+                           {"SET", make_name(kAnnouncedHoldPrefix) + text, "cart", "PX",
+                            std::to_string(lifetime / 1ms)},
+                           {"SPUBLISH", make_name("channel"), text},
+                           {is_rolled_back ? "INCR" : "STRLEN", journal_key},
+                           {"EXEC"},
+                           {"QUIT"}},
+                          kClientTimeout, [](const std::vector<Reply>& /*replies*/) {});
+  if (random_.draw_boolean(0.5)) {
+    schedule_before_end(lifetime + world_.draw_duration(-10ms, 5ms),
+                        [=, this] { renew_hold(number); });
+  }
+}
+
+void PubSubClient::renew_hold(uint64_t number) {
+  if (Machine* owner = cluster_.find_owner(slot_)) {
+    send_with_redirects(*owner,
+                        {"PERSIST", make_name(kAnnouncedHoldPrefix) + std::to_string(number)},
+                        [=, this](const Reply& reply) {
+                          if (reply.integer == 1) {
+                            history_.renewed_holds.insert(number);
+                          }
+                        });
+  }
+}
+
+void PubSubClient::check_deliveries(bool has_had_faults) {
+  // Within that time, each publisher has replaced the filters that faults have outdated.
+  constexpr Duration kSettlingTime = 3500ms;
+  connect_subscribers();
+  world_.run_for(kSettlingTime);
+  history_.is_complete = !has_had_faults;
+  for (SubscriberHistory& subscriber : history_.subscribers) {
+    subscriber.first_required_number = has_had_faults ? 0 : subscriber.first_required_number;
+  }
+  Machine* owner = cluster_.find_owner(slot_);
+  if (owner == nullptr) {
+    return world_.report_violation("the slot of the shard channel has no owner");
+  }
+  for (const auto& [shard_id, shard] : owner->get_services().cluster_map.get_shards()) {
+    for (const NodeRecord& node :
+         has_had_faults&& cluster_.is_upgraded() ? shard.nodes : std::vector<NodeRecord>()) {
+      const Connection& connection =
+          connections_.at(cluster_.get_machine_at(node.address.host).get_index());
+      history_.subscribers[connection.history_index].first_required_number = next_number_;
+    }
+  }
+  send_transaction(*owner, /*is_rolled_back=*/false);
+  world_.run_for(600ms);
+  std::istringstream journal(
+      cluster_.connect_to(*owner).run_command({"GET", make_name(kPublicationJournalName)}));
+  for (uint64_t number = 0; journal >> number;) {
+    history_.committed_transactions.push_back(number);
+  }
+  for (const std::string& violation : check_pubsub_history(history_)) {
+    world_.report_violation(violation);
+  }
+}
+
+}  // namespace slotkv::simulation

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "simulation/actor.h"
+#include "simulation/pubsub_checker.h"
+
+namespace slotkv::simulation {
+
+// Keeps a subscriber on every machine, publishes in and outside transactions, and sets and renews
+// holds in `slot`, which migrates.
+class PubSubClient final : public Actor {
+ public:
+  PubSubClient(Cluster& cluster, Duration end_time, Slot slot)
+      : Actor(cluster, end_time), slot_(slot) {}
+
+  // Requires a converged cluster. Reports violations to the world.
+  void check_deliveries(bool has_had_faults);
+  uint64_t count_deliveries() const { return delivery_count_; }
+
+ private:
+  struct Connection {
+    std::shared_ptr<Socket> socket;
+    size_t history_index = 0;
+  };
+
+  void run_step() override;
+  void connect_subscribers();
+  void record_push(size_t history_index, const Reply& push);
+  void send_transaction(Machine& machine, bool is_rolled_back);
+  void renew_hold(uint64_t number);
+  std::string make_name(std::string_view name) const { return get_hash_tag(slot_).append(name); }
+
+  Slot slot_;
+  uint64_t next_number_ = 1;
+  uint64_t delivery_count_ = 0;
+  std::map<size_t, Connection> connections_;  // By machine index.
+  PubSubHistory history_;
+};
+
+}  // namespace slotkv::simulation

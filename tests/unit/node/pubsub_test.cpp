@@ -1,0 +1,302 @@
+#include "pubsub/message_forwarder.h"
+#include "simulation/recording_subscriber.h"
+#include "unit/node/shard_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class PubSubTest : public ShardTest {
+ protected:
+  using ShardTest::ShardTest;
+
+  std::vector<RecordingSubscriber> subscribe_on(const std::vector<Machine*>& machines,
+                                                std::string_view request) {
+    std::vector<RecordingSubscriber> subscribers;
+    subscribers.reserve(machines.size());
+    for (Machine* machine : machines) {
+      subscribers.emplace_back(world, *machine, request);
+    }
+    return subscribers;
+  }
+  static void expect_texts(std::vector<RecordingSubscriber>& subscribers,
+                           const std::vector<std::string>& texts) {
+    for (RecordingSubscriber& subscriber : subscribers) {
+      EXPECT_EQ(subscriber.take_texts(), texts) << "index=" << &subscriber - subscribers.data();
+    }
+  }
+  RecordingSubscriber subscribe_to_expiries(Machine& machine) {
+    SLOTKV_CHECK(cluster.connect_to(machine).run_command(
+                     {"CONFIG", "SET", "notify-keyspace-events", "Ex"}) == "OK");
+    return {world, machine, "SUBSCRIBE __keyevent@0__:expired"};
+  }
+  static std::string format_expiry(const std::string& name) {
+    return format_text("[message, __keyevent@0__:expired, {}]", name);
+  }
+  void migrate_slot_of_key() {
+    ASSERT_EQ(client.run_command({"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "1", "1", "NODE",
+                                  format_node_id(foreign_primary)}),
+              "OK");
+    ASSERT_TRUE(
+        world.run_until([&] { return cluster.find_owner(Slot{1}) == &foreign_primary; }, 1s));
+  }
+  static const PubSubStatistics& get_statistics(const Machine& machine) {
+    return machine.get_services().statistics.pubsub;
+  }
+
+  Machine& foreign_replica = *cluster.get_shards()[1].machines[1];
+  const std::vector<Machine*> machines{&primary, &replica, &foreign_primary, &foreign_replica};
+};
+
+TEST_F(PubSubTest, MessageFromAnyNodeReachesEverySubscriberOnce) {
+  auto subscribers = subscribe_on(machines, "PSUBSCRIBE n*");
+  for (Machine* machine : machines) {
+    EXPECT_EQ(cluster.connect_to(*machine).run_command({"PUBLISH", "news", "a"}), "1");
+    EXPECT_EQ(cluster.connect_to(*machine).run_transaction({{"PUBLISH", "news", "b"}}), "[1]");
+    expect_texts(subscribers, {"[pmessage, n*, news, a]", "[pmessage, n*, news, b]"});
+  }
+}
+
+TEST_F(PubSubTest, ConfirmedSubscriptionIsKnownToADistantPublisher) {
+  ASSERT_EQ(client.run_command({"PUBLISH", "other", "a"}), "0");
+  world.run_for(10ms);
+  network.set_extra_delay(foreign_replica, {.output = 80ms});
+  RecordingSubscriber subscriber(world, foreign_replica, "SUBSCRIBE news");
+  ASSERT_EQ(client.run_command({"PUBLISH", "news", "a"}), "0");
+  EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, news, a]"));
+}
+
+TEST_F(PubSubTest, PausedPublisherDelaysOnlyOneSubscriptionAndLearnsOfAll) {
+  ASSERT_EQ(replica_client.run_command({"PUBLISH", "other", "a"}), "0");
+  world.run_for(10ms);
+  replica.pause_process(12s);
+  const RecordingSubscriber first(world, foreign_primary, "SUBSCRIBE first");
+  const Duration start_time = world.get_elapsed();
+  const RecordingSubscriber second(world, foreign_primary, "SUBSCRIBE second");
+  EXPECT_LT(world.get_elapsed() - start_time, 10ms);
+  world.run_for(11s);
+  RecordingSubscriber third(world, foreign_primary, "SUBSCRIBE third");
+  ASSERT_EQ(replica_client.run_command({"PUBLISH", "third", "a"}), "0");
+  EXPECT_THAT(third.take_texts(), ElementsAre("[message, third, a]"));
+}
+
+TEST_F(PubSubTest, ForwardsOnlyToNodesWithMatchingSubscribers) {
+  RecordingSubscriber subscriber(world, foreign_replica, "SUBSCRIBE news");
+  auto others = subscribe_on(machines, "PSUBSCRIBE weather:*");
+  client.run_command({"PUBLISH", "news", "a"});
+  world.run_for(50ms);
+  const LogPosition position = primary.get_services().log.get_last_position();
+  client.run_command({"PUBLISH", "news", "b"});
+  client.run_command({"PUBLISH", "sports", "c"});
+  client.run_command({"SPUBLISH", key, "d"});
+  subscriber.send_request("UNSUBSCRIBE");
+  world.run_for(1s);
+  client.run_command({"PUBLISH", "news", "e"});
+  EXPECT_EQ(get_statistics(primary).forwarded_message_count, 2);
+  EXPECT_EQ(primary.get_services().log.get_last_position(), position);
+}
+
+TEST_F(PubSubTest, MessageOfATransactionWaitsForItsCommit) {
+  auto subscribers = subscribe_on(machines, "SUBSCRIBE news");
+  replica.stall_disk(300ms);
+  other_replica.stall_disk(300ms);
+  client.send_command(
+      {"EVAL", "redis.call('DEL', KEYS[1]) return redis.call('PUBLISH', 'news', 1)", "1", key});
+  expect_texts(subscribers, {});
+  EXPECT_EQ(client.receive_text(), "1");
+  expect_texts(subscribers, {"[message, news, 1]"});
+}
+
+TEST_F(PubSubTest, RollbackDiscardsMessagesOnPrimaryAndReplica) {
+  auto subscribers = subscribe_on(machines, "SUBSCRIBE news");
+  for (BlockingClient* publisher : {&client, &replica_client}) {
+    EXPECT_THAT(publisher->run_transaction({{"PUBLISH", "news", "a"}, {"SELECT", "1"}}),
+                StartsWith("-EXECABORT"));
+    EXPECT_THAT(
+        publisher->run_command({"EVAL", "redis.call('PUBLISH', 'news', 1) error('x')", "0"}),
+        StartsWith("-ERR"));
+  }
+  expect_texts(subscribers, {});
+}
+
+TEST_F(PubSubTest, DeposedPrimaryDeliversNothingOfADiscardedTransaction) {
+  auto subscribers = subscribe_on(machines, "SUBSCRIBE news");
+  network.isolate_machine(primary);
+  client.send_command({"EVAL", "return redis.call('PUBLISH', 'news', 1)", "1", key});
+  Machine& new_primary = wait_for_new_primary();
+  network.restore_all_links();
+  EXPECT_EQ(client.receive_text(), format_moved(1, new_primary));
+  expect_texts(subscribers, {});
+}
+
+class InheritedMessageTest : public PubSubTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsKilled, InheritedMessageTest, testing::Bool());
+
+TEST_P(InheritedMessageTest, TransactionThatTheSuccessorCommitsIsDeliveredOnce) {
+  auto subscribers = subscribe_on({&replica, &other_replica, &foreign_replica}, "SUBSCRIBE news");
+  network.cut_link(replica, primary);
+  network.cut_link(other_replica, primary);
+  client.send_command({"EVAL", "return redis.call('PUBLISH', 'news', 1)", "0"});
+  world.run_for(20ms);
+  GetParam() ? primary.kill_process() : network.isolate_machine(primary);
+  wait_for_new_primary();
+  network.restore_all_links();
+  world.run_for(1s);
+  expect_texts(subscribers, {"[message, news, 1]"});
+}
+
+TEST_F(PubSubTest, LoggedAndImmediateMessagesOfAConnectionKeepTheirOrder) {
+  auto subscribers = subscribe_on(machines, "SUBSCRIBE news");
+  std::vector<std::string> expected_texts;
+  for (int index = 0; index < 200; ++index) {
+    if (world.get_random().draw_boolean(0.2)) {
+      client.send_command({"INCR", key});
+    }
+    client.send_command({"PUBLISH", "news", std::to_string(index)});
+    expected_texts.push_back(format_text("[message, news, {}]", index));
+    world.run_for(world.draw_duration({}, 4ms));
+  }
+  expect_texts(subscribers, expected_texts);
+}
+
+TEST_F(PubSubTest, MessageFollowsAConfirmationThatWaitsBehindAWrite) {
+  RecordingSubscriber subscriber(world, primary, "HELLO 3");
+  replica.stall_disk(100ms);
+  other_replica.stall_disk(100ms);
+  subscriber.send_request(format_text("INCR {}\r\nSUBSCRIBE news", key));
+  world.run_for(10ms);
+  EXPECT_EQ(client.run_command({"PUBLISH", "news", "a"}), "1");
+  EXPECT_THAT(subscriber.take_texts(200ms),
+              ElementsAre("1", "[subscribe, news, 1]", "[message, news, a]"));
+}
+
+TEST_F(PubSubTest, ShardSubscribersAreUnsubscribedWhenTheSlotLeaves) {
+  auto subscribers = subscribe_on({&primary, &replica}, "SSUBSCRIBE " + key);
+  auto others = subscribe_on({&primary, &replica}, "SSUBSCRIBE " + other_key);
+  EXPECT_EQ(replica_client.run_command({"SPUBLISH", key, "a"}), "1");
+  expect_texts(subscribers, {format_text("[smessage, {}, a]", key)});
+  EXPECT_EQ(client.run_command({"SPUBLISH", key, "b"}), "1");
+  migrate_slot_of_key();
+  expect_texts(subscribers,
+               {format_text("[smessage, {}, b]", key), format_text("[sunsubscribe, {}, 0]", key)});
+  expect_texts(others, {});
+  EXPECT_EQ(replica_client.run_command({"SSUBSCRIBE", key}), format_moved(1, foreign_primary));
+}
+
+TEST_F(PubSubTest, RestartedNodesPublishAndReceiveAtOnce) {
+  client.run_command({"PUBLISH", "news", "a"});
+  RecordingSubscriber subscriber(world, primary, "SUBSCRIBE news");
+  world.run_for(10ms);
+  foreign_replica.kill_process();
+  world.run_for(1s);
+  foreign_replica.start_process();
+  ASSERT_TRUE(world.run_until([&] { return foreign_replica.is_serving(); }, 2s));
+  RecordingSubscriber new_subscriber(world, foreign_replica, "SUBSCRIBE weather");
+  client.run_command({"PUBLISH", "weather", "b"});
+  cluster.connect_to(foreign_replica).run_command({"PUBLISH", "news", "c"});
+  EXPECT_THAT(new_subscriber.take_texts(300ms), ElementsAre("[message, weather, b]"));
+  EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, news, c]"));
+}
+
+TEST_F(PubSubTest, SlowSubscriberIsClosedAndOthersMissNothing) {
+  ASSERT_EQ(client.run_command({"CONFIG", "SET", "max-subscriber-output", "100kb"}), "OK");
+  auto subscribers = subscribe_on({&primary, &primary}, "SUBSCRIBE news");
+  subscribers[0].get_socket().set_client_reading(false);
+  for (int count = 0; count < 20; ++count) {
+    client.run_command({"PUBLISH", "news", std::string(10'000, 'x')});
+  }
+  EXPECT_THAT(subscribers[1].take_texts(), SizeIs(20));
+  EXPECT_FALSE(subscribers[0].get_socket().is_open());
+  EXPECT_EQ(client.run_command({"PUBSUB", "NUMSUB", "news"}), "[news, 1]");
+}
+
+TEST_F(PubSubTest, StalledPeerHasABoundedQueueAndLaterReceivesAgain) {
+  constexpr uint64_t kMessageCount = 40;
+  RecordingSubscriber subscriber(world, foreign_replica, "SUBSCRIBE news");
+  client.run_command({"PUBLISH", "news", "a"});
+  ASSERT_THAT(subscriber.take_texts(), SizeIs(1));
+  network.cut_link(primary, foreign_replica);
+  for (uint64_t count = 0; count < kMessageCount; ++count) {
+    ASSERT_EQ(client.run_command({"PUBLISH", "news", std::string(kMiB, 'x')}), "0");
+  }
+  EXPECT_EQ(get_statistics(primary).dropped_message_count,
+            kMessageCount - MessageForwarder::kMaxPeerBytes / kMiB);
+  network.restore_all_links();
+  world.run_for(kPubSubRenewalInterval + 10ms);
+  client.run_command({"PUBLISH", "news", std::string(kMiB, 'y')});
+  EXPECT_EQ(subscriber.take_texts().size(), 1);
+}
+
+TEST_F(PubSubTest, PublisherWaitsForASlowPeerInsteadOfDropping) {
+  constexpr size_t kMessageCount = 40;
+  RecordingSubscriber subscriber(world, foreign_replica, "SUBSCRIBE news");
+  client.run_command({"PUBLISH", "other", "a"});
+  world.run_for(10ms);
+  network.set_extra_delay(foreign_replica, {.output = 200ms});
+  for (size_t count = 0; count < kMessageCount; ++count) {
+    client.send_command({"PUBLISH", "news", std::string(kMiB, 'x')});
+  }
+  EXPECT_EQ(subscriber.take_texts(3s).size(), kMessageCount);
+}
+
+TEST_F(PubSubTest, SubscriptionsBeyondTheMemoryLimitAreRefused) {
+  ASSERT_EQ(client.run_command({"CONFIG", "SET", "max-subscription-memory", "1kb"}), "OK");
+  EXPECT_THAT(client.run_command({"SUBSCRIBE", "a", std::string(1000, 'x')}), StartsWith("-OOM "));
+  EXPECT_EQ(client.run_command({"PUBSUB", "CHANNELS"}), "[]");
+}
+
+TEST_F(PubSubTest, ReplicaAloneCanEnableExpiriesWhichFollowTheDeadlineClosely) {
+  RecordingSubscriber subscriber = subscribe_to_expiries(replica);
+  world.run_for(100ms);
+  for (const Duration lifetime : {30ms, 77ms, 260ms}) {
+    ASSERT_EQ(client.run_command({"SET", key, "cart", "PX", std::to_string(lifetime / 1ms)}), "OK");
+    EXPECT_THAT(subscriber.take_texts(lifetime - 10ms), IsEmpty());
+    EXPECT_THAT(subscriber.take_texts(40ms), ElementsAre(format_expiry(key)));
+  }
+}
+
+TEST_F(PubSubTest, RenewedHoldIsNotAnnouncedAndReplacedHoldIsAnnouncedOnce) {
+  RecordingSubscriber subscriber = subscribe_to_expiries(primary);
+  client.run_command({"SET", key, "cart", "PX", "50"});
+  ASSERT_EQ(client.run_command({"PEXPIRE", key, "100000"}), "1");
+  size_t hold_count = 0;
+  for (int count = 0; count < 50; ++count) {
+    hold_count += client.run_command({"SET", other_key, "cart", "NX", "PX", "3"}) == "OK" ? 1 : 0;
+  }
+  EXPECT_EQ(subscriber.take_texts(200ms), std::vector(hold_count, format_expiry(other_key)));
+}
+
+TEST_F(PubSubTest, OnlyTheNewOwnerAnnouncesTheExpiryOfAMigratedHold) {
+  RecordingSubscriber source_subscriber = subscribe_to_expiries(primary);
+  RecordingSubscriber target_subscriber = subscribe_to_expiries(foreign_primary);
+  client.run_command({"SET", key, "cart", "PX", "300"});
+  migrate_slot_of_key();
+  EXPECT_THAT(source_subscriber.take_texts(400ms), IsEmpty());
+  EXPECT_THAT(target_subscriber.take_texts(), ElementsAre(format_expiry(key)));
+}
+
+TEST_F(PubSubTest, HoldThatExpiresDuringAFailoverIsAnnouncedOnce) {
+  RecordingSubscriber subscriber = subscribe_to_expiries(replica);
+  client.run_command({"SET", key, "cart", "PX", "50"});
+  primary.lose_power();
+  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre(format_expiry(key)));
+}
+
+class Version1PubSubTest : public PubSubTest {
+ protected:
+  Version1PubSubTest() : PubSubTest({.replication = {.initial_format_version = kFormatVersion1}}) {}
+};
+
+TEST_F(Version1PubSubTest, ShardLogsNoNotificationBeforeItsUpgrade) {
+  RecordingSubscriber subscriber = subscribe_to_expiries(primary);
+  client.run_command({"SET", key, "cart", "PX", "10"});
+  EXPECT_THAT(client.run_command({"PUBLISH", "news", "a"}),
+              testing::EndsWith("finish the upgrade first"));
+  EXPECT_THAT(subscriber.take_texts(300ms), IsEmpty());
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
