@@ -97,9 +97,9 @@ void Keyspace::append_event(KeyEvent event, std::string_view key) {
 }
 
 void Keyspace::record_expiry(const Entry& entry) {
-if (event_classes_ == 0 || has_expired_while_staged(entry.get_key(), entry.get_deadline())) {
-return;
-}
+  if (event_classes_ == 0 || has_expired_while_staged(entry.get_key(), entry.get_deadline())) {
+    return;
+  }
   if (entry.get_deadline() == entry.get_key_deadline()) {
     return record_event(KeyEvent::kExpired, entry.get_key());
   }
@@ -108,14 +108,15 @@ return;
 }
 
 void Keyspace::record_field_expiry(std::string_view key, UnixTime deadline) {
-if (!has_expired_while_staged(key, deadline)) {
-record_event(KeyEvent::kHexpired, key);
-}
+  if (!has_expired_while_staged(key, deadline)) {
+    record_event(KeyEvent::kHexpired, key);
+  }
 }
 
 bool Keyspace::has_expired_while_staged(std::string_view key, UnixTime deadline) const {
-const auto entry = import_times_.empty() ? import_times_.end() : import_times_.find(compute_slot(key));
-return entry != import_times_.end() && deadline <= entry->second;
+  const auto entry =
+      import_times_.empty() ? import_times_.end() : import_times_.find(compute_slot(key));
+  return entry != import_times_.end() && deadline <= entry->second;
 }
 
 void Keyspace::suppress_staged_expiries(const SlotSet& slots, UnixTime now) {

@@ -37,6 +37,7 @@ class Connection {
 
   const Endpoint& get_endpoint() const { return endpoint_; }
   bool is_open() const { return static_cast<bool>(stream_); }
+  int get_descriptor() const { return stream_.get_socket().get(); }
 
   // These three require that the replies to all queued commands have been read.
   Result<Reply> run_command(const Command& command);

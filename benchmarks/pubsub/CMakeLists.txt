@@ -1,0 +1,1 @@
+slotkv_add_program(slotkv-pubsub-bench slotkv_bench)
