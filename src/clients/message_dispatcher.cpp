@@ -1,5 +1,6 @@
 #include "clients/message_dispatcher.h"
 
+#include "pubsub/event_settings.h"
 #include "pubsub/subscription_replies.h"
 
 namespace slotkv {
@@ -83,6 +84,37 @@ MonotonicTime MessageDispatcher::confirm_subscriptions(uint64_t confirmed_versio
         return true;
       });
   return next_deadline;
+}
+
+bool MessageDispatcher::are_expiry_subscribers_behind() {
+  constexpr size_t kBacklogBytes = 2 * kMiB;
+  if (clients_.get_totals().buffer_bytes <= kBacklogBytes) {
+    return false;
+  }
+  SubscriptionTable& subscriptions = clients_.get_subscriptions();
+  std::string channel_buffer;
+  size_t min_output_bytes = SIZE_MAX;
+  const auto add_client = [&](ClientId id) {
+    min_output_bytes =
+        std::min(min_output_bytes, clients_.get_connection(id).output_charge.get_bytes());
+  };
+  // Without a key, it finds the subscribers that receive the events of all keys.
+  const Effect event{.kind = EffectKind::kKeyEvent,
+                     .index = static_cast<uint64_t>(KeyEvent::kExpired)};
+  visit_effect_messages(event, kKeyspaceChannels | kKeyeventChannels | kExpiredEvents,
+                        channel_buffer, [&](const PublishedMessage& message) {
+                          subscriptions.visit_matching_topics(message, [&](const Topic& topic) {
+                            for (const Subscription& subscription : topic.subscriptions) {
+                              add_client(subscription.client_id);
+                            }
+                          });
+                          for (const auto& [client_id, filter] : subscriptions.get_feeds()) {
+                            if (filter.may_match(message)) {
+                              add_client(client_id);
+                            }
+                          }
+                        });
+  return min_output_bytes != SIZE_MAX && min_output_bytes > kBacklogBytes;
 }
 
 }  // namespace slotkv

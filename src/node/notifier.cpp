@@ -173,28 +173,4 @@ void Notifier::end_lost_subscriptions() {
   }
 }
 
-std::optional<size_t> Notifier::find_min_expiry_backlog() {
-  size_t min_output_bytes = SIZE_MAX;
-  const auto add_client = [&](ClientId id) {
-    min_output_bytes =
-        std::min(min_output_bytes, clients_.get_connection(id).output_charge.get_bytes());
-  };
-  // Without a key, it finds the subscribers that receive the events of all keys.
-  const Effect event{.kind = EffectKind::kKeyEvent,
-                     .index = static_cast<uint64_t>(KeyEvent::kExpired)};
-  visit_effect_messages(event, event_flags_, channel_buffer_, [&](const PublishedMessage& message) {
-    subscriptions_.visit_matching_topics(message, [&](const Topic& topic) {
-      for (const Subscription& subscription : topic.subscriptions) {
-        add_client(subscription.client_id);
-      }
-    });
-    for (const auto& [client_id, filter] : subscriptions_.get_feeds()) {
-      if (filter.may_match(message)) {
-        add_client(client_id);
-      }
-    }
-  });
-  return min_output_bytes != SIZE_MAX ? std::optional(min_output_bytes) : std::nullopt;
-}
-
 }  // namespace slotkv

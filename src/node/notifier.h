@@ -33,15 +33,11 @@ class Notifier {
   }
   MonotonicTime get_next_wakeup() const { return next_wakeup_; }
 
-  // Whether `expired` events have local subscribers or feeds, all of which are far behind.
   bool are_expiry_subscribers_behind() {
-    return has_events_ && clients_.get_totals().buffer_bytes > kExpiryBacklogBytes &&
-           find_min_expiry_backlog() > kExpiryBacklogBytes;
+    return has_events_ && dispatcher_.are_expiry_subscribers_behind();
   }
 
  private:
-  static constexpr size_t kExpiryBacklogBytes = 2 * kMiB;
-
   // The messages for one feed since its last batch.
   using FeedBuffers = std::map<ClientId, ByteBuffer>;
 
@@ -51,7 +47,6 @@ class Notifier {
   void flush_immediate_messages();
   void flush_feeds(const MessageOrigin& origin);
   void end_lost_subscriptions();
-  std::optional<size_t> find_min_expiry_backlog();
 
   NodeServices& node_;
   Keyspace& keyspace_;

@@ -12,6 +12,8 @@ enum class CommandPolicy : uint8_t {
   kStateless,      // The proxy answers it at once.
   kLocal,          // The proxy answers it once all earlier requests are answered.
   kClusterWide,    // See ClusterOperation.
+  kPublish,
+  kConfigSet,
   kMulti,
   kExec,
   kDiscard,

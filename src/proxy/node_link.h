@@ -81,9 +81,9 @@ class NodeLink {
   // Whether the node has accepted the link.
   bool is_ready() const { return state_ == State::kReady; }
   // Whether it also answers. Requests to a silent node are held, so that they can go elsewhere.
-  bool is_usable() const {
-    return is_ready() && !is_unresponsive_ &&
-           (!idle_streams_.empty() || streams_.size() < kMaxStreamCount);
+  bool is_usable() const { return !is_unresponsive_ && can_open_stream(); }
+  bool can_open_stream() const {
+    return is_ready() && (!idle_streams_.empty() || streams_.size() < kMaxStreamCount);
   }
   bool serves_shard(ShardId shard_id) const { return is_usable() && shard_id_ == shard_id; }
   ShardId get_shard_id() const { return shard_id_; }
@@ -95,7 +95,7 @@ class NodeLink {
   // The Script::id of each script that the node is known to have.
   boost::unordered_flat_set<uint64_t>& get_loaded_scripts() { return loaded_scripts_; }
 
-  // The link must be usable. The owner must send something on the stream at once.
+  // Requires can_open_stream. The owner must send something on the stream at once.
   LinkStream& open_stream(StreamReceiver& owner);
   // `header` has the client's state and position.
   void send_data(LinkStream& stream, FrameHeader header, std::string_view bytes);

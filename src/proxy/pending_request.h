@@ -50,7 +50,8 @@ struct RequestRoute {
     }
     const CommandSpec& command = *request.command;
     const bool runs_script = command.is_script() && !command.is_subcommand();
-    may_write |= command.is_write() || (runs_script && !command.flags.is_read_only_script);
+    may_write |= command.is_write() || command.is_publication() ||
+                 (runs_script && !command.flags.is_read_only_script);
     reads_keys |= !request.keys.empty() || command.flags.is_keyspace_wide;
     is_expensive |= runs_script || (command.flags.reads_all_keys && !command.flags.is_fast);
   }
@@ -75,8 +76,9 @@ struct PendingRequest {
   // Its bytes stay in the client's input, unless it has `generated_bytes`.
   uint64_t input_offset = 0;
   uint64_t input_bytes = 0;
-  uint32_t preceding_reply_count = 0;  // For MULTI and the queued commands.
-  uint32_t skipped_reply_count = 0;    // That have yet to arrive.
+  uint32_t preceding_reply_count = 0;      // For MULTI and the queued commands.
+  uint32_t skipped_reply_count = 0;        // That have yet to arrive.
+  std::optional<uint32_t> receiver_count;  // Of a message, among the proxy's own subscribers.
   RequestRoute route;
   uint64_t first_map_version = 0;  // When it was submitted.
   uint64_t last_map_version = 0;   // When it was last sent.

@@ -51,6 +51,7 @@ void Proxy::run_iteration() {
     run_maintenance();
   }
   run_ready_clients();
+  feeds_.update_if_due();
   links_.flush_links();  // The nodes work while the replies are sent.
   connections_.flush_connections();
   links_.flush_links();  // Closing a client closes its streams.
@@ -63,6 +64,8 @@ void Proxy::run_maintenance() {
   maintenance_time_ = now_ + kIdleMaintenanceInterval;
   links_.maintain_links();
   check_streams();
+  feeds_.handle_route_change();
+  std::ranges::for_each(services_.broadcasts, &NodeBroadcast::check_completion);
   for (const ClientId id : std::exchange(services_.waiting_client_ids, {})) {
     if (const auto entry = clients_.find(id); entry != clients_.end()) {
       entry->second->get_pipeline().retry_requests();
@@ -114,7 +117,8 @@ bool Proxy::is_shutdown_complete() const {
 
 MonotonicTime Proxy::get_next_wakeup() const {
   return links_.has_route_changed() ? now_
-                                    : std::min(maintenance_time_, connections_.get_next_wakeup());
+                                    : std::min({maintenance_time_, connections_.get_next_wakeup(),
+                                                feeds_.get_next_wakeup()});
 }
 
 }  // namespace slotkv

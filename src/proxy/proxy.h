@@ -1,5 +1,6 @@
 #pragma once
 
+#include "proxy/feed_merger.h"
 #include "proxy/proxy_client.h"
 
 namespace slotkv {
@@ -55,6 +56,9 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   SubscriptionTable& get_subscriptions() override { return connections_.get_subscriptions(); }
   void kill_client(ClientId id) override { connections_.abort_connection(id); }
 
+  void hold_push(ClientConnection& connection, std::string_view push) {
+    clients_.at(connection.session.id)->get_pipeline().append_output(push);
+  }
   void run_maintenance();
   void check_streams();
   void run_ready_clients();
@@ -73,6 +77,12 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   ClientTable connections_{settings_.common, client_statistics_, *this};
   ProxyServices services_;
   boost::unordered_flat_map<ClientId, std::unique_ptr<ProxyClient>> clients_;
+  FeedMerger feeds_{settings_,
+                    links_,
+                    connections_,
+                    client_statistics_.pubsub,
+                    std::bind_front(&Proxy::hold_push, this),
+                    now_};
   RequestList requests_;
   ByteBuffer scratch_;
 };

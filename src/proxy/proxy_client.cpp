@@ -91,6 +91,11 @@ bool ProxyClient::run_request(const Request& request, size_t request_bytes, Repl
     reject_command(request, make_denial_error(session, *request.command), reply);
     return true;
   }
+  if (session.is_in_subscribed_mode() && !request.command->flags.allows_subscribed_mode)
+      [[unlikely]] {
+    reject_command(request, make_subscribed_mode_error(*request.command), reply);
+    return true;
+  }
   if (session.transaction.is_open() && !request.command->flags.bypasses_transaction) {
     queue_command(request, request_bytes, reply);
     return true;
@@ -124,6 +129,10 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
       operation_ =
           std::make_unique<OperationRunner>(request, connection_.session, proxy_, pipeline_);
       break;
+    case CommandPolicy::kPublish:
+      return run_publish(request, request_bytes);
+    case CommandPolicy::kConfigSet:
+      return pipeline_.is_empty() && run_config_set(request, reply);
     case CommandPolicy::kMulti:
       transaction.open_transaction();
       transaction_ = create_request(request, request_bytes);
@@ -152,6 +161,35 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
       break;
   }
   return true;
+}
+
+// A message must not overtake the client's earlier writes. A node ensures that within its shard.
+bool ProxyClient::run_publish(const Request& request, size_t request_bytes) {
+  std::unique_ptr<PendingRequest> pending = create_request(request, request_bytes);
+  if (!pipeline_.route_behind_writes(pending->route)) {
+    return false;
+  }
+  pending->receiver_count = proxy_.clients.get_subscriptions().count_receivers(
+      {.channel = request.arguments[1], .is_sharded = !request.keys.empty()});
+  forward_request(std::move(pending));
+  return true;
+}
+
+bool ProxyClient::run_config_set(const Request& request, ReplyWriter& reply) {
+  if (request.arguments.size() != 4 ||
+      !equals_ignoring_case(request.arguments[2], "notify-keyspace-events")) {
+    reply.write_error(make_unsupported_error(*request.command));
+    return true;
+  }
+  if (!broadcast_) {
+    broadcast_ = std::make_unique<NodeBroadcast>(proxy_, connection_, request.arguments);
+  }
+  const std::optional<std::string_view> node_reply = broadcast_->find_reply();
+  if (node_reply) {
+    reply.write_encoded(*node_reply);
+    broadcast_.reset();
+  }
+  return node_reply.has_value();
 }
 
 void ProxyClient::run_local_command(const Request& request, ReplyWriter& reply) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "proxy/command_policy.h"
+#include "proxy/node_broadcast.h"
 #include "proxy/operation_runner.h"
 
 namespace slotkv {
@@ -26,6 +27,8 @@ class ProxyClient {
   bool run_request(const Request& request, size_t request_bytes, ReplyWriter& reply);
   bool run_command(const Request& request, size_t request_bytes, ReplyWriter& reply);
   bool advance_operation(ReplyWriter& reply);
+  bool run_publish(const Request& request, size_t request_bytes);
+  bool run_config_set(const Request& request, ReplyWriter& reply);
 
   void run_local_command(const Request& request, ReplyWriter& reply);
   void reject_command(const Request& request, const Error& error, ReplyWriter& reply);
@@ -48,6 +51,7 @@ class ProxyClient {
   std::unique_ptr<PendingRequest> transaction_;  // From MULTI on, unless it has failed.
   std::shared_ptr<WatchState> watch_;
   std::unique_ptr<OperationRunner> operation_;
+  std::unique_ptr<NodeBroadcast> broadcast_;
   RequestPipeline pipeline_;
 };
 

@@ -6,6 +6,8 @@
 
 namespace slotkv {
 
+class NodeBroadcast;
+
 // The recent number of keys of the shard that owns `slot`.
 struct ShardSize {
   Slot slot;
@@ -29,6 +31,7 @@ struct ProxyServices {
   bool is_stopping = false;  // No further request starts.
   uint64_t last_stream_number = 0;
   AutoUnlinkList<ShardStream> streams;
+  std::vector<NodeBroadcast*> broadcasts;
   std::vector<ClientId> waiting_client_ids;  // They have a request that no node accepts yet.
   std::vector<ShardSize> shard_sizes;
   MonotonicTime shard_sizes_expiry;

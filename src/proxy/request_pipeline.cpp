@@ -66,6 +66,23 @@ void RequestPipeline::submit_request(std::unique_ptr<PendingRequest> request) {
   }
 }
 
+bool RequestPipeline::route_behind_writes(RequestRoute& route) const {
+  // An unanswered message has passed this check itself.
+  const bool follows_message =
+      !is_empty() && last_request_->receiver_count && last_request_->state != State::kAnswered;
+  for (const PendingRequest* request = follows_message ? last_request_ : first_request_.get();
+       request != nullptr; request = request->next.get()) {
+    if (request->route.may_write && request->state != State::kAnswered) {
+      const Slot slot = request->route.slot.value_or(home_slot_);
+      route.slot = route.slot.value_or(slot);
+      if (proxy_.routes.find_owner(*route.slot) != proxy_.routes.find_owner(slot)) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
 void RequestPipeline::append_output(std::string_view bytes) {
   proxy_.clients.schedule_update(connection_);
   if (is_empty()) {
@@ -189,6 +206,10 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
     if (request.watch) {
       request.watch->stream_number = stream.number;
     }
+  }
+  if (request.receiver_count > 0 && reply.front() == ':') [[unlikely]] {
+    return finish_request(
+        request, format_text(":{}\r\n", get_reply_integer(reply) + *request.receiver_count));
   }
   finish_request(request, reply);
 }

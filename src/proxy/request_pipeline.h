@@ -20,6 +20,8 @@ class RequestPipeline {
   bool is_empty() const { return !first_request_; }
   bool accepts_requests() const;
   void submit_request(std::unique_ptr<PendingRequest> request);
+  // Returns whether all unanswered writes are in the shard of `route`, which it selects if it can.
+  bool route_behind_writes(RequestRoute& route) const;
   // Outputs `bytes` after the replies of all submitted requests.
   void append_output(std::string_view bytes);
   // The client's input before `offset` is needed only by the submitted requests.

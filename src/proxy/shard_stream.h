@@ -1,6 +1,5 @@
 #pragma once
 
-
 #include "proxy/pending_request.h"
 #include "proxy/resp_text.h"
 #include "util/auto_unlink_list.h"

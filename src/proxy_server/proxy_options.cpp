@@ -32,6 +32,8 @@ constexpr auto kCommonFlags = std::to_array<CommonFlag>({
     {"tls-system-groups"},
     {"pid-file", "File that holds the process ID while the proxy runs"},
     {"maxclients"},
+    {"max-subscriber-output"},
+    {"max-subscription-memory"},
     {"max-unauthenticated-clients"},
     {"auth-timeout-ms"},
     {"max-input-memory", "Limit on the unanswered requests of all clients together"},

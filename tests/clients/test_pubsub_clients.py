@@ -23,12 +23,14 @@ UNLOCK_SCRIPT = """
 CHANNELS = ["unlocked", "seat:1", "{event}:map"]
 
 
-@pytest.mark.parametrize("mode", ["cluster"])
+@pytest.mark.parametrize("mode", ["cluster", "standalone"])
 @pytest.mark.parametrize("client_name", ["redis-py", "redis-py-resp3", "ioredis", "node-redis"])
-def test_client_receives_messages_and_follows_a_slot(cluster, client_name, mode, tmp_path, cleanup):
+def test_client_receives_messages_and_follows_a_slot(
+    cluster, start_proxy, client_name, mode, tmp_path, cleanup
+):
     is_python = client_name.startswith("redis-py")
     program = Path(__file__).with_name("redis_py_pubsub.py" if is_python else "node_pubsub.mjs")
-    port = cluster.get_seed().port
+    port = (cluster.get_seed() if mode == "cluster" else start_proxy(cluster)).port
     command = [find_interpreter(program), program, client_name, mode, str(port), UNLOCK_SCRIPT]
     with (tmp_path / "output").open("w") as output:
         process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output, bufsize=0)

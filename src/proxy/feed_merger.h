@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "clients/message_dispatcher.h"
+#include "proxy/link_table.h"
+#include "proxy/node_feed.h"
+
+namespace slotkv {
+
+// While a proxy has subscribers, keeps a feed from every node, and delivers each message once.
+//
+// All members of a shard send its logged messages, so the failure of one loses none. The primary's
+// feed is preferred, because it orders them among the messages that bypass the log.
+class FeedMerger {
+ public:
+  FeedMerger(const ProxySettings& settings, LinkTable& links, ClientTable& clients,
+             PubSubStatistics& statistics, MessageDispatcher::PushHolder hold_push,
+             const MonotonicTime& now)
+      : settings_(settings),
+        links_(links),
+        subscriptions_(clients.get_subscriptions()),
+        dispatcher_(clients, statistics, std::move(hold_push)),
+        now_(now) {}
+
+  // A link or the map has changed.
+  void handle_route_change() { has_input_ = true; }
+  // Runs after the requests of each iteration.
+  void update_if_due() {
+    if (subscriptions_.count_subscribers() > 0 || !feeds_.empty()) [[unlikely]] {
+      update_feeds();
+    }
+  }
+  MonotonicTime get_next_wakeup() const {
+    return feeds_.empty() ? MonotonicTime::max() : next_wakeup_;
+  }
+
+ private:
+  void update_feeds();
+  void update_filters();
+  void deliver_batches(NodeFeed& feed, bool is_primary);
+  bool awaits_primary(const NodeFeed& feed, const NodeFeed::QueuedBatch& batch);
+  void deliver_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batch);
+  NodeFeed* find_primary_feed(ShardId shard_id);
+
+  const ProxySettings& settings_;
+  LinkTable& links_;
+  SubscriptionTable& subscriptions_;
+  MessageDispatcher dispatcher_;
+  const MonotonicTime& now_;
+
+  bool has_input_ = false;
+  MonotonicTime next_wakeup_;
+  uint64_t change_count_ = 0;
+  uint64_t confirmed_version_ = 0;
+  std::map<ShardId, LogPosition> delivered_positions_;
+  std::map<Endpoint, NodeFeed> feeds_;
+};
+
+}  // namespace slotkv

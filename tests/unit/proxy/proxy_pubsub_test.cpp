@@ -1,0 +1,86 @@
+#include "simulation/recording_subscriber.h"
+#include "unit/proxy/proxy_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+using testing::ElementsAre;
+using ProxyPubSubTest = ProxyTest;
+
+TEST_F(ProxyPubSubTest, MessagesFromTheProxyAndFromEachNodeArriveOnce) {
+  RecordingSubscriber subscriber(world, proxy, "PSUBSCRIBE n*");
+  const RecordingSubscriber replica_subscriber(world, replica, "SUBSCRIBE news");
+  for (BlockingClient* publisher : {&client, &replica_client, &application}) {
+    publisher->run_command({"PUBLISH", "news", "a"});
+    publisher->run_transaction({{"PUBLISH", "news", "b"}});
+    publisher->run_transaction({{"PUBLISH", "news", "c"}, {"SELECT", "1"}});
+    EXPECT_THAT(subscriber.take_texts(200ms),
+                ElementsAre("[pmessage, n*, news, a]", "[pmessage, n*, news, b]"));
+  }
+}
+
+TEST_F(ProxyPubSubTest, CountsItsOwnSubscribersAndRestrictsTheirCommands) {
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE news");
+  EXPECT_EQ(application.run_command({"PUBLISH", "news", "a"}), "1");
+  EXPECT_EQ(application.run_command({"PUBSUB", "NUMSUB", "news"}), "[news, 1]");
+  subscriber.send_request("GET a\r\nPING\r\nUNSUBSCRIBE\r\nGET a");
+  EXPECT_THAT(subscriber.take_texts(1s),
+              ElementsAre("[message, news, a]", StartsWith("-ERR Can't execute 'get'"), "[pong, ]",
+                          "[unsubscribe, news, 0]", "nil"));
+  EXPECT_TRUE(primary.get_services().control.get_subscriptions().get_feeds().empty());
+}
+
+TEST_F(ProxyPubSubTest, MessageFollowsThePipelinedWritesBeforeIt) {
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE news");
+  replica.stall_disk(200ms);
+  other_replica.stall_disk(200ms);
+  application.send_command({"SET", key, "a"});
+  application.send_command({"SET", foreign_key, "a"});
+  application.send_command({"PUBLISH", "news", "a"});
+  EXPECT_THAT(subscriber.take_texts(150ms), ElementsAre());
+  EXPECT_THAT(subscriber.take_texts(150ms), ElementsAre("[message, news, a]"));
+}
+
+TEST_F(ProxyPubSubTest, ShardSubscriberMissesNothingWhileItsSlotMoves) {
+  RecordingSubscriber subscriber(world, proxy, "SSUBSCRIBE " + key);
+  start_migration(1);
+  std::vector<std::string> expected_texts;
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_EQ(application.run_command({"SPUBLISH", key, std::to_string(index)}), "1");
+    expected_texts.push_back(format_text("[smessage, {}, {}]", key, index));
+  }
+  ASSERT_EQ(cluster.find_owner(Slot{1}), &foreign_primary);
+  EXPECT_EQ(subscriber.take_texts(), expected_texts);
+}
+
+class ProxyExpiryTest : public ProxyTest,
+                        public testing::WithParamInterface<void (Machine::*)()> {};
+INSTANTIATE_TEST_SUITE_P(Faults, ProxyExpiryTest,
+                         testing::Values(&Machine::kill_process, &Machine::stop_process,
+                                         &Machine::lose_power));
+
+TEST_P(ProxyExpiryTest, EachHoldOfEachShardIsAnnouncedOnceThroughAMigrationAndAFailover) {
+  ASSERT_EQ(application.run_command({"CONFIG", "SET", "notify-keyspace-events", "Ex"}), "OK");
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE __keyevent@0__:expired");
+  std::vector<std::string> expected_texts;
+  for (size_t index = 0; index < 600; ++index) {
+    const std::string name =
+        make_key(std::array<size_t, 3>{1, 2, kForeignSlot}[index % 3], std::to_string(index));
+    application.send_command({"SET", name, "cart", "PX", std::to_string(1 + 2 * index)});
+    expected_texts.push_back(format_text("[message, __keyevent@0__:expired, {}]", name));
+  }
+  world.run_for(50ms);
+  migrate_slot(1);
+  (primary.*GetParam())();
+  EXPECT_THAT(subscriber.take_texts(3s), testing::UnorderedElementsAreArray(expected_texts));
+}
+
+TEST_F(ProxyPubSubTest, ConfigSetReportsTheErrorOfTheNodesAndRefusesOtherSettings) {
+  EXPECT_THAT(application.run_command({"CONFIG", "SET", "notify-keyspace-events", "Q"}),
+              HasSubstr("Invalid event class"));
+  EXPECT_THAT(application.run_command({"CONFIG", "SET", "maxmemory", "1gb"}),
+              HasSubstr("not available through a proxy"));
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
