@@ -49,7 +49,6 @@ counts if they agree within 500 ms, and else the shard waits for the third membe
 
 | Guess | Evidence | Now |
 |---|---|---|
-
 | A replica that has heard from a primary knows the time | In 1 of 6,000 seeds a primary lagged by over a second, and in 1 of 3,000 a restarted replica returned an expired hold after a delayed heartbeat | Only a round trip counts |
 | A replica can be confirmed when its lag is under 100 ms | At a round trip of 140 ms, five reads of a hold took five barriers. A confirmed replica took a growing delay for a slowed primary | The echo bounds the time at any delay |
 | A sample is fresh when it has just been read | In 2 of 51,000 seeds a paused leader set its clock from two old replies | Its request must follow the last gap |
@@ -66,15 +65,13 @@ was an hour ahead would need 20 hours to slew back.
 
 ## Later seeds
 
-Three of seeds 7,000,000 to 7,009,999 failed on 3340487.
+Three of seeds 7,000,000 to 7,009,999 failed on 3340487, and two of about 12,000 with forced clock faults. A trace of
+every sample showed a different cause for each. No tolerance was widened.
 
-| Seed | Faults | Result | State |
+| Seed | Faults | Cause | Now |
 |---|---|---|---|
-| 7003017 | A replica's slow clock was repaired, but still judged faulty. Then both clocks of the primary jumped | The verdict let the primary confirm its own jump, and keys expired early | Fixed: after a gap, that witness must have counted half of it |
-| 7002168 | A primary with both clocks 50% fast was isolated for 319 ms on a degraded network | 148 ms ahead, where the checker allows 100 | Open. Probably samples whose round trip spans the isolation |
-| 7003319 | A shard of format version 1, with two members paused and the wall clock of the third 3 s behind | 972 ms behind | Open. A version 1 reply has no monotonic time. Ignoring its count after a gap did not help |
-
-After that fix, 1 of 6,000 seeds with only single clock faults and stalls failed, as it did before (8004492). One replica's wall
-clock was corrected 23 ms before the other's jumped 3 s ahead. The first one's last sample still counted, so the median
-moved and keys expired early. A large step should wait for new samples from both; that is not built. Seed 7005559 with
-`--with slew-clocks,step-monotonic-clock` is 102 ms ahead, and has not been analyzed.
+| 7003017 | A replica's slow clock was repaired, but still judged faulty. Then both clocks of the primary jumped | The verdict let the primary confirm its own jump, and keys expired early | After a gap, that witness must have counted half of it |
+| 7002168 | A primary with both clocks 50% fast was isolated for 319 ms on a network that reorders | A reply that later ones had overtaken renewed the confirmation for another 250 ms: 148 ms ahead. We had guessed at a round trip that spans the isolation | Such a reply is no sample |
+| 7003319 | A shard of format version 1, two members paused, and the wall clock of the third 3 s behind | A replica took a heartbeat that had waited through its pause for the present time, and then witnessed that: 972 ms behind. We had first changed the primary's side | A version 1 report lowers the count only if reports still do so 125 ms later |
+| 8004492 | One replica's wall clock was corrected 23 ms before the other's jumped 3 s ahead | The first one's last sample still counted, so the median moved and keys expired early | A step beyond both local clocks needs the samples A, B, A, each requested after the one before |
+| 7005559 | A primary 50% fast, one replica paused, and the other cut off | The replica raised its count to the primary's extrapolation, and then witnessed it: 102 ms ahead | A count follows echoes, whose bounds include the true time during a standstill |

@@ -22,7 +22,7 @@ struct ClockReport {
 struct ClockEcho {
   ClockReading reading;
   UnixTime receive_time;
-  Duration round_trip{};
+  Duration round_trip{};      // Plus the lead of a shard time that was standing still.
   bool has_majority = false;  // The shard time follows a majority of wall clocks.
 };
 

@@ -8,7 +8,7 @@ namespace {
 NodeId get_member_id(const ClockWitnesses::Member& member) { return member.sample.member_id; }
 
 // `clocks` starts with the local one.
-ClockEvidence compare_wall_clocks(const std::vector<TimeInterval>& clocks) {
+ClockEvidence compute_medians(const std::vector<TimeInterval>& clocks) {
   ClockEvidence evidence{.remote_wall_clocks = {clocks.begin() + 1, clocks.end()}};
   std::vector<Duration> lower_bounds;
   std::vector<Duration> upper_bounds;
@@ -62,35 +62,39 @@ ClockWitnesses::Member& ClockWitnesses::record_sample(const ClockSample& sample,
   return member;
 }
 
-ClockEvidence ClockWitnesses::collect_evidence(ClockReading now, MonotonicTime min_request_time) {
-  std::vector<Member*> recent_members;
+ClockEvidence ClockWitnesses::compare_wall_clocks(ClockReading now,
+                                                  MonotonicTime min_request_time) const {
   std::vector wall_clocks{TimeInterval::from_reading(now.wall)};
-  for (Member& member : members_) {
+  for (const Member& member : members_) {
     const ClockSample& sample = member.sample;
-    if (sample.request_time >= min_request_time &&
-        now.monotonic - sample.receive_time <= sample_lifetime_) {
-      recent_members.push_back(&member);
+    if (is_recent(sample, now, min_request_time)) {
       wall_clocks.push_back(TimeInterval::from_reading(sample.wall_time) +
                             sample.get_age(now.monotonic));
     }
   }
-  ClockEvidence evidence = compare_wall_clocks(wall_clocks);
-  for (Member* member : recent_members) {
-    std::optional<TimeInterval>& sample_time = member->sample_time;
-    if (!sample_time) {
+  return compute_medians(wall_clocks);
+}
+
+std::optional<ClockEvidence::Witness> ClockWitnesses::select_witness(ClockReading now,
+                                                                     MonotonicTime min_request_time,
+                                                                     TimeInterval wall_median) {
+  std::optional<ClockEvidence::Witness> best_witness;
+  for (Member& member : members_) {
+    const ClockSample& sample = member.sample;
+    std::optional<TimeInterval>& sample_time = member.sample_time;
+    if (!sample_time || !is_recent(sample, now, min_request_time)) {
       continue;
     }
-    const ClockSample& sample = member->sample;
     const TimeInterval age = sample.get_age(now.monotonic);
-    sample_time = (evidence.wall_median - age).clamp(*sample_time);
-    const ClockEvidence::Witness witness{evidence.wall_median.clamp(*sample_time + age),
+    sample_time = (wall_median - age).clamp(*sample_time);
+    const ClockEvidence::Witness witness{wall_median.clamp(*sample_time + age),
                                          sample.report.confirmed_time, sample.is_synchronized,
                                          sample.report.is_rate_faulty, sample.report.estimate};
-    if (!evidence.witness || rank_witness(witness) > rank_witness(*evidence.witness)) {
-      evidence.witness = witness;
+    if (!best_witness || rank_witness(witness) > rank_witness(*best_witness)) {
+      best_witness = witness;
     }
   }
-  return evidence;
+  return best_witness;
 }
 
 }  // namespace slotkv

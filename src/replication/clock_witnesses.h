@@ -72,6 +72,7 @@ class ClockWitnesses {
     // The time at which it took the sample, by its monotonic clock.
     std::optional<TimeInterval> sample_time;
     std::optional<UnixTime> receive_shard_time;
+    Duration standstill{};  // How far that was ahead of the time that the sample confirmed.
   };
 
   // A sample counts for `sample_lifetime` after its receipt.
@@ -80,11 +81,20 @@ class ClockWitnesses {
   const Member* find_member(NodeId id) const;
   // `known_time` is the present time, unless the leader is unsure of it.
   Member& record_sample(const ClockSample& sample, std::optional<Duration> known_time);
-  // Uses the samples requested at `min_request_time` or later, and moves the times of their
-  // monotonic clocks into the median of the wall clocks.
-  ClockEvidence collect_evidence(ClockReading now, MonotonicTime min_request_time);
+  // Uses the samples requested at `min_request_time` or later. The result has no witness yet.
+  ClockEvidence compare_wall_clocks(ClockReading now, MonotonicTime min_request_time) const;
+  // Also moves the times of those samples' monotonic clocks into `wall_median`.
+  std::optional<ClockEvidence::Witness> select_witness(ClockReading now,
+                                                       MonotonicTime min_request_time,
+                                                       TimeInterval wall_median);
 
  private:
+  bool is_recent(const ClockSample& sample, ClockReading now,
+                 MonotonicTime min_request_time) const {
+    return sample.request_time >= min_request_time &&
+           now.monotonic - sample.receive_time <= sample_lifetime_;
+  }
+
   Duration sample_lifetime_;
   std::vector<Member> members_;
 };

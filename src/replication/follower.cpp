@@ -78,7 +78,7 @@ void RaftFollower::handle_read_index(const ReadIndexReply& reply) {
 std::optional<ClockEcho> RaftFollower::find_clock_echo(const AppendRequest& request,
                                                        const ReplicationMessage& message) const {
   if (message.version == kFormatVersion1 && request.is_clock_confirmed) {
-    return ClockEcho{clock_.get_reading(), request.shard_time};
+    return shard_clock_.derive_echo(request.shard_time);
   }
   return request.clock_echo;
 }

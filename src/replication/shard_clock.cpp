@@ -103,14 +103,28 @@ void ShardClock::follow_leader(UnixTime reported_time, const std::optional<Clock
   }
   time_ = lower_bound_.time_since_epoch();
   if (estimate_) {
-    estimate_ = std::max(*estimate_, time_);
-    time_ = is_synchronized_ && !rate_.is_faulty() ? *estimate_ : time_;
+    // A report may include the leader's extrapolation, which a witness must not repeat as its own.
+    estimate_ = std::max(*estimate_, time_ - 2 * max_heartbeat_gap_);
+    time_ = is_synchronized_ && !rate_.is_faulty() ? std::max(time_, *estimate_) : time_;
   }
   if (echo) {
     rate_.record_sample(
         {echo->reading.monotonic, echo->receive_time.time_since_epoch(), echo->round_trip},
         echo->has_majority);
   }
+}
+
+std::optional<ClockEcho> ShardClock::derive_echo(UnixTime reported_time) {
+  if (estimate_ && !is_plausible(estimate_, TimeInterval::from_reading(reported_time))) {
+    // Reports that waited, during a pause or on a cut link, arrive together.
+    first_late_report_time_ = first_late_report_time_.value_or(reading_.monotonic);
+    if (reading_.monotonic - *first_late_report_time_ <= max_heartbeat_gap_) {
+      is_synchronized_ = false;
+      return std::nullopt;
+    }
+  }
+  first_late_report_time_.reset();
+  return ClockEcho{reading_, reported_time};
 }
 
 void ShardClock::adopt_echo(const ClockEcho& echo) {
@@ -136,24 +150,22 @@ void ShardClock::end_leading() {
     echo_ = ClockEcho{reading_, lower_bound_};
   }
   witnesses_.reset();
+  first_step_sample_.reset();
   excess_ = {};
   is_confirmed_ = is_disputed_ = false;
 }
 
 void ShardClock::record_sample(const ClockSample& sample) {
-  if (!witnesses_ || sample.request_time < gap_end_time_ ||
-      sample.request_time > sample.receive_time) {
-    return;
-  }
-  if (const ClockWitnesses::Member* last = witnesses_->find_member(sample.member_id);
-      last != nullptr && is_confirmed_ &&
-      sample.request_time - last->sample.request_time < kMinSampleInterval &&
-      sample.report.monotonic_time - last->sample.report.monotonic_time < kMinSampleInterval) {
+  if (!witnesses_ || !is_sample_useful(sample, witnesses_->find_member(sample.member_id))) {
     return;
   }
   ClockWitnesses::Member& member =
       witnesses_->record_sample(sample, is_confirmed_ ? estimate_ : std::nullopt);
-  const ClockEvidence evidence = witnesses_->collect_evidence(reading_, gap_end_time_);
+  ClockEvidence evidence = witnesses_->compare_wall_clocks(reading_, gap_end_time_);
+  if (!verify_forward_step(sample, evidence.wall_median.earliest)) {
+    return;
+  }
+  evidence.witness = witnesses_->select_witness(reading_, gap_end_time_, evidence.wall_median);
   const std::optional<TimeInterval> bounds = bound_time(evidence);
   const std::optional<Duration> time = bounds ? select_time(evidence, *bounds) : std::nullopt;
   if (!time) {
@@ -162,8 +174,43 @@ void ShardClock::record_sample(const ClockSample& sample) {
   }
   confirm_time(*time);
   member.receive_shard_time = get_time();
+  member.standstill = time_ - *time - excess_;
   has_majority_ = excess_ == Duration{} && has_wall_clock_majority(evidence);
   rate_.record_sample({reading_.monotonic, time_}, has_majority_);
+}
+
+bool ShardClock::is_sample_useful(const ClockSample& sample,
+                                  const ClockWitnesses::Member* last) const {
+  if (sample.request_time < gap_end_time_ || sample.request_time > sample.receive_time) {
+    return false;
+  }
+  if (last == nullptr) {
+    return true;
+  }
+  // A reply that a later one has overtaken witnesses no further time.
+  const Duration interval = sample.request_time - last->sample.request_time;
+  return interval >= Duration{} &&
+         (!is_confirmed_ || interval >= kMinSampleInterval ||
+          sample.report.monotonic_time - last->sample.report.monotonic_time >= kMinSampleInterval);
+}
+
+// Two members outvote both local clocks only if they are ahead at the same time. The older of two
+// samples does not show that, because its clock may have been corrected since.
+bool ShardClock::verify_forward_step(const ClockSample& sample, Duration wall_median) {
+  const Duration local_time =
+      std::max<Duration>(estimate_.value_or(time_), reading_.wall.time_since_epoch());
+  if (wall_median <= local_time + kOrdinarySkew) {
+    first_step_sample_.reset();
+    return true;
+  }
+  const ClockSample& first =
+      first_step_sample_ ? *first_step_sample_ : first_step_sample_.emplace(sample);
+  const bool is_verified =
+      sample.member_id != first.member_id && sample.request_time >= first.receive_time;
+  if (is_verified) {
+    first_step_sample_.reset();
+  }
+  return is_verified;
 }
 
 std::optional<TimeInterval> ShardClock::bound_time(const ClockEvidence& evidence) const {
@@ -270,7 +317,7 @@ std::optional<ClockEcho> ShardClock::make_echo(NodeId member_id, uint64_t origin
   const ClockSample& sample = member->sample;
   return ClockEcho{.reading = {sample.report.monotonic_time, sample.wall_time},
                    .receive_time = *member->receive_shard_time,
-                   .round_trip = sample.receive_time - sample.request_time,
+                   .round_trip = sample.receive_time - sample.request_time + member->standstill,
                    .has_majority = has_majority_};
 }
 

@@ -37,6 +37,8 @@ class ShardClock {
   ClockReport make_report() const;
   // Takes the time that an established leader reported, and its echo for this process, if any.
   void follow_leader(UnixTime reported_time, const std::optional<ClockEcho>& echo);
+  // Stands in for the echo of a version 1 leader, which only says that its reports were punctual.
+  std::optional<ClockEcho> derive_echo(UnixTime reported_time);
 
   // For a leader.
 
@@ -56,6 +58,10 @@ class ShardClock {
   std::optional<ClockEcho> make_echo(NodeId member_id, uint64_t origin_id) const;
 
  private:
+  // `last` has the same member's previous sample, if any.
+  bool is_sample_useful(const ClockSample& sample, const ClockWitnesses::Member* last) const;
+  // Returns false while `wall_median` is ahead of both local clocks and needs another sample.
+  bool verify_forward_step(const ClockSample& sample, Duration wall_median);
   // Returns the times that two nodes support, or nullopt if there are none.
   std::optional<TimeInterval> bound_time(const ClockEvidence& evidence) const;
   std::optional<Duration> select_time(const ClockEvidence& evidence, TimeInterval bounds) const;
@@ -77,8 +83,10 @@ class ShardClock {
 
   UnixTime lower_bound_;
   std::optional<ClockEcho> echo_;
+  std::optional<MonotonicTime> first_late_report_time_;  // Of consecutive ones, from version 1.
 
-  std::optional<ClockWitnesses> witnesses_;  // Present while this node leads.
+  std::optional<ClockWitnesses> witnesses_;       // Present while this node leads.
+  std::optional<ClockSample> first_step_sample_;  // The first one that called for a forward step.
   // How far `time_` is ahead of `estimate_` because it cannot go backward. Shrinks gradually.
   Duration excess_{};
   MonotonicTime confirmation_time_;

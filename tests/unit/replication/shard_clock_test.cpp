@@ -150,6 +150,99 @@ TEST(ShardClockSampleTest, DelayedSampleOfASlightlySlowerClockCausesNoLag) {
   EXPECT_EQ((now.wall - clock.get_time()).count(), 15);
 }
 
+// One ShardClock with correct local clocks, and synthetic messages.
+class ShardClockInputTest : public testing::Test {
+ protected:
+  void advance_clocks(Milliseconds duration) {
+    for (; duration > 0ms; duration -= 10ms) {
+      now = {now.monotonic + 10ms, now.wall + 10ms};
+      clock.set_reading(now);
+    }
+  }
+
+  ClockSample make_sample(uint64_t member_id, Milliseconds wall_offset = {}) const {
+    return {.member_id = NodeId{member_id},
+            .wall_time = now.wall + wall_offset,
+            .report = {.monotonic_time = now.monotonic, .estimate = now.wall},
+            .is_synchronized = true,
+            .request_time = now.monotonic,
+            .receive_time = now.monotonic};
+  }
+
+  // Returns the error of the shard time after the sample.
+  int64_t record_next_sample(uint64_t member_id, Milliseconds wall_offset = {}) {
+    advance_clocks(30ms);
+    clock.record_sample(make_sample(member_id, wall_offset));
+    return (clock.get_time() - now.wall).count();
+  }
+
+  ClockReading now{MonotonicTime(10s), make_unix_time(1'800'000'000'000)};
+  ShardClock clock{now, /*heartbeat_interval=*/100ms};
+};
+
+TEST_F(ShardClockInputTest, WallClocksThatAreAheadInSuccessionHaveNoEffect) {
+  clock.begin_leading();
+  EXPECT_EQ(record_next_sample(2), 0);
+  EXPECT_EQ(record_next_sample(1, 1h), 0);
+  EXPECT_EQ(record_next_sample(2, 3s), 0);
+  EXPECT_EQ(record_next_sample(2, 3s), 0);
+  EXPECT_EQ(record_next_sample(1), 0);
+  EXPECT_TRUE(clock.is_confirmed());
+}
+
+TEST_F(ShardClockInputTest, WallClocksThatAreAheadTogetherMoveTheTime) {
+  clock.begin_leading();
+  record_next_sample(2);
+  record_next_sample(1, 3s);
+  record_next_sample(2, 3s);
+  EXPECT_EQ(record_next_sample(1, 3s), 3000);
+}
+
+TEST_F(ShardClockInputTest, OvertakenSampleDoesNotExtendTheConfirmation) {
+  clock.begin_leading();
+  ClockSample overtaken_sample = make_sample(1);
+  record_next_sample(1);
+  advance_clocks(200ms);
+  ASSERT_TRUE(clock.is_confirmed());
+  overtaken_sample.receive_time = now.monotonic;
+  clock.record_sample(overtaken_sample);
+  advance_clocks(100ms);
+  EXPECT_FALSE(clock.is_confirmed());
+}
+
+TEST_F(ShardClockInputTest, FollowerDoesNotWitnessTheLeadersExtrapolation) {
+  clock.follow_leader(now.wall, ClockEcho{now, now.wall});
+  clock.follow_leader(now.wall + 80ms, std::nullopt);
+  EXPECT_EQ(clock.get_time(), now.wall + 80ms);
+  EXPECT_EQ(clock.make_report().estimate, now.wall);
+}
+
+TEST_F(ShardClockInputTest, EchoDuringAStandstillIncludesTheTrueTime) {
+  clock.begin_leading();
+  record_next_sample(1);
+  clock.advance_to(now.wall + 110ms);
+  ASSERT_EQ(record_next_sample(1), 80);
+  const ClockEcho echo = clock.make_echo(NodeId{1}, 0).value_or(ClockEcho{});
+  EXPECT_EQ(echo.receive_time - echo.round_trip, now.wall);
+}
+
+TEST_F(ShardClockInputTest, OnlyPersistentlyEarlierVersion1ReportsLowerTheEstimate) {
+  const auto receive_report = [&](Milliseconds lag) {
+    advance_clocks(100ms);
+    clock.follow_leader(now.wall - lag, clock.derive_echo(now.wall - lag));
+  };
+  receive_report(0s);
+  advance_clocks(2s);
+  for (int count = 0; count < 2; ++count) {
+    receive_report(1s);
+    EXPECT_FALSE(clock.is_synchronized());
+    EXPECT_EQ(clock.make_report().estimate, now.wall);
+  }
+  receive_report(1s);
+  EXPECT_TRUE(clock.is_synchronized());
+  EXPECT_EQ(clock.make_report().estimate, now.wall - 1s);
+}
+
 TEST(ShardClockBootstrapTest, IgnoresTheFoundersWrongWallClock) {
   TestShard shard;
   shard.get_node(0).set_wall_clock_offset(1h);
