@@ -73,6 +73,8 @@ Status signal_and_wait(std::span<const ServerProcess> processes, int signal_numb
 
 }  // namespace
 
+int get_restart_notice_signal() { return SIGRTMIN; }
+
 std::string get_sibling_program(std::string_view name) {
   std::error_code error;
   const fs::path own_program = fs::read_symlink("/proc/self/exe", error);

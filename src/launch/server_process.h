@@ -10,6 +10,10 @@
 
 namespace slotkv {
 
+// The signal with which a node tells its agent that it is exiting to be started again. It is a
+// real-time signal, so that those of several nodes are queued.
+int get_restart_notice_signal();
+
 // Returns the path of the program `name` in the directory of the running program.
 std::string get_sibling_program(std::string_view name);
 // The command line of a node, by which find_server recognizes its process.

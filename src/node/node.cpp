@@ -44,6 +44,7 @@ struct Node::Components final : NodeControl {
         services{settings,  statistics, keyspace, log,   cluster_map,
                  transfers, scripts,    pubsub,   *this, now} {
     keyspace.set_max_memory_bytes(settings.memory.max_memory_bytes);
+    services.process = io.process_control;
   }
 
   std::vector<ClientSummary> list_clients() const override { return clients.list_clients(); }

@@ -5,6 +5,7 @@
 #include "util/peer_sender.h"
 #include "util/process_monitor.h"
 #include "wal/disk_request.h"
+#include "util/process_control.h"
 
 namespace slotkv {
 
@@ -14,6 +15,7 @@ struct NodeIo {
   DiskQueue& disk;
   ProcessMonitor& process;
   PrefaultHandler prefault_handler;  // Optional.
+  ProcessControl* process_control = nullptr;  // Optional.
 };
 
 }  // namespace slotkv

@@ -56,6 +56,12 @@ Status handle_termination_signals(Poller& poller, const std::string& pid_file) {
   return {};
 }
 
+bool restore_termination_signals() {
+  std::signal(SIGTERM, SIG_DFL);
+  std::signal(SIGINT, SIG_DFL);
+  return first_signal_number != 0;
+}
+
 std::string_view get_termination_signal_name() {
   return first_signal_number == SIGINT ? "SIGINT" : "SIGTERM";
 }

@@ -16,5 +16,7 @@ void block_termination_signals();
 // The second removes `pid_file`.
 Status handle_termination_signals(Poller& poller, const std::string& pid_file);
 std::string_view get_termination_signal_name();
+// Lets the signals end the process again. Returns whether one has arrived before.
+bool restore_termination_signals();
 
 }  // namespace slotkv

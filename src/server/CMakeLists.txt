@@ -1,3 +1,3 @@
-slotkv_add_library(server slotkv_node slotkv_runtime)
+slotkv_add_library(server slotkv_launch slotkv_node slotkv_runtime)
 
 slotkv_add_server_program(slotkv-server slotkv_server)

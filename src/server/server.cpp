@@ -12,8 +12,8 @@
 
 namespace slotkv {
 
-Server::Server(NodeSettings settings, ServerResources resources)
-    : settings_(std::move(settings)),
+Server::Server(NodeSettings settings, ServerResources resources, ServerControl& control)
+    : settings_(std::move(settings)), control_(control),
       poller_(std::move(resources.poller)),
       file_system_(std::move(resources.file_system)),
       marker_store_(std::move(resources.marker_store)),
@@ -45,6 +45,7 @@ Status Server::run_until_stopped() {
     wait_for_events();
     loop_->run_iteration();
   }
+  agent_connection_.set_loop_cores({});  // A restarted process inherits this thread's cores.
   log_info("stopped");
   return {};
 }
@@ -60,7 +61,7 @@ Status Server::load_node() {
   // The second attempt follows a quarantine, and finds an empty directory.
   for (int attempt = 0; attempt < 2; ++attempt) {
     node_.emplace(settings_,
-                  NodeIo{clients_, agent_.get_links(), agent_.get_log(), *this, prefault_handler},
+                  NodeIo{clients_, agent_.get_links(), agent_.get_log(), *this, prefault_handler, &control_},
                   read_clocks(), generate_random_seed());
     const Result<LoadOutcome> outcome =
         directory_.load_contents(node_->get_loader(), [this](SharedStreamId id) {
@@ -86,6 +87,7 @@ Status Server::start_serving() {
   SLOTKV_RETURN_IF_ERROR(disk_.start_threads(poller_));
   watchdog_ = start_loop_watchdog(loop_->get_monitor(), [this] { peers_.send_busy_signals(); });
   SLOTKV_RETURN_IF_ERROR(handle_termination_signals(poller_, settings_.pid_file));
+  SLOTKV_RETURN_IF_ERROR(control_.attach_event_loop(poller_));
   SLOTKV_RETURN_IF_ERROR(peers_.start_listening());
   if (monitoring_) {
     SLOTKV_RETURN_IF_ERROR(monitoring_->attach_event_loop(poller_));
@@ -131,7 +133,9 @@ Duration Server::prepare_poll(MonotonicTime now, MonotonicTime deadline) {
 void Server::deliver_client_events(Node& node, MonotonicTime now) {
   clients_.handle_events(events_, now, node);
   for (const PollEvent& event : events_) {
-    if (event.token.source == EventSource::kSignal) {
+    if (event.token.source == EventSource::kSignal && event.token.id == kControlEventId) {
+      control_.handle_event(node);
+    } else if (event.token.source == EventSource::kSignal) {
       log_info("received {}: stopping", get_termination_signal_name());
       node.begin_shutdown();
     } else if (event.token.source == EventSource::kMonitoring) {

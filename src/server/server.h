@@ -11,16 +11,17 @@
 #include "runtime/process.h"
 #include "server/monitoring_endpoint.h"
 #include "server/server_resources.h"
+#include "server/server_control.h"
 
 namespace slotkv {
 
 // Connects a Node to sockets, a disk, clocks and signals, and runs its event loop.
 class Server final : private LoopHost, private ProcessMonitor {
  public:
-  Server(NodeSettings settings, ServerResources resources);
+  Server(NodeSettings settings, ServerResources resources, ServerControl& control);
 
-  // Loads the data directory, and serves until SIGTERM or SIGINT has stopped the node. A second
-  // signal ends it at once.
+  // Loads the data directory, and serves until SIGTERM, SIGINT or `control` has stopped the node. A
+  // second signal ends it at once.
   Status run_until_stopped();
 
  private:
@@ -44,6 +45,7 @@ class Server final : private LoopHost, private ProcessMonitor {
   void flush_peer_messages() override { peers_.flush_messages(); }
 
   NodeSettings settings_;  // As of the start. The node has the current ones.
+  ServerControl& control_;
   Poller poller_;
   std::unique_ptr<FileSystem> file_system_;
   std::unique_ptr<MarkerStore> marker_store_;

@@ -9,6 +9,8 @@
 #include "runtime/stderr_log.h"
 #include "server/server.h"
 #include "util/log.h"
+#include "launch/own_command.h"
+#include "runtime/termination_signals.h"
 
 // jemalloc's options. Only freed ranges of 64 MiB or more return to the kernel at once, so that
 // buffers for large values reuse their pages.
@@ -26,7 +28,7 @@ void exit_on_error(const auto& result) {
 }
 
 void run_node(const ServerArguments& arguments) {
-  const Result<NodeSettings> settings = load_settings(arguments);
+  Result<NodeSettings> settings = load_settings(arguments);
   exit_on_error(settings);
   Result<ServerResources> resources = acquire_server_resources(*settings);
   exit_on_error(resources);
@@ -37,10 +39,16 @@ void run_node(const ServerArguments& arguments) {
   log_info("slotkv-server {} is starting: pid={} data-dir={}; descriptors allow {} clients",
            SLOTKV_VERSION, ::getpid(), settings->data_directory, resources->max_client_count);
 
+  ServerControl control(*settings);
+  exit_on_error(control.load_requests());
+  settings->profile.is_draining = control.get_drain_reason() != DrainReason::kNone;
   std::jthread certificate_reloader = start_certificate_reloader(*settings, resources->tls);
-  Server server(*settings, *std::move(resources));
-  const Status status = server.run_until_stopped();
+  Server server(*settings, *std::move(resources), control);
+  Status status = server.run_until_stopped();
   certificate_reloader = {};  // std::exit frees the global state of OpenSSL.
+  if (status && control.should_execute_again() && !restore_termination_signals()) {
+    status = execute_own_command();
+  }
   if (!settings->pid_file.empty()) {
     ::unlink(settings->pid_file.c_str());
   }
@@ -78,6 +86,13 @@ void initialize_server_process() {
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is handled like a full disk.
   block_hangup_signal();
   install_stderr_log();
+}
+
+void check_server_settings(const ServerArguments& arguments) {
+  const Result<NodeSettings> settings = load_settings(arguments);
+  exit_on_error(settings);
+  exit_on_error(load_tls_contexts(*settings));
+  std::exit(EXIT_SUCCESS);
 }
 
 void run_server(const ServerArguments& arguments) {

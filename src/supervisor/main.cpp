@@ -6,6 +6,7 @@
 #include "server/server_main.h"
 #include "supervisor/host_startup.h"
 #include "util/log.h"
+#include <poll.h>
 
 namespace slotkv {
 namespace {
@@ -44,14 +45,43 @@ void define_flags(CLI::App& app, AgentOptions& options) {
       "the TLS certificates of all.");
 }
 
+enum class NextStep : uint8_t { kExit, kRestartAgent, kRestartWithNodes };
+
+signalfd_siginfo read_signal(const FileDescriptor& signals) {
+  signalfd_siginfo signal_info{};
+  SLOTKV_CHECK(::read(signals.get(), &signal_info, sizeof(signal_info)) == sizeof(signal_info));
+  return signal_info;
+}
+
+// Waits until the nodes that have announced a restart have exited, and briefly for the others to
+// announce theirs, so that one new agent forks them all.
+void wait_for_restarting_nodes(std::span<const ServerProcess> processes, pid_t first_id) {
+  constexpr Duration kNoticeTimeout = 1s;
+  constexpr Duration kExitTimeout = 15s;
+  constexpr timespec kPollInterval{.tv_nsec = 5ms / 1ns};
+  const sigset_t notice_set = make_signal_set({get_restart_notice_signal()});
+  std::set<pid_t> announced_ids{first_id};
+  MonotonicTime notice_time = read_monotonic_clock();
+  const auto is_awaited = [&](const ServerProcess& process) {
+    const Duration timeout = announced_ids.contains(process.get_id()) ? kExitTimeout : kNoticeTimeout;
+    return read_monotonic_clock() < notice_time + timeout && process.is_running();
+  };
+  for (bool is_waiting = true; is_waiting;) {
+    is_waiting = std::ranges::any_of(processes, is_awaited);
+    for (siginfo_t notice{}; ::sigtimedwait(&notice_set, &notice, &kPollInterval) > 0; is_waiting = true) {
+      announced_ids.insert(notice.si_pid);
+      notice_time = read_monotonic_clock();
+    }
+  }
+}
+
 // Returns the signal that ends the service.
-uint32_t supervise_host(StartedHost& host, const FileDescriptor& signals) {
+signalfd_siginfo supervise_host(StartedHost& host, const FileDescriptor& signals) {
   while (true) {
     host.supervisor.run_until_readable(signals);
-    signalfd_siginfo signal_info{};
-    SLOTKV_CHECK(::read(signals.get(), &signal_info, sizeof(signal_info)) == sizeof(signal_info));
+    const signalfd_siginfo signal_info = read_signal(signals);
     if (signal_info.ssi_signo != SIGHUP) {
-      return signal_info.ssi_signo;
+      return signal_info;
     }
     for (const ServerProcess& process : host.supervisor.list_processes()) {
       process.send_signal(SIGHUP);
@@ -62,10 +92,9 @@ uint32_t supervise_host(StartedHost& host, const FileDescriptor& signals) {
   }
 }
 
-// Returns whether the agent is to restart, in which case its nodes still run.
-Result<bool> serve_host(const AgentOptions& options) {
+Result<NextStep> serve_host(const AgentOptions& options) {
   std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard exit statuses.
-  const sigset_t signal_set = make_signal_set({SIGTERM, SIGINT, SIGHUP, SIGUSR2});
+  const sigset_t signal_set = make_signal_set({SIGTERM, SIGINT, SIGHUP, SIGUSR2, get_restart_notice_signal()});
   ::pthread_sigmask(SIG_BLOCK, &signal_set, nullptr);
   const FileDescriptor signals(::signalfd(-1, &signal_set, SFD_CLOEXEC));
   if (!signals) {
@@ -78,26 +107,33 @@ Result<bool> serve_host(const AgentOptions& options) {
   log_info("slotkv-agent {} is running: pid={} agent-dir={}", SLOTKV_VERSION, ::getpid(),
            host.settings.agent_directory);
 
-  if (supervise_host(host, signals) == SIGUSR2) {
+  const signalfd_siginfo signal_info = supervise_host(host, signals);
+  if (signal_info.ssi_signo == SIGUSR2) {
     log_info("received SIGUSR2: restarting the agent while its nodes keep running");
-    return true;
+    return NextStep::kRestartAgent;
   }
   const std::vector<ServerProcess> processes = host.supervisor.list_processes();
+  if (static_cast<int>(signal_info.ssi_signo) == get_restart_notice_signal()) {
+    log_info("restarting the agent, to fork the nodes that an admin restarts");
+    wait_for_restarting_nodes(processes, static_cast<pid_t>(signal_info.ssi_pid));
+    return NextStep::kRestartWithNodes;
+  }
   log_info("stopping {} nodes", processes.size());
   SLOTKV_RETURN_IF_ERROR(stop_servers(processes));
   ::unlink(host.files.get_pid_path().c_str());
   log_info("stopped");
-  return false;
+  return NextStep::kExit;
 }
 
 Status run_agent(const AgentOptions& options, std::vector<std::string> command) {
-  SLOTKV_ASSIGN_OR_RETURN(const bool is_restarting, serve_host(options));
-  if (!is_restarting) {
+  SLOTKV_ASSIGN_OR_RETURN(const NextStep next_step, serve_host(options));
+  if (next_step == NextStep::kExit) {
     return {};
   }
   command.front() = get_sibling_program("slotkv-agent");
-  if (options.start_policy == StartPolicy::kOnce) {
-    command.emplace_back("--start-nodes=never");
+  if (options.start_policy != StartPolicy::kAlways) {
+    std::erase_if(command, [](const std::string& word) { return word.starts_with("--start-nodes="); });
+    command.emplace_back(next_step == NextStep::kRestartWithNodes ? "--start-nodes=once" : "--start-nodes=never");
   }
   ::execv(command.front().c_str(), make_argument_pointers(command).data());
   return make_system_error("cannot start " + command.front());

@@ -293,3 +293,17 @@ def test_agent_takes_over_the_nodes_of_single_node_units_one_by_one(host, tmp_pa
         run_program("slotkv", "cluster", "check", "--seed", node.address, "--timeout", 60)
         assert node.execute("GET", "seat") == "sold"
         assert not node.data_directory.exists()
+
+
+def test_cluster_restart_applies_the_configuration_and_forks_the_nodes_again(host, tmp_path):
+    config_path = tmp_path / "shared.conf"
+    config_path.write_text("maxclients = 100\n")
+    agent = host.start_agent("--config", config_path)
+    run_program("slotkv", "cluster", "create", *(node.address for node in host.nodes))
+    config_path.write_text("maxclients = 200\n")
+    seed = host.nodes[0].address
+    run_program("slotkv", "cluster", "restart", "--seed", seed, "--client-timeout", 0)
+    assert [get_setting(node, "maxclients") for node in host.nodes] == ["200"] * 3
+    for process_id in host.list_process_ids():
+        assert Path(f"/proc/{process_id}/exe").resolve().name == "slotkv-agent"
+    stop_agent(agent)

@@ -21,6 +21,7 @@ from harness.operations import (
     assert_healthy,
     get_node_state,
     get_shard_values,
+    get_status,
     interrupt_operation,
     run_operation,
 )
@@ -198,6 +199,14 @@ def test_rolling_restart_loses_nothing(cluster, run_onsale):
             node.start()
             cluster.wait_until_replicated()
             assert_healthy(cluster)
+
+
+def test_restart_command_loses_nothing_and_leaves_primaries_even(start_cluster, run_onsale):
+    cluster = start_cluster(3, {"primary-balance-delay-ms": 100})
+    with run_onsale(cluster):
+        assert "Restarted 9 nodes" in run_operation(cluster, "restart").stdout
+        cluster.attach_processes()
+    assert [host["primary_count"] for host in get_status(cluster)["hosts"]] == [1, 1, 1]
 
 
 def test_recover_restores_a_shard_that_lost_two_disks(cluster, run_onsale):

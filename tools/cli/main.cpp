@@ -72,6 +72,7 @@ class CommandLine {
     define_replace_node(cluster);
     define_rebalance(cluster);
     define_failover(cluster);
+    define_maintenance_commands(cluster);
     define_group_commands(add_command_group(
         cluster, "group", "Keep the slots of multi-slot transactions on one shard"));
     CLI::App& shard = add_command_group(app_, "shard", "Repair a shard that has lost its quorum");
@@ -351,6 +352,34 @@ class CommandLine {
         ->each([this](const std::string&) { failover_direction_ = FailoverDirection::kFromNode; });
   }
 
+  void define_maintenance_commands(CLI::App& parent) {
+    CLI::App& drain = add_seeded_command(
+        parent, "drain", "Move all primaries and reads away from a host, so that it can stop", 60s,
+        [this](auto& cluster) { return run_drain(cluster, maintenance_); });
+    CLI::App& undrain = add_seeded_command(
+        parent, "undrain", "Let a drained host serve again", 600s,
+        [this](auto& cluster) { return run_undrain(cluster, maintenance_); });
+    CLI::App& restart = add_seeded_command(
+        parent, "restart", "Restart the agents and nodes, one host at a time", 600s,
+        [this](auto& cluster) { return run_restart(cluster, maintenance_); });
+    for (CLI::App* command : {&drain, &undrain, &restart}) {
+      command->add_option("--host", maintenance_.host, "The host, or any of its nodes")
+          ->type_name("HOST[:PORT]")
+          ->check([](const std::string& host) { return host.empty() ? "the host is empty" : ""; })
+          ->required(command != &restart);
+    }
+    for (CLI::App* command : {&drain, &restart}) {
+      command
+          ->add_option("--client-timeout", maintenance_.client_timeout_seconds,
+                       "Longest wait for clients to stop sending requests to a drained host")
+          ->check(CLI::Range(int64_t{0}, kMaxSeconds).description(""))
+          ->type_name("SECONDS")
+          ->capture_default_str();
+    }
+    restart.add_flag("--all", maintenance_.restarts_all,
+                     "Also restart the nodes that an interrupted run has restarted");
+  }
+
   void define_recover(CLI::App& parent) {
     CLI::App& command = add_node_command(
         parent, "recover", "Restart a shard from its reachable members. This can lose writes", 120s,
@@ -485,6 +514,7 @@ class CommandLine {
   BackupOptions backup_;
   TopOptions top_;
   ReplaceNodeOptions replacement_;
+  MaintenanceOptions maintenance_;
   PlacementPolicy placement_policy_ = PlacementPolicy::kSafe;
   SlotSet reserved_slots_;
   SlotGroup slot_group_;

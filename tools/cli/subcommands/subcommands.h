@@ -72,6 +72,18 @@ Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
                     const std::vector<Endpoint>& endpoints, const SlotSet& reserved_slots,
                     bool is_fenced);
 
+struct MaintenanceOptions {
+  std::string host;  // Empty for a restart of all hosts.
+  int64_t client_timeout_seconds = 5;
+  bool restarts_all = false;  // Also the nodes that an interrupted run has restarted.
+
+  Duration get_client_timeout() const { return client_timeout_seconds * 1s; }
+};
+
+Status run_drain(ClusterClient& cluster, const MaintenanceOptions& options);
+Status run_undrain(ClusterClient& cluster, const MaintenanceOptions& options);  // In drain.cpp.
+Status run_restart(ClusterClient& cluster, const MaintenanceOptions& options);
+
 struct RebalanceOptions {
   BalanceMetric metric = BalanceMetric::kSlots;
   std::vector<SlotSet> groups;

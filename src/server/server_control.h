@@ -1,0 +1,47 @@
+#pragma once
+
+#include "config/node_settings.h"
+#include "runtime/poller.h"
+#include "util/process_control.h"
+#include "node/node.h"
+
+namespace slotkv {
+
+// The ID of the EventSource::kSignal events of a ServerControl.
+inline constexpr uint64_t kControlEventId = 1;
+
+// Implements an admin's requests to a server process. Those that outlast the process are files in
+// its data directory.
+class ServerControl final : public ProcessControl {
+ public:
+  explicit ServerControl(NodeSettings settings);
+
+  // Completes the requests of the previous process. The data directory must be locked.
+  Status load_requests();
+  // From then on, each request for the event loop causes an event.
+  Status attach_event_loop(Poller& poller);
+  void handle_event(Node& node) const;
+  // Whether the stopped process is to replace itself. An agent forks its nodes again instead, so
+  // that they keep sharing one address layout.
+  bool should_execute_again() const { return is_restart_requested_ && !is_agent_notified_; }
+
+  DrainReason get_drain_reason() const override { return drain_reason_; }
+  Status store_drain_reason(DrainReason reason) override;
+  Status request_restart(bool should_erase_data) override;
+  std::string read_agent_run_id() const override;
+  Status restart_agent() override;
+
+ private:
+  std::string get_file_path(std::string_view name) const;
+  Status erase_data() const;
+  Result<pid_t> find_agent_process() const;
+  bool notify_supervising_agent() const;
+
+  NodeSettings settings_;
+  FileDescriptor event_;
+  DrainReason drain_reason_ = DrainReason::kNone;
+  bool is_restart_requested_ = false;
+  bool is_agent_notified_ = false;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "util/result.h"
+
+namespace slotkv {
+
+// A rolling restart ends only the drains that it has begun.
+enum class DrainReason : uint8_t { kNone, kRestart, kOperator };
+
+// Indexed by DrainReason.
+inline constexpr auto kDrainReasonNames =
+    std::to_array<std::string_view>({"none", "restart", "operator"});
+
+inline std::string_view get_drain_reason_name(DrainReason reason) {
+  return kDrainReasonNames[static_cast<size_t>(reason)];
+}
+
+// What an admin can ask of a node's process.
+class ProcessControl {
+ public:
+  virtual ~ProcessControl() = default;
+
+  virtual DrainReason get_drain_reason() const = 0;
+  // Later processes of this node start with `reason`.
+  virtual Status store_drain_reason(DrainReason reason) = 0;
+  // Stops the node after this iteration, and replaces its process with the installed program.
+  // Fails if that program rejects the node's settings.
+  virtual Status request_restart(bool should_erase_data) = 0;
+  // Changes once a new agent has written its nodes' configuration. Empty if no agent runs.
+  virtual std::string read_agent_run_id() const = 0;
+  virtual Status restart_agent() = 0;
+};
+
+}  // namespace slotkv

@@ -1,0 +1,109 @@
+"""Drains and restarts hosts with `slotkv cluster drain`, `undrain` and `restart`."""
+
+import pytest
+
+from checker.resp import convert_to_dict
+from harness import ReplyError, wait_until
+from harness.operations import assert_healthy, get_status, interrupt_operation, run_operation
+
+SETTINGS = {"primary-balance-delay-ms": 100}
+
+
+def get_process_state(node):
+    return convert_to_dict(node.execute("CLUSTER", "PROCESSSTATE"))
+
+
+def list_run_ids(nodes):
+    return [get_process_state(node)["run_id"] for node in nodes]
+
+
+def list_host_nodes(cluster, host):
+    return [node for node in cluster.nodes if f"host-id = {host}" in node.config_path.read_text()]
+
+
+def get_host_values(cluster, field):
+    return [host[field] for host in get_status(cluster)["hosts"]]
+
+
+def run_restart(cluster, *arguments):
+    try:
+        return run_operation(cluster, "restart", *arguments)
+    finally:
+        cluster.attach_processes()
+
+
+def test_drain_outlasts_a_restart_and_excludes_a_second_host(start_cluster):
+    cluster = start_cluster(3, SETTINGS)
+    drained_nodes = list_host_nodes(cluster, "host-0")
+    run_operation(cluster, "drain", "--host", drained_nodes[0].address)
+    ranges = cluster.get_seed().execute("CLUSTER", "SLOTS")
+    advertised_ports = {node[1] for row in ranges for node in row[2:]}
+    assert advertised_ports == {node.port for node in cluster.nodes if node not in drained_nodes}
+
+    for node in drained_nodes:
+        node.restart()
+    assert_healthy(cluster)
+    assert get_host_values(cluster, "state") == ["draining", "ok", "ok"]
+    for arguments in (["drain", "--host", "host-1"], ["restart"]):
+        result = run_operation(cluster, *arguments, "--timeout", 0, check=False)
+        assert (result.returncode, "is draining" in result.stderr) == (1, True)
+
+    run_restart(cluster, "--host", "host-0")
+    assert get_host_values(cluster, "state") == ["draining", "ok", "ok"]
+    run_operation(cluster, "undrain", "--host", "host-0")
+    assert get_host_values(cluster, "primary_count") == [1, 1, 1]
+
+
+def test_nothing_stops_beside_a_dead_member(start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    primary, replica, dead_replica = cluster.nodes
+    run_ids = list_run_ids([primary, replica])
+    assert "several members" in run_operation(cluster, "drain", "--host", "127.0.0.1", check=False).stderr
+    assert "has no host" in run_operation(cluster, "drain", "--host", "host-9", check=False).stderr
+    with pytest.raises(ReplyError, match="not a drained replica"):
+        replica.execute("CLUSTER", "RESTART", run_ids[1])
+    with pytest.raises(ReplyError, match="has replaced"):
+        replica.execute("CLUSTER", "RESTART", run_ids[1], "ERASE")
+
+    run_operation(cluster, "drain", "--host", replica.address)
+    dead_replica.kill()
+    wait_until(
+        lambda: "cluster_nodes_fail:2" in replica.execute("CLUSTER", "INFO"), "the failure is known"
+    )
+    with pytest.raises(ReplyError, match=f"{dead_replica.address} is down"):
+        replica.execute("CLUSTER", "RESTART", run_ids[1])
+    replica.execute("CLUSTER", "UNDRAIN")
+    for arguments in (["drain", "--host", primary.address], ["restart"]):
+        assert run_operation(cluster, *arguments, "--timeout", 0, check=False).returncode == 1
+    assert list_run_ids([primary, replica]) == run_ids
+    assert get_process_state(primary)["drain_reason"] == "none"
+
+
+@pytest.mark.parametrize("host_count", [0, 3])
+def test_interrupted_restart_restarts_each_node_once(start_cluster, host_count):
+    cluster = start_cluster(1, SETTINGS, host_count=host_count)
+    cluster.execute("SET", "key", "value")
+
+    def count_starts():
+        return [node.read_log().count("is starting") for node in cluster.nodes]
+
+    interrupt_operation(cluster, "restart", condition=lambda: sum(count_starts()) > 4)
+    assert "Resuming an interrupted restart" in run_restart(cluster).stdout
+    assert count_starts() == [2, 2, 2]
+    assert set(get_host_values(cluster, "state")) == {"ok"}
+    assert cluster.execute("GET", "key") == "value"
+
+
+def test_restart_stops_no_node_whose_settings_are_invalid(start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    node = cluster.nodes[1]
+    run_ids = list_run_ids(cluster.nodes)
+    node.update_config({"maxmemory": "plenty"})
+    result = run_operation(cluster, "restart", "--host", node.address, check=False)
+    assert (result.returncode, "maxmemory" in result.stderr) == (1, True)
+    assert list_run_ids(cluster.nodes) == run_ids
+    assert get_process_state(node)["drain_reason"] == "none"
+
+    node.update_config({"maxmemory": "300mb"})
+    run_restart(cluster, "--host", node.address)
+    assert node.get_info("memory")["maxmemory"] == 300 << 20

@@ -1,0 +1,232 @@
+#include "cli/cluster/maintenance.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "cli/console.h"
+#include "cli/retry.h"
+#include "placement/maintenance_rule.h"
+#include "placement/primary_placement.h"
+
+namespace slotkv::cli {
+namespace {
+
+// Clients have left a node once it has redirected none for this time.
+constexpr Duration kClientQuietPeriod = 300ms;
+constexpr Duration kRefusalDelay = 3s;
+
+client::Command make_process_state_command() { return {"CLUSTER", "PROCESSSTATE"}; }
+
+std::vector<Endpoint> list_client_endpoints(std::span<const NodeRecord> nodes) {
+  std::vector<Endpoint> endpoints;
+  for (const NodeRecord& node : nodes) {
+    endpoints.push_back(node.address.get_client_endpoint());
+  }
+  return endpoints;
+}
+
+ProcessState parse_process_state(const Endpoint& endpoint, const client::Reply& reply) {
+  const Duration mark_age = reply.get_field("restart_mark_age_ms").integer * 1ms;
+  return {.endpoint = endpoint,
+          .run_id = reply.get_field("run_id").text,
+          .agent_run_id = reply.get_field("agent_run_id").text,
+          .uptime = reply.get_field("uptime_ms").integer * 1ms,
+          .is_drained_for_restart =
+              reply.get_field("drain_reason").text == get_drain_reason_name(DrainReason::kRestart),
+          .restart_mark_age = reply.get_field("has_restart_mark").integer != 0
+                                  ? std::optional(mark_age)
+                                  : std::nullopt,
+          .redirect_count = static_cast<uint64_t>(reply.get_field("redirect_count").integer),
+          .commit_problem = reply.get_field("commit_problem").text};
+}
+
+client::Command make_drain_command(std::string name, DrainReason reason) {
+  client::Command command{"CLUSTER", std::move(name)};
+  if (reason == DrainReason::kRestart) {
+    command.emplace_back("RESTART");
+  }
+  return command;
+}
+
+using MemberCheck = std::function<Status(const ShardRecord&, const NodeRecord&)>;
+
+// Refreshes the map, and passes `check` the present record of each of `nodes` that is a member.
+Status check_each_member(ClusterClient& cluster, std::span<const NodeRecord> nodes,
+                         const MemberCheck& check) {
+  SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
+  std::set<NodeId> ids;
+  std::ranges::transform(nodes, std::inserter(ids, ids.end()), &NodeRecord::id);
+  for (const auto& [shard_id, shard] : cluster.get_map().get_shards()) {
+    for (const NodeRecord& member : shard.nodes) {
+      if (const Status status = ids.contains(member.id) ? check(shard, member) : Status(); !status) {
+        return make_error("shard {}: {}", abbreviate_id(shard_id), status.get_error().message);
+      }
+    }
+  }
+  return {};
+}
+
+Status check_drained(const ShardRecord& shard, const NodeRecord& node) {
+  if (!node.profile.is_draining || node.is_serving || shard.primary_id == node.id) {
+    return make_error("{} still serves clients", format_address(node.address));
+  }
+  return {};
+}
+
+Status wait_until_clients_left(ClusterClient& cluster, std::span<const NodeRecord> nodes,
+                               Duration timeout) {
+  const MonotonicTime deadline = read_monotonic_clock() + timeout;
+  std::vector<ProcessState> earlier_states;
+  while (true) {
+    SLOTKV_ASSIGN_OR_RETURN(const std::vector<ProcessState> states, fetch_process_states(cluster, nodes));
+    if (read_monotonic_clock() >= deadline ||
+        std::ranges::equal(states, earlier_states, {}, &ProcessState::redirect_count,
+                           &ProcessState::redirect_count)) {
+      return {};
+    }
+    earlier_states = states;
+    std::this_thread::sleep_for(kClientQuietPeriod);
+  }
+}
+
+Status check_restarted(ClusterClient& cluster, const ProcessState& process) {
+  SLOTKV_ASSIGN_OR_RETURN(
+      const client::Reply reply,
+      cluster.get_connections().run_command(process.endpoint, make_process_state_command()));
+  return reply.get_field("run_id").text != process.run_id
+             ? Status()
+             : make_error("{} has not stopped yet", format_endpoint(process.endpoint));
+}
+
+}  // namespace
+
+Result<std::vector<ProcessState>> fetch_process_states(ClusterClient& cluster,
+                                                       std::span<const NodeRecord> nodes) {
+  const std::vector<Endpoint> endpoints = list_client_endpoints(nodes);
+  std::vector<ProcessState> states;
+  for (const auto& reply :
+       cluster.get_connections().broadcast_command(endpoints, make_process_state_command())) {
+    const Endpoint& endpoint = endpoints[states.size()];
+    if (!reply && reply.get_error().message.find("unknown subcommand") != std::string::npos) {
+      return make_error("{} has format version 1; finish the upgrade first", format_endpoint(endpoint));
+    }
+    SLOTKV_RETURN_IF_ERROR(reply);
+    states.push_back(parse_process_state(endpoint, *reply));
+  }
+  return states;
+}
+
+Status run_on_nodes(ClusterClient& cluster, std::span<const NodeRecord> nodes,
+                    const client::Command& command) {
+  for (const auto& reply :
+       cluster.get_connections().broadcast_command(list_client_endpoints(nodes), command)) {
+    SLOTKV_RETURN_IF_ERROR(reply);
+  }
+  return {};
+}
+
+Result<std::vector<NodeRecord>> select_host_nodes(const ClusterMap& map, std::string_view selector) {
+  std::vector<NodeRecord> nodes = map.list_members();
+  const auto named_node = std::ranges::find(
+      nodes, selector, [](const NodeRecord& node) { return format_address(node.address); });
+  const std::string host(named_node != nodes.end() ? named_node->get_host() : selector);
+  std::erase_if(nodes, [&](const NodeRecord& node) {
+    return node.get_host() != host && !equals_ignoring_case(node.address.host, host);
+  });
+  if (nodes.empty()) {
+    return make_error("the cluster has no host '{}'; 'slotkv cluster status' lists the hosts",
+                      sanitize_text(selector));
+  }
+  return nodes;
+}
+
+Status wait_for_precondition(const ClusterClient& cluster, const std::function<Status()>& check) {
+  MonotonicTime deadline = read_monotonic_clock() + kRefusalDelay;
+  Status status;
+  return retry_until_success(
+      cluster.get_timeout(), [&] { return status = check(); },
+      [&] {
+        if (status.get_error().message.ends_with("loading its data")) {
+          deadline = read_monotonic_clock() + kRefusalDelay;
+        }
+        return read_monotonic_clock() < deadline ? Status() : status;
+      });
+}
+
+Status check_nodes_can_stop(ClusterClient& cluster, std::span<const NodeRecord> nodes) {
+  std::vector<NodeRecord> peers;
+  SLOTKV_RETURN_IF_ERROR(
+      check_each_member(cluster, nodes, [&](const ShardRecord& shard, const NodeRecord& node) {
+        std::ranges::remove_copy(shard.nodes, std::back_inserter(peers), node.id, &NodeRecord::id);
+        return check_safe_to_stop(shard, node.id);
+      }));
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<ProcessState> states, fetch_process_states(cluster, peers));
+  for (const ProcessState& state : states) {
+    if (!state.commit_problem.empty()) {
+      return make_error("{}: {}", format_endpoint(state.endpoint), state.commit_problem);
+    }
+  }
+  return {};
+}
+
+Status drain_nodes(ClusterClient& cluster, std::span<const NodeRecord> nodes, DrainReason reason,
+                   Duration client_timeout) {
+  const auto check_safety = [&] {
+    return wait_for_precondition(cluster, [&] { return check_nodes_can_stop(cluster, nodes); });
+  };
+  SLOTKV_RETURN_IF_ERROR(run_on_nodes(cluster, nodes, make_drain_command("DRAIN", reason)));
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(
+      cluster.get_timeout(), [&] { return check_each_member(cluster, nodes, check_drained); },
+      check_safety));
+  SLOTKV_RETURN_IF_ERROR(wait_until_clients_left(cluster, nodes, client_timeout));
+  // A member may have failed meanwhile, or another operator may have drained one.
+  return check_safety();
+}
+
+Status undrain_nodes(ClusterClient& cluster, std::span<const NodeRecord> nodes, DrainReason reason) {
+  return run_on_nodes(cluster, nodes, make_drain_command("UNDRAIN", reason));
+}
+
+Status restart_processes(ClusterClient& cluster, std::span<const ProcessState> processes,
+                         bool should_erase_data) {
+  for (const ProcessState& process : processes) {
+    client::Command command{"CLUSTER", "RESTART", process.run_id};
+    if (should_erase_data) {
+      command.emplace_back("ERASE");
+    }
+    SLOTKV_RETURN_IF_ERROR(wait_for_precondition(cluster, [&] {
+      const auto reply = cluster.get_connections().run_command(process.endpoint, command);
+      return reply || check_restarted(cluster, process) ? Status() : reply.get_error();
+    }));
+  }
+  for (const ProcessState& process : processes) {
+    SLOTKV_RETURN_IF_ERROR(retry_until_success(
+        cluster.get_timeout(), [&] { return check_restarted(cluster, process); }));
+  }
+  return {};
+}
+
+// The map alone may still describe the previous process.
+Status wait_until_in_sync(ClusterClient& cluster, std::span<const NodeRecord> nodes) {
+  const auto check_in_sync = [&](const ShardRecord& /*shard*/, const NodeRecord& node) -> Status {
+    SLOTKV_ASSIGN_OR_RETURN(const NodeState state,
+                            cluster.fetch_node_state(node.address.get_client_endpoint()));
+    return state.is_serving() && node.is_up() && node.profile == state.profile
+               ? Status()
+               : make_error("{} is not in sync with its primary", format_address(node.address));
+  };
+  return retry_until_success(cluster.get_timeout(),
+                             [&] { return check_each_member(cluster, nodes, check_in_sync); });
+}
+
+Status wait_until_balanced(ClusterClient& cluster, std::span<const NodeRecord> nodes) {
+  SLOTKV_RETURN_IF_ERROR(wait_until_in_sync(cluster, nodes));
+  return retry_until_success(cluster.get_timeout(), [&]() -> Status {
+    SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
+    return are_primaries_balanced(cluster.get_map())
+               ? Status()
+               : make_error("the primaries are not even yet; see primary-balance-delay-ms");
+  });
+}
+
+}  // namespace slotkv::cli
