@@ -9,9 +9,9 @@
 #include "commands/slow_log.h"
 #include "metrics/health_problem.h"
 #include "metrics/node_statistics.h"
+#include "util/process_control.h"
 #include "util/process_monitor.h"
 #include "util/slot_set.h"
-#include "util/process_control.h"
 
 namespace slotkv {
 
@@ -70,8 +70,8 @@ struct NodeServices {
   bool is_membership_check_pending = false;
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
   SlowLog slow_log;
-  std::weak_ptr<BackupStream> backup;  // Owned by the session that reads it.
-  ProcessControl* process = nullptr;  // Null in a simulation.
+  std::weak_ptr<BackupStream> backup;              // Owned by the session that reads it.
+  ProcessControl* process = nullptr;               // Null in a simulation.
   std::optional<MonotonicTime> restart_mark_time;  // See CLUSTER MARKRESTART.
 };
 

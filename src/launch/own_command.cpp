@@ -28,19 +28,19 @@ std::vector<std::string> read_own_command() {
 
 }  // namespace
 
-Status run_own_command(const std::string& extra_argument) {
+Status check_own_command() {
   std::vector<std::string> command = read_own_command();
   const FileDescriptor output(::memfd_create("output", MFD_CLOEXEC));
   if (command.empty() || !output) {
     return make_system_error("cannot repeat the command line of this process");
   }
-  command.push_back(extra_argument);
+  command.emplace_back(kCheckConfigFlag);
   const std::string output_path = format_text("/proc/self/fd/{}", output.get());
   std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard the exit status.
   SLOTKV_ASSIGN_OR_RETURN(const ServerProcess child,
                           ServerProcess::spawn_command(command, output_path));
   if (int status = 0; ::waitpid(child.get_id(), &status, 0) < 0 || status != 0) {
-    return make_error("{} {} failed: {}", command.front(), extra_argument,
+    return make_error("{} {} failed: {}", command.front(), kCheckConfigFlag,
                       read_last_log_line(output_path));
   }
   return {};

@@ -8,8 +8,10 @@
 
 namespace slotkv {
 
-// Runs it with `extra_argument` in a child process, and waits. The error has the child's output.
-Status run_own_command(const std::string& extra_argument);
+inline constexpr std::string_view kCheckConfigFlag = "--check-config";
+
+// Runs it with kCheckConfigFlag in a child process, and waits. The error has the child's output.
+Status check_own_command();
 
 // Replaces this process, keeping only its standard streams. Returns only on failure.
 Error execute_own_command();

@@ -3,9 +3,9 @@
 #include "storage/allocator/slab_allocator.h"
 #include "util/client_io.h"
 #include "util/peer_sender.h"
+#include "util/process_control.h"
 #include "util/process_monitor.h"
 #include "wal/disk_request.h"
-#include "util/process_control.h"
 
 namespace slotkv {
 
@@ -14,7 +14,7 @@ struct NodeIo {
   PeerSender& peers;
   DiskQueue& disk;
   ProcessMonitor& process;
-  PrefaultHandler prefault_handler;  // Optional.
+  PrefaultHandler prefault_handler;           // Optional.
   ProcessControl* process_control = nullptr;  // Optional.
 };
 

@@ -78,7 +78,8 @@ class MovePlanner {
         const auto old_counts = count_conflicts(shard, member, member);
         const auto new_counts = count_conflicts(shard, member, candidate.node);
         if (new_counts == old_counts) {
-          add_candidate(member, candidate.first_move.value_or(PlacementMove{id, member, candidate.node}));
+          add_candidate(member,
+                        candidate.first_move.value_or(PlacementMove{id, member, candidate.node}));
         } else if (new_counts.first <= old_counts.first && new_counts.second <= old_counts.second) {
           const auto group = shard_counts_.find(list_hosts(shard, member, candidate.node));
           const size_t shard_count = group != shard_counts_.end() ? group->second : 0;

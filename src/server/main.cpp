@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "launch/own_command.h"
 #include "server/server_main.h"
 
 int main(int argc, char** argv) {
@@ -7,7 +8,8 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", "slotkv-server " SLOTKV_VERSION);
   slotkv::ServerArguments arguments;
   bool is_check = false;
-  app.add_flag("--check-config", is_check, "Validate the settings, secrets and certificates, and exit");
+  app.add_flag(std::string(slotkv::kCheckConfigFlag), is_check,
+               "Validate the settings, secrets and certificates, and exit");
   slotkv::define_server_flags(app, arguments);
   CLI11_PARSE(app, argc, argv);
   slotkv::initialize_server_process();

@@ -13,7 +13,8 @@
 namespace slotkv {
 
 Server::Server(NodeSettings settings, ServerResources resources, ServerControl& control)
-    : settings_(std::move(settings)), control_(control),
+    : settings_(std::move(settings)),
+      control_(control),
       poller_(std::move(resources.poller)),
       file_system_(std::move(resources.file_system)),
       marker_store_(std::move(resources.marker_store)),
@@ -60,9 +61,10 @@ Status Server::load_node() {
   const auto prefault_handler = std::bind_front(&MemoryPrefaulter::request_prefault, &prefaulter_);
   // The second attempt follows a quarantine, and finds an empty directory.
   for (int attempt = 0; attempt < 2; ++attempt) {
-    node_.emplace(settings_,
-                  NodeIo{clients_, agent_.get_links(), agent_.get_log(), *this, prefault_handler, &control_},
-                  read_clocks(), generate_random_seed());
+    node_.emplace(
+        settings_,
+        NodeIo{clients_, agent_.get_links(), agent_.get_log(), *this, prefault_handler, &control_},
+        read_clocks(), generate_random_seed());
     const Result<LoadOutcome> outcome =
         directory_.load_contents(node_->get_loader(), [this](SharedStreamId id) {
           agent_.get_log().discard_stream(id);

@@ -10,8 +10,8 @@
 #include "runtime/network/peer_transport.h"
 #include "runtime/process.h"
 #include "server/monitoring_endpoint.h"
-#include "server/server_resources.h"
 #include "server/server_control.h"
+#include "server/server_resources.h"
 
 namespace slotkv {
 

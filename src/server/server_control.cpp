@@ -8,11 +8,11 @@
 
 #include "launch/local_node.h"
 #include "launch/own_command.h"
+#include "launch/server_process.h"
 #include "runtime/agent/agent_socket.h"
 #include "util/log.h"
 #include "util/text_file.h"
 #include "wal/file_format.h"
-#include "launch/server_process.h"
 
 namespace slotkv {
 namespace {
@@ -23,8 +23,9 @@ constexpr std::string_view kDrainFileName = "drain-reason";
 constexpr std::string_view kEraseFileName = "erase-request";
 
 bool is_data_file_name(const std::string& name) {
-  return std::ranges::any_of(std::array{kStateFile, kCheckpointFile, kSegmentFile},
-                             [&](const FileKind& kind) { return name.starts_with(kind.name_prefix); });
+  return std::ranges::any_of(
+      std::array{kStateFile, kCheckpointFile, kSegmentFile},
+      [&](const FileKind& kind) { return name.starts_with(kind.name_prefix); });
 }
 
 }  // namespace
@@ -76,7 +77,8 @@ Status ServerControl::store_drain_reason(DrainReason reason) {
 }
 
 bool ServerControl::notify_supervising_agent() const {
-  const LocalNode files{fs::path(settings_.pid_file).parent_path().parent_path(), settings_.address.client_port};
+  const LocalNode files{fs::path(settings_.pid_file).parent_path().parent_path(),
+                        settings_.address.client_port};
   const std::optional<ServerProcess> server = ServerProcess::find_server(files);
   const std::optional<ServerProcess> agent =
       ServerProcess::find_agent({files.cluster_directory, settings_.agent_directory});
@@ -85,7 +87,7 @@ bool ServerControl::notify_supervising_agent() const {
 }
 
 Status ServerControl::request_restart(bool should_erase_data) {
-  SLOTKV_RETURN_IF_ERROR(run_own_command("--check-config"));
+  SLOTKV_RETURN_IF_ERROR(check_own_command());
   if (should_erase_data) {
     SLOTKV_RETURN_IF_ERROR(replace_text_file(get_file_path(kEraseFileName), std::string_view()));
   }
@@ -129,6 +131,7 @@ std::string ServerControl::read_agent_run_id() const {
 }
 
 Status ServerControl::restart_agent() {
+  SLOTKV_RETURN_IF_ERROR(check_own_command());
   SLOTKV_ASSIGN_OR_RETURN(const pid_t process_id, find_agent_process());
   return ::kill(process_id, SIGUSR2) == 0 ? Status() : make_system_error("cannot signal the agent");
 }

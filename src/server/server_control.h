@@ -1,9 +1,9 @@
 #pragma once
 
 #include "config/node_settings.h"
+#include "node/node.h"
 #include "runtime/poller.h"
 #include "util/process_control.h"
-#include "node/node.h"
 
 namespace slotkv {
 

@@ -5,12 +5,12 @@
 #include <cstdlib>
 
 #include "config/settings_table.h"
+#include "launch/own_command.h"
 #include "runtime/process.h"
 #include "runtime/stderr_log.h"
+#include "runtime/termination_signals.h"
 #include "server/server.h"
 #include "util/log.h"
-#include "launch/own_command.h"
-#include "runtime/termination_signals.h"
 
 // jemalloc's options. Only freed ranges of 64 MiB or more return to the kernel at once, so that
 // buffers for large values reuse their pages.

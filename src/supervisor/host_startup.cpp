@@ -27,9 +27,18 @@ class HostLauncher {
  public:
   explicit HostLauncher(const AgentOptions& options) : options_(options) {}
 
-  Result<StartedHost> start_host() {
+  Status load_nodes() {
     SLOTKV_ASSIGN_OR_RETURN(directory_, resolve_directory(options_.directory));
-    SLOTKV_RETURN_IF_ERROR(is_managing_nodes() ? plan_nodes() : load_existing_nodes());
+    return is_managing_nodes() ? plan_nodes() : load_existing_nodes();
+  }
+
+  Result<StartedHost> start_host() {
+    SLOTKV_RETURN_IF_ERROR(load_nodes());
+    if (const std::vector<ServerProcess> others = find_agents(directory_);
+        is_managing_nodes() && !others.empty()) {
+      return make_error("another slotkv-agent already runs in {}: pid={}", directory_.native(),
+                        others.front().get_id());
+    }
     const NodeSettings& settings = nodes_.front().settings;
     StartedHost host{{directory_, settings.agent_directory},
                      settings,
@@ -65,10 +74,6 @@ class HostLauncher {
   Status plan_nodes() {
     if (options_.node_count == 0) {
       return make_error("--nodes is required; see --help");
-    }
-    if (const std::vector<ServerProcess> others = find_agents(directory_); !others.empty()) {
-      return make_error("another slotkv-agent already runs in {}: pid={}", directory_.native(),
-                        others.front().get_id());
     }
     SLOTKV_ASSIGN_OR_RETURN(ServerConfig shared_config,
                             load_shared_config(options_.server_arguments));
@@ -170,6 +175,10 @@ class HostLauncher {
 };
 
 }  // namespace
+
+Status check_host_settings(const AgentOptions& options) {
+  return HostLauncher(options).load_nodes();
+}
 
 Result<StartedHost> start_host(const AgentOptions& options) {
   return HostLauncher(options).start_host();

@@ -17,6 +17,7 @@ struct AgentOptions {
   uint16_t base_port = kDefaultBasePort;
   StartPolicy start_policy = StartPolicy::kAlways;
   ServerArguments server_arguments;
+  bool is_check = false;
 };
 
 struct StartedHost {
@@ -29,5 +30,8 @@ struct StartedHost {
 // Opens the agent's service, and starts or adopts its nodes. The process must have one thread. A
 // failure leaves no new process behind.
 Result<StartedHost> start_host(const AgentOptions& options);
+
+// Fails if start_host would reject the settings. Changes nothing.
+Status check_host_settings(const AgentOptions& options);
 
 }  // namespace slotkv

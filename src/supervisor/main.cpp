@@ -1,12 +1,13 @@
+#include <poll.h>
 #include <sys/signalfd.h>
 
 #include <CLI/CLI.hpp>
 
+#include "launch/own_command.h"
 #include "runtime/process.h"
 #include "server/server_main.h"
 #include "supervisor/host_startup.h"
 #include "util/log.h"
-#include <poll.h>
 
 namespace slotkv {
 namespace {
@@ -34,6 +35,8 @@ void define_flags(CLI::App& app, AgentOptions& options) {
          "existing nodes that name --agent-dir")
       ->check(CLI::IsMember(policies))
       ->default_str("always");
+  app.add_flag(std::string(kCheckConfigFlag), options.is_check,
+               "Validate the settings of all nodes, and exit");
   define_server_flags(app, options.server_arguments);
   for (const std::string_view name : kPerNodeSettings) {
     app.get_option(format_text("--{}", name))->group("");  // Hides it.
@@ -63,12 +66,14 @@ void wait_for_restarting_nodes(std::span<const ServerProcess> processes, pid_t f
   std::set<pid_t> announced_ids{first_id};
   MonotonicTime notice_time = read_monotonic_clock();
   const auto is_awaited = [&](const ServerProcess& process) {
-    const Duration timeout = announced_ids.contains(process.get_id()) ? kExitTimeout : kNoticeTimeout;
+    const Duration timeout =
+        announced_ids.contains(process.get_id()) ? kExitTimeout : kNoticeTimeout;
     return read_monotonic_clock() < notice_time + timeout && process.is_running();
   };
   for (bool is_waiting = true; is_waiting;) {
     is_waiting = std::ranges::any_of(processes, is_awaited);
-    for (siginfo_t notice{}; ::sigtimedwait(&notice_set, &notice, &kPollInterval) > 0; is_waiting = true) {
+    for (siginfo_t notice{}; ::sigtimedwait(&notice_set, &notice, &kPollInterval) > 0;
+         is_waiting = true) {
       announced_ids.insert(notice.si_pid);
       notice_time = read_monotonic_clock();
     }
@@ -80,6 +85,11 @@ signalfd_siginfo supervise_host(StartedHost& host, const FileDescriptor& signals
   while (true) {
     host.supervisor.run_until_readable(signals);
     const signalfd_siginfo signal_info = read_signal(signals);
+    if (const Status status = signal_info.ssi_signo == SIGUSR2 ? check_own_command() : Status();
+        !status) {
+      log_error("received SIGUSR2: not restarting: {}", status.get_error().message);
+      continue;
+    }
     if (signal_info.ssi_signo != SIGHUP) {
       return signal_info;
     }
@@ -94,7 +104,8 @@ signalfd_siginfo supervise_host(StartedHost& host, const FileDescriptor& signals
 
 Result<NextStep> serve_host(const AgentOptions& options) {
   std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard exit statuses.
-  const sigset_t signal_set = make_signal_set({SIGTERM, SIGINT, SIGHUP, SIGUSR2, get_restart_notice_signal()});
+  const sigset_t signal_set =
+      make_signal_set({SIGTERM, SIGINT, SIGHUP, SIGUSR2, get_restart_notice_signal()});
   ::pthread_sigmask(SIG_BLOCK, &signal_set, nullptr);
   const FileDescriptor signals(::signalfd(-1, &signal_set, SFD_CLOEXEC));
   if (!signals) {
@@ -126,14 +137,19 @@ Result<NextStep> serve_host(const AgentOptions& options) {
 }
 
 Status run_agent(const AgentOptions& options, std::vector<std::string> command) {
+  if (options.is_check) {
+    return check_host_settings(options);
+  }
   SLOTKV_ASSIGN_OR_RETURN(const NextStep next_step, serve_host(options));
   if (next_step == NextStep::kExit) {
     return {};
   }
   command.front() = get_sibling_program("slotkv-agent");
   if (options.start_policy != StartPolicy::kAlways) {
-    std::erase_if(command, [](const std::string& word) { return word.starts_with("--start-nodes="); });
-    command.emplace_back(next_step == NextStep::kRestartWithNodes ? "--start-nodes=once" : "--start-nodes=never");
+    std::erase_if(command,
+                  [](const std::string& word) { return word.starts_with("--start-nodes="); });
+    command.emplace_back(next_step == NextStep::kRestartWithNodes ? "--start-nodes=once"
+                                                                  : "--start-nodes=never");
   }
   ::execv(command.front().c_str(), make_argument_pointers(command).data());
   return make_system_error("cannot start " + command.front());

@@ -18,6 +18,14 @@ def run_operation(
     return run_program("slotkv", "cluster", *name.split(), "--seed", seed, *arguments, check=check)
 
 
+def run_restart(cluster: Cluster, *arguments: object) -> subprocess.CompletedProcess[str]:
+    try:
+        return run_operation(cluster, "restart", *arguments)
+    finally:
+        for node in cluster.nodes:
+            node.attach_successor()
+
+
 def interrupt_operation(
     cluster: Cluster, name: str, *arguments: object, condition: Callable[[], object]
 ) -> None:

@@ -54,6 +54,13 @@ class ServerProcess:
                 self.pid = int(self.pid_path.read_text())
                 self._pidfd = os.pidfd_open(self.pid)
 
+    def attach_successor(self) -> None:
+        """Takes control of the process with which an agent has replaced this one, if it has."""
+        if self._pidfd is not None and not self.is_running():
+            os.close(self._pidfd)
+            self._pidfd = None
+            self.attach_process()
+
     def spawn_process(self, command: Sequence[object]) -> None:
         assert self._pidfd is None, f"{self} is already started"
         self.directory.mkdir(parents=True, exist_ok=True)

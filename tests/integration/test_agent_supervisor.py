@@ -300,6 +300,9 @@ def test_cluster_restart_applies_the_configuration_and_forks_the_nodes_again(hos
     config_path.write_text("maxclients = 100\n")
     agent = host.start_agent("--config", config_path)
     run_program("slotkv", "cluster", "create", *(node.address for node in host.nodes))
+    config_path.write_text("maxclients = many\n")
+    agent.send_signal(signal.SIGUSR2)
+    host.wait_for_log("not restarting")
     config_path.write_text("maxclients = 200\n")
     seed = host.nodes[0].address
     run_program("slotkv", "cluster", "restart", "--seed", seed, "--client-timeout", 0)

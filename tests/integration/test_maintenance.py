@@ -4,7 +4,13 @@ import pytest
 
 from checker.resp import convert_to_dict
 from harness import ReplyError, wait_until
-from harness.operations import assert_healthy, get_status, interrupt_operation, run_operation
+from harness.operations import (
+    assert_healthy,
+    get_status,
+    interrupt_operation,
+    run_operation,
+    run_restart,
+)
 
 SETTINGS = {"primary-balance-delay-ms": 100}
 
@@ -23,13 +29,6 @@ def list_host_nodes(cluster, host):
 
 def get_host_values(cluster, field):
     return [host[field] for host in get_status(cluster)["hosts"]]
-
-
-def run_restart(cluster, *arguments):
-    try:
-        return run_operation(cluster, "restart", *arguments)
-    finally:
-        cluster.attach_processes()
 
 
 def test_drain_outlasts_a_restart_and_excludes_a_second_host(start_cluster):
@@ -58,7 +57,10 @@ def test_nothing_stops_beside_a_dead_member(start_cluster):
     cluster = start_cluster(1, SETTINGS)
     primary, replica, dead_replica = cluster.nodes
     run_ids = list_run_ids([primary, replica])
-    assert "several members" in run_operation(cluster, "drain", "--host", "127.0.0.1", check=False).stderr
+    assert (
+        "several members"
+        in run_operation(cluster, "drain", "--host", "127.0.0.1", check=False).stderr
+    )
     assert "has no host" in run_operation(cluster, "drain", "--host", "host-9", check=False).stderr
     with pytest.raises(ReplyError, match="not a drained replica"):
         replica.execute("CLUSTER", "RESTART", run_ids[1])

@@ -24,6 +24,7 @@ from harness.operations import (
     get_status,
     interrupt_operation,
     run_operation,
+    run_restart,
 )
 from harness.transfers import set_slot_migrating, wait_until_transfers_released
 
@@ -204,8 +205,7 @@ def test_rolling_restart_loses_nothing(cluster, run_onsale):
 def test_restart_command_loses_nothing_and_leaves_primaries_even(start_cluster, run_onsale):
     cluster = start_cluster(3, {"primary-balance-delay-ms": 100})
     with run_onsale(cluster):
-        assert "Restarted 9 nodes" in run_operation(cluster, "restart").stdout
-        cluster.attach_processes()
+        assert "Restarted 9 nodes" in run_restart(cluster).stdout
     assert [host["primary_count"] for host in get_status(cluster)["hosts"]] == [1, 1, 1]
 
 

@@ -356,9 +356,9 @@ class CommandLine {
     CLI::App& drain = add_seeded_command(
         parent, "drain", "Move all primaries and reads away from a host, so that it can stop", 60s,
         [this](auto& cluster) { return run_drain(cluster, maintenance_); });
-    CLI::App& undrain = add_seeded_command(
-        parent, "undrain", "Let a drained host serve again", 600s,
-        [this](auto& cluster) { return run_undrain(cluster, maintenance_); });
+    CLI::App& undrain =
+        add_seeded_command(parent, "undrain", "Let a drained host serve again", 600s,
+                           [this](auto& cluster) { return run_undrain(cluster, maintenance_); });
     CLI::App& restart = add_seeded_command(
         parent, "restart", "Restart the agents and nodes, one host at a time", 600s,
         [this](auto& cluster) { return run_restart(cluster, maintenance_); });

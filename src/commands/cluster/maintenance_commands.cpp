@@ -83,7 +83,8 @@ Status check_can_erase(const NodeServices& node) {
 
 // CLUSTER RESTART run-id [ERASE]. With the ID, a repeated request cannot restart the next process.
 Status restart_node(ServerContext& context) {
-  SLOTKV_ASSIGN_OR_RETURN(const bool should_erase, parse_final_keyword(context.arguments, 3, "erase"));
+  SLOTKV_ASSIGN_OR_RETURN(const bool should_erase,
+                          parse_final_keyword(context.arguments, 3, "erase"));
   const NodeServices& node = context.node;
   if (parse_identifier(context.arguments[2]) != node.statistics.run_id) {
     return make_error("this process has run_id={}", format_identifier(node.statistics.run_id));
@@ -108,7 +109,8 @@ void execute_process_operation(ServerContext& context, ReplyWriter& reply) {
     return reply.write_error(kNoProcessError);
   }
   const Status status = Operation(context);
-  reply.write_status(status ? status : make_error("ERR {}", sanitize_text(status.get_error().message, kKiB)));
+  reply.write_status(
+      status ? status : make_error("ERR {}", sanitize_text(status.get_error().message, kKiB)));
 }
 
 // Returns why commits would stall if they depended on this node, or else an empty string.

@@ -36,7 +36,8 @@ TEST(PlacementRepairTest, GivesEveryShardThreeZonesWithOneFreeNode) {
                        .nodes = {nodes[index], nodes[index + 1], nodes[index + 2]}});
     }
     std::vector free_nodes{nodes.back()};
-    for (size_t move_count = 0; const auto move = plan_placement_move(map, free_nodes); ++move_count) {
+    for (size_t move_count = 0; const auto move = plan_placement_move(map, free_nodes);
+         ++move_count) {
       ASSERT_LT(move_count, nodes.size());
       const size_t old_zone_count = count_zones(*map.find_shard(move->shard_id));
       apply_placement_move(*move, map, free_nodes);

@@ -58,7 +58,8 @@ Status check_each_member(ClusterClient& cluster, std::span<const NodeRecord> nod
   std::ranges::transform(nodes, std::inserter(ids, ids.end()), &NodeRecord::id);
   for (const auto& [shard_id, shard] : cluster.get_map().get_shards()) {
     for (const NodeRecord& member : shard.nodes) {
-      if (const Status status = ids.contains(member.id) ? check(shard, member) : Status(); !status) {
+      if (const Status status = ids.contains(member.id) ? check(shard, member) : Status();
+          !status) {
         return make_error("shard {}: {}", abbreviate_id(shard_id), status.get_error().message);
       }
     }
@@ -78,7 +79,8 @@ Status wait_until_clients_left(ClusterClient& cluster, std::span<const NodeRecor
   const MonotonicTime deadline = read_monotonic_clock() + timeout;
   std::vector<ProcessState> earlier_states;
   while (true) {
-    SLOTKV_ASSIGN_OR_RETURN(const std::vector<ProcessState> states, fetch_process_states(cluster, nodes));
+    SLOTKV_ASSIGN_OR_RETURN(const std::vector<ProcessState> states,
+                            fetch_process_states(cluster, nodes));
     if (read_monotonic_clock() >= deadline ||
         std::ranges::equal(states, earlier_states, {}, &ProcessState::redirect_count,
                            &ProcessState::redirect_count)) {
@@ -108,7 +110,8 @@ Result<std::vector<ProcessState>> fetch_process_states(ClusterClient& cluster,
        cluster.get_connections().broadcast_command(endpoints, make_process_state_command())) {
     const Endpoint& endpoint = endpoints[states.size()];
     if (!reply && reply.get_error().message.find("unknown subcommand") != std::string::npos) {
-      return make_error("{} has format version 1; finish the upgrade first", format_endpoint(endpoint));
+      return make_error("{} has format version 1; finish the upgrade first",
+                        format_endpoint(endpoint));
     }
     SLOTKV_RETURN_IF_ERROR(reply);
     states.push_back(parse_process_state(endpoint, *reply));
@@ -125,7 +128,8 @@ Status run_on_nodes(ClusterClient& cluster, std::span<const NodeRecord> nodes,
   return {};
 }
 
-Result<std::vector<NodeRecord>> select_host_nodes(const ClusterMap& map, std::string_view selector) {
+Result<std::vector<NodeRecord>> select_host_nodes(const ClusterMap& map,
+                                                  std::string_view selector) {
   std::vector<NodeRecord> nodes = map.list_members();
   const auto named_node = std::ranges::find(
       nodes, selector, [](const NodeRecord& node) { return format_address(node.address); });
@@ -160,7 +164,8 @@ Status check_nodes_can_stop(ClusterClient& cluster, std::span<const NodeRecord> 
         std::ranges::remove_copy(shard.nodes, std::back_inserter(peers), node.id, &NodeRecord::id);
         return check_safe_to_stop(shard, node.id);
       }));
-  SLOTKV_ASSIGN_OR_RETURN(const std::vector<ProcessState> states, fetch_process_states(cluster, peers));
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<ProcessState> states,
+                          fetch_process_states(cluster, peers));
   for (const ProcessState& state : states) {
     if (!state.commit_problem.empty()) {
       return make_error("{}: {}", format_endpoint(state.endpoint), state.commit_problem);
@@ -183,7 +188,8 @@ Status drain_nodes(ClusterClient& cluster, std::span<const NodeRecord> nodes, Dr
   return check_safety();
 }
 
-Status undrain_nodes(ClusterClient& cluster, std::span<const NodeRecord> nodes, DrainReason reason) {
+Status undrain_nodes(ClusterClient& cluster, std::span<const NodeRecord> nodes,
+                     DrainReason reason) {
   return run_on_nodes(cluster, nodes, make_drain_command("UNDRAIN", reason));
 }
 
@@ -200,8 +206,8 @@ Status restart_processes(ClusterClient& cluster, std::span<const ProcessState> p
     }));
   }
   for (const ProcessState& process : processes) {
-    SLOTKV_RETURN_IF_ERROR(retry_until_success(
-        cluster.get_timeout(), [&] { return check_restarted(cluster, process); }));
+    SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(),
+                                               [&] { return check_restarted(cluster, process); }));
   }
   return {};
 }

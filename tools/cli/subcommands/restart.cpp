@@ -40,7 +40,8 @@ std::vector<NodeList> plan_batches(const ClusterMap& map, const NodeList& nodes)
     batches_by_key[{location, batch_index}].push_back(node);
   }
   std::vector<NodeList> batches(batches_by_key.size());
-  std::ranges::transform(batches_by_key, batches.begin(), [](const auto& entry) { return entry.second; });
+  std::ranges::transform(batches_by_key, batches.begin(),
+                         [](const auto& entry) { return entry.second; });
   return batches;
 }
 
@@ -56,20 +57,22 @@ Status restart_agents(ClusterClient& cluster, const NodeList& nodes,
     const std::span node(&nodes[index], 1);
     SLOTKV_RETURN_IF_ERROR(run_on_nodes(cluster, node, {"CLUSTER", "RESTARTAGENT"}));
     constexpr Duration kAgentStartTimeout = 30s;
-    SLOTKV_RETURN_IF_ERROR(retry_until_success(std::min(cluster.get_timeout(), kAgentStartTimeout), [&]() -> Status {
-      SLOTKV_ASSIGN_OR_RETURN(const auto new_states, fetch_process_states(cluster, node));
-      const std::string& run_id = new_states.front().agent_run_id;
-      return !run_id.empty() && run_id != old_run_id
-                 ? Status()
-                 : make_error("the agent of {} has not restarted; see its log",
-                              format_address(nodes[index].address));
-    }));
+    SLOTKV_RETURN_IF_ERROR(
+        retry_until_success(std::min(cluster.get_timeout(), kAgentStartTimeout), [&]() -> Status {
+          SLOTKV_ASSIGN_OR_RETURN(const auto new_states, fetch_process_states(cluster, node));
+          const std::string& run_id = new_states.front().agent_run_id;
+          return !run_id.empty() && run_id != old_run_id
+                     ? Status()
+                     : make_error("the agent of {} has not restarted; see its log",
+                                  format_address(nodes[index].address));
+        }));
   }
   return {};
 }
 
 Status restart_drained_nodes(ClusterClient& cluster, const NodeList& nodes) {
-  SLOTKV_ASSIGN_OR_RETURN(const std::vector<ProcessState> states, fetch_process_states(cluster, nodes));
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<ProcessState> states,
+                          fetch_process_states(cluster, nodes));
   SLOTKV_RETURN_IF_ERROR(restart_agents(cluster, nodes, states));
   SLOTKV_RETURN_IF_ERROR(
       wait_for_precondition(cluster, [&] { return check_nodes_can_stop(cluster, nodes); }));
@@ -79,8 +82,8 @@ Status restart_drained_nodes(ClusterClient& cluster, const NodeList& nodes) {
 
 // The nodes serve again even after a failure, since their shards may then need them.
 Status restart_batch(ClusterClient& cluster, const NodeList& nodes, Duration client_timeout) {
-  SLOTKV_RETURN_IF_ERROR(retry_until_success(
-      cluster.get_timeout(), [&] { return check_nodes_can_stop(cluster, nodes); }));
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(),
+                                             [&] { return check_nodes_can_stop(cluster, nodes); }));
   Status status = drain_nodes(cluster, nodes, DrainReason::kRestart, client_timeout);
   if (status) {
     status = restart_drained_nodes(cluster, nodes);
@@ -117,14 +120,17 @@ Status run_restart(ClusterClient& cluster, const MaintenanceOptions& options) {
     return make_error("cannot restart safely: {}", remaining_nodes.get_error().message);
   }
   if (remaining_nodes->size() < nodes.size()) {
-    print_line("Resuming an interrupted restart: {} of {} nodes are left. --all restarts every node.",
-               remaining_nodes->size(), nodes.size());
+    print_line(
+        "Resuming an interrupted restart: {} of {} nodes are left. --all restarts every node.",
+        remaining_nodes->size(), nodes.size());
   }
   const std::vector<NodeList> batches = plan_batches(cluster.get_map(), *remaining_nodes);
   for (size_t batch_number = 1; const NodeList& batch : batches) {
     const std::string& host = batch.front().get_host();
-    print_line("[{}/{}] Restarting {} nodes of host {}.", batch_number++, batches.size(), batch.size(), host);
-    if (const Status status = restart_batch(cluster, batch, options.get_client_timeout()); !status) {
+    print_line("[{}/{}] Restarting {} nodes of host {}.", batch_number++, batches.size(),
+               batch.size(), host);
+    if (const Status status = restart_batch(cluster, batch, options.get_client_timeout());
+        !status) {
       return make_error("stopped at host {}: {}", host, status.get_error().message);
     }
   }
