@@ -224,6 +224,18 @@ SEEDED_BUGS = (
         "",
     ),
     SeededBug(
+        "publish-before-commit",
+        "src/execution/executor_pubsub.cpp",
+        "(unit.requirements.is_transaction || !attempt.output.empty())",
+        "false",
+    ),
+    SeededBug(
+        "accept-inherited-duplicate",
+        "src/pubsub/batch_receiver.cpp",
+        "return !is_repeated;",
+        "return true;",
+    ),
+    SeededBug(
         "trust-shared-log-without-marker",
         "src/wal/shared_log.cpp",
         "contents.streams.mark_unverified();",

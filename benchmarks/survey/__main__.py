@@ -23,6 +23,7 @@ from benchmarks.survey import (
     bitmap_cases,
     field_ttl_cases,
     process_cases,
+    pubsub_cases,
     request_cases,
     size_cases,
 )
@@ -45,6 +46,7 @@ GROUPS = {
     "bitmaps": bitmap_cases.survey_bitmaps,
     "hyperloglogs": bitmap_cases.survey_hyperloglogs,
     "field-ttls": field_ttl_cases.survey_field_ttls,
+    "pubsub": pubsub_cases.survey_pubsub,
     "expiry": size_cases.survey_expiry,
 }
 PORTS_PER_SHARD = 30

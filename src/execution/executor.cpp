@@ -480,6 +480,9 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
         .is_retry = attempt.progress.retry_term.has_value(),
         .waited = attempt.progress.retry_term ? attempt.progress.waited : Duration{}};
     (*server_handler)(context, reply);
+    if (request.command->flags.is_admin) {
+      adopt_event_setting();
+    }
     if (context.should_retry) {
       SLOTKV_CHECK(context.can_wait);
       return true;

@@ -127,6 +127,8 @@ class Executor {
   Admission admit_message(const PublishedMessage& message, bool is_logged, const Unit& unit,
                           const RequestProgress& progress) const;
   void record_misses(const Request& request);
+  // Makes CONFIG SET apply to the rest of its batch.
+  void adopt_event_setting();
 
   // Calls `run_call`, which returns whether it must be retried, and times it if a sample is due.
   template <typename Call>

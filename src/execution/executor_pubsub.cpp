@@ -2,6 +2,7 @@
 // and then delivered as soon as its request has succeeded. See docs/pubsub.md.
 
 #include "execution/executor.h"
+#include "pubsub/event_settings.h"
 #include "pubsub/pubsub_router.h"
 
 namespace slotkv {
@@ -35,7 +36,8 @@ void Executor::run_publish(const Request& request, Unit& unit, Attempt& attempt,
       {node_.now.monotonic, node_.log.get_node_id(), admission_state_.shard_id});
   MessageForwarder& forwarder = node_.pubsub.get_forwarder();
   forwarder.follow_recipients(message);
-  message.is_replica_copy = writer_ && !is_logged && forwarder.may_reach_own_shard(message);
+  const bool is_for_replicas = writer_ && forwarder.may_reach_own_shard(message);
+  message.is_replica_copy = is_for_replicas && !is_logged;
   unit.outcome = admit_message(message, is_logged, unit, attempt.progress);
   if (!unit.outcome.is_granted()) {
     return;
@@ -43,6 +45,9 @@ void Executor::run_publish(const Request& request, Unit& unit, Attempt& attempt,
   unit.requirements.is_write |= is_logged;
   if (is_logged || message.is_replica_copy) {
     keyspace_.record_notification(make_message_effect(message));
+  }
+  if (is_for_replicas) {
+    node_.log.expedite_next_entry();
   }
   if (!is_logged) {
     encode_effect(make_message_effect(message), immediate_notifications_);
@@ -72,6 +77,13 @@ Admission Executor::admit_message(const PublishedMessage& message, bool is_logge
       (message.is_replica_copy && !admission_state_.has_proposal_capacity) ||
       (!unit.requirements.is_transaction && node_.pubsub.get_forwarder().is_congested());
   return {must_wait ? WaitReason::kLog : WaitReason::kNone};
+}
+
+void Executor::adopt_event_setting() {
+  if (format_version_ >= kFormatVersion2) {
+    keyspace_.set_event_classes(node_.pubsub.get_shard_event_classes() |
+                                get_published_classes(node_.settings.keyspace_event_flags));
+  }
 }
 
 void Executor::record_misses(const Request& request) {

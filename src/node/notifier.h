@@ -26,8 +26,8 @@ class Notifier {
   // Runs before and after the requests of each batch.
   void flush_if_due() {
     if (node_.now.monotonic >= next_wakeup_ ||
-        node_.settings.keyspace_event_flags != event_flags_ ||
-        subscriptions_.count_subscribers() > 0 || had_subscribers_ || has_events_) [[unlikely]] {
+        node_.settings.keyspace_event_flags != event_flags_ || subscriptions_.has_clients() ||
+        had_subscribers_ || has_events_) [[unlikely]] {
       flush_output();
     }
   }

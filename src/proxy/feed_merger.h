@@ -27,7 +27,7 @@ class FeedMerger {
   void handle_route_change() { has_input_ = true; }
   // Runs after the requests of each iteration.
   void update_if_due() {
-    if (subscriptions_.count_subscribers() > 0 || !feeds_.empty()) [[unlikely]] {
+    if (subscriptions_.has_clients() || !feeds_.empty()) [[unlikely]] {
       update_feeds();
     }
   }

@@ -105,6 +105,8 @@ class SubscriptionTable {
     return shard_channels_by_slot_;
   }
   size_t count_subscribers() const { return subscriber_count_; }
+  // A client awaits its confirmation even if it has already unsubscribed.
+  bool has_clients() const { return subscriber_count_ > 0 || !unconfirmed_clients_.empty(); }
   size_t get_memory_bytes() const { return memory_bytes_; }
   CountingFilter& get_filter() { return filter_; }
   // Returns the slots that have gained their first shard channel since the last call.

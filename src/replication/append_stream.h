@@ -50,8 +50,8 @@ class AppendStream {
   LogIndex get_resume_index() const { return resume_index_; }
   // The index that the log must reach for the member's barrier.
   LogIndex get_barrier_index() const { return barrier_index_; }
-  // The member waits to apply the committed entry at `index`, so nothing before it is delayed.
-  void set_read_index(LogIndex index) { read_index_ = index; }
+  // The member waits to apply the entry at `index`, so nothing before it is delayed.
+  void set_read_index(LogIndex index) { read_index_ = std::max(read_index_, index); }
 
   // Returns false if the reply was outdated and ignored.
   bool handle_reply(IncarnationId incarnation, const AppendReply& reply);

@@ -43,6 +43,11 @@ class RaftLeader {
   bool has_backlogged_member() const;
 
   QuorumRound request_round();
+  void expedite_entry(LogIndex index) {
+    for (AppendStream& stream : streams_) {
+      stream.set_read_index(index);
+    }
+  }
   const LeaderStatus& get_status() const { return status_; }
   QuorumRound get_confirmed_round() const { return confirmed_round_; }
   std::vector<MemberProgress> list_member_progress() const;

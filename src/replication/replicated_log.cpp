@@ -168,6 +168,10 @@ LogPosition ReplicatedLog::propose_effects(std::string_view effects) {
   return node_->get_log().get_last();
 }
 
+void ReplicatedLog::expedite_next_entry() {
+  node_->find_leader()->expedite_entry(get_last_position().index + 1);
+}
+
 QuorumRound ReplicatedLog::request_quorum_round() {
   RaftLeader* leader = node_->find_leader();
   SLOTKV_CHECK(leader != nullptr);

@@ -99,6 +99,8 @@ class ReplicatedLog : public StoredStateLoader {
   bool has_single_voter() const { return get_committed_membership().count_voters() == 1; }
   // Appends effects that the state already includes, with the time get_shard_time.
   LogPosition propose_effects(std::string_view effects);
+  // Sends the next entry, and then its commit, to every member without coalescing.
+  void expedite_next_entry();
   // Returns a round that begins after this call. Rounds increase across terms.
   QuorumRound request_quorum_round();
   // The latest round in which a quorum recognized this node's present term as primary.

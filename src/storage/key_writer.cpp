@@ -85,9 +85,11 @@ void KeyWriter::throw_limit_error() const {
                                                    : limits_.max_total_bytes));
 }
 
-inline void KeyWriter::record_implicit_events(const SlotKey& key, bool is_stored_afterwards) {
-  if (!keyspace_.records_events(kExpiredEvents | kNewEvents | kGenericEvents) || get_staging_id())
-      [[likely]] {
+constexpr KeyEventFlags kImplicitEvents = kExpiredEvents | kNewEvents | kGenericEvents;
+
+[[gnu::noinline]] void KeyWriter::record_implicit_events(const SlotKey& key,
+                                                         bool is_stored_afterwards) {
+  if (!keyspace_.records_events(kImplicitEvents) || get_staging_id()) {
     return;
   }
   if (const Entry* entry = find_stored_entry(key)) {
@@ -102,7 +104,9 @@ inline void KeyWriter::record_implicit_events(const SlotKey& key, bool is_stored
 }
 
 bool KeyWriter::execute_effect(const SlotKey& key, Effect&& effect) {
-  record_implicit_events(key, effect.kind != EffectKind::kDeleteKey);
+  if (keyspace_.records_events(kImplicitEvents)) [[unlikely]] {
+    record_implicit_events(key, effect.kind != EffectKind::kDeleteKey);
+  }
   effect.staging_id = get_staging_id();
   effect.key = key.get_name();
   const bool has_added_element = keyspace_.execute_key_effect(effect, key);

@@ -94,6 +94,47 @@ def test_key_that_expires_while_staged_is_never_announced(start_cluster, subscri
     assert events == [["__keyevent@0__:expire", "live"], [EXPIRY_CHANNEL, "live"]]
 
 
+def test_setting_applies_to_the_writes_pipelined_behind_it(shard, subscribe):
+    subscriber = subscribe(shard.wait_for_primary(), "SUBSCRIBE", "__keyspace@0__:key")
+    with shard.wait_for_primary().connect() as client:
+        client.execute_pipeline(
+            [["CONFIG", "SET", "notify-keyspace-events", "K$"], ["SET", "key", 1]]
+        )
+    assert read_until_pong(subscriber) == [["message", "__keyspace@0__:key", "set"]]
+
+
+def test_proxy_subscriber_gets_each_expiry_once_through_a_migration_and_a_crash(
+    cluster, start_proxy, subscribe
+):
+    proxy = start_proxy(cluster)
+    subscriber = subscribe(proxy, "SUBSCRIBE", EXPIRY_CHANNEL)
+    keys = list(make_strings(3000))
+    with proxy.connect() as client:
+        client.execute("CONFIG", "SET", "notify-keyspace-events", "Ex")
+        execute_in_batches(
+            client, [["SET", key, "cart", "PX", 1 + index // 2] for index, key in enumerate(keys)]
+        )
+    migrate_slots(*cluster.shards, range(1000))
+    cluster.shards[1].wait_for_primary().kill()
+    assert Counter(read_payloads(subscriber, len(keys))) == Counter(keys)
+    assert read_until_pong(subscriber) == []
+
+
+@pytest.mark.parametrize("is_proxied", [False, True])
+def test_mass_expiry_slows_down_for_a_subscriber(start_cluster, start_proxy, subscribe, is_proxied):
+    cluster = start_cluster(1, EXPIRY_SETTINGS | {"max-subscriber-output": "8mb"})
+    primary = cluster.shards[0].wait_for_primary()
+    server = start_proxy(cluster, "--max-subscriber-output", "8mb") if is_proxied else primary
+    subscriber = subscribe(server, "SUBSCRIBE", EXPIRY_CHANNEL)
+    script = "for n = 1, 1000 do redis.call('MSETEX', 1, ARGV[1] .. n, 1, 'PXAT', ARGV[2]) end"
+    deadline_ms = int(1000 * time.time()) + 1500
+    with primary.connect() as client:
+        execute_in_batches(
+            client, [["EVAL", script, 0, f"{index:040}:", deadline_ms] for index in range(250)]
+        )
+    assert len(set(read_payloads(subscriber, 250_000))) == 250_000
+
+
 def test_misses_are_announced_by_the_node_that_reads(start_cluster, subscribe):
     shard = start_cluster(1, {"notify-keyspace-events": "Em"}).shards[0]
     subscribers = [subscribe(node, "SUBSCRIBE", "__keyevent@0__:keymiss") for node in shard.nodes]

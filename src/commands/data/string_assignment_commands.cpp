@@ -10,8 +10,9 @@
 namespace slotkv {
 namespace {
 
-void assign_string(KeyWriter& writer, const SlotKey& key, std::string_view value, UnixTime deadline,
-                   bool is_deadline_kept = false) {
+[[gnu::always_inline]] inline void assign_string(KeyWriter& writer, const SlotKey& key,
+                                                 std::string_view value, UnixTime deadline,
+                                                 bool is_deadline_kept = false) {
   writer.set_string(key, value, deadline);
   writer.record_event(KeyEvent::kSet, key);
   if (deadline != kNoDeadline && !is_deadline_kept) {

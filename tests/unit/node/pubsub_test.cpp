@@ -69,6 +69,25 @@ TEST_F(PubSubTest, ConfirmedSubscriptionIsKnownToADistantPublisher) {
   EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, news, a]"));
 }
 
+TEST_F(PubSubTest, SubscriptionThatEndsInItsOwnBatchIsConfirmed) {
+  for (int count = 0; count < 10; ++count) {
+    RecordingSubscriber subscriber(world, primary, "SUBSCRIBE news\r\nUNSUBSCRIBE");
+    subscriber.send_request("PING");
+    EXPECT_THAT(subscriber.take_texts(1s), testing::Contains("PONG"));
+  }
+}
+
+TEST_F(PubSubTest, ReplicasReceiveAMessageWithoutCoalescingDelays) {
+  auto subscribers = subscribe_on({&replica, &other_replica}, "SUBSCRIBE news");
+  network.get_conditions().max_delay = 100us;
+  const ReplicatedLog& log = primary.get_services().log;
+  const LogIndex old_index = log.get_last_position().index;
+  client.send_command({"PUBLISH", "news", "a"});
+  ASSERT_TRUE(world.run_until([&] { return log.get_commit_index() > old_index; }, 1s, 20us));
+  world.run_for(1ms);
+  EXPECT_EQ(subscribers[0].count_texts() + subscribers[1].count_texts(), 2);
+}
+
 TEST_F(PubSubTest, PausedPublisherDelaysOnlyOneSubscriptionAndLearnsOfAll) {
   ASSERT_EQ(replica_client.run_command({"PUBLISH", "other", "a"}), "0");
   world.run_for(10ms);

@@ -30,6 +30,14 @@ TEST_F(ProxyPubSubTest, CountsItsOwnSubscribersAndRestrictsTheirCommands) {
   EXPECT_TRUE(primary.get_services().control.get_subscriptions().get_feeds().empty());
 }
 
+TEST_F(ProxyPubSubTest, SubscriptionThatEndsInItsOwnIterationIsConfirmed) {
+  for (int count = 0; count < 10; ++count) {
+    RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE news\r\nUNSUBSCRIBE");
+    subscriber.send_request("PING");
+    EXPECT_THAT(subscriber.take_texts(1s), testing::Contains("PONG"));
+  }
+}
+
 TEST_F(ProxyPubSubTest, MessageFollowsThePipelinedWritesBeforeIt) {
   RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE news");
   replica.stall_disk(200ms);
