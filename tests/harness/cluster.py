@@ -17,7 +17,7 @@ from harness.network import PeerNetwork
 from harness.node import Node
 from harness.ports import reserve_port_range
 from harness.process import ServerProcess
-from harness.programs import BUILD_DIRECTORY, run_program
+from harness.programs import BUILD_DIRECTORY, RELEASE_DIRECTORY, run_program
 from harness.waiting import wait_until
 
 NODES_PER_SHARD = 3
@@ -110,6 +110,8 @@ class Cluster:
         self._resources.callback(_kill_processes, self.agents)
         self.password_path = self._root_directory / "password"
         timeouts = {} if default_timeouts else EXTENDED_TIMEOUTS
+        if program_directory == RELEASE_DIRECTORY:  # That build refuses the later settings.
+            timeouts = {name: value for name, value in timeouts.items() if "slow-host" not in name}
         self._settings = {"marker-dir": self.marker_directory, **timeouts, **(settings or {})}
         self._environment: dict[str, str] = {}
         self._network: PeerNetwork | None = None
