@@ -1,6 +1,7 @@
 """Measures many lightly loaded shards on three simulated hosts, as a large cluster has them.
 
-The servers are confined to a set of cores, but not pinned singly. The generator uses all shards.
+The servers are confined to a set of cores, but not pinned singly. Each generator uses all shards,
+directly or through its own proxy.
 """
 
 import argparse
@@ -12,7 +13,7 @@ import sys
 import tempfile
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -25,13 +26,21 @@ from benchmarks.clusters import (
     run_script,
 )
 from benchmarks.host_load import read_host_counters
-from benchmarks.options import add_system_options, assign_cores, rotate_systems, select_systems
+from benchmarks.options import (
+    add_system_options,
+    assign_cores,
+    parse_cores,
+    rotate_systems,
+    select_systems,
+)
+from benchmarks.proxies import LocalProxy, read_packet_counters, run_proxies
 from benchmarks.systems import System
 
 WARMUP_SECONDS = 2
 # The counters are read this far inside the measured period.
 MARGIN_SECONDS = 0.1
 KERNEL_THREAD_LIST = Path("/proc/2/task/2/children")
+PROXY_FLAGS = {"direct": [], "node": ["--use-agents=no"], "host": ["--use-agents=yes"]}
 Figures = dict[str, float]
 
 
@@ -46,6 +55,16 @@ def parse_options() -> argparse.Namespace:
     add("--profiles", nargs="+", default=["multiplexed", "pooled"])
     add("--transfers", action="store_true", help="move 2.5 slots and import 0.56 MB/s per shard")
     add("--generator-flags", type=shlex.split, default=[], help="as in --generator-flags=--zipf=0")
+    add(
+        "--links",
+        nargs="+",
+        choices=PROXY_FLAGS,
+        default=["direct"],
+        help="direct clients, or proxies with a link to each node or host; peers are always direct",
+    )
+    add("--generators", type=int, default=1, help="application machines, each with one proxy")
+    add("--proxy-cores", type=parse_cores, help="default: those of the generators")
+    add("--proxy-flags", type=shlex.split, default=[], help="as in --proxy-flags=--maxclients=9")
     parser.set_defaults(systems=["slotkv-fsync", "valkey-replicated"])
     options = parser.parse_args()
     options.server_cores = options.server_cores or sorted(os.sched_getaffinity(0))[:-3][:9]
@@ -68,10 +87,17 @@ def read_field(path: Path, name: str) -> int:
     return int(words[words.index(name) + 1])
 
 
-def read_counters(cluster: LocalCluster, cores: Sequence[int]) -> Counter[str]:
-    tasks = [Path(f"/proc/{process_id}/task") for process_id in cluster.list_all_process_ids()]
+def read_process_counters(process_ids: Iterable[int]) -> Counter[str]:
+    tasks = [Path(f"/proc/{process_id}/task") for process_id in process_ids]
+    return read_thread_counters(thread for task in tasks for thread in task.iterdir())
+
+
+def read_counters(
+    cluster: LocalCluster, proxies: Sequence[LocalProxy], cores: Sequence[int]
+) -> Counter[str]:
     start_time_ns = time.monotonic_ns()
-    counters = read_thread_counters(thread for task in tasks for thread in task.iterdir())
+    counters = read_process_counters(cluster.list_all_process_ids())
+    counters["proxy_ns"] = read_process_counters(proxy.process_id for proxy in proxies)["cpu_ns"]
     counters["time_ns"] = (start_time_ns + time.monotonic_ns()) // 2
     with suppress(OSError):  # A container does not show them.
         kernel_threads = [Path("/proc", name) for name in KERNEL_THREAD_LIST.read_text().split()]
@@ -85,7 +111,12 @@ def read_counters(cluster: LocalCluster, cores: Sequence[int]) -> Counter[str]:
 
 
 def measure_profile(
-    options: argparse.Namespace, system: System, cluster: LocalCluster, profile: str, run_index: int
+    options: argparse.Namespace,
+    system: System,
+    cluster: LocalCluster,
+    proxies: Sequence[LocalProxy],
+    profile: str,
+    run_index: int,
 ) -> Figures:
     start_time = time.time() + 0.5 + options.shards / 50
     seconds = WARMUP_SECONDS + options.duration
@@ -105,28 +136,42 @@ def measure_profile(
             "--random-seed",
             run_index + 1,
         ),
+        *("--process-count", options.generators),
+        *("--threads", max(1, len(options.generator_cores) // options.generators)),
         *system.list_generator_flags(profile),
     ]
     if options.transfers and not system.peer:
         flags += ["--migrate-slots", options.shards * 5 // 2]
         flags += ["--import-bytes", options.shards * seconds * 555_000]
-    with ThreadPoolExecutor() as executor:
-        output = executor.submit(run_generator, options, cluster, *flags)
+
+    def run_machine(index: int) -> str:
+        proxy_flags = ["--proxy", proxies[index].address] if proxies else []
+        return run_generator(options, cluster, *flags, "--process-index", index, *proxy_flags)
+
+    with ThreadPoolExecutor(options.generators) as executor:
+        outputs = executor.map(run_machine, range(options.generators))
         time.sleep(max(0, start_time + WARMUP_SECONDS + MARGIN_SECONDS - time.time()))
-        old_counters = read_counters(cluster, options.server_cores)
+        old_counters = read_counters(cluster, proxies, options.server_cores)
+        old_packets = read_packet_counters(cluster.list_all_process_ids())
+        time.sleep(max(0, start_time + seconds - options.duration / 4 - time.time()))
+        packets = read_packet_counters(cluster.list_all_process_ids()) - old_packets
         time.sleep(max(0, start_time + seconds - 2 * MARGIN_SECONDS - time.time()))
-        counters = read_counters(cluster, options.server_cores) - old_counters
-    report = json.loads(output.result())
-    operation_count = report["operations_per_second"] * counters["time_ns"] / 1e9
+        counters = read_counters(cluster, proxies, options.server_cores) - old_counters
+    reports = list(map(json.loads, outputs))
+    rate = sum(report["operations_per_second"] for report in reports)
+    operation_count = rate * counters["time_ns"] / 1e9
     return {
-        "Thousand operations/s": report["operations_per_second"] / 1000,
+        "Thousand operations/s": rate / 1000,
         "CPU µs": counters["cpu_ns"] / 1000 / operation_count,
         "Core µs": counters["core_ns"] / 1000 / operation_count,
+        "Proxy µs": counters["proxy_ns"] / 1000 / operation_count,
+        "Client packets": packets["client_packets"] * 1e9 / packets["packet_time_ns"] / rate,
+        "Peer packets": packets["peer_packets"] * 1e9 / packets["packet_time_ns"] / rate,
         "Wake-ups": counters["wakeups"] / operation_count,
         "Syncs": counters["disk_flushes"] / operation_count,
         "Disk bytes": counters["disk_bytes"] / operation_count,
-        "p50 ms": report["checkout_latency_ms"]["p50"],
-        "p99 ms": report["checkout_latency_ms"]["p99"],
+        "p50 ms": max(report["checkout_latency_ms"]["p50"] for report in reports),
+        "p99 ms": max(report["checkout_latency_ms"]["p99"] for report in reports),
     }
 
 
@@ -134,14 +179,15 @@ def run_generator(options: argparse.Namespace, cluster: LocalCluster, *flags: ob
     return run_program(
         *("taskset", "--cpu-list", ",".join(map(str, options.generator_cores))),
         *(SLOTKV_PROGRAM_DIRECTORY / "slotkv-bench", "onsale", "--json", "--quiet"),
-        *("--seed", cluster.seed, "--threads", len(options.generator_cores)),
-        *("--keys", options.shards * options.shard_keys, *flags, *options.generator_flags),
+        *("--seed", cluster.seed, "--keys", options.shards * options.shard_keys),
+        *(*flags, *options.generator_flags),
     )
 
 
 def measure_system(
     options: argparse.Namespace, system: System, run_index: int
-) -> dict[str, Figures]:
+) -> Iterator[tuple[str, str, Figures]]:
+    """Yields the profile, the name of the configuration and its figures."""
     ports = find_free_ports(options.base_port, options.shards)
     os.sched_setaffinity(0, options.server_cores)  # The servers inherit it.
     with (
@@ -150,11 +196,19 @@ def measure_system(
     ):
         os.sched_setaffinity(0, options.generator_cores)
         preload_flags = ("--rate", 100, "--warmup", 0, "--duration", 1, *system.generator_flags)
-        run_generator(options, cluster, *preload_flags)
-        return {
-            profile: measure_profile(options, system, cluster, profile, run_index)
-            for profile in options.profiles
-        }
+        run_generator(options, cluster, "--threads", len(options.generator_cores), *preload_flags)
+        for link in ["direct"] if system.peer else options.links:
+            with run_proxies(
+                system.program_directory,
+                cluster,
+                0 if link == "direct" else options.generators,
+                options.proxy_cores or options.generator_cores,
+                PROXY_FLAGS[link] + options.proxy_flags,
+            ) as proxies:
+                name = f"{system.name}, {link} links" if proxies else system.name
+                for profile in options.profiles:
+                    figures = measure_profile(options, system, cluster, proxies, profile, run_index)
+                    yield profile, name, figures
 
 
 def format_row(profile: str, system_name: str, runs: Sequence[Figures]) -> str:
@@ -175,9 +229,9 @@ def main() -> None:
     results: defaultdict[tuple[str, str], list[Figures]] = defaultdict(list)
     for run_index in range(options.runs):
         for system in rotate_systems(select_systems(options), run_index):
-            for profile, figures in measure_system(options, system, run_index).items():
-                results[profile, system.name].append(figures)
-                print(format_row(profile, system.name, [figures]), file=sys.stderr)
+            for profile, name, figures in measure_system(options, system, run_index):
+                results[profile, name].append(figures)
+                print(format_row(profile, name, [figures]), file=sys.stderr)
     print(f"| Profile | System | {' | '.join(figures)} |\n|{'---|' * (len(figures) + 2)}")
     for (profile, system_name), runs in sorted(results.items()):
         print(format_row(profile, system_name, runs))

@@ -25,6 +25,8 @@ struct AgentAttachment {
   Endpoint agent_endpoint;
   RingWriter output{memory.to_agent};
   RingReader input{memory.from_agent};
+  RingWriter proxy_output{memory.to_proxies};
+  RingReader proxy_input{memory.from_proxies};
   uint64_t record_count = 0;          // The kOpen and kAppend records that the node has sent.
   uint64_t durable_record_count = 0;  // As of the start of this iteration.
 };

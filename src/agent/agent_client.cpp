@@ -120,7 +120,8 @@ void AgentClient::finish_iteration(uint64_t request_count) {
       memory.is_counted_as_running.exchange(0) != 0 && --host.running_node_count <= 0;
   const bool needs_agent =
       host.is_gathering != 0 ? is_last : channel_.attachment->output.has_unread_messages();
-  if (needs_agent && host.is_agent_sleeping.exchange(0) != 0) {
+  const bool needs_relay = host.has_proxy_output != 0 && host.running_node_count <= 0;
+  if ((needs_agent || needs_relay) && host.is_agent_sleeping.exchange(0) != 0) {
     signals_.wake_agent();
   }
 }
@@ -140,7 +141,8 @@ bool AgentClient::prepare_to_sleep(SleepReasons reasons) {
   return !(wakes_on_message && channel_.attachment->input.has_messages()) &&
          !(wakes_on_sync &&
            memory.durable_record_count != channel_.attachment->durable_record_count) &&
-         !(is_ticked_ && memory.tick_number != taken_tick_number_);
+         !(is_ticked_ ? memory.tick_number != taken_tick_number_
+                      : channel_.attachment->proxy_input.has_messages());
 }
 
 MonotonicTime AgentClient::get_next_wakeup() const {

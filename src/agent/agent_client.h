@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/relay_client.h"
 #include "agent/shared_link_client.h"
 #include "agent/shared_log_client.h"
 #include "util/host_sharing.h"
@@ -32,6 +33,7 @@ class AgentClient {
 
   SharedLogClient& get_log() { return log_; }
   SharedLinkClient& get_links() { return links_; }
+  RelayClient& get_relay() { return relay_; }
 
   // Call these two between iterations.
   void attach(HostMemory& host, NodeMemory& memory, Endpoint agent_endpoint);
@@ -71,6 +73,7 @@ class AgentClient {
   SharedLogClient log_;
   SharedLinkClient links_;
   bool is_ticked_ = false;
+  RelayClient relay_{channel_, is_ticked_};
   bool is_stopping_ = false;
   uint64_t tick_number_ = 0;
   MonotonicTime tick_time_;  // When this node first saw that number.

@@ -14,7 +14,7 @@
 namespace slotkv {
 
 // Changes with any type of this file. An agent and a node of different layouts work separately.
-inline constexpr uint32_t kAgentLayoutVersion = 1;
+inline constexpr uint32_t kAgentLayoutVersion = 2;
 
 // A larger log write or peer message gains nothing from sharing, and would delay the others.
 inline constexpr size_t kMaxSharedMessageBytes = 128 * kKiB;
@@ -36,7 +36,8 @@ struct HostMemory {
   std::atomic<int32_t> running_node_count;  // Woken by the agent, and not yet finished.
   std::atomic<uint32_t> is_gathering;       // Only the last of them wakes the agent.
   std::atomic<uint32_t> is_agent_sleeping;
-  std::atomic<uint32_t> has_log_failed;  // Until a write of the shared log succeeds.
+  std::atomic<uint32_t> has_log_failed;    // Until a write of the shared log succeeds.
+  std::atomic<uint32_t> has_proxy_output;  // A node has written to its `to_proxies`.
 };
 
 struct NodeFlags {
@@ -58,6 +59,9 @@ struct NodeMemory {
   std::atomic<uint32_t> core_number;      // One plus the index of the node's core, or zero for any.
   std::atomic<Duration> agent_user_time;  // This node's share of the agent's CPU time.
   std::atomic<Duration> agent_system_time;
+  std::atomic<Duration> tick_interval;  // Zero while proxies should send at once.
+  std::atomic<MonotonicTime> next_tick_time;
+  std::atomic<uint32_t> relay_port;
 
   // Written by both.
   std::atomic<uint32_t> is_counted_as_running;
@@ -72,6 +76,8 @@ struct NodeMemory {
 
   RingMemory to_agent;
   RingMemory from_agent;
+  RingMemory to_proxies;  // See ProxyRelay.
+  RingMemory from_proxies;
 };
 
 static_assert(std::atomic<NodeFlags>::is_always_lock_free &&

@@ -92,6 +92,7 @@ void BatchTicker::advance_probe(MonotonicTime now, Duration wall_time, RateSampl
   add_step_if_within(probe_, kReferenceTicks + 1, kProbeEnd);
   add_step_if_within(after_probe_, kProbeEnd + 1, kProbeEnd + kReferenceTicks);
   mode_ = tick >= kReferenceTicks && tick < kProbeEnd ? Mode::kProbing : Mode::kTicking;
+  is_probe_near_ = tick >= kReferenceTicks - kProbeTicks && tick < kProbeEnd;
   if (tick >= kProbeEnd + kReferenceTicks) {
     const RateSample probe = std::exchange(probe_, {});
     const double ticked_count = std::max(std::exchange(before_probe_, {}).scale_to(probe.duration),

@@ -26,6 +26,8 @@ class BatchTicker {
   void suspend_ticks(MonotonicTime now);
 
   Mode get_mode() const { return mode_; }
+  // Whether a probe runs or is about to. Requests that a proxy holds would distort it.
+  bool is_probe_near() const { return is_probe_near_; }
   Duration get_interval() const { return interval_; }
   MonotonicTime get_next_time() const { return next_time_; }
 
@@ -45,6 +47,7 @@ class BatchTicker {
 
   Duration interval_;
   Mode mode_ = Mode::kOff;
+  bool is_probe_near_ = false;
   MonotonicTime last_time_;
   MonotonicTime next_time_;
   MonotonicTime start_time_;  // Of the present ticks.

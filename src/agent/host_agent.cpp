@@ -27,6 +27,7 @@ double read_node_load(const NodeMemory& memory) {
 void HostAgent::attach_node(uint16_t port, NodeMemory& memory) {
   SLOTKV_CHECK(find_node(port) == nullptr);
   nodes_.push_back({port, memory});
+  relay_.attach_node(port, memory);
 }
 
 // The last request of a node that has stopped closes its stream.
@@ -40,6 +41,7 @@ void HostAgent::detach_node(uint16_t port) {
 // The node has not learned of its unread or unwritten records, and no message depends on them yet.
 void HostAgent::remove_node(uint16_t port) {
   if (nodes_.remove_if([&](const AttachedNode& node) { return node.port == port; }) > 0) {
+    relay_.detach_node(port);
     signals_.disconnect_node(port);
   }
 }
@@ -121,6 +123,9 @@ void HostAgent::flush_output() {
 
 MonotonicTime HostAgent::prepare_to_sleep() {
   memory_.is_agent_sleeping = 1;
+  if (memory_.has_proxy_output != 0 && memory_.running_node_count <= 0) {
+    return now_;
+  }
   if (phase_ != Phase::kOpen) {
     return is_waiting_for_nodes_ && memory_.running_node_count <= 0
                ? now_
@@ -287,6 +292,9 @@ void HostAgent::publish_tick() {
     node.memory.is_counted_as_running.store(0, std::memory_order_relaxed);
     node.memory.is_probing.store(ticker_.get_mode() == BatchTicker::Mode::kProbing ? 1 : 0,
                                  std::memory_order_relaxed);
+    node.memory.tick_interval.store(ticker_.is_probe_near() ? Duration{} : ticker_.get_interval(),
+                                    std::memory_order_relaxed);
+    node.memory.next_tick_time.store(ticker_.get_next_time(), std::memory_order_relaxed);
     node.memory.tick_number = is_ticking() ? tick_number_ : 0;
   }
   memory_.running_node_count = 0;
@@ -298,12 +306,13 @@ bool HostAgent::needs_wakeup(const AttachedNode& node) const {
     return false;
   }
   // A replica normally reads its clients when its entries arrive.
-  const bool is_tick_due = flags.is_ticked != 0 && node.memory.seen_tick_number != tick_number_ &&
-                           (flags.is_primary != 0 || phase_ == Phase::kOpen);
+  const bool has_new_tick = flags.is_ticked != 0 && node.memory.seen_tick_number != tick_number_ &&
+                            (flags.is_primary != 0 || phase_ == Phase::kOpen);
   // A primary can commit nothing before its own write is durable.
   const bool awaits_own_write =
       flags.is_primary != 0 && node.durable_record_count < node.record_count;
-  return is_tick_due ||
+  const RingMemory& segments = node.memory.from_proxies;
+  return has_new_tick || (flags.is_ticked == 0 && segments.write_offset != segments.read_offset) ||
          (flags.wakes_on_message != 0 && !awaits_own_write && node.output.has_unread_messages()) ||
          (flags.wakes_on_sync != 0 && node.memory.seen_record_count != node.durable_record_count);
 }

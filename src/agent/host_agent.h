@@ -5,6 +5,7 @@
 #include "agent/agent_memory.h"
 #include "agent/batch_ticker.h"
 #include "agent/peer_router.h"
+#include "agent/proxy_relay.h"
 #include "agent/shared_log_writer.h"
 
 namespace slotkv {
@@ -39,6 +40,13 @@ class HostAgent {
 
   void handle_bundle(std::string_view bundle, MonotonicTime now);
   void run_iteration(MonotonicTime now, Duration wall_time);
+  // The proxies' connections are read only before a tick, and never wake the agent.
+  bool is_tick_due(MonotonicTime now) const { return now >= ticker_.get_next_time(); }
+  ProxyRelay& get_relay() { return relay_; }
+  // Ends the iteration. Separate, so that the caller can first flush the bundles.
+  void flush_proxy_output() {
+    relay_.flush_connections(now_, memory_.has_proxy_output.exchange(0) != 0);
+  }
   // Returns the latest time for the next iteration. A node's signal or any I/O event also starts
   // one.
   MonotonicTime prepare_to_sleep();
@@ -98,6 +106,7 @@ class HostAgent {
   HostMemory& memory_;
   SharedLogWriter& log_;
   PeerRouter router_;
+  ProxyRelay relay_;
   NodeSignals& signals_;
   BatchTicker ticker_;
   std::list<AttachedNode> nodes_;

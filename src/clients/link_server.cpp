@@ -30,10 +30,35 @@ void LinkServer::receive_input(ClientId id, std::string_view bytes) {
   if (session.is_closing) {
     return;
   }
-  if (Link& link = get_link(session); link.index >= kMaxLinkCount || !receive_frames(link, bytes)) {
+  Link& link = get_link(session);
+  link.relay_connection_id = {};
+  finish_input(link, link.index < kMaxLinkCount &&
+                         link.channel.receive_from_socket(
+                             bytes, [&](const Frame& frame) { return handle_frame(link, frame); }));
+}
+
+void LinkServer::receive_segment(ClientId relay_connection_id, const Segment& segment) {
+  if (const auto entry = links_by_token_.find(segment.header.token);
+      entry != links_by_token_.end()) {
+    Link& link = *entry->second;
+    link.relay_connection_id = relay_connection_id;
+    finish_input(link, link.channel.receive_segment(
+                           segment, [&](const Frame& frame) { return handle_frame(link, frame); }));
+  }
+}
+
+void LinkServer::finish_input(Link& link, bool is_valid) {
+  if (link.channel.needs_socket()) [[unlikely]] {
+    schedule_flush(link);
+  }
+  // Only the answers to pings and closes can take the output this far.
+  if (!is_valid || link.channel.count_unsent_bytes() >= 32 * kMaxLinkOutputBytes ||
+      link.channel.count_partial_frame_bytes() >= sizeof(FrameHeader) + kStreamWindowBytes)
+      [[unlikely]] {
     log_warning("closing the link of the proxy at {}: it sent an invalid frame",
-                session.remote_address);
-    clients_.abort_connection(id);
+                link.remote_address);
+    links_by_token_.erase(std::exchange(link.token, 0));
+    clients_.abort_connection(link.socket_id);
   }
 }
 
@@ -52,24 +77,6 @@ LinkServer::Link& LinkServer::get_link(const Session& session) {
 LinkServer::StreamAddress LinkServer::get_address(ClientId stream_id) {
   return {*links_[static_cast<uint16_t>(stream_id.value >> kIndexBits)],
           static_cast<uint16_t>(stream_id.value)};
-}
-
-bool LinkServer::receive_frames(Link& link, std::string_view bytes) {
-  const bool is_buffered = !link.input.empty();
-  if (is_buffered) {
-    link.input.append(bytes);
-    bytes = link.input.get_view();
-  }
-  while (const std::optional<Frame> frame = take_frame(bytes)) {
-    if (!handle_frame(link, *frame)) [[unlikely]] {
-      return false;
-    }
-  }
-  is_buffered ? link.input.consume_front(link.input.size() - bytes.size())
-              : link.input.append(bytes);
-  // Only the answers to pings and closes can take the output this far.
-  return link.input.size() < sizeof(FrameHeader) + kStreamWindowBytes &&
-         link.output.size() < 32 * kMaxLinkOutputBytes;
 }
 
 bool LinkServer::handle_frame(Link& link, const Frame& frame) {
@@ -95,6 +102,7 @@ bool LinkServer::handle_frame(Link& link, const Frame& frame) {
       return true;
     case FrameKind::kPing:
       send_frame(link, {.kind = FrameKind::kPing, .value = header.value});
+      link.channel.require_socket();
       return true;
     case FrameKind::kUser:
       return add_user(link, frame.payload);
@@ -102,7 +110,17 @@ bool LinkServer::handle_frame(Link& link, const Frame& frame) {
       link.subscribed_digest = header.value != 0 ? std::optional(MapDigest()) : std::nullopt;
       schedule_flush(link);
       return true;
+    case FrameKind::kToken:
+      if (link.token != 0 || header.value == 0 || links_by_token_.contains(header.value)) {
+        return false;
+      }
+      link.token = header.value;
+      links_by_token_[link.token] = &link;
+      return true;
     case FrameKind::kMap:
+    case FrameKind::kSchedule:
+    case FrameKind::kSegmentCopy:
+    case FrameKind::kResendRequest:
       break;
   }
   return false;
@@ -188,7 +206,7 @@ size_t LinkServer::send_to_client(ClientId id, std::string_view bytes) {
   }
   const StreamAddress address = get_address(id);
   Stream& stream = address.get_stream();
-  if (address.link.output.size() >= kMaxLinkOutputBytes) [[unlikely]] {
+  if (address.link.channel.count_unsent_bytes() >= kMaxLinkOutputBytes) [[unlikely]] {
     if (!std::exchange(stream.is_blocked, true)) {
       address.link.blocked_stream_indexes.push_back(address.index);
     }
@@ -243,6 +261,7 @@ void LinkServer::close_client(ClientId id) {
   }
   Link& link = *entry->second;
   links_by_socket_.erase(entry);
+  links_by_token_.erase(link.token);
   link.is_closed = true;
   schedule_flush(link);
   for (const Stream& stream : link.streams) {
@@ -265,7 +284,7 @@ void LinkServer::close_stream(StreamAddress address) {
 }
 
 void LinkServer::send_frame(Link& link, FrameHeader header, std::string_view payload) {
-  append_frame(link.output, header, payload);
+  link.channel.add_frame(header, payload);
   schedule_flush(link);
 }
 
@@ -300,13 +319,12 @@ void LinkServer::flush_link(Link& link) {
         link.subscribed_digest->get_root() != map_.get_digest().get_root()) [[unlikely]] {
       push_changed_buckets(link);
     }
-    if (!link.output.empty()) {
-      link.output.consume_front(sockets_.send_to_client(link.socket_id, link.output.get_view()));
+    if (link.channel.has_frames() || link.channel.needs_socket()) {
+      send_output(link);
     }
-    link.is_socket_full = !link.output.empty();
   }
   link.is_scheduled = false;
-  if (link.output.size() >= kMaxLinkOutputBytes) {
+  if (link.channel.count_unsent_bytes() >= kMaxLinkOutputBytes) {
     return;
   }
   for (const uint16_t index : link.blocked_stream_indexes) {
@@ -316,6 +334,28 @@ void LinkServer::flush_link(Link& link) {
     }
   }
   link.blocked_stream_indexes.clear();
+}
+
+void LinkServer::send_output(Link& link) {
+  const TickSchedule ticks =
+      relay_ != nullptr ? relay_->get_tick_schedule(state_.now) : TickSchedule{};
+  const bool is_ticked = ticks.interval > Duration{};
+  if (std::exchange(link.has_announced_ticks, is_ticked) || is_ticked) {
+    const LinkSchedule schedule{static_cast<uint32_t>(ticks.interval.count()),
+                                static_cast<uint32_t>(ticks.next_tick_delay.count()),
+                                ticks.relay_port, settings_.address.peer_port};
+    link.channel.add_frame({.kind = FrameKind::kSchedule},
+                           {reinterpret_cast<const char*>(&schedule), sizeof(schedule)});
+  }
+  if (is_ticked && link.relay_connection_id && link.channel.can_send_segment() &&
+      relay_->send_segment(link.relay_connection_id,
+                           link.channel.create_segment(link.token, settings_.address.peer_port))) {
+    return;
+  }
+  if (ByteBuffer& output = link.channel.prepare_socket_output(); !output.empty()) {
+    output.consume_front(sockets_.send_to_client(link.socket_id, output.get_view()));
+    link.is_socket_full = !output.empty();
+  }
 }
 
 void LinkServer::push_map_changes() {
@@ -366,6 +406,7 @@ void LinkServer::push_slot_owners(Link& link, const SlotSet& slots) {
 }
 
 void LinkServer::push_delta(Link& link, MapDelta delta, bool is_complete) {
+  link.channel.require_socket();  // The proxy would not notice its loss.
   send_frame(link, {.kind = FrameKind::kMap},
              encode_value(
                  MapUpdate{map_.get_cluster_id(), state_.shard_id, is_complete, std::move(delta)}));

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "clients/client_table.h"
-#include "protocol/link_frame.h"
+#include "protocol/link_channel.h"
 #include "topology/cluster_map.h"
 
 namespace slotkv {
@@ -13,6 +13,7 @@ namespace slotkv {
 struct LinkedNodeState {
   ShardId shard_id;
   ReadPosition position;
+  MonotonicTime now;
 };
 
 // The node's end of the links from proxies. It turns each stream into a connection of the
@@ -31,6 +32,9 @@ class LinkServer final : public ClientIo {
   // Events of the sockets, whether they carry a link or not.
   void receive_input(ClientId id, std::string_view bytes);
   void resume_sending(ClientId id);
+
+  void set_relay(SegmentRelay& relay) { relay_ = &relay; }
+  void receive_segment(ClientId relay_connection_id, const Segment& segment);
 
   // Like ClientTable::flush_connections. Also pushes the changes of the map.
   std::vector<ClientId> flush_connections(const LinkedNodeState& state);
@@ -61,14 +65,16 @@ class LinkServer final : public ClientIo {
     ClientId socket_id;
     size_t index = 0;  // In `links_`.
     std::string remote_address;
-    ByteBuffer input;  // An incomplete frame.
-    ByteBuffer output;
+    LinkChannel channel;
+    uint64_t token = 0;
+    ClientId relay_connection_id;  // Zero unless the last input came through the agent.
+    bool has_announced_ticks = false;
     bool is_socket_full = false;
     bool needs_own_shard = true;
     bool is_scheduled = false;  // For the next flush.
     bool is_closed = false;     // It is destroyed once its streams are closed.
     std::vector<Stream> streams;
-    std::vector<uint16_t> blocked_stream_indexes;  // They wait for room in `output`.
+    std::vector<uint16_t> blocked_stream_indexes;  // They wait for room in `channel`.
     std::vector<User> users;
     std::optional<MapDigest> subscribed_digest;  // Of the map as it was last pushed.
   };
@@ -81,8 +87,8 @@ class LinkServer final : public ClientIo {
 
   Link& get_link(const Session& session);
   StreamAddress get_address(ClientId stream_id);
+  void finish_input(Link& link, bool is_valid);
   // These return false if the proxy violates the protocol.
-  bool receive_frames(Link& link, std::string_view bytes);
   bool handle_frame(Link& link, const Frame& frame);
   bool handle_data(StreamAddress address, const Frame& frame);
   bool add_user(Link& link, std::string_view encoded_user) const;
@@ -93,6 +99,7 @@ class LinkServer final : public ClientIo {
   void return_credit(StreamAddress address);
   void close_stream(StreamAddress address);
   void flush_link(Link& link);
+  void send_output(Link& link);
 
   void push_map_changes();
   void push_own_shard(Link& link);
@@ -104,6 +111,7 @@ class LinkServer final : public ClientIo {
   NodeStatistics& statistics_;
   const ClusterMap& map_;
   ClientIo& sockets_;
+  SegmentRelay* relay_ = nullptr;
   LinkedNodeState state_;
   uint64_t opened_stream_count_ = 0;
   bool has_resumed_streams_ = false;
@@ -114,6 +122,7 @@ class LinkServer final : public ClientIo {
 
   std::vector<std::unique_ptr<Link>> links_;  // Null where an index is free.
   boost::unordered_flat_map<ClientId, Link*> links_by_socket_;
+  boost::unordered_flat_map<uint64_t, Link*> links_by_token_;
   std::vector<Link*> scheduled_links_;
   ClientTable clients_{settings_, statistics_, *this};
 };

@@ -43,8 +43,9 @@ struct NodeSettings {
   std::string bind_host = "127.0.0.1";
   std::string data_directory;
   std::string marker_directory = "/dev/shm";
-  std::string agent_directory;  // Empty without an agent.
-  uint16_t agent_port = 0;      // Zero lets the kernel choose.
+  std::string agent_directory;    // Empty without an agent.
+  uint16_t agent_port = 0;        // Zero lets the kernel choose.
+  uint16_t agent_proxy_port = 0;  // Likewise.
   std::string pid_file;
   std::string password_file;
   std::string users_file;

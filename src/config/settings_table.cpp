@@ -226,6 +226,8 @@ std::vector<SettingSpec> build_settings_table() {
           "Directory with the socket and the shared log of this host's agent (default: none)"),
       define_setting<IntegerCodec<uint16_t, 0, UINT16_MAX>>("agent-port", kStartup,
           FIELD(agent_port), "Port on which the agent accepts other agents; 0 takes a free one"),
+      define_setting<IntegerCodec<uint16_t, 0, UINT16_MAX>>("agent-proxy-port", kStartup,
+          FIELD(agent_proxy_port), "Port on which the agent accepts proxies; 0 takes a free one"),
       define_setting<DurabilityCodec>("durability", kStartup, FIELD(durability),
           "Acknowledge a write once two nodes have synced it, or have it in the page cache"),
       define_setting<MicrosecondCodec>("batch-interval-us", kRuntime, FIELD(batch_interval),

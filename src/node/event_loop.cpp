@@ -44,6 +44,7 @@ EventLoop::EventLoop(Node& node, AgentClient& agent, LoopHost& host)
       services_(node.get_services()),
       monitor_(services_.settings.replication.heartbeat_interval, services_.settings.busy_timeout) {
   agent_.get_log().set_owner_finder([&log = services_.log] { return find_stream_owner(log); });
+  node_.set_segment_relay(agent_.get_relay());
 }
 
 // While clients wait for the next batch, so do the timers that are not due yet, except those
@@ -93,6 +94,7 @@ void EventLoop::run_iteration() {
   agent_.get_links().deliver_messages(*this);
   host_.deliver_peer_events(*this, now.monotonic);
   host_.deliver_client_events(node_, now.monotonic);
+  agent_.get_relay().deliver_segments(std::bind_front(&Node::handle_relayed_segment, &node_));
 
   node_.set_time(host_.read_clocks());
   node_.run_batch();

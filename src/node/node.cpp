@@ -207,6 +207,12 @@ void Node::handle_client_end_of_input(ClientId id) { components_->clients.end_in
 
 void Node::handle_client_error(ClientId id) { components_->clients.abort_connection(id); }
 
+void Node::set_segment_relay(SegmentRelay& relay) { components_->links.set_relay(relay); }
+
+void Node::handle_relayed_segment(ClientId relay_connection_id, const Segment& segment) {
+  components_->links.receive_segment(relay_connection_id, segment);
+}
+
 void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
                                std::string_view message) {
   switch (channel) {
@@ -306,7 +312,8 @@ void Node::send_replies() {
          .max_iteration_bytes = components.settings.transfer.max_bytes_per_iteration});
   }
   for (const ClientId source_id : components.links.flush_connections(
-           {components.log.get_shard_id(), components.executor.get_read_position()})) {
+           {components.log.get_shard_id(), components.executor.get_read_position(),
+            components.services.now.monotonic})) {
     components.transfers.handle_client_closed(source_id);
   }
   components.background_jobs.run_jobs(components.can_propose());

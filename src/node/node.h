@@ -45,6 +45,8 @@ class Node final : public ClientReceiver {
   void handle_client_writable(ClientId id) override;
   void handle_client_end_of_input(ClientId id) override;
   void handle_client_error(ClientId id) override;
+  void set_segment_relay(SegmentRelay& relay);
+  void handle_relayed_segment(ClientId relay_connection_id, const Segment& segment);
 
   // `sender` is the peer endpoint that the sending node announces.
   void handle_peer_message(const Endpoint& sender, PeerChannel channel, std::string_view message);

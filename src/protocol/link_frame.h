@@ -32,10 +32,14 @@ enum class FrameKind : uint8_t {
   // Each end sends one, after which the index is free. From a node, a `value` of one says that no
   // unanswered request has run.
   kClose,
-  kPing,       // The node returns it.
-  kUser,       // From a proxy: the LinkUser with the next index.
-  kSubscribe,  // From a proxy: a `value` of one requests all changes of the map, zero ends that.
-  kMap,        // From a node: a MapUpdate.
+  kPing,         // The node returns it.
+  kUser,         // From a proxy: the LinkUser with the next index.
+  kSubscribe,    // From a proxy: a `value` of one requests all changes of the map, zero ends that.
+  kMap,          // From a node: a MapUpdate.
+  kToken,        // From a proxy: `value` is the token of the link's segments.
+  kSchedule,     // From a node: a LinkSchedule.
+  kSegmentCopy,  // The payload of the segment whose sequence is `value`.
+  kResendRequest,  // A segment is missing.
 };
 
 struct FrameHeader {
@@ -55,6 +59,14 @@ static_assert(sizeof(FrameHeader) == 16);
 struct Frame {
   FrameHeader header;
   std::string_view payload;
+};
+
+// Accompanies each flush while the node reads its clients only at ticks, and the first one after.
+struct LinkSchedule {
+  uint32_t interval_us = 0;
+  uint32_t next_tick_delay_us = 0;
+  uint16_t relay_port = 0;
+  uint16_t peer_port = 0;
 };
 
 // The node decides what a credential permits. Only a node without credentials adopts `role_name`.

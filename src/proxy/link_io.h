@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "util/clock.h"
 #include "util/endpoint.h"
 #include "util/identifiers.h"
 
@@ -26,10 +27,14 @@ class LinkIo {
  public:
   virtual ~LinkIo() = default;
 
+  // Returns a number that no client can predict.
+  virtual uint64_t generate_token() = 0;
   virtual LinkId open_link(const Endpoint& endpoint) = 0;
   // Returns how many bytes were accepted, which may be none until the connection is established.
   // After a short count, handle_link_writable or handle_link_error follows.
   virtual size_t send_on_link(LinkId id, std::string_view bytes) = 0;
+  // Returns the shortest round trip that TCP has measured, or zero.
+  virtual Duration read_min_round_trip(LinkId id) = 0;
   // Called exactly once for each connection. Discards its unsent bytes. No event may follow.
   virtual void close_link(LinkId id) = 0;
 };

@@ -7,11 +7,17 @@ namespace {
 
 constexpr Duration kRemovalInterval = 1s;
 
+template <typename Link>
+Link* find_link(const boost::unordered_flat_map<LinkId, Link*>& links, LinkId id) {
+  const auto entry = links.find(id);
+  return entry != links.end() && entry->second->get_id() == id ? entry->second : nullptr;
+}
+
 }  // namespace
 
 LinkTable::LinkTable(const ProxySettings& settings, ProxyStatistics& statistics, LinkIo& io,
                      const MonotonicTime& now, uint64_t random_seed)
-    : environment_{settings, statistics, io, *this, now},
+    : environment_{settings, statistics, io, *this, ticks_, now},
       random_(random_seed),
       routes_(settings.common.profile.zone, std::bind_front(&LinkTable::get_link, this),
               random_()) {
@@ -24,26 +30,52 @@ NodeLink& LinkTable::get_link(const Endpoint& endpoint) {
   return links_.try_emplace(endpoint, environment_, endpoint).first->second;
 }
 
-NodeLink* LinkTable::find_link(LinkId id) {
-  const auto entry = links_by_id_.find(id);
-  return entry != links_by_id_.end() && entry->second->get_id() == id ? entry->second : nullptr;
+std::shared_ptr<HostLink> LinkTable::get_host_link(const Endpoint& endpoint) {
+  std::shared_ptr<HostLink>& link = host_links_[endpoint];
+  if (!link) {
+    link = std::make_shared<HostLink>(environment_.io, environment_.statistics, endpoint);
+  }
+  return link;
+}
+
+void LinkTable::index_link(NodeLink& link) {
+  links_by_id_[link.get_id()] = links_by_token_[link.get_token()] = &link;
 }
 
 void LinkTable::handle_link_input(LinkId id, std::string_view bytes) {
-  if (NodeLink* link = find_link(id)) {
+  if (NodeLink* link = find_link(links_by_id_, id)) {
     link->receive_input(bytes);
+  } else if (HostLink* host_link = find_link(host_links_by_id_, id)) {
+    host_link->receive_input(bytes, [this](const Segment& segment) {
+      const auto entry = links_by_token_.find(segment.header.token);
+      if (entry != links_by_token_.end() && entry->second->get_token() == entry->first &&
+          entry->second->is_ready()) {
+        entry->second->receive_segment(segment);
+      }
+    });
   }
 }
 
 void LinkTable::handle_link_writable(LinkId id) {
-  if (NodeLink* link = find_link(id)) {
+  if (NodeLink* link = find_link(links_by_id_, id)) {
     link->resume_sending();
+  } else if (HostLink* host_link = find_link(host_links_by_id_, id)) {
+    host_link->resume_sending();
   }
 }
 
 void LinkTable::handle_link_error(LinkId id, std::string_view reason) {
-  if (NodeLink* link = find_link(id)) {
+  if (NodeLink* link = find_link(links_by_id_, id)) {
     link->disconnect(reason);
+  } else if (HostLink* host_link = find_link(host_links_by_id_, id)) {
+    host_link->disconnect(environment_.now);
+  }
+}
+
+void LinkTable::schedule_flush(NodeLink& link, bool is_new) {
+  next_flush_time_ = std::min(next_flush_time_, link.get_flush_time());
+  if (is_new) {
+    scheduled_links_.push_back(&link);
   }
 }
 
@@ -69,8 +101,12 @@ void LinkTable::maintain_links() {
     link.run_timers();
     if (!link.get_id()) {
       link.connect_if_due();
-      links_by_id_[link.get_id()] = &link;
+      index_link(link);
     }
+  }
+  for (const auto& [endpoint, link] : host_links_) {
+    link->run_timers(environment_.now);
+    host_links_by_id_[link->get_id()] = link.get();
   }
   select_subscription();
 }
@@ -84,11 +120,20 @@ void LinkTable::remove_unlisted_links() {
       endpoints.insert(node.address.get_client_endpoint());
     }
   }
+  std::erase_if(host_links_, [this](const auto& entry) {
+    const bool is_unused = entry.second.use_count() == 1;
+    if (is_unused) {
+      entry.second->disconnect(environment_.now);
+    }
+    return is_unused;
+  });
+  host_links_by_id_.clear();
+  links_by_token_.clear();
   links_by_id_.clear();
   for (auto entry = links_.begin(); entry != links_.end();) {
     NodeLink& link = entry->second;
     if (endpoints.contains(entry->first) || (link.is_usable() && link.has_open_streams())) {
-      links_by_id_[link.get_id()] = &link;
+      index_link(link);
       ++entry;
     } else {
       link.disconnect("the node has left the cluster");
@@ -130,10 +175,24 @@ void LinkTable::select_subscription() {
 }
 
 void LinkTable::flush_links() {
-  for (NodeLink* link : scheduled_links_) {
+  if (environment_.now < next_flush_time_) {
+    return;
+  }
+  next_flush_time_ = MonotonicTime::max();
+  std::erase_if(scheduled_links_, [this](NodeLink* link) {
+    if (environment_.now < link->get_flush_time()) {
+      next_flush_time_ = std::min(next_flush_time_, link->get_flush_time());
+      return false;
+    }
+    if (HostLink* host_link = link->flush_output()) {
+      scheduled_host_links_.push_back(host_link);
+    }
+    return true;
+  });
+  for (HostLink* link : scheduled_host_links_) {
     link->flush_output();
   }
-  scheduled_links_.clear();
+  scheduled_host_links_.clear();
 }
 
 }  // namespace slotkv

@@ -28,23 +28,33 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   bool has_route_changed() const { return has_route_changed_; }
   // Connects, pings and removes links.
   void maintain_links();
+  // Sends the output that is due.
   void flush_links();
+  MonotonicTime get_next_flush_time() const { return next_flush_time_; }
 
  private:
-  void schedule_flush(NodeLink& link) override { scheduled_links_.push_back(&link); }
+  void schedule_flush(NodeLink& link, bool is_new) override;
+  std::shared_ptr<HostLink> get_host_link(const Endpoint& endpoint) override;
   void handle_usability_change(NodeLink& link) override;
   Status handle_map_update(const MapUpdate& update) override;
 
   NodeLink& get_link(const Endpoint& endpoint);
-  NodeLink* find_link(LinkId id);
+  void index_link(NodeLink& link);
   void remove_unlisted_links();
   void select_subscription();
 
+  TickTracker ticks_;
   LinkEnvironment environment_;
   Random random_;
   std::map<Endpoint, NodeLink> links_;
-  boost::unordered_flat_map<LinkId, NodeLink*> links_by_id_;  // May have outdated entries.
+  std::map<Endpoint, std::shared_ptr<HostLink>> host_links_;
+  // These three may have outdated entries.
+  boost::unordered_flat_map<LinkId, NodeLink*> links_by_id_;
+  boost::unordered_flat_map<uint64_t, NodeLink*> links_by_token_;
+  boost::unordered_flat_map<LinkId, HostLink*> host_links_by_id_;
   std::vector<NodeLink*> scheduled_links_;
+  std::vector<HostLink*> scheduled_host_links_;
+  MonotonicTime next_flush_time_ = MonotonicTime::max();
   NodeLink* subscribed_link_ = nullptr;
   bool has_route_changed_ = false;
   MonotonicTime next_removal_time_;

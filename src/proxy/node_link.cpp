@@ -14,6 +14,14 @@ constexpr Duration kIdlePingInterval = 100ms;
 constexpr Duration kUnusedPingInterval = 5s;
 constexpr Duration kMaxResponsiveSilence = 20ms;
 
+constexpr Duration kScheduleLifetime = 100ms;
+// For the proxy's wake-up and its sends to the other hosts.
+constexpr Duration kTickMargin = 100us;
+// Without ticks, sends are this fraction of a request's latency apart. So a client that is alone
+// never waits, and others lose little.
+constexpr int kLatencyDivisor = 8;
+constexpr Duration kMaxSendSpacing = 2ms;
+
 }  // namespace
 
 Duration NodeLink::get_silence() const {
@@ -92,28 +100,68 @@ void NodeLink::set_subscribed(bool is_subscribed) {
 }
 
 void NodeLink::send_frame(FrameHeader header, std::string_view payload) {
-  append_frame(output_, header, payload);
-  schedule_flush();
+  channel_.add_frame(header, payload);
+  if (channel_.count_unsent_bytes() > kMaxSegmentPayloadBytes) [[unlikely]] {
+    schedule_flush(environment_.now);
+  } else if (flush_time_ == MonotonicTime::max()) {
+    schedule_flush(select_flush_time());
+  }
 }
 
-void NodeLink::schedule_flush() {
-  if (!std::exchange(is_flush_scheduled_, true)) {
-    environment_.observer.schedule_flush(*this);
+MonotonicTime NodeLink::select_flush_time() const {
+  return environment_.now < ticked_until_
+             ? environment_.ticks.get_next_deadline(environment_.now)
+             : last_flush_time_ + std::min(latency_ / kLatencyDivisor, kMaxSendSpacing);
+}
+
+void NodeLink::schedule_flush(MonotonicTime time) {
+  if (time < flush_time_) {
+    const bool is_new = std::exchange(flush_time_, time) == MonotonicTime::max();
+    environment_.observer.schedule_flush(*this, is_new);
   }
+}
+
+// The agent may be the cause of the silence. The ping and its answer repair all that it has lost.
+void NodeLink::send_ping() {
+  const MonotonicTime now = environment_.now;
+  if (channel_.has_unacknowledged_segments()) {
+    if (now - 1s > relay_backoff_.get_retry_time()) {
+      relay_backoff_.clear_failures();
+    }
+    relay_backoff_.record_failure(now);
+  }
+  ping_time_ = now;
+  channel_.add_frame(
+      {.kind = FrameKind::kPing, .value = static_cast<uint64_t>(now.time_since_epoch().count())});
+  channel_.require_socket();
+  schedule_flush(now);
 }
 
 void NodeLink::resume_sending() {
   is_socket_full_ = false;
-  schedule_flush();
+  schedule_flush(environment_.now);
 }
 
-void NodeLink::flush_output() {
-  is_flush_scheduled_ = false;
-  if (!output_.empty() && !is_socket_full_) {
-    ++environment_.statistics.link_send_count;
-    output_.consume_front(environment_.io.send_on_link(id_, output_.get_view()));
-    is_socket_full_ = !output_.empty();
+HostLink* NodeLink::flush_output() {
+  const MonotonicTime now = environment_.now;
+  flush_time_ = MonotonicTime::max();
+  last_flush_time_ = now;
+  if (is_socket_full_) {
+    return nullptr;
   }
+  if (host_link_ && now < ticked_until_ && now >= relay_backoff_.get_retry_time() &&
+      channel_.can_send_segment() && host_link_->request_use()) {
+    host_link_->add_segment(channel_.create_segment(token_, peer_port_));
+    return host_link_.get();
+  }
+  ByteBuffer& output =
+      state_ == State::kAuthenticating ? handshake_output_ : channel_.prepare_socket_output();
+  if (!output.empty()) {
+    ++environment_.statistics.link_send_count;
+    output.consume_front(environment_.io.send_on_link(id_, output.get_view()));
+    is_socket_full_ = !output.empty();
+  }
+  return nullptr;
 }
 
 // One credential that the node accepts is enough, so that passwords can be replaced in any order.
@@ -126,11 +174,12 @@ void NodeLink::connect_if_due() {
   last_input_time_ = environment_.now;
   const std::vector<UserCredential>& credentials = environment_.settings.common.credentials;
   for (const UserCredential& credential : credentials) {
-    output_.append(encode_command({"AUTH", credential.user_name, credential.password}));
+    handshake_output_.append(encode_command({"AUTH", credential.user_name, credential.password}));
   }
-  output_.append(encode_command({"CLIENT", "LINK", std::to_string(kLinkVersion)}));
+  handshake_output_.append(encode_command({"CLIENT", "LINK", std::to_string(kLinkVersion)}));
   missing_reply_count_ = credentials.size() + 1;
-  schedule_flush();
+  token_ = environment_.io.generate_token() | 1;
+  schedule_flush(environment_.now);
 }
 
 void NodeLink::run_timers() {
@@ -145,43 +194,56 @@ void NodeLink::run_timers() {
                                  : now - last_request_time_ < kIdlePingInterval ? kBusyPingInterval
                                                                                 : kIdlePingInterval;
   if (!ping_time_ && now - first_send_time_.value_or(last_input_time_) >= ping_interval) {
-    ping_time_ = now;
-    send_frame(
-        {.kind = FrameKind::kPing, .value = static_cast<uint64_t>(now.time_since_epoch().count())});
+    send_ping();
   }
   if (get_silence() >= kMaxResponsiveSilence && !std::exchange(is_unresponsive_, true)) {
     environment_.observer.handle_usability_change(*this);
   }
 }
 
+// The node sends its first frame only in answer to one.
 void NodeLink::receive_input(std::string_view bytes) {
-  if (state_ == State::kAwaitingMap) [[unlikely]] {
-    round_trip_ = environment_.now - last_input_time_;
+  record_input();
+  if (state_ != State::kAuthenticating) [[likely]] {
+    return finish_input(channel_.receive_from_socket(
+        bytes, [this](const Frame& frame) { return accept_frame(frame); }));
   }
+  const Status status = consume_input(handshake_input_, bytes, [this](std::string_view& input) {
+    return receive_handshake_replies(input);
+  });
+  if (!status) {
+    disconnect(status.get_error().message);
+  }
+}
+
+void NodeLink::receive_segment(const Segment& segment) {
+  record_input();
+  finish_input(channel_.receive_segment(
+      segment, [this](const Frame& frame) { return accept_frame(frame); }));
+}
+
+void NodeLink::record_input() {
   last_input_time_ = environment_.now;
   first_send_time_ = ping_time_ = std::nullopt;
   if (std::exchange(is_unresponsive_, false)) [[unlikely]] {
     environment_.observer.handle_usability_change(*this);
   }
-  const bool is_buffered = !input_.empty();
-  if (is_buffered) {
-    input_.append(bytes);
-    bytes = input_.get_view();
-  }
-  Status status = receive_handshake_replies(bytes);
-  while (status && state_ != State::kAuthenticating) {
-    const std::optional<Frame> frame = take_frame(bytes);
-    if (!frame) {
-      break;
-    }
-    if (Status frame_status = handle_frame(*frame); !frame_status) [[unlikely]] {
-      status = std::move(frame_status);
-    }
-  }
+}
+
+bool NodeLink::accept_frame(const Frame& frame) {
+  const Status status = handle_frame(frame);
   if (!status) [[unlikely]] {
-    return disconnect(status.get_error().message);
+    input_error_ = status.get_error().message;
   }
-  is_buffered ? input_.consume_front(input_.size() - bytes.size()) : input_.append(bytes);
+  return static_cast<bool>(status);
+}
+
+void NodeLink::finish_input(bool is_valid) {
+  if (!is_valid) [[unlikely]] {
+    disconnect(input_error_.empty() ? "it sent a partial frame" : std::exchange(input_error_, {}));
+  } else if (channel_.needs_socket()) [[unlikely]] {
+    schedule_flush(environment_.now);
+  }
 }
 
 // Each reply is one line.
@@ -212,6 +274,7 @@ Status NodeLink::receive_handshake_replies(std::string_view& bytes) {
 }
 
 void NodeLink::send_users() {
+  send_frame({.kind = FrameKind::kToken, .value = token_});
   const std::vector<UserCredential>& credentials = environment_.settings.common.credentials;
   const std::vector<UserCredential> open_access{{std::string(kDefaultUserName), &get_admin_role()}};
   for (const UserCredential& user : credentials.empty() ? open_access : credentials) {
@@ -223,6 +286,9 @@ void NodeLink::send_users() {
 Status NodeLink::handle_frame(const Frame& frame) {
   if (frame.header.kind == FrameKind::kMap) [[unlikely]] {
     return handle_map_frame(frame.payload);
+  }
+  if (frame.header.kind == FrameKind::kSchedule) {
+    return handle_schedule(frame.payload);
   }
   if (frame.header.kind == FrameKind::kPing) [[unlikely]] {
     // It rises slowly, because a ping that a pause has delayed says nothing about the network.
@@ -254,6 +320,30 @@ Status NodeLink::handle_stream_frame(LinkStream& stream, const Frame& frame) {
   return {};
 }
 
+Status NodeLink::handle_schedule(std::string_view payload) {
+  LinkSchedule schedule;
+  if (payload.size() != sizeof(schedule)) {
+    return make_error("it sent a schedule of {} bytes", payload.size());
+  }
+  std::memcpy(&schedule, payload.data(), sizeof(schedule));
+  if (schedule.interval_us == 0) {
+    ticked_until_ = {};
+    schedule_flush(environment_.now);
+    return {};
+  }
+  ticked_until_ = environment_.now + kScheduleLifetime;
+  environment_.ticks.record_deadline(
+      environment_.now + Duration(schedule.next_tick_delay_us) - min_round_trip_ - kTickMargin,
+      Duration(schedule.interval_us));
+  peer_port_ = schedule.peer_port;
+  if (!environment_.settings.uses_agents || schedule.relay_port == 0) {
+    host_link_.reset();
+  } else if (!host_link_ || host_link_->get_endpoint().port != schedule.relay_port) [[unlikely]] {
+    host_link_ = environment_.observer.get_host_link({endpoint_.host, schedule.relay_port});
+  }
+  return {};
+}
+
 Status NodeLink::handle_map_frame(std::string_view payload) {
   const std::optional<MapUpdate> update = decode_value<MapUpdate>(payload);
   if (!update) {
@@ -267,6 +357,7 @@ Status NodeLink::handle_map_frame(std::string_view payload) {
       log_info("the link to {} works again", format_endpoint(endpoint_));
     }
     backoff_.clear_failures();
+    round_trip_ = min_round_trip_ = environment_.io.read_min_round_trip(id_);
     environment_.observer.handle_usability_change(*this);
   }
   return {};
@@ -308,8 +399,10 @@ void NodeLink::disconnect(std::string_view reason) {
   streams_.clear();
   idle_streams_.clear();
   loaded_scripts_.clear();
-  input_ = {};
-  output_ = {};
+  channel_ = {};
+  handshake_input_ = {};
+  handshake_output_ = {};
+  ticked_until_ = {};
   is_unresponsive_ = is_socket_full_ = false;
   first_send_time_ = ping_time_ = std::nullopt;
   environment_.observer.handle_usability_change(*this);

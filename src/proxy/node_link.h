@@ -5,10 +5,10 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/link_frame.h"
-#include "proxy/link_io.h"
+#include "protocol/link_channel.h"
+#include "proxy/host_link.h"
 #include "proxy/proxy_settings.h"
-#include "proxy/proxy_statistics.h"
+#include "proxy/tick_tracker.h"
 #include "topology/map_update.h"
 #include "util/read_position.h"
 #include "util/retry_backoff.h"
@@ -47,8 +47,9 @@ struct LinkStream {
 
 class LinkObserver {
  public:
-  // The link has output for its next flush.
-  virtual void schedule_flush(NodeLink& link) = 0;
+  // The result of get_flush_time has decreased. `is_new` says that there was no output before.
+  virtual void schedule_flush(NodeLink& link, bool is_new) = 0;
+  virtual std::shared_ptr<HostLink> get_host_link(const Endpoint& endpoint) = 0;
   // The result of is_usable has changed.
   virtual void handle_usability_change(NodeLink& link) = 0;
   // An error closes the link.
@@ -64,6 +65,7 @@ struct LinkEnvironment {
   ProxyStatistics& statistics;
   LinkIo& io;
   LinkObserver& observer;
+  TickTracker& ticks;
   const MonotonicTime& now;
 };
 
@@ -78,6 +80,7 @@ class NodeLink {
   const Endpoint& get_endpoint() const { return endpoint_; }
   // Changes with each connection, and is zero between them.
   LinkId get_id() const { return id_; }
+  uint64_t get_token() const { return token_; }
   // Whether the node has accepted the link.
   bool is_ready() const { return state_ == State::kReady; }
   // Whether it also answers. Requests to a silent node are held, so that they can go elsewhere.
@@ -91,7 +94,7 @@ class NodeLink {
   Duration get_silence() const;
   Duration get_round_trip() const { return round_trip_; }
   bool has_open_streams() const { return idle_streams_.size() < streams_.size(); }
-  size_t count_unsent_bytes() const { return output_.size(); }
+  size_t count_unsent_bytes() const { return channel_.count_unsent_bytes(); }
   // The Script::id of each script that the node is known to have.
   boost::unordered_flat_set<uint64_t>& get_loaded_scripts() { return loaded_scripts_; }
 
@@ -107,14 +110,22 @@ class NodeLink {
   void close_stream(LinkStream& stream);
 
   void set_subscribed(bool is_subscribed);
+  // Takes the time from a request to its reply.
+  void record_latency(Duration sample) {
+    latency_ = std::min(sample, latency_ + latency_ / 16 + 1us);
+  }
 
   void connect_if_due();
   // The node is known to run, so the next attempt need not wait.
   void clear_backoff() { backoff_.clear_failures(); }
   void run_timers();
   void receive_input(std::string_view bytes);
+  void receive_segment(const Segment& segment);
   void resume_sending();
-  void flush_output();
+  // The maximum while there is no output.
+  MonotonicTime get_flush_time() const { return flush_time_; }
+  // Returns the host link that has taken the output and needs a flush, or null.
+  HostLink* flush_output();
   // Closes the connection and its streams.
   void disconnect(std::string_view reason);
 
@@ -123,24 +134,32 @@ class NodeLink {
 
   Status receive_handshake_replies(std::string_view& bytes);
   void send_users();
+  void record_input();
+  bool accept_frame(const Frame& frame);
+  void finish_input(bool is_valid);
   Status handle_frame(const Frame& frame);
+  Status handle_schedule(std::string_view payload);
   Status handle_stream_frame(LinkStream& stream, const Frame& frame);
   Status handle_map_frame(std::string_view payload);
   void handle_close(LinkStream& stream, bool is_clean);
   void send_unsent(LinkStream& stream);
   void return_credit(LinkStream& stream);
   void send_frame(FrameHeader header, std::string_view payload = {});
-  void schedule_flush();
+  MonotonicTime select_flush_time() const;
+  void schedule_flush(MonotonicTime time);
+  void send_ping();
 
   const LinkEnvironment& environment_;
   State state_ = State::kDisconnected;
   bool is_unresponsive_ = false;
-  bool is_flush_scheduled_ = false;
   bool is_socket_full_ = false;
   ShardId shard_id_;
   LinkId id_;
-  ByteBuffer input_;  // An incomplete frame or reply.
-  ByteBuffer output_;
+  MonotonicTime flush_time_ = MonotonicTime::max();
+  MonotonicTime last_flush_time_;
+  MonotonicTime ticked_until_;  // The node has recently said that it reads only at ticks.
+  Duration latency_{};
+  LinkChannel channel_;
   std::deque<LinkStream> streams_;
   std::vector<LinkStream*> idle_streams_;  // The most recently used is last.
 
@@ -148,9 +167,18 @@ class NodeLink {
   std::optional<MonotonicTime> first_send_time_;  // Since the last input.
   std::optional<MonotonicTime> ping_time_;        // Likewise.
   MonotonicTime last_request_time_;
-  Duration round_trip_{};
+  Duration round_trip_{};      // With the delays of the node.
+  Duration min_round_trip_{};  // Of the network alone.
+
+  std::shared_ptr<HostLink> host_link_;
+  uint64_t token_ = 0;
+  uint16_t peer_port_ = 0;
+  RetryBackoff relay_backoff_{50ms, 5s};
 
   Endpoint endpoint_;
+  ByteBuffer handshake_input_;  // An incomplete reply.
+  ByteBuffer handshake_output_;
+  std::string input_error_;
   size_t missing_reply_count_ = 0;  // Of the handshake.
   RetryBackoff backoff_{10ms, 500ms};
   std::string logged_reason_;

@@ -116,9 +116,10 @@ bool Proxy::is_shutdown_complete() const {
 }
 
 MonotonicTime Proxy::get_next_wakeup() const {
-  return links_.has_route_changed() ? now_
-                                    : std::min({maintenance_time_, connections_.get_next_wakeup(),
-                                                feeds_.get_next_wakeup()});
+  return links_.has_route_changed()
+             ? now_
+             : std::min({maintenance_time_, connections_.get_next_wakeup(),
+                         links_.get_next_flush_time(), feeds_.get_next_wakeup()});
 }
 
 }  // namespace slotkv

@@ -183,6 +183,7 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
     return finish_request(request, reply);
   }
   ShardStream& stream = *request.stream;
+  stream.link.record_latency(proxy_.now - request.send_time);
   if (reply.front() == kRefusalMarker) [[unlikely]] {
     return handle_refusal(request, reply);
   }

@@ -1,5 +1,8 @@
 #include "proxy_server/link_transport.h"
 
+#include <linux/tcp.h>
+#include <netinet/in.h>
+
 #include "util/byte_size.h"
 
 namespace slotkv {
@@ -63,6 +66,13 @@ size_t LinkTransport::send_on_link(LinkId id, std::string_view bytes) {
     set_awaits_writability(id, connection, true);
   }
   return *sent_bytes;
+}
+
+Duration LinkTransport::read_min_round_trip(LinkId id) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(connections_.at(id).stream.get_socket().get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt));
 }
 
 void LinkTransport::handle_events(std::span<const PollEvent> events, LinkReceiver& receiver) {

@@ -6,6 +6,7 @@
 #include "proxy/link_io.h"
 #include "runtime/network/host_resolver.h"
 #include "runtime/poller.h"
+#include "runtime/process.h"
 #include "runtime/socket/socket_stream.h"
 
 namespace slotkv {
@@ -21,8 +22,10 @@ class LinkTransport final : public LinkIo {
   void connect_links(MonotonicTime now, LinkReceiver& receiver);
   bool has_unresolved_links() const { return !unresolved_links_.empty(); }
 
+  uint64_t generate_token() override { return generate_random_seed(); }
   LinkId open_link(const Endpoint& endpoint) override;
   size_t send_on_link(LinkId id, std::string_view bytes) override;
+  Duration read_min_round_trip(LinkId id) override;
   void close_link(LinkId id) override { connections_.erase(id); }
 
  private:

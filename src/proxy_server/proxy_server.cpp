@@ -1,5 +1,6 @@
 #include "proxy_server/proxy_server.h"
 
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 
@@ -151,6 +152,7 @@ Status run_proxy_server(const ProxyOptions& options) {
            settings.address.client_port);
 
   request_time_slice(kEventLoopTimeSlice);
+  ::prctl(PR_SET_TIMERSLACK, 1us / 1ns);  // A late flush would miss the tick.
   std::make_unique<ProxyLoop>(options.settings, poller, clients, tls.links)->run_until_stopped();
   for (const std::string& path : {options.unix_socket, settings.pid_file}) {
     if (!path.empty()) {

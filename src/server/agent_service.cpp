@@ -75,6 +75,9 @@ Result<std::unique_ptr<AgentService>> AgentService::open_service(const NodeSetti
       service->poller_.add_descriptor(service->event_, {EventSource::kWakeup}, EPOLLIN | EPOLLET));
   SLOTKV_RETURN_IF_ERROR(
       service->poller_.add_descriptor(service->timer_, {EventSource::kTimer}, EPOLLIN | EPOLLET));
+  SLOTKV_ASSIGN_OR_RETURN(
+      service->relay_listener_,
+      RelayListener::open_listener(settings, service->tls_.clients, service->agent_.get_relay()));
   return service;
 }
 
@@ -126,8 +129,13 @@ void AgentService::run_iteration() {
       timer_time_ = {};  // Its clock may run faster.
     }
   }
+  if (agent_.is_tick_due(now_)) {
+    relay_listener_->read_connections(now_);
+    now_ = read_monotonic_clock();
+  }
   agent_.run_iteration(now_, read_wall_time());
   agents_.flush_messages();
+  agent_.flush_proxy_output();
   if (now_ - sample_time_ >= kLoadSampleInterval && agent_.is_between_ticks()) [[unlikely]] {
     sample_load(now_);
   }

@@ -8,6 +8,7 @@
 #include "runtime/agent/posix_shared_log.h"
 #include "runtime/cpu_control.h"
 #include "runtime/shared_memory.h"
+#include "server/relay_listener.h"
 #include "server/server_resources.h"
 #include "util/process_monitor.h"
 
@@ -67,6 +68,7 @@ class AgentService final : private NodeSignals, private PeerReceiver {
   PosixSharedLog device_;
   SharedLogWriter log_;
   HostAgent agent_;
+  std::unique_ptr<RelayListener> relay_listener_;
 
   std::map<uint64_t, NodeConnection> connections_;
   std::map<uint16_t, const NodeConnection*> attached_;  // By port.

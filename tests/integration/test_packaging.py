@@ -17,7 +17,9 @@ SYSTEMD_ANALYZE = Path("/usr/bin/systemd-analyze")
 UNIT_NAMES = ["slotkv-agent.service", "slotkv@.service"]
 
 
-@pytest.mark.parametrize("program", ["slotkv", "slotkv-server", "slotkv-agent", "slotkv-bench"])
+@pytest.mark.parametrize(
+    "program", ["slotkv", "slotkv-server", "slotkv-agent", "slotkv-proxy", "slotkv-bench"]
+)
 def test_program_prints_its_version_and_help(program):
     assert re.fullmatch(rf"{program} \d+\.\d+\.\d+\n", run_program(program, "--version").stdout)
     assert "--version" in run_program(program, "--help").stdout
@@ -50,9 +52,10 @@ def test_packaged_unit_command_serves_with_packaged_config(
     root = tmp_path / "root"
     run_program(DPKG_DEB, "--extract", package, root)
 
-    port, *_, agent_port = reserve_ports(4)
+    port, *_, agent_port, relay_port = reserve_ports(5)
     agent_flags = (root / "etc/slotkv/agent.env").read_text().split('"')[1]
     agent_flags = agent_flags.replace("7000", str(port)).replace("16999", str(agent_port))
+    agent_flags = agent_flags.replace("proxy-port 16998", f"proxy-port {relay_port}")
     unit = (root / "lib/systemd/system" / unit_name).read_text()
     unit = unit.replace("$SLOTKV_AGENT_FLAGS", agent_flags)
     unit = unit.replace("\\\n", "").replace("%i", str(port)).replace("$SLOTKV_FLAGS", "")
@@ -71,7 +74,7 @@ def test_packaged_unit_command_serves_with_packaged_config(
 
 
 @pytest.mark.skipif(not SYSTEMD_ANALYZE.exists(), reason="systemd is not installed")
-@pytest.mark.parametrize("unit_name", UNIT_NAMES)
+@pytest.mark.parametrize("unit_name", [*UNIT_NAMES, "slotkv-proxy.service"])
 def test_systemd_verifies_the_unit(tmp_path, unit_name):
     def verify_unit(text):
         path = tmp_path / unit_name.replace("@", "@7000")

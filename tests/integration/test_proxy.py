@@ -1,6 +1,7 @@
 """slotkv-proxy in front of real nodes."""
 
 import socket
+import time
 from collections import Counter
 
 import pytest
@@ -134,6 +135,38 @@ def test_large_value_round_trips_with_tls_on_both_sides(start_cluster, start_pro
     with proxy.connect(readonly=True) as client:
         client.execute("SET", "key", value)
         assert client.execute("GET", "key") == value
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+def test_agent_faults_fail_no_request(start_cluster, start_proxy, tmp_path, uses_tls):
+    settings = create_certificate(tmp_path, "node") if uses_tls else {}
+    # Long ticks need little load. Each host has two primaries.
+    cluster = start_cluster(6, settings | {"batch-interval-us": 4000})
+    flags = [f"--tls-ca-cert-file={settings['tls-ca-cert-file']}"] if uses_tls else []
+    proxy = start_proxy(cluster, *flags)
+    commands = [["INCR", make_key(shard.get_slots()[0], "counter")] for shard in cluster.shards]
+    round_count = 0
+
+    def send_round():
+        nonlocal round_count
+        client.send_commands(commands * 4)
+        round_count += 4
+        time.sleep(0.003)
+
+    def wait_for_agent_sends():
+        count = proxy.get_info()["proxy_agent_sends"]
+        wait_until(lambda: proxy.get_info()["proxy_agent_sends"] > count + 50, "agents relay", 90)
+
+    with proxy.connect() as client:
+        with repeat_in_background(send_round):
+            wait_for_agent_sends()
+            cluster.agents[0].kill()
+            cluster.agents[1].pause()
+            time.sleep(0.3)
+            cluster.agents[1].resume()
+            wait_for_agent_sends()
+        for index in range(round_count * len(commands)):
+            assert client.read_reply() == index // len(commands) + 1
 
 
 def test_protocol_error_follows_earlier_replies_and_closes(start_cluster, start_proxy):

@@ -19,6 +19,7 @@ void Host::start_agent() {
   if (Result<SharedLogContents> contents = load_shared_log(disk_, marker_store_)) {
     agent_ = std::make_unique<TestAgent>(*std::move(contents), disk_, marker_store_, file_bytes_,
                                          world_.get_random()());
+    relay_server_.start_listening(agent_->get_agent().get_relay());
     resume_time_ = {};
     wake_agent();
   }
@@ -31,6 +32,7 @@ void Host::kill_agent() {
   disk_.get_faults().remaining_operation_count = world_.get_random().draw_below(3);
   agent_->get_device().finish_write();
   disk_.get_faults().remaining_operation_count = UINT64_MAX;
+  relay_server_.stop_listening();
   agent_.reset();
   ++ended_agent_count_;
   inputs_.clear();
@@ -113,6 +115,9 @@ void Host::run_iteration() {
   }
   for (const auto& input : std::exchange(inputs_, {})) {
     input(agent_->get_agent());
+  }
+  if (agent_->get_agent().is_tick_due(read_clock())) {
+    relay_server_.read_connections();
   }
   const MonotonicTime wakeup = agent_->run_iteration(read_clock(), has_load_);
   for (const TestAgent::Bundle& bundle : agent_->take_bundles()) {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "simulation/network.h"
+#include "simulation/relay_server.h"
 #include "support/test_agent.h"
 
 namespace slotkv::simulation {
@@ -33,6 +34,7 @@ class Host {
   void set_load(bool has_load) { has_load_ = has_load; }
   // Replace it only while no agent runs.
   MemoryFileSystem& get_disk() { return disk_; }
+  RelayServer& get_relay_server() { return relay_server_; }
   bool is_agent_running() const { return agent_ != nullptr; }
   bool is_agent_paused() const { return agent_ && world_.get_elapsed() < resume_time_; }
 
@@ -77,6 +79,7 @@ class Host {
   std::map<Endpoint, Duration> link_resume_times_;
   std::map<Endpoint, Duration> last_arrival_times_;
 
+  RelayServer relay_server_;
   std::unique_ptr<TestAgent> agent_;
   uint64_t ended_agent_count_ = 0;
   std::vector<std::function<void(HostAgent&)>> inputs_;

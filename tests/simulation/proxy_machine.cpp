@@ -104,8 +104,11 @@ void ProxyMachine::close_client(ClientId id) {
 
 LinkId ProxyMachine::open_link(const Endpoint& endpoint) {
   const LinkId id{++last_id_};
+  Machine& machine = cluster_.get_machine_at(endpoint.host);
   const std::shared_ptr<Socket> socket =
-      Socket::connect_to(world_, cluster_.get_machine_at(endpoint.host));
+      endpoint.port == kRelayPort
+          ? Socket::connect_to(world_, machine.find_host()->get_relay_server())
+          : Socket::connect_to(world_, machine);
   socket->set_byte_handler([this, id](std::string_view bytes) {
     post_link_input(id, [id, copy = std::string(bytes)](LinkReceiver& proxy) {
       copy.empty() ? proxy.handle_link_error(id, "closed") : proxy.handle_link_input(id, copy);

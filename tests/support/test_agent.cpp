@@ -63,6 +63,7 @@ MonotonicTime TestAgent::run_iteration(MonotonicTime now, bool has_load) {
     attachments_[port]->memory.request_count += has_load ? request_count : 0;
   }
   agent_.run_iteration(now, now.time_since_epoch());
+  agent_.flush_proxy_output();
   return agent_.prepare_to_sleep();
 }
 

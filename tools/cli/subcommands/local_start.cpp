@@ -141,9 +141,11 @@ class ClusterLauncher {
       offset_port_setting(config, "metrics-port", node.port - nodes_.front().port);
       if (const std::string& agent_directory = agent_directories[index]; !agent_directory.empty()) {
         config["agent-dir"] = agent_directory;
-        offset_port_setting(
-            config, "agent-port",
-            std::distance(agent_directories_.begin(), agent_directories_.find(agent_directory)));
+        for (const char* name : {"agent-port", "agent-proxy-port"}) {
+          offset_port_setting(
+              config, name,
+              std::distance(agent_directories_.begin(), agent_directories_.find(agent_directory)));
+        }
       }
       if (!is_new_cluster_) {
         config.insert(previous_configs_[index].begin(), previous_configs_[index].end());

@@ -1,0 +1,29 @@
+#include "agent/relay_client.h"
+
+#include <algorithm>
+
+namespace slotkv {
+
+TickSchedule RelayClient::get_tick_schedule(MonotonicTime now) const {
+  if (!is_ticked_ || !channel_.attachment) {
+    return {};
+  }
+  const NodeMemory& memory = channel_.attachment->memory;
+  const Duration interval = std::max(memory.tick_interval.load(std::memory_order_relaxed), {});
+  const Duration delay = memory.next_tick_time.load(std::memory_order_relaxed) - now;
+  return {interval, std::clamp(delay, {}, interval),
+          static_cast<uint16_t>(memory.relay_port.load(std::memory_order_relaxed))};
+}
+
+bool RelayClient::send_segment(ClientId connection_id, std::string_view segment) {
+  const std::string_view encoded_id(reinterpret_cast<const char*>(&connection_id.value),
+                                    sizeof(connection_id.value));
+  if (!channel_.attachment ||
+      !channel_.attachment->proxy_output.write_message({{encoded_id, segment}})) {
+    return false;
+  }
+  channel_.attachment->host.has_proxy_output = 1;
+  return true;
+}
+
+}  // namespace slotkv

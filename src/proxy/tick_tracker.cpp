@@ -1,0 +1,35 @@
+#include "proxy/tick_tracker.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace slotkv {
+namespace {
+
+// An eighth of the samples end up before the estimate.
+constexpr Duration kMaxDecrease = 7us;
+constexpr Duration kMaxIncrease = 1us;
+// The clocks may have drifted apart after this long without a sample.
+constexpr Duration kMaxEstimateAge = 500ms;
+
+Duration compute_remainder(Duration value, Duration interval) {
+  return (value % interval + interval) % interval;
+}
+
+}  // namespace
+
+void TickTracker::record_deadline(MonotonicTime deadline, Duration interval) {
+  if (std::exchange(interval_, interval) != interval || deadline - deadline_ > kMaxEstimateAge) {
+    deadline_ = deadline;
+    return;
+  }
+  const Duration error =
+      compute_remainder(deadline - deadline_ + interval / 4, interval) - interval / 4;
+  deadline_ = deadline - error + std::clamp(error, -kMaxDecrease, kMaxIncrease);
+}
+
+MonotonicTime TickTracker::get_next_deadline(MonotonicTime now) const {
+  return now + interval_ - compute_remainder(now - deadline_, interval_);
+}
+
+}  // namespace slotkv
