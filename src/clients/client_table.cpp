@@ -69,7 +69,7 @@ std::span<char> reserve_input(ClientConnection& connection) {
 ClientTable::ClientTable(const NodeSettings& settings, NodeStatistics& statistics, ClientIo& io)
     : settings_(settings), statistics_(statistics), io_(io) {}
 
-void ClientTable::open_connection(ClientId id, std::string remote_address) {
+ClientConnection& ClientTable::add_connection(ClientId id, std::string remote_address) {
   const auto [position, is_new] = connections_.emplace(id, std::make_unique<ClientConnection>());
   SLOTKV_CHECK(is_new);
   ClientConnection& connection = *position->second;
@@ -77,6 +77,23 @@ void ClientTable::open_connection(ClientId id, std::string remote_address) {
   connection.session.remote_address = std::move(remote_address);
   connection.session.reset_user(settings_.credentials);
   connection.session.connect_time = connection.session.last_request_time = now_;
+  return connection;
+}
+
+// After a failover, the clients of all proxies can be waiting for one node.
+ClientConnection& ClientTable::open_stream(ClientId id, std::string remote_address) {
+  constexpr size_t kMaxStreamsPerClient = 8;
+  ClientConnection& connection = add_connection(id, std::move(remote_address));
+  connection.session.is_proxied = true;
+  if (++stream_count_ > kMaxStreamsPerClient * settings_.clients.max_client_count) {
+    ++statistics_.rejected_connection_count;
+    close_with_error(connection, "ERR max number of proxied clients reached");
+  }
+  return connection;
+}
+
+void ClientTable::open_connection(ClientId id, std::string remote_address) {
+  ClientConnection& connection = add_connection(id, std::move(remote_address));
   unauthenticated_.update_connection(connection, now_);
   const bool is_below_client_limit = ++open_count_ <= settings_.clients.max_client_count;
   if (is_below_client_limit &&
@@ -229,7 +246,7 @@ std::vector<ClientSummary> ClientTable::list_clients() const {
 }
 
 ClientTotals ClientTable::get_totals() const {
-  return {.client_count = open_count_, .buffer_bytes = memory_.get_total_bytes()};
+  return {.client_count = open_count_ + stream_count_, .buffer_bytes = memory_.get_total_bytes()};
 }
 
 ClientConnection& ClientTable::get_connection(ClientId id) {
@@ -274,7 +291,7 @@ void ClientTable::update_connection(ClientConnection& connection,
 
   if (!connection.is_closed && (connection.is_aborted || is_finished(connection))) {
     connection.is_closed = true;
-    --open_count_;
+    --(connection.session.is_proxied ? stream_count_ : open_count_);
     unauthenticated_.update_connection(connection, now_);
     connection.session.subscriber.reset();
     subscriptions_.get_feeds().erase(id);

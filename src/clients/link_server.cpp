@@ -136,9 +136,7 @@ bool LinkServer::handle_data(StreamAddress address, const Frame& frame) {
     const uint64_t sequence_bits = (++opened_stream_count_ << 2 * kIndexBits) % kStreamIdBit;
     const ClientId id{kStreamIdBit | sequence_bits | address.link.index << kIndexBits |
                       address.index};
-    clients_.open_connection(id, address.link.remote_address);
-    stream.connection = &clients_.get_connection(id);
-    stream.connection->session.is_proxied = true;
+    stream.connection = &clients_.open_stream(id, address.link.remote_address);
   }
   Session& session = stream.connection->session;
   if (stream.user_index != header.user_index) [[unlikely]] {

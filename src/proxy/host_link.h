@@ -17,6 +17,7 @@ class HostLink {
 
   const Endpoint& get_endpoint() const { return endpoint_; }
   LinkId get_id() const { return id_; }
+  MonotonicTime get_last_input_time() const { return last_input_time_; }
   // If it returns false, a connection is opened for a later call.
   bool request_use();
   void add_segment(std::string_view segment) { output_.append(segment); }
@@ -24,7 +25,8 @@ class HostLink {
 
   void run_timers(MonotonicTime now);
   template <typename Handler>
-  void receive_input(std::string_view bytes, Handler handle_segment) {
+  void receive_input(std::string_view bytes, MonotonicTime now, Handler handle_segment) {
+    last_input_time_ = now;
     is_ready_ = true;
     backoff_.clear_failures();
     consume_input(input_, bytes, [&](std::string_view& input) {
@@ -47,6 +49,7 @@ class HostLink {
   ByteBuffer output_;
   ByteBuffer input_;  // An incomplete segment.
   Endpoint endpoint_;
+  MonotonicTime last_input_time_;
   MonotonicTime connect_deadline_;
   RetryBackoff backoff_{100ms, 10s};
 };

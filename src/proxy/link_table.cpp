@@ -46,7 +46,7 @@ void LinkTable::handle_link_input(LinkId id, std::string_view bytes) {
   if (NodeLink* link = find_link(links_by_id_, id)) {
     link->receive_input(bytes);
   } else if (HostLink* host_link = find_link(host_links_by_id_, id)) {
-    host_link->receive_input(bytes, [this](const Segment& segment) {
+    host_link->receive_input(bytes, environment_.now, [this](const Segment& segment) {
       const auto entry = links_by_token_.find(segment.header.token);
       if (entry != links_by_token_.end() && entry->second->get_token() == entry->first &&
           entry->second->is_ready()) {

@@ -8,6 +8,7 @@ namespace slotkv {
 namespace {
 
 constexpr Duration kHandshakeTimeout = 5s;
+constexpr Duration kTrimInterval = 5s;
 // A link is pinged after this much silence while requests are recent, and otherwise rarely.
 constexpr Duration kBusyPingInterval = 10ms;
 constexpr Duration kIdlePingInterval = 100ms;
@@ -30,13 +31,15 @@ Duration NodeLink::get_silence() const {
 }
 
 LinkStream& NodeLink::open_stream(StreamReceiver& owner) {
-  if (idle_streams_.empty()) [[unlikely]] {
+  std::vector<LinkStream*>& free_streams = idle_streams_.empty() ? closed_streams_ : idle_streams_;
+  if (free_streams.empty()) [[unlikely]] {
     SLOTKV_CHECK(streams_.size() < kMaxStreamCount);
     streams_.push_back({*this, static_cast<uint16_t>(streams_.size())});
-    idle_streams_.push_back(&streams_.back());
+    free_streams.push_back(&streams_.back());
   }
-  LinkStream& stream = *idle_streams_.back();
-  idle_streams_.pop_back();
+  LinkStream& stream = *free_streams.back();
+  free_streams.pop_back();
+  min_idle_count_ = std::min(min_idle_count_, idle_streams_.size());
   stream.owner = &owner;
   return stream;
 }
@@ -93,6 +96,17 @@ void NodeLink::close_stream(LinkStream& stream) {
   send_frame({.kind = FrameKind::kClose, .stream_index = stream.index});
 }
 
+void NodeLink::close_unused_streams() {
+  const auto end = idle_streams_.begin() +
+                   static_cast<ptrdiff_t>(std::min(min_idle_count_, idle_streams_.size()));
+  for (LinkStream* stream : std::span(idle_streams_.begin(), end)) {
+    close_stream(*stream);
+  }
+  idle_streams_.erase(idle_streams_.begin(), end);
+  min_idle_count_ = idle_streams_.size();
+  trim_time_ = environment_.now;
+}
+
 void NodeLink::set_subscribed(bool is_subscribed) {
   if (is_ready()) {
     send_frame({.kind = FrameKind::kSubscribe, .value = is_subscribed ? 1U : 0U});
@@ -124,7 +138,8 @@ void NodeLink::schedule_flush(MonotonicTime time) {
 // The agent may be the cause of the silence. The ping and its answer repair all that it has lost.
 void NodeLink::send_ping() {
   const MonotonicTime now = environment_.now;
-  if (channel_.has_unacknowledged_segments()) {
+  if (channel_.has_unacknowledged_segments() && host_link_ &&
+      now - host_link_->get_last_input_time() >= kBusyPingInterval) {
     if (now - 1s > relay_backoff_.get_retry_time()) {
       relay_backoff_.clear_failures();
     }
@@ -190,10 +205,17 @@ void NodeLink::run_timers() {
     }
     return;
   }
+  if (get_silence() >= std::max(2 * environment_.settings.retry_timeout, kHandshakeTimeout)) {
+    return disconnect("the node does not answer");
+  }
+  if (now - trim_time_ >= kTrimInterval) {
+    close_unused_streams();
+  }
   const Duration ping_interval = !has_open_streams() ? kUnusedPingInterval
                                  : now - last_request_time_ < kIdlePingInterval ? kBusyPingInterval
                                                                                 : kIdlePingInterval;
-  if (!ping_time_ && now - first_send_time_.value_or(last_input_time_) >= ping_interval) {
+  if (!ping_time_ &&
+      now - first_send_time_.value_or(last_input_time_) >= ping_interval + get_expected_latency()) {
     send_ping();
   }
   if (get_silence() >= kMaxResponsiveSilence && !std::exchange(is_unresponsive_, true)) {
@@ -326,6 +348,7 @@ Status NodeLink::handle_schedule(std::string_view payload) {
     return make_error("it sent a schedule of {} bytes", payload.size());
   }
   std::memcpy(&schedule, payload.data(), sizeof(schedule));
+  tick_interval_ = Duration(schedule.interval_us);
   if (schedule.interval_us == 0) {
     ticked_until_ = {};
     schedule_flush(environment_.now);
@@ -334,7 +357,7 @@ Status NodeLink::handle_schedule(std::string_view payload) {
   ticked_until_ = environment_.now + kScheduleLifetime;
   environment_.ticks.record_deadline(
       environment_.now + Duration(schedule.next_tick_delay_us) - min_round_trip_ - kTickMargin,
-      Duration(schedule.interval_us));
+      tick_interval_);
   peer_port_ = schedule.peer_port;
   if (!environment_.settings.uses_agents || schedule.relay_port == 0) {
     host_link_.reset();
@@ -365,9 +388,10 @@ Status NodeLink::handle_map_frame(std::string_view payload) {
 
 void NodeLink::handle_close(LinkStream& stream, bool is_clean) {
   StreamReceiver* owner = stream.owner;
-  if (owner != nullptr || stream.is_closing) {
-    idle_streams_.push_back(&stream);
+  if (owner == nullptr && !stream.is_closing) {
+    std::erase(idle_streams_, &stream);
   }
+  closed_streams_.push_back(&stream);
   if (!stream.is_closing) {
     close_stream(stream);
   }
@@ -398,6 +422,7 @@ void NodeLink::disconnect(std::string_view reason) {
   }
   streams_.clear();
   idle_streams_.clear();
+  closed_streams_.clear();
   loaded_scripts_.clear();
   channel_ = {};
   handshake_input_ = {};

@@ -85,15 +85,14 @@ class NodeLink {
   bool is_ready() const { return state_ == State::kReady; }
   // Whether it also answers. Requests to a silent node are held, so that they can go elsewhere.
   bool is_usable() const { return !is_unresponsive_ && can_open_stream(); }
-  bool can_open_stream() const {
-    return is_ready() && (!idle_streams_.empty() || streams_.size() < kMaxStreamCount);
-  }
+  bool can_open_stream() const { return is_ready() && count_open_streams() < kMaxStreamCount; }
   bool serves_shard(ShardId shard_id) const { return is_usable() && shard_id_ == shard_id; }
   ShardId get_shard_id() const { return shard_id_; }
   // For how much longer than two round trips a ping has gone unanswered.
   Duration get_silence() const;
-  Duration get_round_trip() const { return round_trip_; }
-  bool has_open_streams() const { return idle_streams_.size() < streams_.size(); }
+  // What a healthy node needs for a request, with the waits for ticks.
+  Duration get_expected_latency() const { return 2 * (round_trip_ + tick_interval_); }
+  bool has_open_streams() const { return count_open_streams() > 0; }
   size_t count_unsent_bytes() const { return channel_.count_unsent_bytes(); }
   // The Script::id of each script that the node is known to have.
   boost::unordered_flat_set<uint64_t>& get_loaded_scripts() { return loaded_scripts_; }
@@ -148,6 +147,10 @@ class NodeLink {
   MonotonicTime select_flush_time() const;
   void schedule_flush(MonotonicTime time);
   void send_ping();
+  void close_unused_streams();
+  size_t count_open_streams() const {
+    return streams_.size() - idle_streams_.size() - closed_streams_.size();
+  }
 
   const LinkEnvironment& environment_;
   State state_ = State::kDisconnected;
@@ -159,9 +162,13 @@ class NodeLink {
   MonotonicTime last_flush_time_;
   MonotonicTime ticked_until_;  // The node has recently said that it reads only at ticks.
   Duration latency_{};
+  Duration tick_interval_{};
   LinkChannel channel_;
   std::deque<LinkStream> streams_;
-  std::vector<LinkStream*> idle_streams_;  // The most recently used is last.
+  std::vector<LinkStream*> idle_streams_;    // The most recently used is last.
+  std::vector<LinkStream*> closed_streams_;  // The node has no connection for them.
+  size_t min_idle_count_ = 0;                // Since `trim_time_`.
+  MonotonicTime trim_time_;
 
   MonotonicTime last_input_time_;
   std::optional<MonotonicTime> first_send_time_;  // Since the last input.

@@ -24,6 +24,7 @@ Proxy::Proxy(ProxySettings settings, const ProxyIo& io, MonotonicTime now, uint6
 void Proxy::set_time(MonotonicTime now) {
   now_ = now;
   connections_.set_time(now);
+  links_.flush_links();
 }
 
 void Proxy::handle_client_connected(ClientId id, std::string remote_address) {
@@ -33,6 +34,7 @@ void Proxy::handle_client_connected(ClientId id, std::string remote_address) {
 
 void Proxy::handle_client_input(ClientId id, std::string_view bytes) {
   connections_.receive_input(id, bytes);
+  flush_overdue_links();
 }
 
 void Proxy::handle_client_end_of_input(ClientId id) {
@@ -57,6 +59,17 @@ void Proxy::run_iteration() {
   links_.flush_links();  // Closing a client closes its streams.
   if (!services_.streams.empty() || !services_.waiting_client_ids.empty()) {
     maintenance_time_ = std::min(maintenance_time_, now_ + kBusyMaintenanceInterval);
+  }
+}
+
+// Requests that waited for the end of a long iteration would miss their tick.
+void Proxy::flush_overdue_links() {
+  const MonotonicTime flush_time = links_.get_next_flush_time();
+  if (flush_time <= now_ || flush_time == MonotonicTime::max()) {
+    return;
+  }
+  if (const MonotonicTime time = services_.process.read_time(); time >= flush_time) {
+    set_time(time);
   }
 }
 
@@ -96,6 +109,7 @@ void Proxy::run_ready_clients() {
       blocked_connections_.push_back(connection);
     }
     client.get_pipeline().advance();
+    flush_overdue_links();
   }
   if (scratch_.capacity() > kSmallBufferBytes) {
     scratch_ = {};

@@ -11,7 +11,7 @@ struct ProxyIo {
   ProcessMonitor& process;
 };
 
-// Everything between a proxy's sockets. Performs no I/O and reads no clock, so equal inputs and
+// Everything between a proxy's sockets. All I/O and clocks are injected, so equal inputs and
 // `random_seed` give equal outputs. Not thread-safe.
 //
 // Each loop iteration calls set_time, the input functions, and run_iteration.
@@ -43,6 +43,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
 
  private:
   size_t send_to_client(ClientId id, std::string_view bytes) override {
+    flush_overdue_links();
     return sockets_.send_to_client(id, bytes);
   }
   size_t send_parts_to_client(ClientId id, std::span<const std::string_view> parts) override {
@@ -59,6 +60,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   void hold_push(ClientConnection& connection, std::string_view push) {
     clients_.at(connection.session.id)->get_pipeline().append_output(push);
   }
+  void flush_overdue_links();
   void run_maintenance();
   void check_streams();
   void run_ready_clients();

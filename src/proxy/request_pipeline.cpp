@@ -404,7 +404,7 @@ bool RequestPipeline::should_hedge(const ShardStream& stream, const PendingReque
       request.route.is_expensive || request.has_partial_reply || !request.reply.empty() ||
       !stream.is_reading() ||
       proxy_.now - std::max(request.send_time, stream.last_progress_time) <
-          delay + 2 * stream.link.get_round_trip() ||
+          delay + stream.link.get_expected_latency() ||
       !RoutingTable::avoid_replica(stream.shard, stream.link, proxy_.now)) {
     return false;
   }

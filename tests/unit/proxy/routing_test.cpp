@@ -101,6 +101,35 @@ TEST_F(ProxyRoutingTest, OnlyTheFirstRequestWaitsForAShardThatIsDown) {
   EXPECT_EQ(application.run_command({"INCR", key}), "1");
 }
 
+TEST_F(ProxyRoutingTest, GivesUpASilentShardWithoutASuccessor) {
+  for (Machine* machine : shard.machines) {
+    machine->pause_process(1min);
+  }
+  application.send_command({"INCR", key});
+  application.send_command({"INCR", foreign_key});
+  world.run_for(5s);
+  EXPECT_THAT(application.receive_text(), StartsWith("-UNKNOWN"));
+  EXPECT_EQ(application.receive_text(), "1");
+}
+
+TEST_F(ProxyRoutingTest, BurstOfStreamsLocksOutNoClientAndIsReleased) {
+  const auto count_clients = [&] {
+    return primary.get_services().control.get_client_totals().client_count;
+  };
+  const size_t client_count = count_clients();
+  ASSERT_EQ(client.run_command({"CONFIG", "SET", "maxclients", "10"}), "OK");
+  std::vector<BlockingClient> applications;
+  for (int index = 0; index < 40; ++index) {
+    applications.emplace_back(proxy.connect()).send_command({"SET", key, "1"});
+  }
+  for (BlockingClient& connection : applications) {
+    ASSERT_EQ(connection.receive_text(), "OK");
+  }
+  EXPECT_EQ(cluster.connect_to(primary).run_command({"QUIT"}), "OK");
+  world.run_for(11s);
+  EXPECT_EQ(count_clients(), client_count);
+}
+
 TEST_F(ProxyRoutingTest, CountsEachKeyOnceWhileItsSlotMoves) {
   for (const std::string& name : {key, other_key, foreign_key}) {
     ASSERT_EQ(application.run_command({"SET", name, "1"}), "OK");
