@@ -26,6 +26,7 @@
 // check fails: -DREMOVE_VOTER -DBUG_VOTES_AGAIN_IN_FLOOR_TERM
 // check fails: -DREMOVE_VOTER -DBUG_PROBES_ONLY_A_MAJORITY
 // check fails: -DREMOVE_VOTER -DBUG_PROBES_ONLY_LATEST_VOTERS
+// check fails: -DADD_THEN_REMOVE_VOTER -DBUG_LEARNER_PROBES_ONE_VOTER
 // check fails: -DADD_THEN_REMOVE_VOTER -DBUG_IGNORES_REPORTED_MEMBERSHIP
 // check fails: -DADD_THEN_REMOVE_VOTER -DBUG_QUORUM_OF_LATEST_VOTERS_ONLY
 // check fails: -DADD_FOURTH_VOTER -DBUG_UNCOMMITTED_VOTER_CAMPAIGNS
@@ -382,8 +383,12 @@ inline compute_floor() {
   find_possible_voters();
 #ifdef BUG_PROBES_ONLY_A_MAJORITY
   is_satisfied = IS_MAJORITY(recovery.reported_mask, voters);
+#elif defined(BUG_LEARNER_PROBES_ONE_VOTER)
+  is_satisfied = (recovery.reported_mask & voters) == voters ||
+                 (!HAS(voters, self) && (recovery.reported_mask & voters) != 0);
 #else
-  is_satisfied = (recovery.reported_mask & voters) == voters;
+  is_satisfied = (recovery.reported_mask & voters) == voters ||
+                 (!HAS(voters, self) && IS_MAJORITY(recovery.reported_mask, voters));
 #endif
   floor_position = recovery.commit_position;
   for (other : 0 .. NODE_COUNT - 1) {
