@@ -66,3 +66,31 @@ former identity of the empty node, which then stored that identity. Only possibl
 
 Making the chosen node's log authoritative would lose acknowledged writes whenever the operator picked the
 staler survivor. The command waives the missing voters instead, and takes the newest log that answers.
+
+## One dead node and one clean reboot
+
+C is dead and B reboots. B's disk may be an old copy, and B and C may have committed entries that A lacks. Nothing on the
+disk can exclude that, since a copy has it too. Only something outside can.
+
+| Option | Verdict |
+|---|---|
+| A "stopped cleanly" flag | A copy taken while the node was stopped has it |
+| A token that both peers hold, and either confirms | Unsafe, as below |
+| A message that hands a token to one peer | If it arrives late, it revives a token that was already used |
+| B names one process as its witness and removes its marker. The witness confirms only the first later process of B that it hears | Chosen |
+
+Every later process of B, with any disk, needs A's answer before it votes: as the witness or as one of all voters. So if A has
+heard of none, B has promised nothing since it wrote that disk. The first version had A remember only processes that
+presented the stop. A process with an earlier or empty disk does not, so A records every sender.
+
+**The other order cannot be closed.** Let B stop while A and C run, and require that it can continue with either. In the first
+history C dies and B reboots, so B must trust A. In the second, A is cut off, B reboots and commits with C, gets a copy of
+the same disk back, and C dies. A and B have the same state in both. So B can have only one witness, and naming one costs
+the fast path: even a process restart then needs that witness. B therefore names one only if a voter is already down.
+
+## Learners
+
+A learner's lost promises matter only if it has been promoted, and a majority of the voters would have that in their logs.
+So a learner needs answers from a majority with verified disks, not from all. Otherwise a spare that reboots during a repair
+waits for the dead voter. All checks of `models/restart.pml` still pass, and `BUG_LEARNER_PROBES_ONE_VOTER` fails. With four
+nodes the model has only one entry, and there it finds no error even with that bug, so it is weak evidence for this rule.

@@ -40,6 +40,8 @@ class NodeControl : public ClientDirectory {
   virtual Status bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots) = 0;
   // On a primary: once the batch commits, the shard's members remove it from the cluster map.
   virtual void retire_shard() = 0;
+  // See SpareNode.
+  virtual Status become_spare(std::string_view encoded_map) = 0;
   // See MembershipCheck.
   virtual void set_shard_fence(ShardId shard_id, bool is_fenced) = 0;
   // See ReplicatedLog. In a shard that has a primary, it only ends a pending membership check.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,13 @@ struct ScriptLimits {
   Duration timeout = 100ms;             // For all scripts of one request together.
   size_t max_memory_bytes = 32 * kMiB;  // That one script adds to the Lua heap.
   size_t max_cache_bytes = 8 * kMiB;
+};
+
+struct RepairSettings {
+  bool is_enabled = true;
+  Duration delay = 300s;
+  size_t max_down_percent = 25;                 // Of the hosts.
+  uint64_t host_bytes_per_second = 300 * kMiB;  // For all copies to learners from or to one host.
 };
 
 struct NodeSettings {
@@ -90,6 +98,8 @@ struct NodeSettings {
   bool has_explicit_election_timeout = false;
   HealthPolicy health;
   TransferConfig transfer;
+  RepairSettings repair;
+  std::optional<NodeAddress> rejoin_seed;  // See MemberLocator.
 };
 
 }  // namespace slotkv

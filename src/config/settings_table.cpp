@@ -60,6 +60,29 @@ using PortCodec = IntegerCodec<uint16_t, 1, UINT16_MAX>;
 using MillisecondCodec = IntegerCodec<int64_t, 1, 24h / 1ms>;
 using CountCodec = IntegerCodec<size_t, 1, INT32_MAX>;
 
+// An address as CLUSTER NODES shows it, or the empty text.
+struct SeedCodec {
+  static constexpr std::string_view kValueName = "HOST:PORT[@PEER_PORT]";
+  static std::string format_value(const std::optional<NodeAddress>& address) {
+    return address ? format_text("{}@{}", format_endpoint(address->get_client_endpoint()),
+                                 address->peer_port)
+                   : "";
+  }
+  static Result<std::optional<NodeAddress>> parse_value(std::string_view text) {
+    if (text.empty()) {
+      return std::optional<NodeAddress>();
+    }
+    const size_t separator = text.find('@');
+    SLOTKV_ASSIGN_OR_RETURN(const Endpoint endpoint, parse_endpoint(text.substr(0, separator)));
+    SLOTKV_ASSIGN_OR_RETURN(const std::string host, HostCodec::parse_value(endpoint.host));
+    const std::string port_text = separator == std::string_view::npos
+                                      ? std::to_string(endpoint.port + kDefaultPeerPortOffset)
+                                      : std::string(text.substr(separator + 1));
+    SLOTKV_ASSIGN_OR_RETURN(const uint16_t peer_port, PortCodec::parse_value(port_text));
+    return std::optional(NodeAddress{host, endpoint.port, peer_port});
+  }
+};
+
 struct DurationCodec {
   static constexpr std::string_view kValueName = "MS";
   static std::string format_value(Duration value) { return std::to_string(value / 1ms); }
@@ -346,6 +369,18 @@ std::vector<SettingSpec> build_settings_table() {
       define_setting<DurationCodec>("replica-read-timeout-ms", kStartup,
           FIELD(replication.replica_read_timeout),
           "A replica stops serving reads after this long without contact with a primary"),
+      define_setting<BooleanCodec>("auto-repair", kRuntime, FIELD(repair.is_enabled),
+          "Whether a primary replaces a voter that is down with a spare"),
+      define_setting<DurationCodec>("repair-delay-ms", kRuntime, FIELD(repair.delay),
+          "A voter is replaced once it has been down for this long, and at least 1 s"),
+      define_setting<IntegerCodec<size_t, 0, 100>>("repair-max-down-percent", kRuntime,
+          FIELD(repair.max_down_percent),
+          "No repair starts while more than this share of the hosts, and more than one, is down"),
+      define_setting<SizeCodec<kMiB, 1024 * kGiB>>("host-repair-rate", kRuntime,
+          FIELD(repair.host_bytes_per_second),
+          "Bytes per second for all copies to new members that one host sends or receives"),
+      define_setting<SeedCodec>("rejoin-seed", kRuntime, FIELD(rejoin_seed),
+          "A node through which the members of a shard find each other after all have moved"),
       define_setting<DurationCodec>("busy-timeout-ms", kStartup, FIELD(busy_timeout),
           "A node that computes this long for one command or transaction counts as silent"),
       define_setting<DurationCodec>("disk-stall-timeout-ms", kStartup,

@@ -7,11 +7,18 @@
 
 namespace slotkv {
 
-enum class HealthProblemKind : uint8_t { kLogWrites, kCheckpoints, kClock, kReplicaLag, kTransfer };
+enum class HealthProblemKind : uint8_t {
+  kLogWrites,
+  kCheckpoints,
+  kClock,
+  kReplicaLag,
+  kTransfer,
+  kRepair
+};
 
 // Indexed by HealthProblemKind.
 inline constexpr auto kHealthProblemNames = std::to_array<std::string_view>(
-    {"log_writes", "checkpoints", "clock", "replica_lag", "transfer"});
+    {"log_writes", "checkpoints", "clock", "replica_lag", "transfer", "repair"});
 
 // A condition that needs an operator, although the node may still serve.
 struct HealthProblem {

@@ -65,6 +65,14 @@ struct PubSubStatistics {
   uint64_t evicted_subscriber_count = 0;
 };
 
+// What this node has done as a primary. See ShardRepairer.
+struct RepairStatistics {
+  uint64_t started_count = 0;
+  uint64_t completed_count = 0;
+  uint64_t canceled_count = 0;
+  uint64_t blocked_count = 0;  // A repair was due and could not start, for a new reason.
+};
+
 // Counters since the process started.
 struct NodeStatistics {
   MonotonicTime start_time;
@@ -89,6 +97,7 @@ struct NodeStatistics {
   uint64_t disk_error_count = 0;
   uint64_t replica_withdrawal_count = 0;
   uint64_t won_election_count = 0;
+  RepairStatistics repairs;
   std::vector<CommandStatistics> commands;  // Parallel to get_command_table.
   std::vector<SlotStatistics> slots = std::vector<SlotStatistics>(kSlotCount);
   ErrorStatistics errors;

@@ -115,6 +115,16 @@ void add_log_metrics(const NodeServices& node, PrometheusText& text) {
                    node.statistics.replica_withdrawal_count);
   text.add_gauge("slow", "1 while this node is slow or in its hold-off.",
                  log.is_member_slow(log.get_node_id()));
+  const RepairStatistics& repairs = node.statistics.repairs;
+  text.add_counter("repairs_started_total", "Automatic replacements that this node started.",
+                   repairs.started_count);
+  text.add_counter("repairs_completed_total", "Automatic replacements that this node completed.",
+                   repairs.completed_count);
+  text.add_counter("repairs_canceled_total",
+                   "Automatic replacements that ended without a new voter.",
+                   repairs.canceled_count);
+  text.add_counter("repairs_blocked_total", "Times that a due repair could not start.",
+                   repairs.blocked_count);
   text.add_gauge("commit_index", "The last committed log entry.", log.get_commit_index().value);
   text.add_histogram("commit_duration_seconds", "Time from running a write batch to its commit.",
                      node.statistics.commit_durations);

@@ -7,9 +7,12 @@
 #include "node/background_jobs.h"
 #include "node/health_monitor.h"
 #include "node/keyspace_state_machine.h"
+#include "node/member_locator.h"
 #include "node/membership_check.h"
 #include "node/placement_advisor.h"
 #include "node/request_runner.h"
+#include "node/shard_repairer.h"
+#include "node/spare_node.h"
 #include "node/topology_publisher.h"
 #include "scripting/interpreter_factory.h"
 #include "storage/expiry/expiry_reclaimer.h"
@@ -29,6 +32,7 @@ struct Node::Components final : NodeControl {
              uint64_t random_seed)
       : settings(std::move(initial_settings)),
         process(io.process),
+        peers(io.peers),
         random(random_seed),
         statistics{.start_time = now.monotonic, .run_id = random()},
         keyspace(random(), io.prefault_handler),
@@ -57,7 +61,9 @@ struct Node::Components final : NodeControl {
   SubscriptionTable& get_subscriptions() override { return clients.get_subscriptions(); }
   void kill_client(ClientId id) override { clients.abort_connection(id); }
   std::vector<HealthProblem> list_health_problems() const override {
-    return health.list_problems();
+    std::vector<HealthProblem> problems = health.list_problems();
+    repairer.collect_problems(problems);
+    return problems;
   }
   ProcessUsage read_process_usage() override { return process.read_process_usage(); }
   Duration read_batch_duration() override { return process.read_time() - services.now.monotonic; }
@@ -65,6 +71,9 @@ struct Node::Components final : NodeControl {
     return topology.bootstrap_shard(map, reserved_slots);
   }
   void retire_shard() override { topology.retire_shard(); }
+  Status become_spare(std::string_view encoded_map) override {
+    return spare.join_cluster(encoded_map);
+  }
   void set_shard_fence(ShardId shard_id, bool is_fenced) override {
     membership_check.set_shard_fence(shard_id, is_fenced);
   }
@@ -76,6 +85,12 @@ struct Node::Components final : NodeControl {
     return {};
   }
   std::string describe_unavailability() const override {
+    if (spare.is_spare()) {
+      return "this node is a spare";
+    }
+    if (repairer.is_replaced()) {
+      return std::string(kReplacedNodeDescription);
+    }
     const std::string reason = log.describe_unavailability();
     return reason.empty() && membership_check.is_pending()
                ? membership_check.describe_missing_answers()
@@ -129,6 +144,7 @@ struct Node::Components final : NodeControl {
 
   NodeSettings settings;
   ProcessMonitor& process;
+  PeerSender& peers;
   Random random;
   NodeStatistics statistics;
   Keyspace keyspace;
@@ -148,6 +164,9 @@ struct Node::Components final : NodeControl {
   HealthMonitor health{log, transfers};
   PlacementAdvisor advisor{settings.health, log, cluster_map};
   TopologyPublisher topology{advisor, statistics, settings.profile, keyspace, log, cluster_map};
+  SpareNode spare{settings, log, cluster_map, peers, statistics.run_id};
+  ShardRepairer repairer{settings.repair, statistics.repairs, keyspace, log, cluster_map, peers};
+  MemberLocator locator{settings, log, cluster_map, peers};
   ScriptEngine scripts{create_lua_interpreter};
   PubSubRouter pubsub;
   NodeServices services;
@@ -223,6 +242,9 @@ void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
       if (const std::optional<GossipMessage> decoded = components_->gossip.handle_message(
               sender, message, components_->services.now.monotonic)) {
         components_->membership_check.handle_message(sender, decoded->body);
+        components_->spare.handle_message(sender, decoded->body);
+        components_->repairer.handle_message(decoded->body);
+        components_->locator.handle_message(sender, decoded->body);
       }
       return;
     case PeerChannel::kTransfer:
@@ -268,6 +290,8 @@ void Node::run_batch() {
   components.statistics.sample_call_count(now);
   components.health.sample_commit_index(now);
   components.topology.discard_if_removed();
+  components.spare.run_timers();
+  prepare_exit_if_finished();
   components.log.run_timers();
   adopt_state_changes();
   components.run_membership_check();
@@ -280,6 +304,8 @@ void Node::run_batch() {
                                      !components.services.backup.expired());
   }
   components.topology.publish_changes(now);
+  components.repairer.run_timers(components.is_confirmed_primary());
+  components.locator.run_timers();
   if (components.log.get_recovery_epoch() > RecoveryEpoch{} && components.is_confirmed_primary())
       [[unlikely]] {
     components.transfers.restore_lost_handoffs();
@@ -415,7 +441,8 @@ void Node::seal_batch() {
 
 MonotonicTime Node::get_next_wakeup() const {
   const Components& components = *components_;
-  if (components.scheduler.has_work() || components.links.needs_flush()) {
+  if ((!is_exit_prepared_ && has_finished_serving()) || components.scheduler.has_work() ||
+      components.links.needs_flush()) {
     return components.services.now.monotonic;
   }
   const MonotonicTime pause_end =
@@ -428,7 +455,8 @@ MonotonicTime Node::get_next_wakeup() const {
                    components.log.compute_wakeup(components.transfers.get_next_wakeup()),
                    components.clients.get_next_wakeup(), components.wait_queue.get_next_wakeup(),
                    components.pipeline.get_next_wakeup(), components.reclaimer.get_next_wakeup(),
-                   shutdown_deadline_.value_or(MonotonicTime::max())});
+                   is_exit_prepared_ ? MonotonicTime::max()
+                                     : shutdown_deadline_.value_or(MonotonicTime::max())});
 }
 
 SleepReasons Node::get_sleep_reasons() const {
@@ -465,7 +493,25 @@ void Node::transfer_leadership_if_stopping() {
   }
 }
 
+// With a voter down, a reboot would stop the shard unless the primary can confirm this disk.
+void Node::prepare_exit_if_finished() {
+  if (is_exit_prepared_ || !has_finished_serving()) [[likely]] {
+    return;
+  }
+  is_exit_prepared_ = true;
+  const ShardRecord* shard = components_->cluster_map.find_shard(components_->log.get_shard_id());
+  if (shard != nullptr && std::ranges::any_of(shard->nodes, [&](const NodeRecord& node) {
+        return node.is_voter && node.is_down && node.id != components_->log.get_node_id();
+      })) {
+    components_->log.request_clean_stop();
+  }
+}
+
 bool Node::is_shutdown_complete() const {
+  return is_exit_prepared_ && !components_->log.is_recording_clean_stop();
+}
+
+bool Node::has_finished_serving() const {
   if (!shutdown_deadline_) {
     return false;
   }

@@ -87,11 +87,14 @@ class Node final : public ClientReceiver {
   void reclaim_expired_keys();
   void seal_batch();
   void transfer_leadership_if_stopping();
+  bool has_finished_serving() const;
+  void prepare_exit_if_finished();
 
   std::unique_ptr<Components> components_;
   Term last_primary_term_;
   HostSharing host_sharing_;
   std::optional<MonotonicTime> shutdown_deadline_;
+  bool is_exit_prepared_ = false;
   std::set<Endpoint> stopped_peers_;  // Since begin_shutdown.
 };
 

@@ -12,6 +12,7 @@ namespace {
 constexpr std::string_view kMapRecordName = "topology/map";
 
 constexpr Duration kPublishInterval = 10ms;
+constexpr Duration kMinDownSilence = 250ms;
 constexpr Duration kMinStoreInterval = 2s;
 // Both the map's size and its rate of change grow with the cluster. Only the list of nodes must be
 // stored promptly, since a restarted node gets everything else from them.
@@ -126,7 +127,7 @@ void TopologyPublisher::publish_changes(MonotonicTime now) {
   }
 }
 
-// A member that has not answered in this term keeps the profile that the map has.
+// A member that has not answered in this term keeps the state that the map has.
 NodeRecord TopologyPublisher::make_node_record(const MemberProgress& progress) const {
   const Member& member = progress.member;
   NodeRecord record{member.id, member.address, member.is_voter, progress.is_serving};
@@ -135,11 +136,15 @@ NodeRecord TopologyPublisher::make_node_record(const MemberProgress& progress) c
     record.profile = *progress.profile;
   } else if (const NodeRecord* known = shard != nullptr ? shard->find_node(member.id) : nullptr) {
     record.profile = known->profile;
+    record.is_down = known->is_down;
   }
   record.is_slow = log_.is_member_slow(member.id);
   record.is_withdrawn =
       progress.is_serving && member.id != log_.get_node_id() && advisor_.should_withdraw(record);
   record.is_serving = progress.is_serving && !record.is_withdrawn;
+  record.is_down = !progress.is_serving &&
+                   (record.is_down || progress.silence >= kMinDownSilence) &&
+                   log_.get_format_version() >= kFormatVersion2;
   return record;
 }
 

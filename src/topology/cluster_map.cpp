@@ -33,6 +33,12 @@ void ClusterMap::set_cluster_id(ClusterId id) {
   }
 }
 
+void ClusterMap::clear_records() {
+  const ClusterMap previous = std::exchange(*this, {});
+  version_ = previous.version_ + 1;
+  membership_version_ = previous.membership_version_ + 1;
+}
+
 SlotAssignment ClusterMap::get_assignment(Slot slot) const {
   return runs_[find_run_index(slot)].assignment;
 }
@@ -77,6 +83,20 @@ bool ClusterMap::is_member_withdrawn(ShardId shard_id, NodeId node_id) const {
   const ShardRecord* shard = find_shard(shard_id);
   const NodeRecord* node = shard != nullptr ? shard->find_node(node_id) : nullptr;
   return node != nullptr && node->is_withdrawn;
+}
+
+const SpareRecord* ClusterMap::find_spare(SpareId id) const {
+  const auto entry = spares_.find(id);
+  return entry == spares_.end() ? nullptr : &entry->second;
+}
+
+const SpareRecord* ClusterMap::find_spare_at(const NodeAddress& address) const {
+  for (const auto& [id, spare] : spares_) {
+    if (spare.node.address == address) {
+      return &spare;
+    }
+  }
+  return nullptr;
 }
 
 bool ClusterMap::is_member_removed(ShardId shard_id, NodeId node_id, uint64_t term) const {
@@ -153,7 +173,42 @@ void ClusterMap::merge_shard_removal(ShardId id) {
   ++version_;
 }
 
+void ClusterMap::merge_spare(const SpareRecord& record) {
+  const SpareRecord* present = find_spare(record.id);
+  if (present != nullptr ? record <= *present : is_spare_removed(record.id)) {
+    return;
+  }
+  if (present != nullptr) {
+    digest_.subtract_spare(*present);
+  } else {
+    ++membership_version_;
+  }
+  digest_.add_spare(record);
+  spares_[record.id] = record;
+  changed_spare_ids_.insert(record.id);
+  ++version_;
+}
+
+void ClusterMap::merge_spare_removal(SpareId id) {
+  if (!removed_spare_ids_.insert(id).second) {
+    return;
+  }
+  if (const auto entry = spares_.extract(id)) {
+    digest_.subtract_spare(entry.mapped());
+    ++membership_version_;
+  }
+  digest_.add_tombstone(id);
+  changed_spare_ids_.insert(id);
+  ++version_;
+}
+
 void ClusterMap::merge_delta(const MapDelta& delta) {
+  for (const SpareRecord& record : delta.spares) {
+    merge_spare(record);
+  }
+  for (const SpareId id : delta.removed_spare_ids) {
+    merge_spare_removal(id);
+  }
   for (const ShardRecord& record : delta.shards) {
     merge_shard(record);
   }
@@ -198,6 +253,13 @@ MapDelta ClusterMap::export_buckets(const MapBucketSet& buckets) const {
       delta.removed_shard_ids.push_back(id);
     }
   }
+  for (const auto& [id, spare] : spares_) {
+    if (buckets[get_spare_bucket(id)]) {
+      delta.spares.push_back(spare);
+    }
+  }
+  std::ranges::copy_if(removed_spare_ids_, std::back_inserter(delta.removed_spare_ids),
+                       [&](SpareId id) { return buckets[get_spare_bucket(id)]; });
   SlotSet slots;
   for (size_t bucket_index = 0; bucket_index < kSlotBucketCount; ++bucket_index) {
     if (buckets[bucket_index]) {
@@ -215,6 +277,13 @@ MapDelta ClusterMap::take_changes() {
       delta.shards.push_back(*shard);
     } else {
       delta.removed_shard_ids.push_back(id);
+    }
+  }
+  for (const SpareId id : std::exchange(changed_spare_ids_, {})) {
+    if (const SpareRecord* spare = find_spare(id)) {
+      delta.spares.push_back(*spare);
+    } else {
+      delta.removed_spare_ids.push_back(id);
     }
   }
   export_assignments(std::exchange(changed_slots_, {}), delta);

@@ -30,9 +30,11 @@ class ClusterMap {
  public:
   ClusterId get_cluster_id() const { return cluster_id_; }
   void set_cluster_id(ClusterId id);
+  // Forgets the cluster, including its ID.
+  void clear_records();
   // Increases with every change of this copy.
   uint64_t get_version() const { return version_; }
-  // Increases when a node is added or removed, or changes its address.
+  // Increases when a node or spare is added or removed, or changes its address.
   uint64_t get_membership_version() const { return membership_version_; }
   // Increases with every change of a shard record.
   uint64_t get_shard_version() const { return shard_version_; }
@@ -58,11 +60,19 @@ class ClusterMap {
   bool is_member_discarded(ShardId shard_id, NodeId node_id, uint64_t term) const;
   bool is_member_withdrawn(ShardId shard_id, NodeId node_id) const;
 
+  // These three omit removed spares.
+  const std::map<SpareId, SpareRecord>& get_spares() const { return spares_; }
+  const SpareRecord* find_spare(SpareId id) const;
+  const SpareRecord* find_spare_at(const NodeAddress& address) const;  // Linear in their count.
+  bool is_spare_removed(SpareId id) const { return removed_spare_ids_.contains(id); }
+
   // Each keeps the newer of the present and the given facts.
   void merge_assignment(SlotRange slots, SlotAssignment assignment);
   void merge_shard(const ShardRecord& record);
   // Adds a permanent tombstone, which is newer than every record of the shard.
   void merge_shard_removal(ShardId id);
+  void merge_spare(const SpareRecord& record);
+  void merge_spare_removal(SpareId id);  // Permanent, too.
   void merge_delta(const MapDelta& delta);
   // Adopts the cluster ID if there is none. Fails for malformed input or another cluster's map.
   Status merge_encoded(std::string_view encoded_map);
@@ -72,7 +82,9 @@ class ClusterMap {
 
   // For Gossip, the only consumer: the present value of each record that changed since the last
   // call of take_changes.
-  bool has_changes() const { return !changed_slots_.is_empty() || !changed_shard_ids_.empty(); }
+  bool has_changes() const {
+    return !changed_slots_.is_empty() || !changed_shard_ids_.empty() || !changed_spare_ids_.empty();
+  }
   MapDelta take_changes();
 
  private:
@@ -89,9 +101,12 @@ class ClusterMap {
   std::vector<AssignedRange> runs_{AssignedRange{.slots = {Slot{0}, make_slot(kSlotCount - 1)}}};
   std::map<ShardId, ShardRecord> shards_;
   std::set<ShardId> removed_shard_ids_;
+  std::map<SpareId, SpareRecord> spares_;
+  std::set<SpareId> removed_spare_ids_;
   MapDigest digest_;
   SlotSet changed_slots_;
   std::set<ShardId> changed_shard_ids_;
+  std::set<SpareId> changed_spare_ids_;
 };
 
 }  // namespace slotkv

@@ -53,8 +53,28 @@ struct GossipMessage {
     NodeId sender_id;
     bool is_confirmed_member = false;  // The sender is in the same shard and has its own proof.
   };
+  // From a primary that needs the spare, or has added it as a learner (node/spare_node.h).
+  struct SpareClaim {
+    SpareId spare_id;
+    ShardRecord shard;
+  };
+  // The spare's durable record. It grants the claim of the shard that it names.
+  struct SpareReply {
+    SpareRecord record;
+  };
+  // From a moved member without a primary (node/member_locator.h).
+  struct LocationQuery {
+    ShardId shard_id;
+    NodeId node_id;
+  };
+  // From where another member of the recipient's shard has sent a LocationQuery.
+  struct MemberLocation {
+    NodeId node_id;
+    Endpoint endpoint;
+  };
   using Body = std::variant<MapDelta, RootDigest, BucketDigests, BucketContents, ClockReport,
-                            MembershipQuery, MembershipReply>;
+                            MembershipQuery, MembershipReply, SpareClaim, SpareReply, LocationQuery,
+                            MemberLocation>;
 
   ClusterId cluster_id;
   Body body;

@@ -16,7 +16,7 @@ uint64_t hash_assignment(SlotAssignment assignment) {
   return hash_integer(hash_integer(assignment.epoch.value) ^ assignment.owner.value);
 }
 
-uint64_t hash_shard(const ShardRecord& record) {
+uint64_t hash_record(const auto& record) {
   const std::string encoded = encode_value(record);
   return XXH64(encoded.data(), encoded.size(), /*seed=*/0);
 }
@@ -32,6 +32,8 @@ size_t get_shard_bucket(ShardId id) {
   return kSlotBucketCount + hash_integer(id.value) % kShardBucketCount;
 }
 
+size_t get_spare_bucket(SpareId id) { return get_shard_bucket(ShardId{id.value}); }
+
 // Slot s contributes hash_assignment * (hash_integer(s + 1) - hash_integer(s)). The sum over a
 // range telescopes, so it takes constant time and does not depend on how the slots are split into
 // ranges.
@@ -46,15 +48,27 @@ void MapDigest::replace_assignment(SlotRange slots, SlotAssignment previous, Slo
 }
 
 void MapDigest::add_shard(const ShardRecord& record) {
-  add_to_bucket(get_shard_bucket(record.id), hash_shard(record));
+  add_to_bucket(get_shard_bucket(record.id), hash_record(record));
 }
 
 void MapDigest::subtract_shard(const ShardRecord& record) {
-  add_to_bucket(get_shard_bucket(record.id), -hash_shard(record));
+  add_to_bucket(get_shard_bucket(record.id), -hash_record(record));
 }
 
 void MapDigest::add_tombstone(ShardId id) {
   add_to_bucket(get_shard_bucket(id), hash_integer(id.value));
+}
+
+void MapDigest::add_spare(const SpareRecord& record) {
+  add_to_bucket(get_spare_bucket(record.id), hash_record(record));
+}
+
+void MapDigest::subtract_spare(const SpareRecord& record) {
+  add_to_bucket(get_spare_bucket(record.id), -hash_record(record));
+}
+
+void MapDigest::add_tombstone(SpareId id) {
+  add_to_bucket(get_spare_bucket(id), hash_integer(id.value));
 }
 
 void MapDigest::add_to_bucket(size_t bucket_index, uint64_t addend) {

@@ -8,7 +8,8 @@
 
 namespace slotkv {
 
-// Buckets partition a map's records: first the slots by range, then the shards by hashed ID.
+// Buckets partition a map's records: first the slots by range, then the shards and spares by hashed
+// ID.
 inline constexpr size_t kSlotBucketCount = 64;
 inline constexpr size_t kShardBucketCount = 64;
 inline constexpr size_t kMapBucketCount = kSlotBucketCount + kShardBucketCount;
@@ -17,6 +18,7 @@ using MapBucketSet = std::bitset<kMapBucketCount>;
 
 SlotRange get_bucket_slots(size_t bucket_index);
 size_t get_shard_bucket(ShardId id);
+size_t get_spare_bucket(SpareId id);
 
 // A two-level hash tree over a cluster map. A bucket's digest is the sum of its records' hashes, so
 // it depends on the map's contents only, and a change updates it without reading other records.
@@ -30,6 +32,9 @@ class MapDigest {
   void add_shard(const ShardRecord& record);
   void subtract_shard(const ShardRecord& record);
   void add_tombstone(ShardId id);
+  void add_spare(const SpareRecord& record);
+  void subtract_spare(const SpareRecord& record);
+  void add_tombstone(SpareId id);
 
  private:
   void add_to_bucket(size_t bucket_index, uint64_t addend);

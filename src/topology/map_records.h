@@ -21,6 +21,7 @@ struct NodeRecord {
   NodeProfile profile;        // The last one that a primary has received.
   bool is_slow = false;       // Compared with the other members. Includes the hold-off.
   bool is_withdrawn = false;  // It would serve, but its host is slow or draining.
+  bool is_down = false;       // It does not answer its primary.
 
   bool is_up() const { return is_serving || is_withdrawn; }
   // Identifies the node's machine.
@@ -49,6 +50,20 @@ struct ShardRecord {
   friend auto operator<=>(const ShardRecord&, const ShardRecord&) = default;
 };
 
+// Drawn whenever a node becomes a spare.
+using SpareId = Identifier<struct SpareIdTag>;
+
+// Published by the spare itself. The record with the higher sequence wins.
+struct SpareRecord {
+  SpareId id;
+  uint64_t sequence = 0;
+  NodeRecord node;             // Each of the spare's processes has another node ID.
+  uint64_t serving_bytes = 0;  // See MemoryLimits.
+  ShardId claimant_id;         // Zero while the spare is available.
+
+  friend auto operator<=>(const SpareRecord&, const SpareRecord&) = default;
+};
+
 // The assignment with the higher epoch wins. An unassigned slot has the zero value.
 struct SlotAssignment {
   SlotEpoch epoch;
@@ -69,6 +84,9 @@ struct MapDelta {
   std::vector<ShardRecord> shards;
   std::vector<ShardId> removed_shard_ids;
   std::vector<AssignedRange> assignments;
+  static constexpr size_t kVersion1FieldCount = 3;
+  std::vector<SpareRecord> spares;
+  std::vector<SpareId> removed_spare_ids;
 };
 
 }  // namespace slotkv

@@ -44,7 +44,24 @@ Cluster::Cluster(const ClusterOptions& options)
 Cluster::~Cluster() { hosts_.clear(); }
 
 const Shard& Cluster::get_shard_of(const Machine& machine) const {
-  return shards_[machine.get_index() / kMachinesPerShard];
+  return *std::ranges::find_if(shards_, [&](const Shard& shard) {
+    return std::ranges::count(shard.machines, &machine) > 0;
+  });
+}
+
+void Cluster::add_spare(Machine& machine, const Machine& seed) {
+  machine.start_process();
+  machine.post_input([map = seed.get_services().cluster_map.encode_map()](Node& node) {
+    SLOTKV_CHECK(node.get_services().control.become_spare(map));
+  });
+}
+
+void Cluster::update_shard_of(const Machine& machine) {
+  const ShardId id = machine.get_services().log.get_shard_id();
+  if (const ShardId former_id = get_shard_of(machine).id; id && id != former_id) {
+    std::erase(shards_[former_id.value - 1].machines, &machine);
+    shards_[id.value - 1].machines.push_back(&machines_[machine.get_index()]);
+  }
 }
 
 SlotRange Cluster::get_initial_slots(size_t shard_index) const {

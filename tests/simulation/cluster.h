@@ -20,7 +20,8 @@ struct ClusterOptions {
 struct Shard {
   ShardId id;
   Slot pinned_slot;  // The last of its initial slots, which no scenario moves.
-  // The first three found the shard. The fourth is a spare, which a test may start and add.
+  // The first three found the shard. The fourth is empty, and a test may start and add it. If it
+  // becomes a spare, it moves to the shard that it joins.
   std::vector<Machine*> machines;
 };
 
@@ -56,6 +57,11 @@ class Cluster {
   std::vector<Machine*> list_members(const Machine& primary);
   // Returns the other machines of the shard of `machine` on which a process runs.
   std::vector<Machine*> list_running_peers(const Machine& machine) const;
+
+  // Starts the empty `machine`, and makes it a spare with the map of `seed`.
+  static void add_spare(Machine& machine, const Machine& seed);
+  // Lists the running `machine` under the shard that it has joined.
+  void update_shard_of(const Machine& machine);
 
   BlockingClient connect_to(Machine& machine) { return {world_, machine}; }
 

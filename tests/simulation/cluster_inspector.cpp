@@ -29,6 +29,9 @@ Status check_member(const Machine& machine, const Machine& primary) {
         machine.is_running() ? machine.get_services().log.describe_unavailability() : "stopped");
   }
   const NodeServices& node = machine.get_services();
+  if (node.log.get_shard_id() != primary.get_services().log.get_shard_id()) {
+    return make_error("{} is a member of two shards", machine.get_name());
+  }
   if (node.is_membership_check_pending) {
     return make_error("{} has no proof of its membership", machine.get_name());
   }
@@ -104,8 +107,9 @@ void observe_cluster(Cluster& cluster, History& history) {
   }
   const auto primaries = std::make_shared<std::map<std::pair<ShardId, Term>, size_t>>();
   for (Machine& observed : cluster.get_machines()) {
-    observed.set_observer([&world, &history, primaries,
+    observed.set_observer([&cluster, &world, &history, primaries,
                            seen = std::pair<uint64_t, uint64_t>()](const Machine& machine) mutable {
+      cluster.update_shard_of(machine);
       const NodeServices& node = machine.get_services();
       if (machine.has_role(ServingRole::kPrimary) &&
           primaries
@@ -152,6 +156,19 @@ Status check_convergence(Cluster& cluster) {
       if (member->get_services().keyspace.compute_digest() != digest) {
         return make_error("the state of {} differs from that of its primary", member->get_name());
       }
+    }
+  }
+  return {};
+}
+
+Status check_repairs_finished(const Cluster& cluster) {
+  for (const Shard& shard : cluster.get_shards()) {
+    const Machine& primary = *Cluster::find_primary(shard);
+    const Membership& membership = get_membership(primary);
+    if (membership.members.size() != Cluster::kFounderCount ||
+        membership.count_voters() != Cluster::kFounderCount) {
+      return make_error("shard {} has not finished a repair: member_count={} voter_count={}",
+                        shard.id.value, membership.members.size(), membership.count_voters());
     }
   }
   return {};

@@ -5,6 +5,36 @@
 
 namespace slotkv::simulation {
 
+// A move counts as a loss of data, because no peer could find a node that has also lost its disk.
+void FaultInjector::change_address(Machine& machine) {
+  if (machine.is_serving() && claim_data_loss(machine)) {
+    durability_ == Durability::kFsync ? machine.lose_power() : machine.kill_process();
+    schedule_restart(machine, draw_outage());
+    machine.change_address();
+    moved_machines_.insert(&machine);
+  }
+}
+
+void FaultInjector::reboot_beside_dead_peer(Machine& machine) {
+  const std::vector<Machine*> peers = cluster_.list_running_peers(machine);
+  if (peers.empty()) {
+    return;
+  }
+  Machine& peer = *world_.draw_element(peers);
+  const Duration delay = world_.draw_duration(200ms, 800ms);
+  peer.kill_process();
+  schedule_restart(peer, delay + draw_outage());
+  schedule_before_end(delay, [this, &machine] {
+    terminate_process(machine, [this, &machine] {
+      cut_power(machine);
+      schedule_restart(machine, 100ms);
+      schedule_before_end(
+          world_.draw_duration(200ms, 3s),
+          [this, &machine, copy = machine.get_disk()] { restore_copy_after_lag(machine, copy); });
+    });
+  });
+}
+
 void FaultInjector::restore_old_disk(Machine& machine) {
   const auto [old_disk, is_new] = old_disks_.emplace(machine.get_index(), machine.get_disk());
   if (!is_new && stop_for_data_loss(machine)) {
@@ -38,7 +68,11 @@ void FaultInjector::schedule_after_lag(Machine& machine, std::function<bool()> i
 }
 
 void FaultInjector::restore_recent_copy(Machine& machine) {
-  schedule_after_lag(machine, [this, &machine, copy = machine.get_disk()] {
+  restore_copy_after_lag(machine, machine.get_disk());
+}
+
+void FaultInjector::restore_copy_after_lag(Machine& machine, const MemoryFileSystem& copy) {
+  schedule_after_lag(machine, [this, &machine, copy] {
     if (!claim_data_loss(machine)) {
       return false;
     }
@@ -102,7 +136,10 @@ Status FaultInjector::check_forced_recoveries() const {
 bool FaultInjector::claim_data_loss(const Machine& machine) {
   const ShardId shard_id = cluster_.get_shard_of(machine).id;
   const Machine*& last_loser = last_data_losses_[shard_id];
-  if (forced_recoveries_.contains(shard_id) ||
+  if (machine.is_serving()) {
+    moved_machines_.erase(&machine);
+  }
+  if (forced_recoveries_.contains(shard_id) || moved_machines_.contains(&machine) ||
       (last_loser != nullptr && last_loser != &machine && !last_loser->is_serving())) {
     return false;
   }

@@ -20,6 +20,8 @@ std::span<const FaultInjector::Fault> FaultInjector::list_faults() {
       {kCutShardLink, &FaultInjector::cut_shard_link, LivenessProbe::kMaxHandoffOutage},
       {kDelayLinks, &FaultInjector::delay_links},
       {kDegradeNetwork, &FaultInjector::degrade_network},
+      {kChangeAddress, &FaultInjector::change_address},
+      {kRebootBesideDeadPeer, &FaultInjector::reboot_beside_dead_peer},
       {kOldDisk, &FaultInjector::restore_old_disk},
       {kRecentCopy, &FaultInjector::restore_recent_copy},
       {kEmptyDisk, &FaultInjector::empty_disk},

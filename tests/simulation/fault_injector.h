@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "simulation/actor.h"
 #include "simulation/feature_set.h"
@@ -66,8 +67,12 @@ class FaultInjector final : public Actor {
   // Cuts the links between `machine` and `peers`, in one direction or both.
   void cut_links(const Machine& machine, const std::vector<Machine*>& peers);
 
+  void change_address(Machine& machine);
+  // Kills a peer, then stops `machine` in order and cuts its power. Its disk may return later.
+  void reboot_beside_dead_peer(Machine& machine);
   void restore_old_disk(Machine& machine);
   void restore_recent_copy(Machine& machine);
+  void restore_copy_after_lag(Machine& machine, const MemoryFileSystem& copy);
   void empty_disk(Machine& machine);
   void corrupt_disk(Machine& machine);
   void fail_disk(Machine& machine);
@@ -118,6 +123,7 @@ class FaultInjector final : public Actor {
   Duration last_end_time_{};
   std::map<size_t, MemoryFileSystem> old_disks_;
   std::map<ShardId, const Machine*> last_data_losses_;
+  std::set<const Machine*> moved_machines_;  // That may not have served at their new address yet.
   std::map<ShardId, Machine*> faulty_clocks_;
   std::map<ShardId, ForcedRecovery> forced_recoveries_;
   SoleLogOperator sole_log_operator_{cluster_};

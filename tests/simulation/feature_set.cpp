@@ -24,6 +24,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kManualMove, "manual-move", 0.25},
     {kReadAtDeadline, "read-at-deadline"},
     {kReplaceNode, "replace-node"},
+    {kRepair, "repair", 0.5},
     {kScan, "scan"},
     {kUpgrade, "upgrade", 0.15},
     {kLowMemory, "low-memory", 0.2},
@@ -42,6 +43,8 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kCutShardLink, "cut-shard-link"},
     {kDelayLinks, "delay-links"},
     {kDegradeNetwork, "degrade-network"},
+    {kChangeAddress, "change-address"},
+    {kRebootBesideDeadPeer, "reboot-beside-dead-peer", 0.25},
     {kOldDisk, "old-disk"},
     {kRecentCopy, "recent-copy"},
     {kEmptyDisk, "empty-disk"},
@@ -75,6 +78,7 @@ constexpr auto kConflicts = std::to_array<std::pair<Feature, Feature>>({
     {kSingleFault, kCutRandomLinks},
     {kSingleFault, kDegradeNetwork},
     {kSingleFault, kForcedRecovery},
+    {kSingleFault, kRebootBesideDeadPeer},
     // CLUSTER SETSLOT MIGRATING stops a slot's writes until the operator's next command.
     {kSingleFault, kManualMove},
     // A flush deletes their keys.
@@ -87,7 +91,12 @@ constexpr auto kConflicts = std::to_array<std::pair<Feature, Feature>>({
     {kLowMemory, kScan},
     // The group is stored at the start, which needs format version 2.
     {kSlotGroup, kUpgrade},
-    // Both change the membership.
+    // So do spares and new addresses.
+    {kRepair, kUpgrade},
+    {kChangeAddress, kUpgrade},
+    // Each changes the membership, and uses the empty machines.
+    {kForcedRecovery, kRepair},
+    {kReplaceNode, kRepair},
     {kForcedRecovery, kReplaceNode},
 });
 

@@ -26,6 +26,7 @@ enum class Feature : uint8_t {
   kManualMove,
   kPubSub,
   kReadAtDeadline,
+  kRepair,  // The empty machines are spares, which any shard claims after a short delay.
   kReplaceNode,
   kScan,
   kSlotGroup,
@@ -45,6 +46,8 @@ enum class Feature : uint8_t {
   kCutShardLink,
   kDelayLinks,
   kDegradeNetwork,
+  kChangeAddress,
+  kRebootBesideDeadPeer,
   kOldDisk,
   kRecentCopy,
   kEmptyDisk,

@@ -170,10 +170,11 @@ std::string Host::filter_bundle(const Host& recipient, std::string_view bundle) 
       const auto machine = std::ranges::find(
           host.machines_, peer_port,
           [](const Machine* candidate) { return candidate->get_address().peer_port; });
-      SLOTKV_CHECK(machine != host.machines_.end());
-      return *machine;
+      return machine == host.machines_.end() ? nullptr : *machine;  // It may have moved.
     };
-    if (!network_.is_cut(*find_machine(*this, sender->port), *find_machine(recipient, port))) {
+    const Machine* source = find_machine(*this, sender->port);
+    const Machine* target = find_machine(recipient, port);
+    if (source != nullptr && target != nullptr && !network_.is_cut(*source, *target)) {
       append_varint(filtered, sizeof(port) + message.size());
       append_fixed(filtered, port);
       filtered.append(message);

@@ -80,6 +80,13 @@ void Machine::lose_power() {
   marker_store_.lose_power();
 }
 
+void Machine::change_address() {
+  SLOTKV_CHECK(!is_running());
+  settings_.address.peer_port += 100;
+  marker_store_.lose_power();
+  network_.add_machine(*this);
+}
+
 void Machine::stall_event_loop(Duration duration, bool is_computing) {
   loop_resume_time_ = world_.get_elapsed() + duration;
   is_loop_computing_ = is_computing;

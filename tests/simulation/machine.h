@@ -69,6 +69,12 @@ class Machine final : public SocketServer,
   // Peers notice nothing. Unsynced writes are lost or torn, and the marker is gone.
   void lose_power();
 
+  // Gives the machine a peer port that it has not had, so its marker no longer applies. Call it
+  // only while no process runs.
+  void change_address();
+  // A change applies to the next process.
+  NodeSettings& get_settings() { return settings_; }
+
   void pause_process(Duration duration) { resume_time_ = world_.get_elapsed() + duration; }
   // The watchdog continues to run. The loop computes, as in a slow command, or is blocked.
   void stall_event_loop(Duration duration, bool is_computing);

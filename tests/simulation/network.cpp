@@ -16,6 +16,7 @@ bool has_unreadable_version(std::string_view message, const Machine& recipient) 
 }  // namespace
 
 void Network::add_machine(Machine& machine) {
+  std::erase_if(machines_, [&](const auto& entry) { return entry.second == &machine; });
   machines_[machine.get_address().get_peer_endpoint()] = &machine;
 }
 
@@ -44,6 +45,9 @@ void Network::send_message(Machine& sender, const Endpoint& recipient, PeerChann
     return;
   }
   world_.add_to_trace(message);
+  if (!has_machine_at(recipient)) {
+    return;
+  }
   Random& random = world_.get_random();
   Machine& machine = *machines_.at(recipient);
   if (is_cut(sender, machine) || random.draw_boolean(conditions_.loss_probability)) {
@@ -91,15 +95,15 @@ void Network::schedule_delivery(Machine& sender, Machine& recipient, PeerChannel
                                 std::string message) {
   world_.schedule_event(
       draw_delay(sender, recipient, channel),
-      [this, &sender, &recipient, channel, message = std::move(message)]() mutable {
+      [this, &sender, &recipient, endpoint = sender.get_address().get_peer_endpoint(), channel,
+       message = std::move(message)]() mutable {
         if (recipient.is_running()) {
           sender.set_link_state(recipient, /*is_established=*/true);
           if (has_unreadable_version(message, recipient)) {
             return;
           }
           recipient.post_peer_input(
-              [&sender, channel, message = std::move(message)](PeerReceiver& receiver) {
-                const Endpoint endpoint = sender.get_address().get_peer_endpoint();
+              [endpoint, channel, message = std::move(message)](PeerReceiver& receiver) {
                 is_busy_signal(channel, message)
                     ? receiver.handle_peer_busy(endpoint)
                     : receiver.handle_peer_message(endpoint, channel, message);

@@ -68,7 +68,7 @@ class Network {
   World& world_;
   NetworkConditions conditions_;
   MessageFilter message_filter_;
-  std::map<Endpoint, Machine*> machines_;
+  std::map<Endpoint, Machine*> machines_;  // By their present peer endpoints.
   std::multiset<Link> cut_links_;
   std::map<size_t, ExtraDelay> extra_delays_;  // By machine index.
   std::map<std::pair<Link, PeerChannel>, Duration> last_arrival_times_;

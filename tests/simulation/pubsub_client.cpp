@@ -33,7 +33,9 @@ void PubSubClient::run_step() {
 void PubSubClient::connect_subscribers() {
   for (Machine& machine : cluster_.get_machines()) {
     const auto entry = connections_.find(machine.get_index());
-    if (!machine.is_running() || (entry != connections_.end() && entry->second.socket->is_open())) {
+    // The shard of an unconfigured node is not known yet.
+    if (!machine.is_running() || machine.has_role(ServingRole::kUnconfigured) ||
+        (entry != connections_.end() && entry->second.socket->is_open())) {
       continue;
     }
     const Connection connection{Socket::connect_to(world_, machine), history_.subscribers.size()};

@@ -74,6 +74,11 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
   if (features.contains(Feature::kPubSub)) {
     settings.keyspace_event_flags = *parse_event_flags(random.draw_boolean(0.5) ? "Ex" : "KEAnm");
   }
+  if (features.contains(Feature::kRepair)) {
+    settings.repair = {.delay = 1s,
+                       .max_down_percent = draw_size(25, 2),
+                       .host_bytes_per_second = draw_size(256 * kKiB, 6)};
+  }
   if (features.contains(Feature::kUpgrade)) {
     settings.replication.initial_format_version = kFormatVersion1;
   }
@@ -246,6 +251,12 @@ class Scenario {
       machine.set_wall_clock_error(world_.draw_duration(-kMaxClockSkew, kMaxClockSkew));
     }
     observe_cluster(cluster_, history_);
+    if (features_.contains(Feature::kRepair)) {
+      for (const Shard& shard : std::span(cluster_.get_shards())
+                                    .first(1 + random_.draw_below(cluster_.get_shards().size()))) {
+        Cluster::add_spare(*shard.machines.back(), *shard.machines.front());
+      }
+    }
     if (features_.contains(Feature::kSlotGroup)) {
       store_slot_group(cluster_, history_.groups.front());
     }
@@ -342,6 +353,9 @@ class Scenario {
     for (const NodeReplacement& replacement : replacements_) {
       SLOTKV_RETURN_IF_ERROR(replacement.check_completion());
     }
+    if (features_.contains(Feature::kRepair)) {
+      SLOTKV_RETURN_IF_ERROR(check_repairs_finished(cluster_));
+    }
     return injector_->check_forced_recoveries();
   }
 
@@ -349,6 +363,8 @@ class Scenario {
     Coverage coverage = measure_history_coverage(history_);
     for (const Machine& machine : cluster_.get_machines()) {
       coverage.agent += machine.get_agent_coverage();
+      coverage.repair_count +=
+          machine.is_running() ? machine.get_services().statistics.repairs.completed_count : 0;
     }
     coverage.fault_count = scheduler_->count_faults();
     coverage.delivered_message_count = pubsub_client_ ? pubsub_client_->count_deliveries() : 0;
@@ -400,6 +416,7 @@ Coverage& Coverage::operator+=(const Coverage& other) {
   scan_count += other.scan_count;
   delivered_message_count += other.delivered_message_count;
   replacement_count += other.replacement_count;
+  repair_count += other.repair_count;
   forced_recovery_count += other.forced_recovery_count;
   upgraded_shard_count += other.upgraded_shard_count;
   agent += other.agent;

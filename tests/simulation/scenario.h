@@ -22,6 +22,7 @@ struct Coverage {
   uint64_t scan_count = 0;
   uint64_t delivered_message_count = 0;
   uint64_t replacement_count = 0;
+  uint64_t repair_count = 0;  // Completed by the processes that run at the end.
   uint64_t forced_recovery_count = 0;
   uint64_t upgraded_shard_count = 0;
   Duration longest_single_fault_outage{};

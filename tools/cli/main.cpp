@@ -70,6 +70,7 @@ class CommandLine {
     define_add_shard(cluster);
     define_remove_shard(cluster);
     define_replace_node(cluster);
+    define_spare_commands(cluster);
     define_rebalance(cluster);
     define_failover(cluster);
     define_maintenance_commands(cluster);
@@ -142,9 +143,10 @@ class CommandLine {
         ->required();
   }
 
-  void add_new_nodes_option(CLI::App& command) {
-    add_parsed_list(command, "nodes", new_endpoints_, parse_endpoint,
-                    "Running servers with empty data directories, three for each shard")
+  void add_new_nodes_option(
+      CLI::App& command, const std::string& help =
+                             "Running servers with empty data directories, three for each shard") {
+    add_parsed_list(command, "nodes", new_endpoints_, parse_endpoint, help)
         ->type_name("HOST:PORT")
         ->required();
   }
@@ -290,6 +292,21 @@ class CommandLine {
         .add_option("--shard", replacement_.shard_selector,
                     "A shard that 'shard recover' left with too few nodes")
         ->type_name("ID|HOST:PORT");
+  }
+
+  void define_spare_commands(CLI::App& parent) {
+    add_new_nodes_option(
+        add_seeded_command(
+            parent, "add-spare", "Add nodes that replace dead ones automatically", 60s,
+            [this](auto& cluster) { return run_add_spare(cluster, new_endpoints_); }),
+        "Running servers with empty data directories");
+    add_seeded_command(parent, "list-spares", "List the spares and their state", 10s,
+                       run_list_spares);
+    add_new_nodes_option(
+        add_seeded_command(
+            parent, "remove-spare", "Remove running or dead spares", 60s,
+            [this](auto& cluster) { return run_remove_spare(cluster, new_endpoints_); }),
+        "The spares");
   }
 
   void define_rebalance(CLI::App& parent) {

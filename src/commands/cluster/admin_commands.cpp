@@ -108,6 +108,20 @@ Status force_recovery(ServerContext& context) {
   return context.node.control.force_recovery(std::move(running_ids));
 }
 
+Status add_spare(ServerContext& context) {
+  return context.node.control.become_spare(context.arguments[2]);
+}
+
+Status remove_spare(ServerContext& context) {
+  const SpareId id{parse_identifier(context.arguments[2]).value_or(0)};
+  ClusterMap& map = context.node.cluster_map;
+  if (map.find_spare(id) == nullptr && !map.is_spare_removed(id)) {
+    return make_error("ERR '{}' is not the ID of a spare", sanitize_text(context.arguments[2]));
+  }
+  map.merge_spare_removal(id);
+  return {};
+}
+
 Status retire_shard(ServerContext& context) {
   const size_t slot_count = kSlotCount - context.node.keyspace.count_slots(SlotState::kAbsent);
   if (slot_count > 0) {
@@ -148,6 +162,8 @@ constexpr CommandFlags kChangesMembership{.is_admin = true,
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"cluster|addlearner", 5, execute_operation<add_learner>, {}, kChangesMembership,
      "Adds a non-voting member to this shard. Arguments: node-id host:port peer-port."},
+    {"cluster|addspare", 3, execute_operation<add_spare>, {}, kOnAnyNode,
+     "Makes this empty node a spare of a cluster. Arguments: encoded-map."},
     {"cluster|bootstrap", -3, execute_operation<bootstrap_shard>, {}, kOnAnyNode,
      "Creates a shard with this node as its primary. Arguments: encoded-map [RESERVE slots]."},
     {"cluster|failover", -2, execute_operation<start_failover>, {}, kOnAnyNode,
@@ -160,6 +176,8 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Declares this node's log authoritative in a shard that cannot recover by itself."},
     {"cluster|removemember", 3, execute_operation<remove_member>, {}, kChangesMembership,
      "Removes a member from this shard. Arguments: node-id."},
+    {"cluster|removespare", 3, execute_operation<remove_spare>, {}, kOnAnyNode,
+     "Removes a spare from the cluster. Arguments: spare-id."},
     {"cluster|replacemember", 6, execute_operation<replace_member>, {}, kChangesMembership,
      "Replaces a voter of this shard. Arguments: old-id new-id host:port peer-port."},
     {"cluster|retireshard", 2, execute_operation<retire_shard>, {}, kOnPrimary,

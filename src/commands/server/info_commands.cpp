@@ -172,6 +172,10 @@ void add_replication_section(const NodeServices& node, InfoText& info) {
   info.add_number("last_log_index", log.get_last_position().index.value);
   info.add_number("commit_index", log.get_commit_index().value);
   info.add_number("shard_time_ms", to_unix_ms(log.get_shard_time()));
+  info.add_number("repairs_started", node.statistics.repairs.started_count);
+  info.add_number("repairs_completed", node.statistics.repairs.completed_count);
+  info.add_number("repairs_canceled", node.statistics.repairs.canceled_count);
+  info.add_number("repairs_blocked", node.statistics.repairs.blocked_count);
   info.add_number("slow", log.is_member_slow(log.get_node_id()) ? 1 : 0);
   for (size_t index = 0; index < kPrimaryMoveReasonNames.size(); ++index) {
     info.add_number(format_text("primary_moves_{}", kPrimaryMoveReasonNames[index]),

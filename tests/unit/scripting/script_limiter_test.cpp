@@ -25,6 +25,7 @@ class SlowBatchControl final : public NodeControl {
   Status force_recovery(std::vector<NodeId> /*running_ids*/) override { return {}; }
   std::string describe_unavailability() const override { return {}; }
   void retire_shard() override {}
+  Status become_spare(std::string_view /*encoded_map*/) override { return {}; }
   void set_shard_fence(ShardId /*shard_id*/, bool /*is_fenced*/) override {}
 };
 

@@ -63,6 +63,10 @@ struct ReplaceNodeOptions {
 
 Status run_replace_node(ClusterClient& cluster, const ReplaceNodeOptions& options);
 
+Status run_add_spare(ClusterClient& cluster, std::span<const Endpoint> endpoints);
+Status run_list_spares(ClusterClient& cluster);
+Status run_remove_spare(ClusterClient& cluster, std::span<const Endpoint> endpoints);
+
 enum class FailoverDirection : uint8_t { kToNode, kFromNode };
 
 Status run_failover(ClusterClient& cluster, std::string_view selector, FailoverDirection direction);

@@ -1,0 +1,225 @@
+#include "node/shard_repairer.h"
+
+#include <algorithm>
+
+#include "placement/repair_planner.h"
+#include "util/log.h"
+#include "util/serialization.h"
+
+namespace slotkv {
+namespace {
+
+constexpr Duration kRunInterval = 200ms;
+constexpr Duration kClaimReplyTimeout = 500ms;
+// A replica's map may have been outdated, so a new primary first waits this long for an answer.
+constexpr Duration kMinSilence = 1s;
+// Bounds on the repair delay as it applies to a claimed spare.
+constexpr Duration kMinLearnerTimeout = 3s;
+constexpr Duration kMaxLearnerTimeout = 30s;
+
+std::string format_node(const NodeRecord& node) {
+  return format_endpoint(node.address.get_client_endpoint());
+}
+
+}  // namespace
+
+void ShardRepairer::handle_message(const GossipMessage::Body& body) {
+  if (const auto* reply = std::get_if<GossipMessage::SpareReply>(&body)) {
+    map_.merge_spare(reply->record);
+    silent_spare_ids_.erase(reply->record.id);
+    if (reply->record.claimant_id == log_.get_shard_id()) {
+      granting_spare_id_ = reply->record.id;
+    }
+    if (pending_claim_.spare_id == reply->record.id) {
+      pending_claim_ = {};
+      next_run_time_ = MonotonicTime::min();
+    }
+  }
+}
+
+void ShardRepairer::collect_problems(std::vector<HealthProblem>& problems) const {
+  if (!problem_.empty()) {
+    problems.push_back({HealthProblemKind::kRepair, problem_});
+  }
+}
+
+// A new learner can also be missing from the record, but it has a primary, or no committed log.
+void ShardRepairer::check_own_membership(const ShardRecord& shard) {
+  const bool is_replaced = shard.find_node(log_.get_node_id()) == nullptr &&
+                           log_.find_primary() == nullptr && !log_.find_removal_record() &&
+                           shard.term >= log_.get_last_position().term.value &&
+                           log_.get_commit_index() != LogIndex{};
+  if (!std::exchange(is_replaced_, is_replaced) && is_replaced) {
+    log_warning("{}", kReplacedNodeDescription);
+  }
+}
+
+void ShardRepairer::update_down_times(const ShardRecord& shard) {
+  std::erase_if(down_times_, [&](const auto& entry) {
+    const NodeRecord* node = shard.find_node(entry.first);
+    return node == nullptr || !node->is_down;
+  });
+  for (const NodeRecord& node : shard.nodes) {
+    if (node.is_down) {
+      down_times_.try_emplace(node.id, log_.get_running_time());
+    }
+  }
+}
+
+Duration ShardRepairer::get_down_duration(NodeId id) const {
+  for (const MemberProgress& progress : log_.list_member_progress()) {
+    if (progress.member.id == id && progress.silence >= kMinSilence && down_times_.contains(id)) {
+      return std::max(progress.silence, log_.get_running_time() - down_times_.at(id));
+    }
+  }
+  return {};
+}
+
+void ShardRepairer::record_outcome(bool is_confirmed_primary) {
+  const Membership& membership = log_.get_committed_membership();
+  const std::optional<MemberReplacement> previous =
+      std::exchange(observed_repair_, membership.replacement);
+  if (!is_confirmed_primary || !previous || !previous->is_automatic ||
+      (observed_repair_ && observed_repair_->new_id == previous->new_id)) {
+    return;
+  }
+  if (membership.has_voter(previous->new_id)) {
+    log_info("repair: node {} has replaced node {}", format_identifier(previous->new_id),
+             format_identifier(previous->old_id));
+    ++statistics_.completed_count;
+  } else {
+    ++statistics_.canceled_count;
+  }
+}
+
+// A spare removes its own record when it joins, unless its process ends before it has sent that.
+void ShardRepairer::remove_used_spares(const ShardRecord& shard) {
+  for (const NodeRecord& node : shard.nodes) {
+    if (const SpareRecord* spare = node.is_serving ? map_.find_spare_at(node.address) : nullptr) {
+      map_.merge_spare_removal(spare->id);
+    }
+  }
+}
+
+void ShardRepairer::send_claim(const ShardRecord& shard, const SpareRecord& spare) {
+  peers_.send_message(spare.node.address.get_peer_endpoint(), PeerChannel::kGossip,
+                      encode_value(GossipMessage{map_.get_cluster_id(),
+                                                 GossipMessage::SpareClaim{spare.id, shard}}));
+}
+
+Status ShardRepairer::claim_spare(const ShardRecord& shard,
+                                  std::span<const SpareRecord* const> spares) {
+  const MonotonicTime now = log_.get_running_time();
+  if (pending_claim_.spare_id && now >= pending_claim_.deadline) {
+    silent_spare_ids_.insert(std::exchange(pending_claim_, {}).spare_id);
+  }
+  const auto spare = std::ranges::find_if(
+      spares, [&](const SpareRecord* record) { return !silent_spare_ids_.contains(record->id); });
+  if (spare == spares.end()) {
+    send_claim(shard, *spares[retry_count_++ % spares.size()]);
+    return make_error("no eligible spare answers");
+  }
+  if (pending_claim_.spare_id != (*spare)->id) {
+    pending_claim_ = {(*spare)->id, now + kClaimReplyTimeout};
+  }
+  send_claim(shard, **spare);
+  return {};
+}
+
+Status ShardRepairer::replace_voter(const ShardRecord& shard, const NodeRecord& voter) {
+  if (const HostCounts hosts = count_down_hosts(map_);
+      hosts.exceeds_limit(settings_.max_down_percent)) {
+    return make_error(
+        "{} of {} hosts are down, which exceeds repair-max-down-percent={} and suggests a "
+        "partition",
+        hosts.down_count, hosts.host_count, settings_.max_down_percent);
+  }
+  SLOTKV_ASSIGN_OR_RETURN(
+      const std::vector<const SpareRecord*> spares,
+      rank_spares(map_, {shard, voter.id, keyspace_.get_memory_usage().served_bytes,
+                         log_.get_shard_memory_limits().get_serving_bytes()}));
+  const auto granting = std::ranges::find(spares, granting_spare_id_, &SpareRecord::id);
+  if (granting == spares.end()) {
+    return claim_spare(shard, spares);
+  }
+  const NodeRecord& node = (*granting)->node;
+  SLOTKV_RETURN_IF_ERROR(log_.start_repair(voter.id, node.id, node.address));
+  log_warning("repair: replacing {} with the spare {}, because it has been down for {} ms",
+              format_node(voter), format_node(node), get_down_duration(voter.id) / 1ms);
+  ++statistics_.started_count;
+  return {};
+}
+
+// The renewed claim carries the shard's record, which tells the spare that it may join.
+void ShardRepairer::supervise_replacement(const ShardRecord& shard,
+                                          const MemberReplacement& replacement) {
+  const NodeRecord* learner = shard.find_node(replacement.new_id);
+  if (!replacement.is_automatic || replacement.is_swapping || learner == nullptr) {
+    return;
+  }
+  const Duration down_duration = get_down_duration(learner->id);
+  const SpareRecord* spare = map_.find_spare_at(learner->address);
+  if (down_duration >= std::clamp(settings_.delay, kMinLearnerTimeout, kMaxLearnerTimeout) &&
+      log_.remove_member(learner->id)) {
+    log_warning("repair: canceled, because the spare {} has been down for {} ms",
+                format_node(*learner), down_duration / 1ms);
+  } else if (spare != nullptr) {
+    send_claim(shard, *spare);
+  }
+}
+
+Status ShardRepairer::advance_repair(const ShardRecord& shard) {
+  const Membership& membership = log_.get_committed_membership();
+  if (membership.replacement) {
+    supervise_replacement(shard, *membership.replacement);
+    return {};
+  }
+  const auto voter = std::ranges::find_if(shard.nodes, [&](const NodeRecord& node) {
+    return node.is_down && membership.has_voter(node.id) &&
+           get_down_duration(node.id) >= settings_.delay;
+  });
+  // Learners mean that an operator or an uncommitted entry is changing the membership.
+  if (voter == shard.nodes.end() || !settings_.is_enabled ||
+      membership.format_version < kFormatVersion2 ||
+      log_.list_members().size() != membership.count_voters()) {
+    pending_claim_ = {};
+    silent_spare_ids_.clear();
+    return {};
+  }
+  if (const Status status = replace_voter(shard, *voter); !status) {
+    return make_error("cannot replace {}: {}", format_node(*voter), status.get_error().message);
+  }
+  return {};
+}
+
+void ShardRepairer::run_timers(bool is_confirmed_primary) {
+  if (observed_repair_ != log_.get_committed_membership().replacement) [[unlikely]] {
+    record_outcome(is_confirmed_primary);
+  }
+  if (log_.get_running_time() < next_run_time_) [[likely]] {
+    return;
+  }
+  next_run_time_ = log_.get_running_time() + kRunInterval;
+  const ShardRecord* shard = map_.find_shard(log_.get_shard_id());
+  if (shard == nullptr) {
+    return;
+  }
+  check_own_membership(*shard);
+  update_down_times(*shard);
+  Status status;
+  if (is_confirmed_primary) {
+    log_.set_learner_snapshot_rate(settings_.host_bytes_per_second /
+                                   count_competing_copies(map_, *shard));
+    remove_used_spares(*shard);
+    status = advance_repair(*shard);
+  }
+  granting_spare_id_ = {};
+  if (status) {
+    problem_.clear();
+  } else if (std::exchange(problem_, status.get_error().message) != problem_) {
+    log_warning("repair: {}", problem_);
+    ++statistics_.blocked_count;
+  }
+}
+
+}  // namespace slotkv

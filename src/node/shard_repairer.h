@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "config/node_settings.h"
+#include "metrics/health_problem.h"
+#include "metrics/node_statistics.h"
+#include "replication/replicated_log.h"
+#include "storage/keyspace.h"
+#include "topology/cluster_map.h"
+#include "topology/gossip_messages.h"
+
+namespace slotkv {
+
+inline constexpr std::string_view kReplacedNodeDescription =
+    "this node was replaced and is not in its shard's membership; empty its data directory to "
+    "reuse it";
+
+// On a primary, replaces a voter that has been down for the repair delay with a spare. It only
+// starts and cancels ordinary replacements, which need a quorum, so it cannot lose a write. Its
+// progress is in the membership and in the spare's claim, from which any primary continues.
+class ShardRepairer {
+ public:
+  ShardRepairer(const RepairSettings& settings, RepairStatistics& statistics,
+                const Keyspace& keyspace, ReplicatedLog& log, ClusterMap& map, PeerSender& peers)
+      : settings_(settings),
+        statistics_(statistics),
+        keyspace_(keyspace),
+        log_(log),
+        map_(map),
+        peers_(peers) {}
+
+  void handle_message(const GossipMessage::Body& body);
+  // Runs between the log's timers and its flush_output. The heartbeats' wake-ups suffice for it.
+  void run_timers(bool is_confirmed_primary);
+  // Reports a repair that is due and cannot start.
+  void collect_problems(std::vector<HealthProblem>& problems) const;
+  // Whether the shard has continued without this node.
+  bool is_replaced() const { return is_replaced_; }
+
+ private:
+  struct PendingClaim {
+    SpareId spare_id;
+    MonotonicTime deadline;
+  };
+
+  void check_own_membership(const ShardRecord& shard);
+  void update_down_times(const ShardRecord& shard);
+  // Zero unless this primary has itself missed `id` for a while.
+  Duration get_down_duration(NodeId id) const;
+  void record_outcome(bool is_confirmed_primary);
+  void remove_used_spares(const ShardRecord& shard);
+  // These fail with the reason for which a due repair cannot proceed.
+  Status advance_repair(const ShardRecord& shard);
+  Status replace_voter(const ShardRecord& shard, const NodeRecord& voter);
+  Status claim_spare(const ShardRecord& shard, std::span<const SpareRecord* const> spares);
+  void supervise_replacement(const ShardRecord& shard, const MemberReplacement& replacement);
+  void send_claim(const ShardRecord& shard, const SpareRecord& spare);
+
+  const RepairSettings& settings_;
+  RepairStatistics& statistics_;
+  const Keyspace& keyspace_;
+  ReplicatedLog& log_;
+  ClusterMap& map_;
+  PeerSender& peers_;
+
+  MonotonicTime next_run_time_ = MonotonicTime::min();
+  // Kept by replicas too, so that a failover does not restart the delay.
+  std::map<NodeId, MonotonicTime> down_times_;
+  std::optional<MemberReplacement> observed_repair_;
+  PendingClaim pending_claim_;
+  SpareId granting_spare_id_;  // Of a reply since the last run.
+  std::set<SpareId> silent_spare_ids_;
+  size_t retry_count_ = 0;
+  std::string problem_;
+  bool is_replaced_ = false;
+};
+
+}  // namespace slotkv

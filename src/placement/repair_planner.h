@@ -1,0 +1,40 @@
+#pragma once
+
+// The decisions of an automatic repair, as pure functions of the cluster map. Primaries with equal
+// maps agree on them without a coordinator (journal/automatic-repair.md).
+
+#include <vector>
+
+#include "topology/cluster_map.h"
+
+namespace slotkv {
+
+struct HostCounts {
+  size_t host_count = 0;
+  size_t down_count = 0;  // Hosts on which most nodes are down.
+
+  // One down host never exceeds the limit.
+  bool exceeds_limit(size_t max_down_percent) const {
+    return down_count > 1 && 100 * down_count > max_down_percent * host_count;
+  }
+};
+
+HostCounts count_down_hosts(const ClusterMap& map);
+
+struct RepairRequest {
+  const ShardRecord& shard;
+  NodeId old_id;
+  uint64_t data_bytes = 0;
+  uint64_t serving_bytes = 0;  // The shard's memory limit, which a smaller spare would lower.
+};
+
+// Returns the spares that can replace the old member, the best first. Shards whose remaining
+// members share hosts prefer the same host. Fails, with one spare's reason, if there is none.
+Result<std::vector<const SpareRecord*>> rank_spares(const ClusterMap& map,
+                                                    const RepairRequest& request);
+
+// Returns the most copies to learners, at least 1, that share a sending or receiving host with one
+// of `shard`.
+size_t count_competing_copies(const ClusterMap& map, const ShardRecord& shard);
+
+}  // namespace slotkv

@@ -1,0 +1,111 @@
+"""Spares, automatic repair, and nodes that return at a new address or beside a dead voter."""
+
+import signal
+
+import pytest
+
+from harness import Shard, assert_shard_contents, wait_until
+from harness.operations import assert_healthy, get_node_state, run_operation
+
+
+def list_spares(cluster):
+    lines = run_operation(cluster, "list-spares").stdout.splitlines()[1:]
+    return {line.split()[0]: line.split()[-1] for line in lines}
+
+
+def move_node(cluster, node, settings):
+    """Returns a stopped node with another port and the data directory of `node`."""
+    [moved_node] = cluster.start_spare_nodes(1)
+    moved_node.kill()
+    moved_node.wipe_disk()
+    node.kill()
+    node.data_directory.rename(moved_node.data_directory)
+    moved_node.update_config(settings)
+    return moved_node
+
+
+@pytest.mark.sanitize
+def test_spares_replace_a_dead_host(start_cluster):
+    cluster = start_cluster(2, {"repair-delay-ms": 1000})
+    dead_nodes = cluster.agents[-1].nodes
+    spares = cluster.start_spare_nodes(len(dead_nodes))
+    cluster.execute("SET", "seat", "sold")
+    for node in dead_nodes:
+        node.kill()
+    wait_until(
+        lambda: "has no spare" in run_operation(cluster, "check", check=False).stdout,
+        "the check names the blocked repair",
+    )
+
+    run_operation(cluster, "add-spare", *(node.address for node in spares))
+
+    assert_healthy(cluster)
+    assert list_spares(cluster) == {}
+    dead_nodes[0].start()
+    wait_until(lambda: "was replaced" in get_node_state(dead_nodes[0])["reason"], "it says so")
+    for node in cluster.agents[1].nodes:
+        node.kill()
+    assert cluster.execute("GET", "seat") == "sold"
+
+
+def test_spares_are_added_listed_and_removed(cluster):
+    running, dead = cluster.start_spare_nodes(2)
+    refusal = run_operation(cluster, "add-spare", cluster.nodes[1].address, check=False)
+    assert "already belongs to shard" in refusal.stderr
+    for _ in range(2):
+        run_operation(cluster, "add-spare", running.address, dead.address)
+    running.restart()
+    dead.kill()
+    assert list_spares(cluster) == {running.address: "available", dead.address: "unreachable"}
+
+    run_operation(cluster, "remove-spare", running.address, dead.address)
+
+    assert list_spares(cluster) == {}
+    refusal = run_operation(cluster, "remove-spare", dead.address, check=False)
+    assert "is not a spare" in refusal.stderr
+    dead.start()
+    wait_until(lambda: "no longer a spare" in dead.read_log(), "it learns of its removal")
+    run_operation(cluster, "add-spare", running.address)
+    assert list_spares(cluster) == {running.address: "available"}
+
+
+@pytest.mark.sanitize
+def test_node_rejoins_at_a_new_address(cluster):
+    cluster.execute("SET", "seat", "sold")
+    node = cluster.shards[0].wait_for_primary()
+    node_id = node.get_id()
+    moved_node = move_node(cluster, node, {})
+
+    moved_node.start()
+
+    wait_until(lambda: moved_node.execute("GET", "seat") == "sold", "it serves")
+    assert moved_node.get_id() == node_id
+    assert_healthy(cluster)
+
+
+def test_shard_whose_members_all_moved_rejoins_through_one_seed(cluster):
+    cluster.execute("SET", "seat", "sold")
+    first, *others = cluster.shards[0].nodes
+    seed = move_node(cluster, first, {})
+    nodes = [seed, *(move_node(cluster, node, {"rejoin-seed": seed.address}) for node in others)]
+
+    for node in nodes:
+        node.start()
+
+    assert_healthy(cluster)
+    assert_shard_contents(Shard(nodes), {"seat": "sold"})
+
+
+def test_shard_survives_a_clean_reboot_beside_a_dead_node(start_cluster):
+    cluster = start_cluster(1, {"repair-delay-ms": 1})
+    primary = cluster.shards[0].wait_for_primary()
+    cluster.shards[0].get_replicas()[0].kill()
+    cluster.execute("SET", "seat", "sold")
+    wait_until(lambda: "cannot replace" in primary.read_log(), "the node counts as down")
+
+    primary.send_signal(signal.SIGTERM)
+    primary.wait_for_exit()
+    primary.discard_marker()
+    primary.start()
+
+    assert cluster.execute("GETSET", "seat", "free") == "sold"

@@ -1,0 +1,298 @@
+#include <algorithm>
+
+#include "node/spare_node.h"
+#include "unit/node/shard_fixture.h"
+#include "util/serialization.h"
+
+namespace slotkv::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+NodeSettings make_settings() {
+  NodeSettings settings;
+  settings.repair.delay = 5s;
+  settings.repair.max_down_percent = 100;
+  settings.replication.max_backlog_bytes = 64 * kKiB;
+  return settings;
+}
+
+template <typename Body>
+bool has_gossip_body(PeerChannel channel, std::string_view message) {
+  const auto decoded = decode_value<GossipMessage>(message);
+  return channel == PeerChannel::kGossip && decoded && std::holds_alternative<Body>(decoded->body);
+}
+
+class RepairTest : public ShardTest {
+ protected:
+  RepairTest() : ShardTest(make_settings()) { add_spare(spare); }
+
+  void add_spare(Machine& machine) {
+    Cluster::add_spare(machine, foreign_primary);
+    world.run_for(1s);
+  }
+  bool wait_until_voter(const Machine& machine, const Shard& repaired, Duration timeout = 20s) {
+    return world.run_until(
+        [&] {
+          const Machine* leader = Cluster::find_primary(repaired);
+          return leader != nullptr && get_membership(*leader).members.size() == 3 &&
+                 find_member_at(get_membership(*leader), machine) != nullptr;
+        },
+        timeout);
+  }
+  ShardId get_claimant(const Machine& machine) const {
+    return foreign_primary.get_services()
+        .cluster_map.find_spare_at(machine.get_address())
+        ->claimant_id;
+  }
+  void drop_spare_replies() {
+    network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string& message) {
+      return !has_gossip_body<GossipMessage::SpareReply>(channel, message);
+    });
+  }
+  // Starts a repair whose copy takes about 8 s.
+  void start_slow_repair() {
+    ASSERT_EQ(client.run_command({"CONFIG", "SET", "host-repair-rate", "1mb"}), "OK");
+    for (size_t slot = 0; slot < 128; ++slot) {
+      ASSERT_EQ(client.run_command({"SET", make_key(slot), std::string(64 * kKiB, 'x')}), "OK");
+    }
+    replica.lose_power();
+    ASSERT_TRUE(world.run_until([&] { return spare.has_role(ServingRole::kUnavailable); }, 10s));
+  }
+  static std::string describe_problems(const Machine& machine) {
+    std::string text;
+    for (const HealthProblem& problem : machine.get_services().control.list_health_problems()) {
+      text += problem.description;
+    }
+    return text;
+  }
+
+  const Shard& foreign_shard = cluster.get_shards()[1];
+  Machine& spare = *shard.machines[3];
+  Machine& other_spare = *foreign_shard.machines[3];
+};
+
+TEST_F(RepairTest, SpareReplacesADeadVoterAfterTheDelay) {
+  ASSERT_EQ(client.run_command({"SET", key, "value"}), "OK");
+  replica.lose_power();
+
+  EXPECT_FALSE(wait_until_voter(spare, shard, 4800ms));
+  ASSERT_TRUE(wait_until_voter(spare, shard, 2s));
+
+  other_replica.kill_process();
+  EXPECT_EQ(client.run_command({"SET", key, "next", "GET"}), "value");
+  world.run_for(1s);
+  EXPECT_THAT(client.run_command({"INFO", "replication"}),
+              HasSubstr("repairs_started:1\r\nrepairs_completed:1"));
+  EXPECT_THAT(foreign_primary.get_services().cluster_map.get_spares(), testing::IsEmpty());
+}
+
+TEST_F(RepairTest, ReplacedNodeThatReturnsSaysSoAndDisturbsNothing) {
+  for (const auto& [replaced, next] :
+       {std::pair(&replica, &spare), {&other_replica, &other_spare}}) {
+    next == &spare ? replaced->lose_power() : replaced->kill_process();
+    add_spare(*next);
+    ASSERT_TRUE(wait_until_voter(*next, shard));
+    const Term term = primary.get_services().log.get_term();
+
+    replaced->start_process();
+    world.run_for(3s);
+
+    EXPECT_THAT(replaced->get_services().control.describe_unavailability(),
+                HasSubstr("was replaced"));
+    BlockingClient reader = cluster.connect_to(*replaced);
+    reader.run_command({"READONLY"});
+    EXPECT_THAT(reader.run_command({"GET", key}),
+                testing::AnyOf(StartsWith("-MOVED"), StartsWith("-CLUSTERDOWN")));
+    EXPECT_EQ(primary.get_services().log.get_term(), term);
+  }
+}
+
+TEST_F(RepairTest, FlappingMemberIsNotReplaced) {
+  for (int count = 0; count < 5; ++count) {
+    network.isolate_machine(replica);
+    world.run_for(4s);
+    network.restore_all_links();
+    world.run_for(700ms);
+  }
+  EXPECT_EQ(primary.get_services().statistics.repairs.started_count, 0);
+  EXPECT_EQ(get_claimant(spare), ShardId{});
+}
+
+TEST_F(RepairTest, FailoverDoesNotRestartTheDelay) {
+  other_replica.lose_power();
+  world.run_for(4s);
+  ASSERT_EQ(replica_client.run_command({"CLUSTER", "FAILOVER"}), "OK");
+  EXPECT_TRUE(wait_until_voter(spare, shard, 3s));
+}
+
+TEST_F(RepairTest, OneOfTwoPrimariesGetsTheOnlySpare) {
+  replica.lose_power();
+  foreign_shard.machines[1]->lose_power();
+  spare.stall_disk(7s);  // Both claims arrive before either is answered.
+  world.run_for(12s);
+
+  const bool is_first = spare.get_services().log.get_shard_id() == shard.id;
+  const Machine& loser = is_first ? foreign_primary : primary;
+  EXPECT_TRUE(wait_until_voter(spare, is_first ? shard : foreign_shard));
+  EXPECT_EQ(loser.get_services().statistics.repairs.started_count, 0);
+  EXPECT_THAT(describe_problems(loser), HasSubstr("has no spare"));
+
+  add_spare(other_spare);
+  EXPECT_TRUE(wait_until_voter(other_spare, is_first ? foreign_shard : shard));
+}
+
+TEST_F(RepairTest, ClaimSurvivesAPowerLossAndEndsOnceAbandoned) {
+  drop_spare_replies();
+  replica.kill_process();
+  ASSERT_TRUE(world.run_until([&] { return get_claimant(spare) == shard.id; }, 10s));
+  spare.lose_power();
+  replica.start_process();
+  world.run_for(2s);
+
+  spare.start_process();
+  world.run_for(kSpareClaimTimeout - 1s);
+  EXPECT_EQ(get_claimant(spare), shard.id);
+  world.run_for(3s);
+  EXPECT_EQ(get_claimant(spare), ShardId{});
+}
+
+TEST_F(RepairTest, DeadSpareIsSkipped) {
+  add_spare(other_spare);
+  spare.lose_power();
+  other_spare.lose_power();
+  replica.lose_power();
+  world.run_for(10s);
+  EXPECT_THAT(describe_problems(primary), HasSubstr("no eligible spare answers"));
+
+  other_spare.start_process();
+  EXPECT_TRUE(wait_until_voter(other_spare, shard));
+}
+
+TEST_F(RepairTest, CopyKeepsToTheRateLimit) {
+  start_slow_repair();
+  EXPECT_FALSE(wait_until_voter(spare, shard, 5s));
+  EXPECT_TRUE(wait_until_voter(spare, shard, 5s));
+}
+
+TEST_F(RepairTest, NextPrimaryFinishesTheRepairAfterAPartition) {
+  start_slow_repair();
+  network.isolate_machine(primary);
+  world.run_for(10s);
+  network.restore_all_links();
+  EXPECT_TRUE(wait_until_voter(spare, shard));
+}
+
+TEST_F(RepairTest, SpareThatIsCutOffDuringTheCopyGivesWayToAnother) {
+  start_slow_repair();
+  network.isolate_machine(spare);
+  add_spare(other_spare);
+  EXPECT_TRUE(wait_until_voter(other_spare, shard));
+  EXPECT_EQ(primary.get_services().statistics.repairs.canceled_count, 1);
+}
+
+TEST_F(RepairTest, SpareThatRebootsDuringTheCopyContinues) {
+  start_slow_repair();
+  world.run_for(1s);
+  spare.lose_power();
+  spare.start_process();
+  EXPECT_TRUE(wait_until_voter(spare, shard));
+}
+
+TEST_F(RepairTest, PausesWhileManyHostsAreDown) {
+  for (Machine* machine : {&primary, &foreign_primary}) {
+    machine->get_services().settings.repair.max_down_percent = RepairSettings{}.max_down_percent;
+  }
+  network.isolate_machine(replica);
+  foreign_shard.machines[1]->kill_process();
+  EXPECT_FALSE(wait_until_voter(spare, shard));
+  EXPECT_THAT(describe_problems(primary), HasSubstr("2 of 6 hosts are down"));
+
+  foreign_shard.machines[1]->start_process();
+  EXPECT_TRUE(wait_until_voter(spare, shard));
+}
+
+TEST_F(RepairTest, CanBeTurnedOff) {
+  ASSERT_EQ(client.run_command({"CONFIG", "SET", "auto-repair", "no"}), "OK");
+  replica.lose_power();
+  EXPECT_FALSE(wait_until_voter(spare, shard));
+}
+
+TEST_F(ShardTest, CleanRebootBesideADeadVoterKeepsTheShard) {
+  other_replica.lose_power();
+  for (Machine* machine : {&replica, &primary, &replica}) {
+    world.run_for(2s);
+    machine->stop_process();
+    ASSERT_TRUE(world.run_until([&] { return !machine->is_running(); }, 5s));
+    machine->lose_power();
+    world.run_for(10s);
+    machine->start_process();
+
+    ASSERT_TRUE(world.run_until([&] { return Cluster::find_primary(shard) != nullptr; }, 5s));
+    EXPECT_EQ(cluster.connect_to(*Cluster::find_primary(shard)).run_command({"SET", key, "v"}),
+              "OK");
+  }
+}
+
+class AddressChangeTest : public ShardTest {
+ protected:
+  AddressChangeTest() { EXPECT_EQ(client.run_command({"SET", key, "value"}), "OK"); }
+
+  static void move_machines(const std::vector<Machine*>& machines) {
+    std::ranges::for_each(machines, &Machine::lose_power);
+    std::ranges::for_each(machines, &Machine::change_address);
+    std::ranges::for_each(machines, &Machine::start_process);
+  }
+  // Waits until every node serves, and its map has the present address of every other.
+  bool wait_until_rejoined() {
+    const auto has_rejoined = [&](const Machine& machine) {
+      const auto is_current = [&](const NodeRecord& node) {
+        return node.address == cluster.get_machine_at(node.address.host).get_address();
+      };
+      return !machine.is_running() ||
+             (machine.get_services().control.describe_unavailability().empty() &&
+              std::ranges::all_of(machine.get_services().cluster_map.list_members(), is_current));
+    };
+    return world.run_until(
+               [&] { return std::ranges::all_of(cluster.get_machines(), has_rejoined); }, 5s) &&
+           cluster.connect_to(*Cluster::find_primary(shard)).run_command({"GET", key}) == "value";
+  }
+};
+
+TEST_F(AddressChangeTest, MovedMembersRejoinByThemselves) {
+  for (const std::vector<Machine*>& machines : {std::vector{&replica},
+                                                {&primary},
+                                                {&primary, &replica},
+                                                {&primary, &replica, &other_replica}}) {
+    move_machines(machines);
+    ASSERT_TRUE(wait_until_rejoined()) << "moved_count=" << machines.size();
+  }
+}
+
+TEST_F(AddressChangeTest, MovedClusterNeedsOneSeed) {
+  std::vector<Machine*> machines = cluster.list_members(foreign_primary);
+  machines.insert(machines.end(), {&primary, &replica, &other_replica});
+  move_machines(machines);
+  ASSERT_FALSE(wait_until_rejoined());
+
+  const std::string seed =
+      format_text("{}:7000@{}", replica.get_name(), replica.get_address().peer_port);
+  for (Machine* machine : machines) {
+    ASSERT_EQ(cluster.connect_to(*machine).run_command({"CONFIG", "SET", "rejoin-seed", seed}),
+              "OK");
+  }
+  EXPECT_TRUE(wait_until_rejoined());
+}
+
+TEST_F(AddressChangeTest, DiskFromBeforeAMoveRejoinsAtAThirdAddress) {
+  const MemoryFileSystem old_disk = replica.get_disk();
+  for (int count = 0; count < 3; ++count) {
+    replica.lose_power();
+    replica.get_disk() = old_disk;
+    move_machines({&replica});
+    ASSERT_TRUE(wait_until_rejoined());
+  }
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
