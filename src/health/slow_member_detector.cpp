@@ -62,13 +62,14 @@ void SlowMemberDetector::prolong_exchange() {
       state.link_samples = {};
     }
   }
-  exchange_end_time_ = clock_.get_time() + kExchangeDuration;
+  exchange_end_time_ = std::max(exchange_end_time_, clock_.get_time() + kExchangeDuration);
 }
 
 void SlowMemberDetector::record_symptom(Duration delay) {
   if (delay >= policy_.slow_threshold) {
     prolong_exchange();
-    request_end_time_ = exchange_end_time_;
+    request_end_time_ = clock_.get_time() + kExchangeDuration;
+    exchange_end_time_ = request_end_time_ + kExchangeDuration;  // When the peers' exchange ends.
   }
 }
 
@@ -130,7 +131,9 @@ bool SlowMemberDetector::has_recent_report(const MemberState& state) const {
 
 LinkDelays SlowMemberDetector::measure_link_delays(MemberState& peer,
                                                    const LocalDelays& delays) const {
-  const Duration overdue_time =
+  // A peer's exchange can end slightly earlier, and its silence must not start the next one.
+  const bool is_ending = exchange_end_time_ - clock_.get_time() < kReportLifetime;
+  const Duration overdue_time = is_ending ? Duration{} :
       std::max(clock_.get_time() - peer.activity_time - kHealthSampleInterval, Duration{});
   const Duration explained_time = delays.loop.longest_iteration + peer.member.queueing_delay +
                                   peer.report.delays.loop.longest_iteration;
