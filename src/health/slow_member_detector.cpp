@@ -133,8 +133,10 @@ LinkDelays SlowMemberDetector::measure_link_delays(MemberState& peer,
                                                    const LocalDelays& delays) const {
   // A peer's exchange can end slightly earlier, and its silence must not start the next one.
   const bool is_ending = exchange_end_time_ - clock_.get_time() < kReportLifetime;
-  const Duration overdue_time = is_ending ? Duration{} :
-      std::max(clock_.get_time() - peer.activity_time - kHealthSampleInterval, Duration{});
+  const Duration overdue_time =
+      is_ending
+          ? Duration{}
+          : std::max(clock_.get_time() - peer.activity_time - kHealthSampleInterval, Duration{});
   const Duration explained_time = delays.loop.longest_iteration + peer.member.queueing_delay +
                                   peer.report.delays.loop.longest_iteration;
   auto& samples = peer.link_samples;

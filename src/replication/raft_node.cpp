@@ -198,14 +198,14 @@ void RaftNode::leave_term(std::string_view reason) {
 
 void RaftNode::record_clean_stop() {
   const ShardPeer* leader = follower_.find_leader();
-  if (get_serving_role() == ServingRole::kReplica && leader != nullptr &&
-      leader->incarnation == witness_incarnation_ && forms_blocking_pair(log_, leader->id) &&
+  if (!recovery_ && log_.has_state() && leader != nullptr &&
+      stop_witness_.has_replied(leader->incarnation) && forms_blocking_pair(log_, leader->id) &&
       log_.get_committed_membership().format_version >= kFormatVersion2) {
     log_info("a voter is down: {} will confirm this clean stop at the next start",
              format_endpoint(leader->endpoint));
     leave_term("it is stopping");
     log_.get_writer().modify_hard_state().lifecycle =
-        StoppedMember{{messenger_.get_incarnation(), witness_incarnation_}, log_.get_last()};
+        StoppedMember{{messenger_.get_incarnation(), leader->incarnation}, log_.get_last()};
   }
 }
 
@@ -221,6 +221,7 @@ void RaftNode::adopt_address_changes() {
   if (address_exchange_.has_moved(address_) && verify_stored_identity()) {
     const bool is_damaged = recovery_ && recovery_->is_damaged();
     leave_term("the shard knows it at another address");
+    stop_witness_ = {};
     messenger_.set_incarnation(IncarnationId{random_() | 1});
     address_exchange_.claim_address(address_, random_);
     start_recovery(is_damaged);

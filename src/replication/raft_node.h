@@ -160,8 +160,7 @@ class RaftNode {
   bool was_forced_ = false;
   Term requested_term_;  // In which an operator has asked this node to lead.
   bool is_clean_stop_requested_ = false;
-  IncarnationId witness_incarnation_;  // Of the last leader that has addressed this incarnation.
-  QuorumRound last_round_;             // Of the terms in which this node has led before.
+  QuorumRound last_round_;  // Of the terms in which this node has led before.
 
   CheckpointOutput checkpoint_output_;
   Checkpointer checkpointer_;

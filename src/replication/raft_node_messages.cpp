@@ -88,7 +88,9 @@ void RaftNode::handle_message(const Endpoint& sender, ReplicationMessage& messag
       [[unlikely]] {
     return address_exchange_.request_addresses(delivery.get_sender());
   }
-  stop_witness_.record_process(message.header.sender_id, message.header.sender_incarnation);
+  stop_witness_.record_message(
+      message.header.sender_id, message.header.sender_incarnation,
+      message.header.recipient_incarnation == messenger_.get_incarnation());
   if (recovery_ && !has_body<HealthReport>(message)) {
     recovery_->add_contact(delivery.get_sender());
     if (is_probing() && !has_body<ProbeRequest, ProbeReply, FetchRequest, SnapshotReply>(message)) {
@@ -123,9 +125,6 @@ void RaftNode::handle_body(const Delivery& delivery, const AppendRequest& reques
   if (delivery.get_header().term < log_.get_term() || leader_) {
     messenger_.send_message(delivery.get_sender(), AppendReply{});  // Its term deposes the sender.
     return;
-  }
-  if (delivery.get_header().recipient_incarnation == messenger_.get_incarnation()) {
-    witness_incarnation_ = delivery.get_header().sender_incarnation;
   }
   election_.handle_leader_contact(request.election_timeout);
   follower_.handle_append(delivery.endpoint, request, delivery.message,

@@ -9,21 +9,28 @@ constexpr size_t kMaxProcessCount = 64;
 
 }  // namespace
 
-void StopWitness::record_process(NodeId id, IncarnationId incarnation) {
-  const std::pair process(id, incarnation);
-  if (std::find(processes_.rbegin(), processes_.rend(), process) != processes_.rend()) [[likely]] {
-    return;
+void StopWitness::record_message(NodeId id, IncarnationId incarnation, bool is_reply) {
+  for (auto process = processes_.rbegin(); process != processes_.rend(); ++process) {
+    if (process->incarnation == incarnation && process->id == id) {
+      process->has_replied = process->has_replied || is_reply;
+      return;
+    }
   }
   if (processes_.size() == kMaxProcessCount) {
     processes_.erase(processes_.begin());
   }
-  processes_.push_back(process);
+  processes_.push_back({id, incarnation, is_reply});
+}
+
+bool StopWitness::has_replied(IncarnationId incarnation) const {
+  const auto process = std::ranges::find(processes_, incarnation, &Process::incarnation);
+  return process != processes_.end() && process->has_replied;
 }
 
 bool StopWitness::is_direct_successor(NodeId id, IncarnationId stopped,
                                       IncarnationId successor) const {
   std::pair<IncarnationId, IncarnationId> last_two;
-  for (const auto& [member_id, incarnation] : processes_) {
+  for (const auto& [member_id, incarnation, has_replied] : processes_) {
     if (member_id == id) {
       last_two = {last_two.second, incarnation};
     }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <utility>
 #include <vector>
 
 #include "replication/local_log.h"
@@ -16,12 +15,21 @@ namespace slotkv {
 // the witness has heard of none, the member has promised nothing that this disk lacks.
 class StopWitness {
  public:
-  void record_process(NodeId id, IncarnationId incarnation);
+  // `is_reply`: the message names this process as its recipient.
+  void record_message(NodeId id, IncarnationId incarnation, bool is_reply);
+  // Whether `incarnation` has heard of this process, and so can be its witness.
+  bool has_replied(IncarnationId incarnation) const;
   // Whether `stopped` and `successor` are the last two processes of `id` that were recorded.
   bool is_direct_successor(NodeId id, IncarnationId stopped, IncarnationId successor) const;
 
  private:
-  std::vector<std::pair<NodeId, IncarnationId>> processes_;  // By their first message.
+  struct Process {
+    NodeId id;
+    IncarnationId incarnation;
+    bool has_replied = false;
+  };
+
+  std::vector<Process> processes_;  // By their first message.
 };
 
 // Whether every quorum of `log` includes this node or `peer_id`. While one of them is stopped, the

@@ -70,7 +70,8 @@ def test_spares_are_added_listed_and_removed(cluster):
 
 
 @pytest.mark.sanitize
-def test_node_rejoins_at_a_new_address(cluster):
+def test_node_rejoins_at_a_new_address(start_cluster):
+    cluster = start_cluster(1)
     cluster.execute("SET", "seat", "sold")
     node = cluster.shards[0].wait_for_primary()
     node_id = node.get_id()
@@ -83,7 +84,8 @@ def test_node_rejoins_at_a_new_address(cluster):
     assert_healthy(cluster)
 
 
-def test_shard_whose_members_all_moved_rejoins_through_one_seed(cluster):
+def test_shard_whose_members_all_moved_rejoins_through_one_seed(start_cluster):
+    cluster = start_cluster(1)
     cluster.execute("SET", "seat", "sold")
     first, *others = cluster.shards[0].nodes
     seed = move_node(cluster, first, {})
