@@ -1,0 +1,1 @@
+slotkv_add_program(slotkv-null-hosts-bench slotkv_null_shard)
