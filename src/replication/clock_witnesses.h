@@ -42,6 +42,7 @@ struct ClockSample {
   MonotonicTime request_time;
   MonotonicTime receive_time;
 
+  Duration get_round_trip() const { return receive_time - request_time; }
   TimeInterval get_age(MonotonicTime now) const { return {now - receive_time, now - request_time}; }
 };
 

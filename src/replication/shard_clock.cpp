@@ -187,8 +187,13 @@ bool ShardClock::is_sample_useful(const ClockSample& sample,
   if (last == nullptr) {
     return true;
   }
-  // A reply that a later one has overtaken witnesses no further time.
   const Duration interval = sample.request_time - last->sample.request_time;
+  // A delayed sample would end a dispute only because its bounds are wide enough for both sides.
+  if (is_disputed_ && interval < kMaxStandstill &&
+      sample.get_round_trip() > last->sample.get_round_trip() + kOrdinarySkew) {
+    return false;
+  }
+  // A reply that a later one has overtaken witnesses no further time.
   return interval >= Duration{} &&
          (!is_confirmed_ || interval >= kMinSampleInterval ||
           sample.report.monotonic_time - last->sample.report.monotonic_time >= kMinSampleInterval);
@@ -317,7 +322,7 @@ std::optional<ClockEcho> ShardClock::make_echo(NodeId member_id, uint64_t origin
   const ClockSample& sample = member->sample;
   return ClockEcho{.reading = {sample.report.monotonic_time, sample.wall_time},
                    .receive_time = *member->receive_shard_time,
-                   .round_trip = sample.receive_time - sample.request_time + member->standstill,
+                   .round_trip = sample.get_round_trip() + member->standstill,
                    .has_majority = has_majority_};
 }
 

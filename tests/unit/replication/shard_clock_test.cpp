@@ -210,6 +210,20 @@ TEST_F(ShardClockInputTest, OvertakenSampleDoesNotExtendTheConfirmation) {
   EXPECT_FALSE(clock.is_confirmed());
 }
 
+TEST_F(ShardClockInputTest, DelayedSampleDoesNotEndADispute) {
+  clock.follow_leader(now.wall, ClockEcho{now, now.wall});
+  advance_clocks(2s);
+  clock.begin_leading();
+  for (const Milliseconds round_trip : {0ms, 0ms, 700ms}) {
+    ClockSample sample = make_sample(1, -600ms);
+    sample.report.estimate.reset();
+    advance_clocks(round_trip);
+    sample.receive_time = now.monotonic;
+    clock.record_sample(sample);
+    EXPECT_TRUE(clock.is_disputed());
+  }
+}
+
 TEST_F(ShardClockInputTest, FollowerDoesNotWitnessTheLeadersExtrapolation) {
   clock.follow_leader(now.wall, ClockEcho{now, now.wall});
   clock.follow_leader(now.wall + 80ms, std::nullopt);
