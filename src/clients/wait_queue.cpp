@@ -103,7 +103,11 @@ MonotonicTime WaitQueue::select_retry_time(ClientConnection& connection) const {
                     connection.has_ended_input ? wait.start_time + kMaxWaitAfterEndOfInput
                                                : MonotonicTime::max());
   }
-  if (wait.reason != WaitReason::kRouting && !is_barrier_wait(wait.reason)) {
+  if (is_barrier_wait(wait.reason)) {
+    return now + compute_remaining_barrier_wait(node_.settings, now - wait.start_time,
+                                                node_.log.get_primary_silence());
+  }
+  if (wait.reason != WaitReason::kRouting) {
     if (now >= wait.fallback.get_retry_time()) {
       wait.fallback.record_failure(now);
     }

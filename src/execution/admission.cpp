@@ -256,13 +256,22 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
   return requirements.is_write ? admit_write(state, requirements) : Admission{};
 }
 
+Duration compute_remaining_barrier_wait(const NodeSettings& settings, Duration waited,
+                                        Duration primary_silence) {
+  const Duration max_wait =
+      std::max(settings.unavailable_timeout, settings.replication.replica_read_timeout);
+  return std::min(settings.unavailable_timeout - std::min(waited, primary_silence),
+                  max_wait - waited);
+}
+
 Admission admit_after_barrier(BarrierKind kind, const AdmissionState& state,
                               const AdmissionRequirements& requirements,
                               const RequestProgress& progress) {
   if (progress.passed_barrier >= kind) {
     return {};
   }
-  if (progress.waited < state.settings.unavailable_timeout) {
+  if (compute_remaining_barrier_wait(state.settings, progress.waited, state.primary_silence) >
+      Duration{}) {
     return {kind == BarrierKind::kReadIndex ? WaitReason::kReadIndexBarrier
                                             : WaitReason::kLogEntryBarrier};
   }

@@ -66,6 +66,7 @@ struct AdmissionState {
   bool is_membership_check_pending = false;     // `is_removed` may be out of date after a restart.
   const NodeAddress* remote_primary = nullptr;  // Null if it is unknown or is this node.
   bool is_withdrawn = false;                    // See NodeRecord::is_withdrawn.
+  Duration primary_silence = Duration::max();   // See ReplicatedLog::get_primary_silence.
   bool has_proposal_capacity = false;
   bool has_single_voter = false;
   MemoryBudget memory{keyspace, {}, 0};
@@ -100,6 +101,11 @@ struct Admission {
 
 Admission admit_request(const AdmissionState& state, const AdmissionRequirements& requirements,
                         const RequestProgress& progress);
+
+// Returns how much longer a request may wait for a barrier. While the primary is heard, a slow
+// barrier means an overloaded primary or network, to which a redirect would only add work.
+Duration compute_remaining_barrier_wait(const NodeSettings& settings, Duration waited,
+                                        Duration primary_silence);
 
 // Admits a replica's request that must first pass a barrier of `kind`.
 Admission admit_after_barrier(BarrierKind kind, const AdmissionState& state,

@@ -91,6 +91,7 @@ void Executor::begin_batch() {
   admission_state_.remote_primary = is_remote ? &primary->address : nullptr;
   admission_state_.is_withdrawn =
       is_remote && node_.cluster_map.is_member_withdrawn(log.get_shard_id(), log.get_node_id());
+  admission_state_.primary_silence = log.get_primary_silence();
 
   format_version_ = log.get_format_version();
   shard_time_ = log.get_shard_time();

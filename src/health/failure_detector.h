@@ -41,6 +41,7 @@ class FailureDetector {
   // Verdicts.
 
   Duration get_silence() const { return clock_.get_time() - last_activity_time_; }
+  Duration get_smoothed_round_trip() const { return smoothed_round_trip_; }
   // The silence of a leader that starts an election.
   Duration get_timeout() const {
     const Duration timeout = std::max(timeout_, get_min_timeout());

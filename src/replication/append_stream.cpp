@@ -9,6 +9,7 @@ constexpr Duration kMaxConfirmedClockLag = 100ms;
 // Beyond this size, the cost of a message is negligible beside that of its bytes.
 constexpr size_t kMaxCoalescedBytes = 128 * kKiB;
 constexpr int kMaxCoalescedIntervalCount = 4;
+constexpr int kMaxSmallMessagesPerRoundTrip = 16;
 
 }  // namespace
 
@@ -199,20 +200,29 @@ MonotonicTime AppendStream::schedule_commit_notification() {
   return commit_notification_time_;
 }
 
+// Congestion lengthens the round trip, and must get fewer packets rather than more hedges. A stream
+// with nothing in flight is not delayed, and an agent's link is paced by its ticks.
+MonotonicTime AppendStream::compute_paced_send_time() const {
+  return wait_start_time_ && !is_link_shared_
+             ? last_send_time_ + detector_.get_smoothed_round_trip() / kMaxSmallMessagesPerRoundTrip
+             : last_send_time_;
+}
+
 MonotonicTime AppendStream::compute_send_time() {
   const bool has_entries = can_send_entries();
   if (!has_entries && !needs_round()) {
     return schedule_commit_notification();
   }
   const MemoryLog& entries = log_.get_entries();
-  const bool is_urgent =
-      is_eager_ || is_barrier_waiting() ||
-      (has_entries && entries.count_bytes(get_sent_index(), entries.get_last().index) >=
-                          std::min(kMaxCoalescedBytes, config_.max_append_bytes));
-  const Duration interval = config_.coalescing_interval;
-  return is_urgent ? clock_.get_time()
-                   : std::clamp(hedge_time_, last_send_time_ + interval,
-                                last_send_time_ + kMaxCoalescedIntervalCount * interval);
+  if (has_entries && entries.count_bytes(get_sent_index(), entries.get_last().index) >=
+                         std::min(kMaxCoalescedBytes, config_.max_append_bytes)) {
+    return clock_.get_time();
+  }
+  const Duration interval =
+      is_eager_ || is_barrier_waiting() ? Duration{} : config_.coalescing_interval;
+  return std::max(compute_paced_send_time(),
+                  std::clamp(hedge_time_, last_send_time_ + interval,
+                             last_send_time_ + kMaxCoalescedIntervalCount * interval));
 }
 
 void AppendStream::flush_output(bool should_campaign) {

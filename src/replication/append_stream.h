@@ -86,6 +86,7 @@ class AppendStream {
   void advance_snapshot(SnapshotSender& sender);
   bool can_send_entries() const;
   MonotonicTime schedule_commit_notification();
+  MonotonicTime compute_paced_send_time() const;
   MonotonicTime compute_send_time();
   void send_request(bool should_campaign);
   bool needs_round() const;

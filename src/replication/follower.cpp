@@ -40,6 +40,10 @@ void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& re
     begin_session(sender, message.header);
   }
   session_.is_leader_alive = true;
+  session_.activity_time = clock_.get_time();
+  if (request.clock_echo) {
+    session_.round_trip = request.clock_echo->round_trip;
+  }
   session_.round = std::max(session_.round, request.round);
   if (request.stream_id > session_.stream_id) {
     session_.stream_id = request.stream_id;
@@ -96,9 +100,10 @@ void RaftFollower::request_read_index(bool is_serving) {
   if (barrier <= read_index_barriers_.get_completed()) [[likely]] {
     return;
   }
-  const bool has_timed_out =
-      read_index_barriers_.is_awaiting_grant() &&
-      clock_.get_time() - session_.read_index_request_time >= config_.heartbeat_interval;
+  const Duration timeout = config_.heartbeat_interval +
+                           2 * std::clamp(session_.round_trip, {}, config_.get_response_timeout());
+  const bool has_timed_out = read_index_barriers_.is_awaiting_grant() &&
+                             clock_.get_time() - session_.read_index_request_time >= timeout;
   if (has_timed_out || !is_serving) {
     session_.is_read_index_available = false;
   } else if (read_index_barriers_.needs_message()) {
@@ -112,6 +117,7 @@ void RaftFollower::request_read_index(bool is_serving) {
 }
 
 void RaftFollower::handle_leader_activity() {
+  session_.activity_time = clock_.get_time();
   if (clock_.get_time() - session_.last_reply_time >= config_.heartbeat_interval) {
     session_.needs_reply = true;
   }

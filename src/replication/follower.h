@@ -37,6 +37,9 @@ class RaftFollower {
   const ShardPeer* find_leader() const;
   // Presumes the leader dead until its next message.
   void suspect_leader() { session_.is_leader_alive = false; }
+  Duration get_leader_silence() const {
+    return session_.activity_time ? clock_.get_time() - *session_.activity_time : Duration::max();
+  }
   // Whether the state includes all that a leader had committed replica_read_timeout ago.
   bool is_current() const;
   // Entries from another node may have replaced those that matched the leader's.
@@ -68,6 +71,8 @@ class RaftFollower {
     Term term;
     ShardPeer leader;
     bool is_leader_alive = false;
+    std::optional<MonotonicTime> activity_time;
+    Duration round_trip{};  // As the leader last measured it.
     MonotonicTime last_reply_time;
     MonotonicTime next_profile_time = MonotonicTime::min();
     ExchangeId stream_id;

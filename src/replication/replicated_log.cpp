@@ -187,6 +187,10 @@ BarrierId ReplicatedLog::request_barrier(BarrierKind kind) {
   return node_->get_follower().request_barrier(kind);
 }
 
+Duration ReplicatedLog::get_primary_silence() const {
+  return node_->get_follower().get_leader_silence();
+}
+
 BarrierId ReplicatedLog::get_completed_barrier(BarrierKind kind) const {
   return node_->get_follower().get_completed_barrier(kind);
 }

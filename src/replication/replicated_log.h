@@ -113,6 +113,8 @@ class ReplicatedLog : public StoredStateLoader {
   // last completed one.
   BarrierId request_barrier(BarrierKind kind);
   BarrierId get_completed_barrier(BarrierKind kind) const;
+  // The time since the last message or busy signal of another node that was the primary.
+  Duration get_primary_silence() const;
 
   // Administration. Each validates and records a request that flush_output starts. Repeating a
   // request that is under way or done succeeds. Errors start with "ERR".
