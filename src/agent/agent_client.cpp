@@ -41,6 +41,8 @@ void AgentClient::begin_iteration(MonotonicTime now, RequestTotals totals) {
   if (channel_.attachment) {
     NodeMemory& memory = channel_.attachment->memory;
     memory.flags.store({}, std::memory_order_relaxed);
+    memory.commit_count.store(totals.commits.count, std::memory_order_relaxed);
+    memory.commit_duration_us.store(totals.commits.duration / 1us, std::memory_order_relaxed);
     measure_load(now, totals);
     if (const uint64_t number = memory.tick_number; std::exchange(tick_number_, number) != number) {
       tick_time_ = now;
@@ -68,7 +70,8 @@ HostSharing AgentClient::exchange_transfer_count(MonotonicTime now, uint32_t tra
   }
   return {
       .transfer_count = std::max(memory.host_transfer_count.load(std::memory_order_relaxed), 1U),
-      .is_between_ticks = is_ticked_ && now != tick_time_};
+      .is_between_ticks = is_ticked_ && now != tick_time_,
+      .tick_duration = memory.tick_duration.load(std::memory_order_relaxed)};
 }
 
 void AgentClient::measure_load(MonotonicTime now, RequestTotals totals) {

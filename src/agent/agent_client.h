@@ -3,6 +3,7 @@
 #include "agent/relay_client.h"
 #include "agent/shared_link_client.h"
 #include "agent/shared_log_client.h"
+#include "agent/tick_scaler.h"
 #include "util/host_sharing.h"
 
 namespace slotkv {
@@ -11,6 +12,7 @@ namespace slotkv {
 struct RequestTotals {
   uint64_t request_count = 0;
   uint64_t lockstep_request_count = 0;
+  CommitTotals commits;
 };
 
 // What a node that is about to sleep is waiting for.

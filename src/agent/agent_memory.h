@@ -14,7 +14,7 @@
 namespace slotkv {
 
 // Changes with any type of this file. An agent and a node of different layouts work separately.
-inline constexpr uint32_t kAgentLayoutVersion = 2;
+inline constexpr uint32_t kAgentLayoutVersion = 3;
 
 // A larger log write or peer message gains nothing from sharing, and would delay the others.
 inline constexpr size_t kMaxSharedMessageBytes = 128 * kKiB;
@@ -52,8 +52,9 @@ struct NodeFlags {
 struct NodeMemory {
   // Written by the agent.
   alignas(kCacheLineBytes) std::atomic<uint64_t> tick_number;  // Zero while it does not tick.
-  std::atomic<uint32_t> is_probing;            // Clients are read without waiting for a tick.
-  std::atomic<uint32_t> host_transfer_count;   // The sum of all nodes' `transfer_count`.
+  std::atomic<uint32_t> is_probing;           // Clients are read without waiting for a tick.
+  std::atomic<uint32_t> host_transfer_count;  // The sum of all nodes' `transfer_count`.
+  std::atomic<Duration> tick_duration;
   std::atomic<uint64_t> durable_record_count;  // Of the node's kOpen and kAppend records.
   std::atomic<uint64_t> refused_stream_id;     // Set before its kOpen record counts as durable.
   std::atomic<uint32_t> core_number;      // One plus the index of the node's core, or zero for any.
@@ -70,7 +71,9 @@ struct NodeMemory {
   alignas(kCacheLineBytes) std::atomic<NodeFlags> flags;
   std::atomic<uint64_t> seen_record_count;  // The last durable_record_count that it has read.
   std::atomic<uint64_t> seen_tick_number;
-  std::atomic<uint64_t> request_count;   // Stands still while the node is too busy to share.
+  std::atomic<uint64_t> request_count;  // Stands still while the node is too busy to share.
+  std::atomic<uint64_t> commit_count;   // These two are its running CommitTotals.
+  std::atomic<uint64_t> commit_duration_us;
   std::atomic<uint32_t> load_per_mille;  // Of a core. Zero unless the node shares.
   std::atomic<uint32_t> transfer_count;  // See HostSharing. Zero unless the node shares.
 

@@ -16,6 +16,7 @@ constexpr Duration kWriteStallTimeout = 300ms;
 constexpr size_t kMaxUnwrittenBytes = 64 * kKiB;
 // Limits what one faulty node adds to the measured load.
 constexpr uint64_t kMaxRequestsPerSample = 100'000;
+constexpr uint64_t kMaxCommitDurationUs = 1'000'000;
 constexpr uint32_t kMaxTransfersPerNode = 2;
 
 double read_node_load(const NodeMemory& memory) {
@@ -67,7 +68,8 @@ void HostAgent::handle_bundle(std::string_view bundle, MonotonicTime now) {
         }
       });
   if (is_tick_bundle) {
-    ++(now - tick_time_ < ticker_.get_interval() / 2 ? tick_bundle_count_ : early_bundle_count_);
+    ++(now - tick_time_ < ticker_.get_tick_duration() / 2 ? tick_bundle_count_
+                                                          : early_bundle_count_);
   }
 }
 
@@ -113,7 +115,7 @@ void HostAgent::advance_phase() {
 
 // A node that is slow or paused delays the others by no more than this.
 MonotonicTime HostAgent::get_phase_deadline() const {
-  return tick_time_ + ticker_.get_interval() * (phase_ == Phase::kPrimaries ? 2 : 5) / 8;
+  return tick_time_ + ticker_.get_tick_duration() * (phase_ == Phase::kPrimaries ? 2 : 5) / 8;
 }
 
 void HostAgent::flush_output() {
@@ -246,6 +248,23 @@ void HostAgent::finish_write(const Status& status) {
   router_.send_bundles(/*is_tick_bundle=*/false);
 }
 
+CommitTotals HostAgent::collect_commits() {
+  const auto take_increase = [](const std::atomic<uint64_t>& counter, uint64_t& last_value) {
+    const uint64_t value = counter.load(std::memory_order_relaxed);
+    return subtract_saturating(value, std::exchange(last_value, value));
+  };
+  CommitTotals commits;
+  for (AttachedNode& node : nodes_) {
+    const uint64_t count =
+        std::min(take_increase(node.memory.commit_count, node.commit_count), kMaxRequestsPerSample);
+    commits.count += count;
+    commits.duration +=
+        Duration(std::min(take_increase(node.memory.commit_duration_us, node.commit_duration_us),
+                          count * kMaxCommitDurationUs));
+  }
+  return commits;
+}
+
 void HostAgent::begin_tick(Duration wall_time) {
   uint64_t request_count = 0;
   size_t node_count = 0;
@@ -256,7 +275,7 @@ void HostAgent::begin_tick(Duration wall_time) {
         std::min(total - std::exchange(node.request_count, total), kMaxRequestsPerSample);
   }
   const bool was_ticking = is_ticking();
-  ticker_.advance(now_, wall_time, request_count, node_count);
+  ticker_.advance(now_, wall_time, request_count, node_count, collect_commits());
   if (log_.is_writing() && now_ - write_start_time_ >= kWriteStallTimeout) {
     memory_.has_log_failed = 1;
     ticker_.suspend_ticks(now_);
@@ -289,6 +308,7 @@ void HostAgent::publish_tick() {
   }
   for (AttachedNode& node : nodes_) {
     node.memory.host_transfer_count.store(transfer_count, std::memory_order_relaxed);
+    node.memory.tick_duration.store(ticker_.get_tick_duration(), std::memory_order_relaxed);
     node.memory.is_counted_as_running.store(0, std::memory_order_relaxed);
     node.memory.is_probing.store(ticker_.get_mode() == BatchTicker::Mode::kProbing ? 1 : 0,
                                  std::memory_order_relaxed);

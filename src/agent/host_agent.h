@@ -82,6 +82,8 @@ class HostAgent {
     ByteBuffer held_messages;     // Sized requests that wait for the next write.
     ByteBuffer writing_messages;  // Those that wait for the present one.
     uint64_t request_count = 0;
+    uint64_t commit_count = 0;
+    uint64_t commit_duration_us = 0;
     std::optional<size_t> core;
     Duration agent_user_time{};
     Duration agent_system_time{};
@@ -94,6 +96,7 @@ class HostAgent {
   Status handle_log_record(AttachedNode& node, std::string_view encoded_record);
   void finish_write(const Status& status);
   void start_write();
+  CommitTotals collect_commits();
   void begin_tick(Duration wall_time);
   void publish_tick();
   void advance_phase();

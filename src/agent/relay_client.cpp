@@ -11,7 +11,9 @@ TickSchedule RelayClient::get_tick_schedule(MonotonicTime now) const {
   const NodeMemory& memory = channel_.attachment->memory;
   const Duration interval = std::max(memory.tick_interval.load(std::memory_order_relaxed), {});
   const Duration delay = memory.next_tick_time.load(std::memory_order_relaxed) - now;
-  return {interval, std::clamp(delay, {}, interval),
+  // Hosts may tick at different multiples of the interval, but a proxy follows one schedule.
+  const bool is_long_tick = interval > Duration{} && delay > interval;
+  return {interval, is_long_tick ? delay % interval : std::clamp(delay, {}, interval),
           static_cast<uint16_t>(memory.relay_port.load(std::memory_order_relaxed))};
 }
 

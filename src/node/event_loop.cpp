@@ -35,6 +35,14 @@ std::optional<CommitProgress> find_commit_progress(const NodeServices& services)
                         .request_count = services.statistics.request_count};
 }
 
+RequestTotals get_request_totals(const NodeStatistics& statistics) {
+  const auto& writes = statistics.commit_durations;
+  const auto& reads = statistics.read_confirmation_durations;
+  return {statistics.request_count,
+          statistics.lockstep_request_count,
+          {writes.count_events() + reads.count_events(), writes.get_sum() + reads.get_sum()}};
+}
+
 }  // namespace
 
 EventLoop::EventLoop(Node& node, AgentClient& agent, LoopHost& host)
@@ -79,8 +87,7 @@ void EventLoop::run_iteration() {
   const ClockReading now = host_.read_clocks();
   monitor_.begin_iteration(now.monotonic);
   delay_meter_.begin_iteration(now.monotonic);
-  agent_.begin_iteration(now.monotonic, {services_.statistics.request_count,
-                                         services_.statistics.lockstep_request_count});
+  agent_.begin_iteration(now.monotonic, get_request_totals(services_.statistics));
   node_.set_time(now);
   node_.set_host_sharing(
       agent_.exchange_transfer_count(now.monotonic, services_.transfers.count_transfers()));

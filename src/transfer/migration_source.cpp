@@ -256,14 +256,15 @@ void MigrationSource::send_chunks() {
     const size_t previous_bytes = session->window.get_unacknowledged_bytes();
     const size_t paced_bytes =
         backlog_bytes + std::min(pacer.get_iteration_bytes(session->is_target_busy),
-                                 RateLimiter::compute_burst_bytes(bytes_per_second));
+                                 RateLimiter::compute_burst_bytes(
+                                     bytes_per_second, context_.environment.host.tick_duration));
     if (send_next_chunk(*job, *session, std::min(paced_bytes, max_sent_bytes - sent_bytes))) {
       sealed_jobs.push_back(job);
     }
     const size_t chunk_bytes = session->window.get_unacknowledged_bytes() - previous_bytes;
-    context_.migration_limiter.charge_bytes(context_.environment.now,
-                                            subtract_saturating(chunk_bytes, backlog_bytes),
-                                            bytes_per_second);
+    context_.migration_limiter.charge_bytes(
+        context_.environment.now, subtract_saturating(chunk_bytes, backlog_bytes), bytes_per_second,
+        context_.environment.host.tick_duration);
     window_bytes += chunk_bytes;
     sent_bytes += chunk_bytes;
   }

@@ -205,7 +205,8 @@ std::optional<MonotonicTime> TransferManager::find_import_resume_time() const {
 void TransferManager::charge_import_bytes(size_t byte_count) {
   TransferContext& context = components_->context;
   context.import_limiter.charge_bytes(context.environment.now, byte_count,
-                                      context.get_bytes_per_second());
+                                      context.get_bytes_per_second(),
+                                      context.environment.host.tick_duration);
 }
 
 uint32_t TransferManager::count_transfers() const {

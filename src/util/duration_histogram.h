@@ -20,6 +20,7 @@ class DurationHistogram {
   void add_sample(Duration duration, uint32_t weight = 1) {
     const auto microseconds = static_cast<uint64_t>(std::max<int64_t>(duration.count(), 1));
     counts_[std::min<size_t>(std::bit_width(microseconds - 1), kBoundCount)] += weight;
+    count_ += weight;
     sum_ += duration * weight;
   }
 
@@ -27,10 +28,11 @@ class DurationHistogram {
   uint64_t count_through_bound(size_t index) const {
     return std::accumulate(counts_.begin(), counts_.begin() + index + 1, uint64_t{0});
   }
-  uint64_t count_events() const { return count_through_bound(kBoundCount); }
+  uint64_t count_events() const { return count_; }
   Duration get_sum() const { return sum_; }
 
  private:
+  uint64_t count_ = 0;
   Duration sum_{};
   std::array<uint64_t, kBoundCount + 1> counts_{};  // The last bucket has no bound.
 };

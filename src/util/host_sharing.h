@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "util/clock.h"
+
 namespace slotkv {
 
 // What a node's transfers need to know about the host agent during one loop iteration.
@@ -10,6 +12,7 @@ struct HostSharing {
   uint32_t transfer_count = 0;
   // A log entry of this iteration would need a sync of its own, which delays the next tick's.
   bool is_between_ticks = false;
+  Duration tick_duration{};
 };
 
 }  // namespace slotkv
