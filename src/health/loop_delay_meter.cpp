@@ -7,7 +7,7 @@ namespace {
 
 // The scheduling delay is the wait per this much CPU time. So it depends on the share of a core
 // that the loop gets, and not on its load.
-constexpr Duration kReferenceCpuTime = 4ms;
+constexpr Duration kReferenceCpuTime = 8ms;
 
 }  // namespace
 

@@ -23,9 +23,9 @@ TEST(LoopDelayMeterTest, SlowCommandIsNoSchedulingDelay) {
 }
 
 TEST(LoopDelayMeterTest, SchedulingDelayOfABusyLoopDependsOnlyOnItsShareOfACore) {
-  for (const Duration duration : {50ms, 500ms}) {
-    EXPECT_EQ(measure_iteration(0ms, duration, duration / 2).scheduling_delay, 4ms);
-    EXPECT_EQ(measure_iteration(0ms, duration, duration / 10).scheduling_delay, 36ms);
+  for (const Duration duration : {100ms, 500ms}) {
+    EXPECT_EQ(measure_iteration(0ms, duration, duration / 2).scheduling_delay, 8ms);
+    EXPECT_EQ(measure_iteration(0ms, duration, duration / 10).scheduling_delay, 72ms);
   }
 }
 
