@@ -16,10 +16,10 @@ constexpr Duration kMaxRecoveredEvidence = 400ms;
 // Every commit waits for the primary's disk, and no election timeout covers a stall of it.
 constexpr Duration kRequiredStallEvidence = 450ms;
 constexpr int kStallThresholdMultiplier = 5;
-// A longer time without a round trip is an outage, which yields at most kMaxOutageEvidence. So one
+constexpr size_t kStallSampleCount = 6;
+// A longer time without a round trip is an outage, which yields no further evidence. So one
 // pause makes no member slow, but the repeated stalls of a lossy link do.
 constexpr Duration kMinOutage = 450ms;
-constexpr Duration kMaxOutageEvidence = 600ms;
 constexpr Duration kEvidenceLifetime = 5s;  // Without any message from the member.
 // Witnesses are congested while over a tenth of their samples, and at least four, reach the
 // threshold.
@@ -129,6 +129,10 @@ bool SlowMemberDetector::has_recent_report(const MemberState& state) const {
   return clock_.get_time() - kReportLifetime < state.report_time;
 }
 
+bool SlowMemberDetector::is_stall(Duration delay) const {
+  return delay >= kStallThresholdMultiplier * policy_.slow_threshold;
+}
+
 LinkDelays SlowMemberDetector::measure_link_delays(MemberState& peer,
                                                    const LocalDelays& delays) const {
   // A peer's exchange can end slightly earlier, and its silence must not start the next one.
@@ -142,7 +146,10 @@ LinkDelays SlowMemberDetector::measure_link_delays(MemberState& peer,
   auto& samples = peer.link_samples;
   std::shift_right(samples.begin(), samples.end(), 1);
   samples[0] = std::max(peer.round_trip + overdue_time - explained_time, Duration{});
-  return {.present = std::max(samples[0], samples[1]), .peak = std::ranges::max(samples)};
+  // The stalls of a lossy link alternate with fast periods, so each counts for a while longer.
+  const Duration recent_delay = std::ranges::max(std::span(samples).first(kStallSampleCount));
+  return {.present = is_stall(recent_delay) ? recent_delay : std::max(samples[0], samples[1]),
+          .peak = std::ranges::max(samples)};
 }
 
 // The lower of both ends' measurements counts, because only one end may know an explanation.
@@ -185,8 +192,11 @@ SlowMemberDetector::Delay SlowMemberDetector::compute_delay(
       common_peak = std::min(common_peak, link_delays.peak);
     }
   }
+  // Under equal loss, a busy link stalls for longer than a nearly idle one.
+  const Duration max_delay =
+      common_peak * (common_peak < policy_.slow_threshold ? 1 : kMinDelayRatio);
   const LocalDelays delays = has_recent_report(state) ? state.report.delays : LocalDelays{};
-  return std::max({Delay{std::min(longest_delay, common_peak), "network delay"},
+  return std::max({Delay{std::min(longest_delay, max_delay), "network delay"},
                    Delay{delays.sync_delay, "sync time"},
                    Delay{delays.loop.scheduling_delay, "scheduling delay"}});
 }
@@ -202,7 +212,7 @@ bool SlowMemberDetector::has_outage(const MemberState& suspect,
 
 bool SlowMemberDetector::stalls_commits(const MemberState& state) const {
   return state.member.is_primary && has_recent_report(state) &&
-         state.report.delays.sync_delay >= kStallThresholdMultiplier * policy_.slow_threshold;
+         is_stall(state.report.delays.sync_delay);
 }
 
 // Under congestion, any one sample can be many times as long as another. So witnesses that are slow
@@ -237,11 +247,17 @@ void SlowMemberDetector::judge_member(MemberState& suspect, Duration elapsed) {
   const Duration witness_delay = record_witness_delay(suspect, witnesses, elapsed);
   const Delay delay = compute_delay(suspect, witnesses);
   if (delay.duration < std::max(policy_.slow_threshold, kMinDelayRatio * witness_delay)) {
+    const auto has_stalled = [&](const MemberState* witness) {
+      return is_stall(get_link_delays(suspect, *witness).peak);
+    };
+    if (witness_delay < policy_.slow_threshold && std::ranges::all_of(witnesses, has_stalled)) {
+      suspect.evidence = old_evidence;  // It may only be between two losses.
+    }
     return;
   }
-  suspect.evidence =
-      std::min(old_evidence + elapsed,
-               has_outage(suspect, witnesses) ? kMaxOutageEvidence : kRequiredEvidence);
+  suspect.evidence = std::min(old_evidence + elapsed, has_outage(suspect, witnesses)
+                                                          ? std::max(old_evidence, kMinOutage)
+                                                          : kRequiredEvidence);
   if (suspect.evidence < kRequiredEvidence &&
       !(stalls_commits(suspect) &&
         suspect.evidence >= clock_.extend_timeout(kRequiredStallEvidence))) {
@@ -288,6 +304,11 @@ bool SlowMemberDetector::has_verdict(NodeId id, bool MemberObservation::* verdic
            return observation != nullptr && observation->*verdict &&
                   clock_.get_time() - kEvidenceLifetime < observer.report_time;
          });
+}
+
+bool SlowMemberDetector::has_bad_samples(NodeId id) const {
+  const MemberState* state = find_state(id);
+  return state != nullptr && state->evidence > Duration{};
 }
 
 bool SlowMemberDetector::is_disk_suspected(NodeId id) const {

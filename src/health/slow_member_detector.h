@@ -58,6 +58,7 @@ class SlowMemberDetector {
   bool is_slow(NodeId id) const { return has_verdict(id, &MemberObservation::is_slow); }
   // The same, but false once the member's recent samples are good.
   bool is_still_slow(NodeId id) const { return has_verdict(id, &MemberObservation::is_still_slow); }
+  bool has_bad_samples(NodeId id) const;
   // Only further writes can confirm or end this suspicion.
   bool is_disk_suspected(NodeId id) const;
 
@@ -88,6 +89,7 @@ class SlowMemberDetector {
   MemberState* find_state(NodeId id);
   void prolong_exchange();
   bool has_verdict(NodeId id, bool MemberObservation::* verdict) const;
+  bool is_stall(Duration delay) const;
   bool has_recent_report(const MemberState& state) const;
   LinkDelays measure_link_delays(MemberState& peer, const LocalDelays& delays) const;
   LinkDelays get_link_delays(const MemberState& first, const MemberState& second) const;

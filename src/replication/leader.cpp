@@ -326,10 +326,12 @@ std::vector<SuccessorCandidate> RaftLeader::list_successor_candidates() const {
   std::vector<SuccessorCandidate> candidates;
   for (const AppendStream& stream : streams_) {
     if (is_eligible_successor(stream)) {
-      candidates.push_back({.id = get_member_id(stream),
-                            .impairment = health_.get_impairment(get_member_id(stream)),
-                            .is_caught_up = stream.get_match_index() >= selection_commit_index_,
-                            .match_index = stream.get_match_index().value});
+      candidates.push_back(
+          {.id = get_member_id(stream),
+           .impairment = health_.get_impairment(get_member_id(stream)),
+           .is_caught_up = stream.get_match_index() >= selection_commit_index_ &&
+                           !health_.get_detector().has_bad_samples(get_member_id(stream)),
+           .match_index = stream.get_match_index().value});
     }
   }
   return candidates;

@@ -127,7 +127,7 @@ TEST_F(SlowHostTest, WithdrawnReplicaRedirectsItsReadersAndRefusesAFailover) {
 
 TEST_F(SlowHostTest, HoldOffOfAFlappingHostDoublesUntilItHasLongBeenHealthy) {
   for (const int expected_seconds : {10, 20, 40}) {
-    EXPECT_EQ((measure_hold_off() + 500ms) / 1s, expected_seconds);
+    EXPECT_EQ(measure_hold_off() / 1s, expected_seconds);
   }
   world.run_for(601s);
   EXPECT_LT(measure_hold_off(), 11s);
