@@ -76,7 +76,6 @@ saturated, and so batched for the server. With ten threads it is 33-37 against 5
 
 ## Not built yet
 
-- A tick that adapts to the measured commit latency. The table above bounds its gain at about 10%.
 - The null shard in this layout, as a roofline.
 - Lean processes without an agent, beyond the null models.
 - A hot node through the shared log. The threshold of 35% is reasoned, not measured.

@@ -106,6 +106,10 @@ connection state adds about 3% of the time.
 Serving a subset of the connections repeatedly would keep their sockets in the cache, but starve the others.
 It was not built.
 
+Twelve later runs on six VMs with 8 cores served 73 to 126% of the peak, with a median of 100%. Steal time explains the
+high shares: the VM with the highest peaks served 85% and 73%. Its profile was flat. The node's own first accesses to a
+connection had about 7% of the time, so prefetching all of them would not reach 90% either.
+
 ## Connection churn
 
 A connection with one `GET` took 67 µs on the primary and 13 µs on the replicas, in one profiled run. User
