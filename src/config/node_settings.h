@@ -58,10 +58,11 @@ struct NodeSettings {
   std::string password_file;
   std::string users_file;
   std::string cluster_secret_file;
-  // The contents of those three files, which the server reads at startup.
+  // The contents of those three files, which the server reads at startup and at SIGHUP.
   std::vector<UserCredential> credentials;  // Empty if clients need none.
   std::string cluster_secret;
-  TlsFiles tls;  // With a certificate, both ports use TLS.
+  std::string accepted_secret;  // See PeerCredentials.
+  TlsFiles tls;                 // With a certificate, both ports use TLS.
   bool requires_client_certificate = false;
   // Off, because a client that offers P-384 first then costs four times as much CPU time. Turn it
   // on where a cryptographic policy prescribes the groups (journal/tls-handshake.md).

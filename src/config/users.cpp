@@ -51,4 +51,17 @@ bool has_user(std::span<const UserCredential> credentials, std::string_view user
          std::ranges::count(credentials, name, &UserCredential::user_name) > 0;
 }
 
+std::set<std::string> list_revoked_users(std::span<const UserCredential> previous,
+                                         std::span<const UserCredential> next) {
+  std::set<std::string> names;
+  for (const UserCredential& credential : previous) {
+    const auto successor =
+        std::ranges::find(next, credential.user_name, &UserCredential::user_name);
+    if (successor == next.end() || successor->role != credential.role) {
+      names.insert(credential.user_name);
+    }
+  }
+  return names;
+}
+
 }  // namespace slotkv

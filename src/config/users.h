@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -57,5 +58,9 @@ const UserCredential* find_credential(std::span<const UserCredential> credential
 
 // The default user always exists, even if it has no credential and so cannot authenticate.
 bool has_user(std::span<const UserCredential> credentials, std::string_view user_name);
+
+// Returns the users of `previous` that `next` lacks or gives another role.
+std::set<std::string> list_revoked_users(std::span<const UserCredential> previous,
+                                         std::span<const UserCredential> next);
 
 }  // namespace slotkv

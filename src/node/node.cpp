@@ -472,6 +472,25 @@ Duration Node::get_gossip_time(MonotonicTime now) const {
   return components_->gossip.get_clock().get_time(now);
 }
 
+void Node::replace_credentials(const NodeSettings& settings) {
+  const std::set<std::string> revoked_names =
+      list_revoked_users(components_->settings.credentials, settings.credentials);
+  components_->settings.credentials = settings.credentials;
+  components_->settings.cluster_secret = settings.cluster_secret;
+  std::vector<ClientId> revoked_ids;
+  for (const ClientSummary& client : components_->list_clients()) {
+    const Session& session = *client.session;
+    // A proxy's link has authenticated all of its users.
+    if (session.is_link ? !revoked_names.empty()
+                        : session.is_authenticated() && revoked_names.contains(session.user_name)) {
+      revoked_ids.push_back(session.id);
+    }
+  }
+  for (const ClientId id : revoked_ids) {
+    components_->kill_client(id);
+  }
+}
+
 void Node::begin_shutdown() {
   if (is_stopping()) {
     return;

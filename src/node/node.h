@@ -69,6 +69,10 @@ class Node final : public ClientReceiver {
   SleepReasons get_sleep_reasons() const;
   Duration get_gossip_time(MonotonicTime now) const;
 
+  // Adopts the users and the cluster secret of `settings`, and closes the connections of the users
+  // that it removes or gives another role.
+  void replace_credentials(const NodeSettings& settings);
+
   // Starts an orderly stop: a primary transfers leadership, and held replies are resolved.
   void begin_shutdown();
   bool is_stopping() const { return shutdown_deadline_.has_value(); }

@@ -81,6 +81,16 @@ std::jthread start_thread_with_blocked_signals(std::function<void(const std::sto
   return thread;
 }
 
+std::jthread start_hangup_handler(std::function<void()> handler) {
+  return start_thread_with_blocked_signals(
+      [handle = std::move(handler)](const std::stop_token& stop_token) {
+        const std::stop_callback wake_thread(stop_token, [] { ::kill(::getpid(), SIGHUP); });
+        for (wait_for_hangup_signal(); !stop_token.stop_requested(); wait_for_hangup_signal()) {
+          handle();
+        }
+      });
+}
+
 void start_allocator_thread() {
   if (bool is_enabled = true; mallctl != nullptr) {
     mallctl("background_thread", nullptr, nullptr, &is_enabled, sizeof(is_enabled));

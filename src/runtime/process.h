@@ -28,6 +28,8 @@ sigset_t make_signal_set(std::initializer_list<int> signal_numbers);
 // Blocks SIGHUP, which would end the process. Call it before starting threads.
 void block_hangup_signal();
 void wait_for_hangup_signal();
+// Starts a thread that calls `handler` at each SIGHUP, which every thread must block.
+std::jthread start_hangup_handler(std::function<void()> handler);
 
 // For a thread that starts before block_termination_signals, and must never receive SIGTERM.
 std::jthread start_thread_with_blocked_signals(std::function<void(const std::stop_token&)> run);

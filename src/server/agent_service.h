@@ -22,8 +22,12 @@ class AgentService final : private NodeSignals, private PeerReceiver {
   static Result<std::unique_ptr<AgentService>> open_service(const NodeSettings& settings,
                                                             size_t node_count);
 
-  // For start_certificate_reloader.
+  // For reload_certificates.
   const ServerTlsContexts& get_tls_contexts() const { return tls_; }
+  // Any thread may call it.
+  void replace_secrets(const NodeSettings& settings) {
+    agents_.replace_secrets(settings.cluster_secret, settings.accepted_secret);
+  }
   // The calling thread is confined to a few cores meanwhile, so it should start no process.
   void run_until_stopped(const std::stop_token& stop_token);
 

@@ -89,7 +89,7 @@ Status Server::start_serving() {
   SLOTKV_RETURN_IF_ERROR(disk_.start_threads(poller_));
   watchdog_ = start_loop_watchdog(loop_->get_monitor(), [this] { peers_.send_busy_signals(); });
   SLOTKV_RETURN_IF_ERROR(handle_termination_signals(poller_, settings_.pid_file));
-  SLOTKV_RETURN_IF_ERROR(control_.attach_event_loop(poller_));
+  SLOTKV_RETURN_IF_ERROR(control_.attach_event_loop(poller_, *node_, peers_));
   SLOTKV_RETURN_IF_ERROR(peers_.start_listening());
   if (monitoring_) {
     SLOTKV_RETURN_IF_ERROR(monitoring_->attach_event_loop(poller_));
@@ -136,7 +136,7 @@ void Server::deliver_client_events(Node& node, MonotonicTime now) {
   clients_.handle_events(events_, now, node);
   for (const PollEvent& event : events_) {
     if (event.token.source == EventSource::kSignal && event.token.id == kControlEventId) {
-      control_.handle_event(node);
+      control_.handle_event();
     } else if (event.token.source == EventSource::kSignal) {
       log_info("received {}: stopping", get_termination_signal_name());
       node.begin_shutdown();

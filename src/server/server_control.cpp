@@ -10,6 +10,7 @@
 #include "launch/own_command.h"
 #include "launch/server_process.h"
 #include "runtime/agent/agent_socket.h"
+#include "server/credential_files.h"
 #include "util/log.h"
 #include "util/text_file.h"
 #include "wal/file_format.h"
@@ -60,7 +61,9 @@ Status ServerControl::load_requests() {
   return is_absent(get_file_path(kEraseFileName)) ? Status() : erase_data();
 }
 
-Status ServerControl::attach_event_loop(Poller& poller) {
+Status ServerControl::attach_event_loop(Poller& poller, Node& node, PeerTransport& peers) {
+  node_ = &node;
+  peers_ = &peers;
   return poller.add_descriptor(event_, {EventSource::kSignal, kControlEventId}, EPOLLIN | EPOLLET);
 }
 
@@ -97,10 +100,29 @@ Status ServerControl::request_restart(bool should_erase_data) {
   return {};
 }
 
-void ServerControl::handle_event(Node& node) const {
+Status ServerControl::reload_credentials() {
+  NodeSettings settings = settings_;
+  Status status = load_credential_files(settings);
+  if (status) {
+    node_->replace_credentials(settings);
+    peers_->replace_secrets(settings.cluster_secret, settings.accepted_secret);
+  }
+  log_credential_reload(status);
+  return status;
+}
+
+void ServerControl::request_reload() {
+  is_reload_requested_ = true;
+  ::eventfd_write(event_.get(), 1);
+}
+
+void ServerControl::handle_event() {
+  if (is_reload_requested_.exchange(false)) {
+    std::ignore = reload_credentials();  // It logs the result.
+  }
   if (is_restart_requested_) {
     log_info("restarting at an admin's request");
-    node.begin_shutdown();
+    node_->begin_shutdown();
   }
 }
 

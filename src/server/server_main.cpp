@@ -42,10 +42,15 @@ void run_node(const ServerArguments& arguments) {
   ServerControl control(*settings);
   exit_on_error(control.load_requests());
   settings->profile.is_draining = control.get_drain_reason() != DrainReason::kNone;
-  std::jthread certificate_reloader = start_certificate_reloader(*settings, resources->tls);
+  std::jthread reloader = start_hangup_handler([&, tls = resources->tls] {
+    control.request_reload();
+    if (tls.clients.is_enabled()) {
+      reload_certificates(*settings, tls);
+    }
+  });
   Server server(*settings, *std::move(resources), control);
   Status status = server.run_until_stopped();
-  certificate_reloader = {};  // std::exit frees the global state of OpenSSL.
+  reloader = {};  // std::exit frees the global state of OpenSSL.
   if (status && control.should_execute_again() && !restore_termination_signals()) {
     status = execute_own_command();
   }

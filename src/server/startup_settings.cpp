@@ -2,10 +2,8 @@
 
 #include "config/settings_table.h"
 #include "runtime/socket/tcp_socket.h"
-#include "server/users_file.h"
+#include "server/credential_files.h"
 #include "util/config_file.h"
-#include "util/log.h"
-#include "util/text_file.h"
 
 namespace slotkv {
 namespace {
@@ -65,14 +63,7 @@ Result<NodeSettings> load_settings(const ServerArguments& arguments) {
     return make_error("--data-dir is required; see --help");
   }
   derive_default_address(settings);
-  SLOTKV_ASSIGN_OR_RETURN(settings.credentials,
-                          load_user_credentials(settings.password_file, settings.users_file));
-  SLOTKV_ASSIGN_OR_RETURN(settings.cluster_secret, read_secret_file(settings.cluster_secret_file));
-  // Trimming it would separate this node from the running nodes that have the same file.
-  if (trim_secret(settings.cluster_secret) != settings.cluster_secret) {
-    log_warning("the leading or trailing whitespace in {} is part of the cluster secret",
-                settings.cluster_secret_file);
-  }
+  SLOTKV_RETURN_IF_ERROR(load_credential_files(settings));
   SLOTKV_RETURN_IF_ERROR(resolve_bind_host(settings));
   SLOTKV_RETURN_IF_ERROR(validate_settings(settings));
   return settings;

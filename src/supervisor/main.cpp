@@ -5,6 +5,7 @@
 
 #include "launch/own_command.h"
 #include "runtime/process.h"
+#include "server/credential_files.h"
 #include "server/server_main.h"
 #include "supervisor/host_startup.h"
 #include "util/log.h"
@@ -45,7 +46,7 @@ void define_flags(CLI::App& app, AgentOptions& options) {
       ->description("Directory for the agent's socket and shared log (default: DIR/agent)");
   app.footer(
       "SIGTERM stops the nodes and then the agent. SIGUSR2 restarts only the agent. SIGHUP reloads "
-      "the TLS certificates of all.");
+      "the credentials and TLS certificates of all.");
 }
 
 enum class NextStep : uint8_t { kExit, kRestartAgent, kRestartWithNodes };
@@ -80,6 +81,21 @@ void wait_for_restarting_nodes(std::span<const ServerProcess> processes, pid_t f
   }
 }
 
+void reload_files(StartedHost& host) {
+  for (const ServerProcess& process : host.supervisor.list_processes()) {
+    process.send_signal(SIGHUP);
+  }
+  if (host.service->get_tls_contexts().clients.is_enabled()) {
+    reload_certificates(host.settings, host.service->get_tls_contexts());
+  }
+  NodeSettings settings = host.settings;
+  const Status status = load_credential_files(settings);
+  if (status) {
+    host.service->replace_secrets(settings);
+  }
+  log_credential_reload(status);
+}
+
 // Returns the signal that ends the service.
 signalfd_siginfo supervise_host(StartedHost& host, const FileDescriptor& signals) {
   while (true) {
@@ -93,12 +109,7 @@ signalfd_siginfo supervise_host(StartedHost& host, const FileDescriptor& signals
     if (signal_info.ssi_signo != SIGHUP) {
       return signal_info;
     }
-    for (const ServerProcess& process : host.supervisor.list_processes()) {
-      process.send_signal(SIGHUP);
-    }
-    if (host.service->get_tls_contexts().clients.is_enabled()) {
-      reload_certificates(host.settings, host.service->get_tls_contexts());
-    }
+    reload_files(host);
   }
 }
 

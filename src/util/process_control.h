@@ -34,6 +34,8 @@ class ProcessControl {
   // Changes once a new agent has written its nodes' configuration. Empty if no agent runs.
   virtual std::string read_agent_run_id() const = 0;
   virtual Status restart_agent() = 0;
+  // Reads the passwords, users and cluster secrets again. A failure changes none of them.
+  virtual Status reload_credentials() = 0;
 };
 
 }  // namespace slotkv

@@ -73,6 +73,7 @@ class CommandLine {
     define_spare_commands(cluster);
     define_rebalance(cluster);
     define_failover(cluster);
+    define_fix_placement(cluster);
     define_maintenance_commands(cluster);
     define_group_commands(add_command_group(
         cluster, "group", "Keep the slots of multi-slot transactions on one shard"));
@@ -367,6 +368,18 @@ class CommandLine {
     choice.add_option("--from", selector_, "Make another node of its shard the primary")
         ->type_name("ID|HOST:PORT")
         ->each([this](const std::string&) { failover_direction_ = FailoverDirection::kFromNode; });
+  }
+
+  void define_fix_placement(CLI::App& parent) {
+    CLI::App& command = add_seeded_command(
+        parent, "fix-placement", "Exchange members until no shard has two in one zone or host",
+        1800s, [this](auto& cluster) {
+          return run_fix_placement(cluster, new_endpoints_, rebalance_.is_dry_run);
+        });
+    add_parsed_list(command, "nodes", new_endpoints_, parse_endpoint,
+                    "Running servers, empty or replaced, to use besides the spares")
+        ->type_name("HOST:PORT");
+    command.add_flag("--dry-run", rebalance_.is_dry_run, "Print the plan and change nothing");
   }
 
   void define_maintenance_commands(CLI::App& parent) {

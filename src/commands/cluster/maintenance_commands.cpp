@@ -1,4 +1,4 @@
-// The CLUSTER subcommands with which `slotkv cluster drain` and `restart` control a node's process.
+// The commands that control a node's process, as `slotkv cluster drain` and `restart` do.
 
 #include <algorithm>
 #include <array>
@@ -96,6 +96,11 @@ Status restart_node(ServerContext& context) {
 // CLUSTER RESTARTAGENT
 Status restart_host_agent(ServerContext& context) { return context.node.process->restart_agent(); }
 
+// ACL LOAD
+Status load_credentials(ServerContext& context) {
+  return context.node.process->reload_credentials();
+}
+
 // CLUSTER MARKRESTART. The mark ends with the process, so it tells which nodes are left.
 Status mark_for_restart(ServerContext& context) {
   NodeServices& node = context.node;
@@ -144,6 +149,8 @@ void execute_processstate(ServerContext& context, ReplyWriter& reply) {
 
 // clang-format off
 constexpr auto kCommands = std::to_array<CommandSpec>({
+    {"acl|load", 2, execute_process_operation<load_credentials>, {}, kAdminAction,
+     "Reads this node's password, users and cluster secret files again."},
     {"cluster|drain", -2, execute_process_operation<begin_drain>, {}, kAdminAction,
      "Makes this node give up leadership and reads. Arguments: [RESTART]."},
     {"cluster|markrestart", 2, execute_process_operation<mark_for_restart>, {}, kAdminAction,

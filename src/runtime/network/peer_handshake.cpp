@@ -67,15 +67,28 @@ Result<std::string> PeerHandshake::handle_message(std::string_view message) {
   SLOTKV_CHECK(!is_complete_);
   if (!has_remote_hello()) {
     SLOTKV_RETURN_IF_ERROR(accept_hello(message));
+    secret_ = credentials_.cluster_secret;
     return is_dialer_ ? compute_proof(/*is_from_dialer=*/true) : std::string();
   }
-  const std::string expected_proof = compute_proof(/*is_from_dialer=*/!is_dialer_);
-  if (message.size() != expected_proof.size() ||
-      CRYPTO_memcmp(message.data(), expected_proof.data(), message.size()) != 0) {
+  if (!is_dialer_ && !credentials_.accepted_secret.empty() && !is_valid_proof(message)) {
+    secret_ = credentials_.accepted_secret;
+  }
+  if (!is_valid_proof(message)) {
     return make_error("the peer has a different cluster secret");
   }
   is_complete_ = true;
   return is_dialer_ ? std::string() : compute_proof(/*is_from_dialer=*/false);
+}
+
+bool PeerHandshake::is_secret_withdrawn() const {
+  return is_complete_ && secret_ != credentials_.cluster_secret &&
+         secret_ != credentials_.accepted_secret;
+}
+
+bool PeerHandshake::is_valid_proof(std::string_view proof) const {
+  const std::string expected_proof = compute_proof(/*is_from_dialer=*/!is_dialer_);
+  return proof.size() == expected_proof.size() &&
+         CRYPTO_memcmp(proof.data(), expected_proof.data(), proof.size()) == 0;
 }
 
 Status PeerHandshake::accept_hello(std::string_view message) {
@@ -102,9 +115,8 @@ std::string PeerHandshake::compute_proof(bool is_from_dialer) const {
   const std::string transcript =
       encode_value(is_dialer_ ? Transcript{is_from_dialer, local_hello_, remote_hello_}
                               : Transcript{is_from_dialer, remote_hello_, local_hello_});
-  const std::string& secret = credentials_.cluster_secret;
   std::string proof(SHA256_DIGEST_LENGTH, '\0');
-  SLOTKV_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
+  SLOTKV_CHECK(HMAC(EVP_sha256(), secret_.data(), static_cast<int>(secret_.size()),
                     reinterpret_cast<const unsigned char*>(transcript.data()), transcript.size(),
                     reinterpret_cast<unsigned char*>(proof.data()), nullptr) != nullptr);
   return proof;

@@ -16,6 +16,7 @@ struct PeerCredentials {
   Endpoint endpoint;  // The announced peer endpoint.
   std::string cluster_secret;
   FormatVersion format_version = kLatestFormatVersion;  // The latest that the node reads.
+  std::string accepted_secret;  // Unless it is empty, a dialer may prove it instead.
 };
 
 // Returns unpredictable bytes for one handshake.
@@ -42,6 +43,8 @@ class PeerHandshake {
   bool is_dialer() const { return is_dialer_; }
   bool has_remote_hello() const { return !remote_hello_.empty(); }
   bool is_complete() const { return is_complete_; }
+  // Whether the credentials no longer include the secret of this complete handshake.
+  bool is_secret_withdrawn() const;
 
   // These are authentic once the handshake is complete.
   const Endpoint& get_remote_endpoint() const { return remote_endpoint_; }
@@ -51,6 +54,7 @@ class PeerHandshake {
  private:
   Status accept_hello(std::string_view message);
   std::string compute_proof(bool is_from_dialer) const;
+  bool is_valid_proof(std::string_view proof) const;
 
   const PeerCredentials& credentials_;
   bool is_dialer_;
@@ -60,6 +64,7 @@ class PeerHandshake {
   Endpoint remote_endpoint_;
   std::string local_hello_;
   std::string remote_hello_;
+  std::string secret_;  // Selected when the first proof is computed.
 };
 
 }  // namespace slotkv

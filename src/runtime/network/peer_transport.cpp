@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kResolverPollInterval = 2ms;
 // The longest time between two runs of the timers, which also free unused buffers and routes.
 constexpr Duration kSweepInterval = 5s;
+constexpr Duration kWithdrawalInterval = 2s;
 constexpr size_t kMaxUnauthenticatedLinkCount = 512;
 constexpr Duration kBusySignalLifetime = 2s;
 
@@ -29,6 +30,9 @@ void PeerTransport::handle_events(std::span<const PollEvent> events, MonotonicTi
   now_ = now;
   receiver_ = &receiver;
   has_advanced_tls_handshake_ = false;
+  if (has_new_secrets_.load(std::memory_order_relaxed)) [[unlikely]] {
+    adopt_new_secrets();
+  }
   listener_.run_timers(now);
   for (const PollEvent& event : events) {
     if (event.token.source == EventSource::kPeerLink) {
@@ -43,6 +47,7 @@ void PeerTransport::handle_events(std::span<const PollEvent> events, MonotonicTi
   }
   if (now >= timer_time_) {
     timer_time_ = now + kSweepInterval;
+    close_withdrawn_link();
     run_link_timers();
     run_route_timers();
   }
@@ -339,6 +344,37 @@ void PeerTransport::run_busy_timer(LinkEntry& entry) {
   }
   entry.busy_deadline.reset();
   entry.link.set_peer_busy(false);
+}
+
+void PeerTransport::replace_secrets(std::string cluster_secret, std::string accepted_secret) {
+  const std::lock_guard lock(secret_mutex_);
+  new_secrets_ = {std::move(cluster_secret), std::move(accepted_secret)};
+  has_new_secrets_ = true;
+}
+
+void PeerTransport::adopt_new_secrets() {
+  const std::lock_guard lock(secret_mutex_);
+  std::tie(options_.credentials.cluster_secret, options_.credentials.accepted_secret) =
+      new_secrets_;
+  has_new_secrets_ = false;
+  withdrawal_time_ = now_ + kWithdrawalInterval;
+  schedule_timers(withdrawal_time_);
+}
+
+void PeerTransport::close_withdrawn_link() {
+  if (now_ >= withdrawal_time_) {
+    const auto entry = std::ranges::find_if(links_, [](const auto& candidate) {
+      return candidate.second.link.get_handshake().is_secret_withdrawn();
+    });
+    withdrawal_time_ = entry == links_.end() ? MonotonicTime::max() : now_ + kWithdrawalInterval;
+    if (entry != links_.end()) {
+      const Error reason{"its cluster secret was withdrawn"};
+      log_info("closing the link to {}: {}", format_endpoint(entry->second.remote_address),
+               reason.message);
+      fail_link(entry->second, reason);
+    }
+  }
+  schedule_timers(withdrawal_time_);
 }
 
 void PeerTransport::run_link_timers() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <set>
@@ -41,10 +42,13 @@ class PeerTransport final : public PeerSender {
   std::optional<FormatVersion> find_peer_version(const Endpoint& peer) const override;
   // Sends the queued messages, with one system call for each link.
   void flush_messages();
-  // Sends an empty frame on each replication link, except one that the event loop is using. It is
-  // the only function that another thread may call, and the only source of empty messages on that
+  // Sends an empty frame on each replication link, except one that the event loop is using. Any
+  // thread may call it. It is the only source of empty messages on that
   // channel.
   void send_busy_signals();
+  // Replaces those of PeerCredentials. Links of other secrets are then closed one by one, so that
+  // no shard loses two at once. Any thread may call it.
+  void replace_secrets(std::string cluster_secret, std::string accepted_secret);
   MonotonicTime get_next_wakeup() const;
 
   size_t count_links() const { return links_.size(); }
@@ -98,6 +102,8 @@ class PeerTransport final : public PeerSender {
 
   void schedule_timers(MonotonicTime time) { timer_time_ = std::min(timer_time_, time); }
   void run_busy_timer(LinkEntry& entry);
+  void adopt_new_secrets();
+  void close_withdrawn_link();
   void run_link_timers();
   void run_route_timers();
 
@@ -115,6 +121,11 @@ class PeerTransport final : public PeerSender {
   // change the list, so a stalled loop does not delay send_busy_signals.
   std::mutex signal_mutex_;
   std::vector<PeerLink*> signal_links_;
+
+  std::mutex secret_mutex_;
+  std::pair<std::string, std::string> new_secrets_;  // The arguments of replace_secrets.
+  std::atomic<bool> has_new_secrets_ = false;
+  MonotonicTime withdrawal_time_ = MonotonicTime::max();
 
   std::array<std::map<Endpoint, Route>, kPeerChannelCount> routes_;
   std::map<uint64_t, LinkEntry> links_;

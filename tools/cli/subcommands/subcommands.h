@@ -66,6 +66,8 @@ Status run_replace_node(ClusterClient& cluster, const ReplaceNodeOptions& option
 Status run_add_spare(ClusterClient& cluster, std::span<const Endpoint> endpoints);
 Status run_list_spares(ClusterClient& cluster);
 Status run_remove_spare(ClusterClient& cluster, std::span<const Endpoint> endpoints);
+Status run_fix_placement(ClusterClient& cluster, std::span<const Endpoint> endpoints,
+                         bool is_dry_run);
 
 enum class FailoverDirection : uint8_t { kToNode, kFromNode };
 
