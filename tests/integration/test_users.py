@@ -17,7 +17,7 @@ ROLES = {"ops": "admin", "shop": "application", "reports": "read-only", "exporte
 INSPECTING_COMMANDS = {
     *("acl|list", "acl|users", "client|list", "cluster|getslotmigrations", "config|get"),
     *("cluster|getgroups", "import|list", "import|status", "latency|histogram", "latency|latest"),
-    *("slowlog|get", "slowlog|len"),
+    *("slowlog|get", "slowlog|len", "cluster|processstate"),
 }
 
 
