@@ -13,6 +13,7 @@ constexpr std::string_view kMapRecordName = "topology/map";
 
 constexpr Duration kPublishInterval = 10ms;
 constexpr Duration kMinDownSilence = 250ms;
+constexpr Duration kMaxFirstRecordDelay = 1s;
 constexpr Duration kMinStoreInterval = 2s;
 // Both the map's size and its rate of change grow with the cluster. Only the list of nodes must be
 // stored promptly, since a restarted node gets everything else from them.
@@ -122,7 +123,7 @@ void TopologyPublisher::publish_changes(MonotonicTime now) {
     publish_retirement();
   }
   if (role == ServingRole::kPrimary) {
-    publish_members();
+    publish_members(now);
     store_map(now);
   }
 }
@@ -163,7 +164,17 @@ void TopologyPublisher::report_withdrawals(const ShardRecord& record) {
   }
 }
 
-void TopologyPublisher::publish_members() {
+// Every record reaches every node, so a new shard publishes one, and not one per joining member.
+bool TopologyPublisher::should_delay_record(const ShardRecord& record, MonotonicTime now) {
+  const ShardRecord* planned = cluster_map_.find_shard(record.id);
+  if (planned == nullptr || planned->term != 0) {
+    return false;
+  }
+  first_record_deadline_ = std::min(first_record_deadline_, now + kMaxFirstRecordDelay);
+  return now < first_record_deadline_ && !std::ranges::all_of(record.nodes, &NodeRecord::is_up);
+}
+
+void TopologyPublisher::publish_members(MonotonicTime now) {
   ShardRecord record{.id = log_.get_shard_id(),
                      .term = log_.get_term().value,
                      .sequence = published_record_.sequence + 1,
@@ -175,7 +186,8 @@ void TopologyPublisher::publish_members() {
   const bool has_changed = record.term != published_record_.term ||
                            record.nodes != published_record_.nodes ||
                            record.is_primary_movable != published_record_.is_primary_movable;
-  if (has_changed && record.find_node(record.primary_id) != nullptr) {
+  if (has_changed && record.find_node(record.primary_id) != nullptr &&
+      !should_delay_record(record, now)) {
     report_withdrawals(record);
     cluster_map_.merge_shard(record);
     published_record_ = std::move(record);

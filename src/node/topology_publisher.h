@@ -52,7 +52,8 @@ class TopologyPublisher {
   void merge_stored_map(std::string_view encoded_map);
   NodeRecord make_node_record(const MemberProgress& progress) const;
   void report_withdrawals(const ShardRecord& record);
-  void publish_members();
+  bool should_delay_record(const ShardRecord& record, MonotonicTime now);
+  void publish_members(MonotonicTime now);
   void publish_retirement();
   bool has_unstored_shard() const;
   void store_map(MonotonicTime now);
@@ -67,6 +68,7 @@ class TopologyPublisher {
   std::optional<uint64_t> checked_map_version_;
   ShardRecord published_record_;
   MonotonicTime next_publish_time_;
+  MonotonicTime first_record_deadline_ = MonotonicTime::max();
   StoredMap stored_map_;
 };
 

@@ -1,9 +1,5 @@
 #include "server/server_tls.h"
 
-#include <unistd.h>
-
-#include <csignal>
-
 #include "runtime/process.h"
 #include "util/log.h"
 
@@ -51,22 +47,8 @@ Result<ServerTlsContexts> load_tls_contexts(const NodeSettings& settings) {
   return contexts;
 }
 
-std::jthread start_certificate_reloader(const NodeSettings& settings,
-                                        const ServerTlsContexts& contexts) {
-  if (!contexts.clients.is_enabled()) {
-    return {};
-  }
-  return start_certificate_reloader([=] { return replace_certificates(settings, contexts); });
-}
-
 std::jthread start_certificate_reloader(std::function<Status()> reload_files) {
-  return start_thread_with_blocked_signals(
-      [reload = std::move(reload_files)](const std::stop_token& stop_token) {
-        const std::stop_callback wake_thread(stop_token, [] { ::kill(::getpid(), SIGHUP); });
-        for (wait_for_hangup_signal(); !stop_token.stop_requested(); wait_for_hangup_signal()) {
-          log_reload(reload());
-        }
-      });
+  return start_hangup_handler([reload = std::move(reload_files)] { log_reload(reload()); });
 }
 
 }  // namespace slotkv

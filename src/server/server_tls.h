@@ -21,11 +21,7 @@ Result<ServerTlsContexts> load_tls_contexts(const NodeSettings& settings);
 // it logs the error and changes nothing.
 void reload_certificates(const NodeSettings& settings, const ServerTlsContexts& contexts);
 
-// Starts a thread that calls reload_certificates at each SIGHUP, unless TLS is disabled. Every
-// thread of the process must block SIGHUP.
-std::jthread start_certificate_reloader(const NodeSettings& settings,
-                                        const ServerTlsContexts& contexts);
-// The same with any `reload_files`.
+// Starts a thread that calls `reload_files` at each SIGHUP, and logs the result.
 std::jthread start_certificate_reloader(std::function<Status()> reload_files);
 
 }  // namespace slotkv

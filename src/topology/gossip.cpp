@@ -88,6 +88,12 @@ std::vector<Endpoint> select_neighbors(const ClusterMap& map, NodeId local_node_
   return neighbors;
 }
 
+bool is_cluster_forming(const ClusterMap& map) {
+  return 2 * std::ranges::count(map.get_shards(), 0,
+                                [](const auto& entry) { return entry.second.term; }) >
+         std::ssize(map.get_shards());
+}
+
 }  // namespace
 
 std::optional<GossipMessage> Gossip::handle_message(const Endpoint& sender,
@@ -124,6 +130,9 @@ void Gossip::flush_output(NodeId local_node_id, MonotonicTime now) {
     map_.take_changes();
     for (const Neighbor& neighbor : neighbors_) {
       send_digest_and_time(neighbor, now);
+      if (is_cluster_forming(map_)) {
+        break;  // Every exchange would then carry most of the map, in both directions.
+      }
     }
     push_count_ = digest_count_ = random_();
     next_digest_time_ = now + Duration(1 + random_.draw_below(kGossipDigestInterval.count()));

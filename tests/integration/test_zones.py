@@ -40,9 +40,12 @@ def test_uneven_zones_give_only_shards_that_survive_the_loss_of_one(start_cluste
     cluster = start_cluster(0)
     nodes = start_nodes(cluster, "bbccaaaaa")
     addresses = [node.address for node in nodes]
-    assert "3 nodes join no shard" in run_program("slotkv", "cluster", "create", *addresses).stderr
+    assert "3 nodes become spares" in run_program("slotkv", "cluster", "create", *addresses).stderr
     run_program("slotkv", "cluster", "create", *addresses)
     assert list_shard_zones(cluster) == ["abc", "abc"]
+    assert get_status(cluster)["spare_count"] == 3
+    assert "Restarted 9 nodes" in run_operation(cluster, "restart", "--client-timeout", 0).stdout
+    assert get_status(cluster)["spare_count"] == 3
     new_addresses = [node.address for node in start_nodes(cluster, "aab")]
     for arguments in (
         ["add-shard", *new_addresses],
@@ -75,7 +78,9 @@ def test_fix_placement_repairs_two_shards_with_one_free_node(cluster):
     [free_node] = start_nodes(cluster, "a")
     run_operation(cluster, "fix-placement", "--dry-run", free_node.address)
     assert list_shard_zones(cluster) == ["aab", "bcc"]
-    run_operation(cluster, "fix-placement", free_node.address)
+    run_operation(cluster, "add-spare", free_node.address)
+    run_operation(cluster, "fix-placement")
+    assert get_status(cluster)["spare_count"] == 1
     assert_healthy(cluster)
     assert list_shard_zones(cluster) == ["abc", "abc"]
     assert [cluster.execute("GET", key) for key in ("a", "b")] == ["value", "value"]

@@ -209,6 +209,8 @@ void Machine::submit_request(DiskRequest request) {
   }
 }
 
+ProcessUsage Machine::read_process_usage() { return {.agent = process_->agent->get_statistics()}; }
+
 // By default an iteration takes no simulated time, but some of its steps are reported as slow.
 MonotonicTime Machine::read_time() {
   const bool is_slow = request_duration_ == Duration{} && world_.get_random().draw_boolean(0.05);

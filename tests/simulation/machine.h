@@ -138,7 +138,7 @@ class Machine final : public SocketServer,
                   std::span<const std::string_view> parts) override;
   std::optional<FormatVersion> find_peer_version(const Endpoint& peer) const override;
   void submit_request(DiskRequest request) override;
-  ProcessUsage read_process_usage() override { return {}; }
+  ProcessUsage read_process_usage() override;
   MonotonicTime read_time() override;
   ClockReading read_clocks() override { return clock_.read_clocks(); }
   std::span<const DiskCompletion> take_disk_completions() override;

@@ -73,6 +73,17 @@ TEST_P(HostAgentTest, StalledSharedLogOfThePrimaryCausesNoFailover) {
   EXPECT_LT(measure_write([] {}), 400ms + kMaxWriteLatency);
 }
 
+TEST_P(HostAgentTest, NodeReportsAStalledSharedLogUntilItsWriteCompletes) {
+  const auto has_log_failed = [&] {
+    return primary.get_services().control.read_process_usage().agent.has_log_failed;
+  };
+  ASSERT_FALSE(has_log_failed());
+  hosts[0].stall_disk(2s);
+  measure_write([] {});
+  EXPECT_TRUE(has_log_failed());
+  EXPECT_TRUE(world.run_until([&] { return !has_log_failed(); }, 5s));
+}
+
 TEST_P(HostAgentTest, CutAgentLinksCauseNoFailover) {
   hosts[0].cut_link_for(hosts[1], 5s);
   hosts[2].cut_link_for(hosts[0], 5s);

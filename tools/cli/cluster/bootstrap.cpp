@@ -53,6 +53,10 @@ Result<std::vector<NodeRecord>> make_node_records(std::span<const NodeState> nod
       return make_error("{} already belongs to shard {}; a new node needs an empty data directory",
                         format_address(node.address), abbreviate_id(node.shard_id));
     }
+    if (node.cluster_id) {
+      return make_error("{} is a spare; run 'slotkv cluster remove-spare' first",
+                        format_address(node.address));
+    }
     if (node.format_version != nodes.front().format_version) {
       return make_error(
           "{} has format version {} and {} has {}; new nodes must run the same release",
@@ -68,6 +72,18 @@ Result<std::vector<NodeRecord>> make_node_records(std::span<const NodeState> nod
         nodes.size(), kNodesPerShard, kNodesPerShard - 1);
   }
   return records;
+}
+
+std::vector<Endpoint> list_surplus_endpoints(const ClusterMap& map,
+                                             std::span<const NodeState> nodes) {
+  std::set<Endpoint> endpoints;
+  for (const NodeState& node : nodes) {
+    endpoints.insert(node.address.get_client_endpoint());
+  }
+  for (const Endpoint& member : list_endpoints(map)) {
+    endpoints.erase(member);
+  }
+  return {endpoints.begin(), endpoints.end()};
 }
 
 Random make_id_generator() {

@@ -18,6 +18,10 @@ Result<std::vector<NodeState>> fetch_distinct_nodes(ClusterClient& cluster,
 // Fails unless `nodes` are unconfigured and form whole shards.
 Result<std::vector<NodeRecord>> make_node_records(std::span<const NodeState> nodes);
 
+// Those of `nodes` that are in no shard of `map`.
+std::vector<Endpoint> list_surplus_endpoints(const ClusterMap& map,
+                                             std::span<const NodeState> nodes);
+
 // A generator for new IDs, seeded by the operating system.
 Random make_id_generator();
 

@@ -76,6 +76,11 @@ ClusterSummary summarize_cluster(const ClusterSnapshot& snapshot) {
   for (const auto& [id, shard] : snapshot.map.get_shards()) {
     summarize_shard(snapshot, shard, summary);
   }
+  for (const NodeRecord& spare : snapshot.running_spares) {
+    for (NodeCounts* counts : select_counts(summary, spare)) {
+      ++counts->spare_count;
+    }
+  }
   if (summary.zones.size() == 1) {
     summary.zones.erase("");
   }

@@ -189,6 +189,22 @@ ClusterSnapshot fetch_snapshot(ClusterClient& cluster) {
   return snapshot;
 }
 
+std::vector<NodeRecord> fetch_running_spares(ClusterClient& cluster) {
+  std::vector<Endpoint> endpoints;
+  for (const auto& [id, spare] : cluster.get_map().get_spares()) {
+    if (!spare.claimant_id) {
+      endpoints.push_back(spare.node.address.get_client_endpoint());
+    }
+  }
+  std::vector<NodeRecord> spares;
+  for (const Result<NodeState>& state : cluster.fetch_node_states(endpoints)) {
+    if (state && !state->shard_id && state->cluster_id == cluster.get_map().get_cluster_id()) {
+      spares.push_back({.id = state->id, .address = state->address, .profile = state->profile});
+    }
+  }
+  return spares;
+}
+
 std::vector<std::string> find_problems(const ClusterSnapshot& snapshot,
                                        const ClusterSnapshot* earlier) {
   Problems problems = find_topology_problems(snapshot, earlier);
@@ -211,6 +227,13 @@ std::vector<std::string> find_warnings(const ClusterSnapshot& snapshot) {
     if (state && state->is_agent_missing) {
       warnings.push_back(format_text("{} is not attached to the agent of its agent-dir",
                                      format_address(state->address)));
+    }
+  }
+  for (const auto& [id, spare] : snapshot.map.get_spares()) {
+    if (!spare.claimant_id && std::ranges::count(snapshot.running_spares, spare.node.address,
+                                                 &NodeRecord::address) == 0) {
+      warnings.push_back(
+          format_text("the spare {} is down or was emptied", format_address(spare.node.address)));
     }
   }
   return warnings;

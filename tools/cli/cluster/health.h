@@ -12,6 +12,7 @@ namespace slotkv::cli {
 struct ClusterSnapshot {
   ClusterMap map;
   std::map<NodeId, Result<NodeState>> states;
+  std::vector<NodeRecord> running_spares;  // Only `status` and `check` fetch them.
 
   // Null if the node did not answer.
   const NodeState* find_state(NodeId id) const;
@@ -19,6 +20,8 @@ struct ClusterSnapshot {
 
 // Uses the client's present map.
 ClusterSnapshot fetch_snapshot(ClusterClient& cluster);
+// Returns the spares that answer, and that no shard has claimed.
+std::vector<NodeRecord> fetch_running_spares(ClusterClient& cluster);
 
 // Empty if every slot is served, every shard has three serving voters, all nodes agree, and no
 // node reports a problem with its disk, clocks, replicas or transfers.
@@ -28,7 +31,7 @@ ClusterSnapshot fetch_snapshot(ClusterClient& cluster);
 std::vector<std::string> find_problems(const ClusterSnapshot& snapshot,
                                        const ClusterSnapshot* earlier = nullptr);
 
-// What needs no action yet: missing agents, and unequal memory limits within a shard.
+// What needs no action yet: missing agents and spares, and unequal memory limits within a shard.
 std::vector<std::string> find_warnings(const ClusterSnapshot& snapshot);
 
 // Fails if a member accepts connections but has not reported its state, as a process does that is

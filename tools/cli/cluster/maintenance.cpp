@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "cli/cluster/health.h"
 #include "cli/console.h"
 #include "cli/retry.h"
 #include "placement/maintenance_rule.h"
@@ -128,9 +129,13 @@ Status run_on_nodes(ClusterClient& cluster, std::span<const NodeRecord> nodes,
   return {};
 }
 
-Result<std::vector<NodeRecord>> select_host_nodes(const ClusterMap& map,
+Result<std::vector<NodeRecord>> select_host_nodes(ClusterClient& cluster,
                                                   std::string_view selector) {
-  std::vector<NodeRecord> nodes = map.list_members();
+  std::vector<NodeRecord> nodes = cluster.get_map().list_members();
+  std::ranges::move(fetch_running_spares(cluster), std::back_inserter(nodes));
+  if (selector.empty()) {
+    return nodes;
+  }
   const auto named_node = std::ranges::find(
       nodes, selector, [](const NodeRecord& node) { return format_address(node.address); });
   const std::string host(named_node != nodes.end() ? named_node->get_host() : selector);

@@ -31,8 +31,10 @@ Result<std::vector<ProcessState>> fetch_process_states(ClusterClient& cluster,
 Status run_on_nodes(ClusterClient& cluster, std::span<const NodeRecord> nodes,
                     const client::Command& command);
 
-// `selector` is a host ID, an announced host, or the HOST:PORT of one of the host's nodes.
-Result<std::vector<NodeRecord>> select_host_nodes(const ClusterMap& map, std::string_view selector);
+// Returns a host's members and running spares. `selector` is a host ID, an announced host, or the
+// HOST:PORT of one of the host's nodes. An empty one selects all hosts.
+Result<std::vector<NodeRecord>> select_host_nodes(ClusterClient& cluster,
+                                                  std::string_view selector);
 
 // Repeats `check` for a few seconds, or up to the timeout while it finds a node that is loading.
 // A failed node thus refuses an operation soon, instead of delaying it.

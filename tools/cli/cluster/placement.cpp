@@ -79,7 +79,7 @@ Result<std::vector<NodeRecord>> select_members(std::vector<NodeRecord> nodes, co
   }
   if (!surplus_indexes.empty()) {
     print_warning(
-        "the zones have unequal node counts. {} nodes join no shard, so that each of the {} "
+        "the zones have unequal node counts. {} nodes become spares, so that each of the {} "
         "shards has three zones. {} would use all nodes",
         surplus_indexes.size(), members.size() / kNodesPerShard, kAllowUnsafeFlag);
   }

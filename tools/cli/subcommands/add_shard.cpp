@@ -35,6 +35,9 @@ Result<ClusterMap> extend_map(ClusterMap map, std::vector<NodeState> nodes,
     member_count +=
         std::erase_if(nodes, [&](const NodeState& node) { return has_member(entry.second, node); });
   }
+  std::erase_if(nodes, [&](const NodeState& node) {
+    return member_count > 0 && map.find_spare_at(node.address) != nullptr;
+  });
   if (nodes.empty()) {
     return map;
   }
@@ -82,6 +85,9 @@ Status run_add_shard(ClusterClient& cluster, const std::vector<Endpoint>& endpoi
   for (const ShardId id : shard_ids) {
     SLOTKV_RETURN_IF_ERROR(wait_until_shard_healthy(cluster, id));
     print_line("Shard {} is part of the cluster.", abbreviate_id(id));
+  }
+  if (const std::vector<Endpoint> surplus = list_surplus_endpoints(map, nodes); !surplus.empty()) {
+    SLOTKV_RETURN_IF_ERROR(run_add_spare(cluster, surplus));
   }
   print_line("Run 'slotkv cluster rebalance' to move slots to new shards.");
   return {};

@@ -27,6 +27,7 @@ Status run_check(ClusterClient& cluster, PlacementPolicy policy, bool is_verbose
   if (policy == PlacementPolicy::kSafe) {
     std::ranges::move(inspect_placement(snapshot.map).problems, std::back_inserter(problems));
   }
+  snapshot.running_spares = fetch_running_spares(cluster);
   print_lines(format_summary(snapshot, is_verbose));
   print_lines(format_health(snapshot, problems, is_verbose));
   if (!problems.empty()) {

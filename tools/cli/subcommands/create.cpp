@@ -10,12 +10,8 @@ namespace {
 
 // Distinguishes an interrupted creation of this cluster from nodes of another one.
 Status check_same_nodes(const ClusterMap& map, const std::vector<NodeState>& nodes) {
-  std::set<Endpoint> endpoints;
-  for (const NodeState& node : nodes) {
-    endpoints.insert(node.address.get_client_endpoint());
-  }
-  const bool has_same_nodes = std::ranges::all_of(
-      list_endpoints(map), [&](const Endpoint& member) { return endpoints.contains(member); });
+  const bool has_same_nodes =
+      list_endpoints(map).size() + list_surplus_endpoints(map, nodes).size() == nodes.size();
   for (const NodeState& node : nodes) {
     if (node.shard_id && (!has_same_nodes || map.find_shard(node.shard_id) == nullptr)) {
       return make_error(
@@ -56,6 +52,9 @@ Status run_create(ClusterClient& cluster, const std::vector<Endpoint>& endpoints
   SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, map, nodes, reserved_slots));
   SLOTKV_RETURN_IF_ERROR(wait_for_map(cluster, endpoints));
   SLOTKV_RETURN_IF_ERROR(wait_until_formed(cluster));
+  if (const std::vector<Endpoint> surplus = list_surplus_endpoints(map, nodes); !surplus.empty()) {
+    SLOTKV_RETURN_IF_ERROR(run_add_spare(cluster, surplus));
+  }
   return run_status(cluster, /*is_json=*/false, /*is_verbose=*/false);
 }
 

@@ -37,7 +37,7 @@ Status drain_host(ClusterClient& cluster, std::vector<NodeRecord> nodes, Duratio
 
 Status run_drain(ClusterClient& cluster, const MaintenanceOptions& options) {
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeRecord> nodes,
-                          select_host_nodes(cluster.get_map(), options.host));
+                          select_host_nodes(cluster, options.host));
   if (const Status status = drain_host(cluster, nodes, options.get_client_timeout()); !status) {
     return make_error("cannot drain host {}: {}", options.host, status.get_error().message);
   }
@@ -48,7 +48,7 @@ Status run_drain(ClusterClient& cluster, const MaintenanceOptions& options) {
 
 Status run_undrain(ClusterClient& cluster, const MaintenanceOptions& options) {
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeRecord> nodes,
-                          select_host_nodes(cluster.get_map(), options.host));
+                          select_host_nodes(cluster, options.host));
   SLOTKV_RETURN_IF_ERROR(wait_for_precondition(
       cluster, [&] { return undrain_nodes(cluster, nodes, DrainReason::kOperator); }));
   SLOTKV_RETURN_IF_ERROR(wait_until_balanced(cluster, nodes));

@@ -19,7 +19,8 @@ Status erase_node(ClusterClient& cluster, const NodeRecord& node) {
   return restart_processes(cluster, states, /*should_erase_data=*/true);
 }
 
-// Omits the nodes that an interrupted run has made members, and empties the one that it replaced.
+// Omits spares and the nodes that an interrupted run has made members, and empties the one that it
+// replaced.
 Result<std::vector<NodeRecord>> list_free_nodes(ClusterClient& cluster,
                                                 std::span<const Endpoint> endpoints,
                                                 bool is_dry_run) {
@@ -30,7 +31,8 @@ Result<std::vector<NodeRecord>> list_free_nodes(ClusterClient& cluster,
     if (state.cluster_id && state.cluster_id != cluster.get_map().get_cluster_id()) {
       return make_error("{} belongs to another cluster", format_address(state.address));
     }
-    if (cluster.get_map().find_shard_of_node(state.id) == nullptr) {
+    if (cluster.get_map().find_shard_of_node(state.id) == nullptr &&
+        (state.shard_id || !state.cluster_id)) {
       nodes.push_back({.id = state.id, .address = state.address, .profile = state.profile});
       SLOTKV_RETURN_IF_ERROR(state.shard_id && !is_dry_run ? erase_node(cluster, nodes.back())
                                                            : Status());
@@ -61,6 +63,8 @@ Status run_fix_placement(ClusterClient& cluster, std::span<const Endpoint> endpo
   SLOTKV_RETURN_IF_ERROR(wait_for_precondition(cluster, [&] { return check_health(cluster); }));
   SLOTKV_ASSIGN_OR_RETURN(std::vector<NodeRecord> free_nodes,
                           list_free_nodes(cluster, endpoints, is_dry_run));
+  const std::vector<NodeRecord> spares = fetch_running_spares(cluster);
+  free_nodes.insert(free_nodes.end(), spares.begin(), spares.end());
   ClusterMap planned_map = cluster.get_map();
   while (!inspect_placement(planned_map).problems.empty()) {
     const std::optional<PlacementMove> move = plan_placement_move(planned_map, free_nodes);
@@ -74,6 +78,12 @@ Status run_fix_placement(ClusterClient& cluster, std::span<const Endpoint> endpo
                describe_node(move->new_member), describe_node(move->old_member));
     SLOTKV_RETURN_IF_ERROR(is_dry_run ? Status() : run_move(cluster, *move));
     apply_placement_move(*move, planned_map, free_nodes);
+    // The replaced node has the index of its successor, so the cluster keeps its number of spares.
+    if (!is_dry_run &&
+        std::ranges::count(std::span(free_nodes).last(spares.size()), move->old_member) > 0) {
+      SLOTKV_RETURN_IF_ERROR(
+          run_add_spare(cluster, {{move->old_member.address.get_client_endpoint()}}));
+    }
   }
   print_line("Every shard {} placed safely.", is_dry_run ? "would be" : "is");
   return {};

@@ -30,6 +30,10 @@ size_t count_voters(const ClusterMap& map, ShardId shard_id) {
 Status check_new_node(const ClusterMap& map, const Replacement& plan,
                       const Result<SelectedNode>& new_member) {
   const std::string address = format_address(plan.new_node.address);
+  if (const NodeState& node = plan.new_node;
+      !node.shard_id && node.cluster_id && node.cluster_id != map.get_cluster_id()) {
+    return make_error("{} is a spare of another cluster", address);
+  }
   const ShardId present_shard_id = new_member ? new_member->shard_id : plan.new_node.shard_id;
   if ((present_shard_id && present_shard_id != plan.shard_id) ||
       is_node_discarded(map, plan.new_node) ||

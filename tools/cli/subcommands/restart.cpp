@@ -111,10 +111,7 @@ Result<NodeList> prepare_restart(ClusterClient& cluster, const NodeList& nodes, 
 }  // namespace
 
 Status run_restart(ClusterClient& cluster, const MaintenanceOptions& options) {
-  NodeList nodes = cluster.get_map().list_members();
-  if (!options.host.empty()) {
-    SLOTKV_ASSIGN_OR_RETURN(nodes, select_host_nodes(cluster.get_map(), options.host));
-  }
+  SLOTKV_ASSIGN_OR_RETURN(const NodeList nodes, select_host_nodes(cluster, options.host));
   const Result<NodeList> remaining_nodes = prepare_restart(cluster, nodes, options.restarts_all);
   if (!remaining_nodes) {
     return make_error("cannot restart safely: {}", remaining_nodes.get_error().message);

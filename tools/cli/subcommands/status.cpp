@@ -139,7 +139,8 @@ void print_shard(const ClusterSnapshot& snapshot, const ShardRow& row) {
 }  // namespace
 
 Status run_status(ClusterClient& cluster, bool is_json, bool is_verbose) {
-  const ClusterSnapshot snapshot = fetch_snapshot(cluster);
+  ClusterSnapshot snapshot = fetch_snapshot(cluster);
+  snapshot.running_spares = fetch_running_spares(cluster);
   std::vector<std::string> problems = find_problems(snapshot);
   std::ranges::move(inspect_placement(snapshot.map).problems, std::back_inserter(problems));
   if (is_json) {
