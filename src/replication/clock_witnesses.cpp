@@ -45,10 +45,19 @@ ClockWitnesses::Member& ClockWitnesses::record_sample(const ClockSample& sample,
                                                       std::optional<Duration> known_time) {
   const auto position = std::ranges::find(members_, sample.member_id, get_member_id);
   Member& member = position == members_.end() ? members_.emplace_back() : *position;
-  if (member.sample_time && member.sample.origin_id == sample.origin_id &&
-      (sample.is_synchronized || !known_time)) {
-    const Duration elapsed = sample.report.monotonic_time - member.sample.report.monotonic_time;
-    member.sample_time = *member.sample_time + TimeInterval{elapsed, elapsed};
+  std::optional<TimeInterval> counted_time;
+  if (member.sample_time && member.sample.origin_id == sample.origin_id) {
+    Duration elapsed = sample.report.monotonic_time - member.sample.report.monotonic_time;
+    if (!sample.is_synchronized && known_time) {
+      // Only its wall clock counts a suspension.
+      elapsed = std::max<Duration>(elapsed, sample.wall_time - member.sample.wall_time);
+    }
+    counted_time = *member.sample_time + TimeInterval{elapsed, elapsed};
+  }
+  // After a gap its clocks may have jumped ahead, but they still witness against a fast leader.
+  if (counted_time &&
+      (sample.is_synchronized || !known_time || counted_time->latest <= *known_time)) {
+    member.sample_time = counted_time;
   } else if (known_time) {
     member.sample_time =
         TimeInterval{*known_time, *known_time} - sample.get_age(sample.receive_time);

@@ -224,6 +224,21 @@ TEST_F(ShardClockInputTest, DelayedSampleDoesNotEndADispute) {
   }
 }
 
+TEST_F(ShardClockInputTest, UnsynchronizedMemberWitnessesAgainstAFastLeader) {
+  clock.begin_leading();
+  ClockSample sample = make_sample(1);
+  sample.is_synchronized = false;
+  for (int count = 0; count < 50; ++count) {
+    advance_clocks(30ms);
+    sample.wall_time += 20ms;
+    sample.report.monotonic_time += 20ms;
+    sample.request_time = sample.receive_time = now.monotonic;
+    clock.record_sample(sample);
+  }
+  ASSERT_TRUE(clock.is_confirmed());
+  EXPECT_NEAR((clock.get_time() - sample.wall_time).count(), 0, 25);
+}
+
 TEST_F(ShardClockInputTest, FollowerDoesNotWitnessTheLeadersExtrapolation) {
   clock.follow_leader(now.wall, ClockEcho{now, now.wall});
   clock.follow_leader(now.wall + 80ms, std::nullopt);
