@@ -386,18 +386,29 @@ void LinkServer::push_changed_buckets(Link& link) {
   push_delta(link, map_.export_buckets(buckets), /*is_complete=*/previous.get_root() == 0);
 }
 
+// Sends all slots of each owner. A proxy that knew only a part of a handoff would send requests for
+// one shard to two, and so reorder them.
 void LinkServer::push_slot_owners(Link& link, const SlotSet& slots) {
   MapDelta delta;
   std::set<ShardId> owners;
   for (const Slot slot : slots.list_slots()) {
-    const SlotAssignment assignment = map_.get_assignment(slot);
-    const ShardRecord* owner = map_.find_shard(assignment.owner);
-    if (owner == nullptr) {
-      continue;
-    }
-    delta.assignments.push_back({{slot, slot}, assignment});
-    if (owners.insert(owner->id).second) {
+    const ShardRecord* owner = map_.find_shard(map_.get_assignment(slot).owner);
+    if (owner != nullptr && std::exchange(link.pushed_map_versions[owner->id],
+                                          map_.get_version()) != map_.get_version()) {
+      owners.insert(owner->id);
       delta.shards.push_back(*owner);
+    }
+  }
+  if (owners.empty()) {
+    return;
+  }
+  for (size_t first = 0, end = 0; first < kSlotCount; first = end) {
+    const SlotAssignment assignment = map_.get_assignment(make_slot(first));
+    while (end < kSlotCount && map_.get_assignment(make_slot(end)) == assignment) {
+      ++end;
+    }
+    if (owners.contains(assignment.owner)) {
+      delta.assignments.push_back({{make_slot(first), make_slot(end - 1)}, assignment});
     }
   }
   push_delta(link, std::move(delta));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -76,7 +77,8 @@ class LinkServer final : public ClientIo {
     std::vector<Stream> streams;
     std::vector<uint16_t> blocked_stream_indexes;  // They wait for room in `channel`.
     std::vector<User> users;
-    std::optional<MapDigest> subscribed_digest;  // Of the map as it was last pushed.
+    std::optional<MapDigest> subscribed_digest;       // Of the map as it was last pushed.
+    std::map<ShardId, uint64_t> pushed_map_versions;  // At which each owner's slots were sent.
   };
   struct StreamAddress {
     Link& link;

@@ -34,6 +34,7 @@ struct RequestRoute {
   std::vector<Slot> other_slots;  // Of further keys.
   bool may_write = false;
   bool reads_keys = false;
+  bool has_script = false;
   bool allows_replica = false;
   bool is_expensive = false;  // A late reply does not show that the node is slow.
 
@@ -53,6 +54,7 @@ struct RequestRoute {
     may_write |= command.is_write() || command.is_publication() ||
                  (runs_script && !command.flags.is_read_only_script);
     reads_keys |= !request.keys.empty() || command.flags.is_keyspace_wide;
+    has_script |= runs_script;
     is_expensive |= runs_script || (command.flags.reads_all_keys && !command.flags.is_fast);
   }
 };
@@ -72,6 +74,8 @@ struct PendingRequest {
   bool has_missed_script = false;
   bool discards_reply = false;
   bool ends_watch = false;
+  // Its keys name no shard or several, so only running alone keeps its order.
+  bool is_exclusive = false;
 
   // Its bytes stay in the client's input, unless it has `generated_bytes`.
   uint64_t input_offset = 0;

@@ -248,7 +248,9 @@ void ProxyClient::run_exec(size_t request_bytes, ReplyWriter& reply) {
           "CROSSSLOT A transaction covers one shard, so its keyspace-wide commands need another "
           "command with a key");
     }
-    route.slot = make_slot(proxy_.random.draw_below(kSlotCount));
+    if (!route.has_script) {
+      route.slot = make_slot(proxy_.random.draw_below(kSlotCount));
+    }
   }
   connection_.session.transaction.reset();
   transaction_->input_bytes = parse_offset_ + request_bytes - transaction_->input_offset;

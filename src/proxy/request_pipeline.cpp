@@ -224,10 +224,12 @@ void RequestPipeline::handle_refusal(PendingRequest& request, std::string_view r
   request.refusing_link_id = stream.link_id;
   request.retry_time = proxy_.now + kRetryDelay;
   request.route.allows_replica = false;
-  // A script without declared keys is routed by the slot that the redirect names.
-  if (!request.route.slot) {
+  // The redirect may name the slot of a script's undeclared key.
+  if (!request.route.slot || request.route.has_script) {
     const std::string_view arguments = reply.substr(reply.find(' ') + 1);
-    request.route.slot = parse_slot(arguments.substr(0, arguments.find(' ')));
+    if (const std::optional<Slot> slot = parse_slot(arguments.substr(0, arguments.find(' ')))) {
+      request.route.add_slot(*slot);
+    }
   }
 }
 
@@ -350,6 +352,9 @@ void RequestPipeline::finish_request(PendingRequest& request, std::string_view r
   waiting_count_ -= request.state == State::kWaiting ? 1 : 0;
   request.state = State::kAnswered;
   request.stream = nullptr;
+  if (&request == exclusive_request_) [[unlikely]] {
+    exclusive_request_ = nullptr;
+  }
 }
 
 void RequestPipeline::fail_request(PendingRequest& request, std::string_view reply) {

@@ -44,6 +44,10 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
   const bool is_split = std::ranges::any_of(request.route.other_slots, [&](Slot slot) {
     return proxy_.routes.find_owner(slot) != &shard;
   });
+  request.is_exclusive |= is_split || (request.route.has_script && !request.route.slot);
+  if (has_exclusive_conflict(request)) [[unlikely]] {
+    return false;
+  }
   std::unique_ptr<ShardStream>& stream = get_state(shard).stream;
   NodeLink* link = is_split ? shard.primary : select_link(request, shard, stream.get());
   if (link == nullptr || !link->serves_shard(shard.id)) [[unlikely]] {
@@ -155,6 +159,17 @@ NodeLink* RequestPipeline::select_link(const PendingRequest& request, const Shar
                                              : RoutingTable::select_reader(shard, proxy_.now);
 }
 
+bool RequestPipeline::has_exclusive_conflict(const PendingRequest& request) const {
+  if (!request.is_exclusive) [[likely]] {
+    return exclusive_request_ != nullptr;
+  }
+  const PendingRequest* first_unanswered = first_request_.get();
+  while (first_unanswered->state == PendingRequest::State::kAnswered) {
+    first_unanswered = first_unanswered->next.get();
+  }
+  return first_unanswered != &request;
+}
+
 // An earlier request that is still at the former owner of its slot may be refused, and would then
 // reach `shard` after this one.
 bool RequestPipeline::may_overtake_moved_request(const PendingRequest& request,
@@ -200,6 +215,7 @@ void RequestPipeline::send_request(PendingRequest& request, ShardStream& stream)
   request.stream = &stream;
   request.send_time = proxy_.now;
   request.last_map_version = proxy_.routes.get_version();
+  exclusive_request_ = request.is_exclusive ? &request : nullptr;
   state.has_written |= request.route.may_write;
   if (!request.route.allows_replica) {
     stream.sticky_until = proxy_.now + kStickyDuration;

@@ -36,6 +36,26 @@ TEST_F(ProxyRoutingTest, PipelinedWritesApplyOnceAndInOrderWhileTheirSlotMoves) 
   EXPECT_GT(get_statistics().retried_request_count, 0);
 }
 
+TEST_F(ProxyRoutingTest, ScriptWithoutDeclaredKeysKeepsItsOrderInAPipeline) {
+  for (const std::string& name : {key, foreign_key}) {
+    application.send_command({"INCR", name});
+    application.send_command({"EVAL", "return redis.call('INCR', ARGV[1])", "0", name});
+    application.send_command({"INCR", name});
+    for (const char* expected : {"1", "2", "3"}) {
+      EXPECT_EQ(application.receive_text(), expected);
+    }
+  }
+}
+
+TEST_F(ProxyRoutingTest, TransactionWithAnUndeclaredKeyOfAnotherShardGetsCrossSlot) {
+  application.run_command({"MULTI"});
+  application.run_command({"INCR", key});
+  application.run_command({"EVAL", "return redis.call('INCR', ARGV[1])", "0", foreign_key});
+  EXPECT_THAT(application.run_command({"EXEC"}),
+              StartsWith("-CROSSSLOT The script uses undeclared"));
+  EXPECT_EQ(application.run_command({"DBSIZE"}), "0");
+}
+
 TEST_F(ProxyRoutingTest, PipelinedWritesSurviveALeadershipTransfer) {
   replica_client.send_command({"CLUSTER", "FAILOVER"});
   for (int index = 0; index < 1000; ++index) {
