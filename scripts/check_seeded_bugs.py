@@ -241,6 +241,42 @@ SEEDED_BUGS = (
         "contents.streams.mark_unverified();",
         "",
     ),
+    SeededBug(
+        "proxy-resends-write",
+        "src/proxy/request_pipeline.cpp",
+        "request.route.may_write && !is_clean && !request.is_refused",
+        "false",
+    ),
+    SeededBug(
+        "proxy-drops-read-position",
+        "src/proxy/request_pipeline.cpp",
+        "state.position = std::max(state.position, position);",
+        "",
+    ),
+    SeededBug(
+        "proxy-forgets-position-on-migration",
+        "src/proxy/routing_table.cpp",
+        "owner.min_position = kUnknownReadPosition;",
+        "",
+    ),
+    SeededBug(
+        "proxy-overtakes-moved-request",
+        "src/proxy/request_pipeline_dispatch.cpp",
+        "if (may_overtake_moved_request(request, shard))",
+        "if (false)",
+    ),
+    SeededBug(
+        "proxy-retries-overtaken-read",
+        "src/proxy/request_pipeline.cpp",
+        "else if (last_unknown_write != nullptr)",
+        "else if (false)",
+    ),
+    SeededBug(
+        "proxy-ignores-lost-watch",
+        "src/proxy/request_pipeline_dispatch.cpp",
+        "!watch.is_lost || !request.ends_watch",
+        "true",
+    ),
 )
 
 

@@ -29,7 +29,7 @@ def start_fault_cluster(start_cluster):
 def start_load(start_onsale, choose_size, cleanup, tmp_path):
     """Starts a CheckedLoad. The on-sale runs at `rate` operations per second."""
 
-    def start(cluster, *onsale_flags, rate=None, recorder_rate=None, transfers=True):
+    def start(cluster, *onsale_flags, rate=None, recorder_rate=None, transfers=True, proxies=()):
         rate = rate or choose_size(short=3000, full=50_000)
         onsale = start_onsale(
             cluster,
@@ -46,6 +46,7 @@ def start_load(start_onsale, choose_size, cleanup, tmp_path):
         onsale.wait_until_started()
         recorder_flags = ["--rate", recorder_rate or choose_size(short=1000, full=3000)]
         recorder_flags += ["--transfers"] if transfers else []
+        recorder_flags += [f"--proxy={proxy.address}" for proxy in proxies]
         load = CheckedLoad(cluster, onsale, tmp_path, *recorder_flags)
         cleanup.callback(load.close)
         load.wait_until_started()

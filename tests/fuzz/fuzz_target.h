@@ -30,5 +30,8 @@ FuzzTarget get_hyperloglog_target();
 FuzzTarget get_agent_ring_target();
 FuzzTarget get_agent_link_target();
 FuzzTarget get_shared_log_target();
+FuzzTarget get_link_request_target();
+FuzzTarget get_link_reply_target();
+FuzzTarget get_link_segment_target();
 
 }  // namespace slotkv::fuzz

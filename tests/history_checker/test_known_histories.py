@@ -6,6 +6,7 @@ from checker.history import Access, History, HistoryWriter, Operation, SlotMove,
 from checker.report import CheckOptions, check_history
 
 REPLICA = {"replica_session": "first"}
+PROXY = REPLICA | {"is_proxied": True}
 OTHER_REPLICA = {"replica_session": "second"}
 
 
@@ -47,6 +48,11 @@ VALID_HISTORIES = {
         make_operation("b", 2, NEW_X, **REPLICA),
         make_operation("c", 4, OLD_X, **OTHER_REPLICA),
     ],
+    "proxied_connection_lags_on_another_shard": [
+        WRITE_X,
+        make_operation("b", 2, make_write("y"), **PROXY),
+        make_operation("c", 4, OLD_X, **PROXY),
+    ],
     "unknown_write_never_applied": [UNKNOWN_WRITE_XY, make_operation("b", 2, OLD_X, OLD_Y)],
     "unknown_write_applied_late": [
         UNKNOWN_WRITE_XY,
@@ -66,6 +72,14 @@ VALID_HISTORIES = {
 }
 
 INVALID_HISTORIES = {
+    "exec_after_a_watched_write": (
+        "watch_ignored",
+        [WRITE_X, make_operation("b", 2, make_write("x", 1, "a", watched_version=0))],
+    ),
+    "proxied_connection_misses_its_own_write": (
+        "order_cycle",
+        [make_operation("a", 0, make_write("x"), **PROXY), make_operation("b", 2, OLD_X, **PROXY)],
+    ),
     "collection_lacks_the_last_write": (
         "partial_transaction",
         [WRITE_X, make_operation("b", 2, make_read("x", 1, "a", collections=[["a"], []]))],

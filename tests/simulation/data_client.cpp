@@ -16,6 +16,7 @@ bool is_expected_error(const Reply& reply, const FeatureSet& features) {
                                                    "UNKNOWN"};
   return reply.has_error_code("ASSERTFAILED") ||
          (features.contains(Feature::kLowMemory) && reply.text.find("OOM ") != std::string::npos) ||
+         (reply.has_error_code("TRYAGAIN") && features.contains(Feature::kProxy)) ||
          (reply.has_error_code("NOREPLICAS") && features.contains(Feature::kForcedRecovery)) ||
          std::ranges::count(kCodes, client::get_error_code(reply.text)) > 0 ||
          (reply.text.starts_with("EXECABORT Transaction rolled back") &&
@@ -37,11 +38,13 @@ bool is_command_error(const Reply& reply) {
 }  // namespace
 
 DataClient::DataClient(Cluster& cluster, Duration end_time, History& history,
-                       const FeatureSet& features, size_t client_index, WritePattern write_pattern)
+                       const FeatureSet& features, size_t client_index, WritePattern write_pattern,
+                       SocketServer* proxy)
     : Actor(cluster, end_time),
       history_(history),
       features_(features),
       write_pattern_(write_pattern),
+      proxy_(proxy),
       next_connection_number_((client_index + 1) * 1'000'000),
       routes_(history.groups.size(), &cluster.get_machines().front()) {
   if (history.groups.front().is_table_driven) {
@@ -57,7 +60,7 @@ void DataClient::run_step() {
     return;
   }
   if (random_.draw_boolean(0.02)) {
-    start_listing();
+    proxy_ != nullptr ? start_cluster_listing() : start_listing();
   } else if (random_.draw_boolean(0.05) && !history_.imports.empty()) {
     start_import_probe();
   } else {
@@ -119,6 +122,9 @@ Operation& DataClient::create_operation(const KeyGroup& group, bool is_write) {
     operation.commands = is_write ? generate_table_write(random_, *generator_, group, operation.id,
                                                          features_.contains(Feature::kFlush))
                                   : generate_table_read(random_, *generator_, group);
+    if (proxy_ != nullptr) {
+      std::erase(operation.commands, Command{"CLUSTER", "MYSLOTS"});  // Only nodes have it.
+    }
   } else {
     operation.commands =
         is_write ? generate_write(world_, group, operation.id) : generate_read(world_, group);
@@ -128,10 +134,15 @@ Operation& DataClient::create_operation(const KeyGroup& group, bool is_write) {
 
 void DataClient::send_operation(Operation& operation, const Connection& connection) {
   const KeyGroup& group = history_.groups[operation.group_index];
+  std::vector<Command> commands = group.is_table_driven
+                                      ? wrap_table_commands(random_, group, operation.commands)
+                                      : convert_to_scripts(random_, operation.commands);
+  // A proxy orders a request on the shard of its declared keys, and the checker on the journal's.
+  if (proxy_ != nullptr && commands.size() > 1) {
+    commands.front() = operation.commands.front();
+  }
   static_cast<Invocation&>(operation) = send_request(
-      connection,
-      group.is_table_driven ? wrap_table_commands(random_, group, operation.commands)
-                            : convert_to_scripts(random_, operation.commands),
+      connection, std::move(commands),
       [this, &operation, machine = connection.machine](const Reply* reply) {
         finish_operation(operation, reply);
         const bool is_unavailable = reply == nullptr || reply->has_error_code("CLUSTERDOWN");
@@ -159,6 +170,9 @@ void DataClient::finish_operation(Operation& operation, const Reply* reply) {
   operation.replies = operation.commands.size() == 1 ? std::vector{*reply} : reply->elements;
   SLOTKV_CHECK(operation.replies.size() == operation.commands.size());
   operation.version = extract_version(operation.replies.front());
+  if (operation.version > 0) {
+    existing_journal_keys_.insert(history_.groups[operation.group_index].make_journal_key());
+  }
 }
 
 void DataClient::start_listing() {
@@ -178,6 +192,24 @@ void DataClient::start_listing() {
                      listing->key_count = reply->elements.at(1).integer;
                      history_.listings.push_back(std::move(*listing));
                    });
+}
+
+// A proxy covers each slot exactly once, also while slots move.
+void DataClient::start_cluster_listing() {
+  send_request(
+      get_connection(*routes_.front(), /*is_readonly=*/false), {{"KEYS", "*"}},
+      [this, expected_keys = existing_journal_keys_](const Reply* reply) {
+        if (reply == nullptr || reply->is_error()) {
+          return;
+        }
+        std::set<std::string> keys;
+        for (const Reply& key : reply->elements) {
+          keys.insert(key.text);
+        }
+        if (keys.size() != reply->elements.size() || !std::ranges::includes(keys, expected_keys)) {
+          world_.report_violation("P3: KEYS through the proxy repeated or omitted a key");
+        }
+      });
 }
 
 void DataClient::start_import_probe() {
@@ -201,7 +233,8 @@ void DataClient::start_import_probe() {
 }
 
 DataClient::Connection DataClient::open_connection(Machine& machine, bool is_readonly) {
-  Connection connection{Socket::connect_to(world_, machine), &machine, is_readonly,
+  Connection connection{Socket::connect_to(world_, proxy_ != nullptr ? *proxy_ : machine),
+                        proxy_ != nullptr ? nullptr : &machine, is_readonly,
                         next_connection_number_++};
   if (is_readonly) {
     connection.socket->send_commands({{"READONLY"}}, [](const std::vector<Reply>& /*replies*/) {});
@@ -210,7 +243,7 @@ DataClient::Connection DataClient::open_connection(Machine& machine, bool is_rea
 }
 
 const DataClient::Connection& DataClient::get_connection(Machine& machine, bool is_readonly) {
-  Connection& connection = connections_[{machine.get_index(), is_readonly}];
+  Connection& connection = connections_[{proxy_ != nullptr ? 0 : machine.get_index(), is_readonly}];
   if (connection.socket == nullptr || !connection.socket->is_open()) {
     connection = open_connection(machine, is_readonly);
   }
@@ -223,27 +256,32 @@ Invocation DataClient::send_request(const Connection& connection, std::vector<Co
     commands.insert(commands.begin(), Command{"MULTI"});
     commands.push_back({"EXEC"});
   }
-  const Machine& machine = *connection.machine;
+  const Machine* machine = connection.machine;
+  const SocketServer& server = connection.socket->get_server();
   ++pending_count_;
   connection.socket->send_with_timeout(
       commands, kClientTimeout,
-      [this, &machine, allows_command_errors, reply_count = commands.size(),
+      [this, machine, &server, allows_command_errors, reply_count = commands.size(),
        handler = std::move(handler)](const std::vector<Reply>& replies) {
         --pending_count_;
         for (size_t index = 0; index < replies.size(); ++index) {
           const Reply& reply = replies[index];
-          const bool names_itself = reply.text.ends_with(
-              " " + format_endpoint(machine.get_address().get_client_endpoint()));
+          const bool names_itself =
+              machine != nullptr &&
+              reply.text.ends_with(" " +
+                                   format_endpoint(machine->get_address().get_client_endpoint()));
+          const bool is_proxy_redirect = machine == nullptr && client::parse_redirect(reply.text);
           if (reply.is_error() && !(allows_command_errors && is_command_error(reply)) &&
-              (index + 1 < reply_count || !is_expected_error(reply, features_) || names_itself)) {
+              (index + 1 < reply_count || !is_expected_error(reply, features_) || names_itself ||
+               is_proxy_redirect)) {
             world_.report_violation(
-                format_text("{} sent the unexpected error {}", machine.get_name(), reply.text));
+                format_text("{} sent the unexpected error {}", server.get_name(), reply.text));
           }
         }
         handler(replies.size() == reply_count ? &replies.back() : nullptr);
       });
   return {.start_time = world_.get_elapsed(),
-          .shard_id = cluster_.get_shard_of(machine).id,
+          .shard_id = machine != nullptr ? cluster_.get_shard_of(*machine).id : ShardId{},
           .connection_number = connection.number,
           .is_linearizable = !connection.is_readonly};
 }

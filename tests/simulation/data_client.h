@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "simulation/actor.h"
 #include "simulation/command_generator.h"
@@ -17,13 +18,14 @@ enum class WritePattern : uint8_t { kContinuous, kIntermittent, kNone };
 // everything in the history. It also sends requests to the wrong nodes.
 class DataClient final : public Actor {
  public:
+  // With a `proxy`, all requests go there.
   DataClient(Cluster& cluster, Duration end_time, History& history, const FeatureSet& features,
-             size_t client_index, WritePattern write_pattern);
+             size_t client_index, WritePattern write_pattern, SocketServer* proxy);
 
  private:
   struct Connection {
     std::shared_ptr<Socket> socket;
-    Machine* machine = nullptr;
+    Machine* machine = nullptr;  // Null for the proxy.
     bool is_readonly = false;
     uint64_t number = 0;
   };
@@ -39,6 +41,7 @@ class DataClient final : public Actor {
   void send_operation(Operation& operation, const Connection& connection);
   void finish_operation(Operation& operation, const Reply* reply);
   void start_listing();
+  void start_cluster_listing();
   void start_import_probe();
 
   Connection open_connection(Machine& machine, bool is_readonly);
@@ -52,10 +55,12 @@ class DataClient final : public Actor {
   FeatureSet features_;
   std::optional<CommandGenerator> generator_;  // If the first group is table-driven.
   WritePattern write_pattern_;
+  SocketServer* proxy_;
+  std::set<std::string> existing_journal_keys_;
   uint64_t next_connection_number_;
   size_t pending_count_ = 0;
   std::vector<Machine*> routes_;  // The presumed primary of each group.
-  std::map<std::pair<size_t, bool>, Connection> connections_;  // By machine index and READONLY.
+  std::map<std::pair<size_t, bool>, Connection> connections_;  // By server index and READONLY.
 };
 
 }  // namespace slotkv::simulation

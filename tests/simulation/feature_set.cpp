@@ -69,6 +69,7 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kOldSharedLog, "old-shared-log"},
     {kEmptySharedLog, "empty-shared-log"},
     {kCorruptSharedLog, "corrupt-shared-log"},
+    {kProxy, "proxy"},
 });
 static_assert(kFeatures.size() == static_cast<size_t>(kCount));
 

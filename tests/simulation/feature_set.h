@@ -24,6 +24,7 @@ enum class Feature : uint8_t {
   kImport,
   kLowMemory,
   kManualMove,
+  kProxy,  // All data clients but the first use a proxy, which fails too.
   kPubSub,
   kReadAtDeadline,
   kRepair,  // The empty machines are spares, which any shard claims after a short delay.

@@ -46,7 +46,7 @@ enum class Outcome : uint8_t { kUnknown, kSucceeded, kRefused };
 struct Invocation {
   Duration start_time{};
   Duration end_time = Duration::max();  // Stays so if the outcome is unknown.
-  ShardId shard_id;                     // Of the node that received the request.
+  ShardId shard_id;                     // Of the node that received the request. Zero for a proxy.
   uint64_t connection_number = 0;
   bool is_linearizable = true;  // False where a replica may answer.
 };

@@ -44,11 +44,12 @@ class SeedRunner {
     }
     threads.clear();
     fmt::print(
-        "operations: {} succeeded, {} refused, {} unknown; slot handoffs: {}; imports: {} "
+        "operations: {} succeeded ({} through a proxy), {} refused, {} unknown; slot handoffs: {}; "
+        "imports: {} "
         "published, {} rolled back; faults: {}\n",
-        total_.succeeded_operation_count, total_.refused_operation_count,
-        total_.unknown_operation_count, total_.slot_handoff_count, total_.published_import_count,
-        total_.rolled_back_import_count, total_.fault_count);
+        total_.succeeded_operation_count, total_.proxied_operation_count,
+        total_.refused_operation_count, total_.unknown_operation_count, total_.slot_handoff_count,
+        total_.published_import_count, total_.rolled_back_import_count, total_.fault_count);
     fmt::print(
         "scans: {}; messages: {}; node replacements: {}; forced recoveries: {}; upgraded shards: "
         "{}; longest "

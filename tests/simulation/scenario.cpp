@@ -12,6 +12,7 @@
 #include "simulation/node_replacement.h"
 #include "simulation/operation_generator.h"
 #include "simulation/operator.h"
+#include "simulation/proxy_faults.h"
 #include "simulation/pubsub_client.h"
 #include "simulation/scan_client.h"
 #include "simulation/table_operations.h"
@@ -203,6 +204,8 @@ Coverage measure_history_coverage(const History& history) {
     ++(operation.outcome == Outcome::kSucceeded ? coverage.succeeded_operation_count
        : operation.outcome == Outcome::kRefused ? coverage.refused_operation_count
                                                 : coverage.unknown_operation_count);
+    coverage.proxied_operation_count +=
+        operation.outcome == Outcome::kSucceeded && !operation.shard_id ? 1 : 0;
   }
   for (const Import& job : history.imports) {
     ++(job.final_values.empty() ? coverage.rolled_back_import_count
@@ -267,11 +270,16 @@ class Scenario {
 
   void start_clients(Duration end_time) {
     const bool is_read_mostly = random_.draw_boolean(0.15);
+    if (features_.contains(Feature::kProxy)) {
+      proxy_faults_.emplace(cluster_, end_time);
+    }
     for (size_t index = 0; index < kDataClientCount; ++index) {
-      data_clients_.emplace_back(cluster_, end_time, history_, features_, index,
-                                 !is_read_mostly ? WritePattern::kContinuous
-                                 : index == 0    ? WritePattern::kIntermittent
-                                                 : WritePattern::kNone);
+      data_clients_.emplace_back(
+          cluster_, end_time, history_, features_, index,
+          !is_read_mostly ? WritePattern::kContinuous
+          : index == 0    ? WritePattern::kIntermittent
+                          : WritePattern::kNone,
+          proxy_faults_ && index > 0 ? &proxy_faults_->get_proxy() : nullptr);
     }
     if (features_.contains(Feature::kImport)) {
       for (uint64_t count = 1 + random_.draw_below(kImportSourceCount); count > 0; --count) {
@@ -391,6 +399,7 @@ class Scenario {
   Durability durability_;
   History history_{.groups = create_groups(cluster_, features_)};
 
+  std::optional<ProxyFaults> proxy_faults_;
   std::deque<DataClient> data_clients_;
   std::deque<ImportSource> import_sources_;
   std::optional<ScanClient> scan_client_;
@@ -409,6 +418,7 @@ Coverage& Coverage::operator+=(const Coverage& other) {
   succeeded_operation_count += other.succeeded_operation_count;
   refused_operation_count += other.refused_operation_count;
   unknown_operation_count += other.unknown_operation_count;
+  proxied_operation_count += other.proxied_operation_count;
   slot_handoff_count += other.slot_handoff_count;
   published_import_count += other.published_import_count;
   rolled_back_import_count += other.rolled_back_import_count;

@@ -46,6 +46,7 @@ def load_credentials(password_file: Path | None, ca_cert_file: Path | None) -> C
 def run_record(arguments: argparse.Namespace) -> int:
     options = RecorderOptions(
         seed_address=arguments.seed,
+        proxy_addresses=arguments.proxy,
         credentials=load_credentials(arguments.password_file, arguments.tls_ca_cert_file),
         run_id=arguments.run_id,
         random_seed=arguments.random_seed,
@@ -82,6 +83,13 @@ def run_check(arguments: argparse.Namespace) -> int:
 def add_record_arguments(parser: argparse.ArgumentParser) -> None:
     parser.set_defaults(run_command=run_record)
     parser.add_argument("--seed", required=True, metavar="HOST:PORT", help="any node")
+    parser.add_argument(
+        "--proxy",
+        action="append",
+        default=[],
+        metavar="HOST:PORT",
+        help="send most requests through this slotkv-proxy; repeatable",
+    )
     parser.add_argument("--output", required=True, type=Path, help="the history file to create")
     parser.add_argument("--password-file", type=Path)
     parser.add_argument(

@@ -34,6 +34,8 @@ class Access:
     creates_hold: bool = False
     # The elements of the hash, set, sorted set and list before the write. Empty for an MGET.
     collections: list[list[str]] = field(default_factory=list)
+    # The version that the connection read after it had watched the register.
+    watched_version: int | None = None
 
 
 @dataclass
@@ -54,6 +56,8 @@ class Operation:
     listed_registers: list[str] = field(default_factory=list)
     is_listing_complete: bool = False
     is_script: bool = False
+    # A proxy does not name the shard, and orders a connection's reads only within each shard.
+    is_proxied: bool = False
 
 
 @dataclass

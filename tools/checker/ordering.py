@@ -6,7 +6,8 @@ The graph has these edges:
   on. An operation follows the event whose state it read, and precedes the next event.
 - An operation precedes those that start after it has ended. Reads on READONLY connections are
   exempt from following anything in real time.
-- The operations of one READONLY connection are in the order in which they ran.
+- The operations of one READONLY connection are in the order in which they ran. Through a proxy,
+  that holds for those that share a register.
 
 So the graph is acyclic only if primaries are linearizable, transactions and imports are atomic,
 each replica connection sees a growing prefix of the same order, and no expired hold reappears.
@@ -84,9 +85,15 @@ class PrecedenceGraph:
                 self._add_edge(end_times[earlier_count - 1], operation.id)
 
     def _add_session_edges(self, successful_operations: list[Operation]) -> None:
-        previous_ids: dict[str, str] = {}
+        previous_ids: dict[tuple[str, str], str] = {}
         for operation in successful_operations:
-            if (session := operation.replica_session) is not None:
+            if operation.replica_session is None:
+                continue
+            for access in operation.accesses:
+                session = (
+                    operation.replica_session,
+                    access.register if operation.is_proxied else "",
+                )
                 self._add_edge(previous_ids.get(session, operation.id), operation.id)
                 previous_ids[session] = operation.id
 

@@ -13,8 +13,9 @@ def find_ownership_violations(history: History) -> Iterator[Violation]:
 
     Every move of a slot that holds a register must be in `history.moves`.
     """
-    primary_operations = _group_primary_operations_by_slot(history.operations)
-    for listing in history.operations:
+    direct_operations = [operation for operation in history.operations if not operation.is_proxied]
+    primary_operations = _group_primary_operations_by_slot(direct_operations)
+    for listing in direct_operations:
         for register in listing.listed_registers:
             slot = compute_slot(register)
             served = primary_operations[slot]

@@ -3,6 +3,7 @@
 import random
 import threading
 import uuid
+from collections.abc import Sequence
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 
@@ -30,6 +31,7 @@ class RecorderOptions:
     rate: float
     runs_transfers: bool
     lists_all_keys: bool
+    proxy_addresses: Sequence[str] = ()
 
 
 def record_history(
@@ -47,7 +49,9 @@ def record_history(
     # Every worker has its map before the first record, from which on the seed may fail.
     timeouts = (LONG_TIMEOUT_SECONDS, SHORT_TIMEOUT_SECONDS)
     workers = [
-        RequestWorker(f"{name}-{index}", create_router(timeouts[index % 2]), writer)
+        RequestWorker(
+            f"{name}-{index}", create_router(timeouts[index % 2]), writer, options.proxy_addresses
+        )
         for index in range(options.client_count)
     ]
     transfers = None

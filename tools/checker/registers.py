@@ -67,6 +67,7 @@ class Request:
     listing: Command | None = None  # KEYS, SCAN or RANDOMKEY, matching only holds.
     is_transaction: bool = True  # False only for a read without a listing, sent as one MGET.
     rolls_back: bool = False  # Appends a command that fails after the writes.
+    uses_watch: bool = False  # Watches the first register, one round trip before MULTI.
     script_form: ScriptForm | None = None  # Sends the transaction as a script instead of MULTI.
 
     def list_accesses(self) -> list[Access]:

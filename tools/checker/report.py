@@ -56,6 +56,12 @@ def check_history(history: History, options: CheckOptions) -> Report:
         violations += find_ownership_violations(History(operations, moves))
     coverage = Counter(map(_classify_operation, operations))
     coverage.update(f"script_{_classify_operation(op)}" for op in operations if op.is_script)
+    coverage.update(f"proxy_{_classify_operation(op)}" for op in operations if op.is_proxied)
+    coverage.update(
+        f"watched_{_classify_operation(op)}"
+        for op in operations
+        if any(access.watched_version is not None for access in op.accesses)
+    )
     coverage["listed_holds"] = sum(len(operation.listed_registers) for operation in operations)
     coverage["slot_moves"] = len(moves)
     return Report(

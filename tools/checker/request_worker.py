@@ -4,20 +4,25 @@ import itertools
 import random
 import threading
 import time
+from collections.abc import Sequence
 
-from checker.history import HistoryWriter, Operation
-from checker.registers import Request
-from checker.resp import ReplyError
+from checker.history import Access, HistoryWriter, Operation
+from checker.registers import Request, list_register_keys
+from checker.resp import Client, ReplyError
 from checker.routing import Router
 from checker.slots import compute_slot
 from checker.workload import Workload
 
+PROXY_SHARE = 0.8
 RETRY_INTERVAL_SECONDS = 0.05
 FINAL_READ_TIMEOUT_SECONDS = 60
 
 
 class RequestWorker:
-    def __init__(self, name: str, router: Router, writer: HistoryWriter) -> None:
+    def __init__(
+        self, name: str, router: Router, writer: HistoryWriter, proxy_addresses: Sequence[str] = ()
+    ) -> None:
+        self._proxy_addresses = proxy_addresses
         self._operation_ids = (f"{name}-{index}" for index in itertools.count())
         self._router = router
         self._writer = writer
@@ -30,6 +35,13 @@ class RequestWorker:
         while not stop_event.wait(next_send_time - time.monotonic()):
             next_send_time = time.monotonic() + generator.expovariate(rate)
             request = workload.generate_request(generator, self._router)
+            if self._proxy_addresses and generator.random() < PROXY_SHARE:
+                address = generator.choice(self._proxy_addresses)
+                readonly = generator.random() < 0.6
+                self._send_request(request, address, readonly)
+                if request.writes and readonly:  # A replica is likeliest to lack the write now.
+                    self._send_request(Request(request.registers), address, readonly)
+                continue
             shard = self._router.get_shard(compute_slot(request.registers[0]))
             # Some writes, and some reads without READONLY, deliberately go to replicas.
             readonly = generator.random() < (0.03 if request.writes else 0.6)
@@ -53,6 +65,7 @@ class RequestWorker:
         operation = Operation(next(self._operation_ids), time.time(), 0, request.list_accesses())
         operation.address = address
         operation.is_script = request.script_form is not None
+        operation.is_proxied = address in self._proxy_addresses
         try:
             self._execute_request(request, operation, readonly)
         except ReplyError as error:
@@ -64,7 +77,7 @@ class RequestWorker:
             self._router.close_sessions(address)
         operation.end_time = time.time()
         self._writer.write_record(operation)
-        if operation.outcome != "ok" and not request.rolls_back:
+        if operation.error is not None and not request.rolls_back:
             self._router.refresh_map()
         return operation
 
@@ -72,9 +85,21 @@ class RequestWorker:
         session = self._router.open_session(operation.address, readonly=readonly)
         operation.replica_session = session.replica_session
         commands = request.build_commands(operation.id)
+        if request.uses_watch and not readonly:  # A replica could return a stale version.
+            _watch_register(session.client, operation.accesses[0])
         operation.start_time = time.time()
         reply = session.client.execute_pipeline(commands)[-1]
         if isinstance(reply, ReplyError):
             raise reply
-        operation.shard_id = session.shard_id
+        if reply is None:  # A watched key has changed.
+            operation.outcome = "refused"
+            return
+        if not operation.is_proxied:
+            operation.shard_id = session.shard_id
         request.parse_reply(reply, operation)
+
+
+def _watch_register(client: Client, access: Access) -> None:
+    version_key = list_register_keys(access.register)[0]
+    client.execute("WATCH", version_key)
+    access.watched_version = int(client.execute("GET", version_key) or 0)

@@ -44,6 +44,9 @@ class VersionIndex:
             versions.unknown_writes.append(operation)
 
     def _add_observation(self, reader: Operation, access: Access) -> None:
+        if access.watched_version not in (None, access.version):
+            message = f"EXEC succeeded although the watched {access.register} had changed"
+            self.violations.append(Violation("watch_ignored", message, [reader]))
         expected_elements = [] if access.writer_id is None else [access.writer_id]
         if any(elements != expected_elements for elements in access.collections):
             message = (

@@ -13,6 +13,7 @@ MOVING_SLOTS = range(300)
 MAX_REGISTERS_PER_REQUEST = 4
 MAX_HOLD_DURATION_MS = 250
 SCRIPT_SHARE = 0.3
+WATCH_SHARE = 0.2
 HOLD_ACTIONS: list[HoldAction] = ["create", "create", "renew", "renew", "release", "keep"]
 
 
@@ -47,6 +48,8 @@ class Workload:
             request.is_transaction = generator.random() < 0.5
         if request.is_transaction and generator.random() < SCRIPT_SHARE:
             request.script_form = generate_script_form(generator, has_writes=bool(request.writes))
+        elif request.writes:
+            request.uses_watch = generator.random() < WATCH_SHARE
         return request
 
     def _choose_registers(self, generator: random.Random, router: Router) -> list[str]:

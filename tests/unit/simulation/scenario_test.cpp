@@ -36,6 +36,7 @@ TEST(ScenarioTest, SelectedFeaturesTakeEffect) {
   EXPECT_GT(activities.replacement_count, 0);
   EXPECT_GT(activities.longest_single_fault_outage, Duration{});
   EXPECT_EQ(activities.fault_count, 0);
+  EXPECT_GT(measure_coverage({kProxy}).proxied_operation_count, 0);
   EXPECT_GT(measure_coverage({kUpgrade}).upgraded_shard_count, 0);
   EXPECT_GT(measure_coverage({kForcedRecovery}).forced_recovery_count, 0);
 }

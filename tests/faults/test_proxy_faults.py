@@ -1,0 +1,32 @@
+"""The promises hold through proxies, while slots move and nodes and proxies fail."""
+
+import itertools
+import time
+
+from faults.node_faults import NODE_FAULTS, FaultTarget, wait_for_write
+
+
+def test_history_through_failing_proxies_has_no_violation(
+    start_fault_cluster, start_proxy, start_load, choose_size
+):
+    cluster = start_fault_cluster(fault_injection=True)
+    proxies = [start_proxy(cluster), start_proxy(cluster, "--hedge-delay-ms=1")]
+    load = start_load(cluster, proxies=proxies)
+
+    faults = choose_size(short=["kill", "pause", "cut_inbound"], full=list(NODE_FAULTS))
+    for index, (fault, is_primary) in enumerate(itertools.product(faults, (True, False))):
+        shard = cluster.shards[index // 2 % 2]
+        node = shard.wait_for_primary() if is_primary else shard.get_replicas()[0]
+        paused_proxy, killed_proxy = proxies[:: 1 if index % 3 else -1]
+        paused_proxy.pause()  # It resumes with an outdated map.
+        with NODE_FAULTS[fault](FaultTarget(cluster, shard, node)):
+            wait_for_write(shard, excluded=node)
+            paused_proxy.resume()
+            time.sleep(choose_size(short=0.4, full=1.5))
+        shard.wait_until_replicated()
+        killed_proxy.restart()
+        time.sleep(0.4)
+
+    coverage = load.finish(additional_errors=frozenset({"TRYAGAIN"})).history.coverage
+    for name in ("proxy_writes", "proxy_replica_reads", "proxy_unknown", "watched_writes"):
+        assert coverage[name] > 0, name
