@@ -8,6 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 const BUYER_COUNT = 8;
 const EVENT_COUNT = 16;
 const CARTS_PER_SEAT = 3;
+const RETRY_DELAY_MS = process.argv[2].endsWith("-plain") ? 1 : 20;
 const CHECKOUT_URL = new URL("../../examples/checkout.lua", import.meta.url);
 const CHECKOUT_SCRIPT = readFileSync(CHECKOUT_URL, "utf8");
 
@@ -48,6 +49,33 @@ async function connectNodeRedis(seeds) {
     holdSeat: (key, cart) => client.set(key, cart, { NX: true, EX: 600 }),
     fillCart: (key, seat) => client.multi().hSet(key, { seat }).expire(key, 1800).exec(),
     checkOut: (keys, cart) => client.eval(CHECKOUT_SCRIPT, { keys, arguments: [cart] }),
+    readOwner: (key) => client.get(key),
+  };
+}
+
+async function connectPlainIoredis([proxy]) {
+  const { Redis } = await import("ioredis");
+  const client = new Redis(proxy).on("error", logError);
+  return {
+    holdSeat: (key, cart) => client.set(key, cart, "EX", 600, "NX"),
+    runMultiSlotCheckout: async (cartKey, seat, keys, cart) => {
+      const transaction = client.multi().hset(cartKey, { seat });
+      transaction.eval(CHECKOUT_SCRIPT, keys.length, ...keys, cart).randomkey();
+      return (await transaction.exec()).map(([, reply]) => reply);
+    },
+    readOwner: (key) => client.get(key),
+  };
+}
+
+async function connectPlainNodeRedis([socket]) {
+  const { createClient } = await import("redis");
+  const client = await createClient({ socket }).on("error", logError).connect();
+  return {
+    holdSeat: (key, cart) => client.set(key, cart, { NX: true, EX: 600 }),
+    runMultiSlotCheckout: (cartKey, seat, keys, cart) => {
+      const transaction = client.multi().hSet(cartKey, { seat });
+      return transaction.eval(CHECKOUT_SCRIPT, { keys, arguments: [cart] }).randomKey().exec();
+    },
     readOwner: (key) => client.get(key),
   };
 }
@@ -102,7 +130,7 @@ async function retryCall(call) {
     } catch (error) {
       logError(error);
     }
-    await sleep(20);
+    await sleep(RETRY_DELAY_MS);
   }
 }
 
@@ -112,16 +140,30 @@ async function buySeat(client, cart) {
   const tag = `{${seat % EVENT_COUNT}}`;
   const hold = `hold:${tag}:${seat}`;
   const sold = `sold:${tag}:${seat}`;
-  const cartKey = `cart:${tag}:${cart}`;
-  const keys = [`order:${tag}:${cart}`, cartKey, `sold-count:${tag}`, hold, sold];
+  const cartTag = client.runMultiSlotCheckout ? `{carts${seat % EVENT_COUNT}}` : tag;
+  const cartKey = `cart:${cartTag}:${cart}`;
+  const keys = [`order:${cartTag}:${cart}`, cartKey, `sold-count:${tag}`, hold, sold];
   await retryCall(() => client.holdSeat(hold, cart));
-  await retryCall(() => client.fillCart(cartKey, String(seat)));
-  const isSold = await retryCall(() => client.checkOut(keys, cart));
+  const purchase = { cart, key: sold };
+  if (client.runMultiSlotCheckout) {
+    [, purchase.is_sold, purchase.random_key] = await retryCall(() =>
+      client.runMultiSlotCheckout(cartKey, String(seat), keys, cart),
+    );
+  } else {
+    await retryCall(() => client.fillCart(cartKey, String(seat)));
+    purchase.is_sold = await retryCall(() => client.checkOut(keys, cart));
+  }
   const owner = await retryCall(() => client.readOwner(sold));
-  return { cart, key: sold, is_sold: isSold, owner, duration_ms: performance.now() - startTime };
+  return { ...purchase, owner, duration_ms: performance.now() - startTime };
 }
 
-const connectors = { ioredis: connectIoredis, "node-redis": connectNodeRedis, glide: connectGlide };
+const connectors = {
+  ioredis: connectIoredis,
+  "ioredis-plain": connectPlainIoredis,
+  "node-redis": connectNodeRedis,
+  "node-redis-plain": connectPlainNodeRedis,
+  glide: connectGlide,
+};
 const seeds = process.argv.slice(3).map((port) => ({ host: "127.0.0.1", port: Number(port) }));
 const client = await connectors[process.argv[2]](seeds);
 let nextCartNumber = 0;

@@ -27,6 +27,8 @@ CHECKOUT_SCRIPT = (Path(__file__).parents[2] / "examples/checkout.lua").read_tex
 
 
 def create_client(name: str, ports: list[int]) -> Any:
+    if name == "redis-py-plain":
+        return redis.Redis("127.0.0.1", ports[0], decode_responses=True)
     module: Any = redis.asyncio.cluster if name == "redis-py-asyncio" else redis.cluster
     seeds = [module.ClusterNode("127.0.0.1", port) for port in ports]
     options: dict[str, Any] = {"startup_nodes": seeds, "decode_responses": True}
@@ -62,11 +64,26 @@ class Application:
     async def _buy_seat(self, cart: int) -> dict[str, object]:
         seat, start_time = cart // CARTS_PER_SEAT, time.monotonic()
         tag = f"{{{seat % EVENT_COUNT}}}"
-        hold, sold, cart_key = f"hold:{tag}:{seat}", f"sold:{tag}:{seat}", f"cart:{tag}:{cart}"
-        keys = [f"order:{tag}:{cart}", cart_key, f"sold-count:{tag}", hold, sold]
+        is_plain = self._client_name == "redis-py-plain"
+        cart_tag = f"{{carts{seat % EVENT_COUNT}}}" if is_plain else tag
+        hold, sold, cart_key = f"hold:{tag}:{seat}", f"sold:{tag}:{seat}", f"cart:{cart_tag}:{cart}"
+        keys = [f"order:{cart_tag}:{cart}", cart_key, f"sold-count:{tag}", hold, sold]
         await self._retry_call(lambda: self._client.set(hold, cart, nx=True, ex=600))
-        await self._retry_call(lambda: self._fill_cart(cart_key, seat))
-        is_sold = await self._retry_call(lambda: self._client.eval(CHECKOUT_SCRIPT, 5, *keys, cart))
+        script_arguments = (CHECKOUT_SCRIPT, len(keys), *keys, cart)
+        random_key = None
+        if is_plain:
+            _, is_sold, random_key = await self._retry_call(
+                lambda: (
+                    self._client.pipeline()
+                    .hset(cart_key, "seat", seat)
+                    .eval(*script_arguments)
+                    .randomkey()
+                    .execute()
+                )
+            )
+        else:
+            await self._retry_call(lambda: self._fill_cart(cart_key, seat))
+            is_sold = await self._retry_call(lambda: self._client.eval(*script_arguments))
         owner = await self._retry_call(lambda: self._client.get(sold))
         duration_ms = 1000 * (time.monotonic() - start_time)
         return {
@@ -74,6 +91,7 @@ class Application:
             "key": sold,
             "is_sold": is_sold,
             "owner": owner,
+            "random_key": random_key,
             "duration_ms": duration_ms,
         }
 
@@ -100,7 +118,7 @@ class Application:
                 if not is_async or error.obj is not None:
                     raise
                 print(repr(error), file=sys.stderr)
-            await asyncio.sleep(0.02)
+            await asyncio.sleep(0.001 if self._client_name == "redis-py-plain" else 0.02)
 
 
 if __name__ == "__main__":

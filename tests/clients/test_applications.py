@@ -3,40 +3,67 @@
 An application's buyers compete for seats until its standard input ends. For each purchase it holds
 a seat, fills a cart in a transaction, runs examples/checkout.lua and reads the seat's owner with
 replica reads enabled. It retries each step after any error, and prints the result as a JSON line.
+
+A plain client uses a proxy. Its cart and order are in another slot than the seat, and one
+transaction fills the cart, runs the script and calls RANDOMKEY.
 """
 
 import json
+import shutil
 import subprocess
+import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from clients.interpreters import find_interpreter
-from harness import read_strings, scan_keys, wait_until
+from harness import REPOSITORY_ROOT, compute_slot, read_strings, run_program, scan_keys, wait_until
+from harness.operations import run_operation
+from harness.programs import skip_outside_ci
 from harness.transfers import migrate_slots
 
 PYTHON_CLIENTS = ["redis-py", "redis-py-resp3", "redis-py-asyncio", "redis-py-debian"]
 NODE_CLIENTS = ["ioredis", "node-redis", "glide"]
+PLAIN_CLIENTS = ["redis-py-plain", "ioredis-plain", "node-redis-plain", "go-redis-plain"]
+EVENT_COUNT = 16
 # Consecutive carts that include every event twice.
 PROBE_CART_COUNT = 100
 
 
+def build_command(client_name, output_directory):
+    """Returns the application's command line without the ports."""
+    directory = Path(__file__).parent
+    if client_name == "go-redis-plain":
+        program = output_directory / "go_application"
+        go = shutil.which("go") or skip_outside_ci("go is missing: run `make test`")
+        environment = {
+            "GO111MODULE": "off",
+            "GOPATH": "/usr/share/gocode",
+            "GOCACHE": str(output_directory / "go-cache"),
+        }
+        run_program(
+            Path(go),
+            "build",
+            "-o",
+            program,
+            directory / "go_application.go",
+            environment=environment,
+        )
+        return [program, REPOSITORY_ROOT / "examples/checkout.lua"]
+    is_python = client_name.startswith("redis-py")
+    program = directory / ("redis_py_application.py" if is_python else "node_application.mjs")
+    is_debian = client_name == "redis-py-debian"
+    return ["/usr/bin/python3" if is_debian else find_interpreter(program), program, client_name]
+
+
 class Application:
-    def __init__(self, client_name, cluster, output_path, cleanup):
-        is_python = client_name in PYTHON_CLIENTS
-        file_name = "redis_py_application.py" if is_python else "node_application.mjs"
-        program = Path(__file__).with_name(file_name)
-        is_debian = client_name == "redis-py-debian"
-        interpreter = "/usr/bin/python3" if is_debian else find_interpreter(program)
-        self._output_path = output_path
-        with output_path.open("w") as output:
-            command = [
-                interpreter,
-                program,
-                client_name,
-                *(str(node.port) for node in cluster.nodes),
-            ]
+    def __init__(self, client_name, servers, output_directory, cleanup):
+        command = build_command(client_name, output_directory)
+        command += [str(server.port) for server in servers]
+        self._output_path = output_directory / "purchases"
+        with self._output_path.open("w") as output:
             self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output)
         cleanup.enter_context(self._process)
         cleanup.callback(self._process.kill)
@@ -79,7 +106,7 @@ def assert_consistent_sales(purchases, stored_values):
 def test_client_sells_no_seat_twice(start_cluster, client_name, tmp_path, cleanup, pytestconfig):
     cluster = start_cluster(2, default_timeouts=pytestconfig.getoption("--full-size"))
     source, target = cluster.shards
-    application = Application(client_name, cluster, tmp_path / "purchases", cleanup)
+    application = Application(client_name, cluster.nodes, tmp_path, cleanup)
 
     application.run_phase("start", lambda: None)
     for shard in cluster.shards:
@@ -98,6 +125,63 @@ def test_client_sells_no_seat_twice(start_cluster, client_name, tmp_path, cleanu
         with shard.wait_for_primary().connect() as client:
             stored_values |= read_strings(client, scan_keys(client, "MATCH", "sold*"))
     assert_consistent_sales(application.read_purchases(), stored_values)
+
+
+def fail_primary(cluster, fault):
+    """Kills or pauses the primary of event 0, and prints how long its shard accepts no write."""
+    shard = next(shard for shard in cluster.shards if compute_slot("0") in shard.get_slots())
+    primary = shard.wait_for_primary()
+    clients = [node.connect() for node in shard.get_replicas()]
+    write_times = []
+
+    def poll_node(client):
+        with client:
+            while not write_times:
+                if client.try_execute("SET", "probe:{0}", "") == "OK":
+                    write_times.append(time.monotonic())
+                time.sleep(0.001)
+
+    start_time = time.monotonic()
+    with ThreadPoolExecutor() as executor:
+        results = executor.map(poll_node, clients)
+        getattr(primary, fault)()
+        list(results)
+    print(f"{fault}: the server's outage took {1000 * (min(write_times) - start_time):.0f} ms")
+
+
+@pytest.mark.parametrize("client_name", PLAIN_CLIENTS)
+def test_plain_client_runs_multi_slot_checkouts_through_a_proxy(
+    start_cluster, start_proxy, client_name, tmp_path, cleanup
+):
+    cluster = start_cluster(2, {"slow-host-hold-off-ms": 500}, default_timeouts=True)
+    for parity in range(2):
+        tags = ",".join(f"{event},carts{event}" for event in range(parity, EVENT_COUNT, 2))
+        run_operation(cluster, "group add", f"events{parity}", "--tags", tags)
+    target, source = sorted(
+        cluster.shards, key=lambda shard: compute_slot("0") in shard.get_slots()
+    )
+    proxy = start_proxy(cluster)
+    application = Application(client_name, [proxy], tmp_path, cleanup)
+
+    application.run_phase("start", lambda: None)
+    application.run_phase("migration", lambda: migrate_slots(source, target, source.get_slots()))
+    application.run_phase("rebalance", lambda: run_operation(cluster, "rebalance"))
+    assert source.get_slots()
+    application.run_phase("kill", lambda: fail_primary(cluster, "kill"))
+    next(node for node in cluster.nodes if not node.is_running()).start()
+    cluster.wait_until_replicated()
+    application.run_phase("pause", lambda: fail_primary(cluster, "pause"))
+    application.stop_buyers()
+
+    purchases = application.read_purchases()
+    with proxy.connect() as client:
+        assert_consistent_sales(
+            purchases, read_strings(client, scan_keys(client, "MATCH", "sold*"))
+        )
+        # Only holds and carts are ever deleted.
+        random_keys = {purchase["random_key"] for purchase in purchases}
+        assert all(key.startswith(("hold:", "cart:")) for key in random_keys - scan_keys(client))
+    assert len(random_keys) > len(purchases) / 10
 
 
 def test_sales_check_detects_violations():

@@ -1,6 +1,6 @@
 """Drives migrations and imports through their commands."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from checker.resp import Argument, Client, Reply, ReplyError, convert_to_dict
@@ -19,10 +19,12 @@ TRANSFER_GAUGES = (
 )
 
 
-def start_migration(source: Shard, target: Shard, slots: range) -> None:
+def start_migration(source: Shard, target: Shard, slots: Sequence[int]) -> None:
+    slot_set = set(slots)
+    bounds = [slot for slot in slots for step in (-1, 1) if slot + step not in slot_set]
     target_id = target.wait_for_primary().get_id()
     source.wait_for_primary().execute(
-        "CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", slots[0], slots[-1], "NODE", target_id
+        "CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", *bounds, "NODE", target_id
     )
 
 
@@ -39,7 +41,7 @@ def wait_for_migrations(*shards: Shard) -> None:
     )
 
 
-def migrate_slots(source: Shard, target: Shard, slots: range) -> None:
+def migrate_slots(source: Shard, target: Shard, slots: Sequence[int]) -> None:
     """Runs a migration, which must succeed."""
     start_migration(source, target, slots)
     wait_for_migrations(source, target)
