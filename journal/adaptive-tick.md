@@ -36,3 +36,11 @@ A fixed tick of 6 ms also cut the imported bytes from 75 to 49 MB, because the t
 now holds one tick.
 
 ## Fixed against adaptive
+
+Three alternating runs of `benchmarks.density` on loopback, on a machine that other work overloaded, so that commits
+were slow. There the longer tick did cost latency:
+
+| Tick | CPU µs per operation | Checkout p50, ms | p99, ms |
+|---|---|---|---|
+| Fixed | 22.3 (20.9-22.7) | 6.5 (5.4-6.8) | 15.5 (14.3-15.9) |
+| Adaptive | 16.6 (16.5-19.0) | 7.4 (6.0-7.6) | 19.2 (16.6-19.7) |
