@@ -150,11 +150,13 @@ def measure_profile(
 
     with ThreadPoolExecutor(options.generators) as executor:
         outputs = executor.map(run_machine, range(options.generators))
+        # Listing the sockets delays requests, so it happens during the warm-up.
+        time.sleep(max(0, start_time + 0.35 * WARMUP_SECONDS - time.time()))
+        old_packets = read_packet_counters(cluster.list_all_process_ids())
+        time.sleep(max(0, start_time + 0.85 * WARMUP_SECONDS - time.time()))
+        packets = read_packet_counters(cluster.list_all_process_ids()) - old_packets
         time.sleep(max(0, start_time + WARMUP_SECONDS + MARGIN_SECONDS - time.time()))
         old_counters = read_counters(cluster, proxies, options.server_cores)
-        old_packets = read_packet_counters(cluster.list_all_process_ids())
-        time.sleep(max(0, start_time + seconds - options.duration / 4 - time.time()))
-        packets = read_packet_counters(cluster.list_all_process_ids()) - old_packets
         time.sleep(max(0, start_time + seconds - 2 * MARGIN_SECONDS - time.time()))
         counters = read_counters(cluster, proxies, options.server_cores) - old_counters
     reports = list(map(json.loads, outputs))
@@ -195,8 +197,12 @@ def measure_system(
         system.run_cluster(Path(directory).absolute(), ports) as cluster,
     ):
         os.sched_setaffinity(0, options.generator_cores)
-        preload_flags = ("--rate", 100, "--warmup", 0, "--duration", 1, *system.generator_flags)
-        run_generator(options, cluster, "--threads", len(options.generator_cores), *preload_flags)
+        preload_flags = [
+            *("--preload-only", "--threads", len(options.generator_cores), *system.generator_flags),
+            *("--process-count", options.generators, "--start-at", time.time()),
+        ]
+        for index in range(options.generators):
+            run_generator(options, cluster, *preload_flags, "--process-index", index)
         for link in ["direct"] if system.peer else options.links:
             with run_proxies(
                 system.program_directory,
