@@ -18,6 +18,12 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
 
   bool run_command(const Request& request, ReplyWriter& reply) override {
     const CommandSpec& command = *request.command;
+    if (command.flags.is_keyspace_wide && request.keys.empty() && command.name != "randomkey" &&
+        runs_on_arbitrary_shard()) [[unlikely]] {
+      unit_.outcome.refusal = Error{
+          "CROSSSLOT A script covers one shard, so its keyspace-wide commands need a declared key"};
+      return false;
+    }
     AdmissionRequirements requirements{.keys = request.keys};
     requirements.add_command(command);
     if (!admit_requirements(requirements)) {
@@ -39,6 +45,17 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
   }
 
  private:
+  // Whether a proxy has chosen this shard among several, unknown to its client.
+  bool runs_on_arbitrary_shard() const {
+    const std::span<const SlotKey> keys = unit_.requirements.keys;
+    const std::optional<SlotKey>& undeclared_key = executor_.undeclared_key_.key;
+    const bool has_declared_key =
+        unit_.requirements.has_watches ||
+        (!keys.empty() && !(undeclared_key && keys.data() == &*undeclared_key));
+    return attempt_.session.is_proxied && !has_declared_key &&
+           executor_.node_.cluster_map.group_slots_by_owner().size() > 1;
+  }
+
   bool admit_requirements(AdmissionRequirements requirements) {
     requirements.is_transaction = true;
     requirements.is_exec = unit_.requirements.is_exec;

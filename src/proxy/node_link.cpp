@@ -16,8 +16,8 @@ constexpr Duration kUnusedPingInterval = 5s;
 constexpr Duration kMaxResponsiveSilence = 20ms;
 
 constexpr Duration kScheduleLifetime = 100ms;
-// For the proxy's wake-up and its sends to the other hosts.
-constexpr Duration kTickMargin = 100us;
+// For the least delay of a schedule, the proxy's wake-up and its sends. See journal/proxy.md.
+constexpr Duration kTickMargin = 300us;
 // Without ticks, sends are this fraction of a request's latency apart. So a client that is alone
 // never waits, and others lose little.
 constexpr int kLatencyDivisor = 8;
@@ -409,7 +409,10 @@ void NodeLink::disconnect(std::string_view reason) {
     return;
   }
   if (std::exchange(logged_reason_, reason) != reason) {
-    log_warning("no link to {}: {}", format_endpoint(endpoint_), reason);
+    const bool has_closed_silently =
+        state_ == State::kAuthenticating && handshake_output_.empty() && missing_reply_count_ > 0;
+    log_warning("no link to {}: {}{}", format_endpoint(endpoint_), reason,
+                has_closed_silently ? " (check that --tls-cluster matches the node)" : "");
   }
   ++environment_.statistics.link_failure_count;
   environment_.io.close_link(std::exchange(id_, {}));

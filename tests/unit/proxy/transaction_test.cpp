@@ -20,6 +20,15 @@ TEST_F(ProxyTransactionTest, SpansSlotsButNotShards) {
   EXPECT_EQ(application.run_command({"GET", foreign_key}), "nil");
 }
 
+TEST_F(ProxyTransactionTest, ScriptCountsNoKeysOfAnArbitraryShard) {
+  const std::string source = "redis.call('SET', ARGV[1], 1) return redis.call('DBSIZE')";
+  EXPECT_THAT(application.run_command({"EVAL", "return redis.call('KEYS', '*')", "0"}),
+              StartsWith("-CROSSSLOT"));
+  EXPECT_THAT(application.run_command({"EVAL", source, "0", other_key}), StartsWith("-CROSSSLOT"));
+  EXPECT_EQ(application.run_command({"EVAL", source, "1", key, key}), "1");
+  EXPECT_EQ(client.run_command({"EVAL", source, "0", key}), "1");
+}
+
 TEST_F(ProxyTransactionTest, WatchBelongsToOneClient) {
   ASSERT_EQ(application.run_command({"WATCH", key}), "OK");
   EXPECT_EQ(other_application.run_command({"INCR", key}), "1");
