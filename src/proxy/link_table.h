@@ -16,6 +16,7 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   LinkTable(const ProxySettings& settings, ProxyStatistics& statistics, LinkIo& io,
             const MonotonicTime& now, uint64_t random_seed);
 
+  const TickTracker& get_ticks() const { return ticks_; }
   RoutingTable& get_routes() { return routes_; }
   std::map<Endpoint, NodeLink>& get_links() { return links_; }
 

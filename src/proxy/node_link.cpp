@@ -47,6 +47,9 @@ LinkStream& NodeLink::open_stream(StreamReceiver& owner) {
 void NodeLink::send_data(LinkStream& stream, FrameHeader header, std::string_view bytes) {
   header.stream_index = stream.index;
   last_request_time_ = environment_.now;
+  if (environment_.now >= ticked_until_) {
+    environment_.ticks.record_unticked_request(environment_.now);
+  }
   first_send_time_ = first_send_time_.value_or(environment_.now);
   if (bytes.size() <= stream.send_credit) [[likely]] {
     stream.send_credit -= bytes.size();

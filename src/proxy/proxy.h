@@ -32,6 +32,8 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   void run_iteration();
   // The latest time for the next iteration if no input arrives.
   MonotonicTime get_next_wakeup() const;
+  // Until this time, the events of clients need be neither awaited nor delivered.
+  MonotonicTime get_client_time() const { return links_.get_ticks().get_client_time(now_); }
 
   // Starts an orderly stop, in which the requests that have started are answered.
   void begin_shutdown();

@@ -11,6 +11,7 @@ constexpr Duration kMaxDecrease = 7us;
 constexpr Duration kMaxIncrease = 1us;
 // The clocks may have drifted apart after this long without a sample.
 constexpr Duration kMaxEstimateAge = 500ms;
+constexpr Duration kMinTickedDuration = 20ms;
 
 Duration compute_remainder(Duration value, Duration interval) {
   return (value % interval + interval) % interval;
@@ -26,6 +27,12 @@ void TickTracker::record_deadline(MonotonicTime deadline, Duration interval) {
   const Duration error =
       compute_remainder(deadline - deadline_ + interval / 4, interval) - interval / 4;
   deadline_ = deadline - error + std::clamp(error, -kMaxDecrease, kMaxIncrease);
+}
+
+MonotonicTime TickTracker::get_client_time(MonotonicTime now) const {
+  const bool is_ticked = interval_ > Duration{} && now - deadline_ < interval_ &&
+                         now - unticked_request_time_ >= kMinTickedDuration;
+  return is_ticked ? std::max(now, get_next_deadline(now) - interval_ / 2) : now;
 }
 
 MonotonicTime TickTracker::get_next_deadline(MonotonicTime now) const {

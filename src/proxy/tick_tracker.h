@@ -16,7 +16,14 @@ class TickTracker {
   // Returns the first estimated moment after `now`. Requires a sample.
   MonotonicTime get_next_deadline(MonotonicTime now) const;
 
+  // A request has gone to a node that reads it at once.
+  void record_unticked_request(MonotonicTime now) { unticked_request_time_ = now; }
+  // While all requests wait for ticks, clients are read only in the half interval before each
+  // deadline, so that each read finds more. Returns `now` if they should be read.
+  MonotonicTime get_client_time(MonotonicTime now) const;
+
  private:
+  MonotonicTime unticked_request_time_;
   MonotonicTime deadline_;  // A recent one.
   Duration interval_{};
 };

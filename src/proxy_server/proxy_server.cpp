@@ -92,7 +92,14 @@ class ProxyLoop final : private ProcessMonitor {
     const MonotonicTime wakeup = std::min(
         {proxy_.get_next_wakeup(), clients_.get_next_wakeup(),
          links_.has_unresolved_links() ? now + kResolverPollInterval : MonotonicTime::max()});
-    return poller_.wait_for_events(wakeup - now);
+    // A full poll has left clients unread.
+    const MonotonicTime client_time = was_poll_full_ ? now : proxy_.get_client_time();
+    const std::span<const PollEvent> events =
+        client_time > now
+            ? poller_.wait_for_events(std::min(wakeup, client_time) - now, PollScope::kUrgent)
+            : poller_.wait_for_events(wakeup - now);
+    was_poll_full_ = events.size() == Poller::kMaxEventCount;
+    return events;
   }
 
   void run_iteration(std::span<const PollEvent> events) {
@@ -117,6 +124,7 @@ class ProxyLoop final : private ProcessMonitor {
   ClientTransport& clients_;
   LinkTransport links_;
   Proxy proxy_;
+  bool was_poll_full_ = false;
 };
 
 }  // namespace

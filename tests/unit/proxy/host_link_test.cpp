@@ -71,6 +71,18 @@ TEST_P(HostLinkTest, PauseOfTheAgentFailsNoRequestAndRepeatsNone) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, HostLinkTest, testing::Range<uint64_t>(1, 4));
 
+TEST(TickTrackerTest, DefersClientsOnlyWhileAllRequestsWaitForTicks) {
+  TickTracker tracker;
+  const MonotonicTime now(1h);
+  EXPECT_EQ(tracker.get_client_time(now), now);
+  tracker.record_deadline(now - 100us, 2ms);
+  EXPECT_EQ(tracker.get_client_time(now), now + 900us);
+  EXPECT_EQ(tracker.get_client_time(now + 1500us), now + 1500us);
+  EXPECT_EQ(tracker.get_client_time(now + 2ms), now + 2ms);
+  tracker.record_unticked_request(now - 5ms);
+  EXPECT_EQ(tracker.get_client_time(now), now);
+}
+
 TEST(TickTrackerTest, ConvergesOnTheEarlySamples) {
   TickTracker tracker;
   Random random(1);
