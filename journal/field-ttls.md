@@ -25,6 +25,8 @@ The rejected options were judged by reasoning and were not built.
 - I assumed that a source's replication stream can be replayed on fields that never expire. With active expiry off,
   `HPERSIST key FIELDS 2 expired live` is replicated whole by Valkey 9.1 and Redis 8.8, and so is `HEXPIRE` by Valkey. The
   import revived the expired field. `--follow` now fetches such keys. An append-only file has no times that could tell.
+  Valkey revives the field when it loads its own file, and a running Redis does so for `HEXPIRE`. Only Redis's `HPERSIST` loads
+  differently, so the import refuses a logged `HPERSIST` unless all of its fields must have been live.
 - Redis accepts and logs options after the fields. The replay reorders them.
 - A survey case that waited for 50,000 or a million fields to expire timed out after 60 s on both peers, whose counters of
   expired fields stayed at zero. I did not find the cause, and removed the case.

@@ -93,6 +93,7 @@ struct NodeStatistics {
   uint64_t keyspace_hit_count = 0;
   uint64_t keyspace_miss_count = 0;
   uint64_t expired_key_count = 0;
+  uint64_t expired_field_count = 0;
   uint64_t slow_request_count = 0;
   uint64_t disk_error_count = 0;
   uint64_t replica_withdrawal_count = 0;

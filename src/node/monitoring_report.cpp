@@ -156,6 +156,9 @@ void add_keyspace_metrics(const NodeServices& node, PrometheusText& text) {
   text.add_gauge("expiring_keys", "Keys with a deadline.", keys.expiring_key_count);
   text.add_counter("expired_keys_total", "Expired keys that this node deleted as the primary.",
                    node.statistics.expired_key_count);
+  text.add_counter("expired_fields_total",
+                   "Expired hash fields that this node deleted as the primary.",
+                   node.statistics.expired_field_count);
   text.begin_counter("keyspace_lookups_total", "Key lookups of read commands.");
   text.add_sample(R"(result="hit")", node.statistics.keyspace_hit_count);
   text.add_sample(R"(result="miss")", node.statistics.keyspace_miss_count);

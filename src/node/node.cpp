@@ -417,6 +417,7 @@ void Node::reclaim_expired_keys() {
     components.statistics.expired_key_count += components.reclaimer.reclaim_keys(
         components.services.now.monotonic, components.log.get_shard_time(),
         components.notifier.are_expiry_subscribers_behind());
+    components.statistics.expired_field_count += components.keyspace.take_reclaimed_field_count();
     return;
   }
   components.reclaimer.suspend_steps();

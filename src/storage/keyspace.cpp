@@ -159,6 +159,9 @@ bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count) {
   for (const Entry* entry : reclaimed_entries_) {
     SLOTKV_CHECK(entry->is_expired(now));
     record_expiry(*entry);
+    if (entry->get_deadline() != entry->get_key_deadline()) {
+      reclaimed_field_count_ += HashView(*entry).count_fields();
+    }
     execute_key_effect({.kind = EffectKind::kDeleteKey, .key = entry->get_key()},
                        get_hasher().make_key(entry->get_key()));
   }

@@ -117,6 +117,8 @@ class Keyspace {
   // Deletes up to `max_key_count` expired keys of stable slots, and about as many expired fields.
   // Returns whether more may be due.
   bool reclaim_expired_keys(UnixTime now, size_t max_key_count);
+  // The hash fields that reclaim_expired_keys has deleted since the last call.
+  uint64_t take_reclaimed_field_count() { return std::exchange(reclaimed_field_count_, 0); }
   // Returns whether a served key or field that is not known to be expired may be expired at `time`.
   bool may_expire_keys_by(UnixTime time) const {
     return is_bound_due(state_.tables.get_summary_tree().get_total().deadline_bound, time);
@@ -267,6 +269,7 @@ class Keyspace {
   std::map<Slot, UnixTime> import_times_;        // See suppress_staged_expiries.
   std::vector<const Entry*> reclaimed_entries_;  // Kept for its capacity.
   size_t new_field_deadline_count_ = 0;          // Since the last reclaim_expired_keys.
+  uint64_t reclaimed_field_count_ = 0;
 };
 
 }  // namespace slotkv

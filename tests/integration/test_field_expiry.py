@@ -12,7 +12,7 @@ from harness.datasets import (
     read_cluster_contents,
     read_contents,
 )
-from harness.imports import run_import
+from harness.imports import run_failing_import, run_import
 from harness.keys import execute_in_batches
 from harness.transfers import migrate_slots
 
@@ -64,6 +64,36 @@ def test_log_of_redis_may_have_options_after_the_fields(start_cluster, start_ref
     run_import(cluster, source.directory)
 
     assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
+
+
+@pytest.mark.parametrize("name", ["redis", "valkey"])
+def test_logged_hpersist_never_revives_an_expired_field(start_cluster, start_reference, name):
+    cluster = start_cluster(1)
+    source = start_reference(
+        name, "--appendonly", "yes", "--appendfsync", "always", "--enable-debug-command", "yes"
+    )
+    source.execute("DEBUG", "SET-ACTIVE-EXPIRE", 0)
+    source.execute("HSETEX", "future", "EX", 5000, "FIELDS", 1, "a", 1)
+    source.execute("HSETEX", "future", "EX", 9000, "FIELDS", 1, "b", 2)
+    source.execute("HPERSIST", "future", "FIELDS", 2, "a", "b")
+    with source.connect() as client:
+        client.execute_transaction(
+            ["HSETEX", "equal", "PX", 200, "FIELDS", 2, "a", 1, "b", 2],
+            ["HSET", "equal", "c", 3],
+            ["HPERSIST", "equal", "FIELDS", 4, "a", "b", "c", "absent"],
+        )
+    time.sleep(0.21)
+    run_import(cluster, source.directory)
+    assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
+    cluster.shards[0].wait_for_primary().execute("FLUSHALL")
+
+    source.execute("HSETEX", "cart", "EX", 5000, "FIELDS", 1, "live", 1)
+    source.execute("HSETEX", "cart", "PX", 50, "FIELDS", 1, "expired", 2)
+    time.sleep(0.06)
+    assert source.execute("HPERSIST", "cart", "FIELDS", 2, "expired", "live") == [-2, 1]
+
+    assert "HPERSIST" in run_failing_import(cluster, source.directory)
+    assert not read_cluster_contents(cluster)
 
 
 def test_deadlines_survive_migration_restart_snapshot_and_backup(
@@ -126,3 +156,8 @@ def test_expired_fields_are_reclaimed_on_every_member(shard):
                 lambda client=client: client.execute("MEMORY", "USAGE", "seats") < 2000,
                 "the expired fields are freed",
             )
+    assert primary.get_info()["expired_fields"] == 20_000
+
+    primary.execute("HSETEX", "cart", "PX", 1, "FIELDS", 2, "a", 1, "b", 2)
+    wait_until(lambda: primary.get_info()["expired_keys"] == 1, "the hash is reclaimed")
+    assert primary.get_info()["expired_fields"] == 20_002

@@ -107,6 +107,7 @@ void add_stats_section(const NodeServices& node, InfoText& info) {
   info.add_number("total_net_output_bytes", statistics.output_bytes);
   info.add_number("rejected_connections", statistics.rejected_connection_count);
   info.add_number("expired_keys", statistics.expired_key_count);
+  info.add_number("expired_fields", statistics.expired_field_count);
   info.add_number("evicted_keys", 0);
   info.add_number("keyspace_hits", statistics.keyspace_hit_count);
   info.add_number("keyspace_misses", statistics.keyspace_miss_count);

@@ -26,6 +26,7 @@ void Keyspace::reclaim_expired_fields(std::span<const Entry* const> hashes, Unix
     if (elements.empty()) {
       return;
     }
+    reclaimed_field_count_ += elements.size();
     record_field_expiry(entry->get_key(), last_deadline);
     delete_hash_fields(get_hasher().make_key(entry->get_key()), elements);
   }

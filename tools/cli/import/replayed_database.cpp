@@ -3,6 +3,7 @@
 #include "cli/import/source_commands.h"
 #include "commands/data/field_list.h"
 #include "commands/data/hyperloglog_encoding.h"
+#include "storage/collections/expiring_hash.h"
 
 namespace slotkv::cli {
 namespace {
@@ -57,6 +58,24 @@ std::vector<std::string_view> move_fields_to_end(std::string_view name, Argument
     std::ranges::rotate(tail, tail.subspan(clause_size).begin());
   }
   return result;
+}
+
+// A source logs HPERSIST with all of its fields if one has changed, and a log has no times. So only
+// the fields with the last deadline, or with a future one, are known to have been live.
+bool may_persist_expired_field(const Entry* entry, Arguments names) {
+  if (entry == nullptr || !entry->is_expiring_hash()) {
+    return false;
+  }
+  const ExpiringHash hash(*entry, UnixTime{});
+  UnixTime first_deadline = kNoDeadline;
+  UnixTime last_deadline = UnixTime::min();
+  for (const std::string_view name : names) {
+    if (const auto field = hash.find_stored_field(name); field && field->deadline != kNoDeadline) {
+      first_deadline = std::min(first_deadline, field->deadline);
+      last_deadline = std::max(last_deadline, field->deadline);
+    }
+  }
+  return first_deadline < last_deadline && first_deadline <= read_clocks().wall;
 }
 
 }  // namespace
@@ -131,6 +150,10 @@ Status ReplayedDatabase::execute_command(std::string_view name, Arguments argume
   if (const auto key = find_name_range_key(name, arguments);
       key && has_unequal_scores(values_.find_key(*key))) {
     return Error{"a range by name over unequal scores depends on the encoding"};
+  }
+  if (name == "hpersist" &&
+      may_persist_expired_field(values_.find_key(arguments[1]), arguments.subspan(4))) {
+    return Error{"the log does not show which of its fields had expired"};
   }
   return values_.execute_command(arguments);
 }
