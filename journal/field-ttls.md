@@ -54,3 +54,17 @@ reads another field. Finding it in its leaf by address, and reading the tree's e
 
 Two million fields of one hash with one deadline were reclaimed in 2.3 s. Meanwhile `HLEN` was exact, and took 0.6 ms at the
 median and 5 ms at most (one run, in closed loop).
+
+## Many hashes at once
+
+`DBSIZE` was polled every millisecond while a million keys reached one deadline. These are the longest replies of one run,
+in milliseconds, on a loaded machine.
+
+| What expires | Primary | Replica |
+|---|---|---|
+| Strings | 12 | 12 |
+| The last field of each hash | 22 | 12 |
+| One of two fields | 95 | 175 |
+| The same, once the burst detector sampled field deadlines too | 13 | 14 |
+
+No key expired in the third case, so there was no forecast, and `DBSIZE` visited every hash whose bound was due.

@@ -18,6 +18,21 @@ Milliseconds compute_lookahead(uint64_t key_count) {
   return 1s + Milliseconds(key_count / kKeysPerMillisecond);
 }
 
+// Appends the first instants in (`start_time`, `last_time`] at which marking must visit `entry`.
+// They are kBurstDuration apart, so that the fields of one hash are no burst.
+void collect_deadlines(const Entry& entry, UnixTime start_time, UnixTime last_time,
+                       std::vector<UnixTime>& deadlines) {
+  constexpr int kMaxDeadlineCount = 8;
+  for (int count = 0; count < kMaxDeadlineCount; ++count) {
+    const UnixTime deadline = entry.get_next_deadline(start_time);
+    if (deadline <= start_time || deadline > last_time) {
+      return;
+    }
+    deadlines.push_back(deadline);
+    start_time = deadline + kBurstDuration;
+  }
+}
+
 }  // namespace
 
 std::optional<ExpiryBurst> ExpiryBurstDetector::detect_burst(UnixTime now) {
@@ -43,10 +58,7 @@ bool ExpiryBurstDetector::sample_deadlines(UnixTime start_time, UnixTime last_ti
   }
   std::vector<UnixTime> deadlines;
   for (uint64_t index = 0; index < sample_count; ++index) {
-    const UnixTime deadline = tables_.sample_unmarked_entry(random_)->get_deadline();
-    if (start_time < deadline && deadline <= last_time) {
-      deadlines.push_back(deadline);
-    }
+    collect_deadlines(*tables_.sample_unmarked_entry(random_), start_time, last_time, deadlines);
   }
   std::ranges::sort(deadlines);
   for (size_t index = 0; index + kMinBurstSampleCount <= deadlines.size(); ++index) {

@@ -6,8 +6,8 @@
 
 namespace slotkv {
 
-// Predicts from a sample of the served keys that over 100,000 of them will expire within a few
-// milliseconds. Keys with relative lifetimes cannot be written fast enough for that.
+// Predicts from a sample of the served keys that over 100,000 of them will expire or lose a field
+// within a few milliseconds. Keys with relative lifetimes cannot be written fast enough for that.
 class ExpiryBurstDetector {
  public:
   ExpiryBurstDetector(const TableStore& tables, uint64_t random_seed)

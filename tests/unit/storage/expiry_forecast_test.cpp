@@ -61,6 +61,25 @@ TEST_F(ExpiryForecastTest, DetectorReportsABurstOnceAndInAdvance) {
   EXPECT_GT(bursts[0].last_time, kBurstTime + 1s);
 }
 
+TEST_F(ExpiryForecastTest, DetectorReportsABurstOfFieldsWhoseHashesStayLive) {
+  for (int index = 0; index < 150'000; ++index) {
+    const std::string key = format_text("{{a}}{}", index);
+    for (const auto& [name, deadline] :
+         {std::pair{"seat", kBurstTime}, {"user", kBurstTime + 1h}}) {
+      apply_key_effect(state,
+                       {.kind = EffectKind::kSetExpiringField,
+                        .type = ValueType::kHash,
+                        .key = key,
+                        .name = name,
+                        .time = deadline},
+                       state.context.hasher.make_key(key));
+    }
+  }
+  const std::vector<ExpiryBurst> bursts = detect_bursts();
+  ASSERT_EQ(bursts.size(), 1);
+  EXPECT_LT(bursts[0].first_time, kBurstTime - 800ms);
+}
+
 TEST_F(ExpiryForecastTest, DetectorIgnoresASteadyExpiryRate) {
   write_keys("{a}", 400'000, kBurstTime, 1s);
   EXPECT_EQ(detect_bursts().size(), 0);
