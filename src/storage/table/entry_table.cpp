@@ -16,6 +16,25 @@ constexpr uint64_t get_first_position(uint64_t position, unsigned depth) {
   return position & ~(get_segment_width(depth) - 1);
 }
 
+// A checkpoint or snapshot inserts in the order of positions, so a full segment has all `items` at
+// its start, in one long probe sequence. Returns a low estimate of its final size then, and
+// otherwise zero.
+size_t estimate_final_count(std::span<const RehashItem> items, unsigned depth) {
+  constexpr size_t kMinSampleCount = 24;
+  constexpr size_t kMaxCount = 700;  // Fits one segment.
+  uint64_t end_offset = 0;
+  for (const RehashItem& item : items) {
+    const uint64_t position = get_table_position(item.hash);
+    end_offset = std::max(end_offset, (position << depth) % kEndTablePosition + 1);
+    if (end_offset > kEndTablePosition / 2) {
+      return 0;
+    }
+  }
+  return items.size() < kMinSampleCount
+             ? 0
+             : std::min(kMaxCount, items.size() * kEndTablePosition / end_offset * 3 / 4);
+}
+
 }  // namespace
 
 EntryTable::EntryTable(StorageContext& context)
@@ -93,6 +112,7 @@ Entry* EntryTable::erase_entry(std::string_view key, uint64_t hash) {
 void EntryTable::rebuild_segment(uint64_t position, size_t reserved_count) {
   std::vector<RehashItem> items;
   const unsigned old_depth = get_segment(position).get_depth();
+  const bool is_growing = get_segment(position).is_full();
   extract_items(get_segment(position), items);
   unsigned depth = old_depth;
   for (; depth > 0; --depth) {
@@ -106,7 +126,8 @@ void EntryTable::rebuild_segment(uint64_t position, size_t reserved_count) {
   for (RehashItem& item : items) {
     item.hash = context_.hasher.hash_bytes(item.entry->get_key());
   }
-  build_segments(get_first_position(position, depth), depth, items, reserved_count);
+  build_segments(get_first_position(position, depth), depth, items,
+                 std::max(reserved_count, is_growing ? estimate_final_count(items, depth) : 0));
 
   const auto has_full_depth = [this](const TableSegment& segment) {
     return segment.get_depth() == depth_;
