@@ -169,6 +169,19 @@ SEEDED_BUGS = (
         "std::ranges::find(target.members, old_id, &Member::id)->is_voter = false;",
     ),
     SeededBug(
+        "repair-removes-first",
+        "src/node/shard_repairer.cpp",
+        "log_.start_repair(voter.id, node.id, node.address)",
+        "log_.remove_member(voter.id)",
+    ),
+    SeededBug(
+        "stop-confirmed-twice",
+        "src/replication/stop_witness.cpp",
+        "last_two == std::pair(stopped, successor)",
+        "(successor || last_two.first)",
+        "reboot-beside-dead-peer",
+    ),
+    SeededBug(
         "handoff-without-relay",
         "src/transfer/shard_messenger.cpp",
         "    relay_message(sender, bytes);",

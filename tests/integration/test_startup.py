@@ -117,9 +117,18 @@ def test_manual_lists_every_setting():
     assert [flag for flag in flags if f"| `{flag}` |" not in manual] == ["version", "config"]
 
 
-def test_data_directory_of_another_node_is_refused(run_failing_server, shard, tmp_path):
-    replica = shard.get_replicas()[0]
+def test_copy_of_a_running_node_is_refused(start_cluster):
+    cluster = start_cluster(1)
+    replica = cluster.shards[0].get_replicas()[0]
+    [copy] = cluster.start_spare_nodes(1)
+    copy.terminate()
+    copy.wipe_disk()
     replica.terminate()
-    shutil.copytree(replica.data_directory, tmp_path / "data")
+    shutil.copytree(replica.data_directory, copy.data_directory)
+    replica.start()
+    cluster.wait_until_replicated()
 
-    assert replica.address in run_failing_server({})
+    copy.start()
+
+    wait_until(lambda: "is a copy of" in copy.get_info()["unavailable_reason"], "it is refused")
+    assert replica.execute("DBSIZE") == 0
