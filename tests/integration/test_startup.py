@@ -7,7 +7,7 @@ import socket
 
 import pytest
 
-from harness import assert_shard_contents, get_error_code, run_program
+from harness import assert_shard_contents, get_error_code, run_program, wait_until
 from harness.programs import REPOSITORY_ROOT
 
 pytestmark = pytest.mark.sanitize

@@ -83,7 +83,13 @@ ScanClient::Iteration ScanClient::draw_iteration() {
   if (random_.draw_boolean(0.4)) {
     const Shard& shard = world_.draw_element(cluster_.get_shards());
     iteration.prefix = {"SCAN"};
-    iteration.machines = shard.machines;
+    for (Machine* machine : shard.machines) {
+      // A spare may join another shard during the iteration.
+      if (iteration.machines.size() < Cluster::kFounderCount ||
+          (machine->is_running() && !machine->has_role(ServingRole::kUnconfigured))) {
+        iteration.machines.push_back(machine);
+      }
+    }
     iteration.missing_elements = list_elements(shard.pinned_slot);
     return iteration;
   }
