@@ -1,6 +1,7 @@
 #include "replication/stop_witness.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace slotkv {
 namespace {
@@ -10,9 +11,9 @@ constexpr size_t kMaxProcessCount = 64;
 }  // namespace
 
 void StopWitness::record_message(NodeId id, IncarnationId incarnation, bool is_reply) {
-  for (auto process = processes_.rbegin(); process != processes_.rend(); ++process) {
-    if (process->incarnation == incarnation && process->id == id) {
-      process->has_replied = process->has_replied || is_reply;
+  for (Process& process : std::views::reverse(processes_)) {
+    if (process.incarnation == incarnation && process.id == id) {
+      process.has_replied = process.has_replied || is_reply;
       return;
     }
   }
