@@ -165,7 +165,7 @@ struct Node::Components final : NodeControl {
   PlacementAdvisor advisor{settings.health, log, cluster_map};
   TopologyPublisher topology{advisor, statistics, settings.profile, keyspace, log, cluster_map};
   SpareNode spare{settings, log, cluster_map, peers, statistics.run_id};
-  ShardRepairer repairer{settings.repair, statistics.repairs, keyspace, log, cluster_map, peers};
+  ShardRepairer repairer{settings.repair, statistics, keyspace, log, cluster_map, peers};
   MemberLocator locator{settings, log, cluster_map, peers};
   ScriptEngine scripts{create_lua_interpreter};
   PubSubRouter pubsub;

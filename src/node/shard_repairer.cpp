@@ -86,10 +86,31 @@ void ShardRepairer::record_outcome(bool is_confirmed_primary) {
   if (membership.has_voter(previous->new_id)) {
     log_info("repair: node {} has replaced node {}", format_identifier(previous->new_id),
              format_identifier(previous->old_id));
-    ++statistics_.completed_count;
+    ++statistics_.repairs.completed_count;
   } else {
-    ++statistics_.canceled_count;
+    ++statistics_.repairs.canceled_count;
   }
+}
+
+std::optional<Duration> ShardRepairer::sample_commit_duration(bool is_copying) {
+  const DurationHistogram& commits = statistics_.commit_durations;
+  const uint64_t count =
+      commits.count_events() - std::exchange(sampled_commit_count_, commits.count_events());
+  const Duration total_time = std::chrono::duration_cast<Duration>(commits.get_sum());
+  const Duration time = total_time - std::exchange(sampled_commit_time_, total_time);
+  if (count > 0) {
+    return time / static_cast<int64_t>(count);
+  }
+  const bool is_stalled = is_copying && log_.get_commit_index() < log_.get_last_position().index;
+  return is_stalled ? std::optional(kRunInterval) : std::nullopt;
+}
+
+void ShardRepairer::pace_copy(const ShardRecord& shard) {
+  const bool is_copying = !std::ranges::all_of(shard.nodes, &NodeRecord::is_voter);
+  throttle_.record_sample(sample_commit_duration(is_copying), is_copying);
+  const uint64_t max_rate = settings_.host_bytes_per_second / count_competing_copies(map_, shard);
+  log_.set_learner_snapshot_rate(
+      static_cast<uint64_t>(throttle_.get_share() * static_cast<double>(max_rate)));
 }
 
 // A spare removes its own record when it joins, unless its process ends before it has sent that.
@@ -146,7 +167,7 @@ Status ShardRepairer::replace_voter(const ShardRecord& shard, const NodeRecord& 
   SLOTKV_RETURN_IF_ERROR(log_.start_repair(voter.id, node.id, node.address));
   log_warning("repair: replacing {} with the spare {}, because it has been down for {} ms",
               format_node(voter), format_node(node), get_down_duration(voter.id) / 1ms);
-  ++statistics_.started_count;
+  ++statistics_.repairs.started_count;
   return {};
 }
 
@@ -208,8 +229,7 @@ void ShardRepairer::run_timers(bool is_confirmed_primary) {
   update_down_times(*shard);
   Status status;
   if (is_confirmed_primary) {
-    log_.set_learner_snapshot_rate(settings_.host_bytes_per_second /
-                                   count_competing_copies(map_, *shard));
+    pace_copy(*shard);
     remove_used_spares(*shard);
     status = advance_repair(*shard);
   }
@@ -218,7 +238,7 @@ void ShardRepairer::run_timers(bool is_confirmed_primary) {
     problem_.clear();
   } else if (std::exchange(problem_, status.get_error().message) != problem_) {
     log_warning("repair: {}", problem_);
-    ++statistics_.blocked_count;
+    ++statistics_.repairs.blocked_count;
   }
 }
 

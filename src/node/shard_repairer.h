@@ -7,6 +7,7 @@
 #include "config/node_settings.h"
 #include "metrics/health_problem.h"
 #include "metrics/node_statistics.h"
+#include "node/copy_throttle.h"
 #include "replication/replicated_log.h"
 #include "storage/keyspace.h"
 #include "topology/cluster_map.h"
@@ -23,7 +24,7 @@ inline constexpr std::string_view kReplacedNodeDescription =
 // progress is in the membership and in the spare's claim, from which any primary continues.
 class ShardRepairer {
  public:
-  ShardRepairer(const RepairSettings& settings, RepairStatistics& statistics,
+  ShardRepairer(const RepairSettings& settings, NodeStatistics& statistics,
                 const Keyspace& keyspace, ReplicatedLog& log, ClusterMap& map, PeerSender& peers)
       : settings_(settings),
         statistics_(statistics),
@@ -51,6 +52,8 @@ class ShardRepairer {
   // Zero unless this primary has itself missed `id` for a while.
   Duration get_down_duration(NodeId id) const;
   void record_outcome(bool is_confirmed_primary);
+  std::optional<Duration> sample_commit_duration(bool is_copying);
+  void pace_copy(const ShardRecord& shard);
   void remove_used_spares(const ShardRecord& shard);
   // These fail with the reason for which a due repair cannot proceed.
   Status advance_repair(const ShardRecord& shard);
@@ -60,7 +63,7 @@ class ShardRepairer {
   void send_claim(const ShardRecord& shard, const SpareRecord& spare);
 
   const RepairSettings& settings_;
-  RepairStatistics& statistics_;
+  NodeStatistics& statistics_;
   const Keyspace& keyspace_;
   ReplicatedLog& log_;
   ClusterMap& map_;
@@ -74,6 +77,9 @@ class ShardRepairer {
   SpareId granting_spare_id_;  // Of a reply since the last run.
   std::set<SpareId> silent_spare_ids_;
   size_t retry_count_ = 0;
+  CopyThrottle throttle_;
+  uint64_t sampled_commit_count_ = 0;
+  Duration sampled_commit_time_{};
   std::string problem_;
   bool is_replaced_ = false;
 };

@@ -80,14 +80,11 @@ bool SnapshotSender::can_read_chunk() const {
          unacknowledged_bytes_ < kMaxSnapshotWindowBytes;
 }
 
-// A chunk is charged without the forwarded writes, so the copy ends under any write rate. A late
-// iteration is made up for by at most one early chunk.
-void SnapshotSender::schedule_next_read() {
+// A chunk is charged without the forwarded writes, so the copy ends under any write rate.
+Duration SnapshotSender::compute_read_interval() const {
   const uint64_t rate = config_.learner_snapshot_bytes_per_second;
-  if (rate > 0 && !log_.get_latest_membership().has_voter(recipient_.id)) {
-    const Duration interval(Duration(1s).count() * config_.snapshot_chunk_bytes / rate);
-    next_read_time_ = std::max(next_read_time_ + interval, clock_.get_time());
-  }
+  return rate == 0 || log_.get_latest_membership().has_voter(recipient_.id) ? Duration{}
+             : Duration(Duration(1s).count() * config_.snapshot_chunk_bytes / rate);
 }
 
 void SnapshotSender::send_chunk(size_t offset) {
@@ -130,8 +127,9 @@ void SnapshotSender::flush_output() {
   if (clock_.get_time() >= retransmit_time_) {
     retransmit_chunks();
   }
-  if (can_read_chunk() && clock_.get_time() >= next_read_time_) {
-    schedule_next_read();
+  if (const Duration interval = compute_read_interval(); can_read_chunk() && clock_.get_time() >= last_read_time_ + interval) {
+    // A late iteration is made up for by at most one early chunk.
+    last_read_time_ = std::max(last_read_time_ + interval, clock_.get_time() - interval);
     unacknowledged_.push_back(reader_.read_chunk());
     unacknowledged_bytes_ += unacknowledged_.back().size();
     send_chunk(unacknowledged_.size() - 1);
@@ -143,7 +141,7 @@ void SnapshotSender::flush_output() {
 }
 
 MonotonicTime SnapshotSender::get_next_wakeup() const {
-  return can_read_chunk() ? std::min(next_read_time_, retransmit_time_) : retransmit_time_;
+  return can_read_chunk() ? std::min(last_read_time_ + compute_read_interval(), retransmit_time_) : retransmit_time_;
 }
 
 }  // namespace slotkv

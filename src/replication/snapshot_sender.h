@@ -35,7 +35,7 @@ class SnapshotSender {
  private:
   void fail_transfer(std::string_view reason);
   bool can_read_chunk() const;
-  void schedule_next_read();
+  Duration compute_read_interval() const;
   // `offset` counts from the first unacknowledged chunk. The one after the data is the metadata.
   void send_chunk(size_t offset);
   void retransmit_chunks();
@@ -56,7 +56,7 @@ class SnapshotSender {
   SnapshotOutcome outcome_ = SnapshotOutcome::kInProgress;
   MonotonicTime last_reply_time_;
   MonotonicTime retransmit_time_;
-  MonotonicTime next_read_time_ = clock_.get_time();
+  MonotonicTime last_read_time_ = clock_.get_time();
 };
 
 }  // namespace slotkv
