@@ -83,7 +83,8 @@ bool SnapshotSender::can_read_chunk() const {
 // A chunk is charged without the forwarded writes, so the copy ends under any write rate.
 Duration SnapshotSender::compute_read_interval() const {
   const uint64_t rate = config_.learner_snapshot_bytes_per_second;
-  return rate == 0 || log_.get_latest_membership().has_voter(recipient_.id) ? Duration{}
+  return rate == 0 || log_.get_latest_membership().has_voter(recipient_.id)
+             ? Duration{}
              : Duration(Duration(1s).count() * config_.snapshot_chunk_bytes / rate);
 }
 
@@ -127,7 +128,8 @@ void SnapshotSender::flush_output() {
   if (clock_.get_time() >= retransmit_time_) {
     retransmit_chunks();
   }
-  if (const Duration interval = compute_read_interval(); can_read_chunk() && clock_.get_time() >= last_read_time_ + interval) {
+  if (const Duration interval = compute_read_interval();
+      can_read_chunk() && clock_.get_time() >= last_read_time_ + interval) {
     // A late iteration is made up for by at most one early chunk.
     last_read_time_ = std::max(last_read_time_ + interval, clock_.get_time() - interval);
     unacknowledged_.push_back(reader_.read_chunk());
@@ -141,7 +143,8 @@ void SnapshotSender::flush_output() {
 }
 
 MonotonicTime SnapshotSender::get_next_wakeup() const {
-  return can_read_chunk() ? std::min(last_read_time_ + compute_read_interval(), retransmit_time_) : retransmit_time_;
+  return can_read_chunk() ? std::min(last_read_time_ + compute_read_interval(), retransmit_time_)
+                          : retransmit_time_;
 }
 
 }  // namespace slotkv
