@@ -77,7 +77,8 @@ void send_commands(const Options& options, const std::atomic<uint64_t>& delivere
     const uint64_t first_index = index;
     do {
       connection.queue_command(make_command(options, index, get_time_us(index)));
-    } while (++index < std::min(options.count, first_index + batch_size) &&
+      ++index;
+    } while (index < std::min(options.count, first_index + batch_size) &&
              (options.rate == 0 || get_time_us(index) <= read_unix_us()));
     for (uint64_t count = index - first_index; count > 0; --count) {
       get_or_exit(connection.read_checked_reply());

@@ -1,6 +1,5 @@
 #include "clients/message_dispatcher.h"
 
-#include "pubsub/event_settings.h"
 #include "pubsub/subscription_replies.h"
 
 namespace slotkv {
@@ -86,11 +85,8 @@ MonotonicTime MessageDispatcher::confirm_subscriptions(uint64_t confirmed_versio
   return next_deadline;
 }
 
-bool MessageDispatcher::are_expiry_subscribers_behind() {
+ExpiryConsumption MessageDispatcher::measure_expiry_consumption(bool includes_feeds) {
   constexpr size_t kBacklogBytes = 2 * kMiB;
-  if (clients_.get_totals().buffer_bytes <= kBacklogBytes) {
-    return false;
-  }
   SubscriptionTable& subscriptions = clients_.get_subscriptions();
   std::string channel_buffer;
   size_t min_output_bytes = SIZE_MAX;
@@ -109,12 +105,14 @@ bool MessageDispatcher::are_expiry_subscribers_behind() {
                             }
                           });
                           for (const auto& [client_id, filter] : subscriptions.get_feeds()) {
-                            if (filter.may_match(message)) {
+                            if (includes_feeds && filter.may_match(message)) {
                               add_client(client_id);
                             }
                           }
                         });
-  return min_output_bytes != SIZE_MAX && min_output_bytes > kBacklogBytes;
+  return min_output_bytes == SIZE_MAX       ? ExpiryConsumption::kNoSubscriber
+         : min_output_bytes > kBacklogBytes ? ExpiryConsumption::kBehind
+                                            : ExpiryConsumption::kCurrent;
 }
 
 }  // namespace slotkv

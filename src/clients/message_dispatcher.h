@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "clients/client_table.h"
+#include "pubsub/event_settings.h"
 
 namespace slotkv {
 
@@ -25,8 +26,7 @@ class MessageDispatcher {
   // Resumes the connections whose subscriptions the publishers know of, because they have
   // `confirmed_version` of the filter. Returns the time at which the next of the others times out.
   MonotonicTime confirm_subscriptions(uint64_t confirmed_version, MonotonicTime now);
-  // Whether `expired` events have subscribers or feeds, all of which are far behind.
-  bool are_expiry_subscribers_behind();
+  ExpiryConsumption measure_expiry_consumption(bool includes_feeds = false);
 
  private:
   void deliver_to_topic(const Topic& topic, const PublishedMessage& message);

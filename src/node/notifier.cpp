@@ -9,6 +9,7 @@ namespace {
 
 // A new primary forwards the messages that its predecessor may not have, unless they are older.
 constexpr Duration kMaxInheritedMessageAge = 10s;
+constexpr size_t kMinMassExpiryEntryBytes = 4 * kKiB;
 
 }  // namespace
 
@@ -64,6 +65,9 @@ void Notifier::deliver_committed_entry(const LogEntry& entry, Term own_term) {
   });
   const MessageOrigin origin{log.get_shard_id(), entry.get_position(), /*is_logged=*/true};
   flush_feeds(origin);
+  if (entry.get_payload().size() >= kMinMassExpiryEntryBytes) {
+    update_consumption();
+  }
   if (!forwarded_messages.empty()) {
     last_position_ = entry.get_position();
     forwarder.forward_messages(forwarded_messages.get_view(), origin, /*includes_own_shard=*/false);
@@ -122,18 +126,33 @@ void Notifier::handle_peer_disconnect(const Endpoint& peer) {
   next_wakeup_ = node_.now.monotonic;
 }
 
+// A proxy applies backpressure only to the primary's feed.
+void Notifier::update_consumption() {
+  const ExpiryConsumption consumption =
+      (get_published_classes(event_flags_) & kExpiredEvents) == 0
+          ? ExpiryConsumption::kNoSubscriber
+          : dispatcher_.measure_expiry_consumption(
+                /*includes_feeds=*/node_.log.get_serving_role() == ServingRole::kPrimary);
+  has_router_input_ |= std::exchange(consumption_, consumption) != consumption;
+}
+
 void Notifier::flush_output() {
   const MonotonicTime now = node_.now.monotonic;
   if (!unforwarded_messages_.empty() || !feed_buffers_.empty()) {
     flush_immediate_messages();
   }
   end_lost_subscriptions();
+  if (consumption_ == ExpiryConsumption::kBehind) {
+    update_consumption();
+  }
   const uint64_t change_count = subscriptions_.get_filter().get_change_count();
   if (std::exchange(has_router_input_, false) || now >= node_.pubsub.get_next_wakeup() ||
       change_count != change_count_ || node_.settings.keyspace_event_flags != event_flags_) {
     change_count_ = change_count;
     event_flags_ = node_.settings.keyspace_event_flags;
-    get_router().flush_output(get_published_classes(event_flags_) & ~kMissEvents);
+    get_router().flush_output(
+        {static_cast<KeyEventFlags>(get_published_classes(event_flags_) & ~kMissEvents),
+         consumption_});
   }
   const KeyEventFlags classes = node_.pubsub.get_shard_event_classes();
   keyspace_.set_event_classes(node_.log.get_format_version() >= kFormatVersion2 ? classes : 0);

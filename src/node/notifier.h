@@ -34,7 +34,7 @@ class Notifier {
   MonotonicTime get_next_wakeup() const { return next_wakeup_; }
 
   bool are_expiry_subscribers_behind() {
-    return has_events_ && dispatcher_.are_expiry_subscribers_behind();
+    return node_.pubsub.get_shard_consumption() == ExpiryConsumption::kBehind;
   }
 
  private:
@@ -47,6 +47,7 @@ class Notifier {
   void flush_immediate_messages();
   void flush_feeds(const MessageOrigin& origin);
   void end_lost_subscriptions();
+  void update_consumption();
 
   NodeServices& node_;
   Keyspace& keyspace_;
@@ -65,6 +66,7 @@ class Notifier {
   KeyEventFlags event_flags_ = 0;
   uint64_t change_count_ = 0;
   uint64_t map_version_ = 0;
+  ExpiryConsumption consumption_ = ExpiryConsumption::kNoSubscriber;
   bool has_router_input_ = false;
   bool had_subscribers_ = false;
   bool has_events_ = false;

@@ -57,8 +57,9 @@ void FeedMerger::update_filters() {
     if (is_awaited) {
       confirmed_version_ = std::min(confirmed_version_, feed.get_confirmed_version());
     }
-    if (!feed.is_reading() && (now_ - feed.get_last_batch_time() >= kMaxFeedPause ||
-                               !dispatcher_.are_expiry_subscribers_behind())) {
+    if (!feed.is_reading() &&
+        (now_ - feed.get_last_batch_time() >= kMaxFeedPause ||
+         dispatcher_.measure_expiry_consumption() != ExpiryConsumption::kBehind)) {
       feed.set_reading(true);
     }
     if (is_awaited || !feed.is_reading() || feed.find_first_batch() != nullptr) {
@@ -111,7 +112,8 @@ void FeedMerger::deliver_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batc
       dispatcher_.deliver_message(message);
     }
   });
-  if (expiry_count >= kMinExpiryBurstCount && dispatcher_.are_expiry_subscribers_behind()) {
+  if (expiry_count >= kMinExpiryBurstCount &&
+      dispatcher_.measure_expiry_consumption() == ExpiryConsumption::kBehind) {
     feed.set_reading(false);
   }
 }

@@ -13,28 +13,28 @@ class EventDemand {
   EventDemand(const ClusterMap& map, const PubSubEnvironment& environment, PubSubSender& sender)
       : map_(map), environment_(environment), sender_(sender) {}
 
-  void handle_request(const Endpoint& peer, KeyEventFlags classes, MonotonicTime now) {
-    requests_[peer] = {classes, now + kPubSubLease};
+  void handle_request(const Endpoint& peer, EventRequest request, MonotonicTime now) {
+    requests_[peer] = {request, now + kPubSubLease};
   }
   // The peer may restart and so forget the request.
   void handle_disconnect(MonotonicTime now);
-  // Announces `local_classes` if that is due. Returns the time for the next call.
-  MonotonicTime flush_output(KeyEventFlags local_classes);
-  // As of flush_output.
-  KeyEventFlags get_shard_classes() const { return shard_classes_; }
+  // Announces `local_request` if that is due. Returns the time for the next call.
+  MonotonicTime flush_output(EventRequest local_request);
+  // The combination of all members' requests, as of flush_output.
+  EventRequest get_shard_request() const { return shard_request_; }
 
  private:
-  struct Request {
-    KeyEventFlags classes = 0;
+  struct LeasedRequest {
+    EventRequest request;
     MonotonicTime lease_end;
   };
 
   const ClusterMap& map_;
   const PubSubEnvironment& environment_;
   PubSubSender& sender_;
-  std::map<Endpoint, Request> requests_;
-  KeyEventFlags shard_classes_ = 0;
-  KeyEventFlags announced_classes_ = 0;
+  std::map<Endpoint, LeasedRequest> requests_;
+  EventRequest shard_request_;
+  EventRequest announced_request_;
   MonotonicTime announcement_time_ = MonotonicTime::max();
 };
 

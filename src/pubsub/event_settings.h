@@ -13,6 +13,9 @@ namespace slotkv {
 inline constexpr KeyEventFlags kKeyspaceChannels = 1 << 9;
 inline constexpr KeyEventFlags kKeyeventChannels = 1 << 10;
 
+// How the fastest subscriber of `expired` events keeps up. The maximum combines several nodes.
+enum class ExpiryConsumption : uint8_t { kNoSubscriber, kBehind, kCurrent };
+
 Result<KeyEventFlags> parse_event_flags(std::string_view text);
 std::string format_event_flags(KeyEventFlags flags);
 

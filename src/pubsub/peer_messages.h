@@ -10,7 +10,7 @@
 #include <variant>
 
 #include "pubsub/channel_filter.h"
-#include "storage/key_event.h"
+#include "pubsub/event_settings.h"
 #include "topology/cluster_map.h"
 #include "util/peer_sender.h"
 #include "wal/log_entry.h"
@@ -58,6 +58,10 @@ struct BatchAcknowledgement {
 // Asks the members of the sender's shard to log the events of `classes` while they are primary.
 struct EventRequest {
   KeyEventFlags classes = 0;
+  ExpiryConsumption consumption = ExpiryConsumption::kNoSubscriber;
+
+  bool is_valid() const { return consumption <= ExpiryConsumption::kCurrent; }
+  friend bool operator==(EventRequest, EventRequest) = default;
 };
 
 struct PubSubPeerMessage {

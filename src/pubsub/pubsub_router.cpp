@@ -29,7 +29,7 @@ std::string_view PubSubRouter::handle_message(const Endpoint& sender, std::strin
   } else if (const auto* acknowledgement = std::get_if<BatchAcknowledgement>(&body)) {
     forwarder_.handle_acknowledgement(sender, *acknowledgement);
   } else {
-    event_demand_.handle_request(sender, std::get<EventRequest>(body).classes, now);
+    event_demand_.handle_request(sender, std::get<EventRequest>(body), now);
   }
   return {};
 }
@@ -40,10 +40,10 @@ void PubSubRouter::handle_disconnect(const Endpoint& peer) {
   event_demand_.handle_disconnect(environment_.now);
 }
 
-void PubSubRouter::flush_output(KeyEventFlags local_event_classes) {
+void PubSubRouter::flush_output(EventRequest local_request) {
   forwarder_.run_timers();
   next_wakeup_ = advertiser_.flush_output(environment_.now);
-  next_wakeup_ = std::min(next_wakeup_, event_demand_.flush_output(local_event_classes));
+  next_wakeup_ = std::min(next_wakeup_, event_demand_.flush_output(local_request));
 }
 
 }  // namespace slotkv

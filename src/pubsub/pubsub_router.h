@@ -17,14 +17,19 @@ class PubSubRouter {
   MessageForwarder& get_forwarder() { return forwarder_; }
   uint64_t get_confirmed_filter_version() const { return advertiser_.get_confirmed_version(); }
   // The classes of the keyspace events that any member of the shard publishes.
-  KeyEventFlags get_shard_event_classes() const { return event_demand_.get_shard_classes(); }
+  KeyEventFlags get_shard_event_classes() const {
+    return event_demand_.get_shard_request().classes;
+  }
+  ExpiryConsumption get_shard_consumption() const {
+    return event_demand_.get_shard_request().consumption;
+  }
 
   // Returns the effects of the messages for this node's subscribers, which point into `message`.
   // Drops a malformed or foreign message.
   std::string_view handle_message(const Endpoint& sender, std::string_view message);
   void handle_disconnect(const Endpoint& peer);
-  // Must follow each of those, and each change of the filter or of `local_event_classes`.
-  void flush_output(KeyEventFlags local_event_classes);
+  // Must follow each of those, and each change of the filter or of `local_request`.
+  void flush_output(EventRequest local_request);
   MonotonicTime get_next_wakeup() const {
     return std::min(next_wakeup_, forwarder_.get_next_wakeup());
   }

@@ -1,4 +1,7 @@
-"""Usage: redis_py_pubsub.py CLIENT cluster|standalone PORT UNLOCK_SCRIPT. See test_pubsub_clients.py."""
+"""Usage: redis_py_pubsub.py CLIENT cluster|standalone PORT UNLOCK_SCRIPT
+
+See test_pubsub_clients.py.
+"""
 
 import select
 import sys

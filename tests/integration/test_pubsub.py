@@ -12,7 +12,6 @@ from harness import (
     make_key,
     make_strings,
     wait_until,
-    write_strings,
 )
 from harness.keys import execute_in_batches
 from harness.operations import run_operation
@@ -120,11 +119,14 @@ def test_proxy_subscriber_gets_each_expiry_once_through_a_migration_and_a_crash(
     assert read_until_pong(subscriber) == []
 
 
-@pytest.mark.parametrize("is_proxied", [False, True])
-def test_mass_expiry_slows_down_for_a_subscriber(start_cluster, start_proxy, subscribe, is_proxied):
+@pytest.mark.parametrize("server_name", ["primary", "replica", "proxy"])
+def test_mass_expiry_slows_down_for_a_subscriber(
+    start_cluster, start_proxy, subscribe, server_name
+):
     cluster = start_cluster(1, EXPIRY_SETTINGS | {"max-subscriber-output": "8mb"})
     primary = cluster.shards[0].wait_for_primary()
-    server = start_proxy(cluster, "--max-subscriber-output", "8mb") if is_proxied else primary
+    nodes = {"primary": primary, "replica": cluster.shards[0].get_replicas()[0]}
+    server = nodes.get(server_name) or start_proxy(cluster, "--max-subscriber-output", "8mb")
     subscriber = subscribe(server, "SUBSCRIBE", EXPIRY_CHANNEL)
     script = "for n = 1, 1000 do redis.call('MSETEX', 1, ARGV[1] .. n, 1, 'PXAT', ARGV[2]) end"
     deadline_ms = int(1000 * time.time()) + 1500
