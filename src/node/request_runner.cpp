@@ -274,19 +274,20 @@ void RequestRunner::hold_reply(ClientConnection& connection, size_t reply_offset
 }
 
 void RequestRunner::finish_notifications(bool has_succeeded) {
-  constexpr uint64_t kMaxUntimedDeliveryCount = 16;
+  // Each batch costs a send for each subscriber, which takes far longer than a small delivery.
+  constexpr uint64_t kMaxUntimedDeliveryBytes = 256 * kKiB;
   ByteBuffer& effects = executor_.get_immediate_notifications();
-  const uint64_t old_delivery_count = node_.statistics.pubsub.delivered_message_count;
+  const uint64_t& delivery_count = node_.statistics.pubsub.delivered_message_count;
+  const uint64_t old_delivery_count = delivery_count;
   if (has_succeeded) {
     notifier_.deliver_immediate(effects.get_view());
+  }
+  if ((delivery_count - old_delivery_count) * effects.size() > kMaxUntimedDeliveryBytes) {
+    executor_.start_timing();
   }
   effects.clear();
   if (effects.capacity() > kMiB) {
     effects.shrink_to_fit();
-  }
-  if (node_.statistics.pubsub.delivered_message_count >
-      old_delivery_count + kMaxUntimedDeliveryCount) {
-    executor_.start_timing();
   }
 }
 

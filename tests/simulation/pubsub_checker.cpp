@@ -65,9 +65,10 @@ class PubSubChecker {
     for (const uint64_t number : subscriber.expired_holds) {
       require(!history_.renewed_holds.contains(number), subscriber,
               "received the expiry of a renewed hold", number);
-      require(
-          expiry_shards_.emplace(number, subscriber.shard_id).first->second == subscriber.shard_id,
-          subscriber, "received an expiry that another shard has announced", number);
+      require(!subscriber.shard_id ||
+                  expiry_shards_.emplace(number, subscriber.shard_id).first->second ==
+                      subscriber.shard_id,
+              subscriber, "received an expiry that another shard has announced", number);
     }
   }
 

@@ -12,7 +12,7 @@ namespace slotkv::simulation {
 // What one connection has received. Each publication and each hold has a unique number.
 struct SubscriberHistory {
   std::string machine_name;
-  ShardId shard_id;
+  ShardId shard_id;  // Zero on a proxy.
   std::vector<uint64_t> transaction_messages;
   std::vector<uint64_t> shard_messages;  // Of the same transactions.
   std::vector<uint64_t> immediate_messages;

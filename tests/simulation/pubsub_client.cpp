@@ -38,14 +38,24 @@ void PubSubClient::connect_subscribers() {
         (entry != connections_.end() && entry->second.socket->is_open())) {
       continue;
     }
-    const Connection connection{Socket::connect_to(world_, machine), history_.subscribers.size()};
-    history_.subscribers.push_back({machine.get_name(), cluster_.get_shard_of(machine).id});
-    connection.socket->set_push_handler(
-        std::bind_front(&PubSubClient::record_push, this, connection.history_index));
-    connection.socket->send_bytes(
-        "PSUBSCRIBE imm* __keyevent@*:expired\r\nSUBSCRIBE transaction\r\n", 0, {});
-    connections_[machine.get_index()] = connection;
+    connections_[machine.get_index()] =
+        connect_subscriber(machine, cluster_.get_shard_of(machine).id);
   }
+  if (!proxy_connection_) {
+    proxy_connection_ = connect_subscriber(proxy_, {});
+    proxy_connection_->socket->send_bytes(format_text("SSUBSCRIBE {}\r\n", make_name("channel")), 0,
+                                          {});
+  }
+}
+
+PubSubClient::Connection PubSubClient::connect_subscriber(SocketServer& server, ShardId shard_id) {
+  const Connection connection{Socket::connect_to(world_, server), history_.subscribers.size()};
+  history_.subscribers.push_back({server.get_name(), shard_id});
+  connection.socket->set_push_handler(
+      std::bind_front(&PubSubClient::record_push, this, connection.history_index));
+  connection.socket->send_bytes("PSUBSCRIBE imm* __keyevent@*:expired\r\nSUBSCRIBE transaction\r\n",
+                                0, {});
+  return connection;
 }
 
 void PubSubClient::record_push(size_t history_index, const Reply& push) {
@@ -60,7 +70,8 @@ void PubSubClient::record_push(size_t history_index, const Reply& push) {
   delivery_count_ += kind.ends_with("message") ? 1 : 0;
   if (kind == "subscribe") {
     // A spare belongs to no shard, and so receives nothing.
-    const bool is_member = cluster_.get_machine_at(subscriber.machine_name).is_serving();
+    const bool is_member =
+        !subscriber.shard_id || cluster_.get_machine_at(subscriber.machine_name).is_serving();
     subscriber.first_required_number = is_member ? next_number_ : 0;
   } else if (kind == "message") {
     subscriber.transaction_messages.push_back(std::stoull(payload));
@@ -127,6 +138,9 @@ void PubSubClient::check_deliveries(bool has_had_faults) {
           connections_.at(cluster_.get_machine_at(node.address.host).get_index());
       history_.subscribers[connection.history_index].first_required_number = next_number_;
     }
+  }
+  if (has_had_faults && cluster_.is_upgraded()) {
+    history_.subscribers[proxy_connection_->history_index].first_required_number = next_number_;
   }
   send_transaction(*owner, /*is_rolled_back=*/false);
   world_.run_for(600ms);

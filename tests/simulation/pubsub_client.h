@@ -3,12 +3,13 @@
 #include <map>
 
 #include "simulation/actor.h"
+#include "simulation/proxy_machine.h"
 #include "simulation/pubsub_checker.h"
 
 namespace slotkv::simulation {
 
-// Keeps a subscriber on every machine, publishes in and outside transactions, and sets and renews
-// holds in `slot`, which migrates.
+// Keeps a subscriber on every machine and on a proxy, publishes in and outside transactions, and
+// sets and renews holds in `slot`, which migrates.
 class PubSubClient final : public Actor {
  public:
   PubSubClient(Cluster& cluster, Duration end_time, Slot slot)
@@ -26,6 +27,7 @@ class PubSubClient final : public Actor {
 
   void run_step() override;
   void connect_subscribers();
+  Connection connect_subscriber(SocketServer& server, ShardId shard_id);
   void record_push(size_t history_index, const Reply& push);
   void send_transaction(Machine& machine, bool is_rolled_back);
   void renew_hold(uint64_t number);
@@ -36,6 +38,8 @@ class PubSubClient final : public Actor {
   uint64_t delivery_count_ = 0;
   std::map<size_t, Connection> connections_;  // By machine index.
   PubSubHistory history_;
+  ProxyMachine proxy_{cluster_};
+  std::optional<Connection> proxy_connection_;
 };
 
 }  // namespace slotkv::simulation
