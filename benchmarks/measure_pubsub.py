@@ -74,6 +74,8 @@ def run_cases(options: argparse.Namespace, system: System, cluster: LocalCluster
             for port in cluster.ports if name.startswith("expiry") else ():
                 with Client(f"{HOST}:{port}") as client:
                     client.execute("CONFIG", "SET", "notify-keyspace-events", "Ex")
+                    if system.peer:  # Its most aggressive expiry.
+                        client.execute("CONFIG", "SET", "hz", 500, "active-expire-effort", 10)
             if name == next((other for other in names if "onsale" in other), None):
                 start_onsale(options, system, cluster, stack)
             is_on_replica, flags = CASES[name]

@@ -45,6 +45,11 @@ void Notifier::deliver_notification(const Effect& effect, bool is_for_feeds) {
 }
 
 void Notifier::deliver_committed_entry(const LogEntry& entry, Term own_term) {
+  // Nodes that a forced recovery has discarded can form a quorum, and commit expiries, after a
+  // restart.
+  if (node_.is_membership_check_pending) {
+    return;
+  }
   const ReplicatedLog& log = node_.log;
   const Member* primary = log.find_primary();
   const bool is_own_entry = entry.get_position().term == own_term;
