@@ -76,6 +76,9 @@ def run_cases(options: argparse.Namespace, system: System, cluster: LocalCluster
                     client.execute("CONFIG", "SET", "notify-keyspace-events", "Ex")
                     if system.peer:  # Its most aggressive expiry.
                         client.execute("CONFIG", "SET", "hz", 500, "active-expire-effort", 10)
+                        client.execute(
+                            "CONFIG", "SET", "client-output-buffer-limit", "pubsub 0 0 0"
+                        )
             if name == next((other for other in names if "onsale" in other), None):
                 start_onsale(options, system, cluster, stack)
             is_on_replica, flags = CASES[name]

@@ -32,12 +32,16 @@ struct Options {
 
 int64_t read_unix_us() { return std::chrono::system_clock::now().time_since_epoch() / 1us; }
 
-template <typename Value>
-Value get_or_exit(Result<Value> result) {
+void exit_if_failed(const auto& result) {
   if (!result) {
     fmt::print(stderr, "slotkv-pubsub-bench: {}\n", result.get_error().message);
     std::_Exit(1);
   }
+}
+
+template <typename Value>
+Value get_or_exit(Result<Value> result) {
+  exit_if_failed(result);
   return *std::move(result);
 }
 
@@ -128,7 +132,7 @@ void run_benchmark(const Options& options) {
               kSilenceTimeoutMs + static_cast<int>(options.lifetime_ms)) > 0;) {
     for (size_t index = 0; index < subscribers.size(); ++index) {
       if (descriptors[index].revents != 0) {
-        SLOTKV_CHECK(subscribers[index].exchange_bytes(1s));
+        exit_if_failed(subscribers[index].exchange_bytes(1s));
         received_count += record_messages(subscribers[index].get_input(), delays);
       }
     }

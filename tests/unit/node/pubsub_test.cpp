@@ -305,20 +305,20 @@ TEST_F(PubSubTest, HoldThatExpiresDuringAFailoverIsAnnouncedOnce) {
 }
 
 TEST_F(PubSubTest, NodesThatAForcedRecoveryHasDiscardedAnnounceNoExpiry) {
-client.run_command({"SET", key, "cart", "EX", "10"});
-world.run_for(100ms);
-replica.kill_process();
-other_replica.kill_process();
-network.isolate_machine(primary);
-world.run_for(2s);
-ASSERT_EQ(client.run_command({"CLUSTER", "RECOVER"}), "OK");
-world.run_for(3s);
-replica.start_process();
-other_replica.start_process();
-world.run_for(1s);
-RecordingSubscriber subscriber = subscribe_to_expiries(replica);
-EXPECT_THAT(subscriber.take_texts(10s), IsEmpty());
-EXPECT_NE(Cluster::find_primary({.machines = {&replica, &other_replica}}), nullptr);
+  client.run_command({"SET", key, "cart", "EX", "10"});
+  world.run_for(100ms);
+  replica.kill_process();
+  other_replica.kill_process();
+  network.isolate_machine(primary);
+  world.run_for(2s);
+  ASSERT_EQ(client.run_command({"CLUSTER", "RECOVER"}), "OK");
+  world.run_for(3s);
+  replica.start_process();
+  other_replica.start_process();
+  world.run_for(1s);
+  RecordingSubscriber subscriber = subscribe_to_expiries(replica);
+  EXPECT_THAT(subscriber.take_texts(10s), IsEmpty());
+  EXPECT_NE(Cluster::find_primary({.machines = {&replica, &other_replica}}), nullptr);
 }
 
 class Version1PubSubTest : public PubSubTest {
