@@ -170,13 +170,30 @@ TEST_P(GossipSimulationTest, ConvergesWhenHalfOfTheMessagesAreLost) {
 
 struct CountingSender : PeerSender {
   void send_parts(const Endpoint&, PeerChannel, std::span<const std::string_view> parts) override {
-    if (std::holds_alternative<MapDelta>(decode_value<GossipMessage>(parts[0]).value().body)) {
-      ++push_count;
-    }
+    const GossipMessage::Body body = decode_value<GossipMessage>(parts[0]).value().body;
+    push_count += std::holds_alternative<MapDelta>(body) ? 1 : 0;
+    digest_count += std::holds_alternative<GossipMessage::RootDigest>(body) ? 1 : 0;
   }
 
   int push_count = 0;
+  int digest_count = 0;
 };
+
+TEST(GossipTest, StartsWithOneDigestOnlyWhileTheClusterIsBeingCreated) {
+  const ClusterMap source = GossipNetwork(/*shard_count=*/8, /*random_seed=*/1).get_expected_map();
+  for (const uint64_t term : {0, 2}) {
+    ClusterMap map;
+    map.set_cluster_id(source.get_cluster_id());
+    for (auto [id, shard] : source.get_shards()) {
+      shard.term = term;
+      map.merge_shard(shard);
+    }
+    CountingSender sender;
+    Gossip(map, sender, /*random_seed=*/1)
+        .flush_output(map.get_shards().begin()->second.primary_id, {});
+    EXPECT_EQ(sender.digest_count, term == 0 ? 1 : 5);
+  }
+}
 
 TEST(GossipTest, AfterABurstPushesHandoffsToTwoNeighborsButFailoversToAll) {
   ClusterMap map = GossipNetwork(/*shard_count=*/8, /*random_seed=*/1).get_expected_map();

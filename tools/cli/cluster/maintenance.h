@@ -2,6 +2,7 @@
 
 // The steps that `cluster drain`, `cluster restart` and `cluster fix-placement` share.
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
