@@ -47,9 +47,7 @@ LinkStream& NodeLink::open_stream(StreamReceiver& owner) {
 void NodeLink::send_data(LinkStream& stream, FrameHeader header, std::string_view bytes) {
   header.stream_index = stream.index;
   last_request_time_ = environment_.now;
-  if (environment_.now >= ticked_until_) {
-    environment_.ticks.record_unticked_request(environment_.now);
-  }
+  environment_.ticks.record_request(environment_.now, environment_.now < ticked_until_);
   first_send_time_ = first_send_time_.value_or(environment_.now);
   if (bytes.size() <= stream.send_credit) [[likely]] {
     stream.send_credit -= bytes.size();
@@ -126,7 +124,7 @@ void NodeLink::send_frame(FrameHeader header, std::string_view payload) {
 }
 
 MonotonicTime NodeLink::select_flush_time() const {
-  return environment_.now < ticked_until_
+  return environment_.now < ticked_until_ && environment_.ticks.is_loaded(environment_.now)
              ? environment_.ticks.get_next_deadline(environment_.now)
              : last_flush_time_ + std::min(latency_ / kLatencyDivisor, kMaxSendSpacing);
 }

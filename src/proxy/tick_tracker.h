@@ -16,15 +16,18 @@ class TickTracker {
   // Returns the first estimated moment after `now`. Requires a sample.
   MonotonicTime get_next_deadline(MonotonicTime now) const;
 
-  // A request has gone to a node that reads it at once.
-  void record_unticked_request(MonotonicTime now) { unticked_request_time_ = now; }
+  // `is_ticked` says whether the request's node reads it only at a tick.
+  void record_request(MonotonicTime now, bool is_ticked);
+  // Whether there are enough requests per tick to hold any. A lone one would only lose the margin.
+  bool is_loaded(MonotonicTime now) const { return load_end_time_ > now + 2 * interval_; }
   // While all requests wait for ticks, clients are read only in the half interval before each
   // deadline, so that each read finds more. Returns `now` if they should be read.
   MonotonicTime get_client_time(MonotonicTime now) const;
 
  private:
   MonotonicTime unticked_request_time_;
-  MonotonicTime deadline_;  // A recent one.
+  MonotonicTime load_end_time_;  // When the leaky bucket of requests is empty.
+  MonotonicTime deadline_;       // A recent one.
   Duration interval_{};
 };
 

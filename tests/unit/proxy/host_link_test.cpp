@@ -71,15 +71,22 @@ TEST_P(HostLinkTest, PauseOfTheAgentFailsNoRequestAndRepeatsNone) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, HostLinkTest, testing::Range<uint64_t>(1, 4));
 
-TEST(TickTrackerTest, DefersClientsOnlyWhileAllRequestsWaitForTicks) {
+TEST(TickTrackerTest, DefersClientsOnlyWhileManyRequestsAllWaitForTicks) {
   TickTracker tracker;
   const MonotonicTime now(1h);
   EXPECT_EQ(tracker.get_client_time(now), now);
   tracker.record_deadline(now - 100us, 2ms);
+  for (int age = 100; age > 0; --age) {
+    tracker.record_request(now - age * 2ms, /*is_ticked=*/true);
+  }
+  EXPECT_FALSE(tracker.is_loaded(now));
+  for (int index = 0; index < 20; ++index) {
+    tracker.record_request(now, /*is_ticked=*/true);
+  }
   EXPECT_EQ(tracker.get_client_time(now), now + 900us);
   EXPECT_EQ(tracker.get_client_time(now + 1500us), now + 1500us);
   EXPECT_EQ(tracker.get_client_time(now + 2ms), now + 2ms);
-  tracker.record_unticked_request(now - 5ms);
+  tracker.record_request(now, /*is_ticked=*/false);
   EXPECT_EQ(tracker.get_client_time(now), now);
 }
 
