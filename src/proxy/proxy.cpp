@@ -6,6 +6,7 @@ namespace {
 // All timeouts are checked at these intervals, so that a request needs no timer.
 constexpr Duration kBusyMaintenanceInterval = 4ms;
 constexpr Duration kIdleMaintenanceInterval = 50ms;
+constexpr Duration kMaxWaitAfterEndOfInput = 10s;
 constexpr Duration kShutdownTimeout = 2s;
 
 }  // namespace
@@ -40,6 +41,7 @@ void Proxy::handle_client_input(ClientId id, std::string_view bytes) {
 void Proxy::handle_client_end_of_input(ClientId id) {
   ProxyClient& client = *clients_.at(id);
   client.end_input();
+  ended_clients_.emplace_back(now_ + kMaxWaitAfterEndOfInput, id);
   connections_.wake_connection(client.get_connection());
 }
 
@@ -77,6 +79,7 @@ void Proxy::run_maintenance() {
   maintenance_time_ = now_ + kIdleMaintenanceInterval;
   links_.maintain_links();
   check_streams();
+  check_ended_clients();
   feeds_.handle_route_change();
   std::ranges::for_each(services_.broadcasts, &NodeBroadcast::check_completion);
   for (const ClientId id : std::exchange(services_.waiting_client_ids, {})) {
@@ -95,6 +98,20 @@ void Proxy::check_streams() {
     unchecked.pop_front();
     services_.streams.push_back(stream);
     stream.pipeline.check_stream(stream);
+  }
+}
+
+// A client that has ended its input may have left, which only a send would reveal. A WAIT without
+// a timeout would keep it for ever.
+void Proxy::check_ended_clients() {
+  while (!ended_clients_.empty() && ended_clients_.front().first <= now_) {
+    const auto entry = clients_.find(ended_clients_.front().second);
+    ended_clients_.pop_front();
+    if (entry != clients_.end() && entry->second->has_cluster_operation()) {
+      connections_.abort_connection(entry->first);
+    } else if (entry != clients_.end()) {
+      ended_clients_.emplace_back(now_ + kMaxWaitAfterEndOfInput, entry->first);
+    }
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "proxy/feed_merger.h"
 #include "proxy/proxy_client.h"
 
@@ -65,6 +67,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   void flush_overdue_links();
   void run_maintenance();
   void check_streams();
+  void check_ended_clients();
   void run_ready_clients();
 
   ProxySettings settings_;
@@ -87,6 +90,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
                     client_statistics_.pubsub,
                     std::bind_front(&Proxy::hold_push, this),
                     now_};
+  std::deque<std::pair<MonotonicTime, ClientId>> ended_clients_;  // With their next check.
   RequestList requests_;
   ByteBuffer scratch_;
 };

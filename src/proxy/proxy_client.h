@@ -19,6 +19,7 @@ class ProxyClient {
   // Returns false if requests remain that must wait for replies or for the client to read.
   // `requests` and `scratch` are working memory.
   bool run_requests(RequestList& requests, ByteBuffer& scratch);
+  bool has_cluster_operation() const { return operation_ != nullptr; }
   void end_input() { has_ended_input_ = true; }
 
  private:

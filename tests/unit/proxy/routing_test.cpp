@@ -150,6 +150,14 @@ TEST_F(ProxyRoutingTest, BurstOfStreamsLocksOutNoClientAndIsReleased) {
   EXPECT_EQ(count_clients(), client_count);
 }
 
+TEST_F(ProxyRoutingTest, EndlessWaitDoesNotOutliveItsClient) {
+  application.send_command({"WAIT", "3", "0"});
+  application.get_socket().end_output();
+  world.run_for(11s);
+  EXPECT_FALSE(application.get_socket().is_open());
+  EXPECT_EQ(primary.get_services().control.get_client_totals().waiting_client_count, 0);
+}
+
 TEST_F(ProxyRoutingTest, CountsEachKeyOnceWhileItsSlotMoves) {
   for (const std::string& name : {key, other_key, foreign_key}) {
     ASSERT_EQ(application.run_command({"SET", name, "1"}), "OK");
