@@ -4,6 +4,7 @@
 #include "execution/executor.h"
 #include "pubsub/event_settings.h"
 #include "pubsub/pubsub_router.h"
+#include "pubsub/subscription_replies.h"
 
 namespace slotkv {
 
@@ -17,6 +18,13 @@ Error make_subscribed_mode_error(const CommandSpec& command) {
 // A shard channel is routed as a key, but every member serves it and no reply depends on its slot's
 // data.
 ExecutionResult Executor::execute_pubsub_request(const Request& request, Attempt& attempt) {
+  if (std::ranges::count(kSubscribeNames, request.command->name) > 0 && request.keys.empty() &&
+      !is_message_recipient(node_.cluster_map, admission_state_.shard_id,
+                            node_.log.get_node_id())) {
+    return refuse_before_admission(
+        request, attempt,
+        Error{"CLUSTERDOWN This node is not a member of a shard, so it receives no messages"});
+  }
   Unit unit{request, {.keys = request.keys, .allows_replica_reads = true}};
   ExecutionResult result = execute_unit(unit, attempt);
   if (!unit.requirements.is_write && !result.is_refused) {

@@ -20,6 +20,12 @@ struct PubSubEnvironment {
   ShardId shard_id;
 };
 
+// Publishers forward only to the members that the map lists, and so to no spare or replaced node.
+inline bool is_message_recipient(const ClusterMap& map, ShardId shard_id, NodeId node_id) {
+  const ShardRecord* shard = map.find_shard(shard_id);
+  return shard != nullptr && shard->find_node(node_id) != nullptr;
+}
+
 // Sends the messages that are published on this node to the nodes whose filters match them. It
 // follows the filters only while this node publishes, and only those of its own shard as long as
 // all messages are sharded.

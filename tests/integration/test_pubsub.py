@@ -162,6 +162,21 @@ def test_subscribers_that_do_not_read_are_closed_and_a_reading_one_stays(start_c
         assert " flags=P db=0 sub=1 " in client.execute("CLIENT", "LIST", "TYPE", "pubsub")
 
 
+def test_only_members_keep_subscribers_through_a_replacement(start_cluster, subscribe):
+    cluster = start_cluster(1)
+    old_node = cluster.shards[0].get_replicas()[0]
+    [new_node] = cluster.start_spare_nodes(1)
+    old_subscriber = subscribe(old_node, "SUBSCRIBE", "news")
+    with pytest.raises(ReplyError, match="not a member of a shard"):
+        new_node.execute("SUBSCRIBE", "news")
+    run_operation(cluster, "replace-node", "--old", old_node.address, "--new", new_node.address)
+    with pytest.raises(ConnectionError):
+        old_subscriber.read_reply()
+    new_subscriber = subscribe(new_node, "SUBSCRIBE", "news")
+    cluster.shards[0].wait_for_primary().execute("PUBLISH", "news", "a")
+    assert read_payloads(new_subscriber, 1) == ["a"]
+
+
 def test_subscribers_of_a_removed_shard_are_disconnected(cluster, subscribe):
     node = cluster.shards[1].get_replicas()[0]
     subscriber = subscribe(node, "SUBSCRIBE", "news")

@@ -59,6 +59,11 @@ PubSubClient::Connection PubSubClient::connect_subscriber(SocketServer& server, 
 }
 
 void PubSubClient::record_push(size_t history_index, const Reply& push) {
+  if (push.text.ends_with("receives no messages")) {
+    const Machine& machine =
+        cluster_.get_machine_at(history_.subscribers[history_index].machine_name);
+    return connections_.at(machine.get_index()).socket->close_socket();
+  }
   if (push.is_error()) {
     return;  // The node does not serve the shard channel.
   }
@@ -69,10 +74,7 @@ void PubSubClient::record_push(size_t history_index, const Reply& push) {
   const std::string hold_prefix = make_name(kAnnouncedHoldPrefix);
   delivery_count_ += kind.ends_with("message") ? 1 : 0;
   if (kind == "subscribe") {
-    // A spare belongs to no shard, and so receives nothing.
-    const bool is_member =
-        !subscriber.shard_id || cluster_.get_machine_at(subscriber.machine_name).is_serving();
-    subscriber.first_required_number = is_member ? next_number_ : 0;
+    subscriber.first_required_number = next_number_;
   } else if (kind == "message") {
     subscriber.transaction_messages.push_back(std::stoull(payload));
   } else if (kind == "smessage") {
@@ -121,8 +123,9 @@ void PubSubClient::renew_hold(uint64_t number) {
 void PubSubClient::check_deliveries(bool has_had_faults) {
   // Within that time, each publisher has replaced the filters that faults have outdated.
   constexpr Duration kSettlingTime = 3500ms;
-  connect_subscribers();
   world_.run_for(kSettlingTime);
+  connect_subscribers();  // Including those on members that a late repair has added.
+  world_.run_for(1100ms);
   history_.is_complete = !has_had_faults;
   for (SubscriberHistory& subscriber : history_.subscribers) {
     subscriber.first_required_number = has_had_faults ? 0 : subscriber.first_required_number;
