@@ -26,5 +26,7 @@ two copies of one disk would otherwise claim the same epoch.
 
 - A node that learned of its own identity at another address sent that process's epoch. An epoch now counts only at its address.
 - Containers can exchange addresses. A membership then briefly has one address twice, which its decoder rejected.
+- Two disks that changed machines without a reboot each found the other's marker and reported lost data, which stopped
+  the shard. A marker now counts only for its node ID and address epoch.
 - In simulation, a node moved and lost its whole unsynced log at once. It knows no peer and no peer knows its address, so
   it is a lost node, which a repair replaces.

@@ -9,6 +9,13 @@ namespace {
 
 constexpr FileKind kQuarantineDirectory = {.name_prefix = "quarantine-"};
 
+// A directory that has moved finds the marker of another node, or of its own earlier address epoch.
+uint32_t compute_owner_hash(const HardState& state) {
+  const auto moved = std::ranges::find(state.moved_members, state.node_id, &MemberAddress::id);
+  return static_cast<uint32_t>(state.node_id.value ^
+                               (moved == state.moved_members.end() ? 0 : moved->epoch.value));
+}
+
 DiskTrust assess_trust(const DirectoryState& state, uint64_t batch_count,
                        const std::optional<Marker>& marker) {
   if (state.is_damaged) {
@@ -17,7 +24,7 @@ DiskTrust assess_trust(const DirectoryState& state, uint64_t batch_count,
   if (!state.hard_state.node_id) {
     return DiskTrust::kEmpty;
   }
-  if (!marker) {
+  if (!marker || marker->owner_hash != compute_owner_hash(state.hard_state)) {
     return DiskTrust::kUnverified;
   }
   const bool is_same_run =
@@ -302,7 +309,8 @@ Status DataDirectory::update_marker() {
   const DirectoryState& state = state_store_.get_state();
   return marker_store_.write_marker({.run_id = state.run_id,
                                      .state_generation = state.generation,
-                                     .batch_count = writer_->get_layout().end.batch_count});
+                                     .batch_count = writer_->get_layout().end.batch_count,
+                                     .owner_hash = compute_owner_hash(state.hard_state)});
 }
 
 }  // namespace slotkv

@@ -20,7 +20,8 @@ struct MarkerSegment {
   std::atomic<uint64_t> state_generation;
   std::atomic<uint64_t> batch_count;
   std::atomic<uint64_t> run_id;
-  std::atomic<uint64_t> path_hash;  // Of the data directory.
+  std::atomic<uint32_t> owner_hash;
+  std::atomic<uint32_t> path_hash;  // Of the data directory.
 };
 
 struct SegmentDetacher {

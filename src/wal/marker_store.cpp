@@ -21,7 +21,7 @@ uint64_t hash_text(std::string_view text, uint64_t seed = 0) {
 
 class SharedMemoryMarkerStore final : public MarkerStore {
  public:
-  SharedMemoryMarkerStore(std::string path, uint64_t path_hash, key_t key)
+  SharedMemoryMarkerStore(std::string path, uint32_t path_hash, key_t key)
       : path_(std::move(path)), path_hash_(path_hash), key_(key) {}
 
   Result<std::optional<Marker>> read_marker() override {
@@ -30,7 +30,8 @@ class SharedMemoryMarkerStore final : public MarkerStore {
       segment_.reset();
       return {std::nullopt};
     }
-    return {Marker{segment_->run_id, segment_->state_generation, segment_->batch_count}};
+    return {Marker{segment_->run_id, segment_->state_generation, segment_->batch_count,
+                   segment_->owner_hash}};
   }
 
   Status write_marker(const Marker& marker) override {
@@ -41,6 +42,7 @@ class SharedMemoryMarkerStore final : public MarkerStore {
       segment_->state_generation.store(marker.state_generation, std::memory_order_release);
       segment_->batch_count.store(marker.batch_count, std::memory_order_release);
       segment_->run_id.store(marker.run_id, std::memory_order_release);
+      segment_->owner_hash.store(marker.owner_hash, std::memory_order_release);
       segment_->path_hash.store(path_hash_, std::memory_order_release);
     }
     return {};
@@ -72,7 +74,7 @@ class SharedMemoryMarkerStore final : public MarkerStore {
   }
 
   std::string path_;
-  uint64_t path_hash_;
+  uint32_t path_hash_;
   key_t key_;
   AttachedSegment segment_;
   bool is_disabled_ = false;
@@ -92,11 +94,12 @@ Result<std::unique_ptr<MarkerStore>> open_marker_store(const std::string& marker
     return make_system_error("cannot resolve data directory " + data_directory, error.value());
   }
   trim_detached_segments(kMaxDetachedSegmentCount);
-  // A member keeps its address, so a run from any other path replaces this marker too.
+  // A run at this address from any other path replaces this marker too.
   const auto key = static_cast<key_t>(hash_text(format_endpoint(peer_endpoint), ::geteuid()) | 1);
   const uint64_t path_hash = hash_text(canonical_path);
   return {std::make_unique<SharedMemoryMarkerStore>(
-      format_text("{}/slotkv-{:016x}.marker", marker_directory, path_hash), path_hash, key)};
+      format_text("{}/slotkv-{:016x}.marker", marker_directory, path_hash),
+      static_cast<uint32_t>(path_hash), key)};
 }
 
 }  // namespace slotkv

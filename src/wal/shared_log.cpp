@@ -233,13 +233,14 @@ Result<SharedLogContents> load_shared_log(FileSystem& file_system, MarkerStore& 
                           std::ranges::any_of(files, [&](const ByteBuffer& file) {
                             return has_unreachable_batch(file.get_view(), contents);
                           });
-  if (is_corrupt ||
-      (marker && (marker->run_id != contents.log_id || marker->batch_count > contents.sequence))) {
+  // A disk that has moved to another machine finds the marker of that machine's log.
+  const bool has_marker = marker && marker->run_id == contents.log_id;
+  if (is_corrupt || (has_marker && marker->batch_count > contents.sequence)) {
     log_error("the shared log {}; the nodes that depend on it will recover from their peers",
               is_corrupt ? "is corrupt" : "is an old copy");
     return SharedLogContents{.sequence = contents.sequence, .file_index = contents.file_index};
   }
-  if (!marker) {
+  if (!has_marker) {
     contents.streams.mark_unverified();
   }
   return contents;

@@ -84,6 +84,24 @@ def test_node_rejoins_at_a_new_address(start_cluster):
     assert_healthy(cluster)
 
 
+def test_members_exchange_their_addresses_without_a_reboot(start_cluster):
+    cluster = start_cluster(1, host_count=0)
+    cluster.execute("SET", "seat", "sold")
+    first, second = nodes = cluster.shards[0].get_replicas()
+    for _ in range(2):
+        for node in nodes:
+            node.kill()
+            node.data_directory.rename(node.directory / "detached")
+        (first.directory / "detached").rename(second.data_directory)
+        (second.directory / "detached").rename(first.data_directory)
+
+        for node in nodes:
+            node.start()
+
+        assert_healthy(cluster)
+        assert_shard_contents(cluster.shards[0], {"seat": "sold"})
+
+
 def test_shard_whose_members_all_moved_rejoins_through_one_seed(start_cluster):
     cluster = start_cluster(1)
     cluster.execute("SET", "seat", "sold")

@@ -75,10 +75,14 @@ void FaultInjector::change_clock_rates(Machine& machine, ClockRates rates) {
 }
 
 Machine& FaultInjector::begin_clock_fault(Machine& candidate) {
+  // A spare could take its wrong clocks to a shard that already has some.
+  Machine* member = candidate.has_role(ServingRole::kUnconfigured)
+                        ? cluster_.get_shard_of(candidate).machines.front()
+                        : &candidate;
   Machine& machine =
       is_single_fault_
           ? candidate
-          : *faulty_clocks_.emplace(cluster_.get_shard_of(candidate).id, &candidate).first->second;
+          : *faulty_clocks_.emplace(cluster_.get_shard_of(candidate).id, member).first->second;
   correct_clocks(machine);
   const Duration outage = draw_outage();
   if (random_.draw_boolean(0.3)) {
