@@ -28,5 +28,7 @@ two copies of one disk would otherwise claim the same epoch.
 - Containers can exchange addresses. A membership then briefly has one address twice, which its decoder rejected.
 - Two disks that changed machines without a reboot each found the other's marker and reported lost data, which stopped
   the shard. A marker now counts only for its node ID and address epoch.
+- A refused copy kept probing. In about one failover of eight the leaderless voter accepted it, and original and copy then
+  both waited for the dead primary. It now backs off. Silence for good would make one wrong refusal need an operator.
 - In simulation, a node moved and lost its whole unsynced log at once. It knows no peer and no peer knows its address, so
   it is a lost node, which a repair replaces.

@@ -33,10 +33,13 @@ void AddressExchange::send_notice(const ShardPeer& recipient, AddressNoticeKind 
 
 void AddressExchange::refuse_move(const ShardPeer& sender, const MemberAddress& moved) {
   if (std::exchange(last_refused_epoch_, moved.epoch) != moved.epoch) {
+    first_refusal_time_ = clock_.get_time();
     log_warning("{} claims to be member {}, which still answers at its present address",
                 format_endpoint(moved.address.get_client_endpoint()), format_identifier(moved.id));
   }
-  if (moved.id == sender.id) {
+  // A process that has just ended still counts as responsive for a timeout.
+  const Duration timeout = 2 * clock_.extend_timeout(config_.get_response_timeout());
+  if (moved.id == sender.id && clock_.get_time() - first_refusal_time_ >= timeout) {
     send_notice(sender, AddressNoticeKind::kRefusal);
   }
 }
@@ -66,8 +69,8 @@ void AddressExchange::handle_notice(const ShardPeer& sender, const AddressNotice
   }
   if (notice.kind == AddressNoticeKind::kRequest) {
     send_notice(sender, AddressNoticeKind::kReply);
-  } else if (notice.kind == AddressNoticeKind::kRefusal) {
-    refusal_end_time_ = clock_.get_time() + 2 * config_.get_response_timeout();
+  } else if (notice.kind == AddressNoticeKind::kRefusal && !is_refused()) {
+    refusal_backoff_.record_failure(clock_.get_time());
   }
 }
 

@@ -3,6 +3,7 @@
 #include "replication/follower.h"
 #include "replication/leader.h"
 #include "util/random.h"
+#include "util/retry_backoff.h"
 
 namespace slotkv {
 
@@ -22,8 +23,9 @@ class AddressExchange {
   bool has_moved(const NodeAddress& address) const;
   // Begins a new epoch of this node at `address`. The caller must start a recovery.
   void claim_address(const NodeAddress& address, Random& random);
-  // Whether a peer has just refused this node's move.
-  bool is_refused() const { return clock_.get_time() < refusal_end_time_; }
+  // Whether this node must stay silent after a refusal. Its claim would otherwise be accepted
+  // during the next election, and displace the running member.
+  bool is_refused() const { return clock_.get_time() < refusal_backoff_.get_retry_time(); }
 
   // Answers a message that was dropped because of its epoch.
   void request_addresses(const ShardPeer& peer) { send_notice(peer, AddressNoticeKind::kRequest); }
@@ -40,7 +42,8 @@ class AddressExchange {
   ShardMessenger& messenger_;
   const RaftFollower& follower_;
   AddressEpoch last_refused_epoch_;
-  MonotonicTime refusal_end_time_ = MonotonicTime::min();
+  MonotonicTime first_refusal_time_;  // Of that epoch.
+  RetryBackoff refusal_backoff_{10s, 1h};
 };
 
 }  // namespace slotkv

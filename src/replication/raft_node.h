@@ -113,7 +113,9 @@ class RaftNode {
   void step_down(std::string_view reason);
   bool is_discarded() const { return find_removal_record().has_value(); }
   // Whether the node neither sends nor answers messages.
-  bool is_inactive() const { return is_discarded() || is_stopped(); }
+  bool is_inactive() const {
+    return is_discarded() || is_stopped() || (is_probing() && address_exchange_.is_refused());
+  }
   bool is_probing() const { return recovery_ && !recovery_->get_floor(); }
 
   bool is_addressed_to_this_node(const ReplicationMessage& message) const;

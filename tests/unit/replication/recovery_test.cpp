@@ -116,6 +116,16 @@ TEST_F(CopiedDiskTest, CopyDoesNotDisplaceARunningMember) {
   }
 }
 
+TEST_F(CopiedDiskTest, RefusedCopyDoesNotDisturbAnElection) {
+  start_copy_of(replica);
+  shard.run_for(3s);
+  shard.cut_link(replica, other_replica);
+  primary.kill_process();
+  shard.run_for(1s);
+  shard.heal_links();
+  EXPECT_TRUE(elects_primary());
+}
+
 TEST_F(CopiedDiskTest, DisplacedMemberCannotFormAQuorumWithARestartedVoter) {
   replica.pause_process(3s);
   shard.isolate_node(replica);
