@@ -132,6 +132,12 @@ void RaftElection::handle_reply(NodeId sender_id, const VoteReply& reply) {
 }
 
 void RaftElection::run_timers() {
+  // Each request postpones the voters' own campaigns, so a node that cannot store its vote withdraws,
+  // and lets the others go first even if its next write succeeds.
+  if (campaign_ && disk_health_.has_failed_write()) {
+    campaign_.reset();
+    timer_deadline_ = draw_deadline(2 * get_timeout());
+  }
   if (campaign_ && clock_.get_time() >= campaign_->deadline && !has_won()) {
     // A pre-vote without grants has nothing that could be outdated, and replies may be on the way.
     if (campaign_->is_pre_vote && campaign_->granted_ids.size() == 1 && is_eligible()) {

@@ -212,6 +212,13 @@ TEST_F(ElectionTest, PrimaryWithAFailingDiskTransfersLeadershipAndLaterRejoins) 
   shard.commit_writes(1);
 }
 
+TEST_F(ElectionTest, CandidateThatCannotStoreItsVoteWithdraws) {
+  replica.get_disk().get_faults().error_probability = 1;
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::transfer_leadership, replica.get_id()), "OK");
+  shard.run_for(600ms);
+  EXPECT_THAT(shard.find_primary(), testing::AnyOf(&primary, &other_replica));
+}
+
 TEST_F(ElectionTest, PrimaryStepsDownIfNoQuorumCanWrite) {
   replica.stall_disk(6s);
   other_replica.stall_disk(6s);
