@@ -132,8 +132,8 @@ void RaftElection::handle_reply(NodeId sender_id, const VoteReply& reply) {
 }
 
 void RaftElection::run_timers() {
-  // Each request postpones the voters' own campaigns, so a node that cannot store its vote withdraws,
-  // and lets the others go first even if its next write succeeds.
+  // Each request postpones the voters' own campaigns, so a node that cannot store its vote
+  // withdraws, and lets the others go first even if its next write succeeds.
   if (campaign_ && disk_health_.has_failed_write()) {
     campaign_.reset();
     timer_deadline_ = draw_deadline(2 * get_timeout());
