@@ -38,6 +38,9 @@ every network, so `CopyThrottle` lowers the rate while commits are slower than b
 were the other candidate signal, but they include the spare's disk syncs, which no client waits for. It cannot see a
 saturated link that carries no commit, such as one to the clients alone.
 
+Its one run, at 300 MiB/s and the lower load, took 38 to 84 s with a p99 of 29 to 90 ms. That is worse on both counts than the
+hand-tuned fixed rate, and the fixed 300 MiB/s was not run at that load. It stays because a default cannot be tuned.
+
 ## What counts as down
 
 `is_serving` was the first guess. It is also false for a replica that receives a snapshot, and for both replicas of a new
