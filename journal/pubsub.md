@@ -45,6 +45,8 @@ Valkey's default expiry looked 400 times slower at p99. With its most aggressive
   survivor had renewed: 1 of about 1,600 seeds.
 - A key whose deadline was set just after a reclaiming step waited 50 ms on an idle node.
 - `SUBSCRIBE` and `UNSUBSCRIBE` in one batch left the connection paused, because no subscriber remained to trigger the confirmation.
+- Skipping peers of format version 1 also skipped one that had been upgraded behind a cut link.
+- Subscribers on spares and on replicas replaced within a term stayed connected and received nothing.
 - A deadline in the past used to be stored, which would have announced keys that never existed. Such a command now deletes at once.
 
 ## Cost when unused

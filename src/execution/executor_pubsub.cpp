@@ -19,8 +19,8 @@ Error make_subscribed_mode_error(const CommandSpec& command) {
 // data.
 ExecutionResult Executor::execute_pubsub_request(const Request& request, Attempt& attempt) {
   if (std::ranges::count(kSubscribeNames, request.command->name) > 0 && request.keys.empty() &&
-      !is_message_recipient(node_.cluster_map, admission_state_.shard_id,
-                            node_.log.get_node_id())) {
+      !is_message_recipient(node_.cluster_map, admission_state_.shard_id, node_.log.get_node_id(),
+                            node_.settings.address)) {
     return refuse_before_admission(
         request, attempt,
         Error{"CLUSTERDOWN This node is not a member of a shard, so it receives no messages"});

@@ -174,7 +174,8 @@ void Notifier::end_lost_subscriptions() {
   const ReplicatedLog& log = node_.log;
   std::vector<Slot> slots = subscriptions_.take_new_slots();
   if (std::exchange(map_version_, map.get_version()) != map.get_version()) {
-    is_removed_ = !is_message_recipient(map, log.get_shard_id(), log.get_node_id());
+    is_removed_ =
+        !is_message_recipient(map, log.get_shard_id(), log.get_node_id(), node_.settings.address);
     for (const auto& [slot, topics] : subscriptions_.get_shard_channels()) {
       slots.push_back(slot);
     }

@@ -21,9 +21,11 @@ struct PubSubEnvironment {
 };
 
 // Publishers forward only to the members that the map lists, and so to no spare or replaced node.
-inline bool is_message_recipient(const ClusterMap& map, ShardId shard_id, NodeId node_id) {
+inline bool is_message_recipient(const ClusterMap& map, ShardId shard_id, NodeId node_id,
+                                 const NodeAddress& address) {
   const ShardRecord* shard = map.find_shard(shard_id);
-  return shard != nullptr && shard->find_node(node_id) != nullptr;
+  const NodeRecord* node = shard != nullptr ? shard->find_node(node_id) : nullptr;
+  return node != nullptr && node->address == address;
 }
 
 // Sends the messages that are published on this node to the nodes whose filters match them. It

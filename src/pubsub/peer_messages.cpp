@@ -5,11 +5,9 @@
 namespace slotkv {
 
 void PubSubSender::send_message(const Endpoint& recipient, PubSubPeerMessage::Body body) {
-  if (!is_version1_peer(recipient)) {
-    peers_.send_message(
-        recipient, PeerChannel::kPubSub,
-        encode_value(PubSubPeerMessage{map_.get_cluster_id(), run_id_, std::move(body)}));
-  }
+  peers_.send_message(
+      recipient, PeerChannel::kPubSub,
+      encode_value(PubSubPeerMessage{map_.get_cluster_id(), run_id_, std::move(body)}));
 }
 
 }  // namespace slotkv

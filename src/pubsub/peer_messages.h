@@ -79,10 +79,8 @@ class PubSubSender {
       : map_(map), peers_(peers), run_id_(run_id) {}
 
   uint64_t get_run_id() const { return run_id_; }
-  // A node of format version 1 refuses the channel, and has no subscribers.
-  bool is_version1_peer(const Endpoint& peer) const {
-    return peers_.find_peer_version(peer) == kFormatVersion1;
-  }
+  // Also to a node of format version 1, which refuses the channel: it may have been upgraded since
+  // its version was learned.
   void send_message(const Endpoint& recipient, PubSubPeerMessage::Body body);
 
  private:

@@ -220,6 +220,20 @@ TEST_F(PubSubTest, RestartedNodesPublishAndReceiveAtOnce) {
   EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, news, c]"));
 }
 
+TEST_F(PubSubTest, ForwardsToANodeWhoseUpgradeThePublisherHasMissed) {
+  RecordingSubscriber subscriber(world, foreign_replica, "SUBSCRIBE news");
+  network.set_message_filter(
+      [](const Endpoint& /*recipient*/, PeerChannel channel, std::string& /*message*/) {
+        return channel != PeerChannel::kGossip;
+      });
+  world.run_for(10ms);
+  foreign_replica.set_format_version(kFormatVersion1);
+  primary.set_link_state(foreign_replica, /*is_established=*/true);
+  foreign_replica.set_format_version(kLatestFormatVersion);
+  client.run_command({"PUBLISH", "news", "a"});
+  EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, news, a]"));
+}
+
 TEST_F(PubSubTest, SlowSubscriberIsClosedAndOthersMissNothing) {
   ASSERT_EQ(client.run_command({"CONFIG", "SET", "max-subscriber-output", "100kb"}), "OK");
   auto subscribers = subscribe_on({&primary, &primary}, "SUBSCRIBE news");
