@@ -327,7 +327,8 @@ class Scenario {
 
   // The final reads expect each primary to stay.
   void stop_balancing() {
-    for (const Machine& machine : cluster_.get_machines()) {
+    for (Machine& machine : cluster_.get_machines()) {
+      machine.get_startup_settings().health.balances_primaries = false;
       if (machine.is_running()) {
         machine.get_services().settings.health.balances_primaries = false;
       }
@@ -336,6 +337,7 @@ class Scenario {
 
   Status wait_for_convergence() {
     log_info("healing the cluster");
+    stop_balancing();
     injector_->heal_cluster();
     for (Host& host : cluster_.get_hosts()) {
       host.set_load(random_.draw_boolean(0.2));  // Ticks make simulated time expensive.
@@ -345,7 +347,6 @@ class Scenario {
     const auto has_converged = [&] {
       injector_->heal_cluster();
       operator_->cancel_manual_moves();
-      stop_balancing();
       status = check_final_state();
       return static_cast<bool>(status);
     };
