@@ -25,3 +25,9 @@ of the proxy's sends showed the two destinations.
 With the applications' retry delay of 20 ms, the slowest purchase took 19 to 63 ms longer than the server's outage. A write
 in flight gets `UNKNOWN`, and the delay then adds to the stall. The proxy holds a retry until a primary serves, so the plain
 clients wait only 1 ms.
+
+## Checks that could not fail
+
+Seeded bugs exposed two weak tests. The history on real processes missed a resent write, because few writes were in flight at
+a failover. It now also closes links under load, and found 70 and 102 duplicates in two runs. The test of a slot that leaves and
+returns passed without the mechanism, because a refusal had advanced the client's position.

@@ -305,6 +305,7 @@ def build_checks() -> Path:
             "slotkv-simulate",
             "agent_test",
             "node_test",
+            "proxy_test",
             "replication_test",
             "-j",
             str(len(os.sched_getaffinity(0))),
@@ -335,6 +336,7 @@ def find_first_violation(bug: SeededBug, seed_count: int) -> str | None:
         (simulator, ""),
         (["tests/bin/agent_test"], "[  FAILED  ]"),
         (["tests/bin/node_test"], "[  FAILED  ]"),
+        (["tests/bin/proxy_test"], "[  FAILED  ]"),
         (["tests/bin/replication_test"], "[  FAILED  ]"),
     ):
         result = subprocess.run(

@@ -1,9 +1,19 @@
 """The promises hold through proxies, while slots move and nodes and proxies fail."""
 
 import itertools
+import re
 import time
+from collections import Counter
 
 from faults.node_faults import NODE_FAULTS, FaultTarget, wait_for_write
+
+
+def reset_proxy_links(node):
+    """Closes each link that has a stream. CLIENT LIST shows both with the same address."""
+    addresses = Counter(re.findall(r" addr=(\S+)", node.execute("CLIENT", "LIST")))
+    for address, connection_count in addresses.items():
+        if connection_count > 1:
+            node.execute("CLIENT", "KILL", "ADDR", address)
 
 
 def test_history_through_failing_proxies_has_no_violation(
@@ -26,6 +36,11 @@ def test_history_through_failing_proxies_has_no_violation(
         shard.wait_until_replicated()
         killed_proxy.restart()
         time.sleep(0.4)
+
+    # A write in flight on a closed link still commits, so resending it would apply it twice.
+    for shard in cluster.shards * choose_size(short=25, full=200):
+        reset_proxy_links(shard.wait_for_primary())
+        time.sleep(0.04)
 
     coverage = load.finish(additional_errors=frozenset({"TRYAGAIN"})).history.coverage
     for name in ("proxy_writes", "proxy_replica_reads", "proxy_unknown", "watched_writes"):

@@ -39,6 +39,8 @@ TEST_F(ProxyReplicaReadTest, DoesNotReadACopyFromBeforeTheSlotLeftAndReturned) {
   network.isolate_machine(reader);
   start_migration(1);
   ASSERT_TRUE(world.run_until([&] { return cluster.find_owner(Slot{1}) == &foreign_primary; }, 1s));
+  // A refusal would give `application` a newer position of the first shard.
+  ASSERT_EQ(other_application.run_command({"GET", key}), "0");
   ASSERT_EQ(application.run_command({"INCR", key}), "1");
   world.run_for(20ms);
   start_migration(1);
