@@ -183,7 +183,7 @@ SEEDED_BUGS = (
     ),
     SeededBug(
         "handoff-without-relay",
-        "src/transfer/shard_messenger.cpp",
+        "src/transfer/transfer_messenger.cpp",
         "    relay_message(sender, bytes);",
         "",
         "single-fault,cut-shard-link",

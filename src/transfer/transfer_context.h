@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "transfer/job_table.h"
-#include "transfer/shard_messenger.h"
 #include "transfer/transfer_budget.h"
+#include "transfer/transfer_messenger.h"
 #include "transfer/transfer_pacer.h"
 #include "util/random.h"
 
@@ -50,7 +50,7 @@ struct TransferContext {
   Random random;
   JobTable jobs;
   TransferBudget budget;
-  ShardMessenger messenger;
+  TransferMessenger messenger;
   TransferPacer pacer{config};
   RateLimiter import_limiter;
   RateLimiter migration_limiter;

@@ -141,7 +141,7 @@ void TransferManager::advance_jobs() {
 
 void TransferManager::process_messages() {
   TransferContext& context = components_->context;
-  ShardMessenger& messenger = context.messenger;
+  TransferMessenger& messenger = context.messenger;
   MigrationSource& source = components_->source;
   MigrationTarget& target = components_->target;
   const size_t initial_bytes = messenger.get_queued_bytes();

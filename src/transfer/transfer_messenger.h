@@ -15,11 +15,11 @@
 namespace slotkv {
 
 // Exchanges transfer messages with the primaries of other shards, and relays them on a replica.
-class ShardMessenger {
+class TransferMessenger {
  public:
   // `confirmed_peers` holds each message until its batch is committed. `peers` sends at once.
-  ShardMessenger(const ClusterMap& cluster_map, PeerSender& confirmed_peers, PeerSender& peers,
-                 const TransferEnvironment& environment)
+  TransferMessenger(const ClusterMap& cluster_map, PeerSender& confirmed_peers, PeerSender& peers,
+                    const TransferEnvironment& environment)
       : cluster_map_(cluster_map),
         confirmed_peers_(confirmed_peers),
         peers_(peers),

@@ -1,4 +1,4 @@
-#include "transfer/shard_messenger.h"
+#include "transfer/transfer_messenger.h"
 
 #include "util/serialization.h"
 
@@ -9,7 +9,7 @@ constexpr size_t kMaxQueuedBytes = 32 * kMiB;
 
 }  // namespace
 
-void ShardMessenger::send_to_primary(ShardId shard_id, TransferMessageBody body) {
+void TransferMessenger::send_to_primary(ShardId shard_id, TransferMessageBody body) {
   const ShardRoute& route = use_route(shard_id);
   const std::optional<Endpoint>& relay = route.get_outgoing_relay();
   if (const std::optional<Endpoint>& recipient = relay ? relay : route.get_primary()) {
@@ -18,7 +18,7 @@ void ShardMessenger::send_to_primary(ShardId shard_id, TransferMessageBody body)
   }
 }
 
-void ShardMessenger::send_to_members(ShardId shard_id, TransferMessageBody body) {
+void TransferMessenger::send_to_members(ShardId shard_id, TransferMessageBody body) {
   const ShardRoute& route = use_route(shard_id);
   TransferMessage message = make_message(shard_id, std::move(body), /*should_relay=*/false);
   for (const Endpoint& recipient : list_members(shard_id, route)) {
@@ -27,14 +27,14 @@ void ShardMessenger::send_to_members(ShardId shard_id, TransferMessageBody body)
   }
 }
 
-void ShardMessenger::send_on_all_paths(ShardId shard_id, TransferMessageBody body) {
+void TransferMessenger::send_on_all_paths(ShardId shard_id, TransferMessageBody body) {
   const TransferMessage message = make_message(shard_id, std::move(body), /*should_relay=*/true);
   for (const Endpoint& recipient : list_members(shard_id, use_route(shard_id))) {
     send_message(confirmed_peers_, recipient, message);
   }
 }
 
-MonotonicTime ShardMessenger::send_due_probes() {
+MonotonicTime TransferMessenger::send_due_probes() {
   if (environment_.now < next_probe_time_) [[likely]] {
     return next_probe_time_;
   }
@@ -52,7 +52,7 @@ MonotonicTime ShardMessenger::send_due_probes() {
   return next_probe_time_;
 }
 
-void ShardMessenger::receive_message(const Endpoint& sender, std::string_view bytes) {
+void TransferMessenger::receive_message(const Endpoint& sender, std::string_view bytes) {
   if (environment_.primary_term == 0) {
     relay_message(sender, bytes);
   } else if (queued_bytes_ < kMaxQueuedBytes) {
@@ -61,13 +61,13 @@ void ShardMessenger::receive_message(const Endpoint& sender, std::string_view by
   }
 }
 
-void ShardMessenger::handle_partial_message(const Endpoint& sender) {
+void TransferMessenger::handle_partial_message(const Endpoint& sender) {
   for (auto& [shard_id, route] : routes_) {
     route.handle_partial_message(sender, environment_.now);
   }
 }
 
-std::optional<TransferMessage> ShardMessenger::dequeue_message() {
+std::optional<TransferMessage> TransferMessenger::dequeue_message() {
   dequeued_ = std::move(queue_.front());
   queue_.pop_front();
   queued_bytes_ -= sizeof(QueuedMessage) + dequeued_->bytes.size();
@@ -82,21 +82,22 @@ std::optional<TransferMessage> ShardMessenger::dequeue_message() {
   return message;
 }
 
-void ShardMessenger::release_buffers() {
+void TransferMessenger::release_buffers() {
   queue_.clear();
   queued_bytes_ = 0;
   dequeued_.reset();
   encoded_ = {};
 }
 
-const ShardRoute& ShardMessenger::use_route(ShardId shard_id) {
+const ShardRoute& TransferMessenger::use_route(ShardId shard_id) {
   ShardRoute& route = routes_[shard_id];
   route.handle_sent_message(environment_.now);
   next_probe_time_ = std::min(next_probe_time_, route.get_next_probe_time());
   return route;
 }
 
-std::set<Endpoint> ShardMessenger::list_members(ShardId shard_id, const ShardRoute& route) const {
+std::set<Endpoint> TransferMessenger::list_members(ShardId shard_id,
+                                                   const ShardRoute& route) const {
   std::set<Endpoint> members;
   if (const std::optional<Endpoint>& primary = route.get_primary()) {
     members.insert(*primary);
@@ -109,8 +110,8 @@ std::set<Endpoint> ShardMessenger::list_members(ShardId shard_id, const ShardRou
   return members;
 }
 
-TransferMessage ShardMessenger::make_message(ShardId shard_id, TransferMessageBody body,
-                                             bool should_relay) const {
+TransferMessage TransferMessenger::make_message(ShardId shard_id, TransferMessageBody body,
+                                                bool should_relay) const {
   const TransferSender sender{environment_.shard_id, environment_.primary_term,
                               environment_.shard_time, environment_.format_version};
   return {sender, shard_id, std::move(body), should_relay};
@@ -118,8 +119,8 @@ TransferMessage ShardMessenger::make_message(ShardId shard_id, TransferMessageBo
 
 // Without a link the recipient's version is unknown. No field may be lost, so an older recipient
 // drops that message and reads its repetition.
-void ShardMessenger::send_message(PeerSender& peers, const Endpoint& recipient,
-                                  const TransferMessage& message) {
+void TransferMessenger::send_message(PeerSender& peers, const Endpoint& recipient,
+                                     const TransferMessage& message) {
   const FormatVersion max_version =
       peers.find_peer_version(recipient).value_or(kLatestFormatVersion);
   encoded_.clear();
@@ -127,7 +128,7 @@ void ShardMessenger::send_message(PeerSender& peers, const Endpoint& recipient,
   peers.send_message(recipient, PeerChannel::kTransfer, encoded_.get_view());
 }
 
-void ShardMessenger::relay_message(const Endpoint& sender, std::string_view bytes) {
+void TransferMessenger::relay_message(const Endpoint& sender, std::string_view bytes) {
   std::optional<TransferMessage> message = decode_value<TransferMessage>(bytes);
   const ShardRecord* shard = cluster_map_.find_shard(environment_.shard_id);
   if (!message || !message->should_relay || shard == nullptr ||
