@@ -181,7 +181,7 @@ def mutate_arguments(arguments: list[str], syntax: Group, random: Random) -> Non
 def depends_on_timing(command: list[str]) -> bool:
     """Returns whether `command` may set a deadline that is near the present or another deadline."""
     words = [argument.upper() for argument in command]
-    if words[0] in ("EXPIRE", "PEXPIRE", "SETEX", "PSETEX", "EXPIREAT", "PEXPIREAT"):
+    if re.fullmatch(r"H?P?EXPIRE(AT)?|P?SETEX", words[0]):
         times = [(words[0], text) for text in words[2:3]]
     else:
         times = [pair for pair in pairwise(words) if pair[0] in ("EX", "PX", "EXAT", "PXAT")]
