@@ -72,6 +72,16 @@ The first guess was 100 µs. It forgot that even the earliest report has waited 
 Two thirds of the proxy's time is the kernel's, mostly for its clients' sockets. Its user time is about 2 µs per operation, and no
 function has over 4% of the profile.
 
+### Against the targets
+
+[proxy.md](../docs/proxy.md#performance) has the final figures. Work per server CPU-second is 3.4 times Valkey's, against a target of 4.
+With the proxy's time it is 2.5 times (target 3), and 1.2 times for pooled clients (target 2), whose `recv` and `send` for each
+request only move from the nodes to the proxy. With 40 proxies and 40 hosts, a link has 1.9 requests per tick, which computes to 0.9
+packets per operation. A quarter of direct clients' would need a longer tick there.
+
+The benchmark first listed the sockets within the measured period, and the margins above come from those runs. That was suspected of
+raising p99, but direct clients' p99 was about 6 ms both before and after the change.
+
 ## Not built
 
 - Holding a client's replies until the tick's last one, to save sends. The estimate is 1.3 µs, at a cost in latency.
