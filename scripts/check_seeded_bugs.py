@@ -233,7 +233,7 @@ SEEDED_BUGS = (
     SeededBug(
         "trust-old-shared-log",
         "src/wal/shared_log.cpp",
-        " || marker->batch_count > contents.sequence",
+        " || (has_marker && marker->batch_count > contents.sequence)",
         "",
     ),
     SeededBug(

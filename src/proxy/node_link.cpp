@@ -314,6 +314,9 @@ Status NodeLink::handle_frame(const Frame& frame) {
     return handle_schedule(frame.payload);
   }
   if (frame.header.kind == FrameKind::kPing) [[unlikely]] {
+    if (std::cmp_greater(frame.header.value, environment_.now.time_since_epoch().count())) {
+      return make_error("it answered a ping with the future time {}", frame.header.value);
+    }
     // It rises slowly, because a ping that a pause has delayed says nothing about the network.
     const Duration sample = environment_.now.time_since_epoch() - Duration(frame.header.value);
     round_trip_ = std::min(sample, round_trip_ + round_trip_ / 4 + 100us);

@@ -126,7 +126,8 @@ std::vector<std::string> make_reply_corpus() {
     input += output;
   }
   const LinkSchedule schedule{1000, 500, 1, 2};
-  return {input + encode_frame({.kind = FrameKind::kSchedule},
+  return {encode_frame({.kind = FrameKind::kPing, .value = INT64_MAX}, {}) + input,
+          input + encode_frame({.kind = FrameKind::kSchedule},
                                {reinterpret_cast<const char*>(&schedule), sizeof(schedule)})};
 }
 
