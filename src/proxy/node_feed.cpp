@@ -17,6 +17,7 @@ void NodeFeed::update_filter(NodeLink& link, const CountingFilter& filter) {
   if (stream_ != nullptr && sent_version_ == confirmed_version_ &&
       sent_version_ != filter.get_version()) {
     sent_version_ = filter.get_version();
+    credential_index_ %= std::max<size_t>(settings_.common.credentials.size(), 1);
     link.send_data(*stream_, {.user_index = static_cast<uint16_t>(credential_index_)},
                    encode_command({"PUBSUB", "FEED", encode_value(filter.get_filter())}));
   }

@@ -46,6 +46,7 @@ LinkStream& NodeLink::open_stream(StreamReceiver& owner) {
 
 void NodeLink::send_data(LinkStream& stream, FrameHeader header, std::string_view bytes) {
   header.stream_index = stream.index;
+  header.user_index += environment_.settings.retired_user_count;
   last_request_time_ = environment_.now;
   environment_.ticks.record_request(environment_.now, environment_.now < ticked_until_);
   first_send_time_ = first_send_time_.value_or(environment_.now);
@@ -291,13 +292,19 @@ Status NodeLink::receive_handshake_replies(std::string_view& bytes) {
       return make_error("it answered {}{}", sanitize_text(line), advice);
     }
     state_ = State::kAwaitingMap;
+    send_frame({.kind = FrameKind::kToken, .value = token_});
+    for (size_t index = 0; index < environment_.settings.retired_user_count; ++index) {
+      send_frame({.kind = FrameKind::kUser}, encode_value(LinkUser{}));
+    }
     send_users();
   }
   return {};
 }
 
 void NodeLink::send_users() {
-  send_frame({.kind = FrameKind::kToken, .value = token_});
+  if (state_ < State::kAwaitingMap) {
+    return;
+  }
   const std::vector<UserCredential>& credentials = environment_.settings.common.credentials;
   const std::vector<UserCredential> open_access{{std::string(kDefaultUserName), &get_admin_role()}};
   for (const UserCredential& user : credentials.empty() ? open_access : credentials) {

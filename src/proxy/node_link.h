@@ -109,6 +109,8 @@ class NodeLink {
   void close_stream(LinkStream& stream);
 
   void set_subscribed(bool is_subscribed);
+  // Must follow each change of the credentials.
+  void send_users();
   // Takes the time from a request to its reply.
   void record_latency(Duration sample) {
     latency_ = std::min(sample, latency_ + latency_ / 16 + 1us);
@@ -132,7 +134,6 @@ class NodeLink {
   enum class State : uint8_t { kDisconnected, kAuthenticating, kAwaitingMap, kReady };
 
   Status receive_handshake_replies(std::string_view& bytes);
-  void send_users();
   void record_input();
   bool accept_frame(const Frame& frame);
   void finish_input(bool is_valid);

@@ -9,6 +9,20 @@ constexpr Duration kIdleMaintenanceInterval = 50ms;
 constexpr Duration kMaxWaitAfterEndOfInput = 10s;
 constexpr Duration kShutdownTimeout = 2s;
 
+// Returns the index of `previous`, or else of another password of its user and role.
+std::optional<size_t> find_successor(std::span<const UserCredential> credentials,
+                                     const UserCredential& previous) {
+  std::optional<size_t> successor;
+  for (size_t index = 0; index < credentials.size(); ++index) {
+    const UserCredential& credential = credentials[index];
+    if (credential.user_name == previous.user_name && credential.role == previous.role &&
+        (!successor || credential.password == previous.password)) {
+      successor = index;
+    }
+  }
+  return successor;
+}
+
 }  // namespace
 
 Proxy::Proxy(ProxySettings settings, const ProxyIo& io, MonotonicTime now, uint64_t random_seed)
@@ -131,6 +145,32 @@ void Proxy::run_ready_clients() {
   if (scratch_.capacity() > kSmallBufferBytes) {
     scratch_ = {};
   }
+}
+
+Status Proxy::replace_credentials(std::vector<UserCredential> credentials) {
+  std::vector<UserCredential>& present = settings_.common.credentials;
+  if (present.empty() || credentials.empty() ||
+      settings_.retired_user_count + present.size() + credentials.size() > kMaxLinkUserCount) {
+    return make_error("a restart is needed to have no users, or to load over {} passwords in all",
+                      kMaxLinkUserCount);
+  }
+  for (const auto& [id, client] : clients_) {
+    Session& session = client->get_connection().session;
+    if (!session.is_authenticated()) {
+      continue;
+    }
+    const std::optional<size_t> index =
+        find_successor(credentials, present[session.credential_index]);
+    session.credential_index = index.value_or(0);
+    if (!index) {
+      connections_.abort_connection(id);
+    }
+  }
+  settings_.retired_user_count += std::exchange(present, std::move(credentials)).size();
+  for (auto& [endpoint, link] : links_.get_links()) {
+    link.send_users();
+  }
+  return {};
 }
 
 void Proxy::begin_shutdown() {

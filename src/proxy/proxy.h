@@ -37,6 +37,9 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   // Until this time, the events of clients need be neither awaited nor delivered.
   MonotonicTime get_client_time() const { return links_.get_ticks().get_client_time(now_); }
 
+  // Closes the connections of the users that it removes or gives another role.
+  Status replace_credentials(std::vector<UserCredential> credentials);
+
   // Starts an orderly stop, in which the requests that have started are answered.
   void begin_shutdown();
   // Becomes true within a bounded time after begin_shutdown.

@@ -10,6 +10,9 @@ struct ProxySettings {
   // What a proxy has in common with a node: its address, zone, users, TLS files and client limits.
   NodeSettings common;
   std::vector<Endpoint> seeds;
+  // The user indexes of links that earlier `common.credentials` have taken. None is reused, because
+  // requests in flight still refer to them.
+  size_t retired_user_count = 0;
   // How long a request waits for a node that accepts it.
   Duration retry_timeout = 5s;
   // How long a replica may take before its reads go to another member. Zero disables that.

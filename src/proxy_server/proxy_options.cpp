@@ -141,6 +141,9 @@ Status resolve_proxy_options(ProxyOptions& options) {
   }
   SLOTKV_ASSIGN_OR_RETURN(settings.credentials,
                           read_user_credentials(settings.password_file, settings.users_file));
+  if (settings.credentials.empty() && !settings.users_file.empty()) {
+    return make_error("users-file={} has no user", settings.users_file);
+  }
   SLOTKV_RETURN_IF_ERROR(resolve_addresses(settings));
   return resolve_tls(options);
 }

@@ -11,6 +11,7 @@
 #include "runtime/termination_signals.h"
 #include "runtime/time_slice.h"
 #include "server/server_tls.h"
+#include "server/users_file.h"
 
 namespace slotkv {
 namespace {
@@ -86,7 +87,22 @@ class ProxyLoop final : private ProcessMonitor {
     }
   }
 
+  // Any thread may call it. The loop wakes often enough by itself.
+  void request_user_reload() { is_reload_requested_ = true; }
+
  private:
+  void reload_users() {
+    const NodeSettings& settings = proxy_.get_services().settings.common;
+    if (settings.password_file.empty() && settings.users_file.empty()) {
+      return;
+    }
+    auto credentials = read_user_credentials(settings.password_file, settings.users_file);
+    const Status status =
+        credentials ? proxy_.replace_credentials(*std::move(credentials)) : credentials.get_error();
+    status ? log_info("reloaded the users")
+           : log_error("keeping the previous users: {}", status.get_error().message);
+  }
+
   std::span<const PollEvent> wait_for_events() {
     const MonotonicTime now = read_monotonic_clock();
     const MonotonicTime wakeup = std::min(
@@ -113,6 +129,9 @@ class ProxyLoop final : private ProcessMonitor {
         proxy_.begin_shutdown();
       }
     }
+    if (is_reload_requested_ && is_reload_requested_.exchange(false)) [[unlikely]] {
+      reload_users();
+    }
     proxy_.run_iteration();
     links_.connect_links(now, proxy_.get_link_receiver());
   }
@@ -125,6 +144,7 @@ class ProxyLoop final : private ProcessMonitor {
   LinkTransport links_;
   Proxy proxy_;
   bool was_poll_full_ = false;
+  std::atomic<bool> is_reload_requested_ = false;
 };
 
 }  // namespace
@@ -151,17 +171,18 @@ Status run_proxy_server(const ProxyOptions& options) {
   if (!settings.pid_file.empty()) {
     SLOTKV_RETURN_IF_ERROR(write_pid_file(settings.pid_file));
   }
-  const std::jthread certificate_reloader =
-      tls.clients.is_enabled() || tls.links.is_enabled()
-          ? start_certificate_reloader([&] { return reload_proxy_tls(options, tls); })
-          : std::jthread();
+  const auto loop = std::make_unique<ProxyLoop>(options.settings, poller, clients, tls.links);
+  const std::jthread reloader = start_certificate_reloader([&] {
+    loop->request_user_reload();
+    return reload_proxy_tls(options, tls);
+  });
   SLOTKV_RETURN_IF_ERROR(handle_termination_signals(poller, settings.pid_file));
   log_info("slotkv-proxy {} is listening on {} with port={}", SLOTKV_VERSION, settings.bind_host,
            settings.address.client_port);
 
   request_time_slice(kEventLoopTimeSlice);
   ::prctl(PR_SET_TIMERSLACK, 1us / 1ns);  // A late flush would miss the tick.
-  std::make_unique<ProxyLoop>(options.settings, poller, clients, tls.links)->run_until_stopped();
+  loop->run_until_stopped();
   for (const std::string& path : {options.unix_socket, settings.pid_file}) {
     if (!path.empty()) {
       ::unlink(path.c_str());

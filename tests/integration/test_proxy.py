@@ -1,5 +1,6 @@
 """slotkv-proxy in front of real nodes."""
 
+import signal
 import socket
 import time
 from collections import Counter
@@ -121,6 +122,37 @@ def test_each_client_has_its_own_permissions(start_cluster, start_proxy, tmp_pat
     wait_until(lambda: "accepts no password" in proxy.read_log(), "the proxy logs the cause")
     with Client(proxy.address) as client:
         assert get_error_code(client.try_execute("GET", "counter")) == "CLUSTERDOWN"
+
+
+def test_sighup_reloads_the_users(start_cluster, start_proxy, tmp_path):
+    old_lines = "reports = read-only one\nshop = application two\n"
+    new_lines = "shop = application three\n"
+    (tmp_path / "node-users").write_text(old_lines + new_lines)
+    users_path = tmp_path / "proxy-users"
+    users_path.write_text(old_lines)
+    cluster = start_cluster(1, {"users-file": tmp_path / "node-users"}, password="secret")
+    proxy = start_proxy(cluster, "--users-file", users_path)
+
+    def reload_users(text, expected_message):
+        users_path.write_text(text)
+        proxy.send_signal(signal.SIGHUP)
+        wait_until(lambda: expected_message in proxy.read_log(), "the reload is logged")
+
+    with Client(proxy.address) as shop, Client(proxy.address) as reports:
+        shop.execute("AUTH", "shop", "two")
+        assert shop.execute("INCR", "counter") == 1
+        reload_users("shop = no-role two", "keeping the previous users")
+        reports.execute("AUTH", "reports", "one")
+        reload_users(new_lines, "reloaded the users")
+        assert shop.execute("INCR", "counter") == 2
+        with pytest.raises(OSError):
+            reports.execute("GET", "counter")
+        for node in cluster.nodes:  # New links have the same user indexes.
+            node.restart()
+            cluster.wait_until_replicated()
+        assert shop.execute("INCR", "counter") == 3
+        assert get_error_code(shop.try_execute("AUTH", "shop", "two")) == "WRONGPASS"
+        assert shop.execute_pipeline([["AUTH", "shop", "three"], ["INCR", "counter"]]) == ["OK", 4]
 
 
 @pytest.mark.sanitize
