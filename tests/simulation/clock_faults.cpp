@@ -76,7 +76,7 @@ void FaultInjector::change_clock_rates(Machine& machine, ClockRates rates) {
 
 Machine& FaultInjector::begin_clock_fault(Machine& candidate) {
   // A spare could take its wrong clocks to a shard that already has some.
-  Machine* member = candidate.has_role(ServingRole::kUnconfigured)
+  Machine* member = has_spares_ && candidate.has_role(ServingRole::kUnconfigured)
                         ? cluster_.get_shard_of(candidate).machines.front()
                         : &candidate;
   Machine& machine =

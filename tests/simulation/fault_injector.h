@@ -26,8 +26,12 @@ class FaultInjector final : public Actor {
 
   static std::span<const Fault> list_faults();
 
-  FaultInjector(Cluster& cluster, Duration end_time, Durability durability, bool is_single_fault)
-      : Actor(cluster, end_time), durability_(durability), is_single_fault_(is_single_fault) {}
+  FaultInjector(Cluster& cluster, Duration end_time, Durability durability, bool is_single_fault,
+                bool has_spares)
+      : Actor(cluster, end_time),
+        durability_(durability),
+        is_single_fault_(is_single_fault),
+        has_spares_(has_spares) {}
 
   // Restarts the process with a program of the latest format version.
   void upgrade_program(Machine& machine);
@@ -120,6 +124,7 @@ class FaultInjector final : public Actor {
 
   Durability durability_;
   bool is_single_fault_;
+  bool has_spares_;
   Duration last_end_time_{};
   std::map<size_t, MemoryFileSystem> old_disks_;
   std::map<ShardId, const Machine*> last_data_losses_;

@@ -85,7 +85,7 @@ ScanClient::Iteration ScanClient::draw_iteration() {
     iteration.prefix = {"SCAN"};
     for (Machine* machine : shard.machines) {
       // A spare may join another shard during the iteration.
-      if (iteration.machines.size() < Cluster::kFounderCount ||
+      if (!has_spares_ || iteration.machines.size() < Cluster::kFounderCount ||
           (machine->is_running() && !machine->has_role(ServingRole::kUnconfigured))) {
         iteration.machines.push_back(machine);
       }

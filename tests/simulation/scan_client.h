@@ -15,8 +15,8 @@ class ScanClient final : public Actor {
   // collections in `moving_slot`. Advances the simulation until the replicas have them.
   static void load_elements(Cluster& cluster, Slot moving_slot);
 
-  ScanClient(Cluster& cluster, Duration end_time, Slot moving_slot)
-      : Actor(cluster, end_time), moving_slot_(moving_slot) {}
+  ScanClient(Cluster& cluster, Duration end_time, Slot moving_slot, bool has_spares)
+      : Actor(cluster, end_time), moving_slot_(moving_slot), has_spares_(has_spares) {}
 
   size_t count_iterations() const { return iteration_count_; }
 
@@ -36,6 +36,7 @@ class ScanClient final : public Actor {
   void change_temporary_elements();
 
   Slot moving_slot_;
+  bool has_spares_;
   std::optional<Iteration> iteration_;
   size_t iteration_count_ = 0;
 };

@@ -287,7 +287,8 @@ class Scenario {
       }
     }
     if (features_.contains(Feature::kScan)) {
-      scan_client_.emplace(cluster_, end_time, get_scanned_slot());
+      scan_client_.emplace(cluster_, end_time, get_scanned_slot(),
+                           features_.contains(Feature::kRepair));
     }
     if (features_.contains(Feature::kPubSub)) {
       pubsub_client_.emplace(cluster_, end_time, get_scanned_slot());
@@ -321,7 +322,8 @@ class Scenario {
       }
       probe_.emplace(cluster_, end_time, slots);
     }
-    injector_.emplace(cluster_, end_time, durability_, probe_.has_value());
+    injector_.emplace(cluster_, end_time, durability_, probe_.has_value(),
+                      features_.contains(Feature::kRepair));
     scheduler_.emplace(cluster_, end_time, features_, *injector_, probe_ ? &*probe_ : nullptr);
   }
 

@@ -65,6 +65,9 @@ TEST_F(FailureDetectorTest, LongerOfTheLocalAndThePeerTimeoutApplies) {
   EXPECT_EQ(detector.get_timeout(), 1s);
   clock.set_timeout_extension(2s);
   EXPECT_EQ(detector.get_response_timeout(), 2450ms);
+  EXPECT_EQ(detector.get_timeout(), 1s);
+  detector.set_peer_timeout(0s);
+  EXPECT_EQ(detector.get_timeout(), 650ms);
 }
 
 }  // namespace

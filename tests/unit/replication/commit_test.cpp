@@ -22,7 +22,7 @@ TEST_F(CommitTest, WaitsForThePrimaryDisk) {
   EXPECT_EQ(shard.get_checker().get_commit_index(), index - 1);
   shard.run_for(5ms);
   // Heartbeats during the stall have added entries that measure the disks.
-  EXPECT_GT(primary.get_log().get_commit_index(), index);
+  EXPECT_EQ(primary.get_log().get_commit_index(), index + 5);
   EXPECT_EQ(primary.get_log().get_commit_index(), primary.get_log().get_last_position().index);
 }
 
