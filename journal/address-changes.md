@@ -15,8 +15,12 @@ host that returned with a new IP address had to be emptied and copied again, and
 | Each voter stores the new address under an epoch before it answers the restart probe | Chosen |
 
 From then on that voter drops the former address's messages. Once all have answered, the original has in effect crashed,
-and the copy is a reboot with an old disk, which the restart rule already covers. Accepting a move is therefore always
+and the copy is a reboot with an old disk, which the restart rule already covers. Accepting a move is therefore
 safe, and the leader's refusal while the original answers only protects availability.
+
+This holds for one copy per shard. If two members keep running behind a partition while copies of both recover with the third,
+each side has a quorum, and a deterministic run commits two entries at one index. The copies and the third member see exactly
+what they would after two real moves, which must need no operator. So the fault model lists this history.
 
 Comparing the sender's endpoint would need no new field. But a member that moves away and back would then have its
 delayed votes accepted, so each message carries the epoch: one byte until the first move. Its low bits are random, since

@@ -88,9 +88,23 @@ history C dies and B reboots, so B must trust A. In the second, A is cut off, B 
 the same disk back, and C dies. A and B have the same state in both. So B can have only one witness, and naming one costs
 the fast path: even a process restart then needs that witness. B therefore names one only if a voter is already down.
 
+The witness must be the only process of its member. Let A be cut off and keep running, while a copy of its disk recovers with
+B and C and commits. If B then reboots with the stopped disk and reaches only A, A confirms the stop, and a deterministic run
+commits two entries at one index. A and B have the same state as after an ordinary reboot. B could refuse A's move while its
+disk names A, but then a cluster that was stopped node by node could not move. So the fault model lists this history.
+
 ## Learners
 
-A learner's lost promises matter only if it has been promoted, and a majority of the voters would have that in their logs.
-So a learner needs answers from a majority with verified disks, not from all. Otherwise a spare that reboots during a repair
-waits for the dead voter. All checks of `models/restart.pml` still pass, and `BUG_LEARNER_PROBES_ONE_VOTER` fails. With four
-nodes the model has only one entry, and there it finds no error even with that bug, so it is weak evidence for this rule.
+A spare that reboots during a repair must not wait for the dead voter. The first rule let any learner recover with a majority
+of verified voters, because a majority would know of its promotion. `models/restart.pml` passed, but with four nodes it has
+only one entry and no addresses, and there it finds no error even with `BUG_LEARNER_PROBES_ONE_VOTER`. The rule was wrong.
+In each history below, A is the voter that learner L skips. `LearnerRecoveryTest` runs the first two until L regains its vote,
+and the third until two entries commit at one index.
+
+| History | Condition |
+|---|---|
+| A commits C's removal, which B and C still take for uncommitted. L alone acknowledges its promotion and a write, and reboots with an old disk. B then stores the promotion, and A commits the write with L's lost acknowledgement. If B learns of that commit before it has the write, B and L can elect a leader without it | No report has a pending membership |
+| The same promotion among four voters. A, B and the lost acknowledgement are three of five | There are three voters, so a quorum of four has two real copies |
+| A copy of L recovers at a new address, and A never stores that epoch. A promotes the original. A commits with the original, and B with the copy | The learner has never moved |
+
+A repair meets all three conditions, unless its spare changes its address. That spare waits for the dead voter or an operator.

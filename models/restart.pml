@@ -143,6 +143,7 @@ byte removal_position;  // Committed before the removed node was emptied.
 // The nodes of the present step, and temporary values within a d_step.
 byte self, peer;
 hidden byte log_index, other, node_mask, voters, matched_index, floor_position, is_satisfied;
+hidden byte has_pending_change;
 
 inline become_follower(id) {
   nodes[id].role = FOLLOWER;
@@ -344,9 +345,11 @@ inline probe_peer() {
 
 inline find_possible_voters() {
   voters = PROBED_NODES(recovery.committed_changes);
+  has_pending_change = false;
   for (other : 1 .. MAX_CHANGES) {
     if
     :: recovery.change_positions[other] > recovery.commit_position ->
+      has_pending_change = true;
 #ifdef BUG_PROBES_ONLY_LATEST_VOTERS
       voters = PROBED_NODES(other)
 #else
@@ -388,7 +391,8 @@ inline compute_floor() {
                  (!HAS(voters, self) && (recovery.reported_mask & voters) != 0);
 #else
   is_satisfied = (recovery.reported_mask & voters) == voters ||
-                 (!HAS(voters, self) && IS_MAJORITY(recovery.reported_mask, voters));
+                 (!HAS(voters, self) && COUNT(voters) == 3 && !has_pending_change &&
+                  IS_MAJORITY(recovery.reported_mask, voters));
 #endif
   floor_position = recovery.commit_position;
   for (other : 0 .. NODE_COUNT - 1) {

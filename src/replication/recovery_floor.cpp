@@ -10,6 +10,11 @@ void append_address(std::string& list, const Member& member) {
   list += format_endpoint(member.address.get_client_endpoint());
 }
 
+const ProbeReply& find_newest_commit(std::span<const RecoveryReport> reports) {
+  const auto get_commit = [](const RecoveryReport& report) { return report.reply.commit; };
+  return std::ranges::max_element(reports, {}, get_commit)->reply;
+}
+
 // What the reports say about the possible voters.
 struct VoterSummary {
   size_t voter_count = 0;
@@ -68,22 +73,33 @@ Status check_membership_current(std::span<const RecoveryReport> reports, const V
   return {};
 }
 
+// If two of three voters know of no later membership, the third can hold only one, uncommitted. It
+// may promote the learner, but every quorum of four includes two of the three. A learner that has
+// moved needs all voters, because each must fence its former address.
+bool has_learner_quorum(std::span<const RecoveryReport> reports, const Membership& possible,
+                        const VoterSummary& voters) {
+  const NodeId id = reports.front().node_id;
+  const ProbeReply& newest = find_newest_commit(reports);
+  const Member* member = newest.committed_membership.find_member(id);
+  const bool has_pending_change = std::ranges::any_of(reports, [&](const RecoveryReport& report) {
+    return report.reply.latest_membership.position > newest.commit;
+  });
+  return member != nullptr && member->address_epoch == AddressEpoch{} && !possible.has_voter(id) &&
+         !has_pending_change && voters.voter_count == 3 && voters.verified_count >= 2;
+}
+
 // A missing voter may know of a promise that the recovering node has lost, unless it has lost none,
-// or has never been a voter: a majority would know of its promotion.
+// or no commit or election can depend on it.
 bool can_ignore_missing_voters(std::span<const RecoveryReport> reports, const Membership& possible,
                                const VoterSummary& voters) {
-  const bool is_learner = !possible.has_voter(reports.front().node_id);
   return std::ranges::any_of(reports, &ProbeReply::confirms_stop, &RecoveryReport::reply) ||
-         (is_learner && 2 * voters.verified_count > voters.voter_count);
+         has_learner_quorum(reports, possible, voters);
 }
 
 }  // namespace
 
 std::vector<Member> list_possible_members(std::span<const RecoveryReport> reports) {
-  const ProbeReply& newest =
-      std::ranges::max_element(reports, {}, [](const RecoveryReport& report) {
-        return report.reply.commit;
-      })->reply;
+  const ProbeReply& newest = find_newest_commit(reports);
   std::vector<Member> members;
   const auto merge_membership = [&](const Membership& membership) {
     for (const Member& member : membership.members) {

@@ -85,10 +85,104 @@ TEST_F(RecoveryTest, MemberThatCannotCampaignStillAddressesAnEmptyNode) {
   EXPECT_THAT(primary.get_log().describe_unavailability(), HasSubstr("an answer from node:2"));
 }
 
-TEST_F(RecoveryTest, RebootedLearnerNeedsOnlyAMajority) {
-  ASSERT_EQ(send_request(primary, &ReplicatedLog::add_learner, spare.get_id(), spare.get_address()),
+// `spare` is a learner that has caught up.
+class LearnerRecoveryTest : public ShardFixture {
+ protected:
+  LearnerRecoveryTest() : ShardFixture({}, /*node_count=*/5) {
+    add_learner(spare);
+    old_disk = spare.get_disk();
+  }
+
+  void add_learner(TestNode& node) {
+    ASSERT_EQ(send_request(primary, &ReplicatedLog::add_learner, node.get_id(), node.get_address()),
+              "OK");
+    ASSERT_TRUE(shard.run_until([&] { return node.is_serving(); }));
+    ASSERT_TRUE(wait_until_converged());
+  }
+
+  // Only `spare` receives entries after `last_index`, or a commit index above `commit_index`.
+  void limit_replication(LogIndex last_index, LogIndex commit_index) {
+    shard.set_message_filter([=, this](const auto&, const auto& recipient, auto& message, auto) {
+      const auto* request = std::get_if<AppendRequest>(&message.body);
+      return request == nullptr || &recipient == &spare ||
+             (request->previous.index + message.entries.size() <= last_index &&
+              request->commit_index <= commit_index);
+    });
+  }
+
+  // `spare` alone acknowledges its promotion and a write, and reboots with an old disk unnoticed by
+  // the primary. Once the promotion commits, the lost acknowledgement counts for the write.
+  void expect_wait_after_lost_promotion() {
+    ASSERT_EQ(send_request(primary, &ReplicatedLog::promote_learner, spare.get_id()), "OK");
+    const LogPosition write = primary.propose_write();
+    shard.run_for(10ms);
+    ASSERT_EQ(spare.get_log().get_last_position(), write);
+    shard.cut_link(primary, spare);
+    shard.cut_link(spare, primary);
+    spare.lose_power();
+    spare.restore_disk(old_disk);
+    spare.start_process();
+    shard.run_for(60ms);
+    EXPECT_THAT(spare.get_log().describe_unavailability(), HasSubstr("an answer from node:0"));
+  }
+
+  TestNode& other_spare = shard.get_node(4);
+  MemoryFileSystem old_disk{0};
+};
+
+TEST_F(LearnerRecoveryTest, LearnerWaitsForEachOfFourVoters) {
+  add_learner(other_spare);
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::promote_learner, other_spare.get_id()), "OK");
+  ASSERT_TRUE(wait_until_converged());
+  const LogIndex index = primary.get_log().get_commit_index();
+  limit_replication(index, index);
+  expect_wait_after_lost_promotion();
+}
+
+TEST_F(LearnerRecoveryTest, LearnerWaitsForEveryVoterDuringAMembershipChange) {
+  const LogIndex index = primary.get_log().get_commit_index();
+  limit_replication(index + 1, index);
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::remove_member, other_replica.get_id()), "OK");
+  shard.run_for(10ms);
+  expect_wait_after_lost_promotion();
+}
+
+TEST_F(LearnerRecoveryTest, LearnerAndItsCopyNeverBothVote) {
+  TestNode& copy = other_spare;
+  primary.kill_process();
+  shard.isolate_node(spare);
+  copy.lose_power();
+  copy.restore_disk(spare.get_disk());
+  copy.start_process();
+  shard.run_for(3s);
+
+  // `primary` returns, does not hear of the copy, and makes the original a voter.
+  shard.isolate_node(copy);
+  primary.start_process();
+  ASSERT_TRUE(shard.run_until([&] { return primary.is_serving(); }));
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::transfer_leadership, primary.get_id()), "OK");
+  ASSERT_TRUE(shard.run_until([&] { return shard.find_primary() == &primary; }));
+  shard.heal_links();
+  shard.isolate_node(copy);
+  shard.cut_link(spare, replica);
+  shard.cut_link(spare, other_replica);
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::replace_member, other_replica.get_id(),
+                         spare.get_id(), spare.get_address()),
             "OK");
-  ASSERT_TRUE(shard.run_until([&] { return spare.is_serving(); }));
+  shard.run_for(2s);
+  ASSERT_TRUE(primary.get_log().get_committed_membership().has_voter(spare.get_id()));
+
+  shard.heal_links();
+  shard.set_message_filter([&](const auto& sender, const auto& recipient, const auto&, auto) {
+    return (&sender == &primary || &sender == &spare) ==
+           (&recipient == &primary || &recipient == &spare);
+  });
+  shard.commit_writes(3);
+  EXPECT_FALSE(shard.run_until([&] { return replica.has_role(ServingRole::kPrimary); }));
+  EXPECT_THAT(copy.get_log().describe_unavailability(), HasSubstr("an answer from node:0"));
+}
+
+TEST_F(LearnerRecoveryTest, RebootedLearnerNeedsOnlyAMajority) {
   other_replica.kill_process();
   shard.cut_link(replica, spare);
   reboot_node(spare);
@@ -96,6 +190,21 @@ TEST_F(RecoveryTest, RebootedLearnerNeedsOnlyAMajority) {
 
   shard.heal_links();
   EXPECT_TRUE(shard.run_until([&] { return spare.is_serving(); }));
+}
+
+class Version1RecoveryTest : public ShardFixture {
+ protected:
+  Version1RecoveryTest() : ShardFixture({.initial_format_version = kFormatVersion1}) {}
+};
+
+TEST_F(Version1RecoveryTest, DiskOfAnotherNodeIsRefused) {
+  spare.lose_power();
+  spare.restore_disk(replica.get_disk());
+  spare.start_process();
+  const Status status = spare.get_log().verify_stored_identity();
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.get_error().message, HasSubstr("belongs to the node at node:1"));
+  EXPECT_TRUE(replica.get_log().verify_stored_identity());
 }
 
 class CopiedDiskTest : public RecoveryTest {

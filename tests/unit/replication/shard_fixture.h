@@ -17,11 +17,11 @@ bool has_message_body(const ReplicationMessage& message) {
   return std::holds_alternative<Body>(message.body);
 }
 
-// A converged shard of three voters, and one unconfigured node. The names give the initial roles.
+// A converged shard of three voters, and unconfigured nodes. The names give the initial roles.
 class ShardFixture : public testing::Test {
  protected:
-  explicit ShardFixture(const ReplicationConfig& config = {})
-      : shard({.node_count = 4, .config = config}) {
+  explicit ShardFixture(const ReplicationConfig& config = {}, size_t node_count = 4)
+      : shard({.node_count = node_count, .config = config}) {
     shard.bootstrap_shard();
     initial_term = primary.get_log().get_term();
   }

@@ -104,6 +104,11 @@ void TestNode::send_parts(const Endpoint& recipient, PeerChannel /*channel*/,
   shard_.transmit_message(*this, shard_.get_node(recipient.port), message);
 }
 
+// A shard keeps the format version with which it was founded.
+std::optional<FormatVersion> TestNode::find_peer_version(const Endpoint& /*peer*/) const {
+  return shard_.get_options().config.initial_format_version;
+}
+
 void TestNode::submit_request(DiskRequest request) {
   checkpoint_start_count_ += std::holds_alternative<BeginCheckpoint>(request) ? 1 : 0;
   const DiskLane lane = get_lane(request);

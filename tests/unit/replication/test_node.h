@@ -93,6 +93,7 @@ class TestNode final : private PeerSender, private DiskQueue {
 
   void send_parts(const Endpoint& recipient, PeerChannel channel,
                   std::span<const std::string_view> parts) override;
+  std::optional<FormatVersion> find_peer_version(const Endpoint& peer) const override;
   void submit_request(DiskRequest request) override;
   Duration compute_drift(double rate) const;
   ClockReading read_clocks() const;
