@@ -76,3 +76,17 @@ CPU-second at 200,000 multiplexed operations/s, and from 21 to 15 at 20,000 pool
 loops would raise their rate by a fifth. The present one takes the lower of two 6 ms probes, and accepts 90% of that.
 Taking the higher probe, up to 1.25 times the lower, raised the two rates by 8 and 4% in six runs. But the pooled
 open loop fell from 24 (20-25) to 18 (16-21) thousand operations per CPU-second, so it was not adopted.
+
+## With agents, on an idle machine
+
+Three shards on nine cores, with 384 operations in flight on three threads. Median (range) of three runs of
+`benchmarks.density --shards 3 --shard-rate 0 --generator-flags=--concurrency=128`:
+
+| System | Multiplexed: thousand operations/s | CPU µs | Pooled: thousand operations/s | CPU µs |
+|---|---|---|---|---|
+| slotkv | 302 (293-393) | 12.6 (11.1-13.7) | 197 (196-225) | 24.8 (22.4-27.0) |
+| `baseline` | 465 (432-484) | 15.1 (14.8-16.7) | 193 (188-194) | 36.2 (35.9-36.9) |
+| Valkey | 504 (502-547) | 13.4 (12.4-13.5) | 176 (176-198) | 33.5 (31.5-34.2) |
+
+The multiplexed rate is 0.65 of that of `baseline`, which never delays a batch. Within slotkv's runs a lower rate
+comes with fewer wake-ups, so the probes are the suspect here too.

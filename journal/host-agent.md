@@ -74,8 +74,47 @@ With three generator threads, pooled clients seemed to cost 24-33 µs against Va
 saturated, and so batched for the server. With ten threads it is 33-37 against 55-56. Each request has its own
 `recv` and `send`, which no tick removes.
 
-## Not built yet
+## Lean processes
 
-- The null shard in this layout, as a roofline.
-- Lean processes without an agent, beyond the null models.
-- A hot node through the shared log. The threshold of 35% is reasoned, not measured.
+`experiments/lean-processes.patch` keeps the common tick, cores and address layout, but each node uses its own log and
+links. Three alternating runs with ten multiplexed clients and 100,000 keys per shard:
+
+| System | CPU µs | Wake-ups | Checkout p99, ms |
+|---|---|---|---|
+| Agent, chosen | 26.0 (25.5-27.2) | 0.24 | 5.9 (5.9-6.1) |
+| The same before the proxy, health reports and notifications (79c1ae7) | 25.5 (24.2-25.7) | 0.24 | 5.7 (5.6-8.8) |
+| Lean processes | 44.9 (44.2-49.5) | 0.67 | 4.9 (4.8-7.8) |
+| Valkey | 55.3 (54.1-55.9) | 0.54 | 4.1 (3.3-4.2) |
+
+So the shared log and links give two thirds of the gain. These lean processes still have a log thread. Linux AIO
+[only moved its cost](closed-loops.md) to kernel workers.
+
+## Hot nodes
+
+`experiments/hot-nodes-share.patch` removes the limit of 35%. Six shards, three alternating runs:
+
+| Operations/s per shard | Hot nodes use | CPU µs | Checkout p50, ms | p99, ms |
+|---|---|---|---|---|
+| 250,000 multiplexed | Their own log, chosen | 5.3 (5.2-5.3) | 3.7 | 9.7 (7.6-10.9) |
+| | The shared log | 3.2 (3.1-3.2) | 6.4 | 13.8 (12.8-14.5) |
+| 50,000 pooled | Their own log, chosen | 27.1 (26.7-27.3) | 3.5 | 32 (28-40) |
+| | The shared log | 21.1 (21.0-21.1) | 6.4 | 172 (139-221) |
+
+We had guessed that a hot node gains nothing from sharing. It saves 22 to 40%, but the median alone then exceeds the
+latency limit. Part of that saving is probably the [longer tick](adaptive-tick.md) that its slower commits cause.
+
+## Roofline
+
+`slotkv-null-hosts-bench DIRECTORY 12 CONNECTIONS_PER_NODE 3` runs 36 node processes and three agents with the same
+wake-ups, packets and syncs, and no other work. CPU µs in three runs on one VM, which was among the slower ones:
+
+| Connections per node | Null hosts | slotkv | Valkey |
+|---|---|---|---|
+| 10 | 15.1 (14.1-15.2) | 25.7 (25.7-30.0) | 55.7 (55.0-56.4) |
+| 256 | 18.1 (17.4-19.0) | 31.8 (30.0-32.5), on another VM | |
+
+slotkv is 1.7 times from this floor. With 5 µs for the commands, the design reaches at most 2.8 times Valkey's work
+with ten clients, and 2.4 times with pools. More needs fewer client packets or a longer tick.
+
+We guessed that the remaining 11 µs were cold code, and built with profile-guided optimization, trained on this same
+benchmark. It took 28.7 (25.6-28.9) µs against 25.7 (25.7-30.0), so it was not adopted.
