@@ -24,6 +24,18 @@ constexpr std::string_view kUnknownOutcomeReply =
 constexpr std::string_view kOvertakenReply =
     "-TRYAGAIN The node failed, and a retry could observe a later write of this connection\r\n";
 
+// A former primary that is cut off from its shard still answers pings, but holds requests for
+// seconds in case it learns their outcome.
+bool is_held_by_isolated_node(const ShardStream& stream, const PendingRequest& request,
+                              MonotonicTime now) {
+  const auto is_in_sync = [&](const NodeRecord& node) {
+    return node.is_up() && node.address.get_client_endpoint() == stream.link.get_endpoint();
+  };
+  return stream.was_primary && stream.is_reading() && !request.has_partial_reply &&
+         now - std::max(request.send_time, stream.last_progress_time) >= kMaxPrimarySilence &&
+         std::ranges::none_of(stream.shard.record.nodes, is_in_sync);
+}
+
 }  // namespace
 
 RequestPipeline::RequestPipeline(ProxyServices& proxy, ClientConnection& connection)
@@ -387,7 +399,8 @@ void RequestPipeline::check_stream(ShardStream& stream) {
   if (&stream.link == stream.shard.primary) {
     return;
   }
-  if (stream.link.get_silence() >= (stream.was_primary ? kMaxPrimarySilence : kMaxReplicaSilence)) {
+  if (stream.link.get_silence() >= (stream.was_primary ? kMaxPrimarySilence : kMaxReplicaSilence) ||
+      (first != nullptr && is_held_by_isolated_node(stream, *first, proxy_.now))) {
     return abandon_stream(stream, /*is_clean=*/false);
   }
   if (first == nullptr || !should_hedge(stream, *first)) {

@@ -92,6 +92,19 @@ TEST_F(ProxyRoutingTest, HoldsRequestsUntilASilentPrimaryIsReplaced) {
   EXPECT_LT(world.get_elapsed() - election_time, 10ms);
 }
 
+TEST_F(ProxyRoutingTest, AbandonsADeposedPrimaryThatOnlyTheProxyReaches) {
+  network.isolate_machine(primary);
+  application.send_command({"INCR", key});
+  other_application.send_command({"EXISTS", key});
+
+  wait_for_new_primary();
+  const Duration election_time = world.get_elapsed();
+  EXPECT_THAT(application.receive_text(), StartsWith("-UNKNOWN"));
+  EXPECT_EQ(other_application.receive_text(), "0");
+  EXPECT_LT(world.get_elapsed() - election_time, 10ms);
+  EXPECT_EQ(application.run_command({"INCR", key}), "1");
+}
+
 TEST_F(ProxyRoutingTest, ResendsNoWriteAfterALinkFailsAndNoReadBeforeOne) {
   for (const char* name : {"GET", "INCR", "GET"}) {
     application.send_command({name, key});
