@@ -1,5 +1,90 @@
 # Independent promise check
 
+## With proxies, zones and repair
+
+Checked by a language model that had written none of the code, except the fixes marked below. Runs A and B used commit
+b96230b. Run C used 9da8ea2 with the proxy's fix of 241cba2. No write was lost and no reply was wrong.
+
+Nine servers of 4 cores and a client of 8 were virtual machines with a round trip of 1 to 3 ms, and cost 9.3 core-hours. Their
+speed varies, and the busiest used about 80% of their CPU. In three zones, six hosts ran eight shards under agents, and three had
+four spares each (two in C). Settings were the defaults, except a password, `maxmemory 1gb`, `repair-delay-ms 12000` and
+`notify-keyspace-events Kx`. Clocks were set before each run and drifted by up to 13 ms. The checks kept their default tolerances.
+
+| Client | Load |
+|---|---|
+| Two `slotkv-bench onsale` | 20,000 operations/s each: one direct with migrations and imports, one through a proxy |
+| Two `checker record`, on the same registers | 400 requests/s each: one direct with `--transfers`, one mostly through two proxies |
+| A recorder of the new data types, not in the repository | Each transaction or script asserts and raises a version, sets a bit, a HyperLogLog element, an expiring field and a hold, may persist the previous hold, and publishes twice. 15% roll back. Half go through proxies, and half to moving slots. Subscribers are on eight nodes and both proxies |
+
+| Run | TLS | On-sale operations | Migrations | History: writes (proxied) | Reads | Slot moves | New types: writes | Reads | Messages and events |
+|---|---|---|---|---|---|---|---|---|---|
+| A, 145 s | No | 5.8 million | 297 | 30,129 (13,712) | 73,987 | 179 | 28,015 | 35,994 | 430,537 |
+| B, 225 s | Yes | 9.0 million | 346 | 41,342 (18,400) | 102,620 | 178 | 35,643 | 43,170 | 555,327 |
+| C, 125 s | Yes | 5.0 million | 253 | 22,219 (9,791) | 55,277 | 144 | 21,745 | 25,904 | 362,732 |
+
+Without a fault, the longest checkout of a second took up to about 0.09 s. A dash means no more than that. The two generators
+used different slots, so some faults reached only the direct one.
+
+| Run | Fault of one host, unless stated | Longest checkout, s: direct | Through the proxy |
+|---|---|---|---|
+| A | `drain`, reboot, `undrain`; all its nodes return at new ports; its agent is killed | - | - |
+| A, C | `restart` of all hosts | 0.11 | - |
+| A | Power loss during the `restart` of a peer, which stopped and named it | - | 0.25 |
+| A | The proxy is killed for 0.3 s | - | 0.43 |
+| A | A clean reboot while a peer is cut off | - | 1.0 |
+| B | Power loss, also of a zone; pause; cut off from all | 0.31 | 0.28 |
+| B | A zone is cut off from the servers but not from the clients | 0.50 | **3.07** |
+| C | The same for each zone, once in one direction | 0.27 | 0.27 |
+| B | 100 ms of delay; a disk of 20 operations/s. Latency was normal after 2 to 3 s | 0.47 | 0.44 |
+| B | 20% packet loss. Latency was normal after 4 s | 0.67 | - |
+| B | The wall clock steps an hour ahead and back, and the reverse | - | - |
+| B | Destroyed, and repaired onto spares whose wall clock is an hour ahead | 0.30 | 0.30 |
+| B | Replaced while only clients reach it. The spares lose power during the copy, and it returns | 0.27 | - |
+| C | Destroyed, and the spares are cut off for 3 s, 2 s after the repair is due | - | - |
+| B, C | Power loss of all for 1 s. In B one host loses its shared log, and one of the other shards its disk | 4.9 | 4.6 |
+
+**The longest checkout can miss an outage.** The clean reboot stopped a shard of the direct generator for at least 0.43 s, and its
+longest checkout took 63 ms. A checkout starts only after its holds are granted, and that shard had about 60 a second. So the
+history was checked too. In A and B, no shard went more than 1.6 s without an acknowledged write, except in the power loss of all.
+In C, the longest proxied request outside that took 1.0 s, during a partition.
+
+| Promise | Evidence |
+|---|---|
+| P1, P7 | History, and 5.1 million audit reads |
+| P2, P6 | History, with 36,265 refusals, 6,676 unknown outcomes and 8,266 watched writes; 620,139 orders |
+| P3, F1 | 2.1 million checks of expired holds, and 40,589 listed holds |
+| P4, F3 | 149,143 replica reads in the history, 76,908 of them through proxies |
+| P5 | 896 imports, of which 180 rolled back, and the recorder's |
+| Field TTLs, bitmaps and HyperLogLogs match one committed version | 105,068 reads, with 485,902 fields judged within 25 ms |
+| A message is delivered only if it commits, and at most once. `expired` is never early, repeated or for a persisted hold | 1.3 million messages and events |
+| A proxy's subscriber loses nothing in a failover or migration | It missed some only in the power losses of all. Subscribers on nodes lost messages in partitions and a few in failovers, as documented |
+| Repair and rejoining need no operator | `cluster check` passed after each run |
+
+**The checks can fail.** After a power loss of all hosts under `--durability replicated`, the generators reported 55,320 lost
+writes, the history 12,300, and the third recorder 1,514, with 19,726 uncommitted messages. That recorder also detected each of
+eight corrupted records.
+
+### Faults found
+
+All but the first and the last were found by probes on one machine.
+
+| Fault | Now |
+|---|---|
+| A former primary that only the proxy reaches answered its pings, and held requests for 3 s | The proxy abandons them once the new primary lists that node as not in sync. Fixed by the checker |
+| An import of Redis's append-only file revived an expired field, which Redis's own load does not | [Refused](field-ttls.md#what-went-wrong). Fixed by the checker |
+| `DBSIZE` blocked for up to 175 ms when a million hashes lost one of two fields | [14 ms](field-ttls.md#many-hashes-at-once). Fixed by the checker |
+| Members that exchanged addresses without a reboot found each other's markers, reported lost data and stopped their shard | A marker names its node |
+| While a refused copy of a member kept running, about one failover in eight stopped the shard | The copy stays silent for 10 s to an hour after each refusal |
+| A replaced replica kept its subscribers, and a spare accepted some. Neither received messages | They are disconnected or refused |
+| A lagging node delivered a migrated slot's messages from its two shards out of order: 506 times, never for a fixed slot or on a proxy | The documentation no longer promises that order to a proxy's publisher |
+
+These probes found nothing: an exact model of 16 hash and key commands with deadlines of 1 to 200 ms, rollbacks and `WATCH`,
+through a proxy and migrations; the events of 42 commands beside Valkey; one `hexpired` for each of 24,000 hashes through 288 migrations and
+72 crashes; backups during writes of bits, HyperLogLogs and field deadlines; the new commands at `maxmemory`; a cleanly stopped
+disk that is used twice; three replaced members that meet; and concurrent drains.
+
+Not checked on separate machines: backups, large values, monotonic clock faults, an upgrade, a new IP address, and the import budget.
+
 ## With the host agent
 
 Checked at commit 151c4c6 by a language model that had written none of the code, except the three fixes
