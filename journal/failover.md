@@ -20,3 +20,11 @@ backlog (`load-generator-failover.md`). With the narrower range the logs showed 
 alone gains about 30 ms. After SIGKILL they showed 7 and 16 ms.
 
 The 100 ms heartbeat costs an idle primary 0.41 to 0.45% of a core and a replica 0.26 to 0.30% on that machine.
+
+## Split votes after a one-way partition
+
+Seed 888 had no primary for over 2 s. The primary could send but not receive, and stepped down after 0.9 s. Its
+pre-votes then used up both replicas' rate limit on withdrawing, so neither withdrew for the other, and two
+consecutive votes were split. The limit is now per candidate. With only that change, the seed's log is identical up to
+the first of these elections, which succeeds. With 3 ms of network delay, 21 of 100 simulated partitions needed more
+than one term before, and none does now.

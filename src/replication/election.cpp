@@ -27,7 +27,7 @@ void RaftElection::handle_leader_contact(Duration timeout) {
   leader_detector_.set_peer_timeout(timeout);
   restart_timer();
   election_count_ = 0;
-  next_yield_time_ = MonotonicTime::min();
+  next_yield_times_.clear();
   campaign_.reset();
 }
 
@@ -88,16 +88,19 @@ bool RaftElection::handle_pre_vote(const ShardPeer& sender, Term term, const Vot
 
 // When a leader dies, its followers start their pre-votes at the same instant. All but the one with
 // the newest log, or else the highest ID, withdraw, so the vote is not split. Yielding is rate
-// limited, because a candidate that cannot receive would otherwise suppress every campaign.
+// limited, because a candidate that cannot receive would otherwise suppress every campaign. The
+// limit is per candidate, so that such a candidate cannot disable the tie-break between the others.
 void RaftElection::yield_to_candidate(NodeId candidate_id, LogPosition candidate_last) {
   const bool has_priority = campaign_ && campaign_->is_pre_vote &&
                             candidate_last == log_.get_last() && log_.get_node_id() > candidate_id;
-  if (has_priority || clock_.get_time() < next_yield_time_) {
+  MonotonicTime& next_yield_time =
+      next_yield_times_.try_emplace(candidate_id, MonotonicTime::min()).first->second;
+  if (has_priority || clock_.get_time() < next_yield_time) {
     return;
   }
   campaign_.reset();
   timer_deadline_ = std::max(timer_deadline_, draw_deadline(get_timeout() / 3));
-  next_yield_time_ = clock_.get_time() + 2 * get_timeout();
+  next_yield_time = clock_.get_time() + 2 * get_timeout();
 }
 
 void RaftElection::handle_vote(const ShardPeer& sender, Term term, const VoteRequest& request) {

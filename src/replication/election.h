@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -96,7 +97,7 @@ class RaftElection {
   std::optional<Campaign> campaign_;
   std::optional<PendingVote> pending_vote_;
   MonotonicTime next_announcement_time_ = MonotonicTime::min();
-  MonotonicTime next_yield_time_ = MonotonicTime::min();
+  std::map<NodeId, MonotonicTime> next_yield_times_;  // By candidate.
 };
 
 }  // namespace slotkv

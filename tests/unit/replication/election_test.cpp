@@ -147,6 +147,20 @@ TEST_F(ElectionTest, PrimaryThatCanOnlySendIsReplaced) {
   EXPECT_NE(&shard.wait_for_primary(initial_term), &primary);
 }
 
+// The replicas first yield to the former primary's pre-vote. With this network delay, their own
+// pre-votes often overlap.
+TEST(FailoverTest, CandidateThatCannotReceiveCausesNoSplitVote) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    TestShard shard({.random_seed = seed, .network_delay = 3ms});
+    shard.bootstrap_shard();
+    TestNode& primary = shard.get_node(0);
+    const Term term = primary.get_log().get_term();
+    shard.cut_link(shard.get_node(1), primary);
+    shard.cut_link(shard.get_node(2), primary);
+    EXPECT_EQ(shard.wait_for_primary(term).get_log().get_term(), term + 1) << "seed=" << seed;
+  }
+}
+
 TEST_F(ElectionTest, VoteIsSentOnlyOnceItIsDurable) {
   shard.cut_link(primary, other_replica);
   shard.commit_writes(1);
