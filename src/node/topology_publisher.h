@@ -65,7 +65,7 @@ class TopologyPublisher {
   ReplicatedLog& log_;
   ClusterMap& cluster_map_;
 
-  std::optional<uint64_t> checked_map_version_;
+  uint64_t checked_map_version_ = UINT64_MAX;  // No map has this version.
   ShardRecord published_record_;
   MonotonicTime next_publish_time_;
   MonotonicTime first_record_deadline_ = MonotonicTime::max();
