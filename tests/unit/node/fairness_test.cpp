@@ -6,7 +6,9 @@ namespace {
 // Every request that is not flagged as fast takes 100 µs.
 class FairnessTest : public ShardTest {
  protected:
-  FairnessTest() { primary.set_request_duration(100us); }
+  explicit FairnessTest(NodeSettings settings = {}) : ShardTest(std::move(settings)) {
+    primary.set_request_duration(100us);
+  }
 
   void start_clients(size_t client_count, const std::string& request, size_t request_count) {
     std::string bytes;
@@ -77,7 +79,14 @@ TEST_F(FairnessTest, PipelineCatchesUpBetweenRequestsThatInterruptTheShardClock)
   EXPECT_TRUE(wait_for_other_clients());
 }
 
-TEST_F(FairnessTest, WaitersCauseNoIterationsAndDoNotSlowCommits) {
+// Simulated syncs take up to 30 ms. One above `slow_threshold` would start an exchange of health
+// reports, which adds about 100 batches to whichever measurement it overlaps.
+class BatchCountTest : public FairnessTest {
+ protected:
+  BatchCountTest() : FairnessTest({.health = {.slow_threshold = 100ms}}) {}
+};
+
+TEST_F(BatchCountTest, WaitersCauseNoIterationsAndDoNotSlowCommits) {
   const NodeServices& node = primary.get_services();
   const auto count_batches = [&] {
     const uint64_t old_count = node.statistics.batch_count;
@@ -91,7 +100,7 @@ TEST_F(FairnessTest, WaitersCauseNoIterationsAndDoNotSlowCommits) {
   start_clients(1000, "WAIT 3 5000", 1);
   world.run_for(1s);
   ASSERT_EQ(node.control.get_client_totals().waiting_client_count, 1000);
-  EXPECT_LT(count_batches(), idle_batch_count * 3 / 2);
+  EXPECT_LT(count_batches(), idle_batch_count * 5 / 4);
   EXPECT_EQ(client.run_command({"WAIT", "2", "0"}), "2");
   EXPECT_EQ(finished_count, 0);
   EXPECT_TRUE(wait_for_other_clients());
