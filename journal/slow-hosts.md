@@ -68,7 +68,8 @@ Overload used to add up to 2 s to the election timeout. It now ends at 650 ms. T
 
 One replica was paused during 1.1 GB of writes, and resumed as the primary was killed. The election took under 10 ms,
 and the rest was the snapshot: 0.19 s with 100 MB of data and 1.9 s with 1.1 GB, in one run each over loopback. So the
-target of 1 s is missed above about 550 MB of data, or less on a slower network.
+target of 1 s is missed above about 550 MB of data, or less on a slower network. [Snapshot speed](snapshot-speed.md)
+has the attempts to shorten it.
 
 An acknowledged write needs two copies, and the lagging replica is the only second one. Two ways out were not built:
 

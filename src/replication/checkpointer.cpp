@@ -51,7 +51,7 @@ uint64_t Checkpointer::get_log_offset() const {
 }
 
 MonotonicTime Checkpointer::get_next_chunk_time() const {
-  if (!reader_ || reader_->get_phase() != SnapshotReader::Phase::kReading ||
+  if (is_suspended_ || !reader_ || reader_->get_phase() != SnapshotReader::Phase::kReading ||
       output_.count_pending_requests() >= kMaxInflightChunks) {
     return MonotonicTime::max();
   }

@@ -27,6 +27,8 @@ class Checkpointer {
   }
   // Releases the CheckpointOutput. Fails if the file is already being synced or activated.
   bool try_cancel();
+  // While `is_suspended`, no chunk is read.
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
 
   void flush_output();
   MonotonicTime get_next_wakeup() const { return get_next_chunk_time(); }
@@ -49,6 +51,7 @@ class Checkpointer {
   uint64_t start_log_offset_ = 0;
   std::optional<MonotonicTime> chunk_start_time_;  // Of the last chunk, until it is written.
   MonotonicTime pause_end_time_;
+  bool is_suspended_ = false;
   LogIndex requested_index_;
   RetryBackoff backoff_{1s, 16s};
   MonotonicTime idle_check_time_ = clock_.get_time();

@@ -127,6 +127,10 @@ bool RaftLeader::has_backlogged_member() const {
   });
 }
 
+bool RaftLeader::is_waiting_for_snapshot() const {
+  return !is_established() && std::ranges::any_of(streams_, &AppendStream::is_sending_snapshot);
+}
+
 bool RaftLeader::has_lagging_member() const {
   return std::ranges::any_of(streams_, &AppendStream::is_lagging);
 }

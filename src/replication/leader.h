@@ -41,6 +41,7 @@ class RaftLeader {
   bool is_behind_quorum() const;
   bool has_lagging_member() const;
   bool has_backlogged_member() const;
+  bool is_waiting_for_snapshot() const;
 
   QuorumRound request_round();
   void expedite_entry(LogIndex index) {

@@ -385,6 +385,8 @@ void RaftNode::flush_output() {
   }
   log_.get_writer().submit_next_request(clock_.get_time());
   if (is_configured_) {
+    // The log does not grow meanwhile, and a checkpoint would take CPU time from the snapshot.
+    checkpointer_.set_suspended(leader_ && leader_->is_waiting_for_snapshot());
     checkpointer_.flush_output();
   }
   log_.trim_entries(leader_ ? leader_->get_status().trim_index : follower_.get_trim_index(),

@@ -20,8 +20,8 @@ class SnapshotReader {
   const Error& get_error() const { return error_; }
   // Must run in each iteration before the log is trimmed.
   void update_phase();
-  // Requires kReading.
-  ByteBuffer read_chunk();
+  // Requires kReading. `size_factor` multiplies `chunk_bytes`, but not the limit of its growth.
+  ByteBuffer read_chunk(size_t size_factor = 1);
   // Valid once the last chunk is read.
   const CheckpointMetadata& get_metadata() const { return metadata_; }
 

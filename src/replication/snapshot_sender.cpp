@@ -88,6 +88,18 @@ Duration SnapshotSender::compute_read_interval() const {
              : Duration(Duration(1s).count() * config_.snapshot_chunk_bytes / rate);
 }
 
+// Small chunks bound the latency of requests, but a primary serves none before the first commit of
+// its term. On a slow link or disk, a large chunk could time out and be retransmitted.
+size_t SnapshotSender::select_chunk_size_factor() const {
+  constexpr size_t kLargeChunkFactor = 4;
+  const bool is_shard_waiting = log_.get_commit().term < log_.get_term() &&
+                                log_.get_latest_membership().has_voter(recipient_.id);
+  const uint64_t elapsed_timeout_count =
+      (clock_.get_time() - start_time_) / config_.get_response_timeout();
+  const bool is_transfer_fast = acknowledged_count_ / kSnapshotWindowChunks > elapsed_timeout_count;
+  return is_shard_waiting && is_transfer_fast ? kLargeChunkFactor : 1;
+}
+
 void SnapshotSender::send_chunk(size_t offset) {
   SnapshotChunk chunk{.transfer_id = transfer_id_,
                       .missing_position = missing_position_,
@@ -132,7 +144,7 @@ void SnapshotSender::flush_output() {
       can_read_chunk() && clock_.get_time() >= last_read_time_ + interval) {
     // A late iteration is made up for by at most one early chunk.
     last_read_time_ = std::max(last_read_time_ + interval, clock_.get_time() - interval);
-    unacknowledged_.push_back(reader_.read_chunk());
+    unacknowledged_.push_back(reader_.read_chunk(select_chunk_size_factor()));
     unacknowledged_bytes_ += unacknowledged_.back().size();
     send_chunk(unacknowledged_.size() - 1);
   }

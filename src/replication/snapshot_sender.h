@@ -36,6 +36,7 @@ class SnapshotSender {
   void fail_transfer(std::string_view reason);
   bool can_read_chunk() const;
   Duration compute_read_interval() const;
+  size_t select_chunk_size_factor() const;
   // `offset` counts from the first unacknowledged chunk. The one after the data is the metadata.
   void send_chunk(size_t offset);
   void retransmit_chunks();
@@ -56,7 +57,8 @@ class SnapshotSender {
   SnapshotOutcome outcome_ = SnapshotOutcome::kInProgress;
   MonotonicTime last_reply_time_;
   MonotonicTime retransmit_time_;
-  MonotonicTime last_read_time_ = clock_.get_time();
+  MonotonicTime start_time_ = clock_.get_time();
+  MonotonicTime last_read_time_ = start_time_;
 };
 
 }  // namespace slotkv

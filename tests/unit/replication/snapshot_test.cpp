@@ -19,6 +19,64 @@ class SnapshotTest : public ShardFixture {
   }
 };
 
+class SnapshotChunkSizeTest : public ShardFixture {
+ protected:
+  static constexpr size_t kChunkBytes = 8;  // So that a snapshot takes several windows.
+
+  SnapshotChunkSizeTest() : ShardFixture(make_config()) {
+    shard.isolate_node(replica);
+    shard.commit_writes(100);
+    shard.heal_links();
+  }
+
+  static ReplicationConfig make_config() {
+    ReplicationConfig config = make_small_config();
+    config.snapshot_chunk_bytes = kChunkBytes;
+    return config;
+  }
+
+  // Runs until the shard has converged.
+  size_t measure_max_chunk_bytes() {
+    size_t max_chunk_bytes = 0;
+    shard.set_message_filter([&](const auto&, const auto&, const auto& message, auto) {
+      max_chunk_bytes = std::max(max_chunk_bytes, message.chunk_data.size());
+      return true;
+    });
+    EXPECT_TRUE(wait_until_converged());
+    shard.set_message_filter({});
+    EXPECT_EQ(replica.get_state().get_clear_count(), 1);
+    return max_chunk_bytes;
+  }
+};
+
+TEST_F(SnapshotChunkSizeTest, ServingPrimarySendsSmallChunks) {
+  EXPECT_LT(measure_max_chunk_bytes(), 4 * kChunkBytes);
+}
+
+TEST_F(SnapshotChunkSizeTest, NewPrimarySendsLargeChunksBeforeItsFirstCommit) {
+  primary.kill_process();
+  EXPECT_GE(measure_max_chunk_bytes(), 4 * kChunkBytes);
+}
+
+TEST_F(SnapshotChunkSizeTest, NewPrimarySendsSmallChunksToASlowRecipient) {
+  primary.kill_process();
+  replica.set_disk_latency(400ms);
+  EXPECT_LT(measure_max_chunk_bytes(), 4 * kChunkBytes);
+}
+
+TEST_F(SnapshotTest, NewPrimarySuspendsItsCheckpointWhileItWaitsForASnapshot) {
+  commit_without_replica(100);
+  primary.kill_process();
+  ASSERT_TRUE(shard.run_until([&] { return replica.get_state().get_clear_count() == 1; }));
+  replica.set_disk_latency(100ms);
+  const LogIndex old_index = other_replica.get_log().get_checkpoint_index();
+  ASSERT_LT(old_index, other_replica.get_log().get_commit_index());
+  other_replica.run_iteration(&ReplicatedLog::request_checkpoint);
+  ASSERT_TRUE(
+      shard.run_until([&] { return other_replica.get_log().get_checkpoint_index() > old_index; }));
+  EXPECT_GT(replica.get_log().get_checkpoint_index(), old_index);  // The snapshot finished first.
+}
+
 TEST_F(SnapshotTest, NewPrimaryServesCatchUpFromItsLog) {
   commit_without_replica(8);
   primary.kill_process();
