@@ -29,3 +29,13 @@ a dozen times. The estimate first seemed to gain nothing: the test checkpoint ca
 
 Replay costs about 0.2 s per million writes, and the log may grow as large as the checkpoint, so a restart just
 before a checkpoint still exceeds 2 s. Decoding and hashing are a fifth of the remaining time and could move to the reading thread.
+
+A later measurement, with the files evicted from the page cache, again found no idle machine:
+
+| Data | Three cores, load average 10 to 35, s | Six cores, load average 60, s | The loading thread's CPU time in the latter, s |
+|---|---|---|---|
+| A checkpoint of 1.1 million 1,000-byte values, and 0.56 GB of log files | 3.0, 2.3, 2.6 | 1.1, 2.0, 2.0 | 0.7 |
+| 8 million logged 80-byte values (0.91 GB in memory), and no checkpoint | 5.2, 4.6, 4.9 | 4.3, 4.0, 4.0 | 3.9 to 4.0 |
+
+The second row is bound by the CPU, at 0.5 s per million new keys. Log bytes that grow the data count a quarter, so a
+new node can reach 1 GB before its first checkpoint.

@@ -68,7 +68,13 @@ Both changes apply only before the first commit of the sender's term, when the p
 | Large after `BGSAVE`, 100 to 190 | 3.76, 4.81, 3.49 | | 4.41, 3.99, 3.59 | 2.30, 1.49, 2.02 |
 | The sender's CPU time in those runs | 1.35, 1.32, 1.23 | | 1.22, 1.15, 1.02 | 0.94, 1.36, 0.88 |
 | Large, rising to 210 | 3.22, 3.16, 2.75 | | 3.73, 2.88, 3.05 | 3.35, 3.22, 3.47 |
+| Small after `BGSAVE`, 55 to 70, with under 0.2 s in the run queue | 2.23, 2.47, 1.99, 2.19 | | | 1.93 |
+| The same, with 0.7 to 1.7 s in the run queue | 4.03 | | | 3.16, 3.28, 3.14 |
+| The sender's CPU time in both rows | 1.61 to 1.94 | | | 1.27 to 1.42 |
 
-The gain is clear during a checkpoint on a busy machine, and within the noise in the other series. The target is still
+One more run of small took 31 ms and is excluded, because it sent no snapshot. Its logs were not kept. With small keys the
+receiver's event loop is the bound.
+
+The gain is clear for large during a checkpoint on a busy machine, and within the noise in the other series. The target is still
 missed. Reaching it needs a receiver that acknowledges entries before its snapshot is durable, which changes the consensus
 rules, or a transfer of only the keys that differ, which does not help when all are new.
