@@ -75,6 +75,8 @@ every sample showed a different cause for each. No tolerance was widened.
 | 7003319 | A shard of format version 1, two members paused, and the wall clock of the third 3 s behind | A replica took a heartbeat that had waited through its pause for the present time, and then witnessed that: 972 ms behind. We had first changed the primary's side | A version 1 report lowers the count only if reports still do so 125 ms later |
 | 8004492 | One replica's wall clock was corrected 23 ms before the other's jumped 3 s ahead | The first one's last sample still counted, so the median moved and keys expired early | A step beyond both local clocks needs the samples A, B, A, each requested after the one before |
 | 7005559 | A primary 50% fast, one replica paused, and the other cut off | The replica raised its count to the primary's extrapolation, and then witnessed it: 102 ms ahead | A count follows echoes, whose bounds include the true time during a standstill |
-| 422, on a later build | A new primary 50% fast, one restarted witness, and one request delayed by 269 ms | Prompt samples disputed its count, but the bounds of the delayed one included it: 404 ms ahead | That one had been overtaken. If not, it is skipped for 500 ms of the dispute |
+| 422, on a later build | A new primary 50% fast, one restarted witness, and one request delayed by 269 ms | Prompt samples disputed its count, but the bounds of the delayed one included it: 404 ms ahead | That one had been overtaken. See also 9405784 |
 | 8200337, on a later build | A leader 50% fast, with one witness on a delayed link | The witness stayed unsynchronized, so each sample reset its count to the leader's, and keys expired early | It is reset only if it is ahead |
 | 9202237, on a later build | A spare with frozen clocks joined a shard in which another wall clock was frozen | The simulator exceeded its fault model of one such member | Spares get clock faults only in runs with a single fault |
+| 9403740, on 6cb14ac | Format version 1, one member down, and the other paused with its wall clock 3 s behind | Its reported shard time omits the pause, but served as its count: 400 ms behind | An unsynchronized version 1 member has no count |
+| 9405784, on 6cb14ac | A paused leader's monotonic clock ran 50% fast, and its only witness stalled before it replied | A round trip of 812 ms confirmed a count that was 585 ms ahead | An unconfirmed leader takes a sample of over 50 ms only if a later round trip is slow too |

@@ -46,7 +46,7 @@ ClockWitnesses::Member& ClockWitnesses::record_sample(const ClockSample& sample,
   const auto position = std::ranges::find(members_, sample.member_id, get_member_id);
   Member& member = position == members_.end() ? members_.emplace_back() : *position;
   std::optional<TimeInterval> counted_time;
-  if (member.sample_time && member.sample.origin_id == sample.origin_id) {
+  if (member.sample_time && sample.origin_id && member.sample.origin_id == sample.origin_id) {
     Duration elapsed = sample.report.monotonic_time - member.sample.report.monotonic_time;
     if (!sample.is_synchronized && known_time) {
       // Only its wall clock counts a suspension.

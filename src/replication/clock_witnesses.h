@@ -35,7 +35,8 @@ struct TimeInterval {
 // A member's clocks, read between `request_time` and `receive_time` of the local monotonic clock.
 struct ClockSample {
   NodeId member_id;
-  uint64_t origin_id = 0;  // Monotonic times are comparable only while this stays the same.
+  // Monotonic times are comparable only while this is present and stays the same.
+  std::optional<uint64_t> origin_id = 0;
   UnixTime wall_time;
   ClockReport report;
   bool is_synchronized = false;  // See ShardClock::is_synchronized.

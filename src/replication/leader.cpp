@@ -251,18 +251,22 @@ void RaftLeader::record_clock_sample(const ReplicationHeader& header, const Appe
     }
     return;
   }
-  // A member of version 1 reports only its shard time, which advances with its monotonic clock.
+  // A member of version 1 reports only its shard time, which advances with its monotonic clock
+  // while it is synchronized.
   const ClockReport derived_report{
       MonotonicTime(reply.shard_time.time_since_epoch()),
       reply.is_clock_synchronized ? std::optional(reply.shard_time) : std::nullopt,
       reply.shard_time};
-  shard_clock_.record_sample({.member_id = header.sender_id,
-                              .origin_id = reply.clock_report ? header.sender_incarnation.value : 0,
-                              .wall_time = reply.wall_time,
-                              .report = reply.clock_report.value_or(derived_report),
-                              .is_synchronized = reply.is_clock_synchronized,
-                              .request_time = *reply.send_time,
-                              .receive_time = clock_.get_reading().monotonic});
+  const std::optional<uint64_t> derived_origin_id =
+      reply.is_clock_synchronized ? std::optional<uint64_t>(0) : std::nullopt;
+  shard_clock_.record_sample(
+      {.member_id = header.sender_id,
+       .origin_id = reply.clock_report ? header.sender_incarnation.value : derived_origin_id,
+       .wall_time = reply.wall_time,
+       .report = reply.clock_report.value_or(derived_report),
+       .is_synchronized = reply.is_clock_synchronized,
+       .request_time = *reply.send_time,
+       .receive_time = clock_.get_reading().monotonic});
 }
 
 // The sender and this node were both in this term after the barrier was requested. If they are a

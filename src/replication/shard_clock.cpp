@@ -150,13 +150,15 @@ void ShardClock::end_leading() {
     echo_ = ClockEcho{reading_, lower_bound_};
   }
   witnesses_.reset();
+  first_delayed_sample_time_.reset();
   first_step_sample_.reset();
   excess_ = {};
   is_confirmed_ = is_disputed_ = false;
 }
 
 void ShardClock::record_sample(const ClockSample& sample) {
-  if (!witnesses_ || !is_sample_useful(sample, witnesses_->find_member(sample.member_id))) {
+  if (!witnesses_ || !is_sample_useful(sample, witnesses_->find_member(sample.member_id)) ||
+      !verify_round_trip(sample)) {
     return;
   }
   ClockWitnesses::Member& member =
@@ -188,15 +190,23 @@ bool ShardClock::is_sample_useful(const ClockSample& sample,
     return true;
   }
   const Duration interval = sample.request_time - last->sample.request_time;
-  // A delayed sample would end a dispute only because its bounds are wide enough for both sides.
-  if (is_disputed_ && interval < kMaxStandstill &&
-      sample.get_round_trip() > last->sample.get_round_trip() + kOrdinarySkew) {
-    return false;
-  }
   // A reply that a later one has overtaken witnesses no further time.
   return interval >= Duration{} &&
          (!is_confirmed_ || interval >= kMinSampleInterval ||
           sample.report.monotonic_time - last->sample.report.monotonic_time >= kMinSampleInterval);
+}
+
+// The bounds of a delayed sample are wide enough to confirm a wrong count. So an unconfirmed leader
+// takes one only if a further round trip is slow too.
+bool ShardClock::verify_round_trip(const ClockSample& sample) {
+  if (!is_confirmed_ && sample.get_round_trip() > kOrdinarySkew) {
+    first_delayed_sample_time_ = first_delayed_sample_time_.value_or(sample.receive_time);
+    if (sample.request_time < *first_delayed_sample_time_) {
+      return false;
+    }
+  }
+  first_delayed_sample_time_.reset();
+  return true;
 }
 
 // Two members outvote both local clocks only if they are ahead at the same time. The older of two

@@ -60,6 +60,7 @@ class ShardClock {
  private:
   // `last` has the same member's previous sample, if any.
   bool is_sample_useful(const ClockSample& sample, const ClockWitnesses::Member* last) const;
+  bool verify_round_trip(const ClockSample& sample);
   // Returns false while `wall_median` is ahead of both local clocks and needs another sample.
   bool verify_forward_step(const ClockSample& sample, Duration wall_median);
   // Returns the times that two nodes support, or nullopt if there are none.
@@ -87,6 +88,7 @@ class ShardClock {
 
   std::optional<ClockWitnesses> witnesses_;       // Present while this node leads.
   std::optional<ClockSample> first_step_sample_;  // The first one that called for a forward step.
+  std::optional<MonotonicTime> first_delayed_sample_time_;
   // How far `time_` is ahead of `estimate_` because it cannot go backward. Shrinks gradually.
   Duration excess_{};
   MonotonicTime confirmation_time_;

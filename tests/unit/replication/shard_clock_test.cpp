@@ -138,14 +138,17 @@ TEST(ShardClockSampleTest, DelayedSampleOfASlightlySlowerClockCausesNoLag) {
   ClockReading now{MonotonicTime(10s), make_unix_time(1'800'000'000'000)};
   ShardClock clock(now, /*heartbeat_interval=*/100ms);
   clock.begin_leading();
-  for (int count = 0; count < 3; ++count) {
-    now = {now.monotonic + 100ms, now.wall + 100ms};
-    clock.set_reading(now);
+  for (int sample_count = 0; sample_count < 2; ++sample_count) {
+    ASSERT_FALSE(clock.is_confirmed());
+    for (int count = 0; count < 3; ++count) {
+      now = {now.monotonic + 100ms, now.wall + 100ms};
+      clock.set_reading(now);
+    }
+    clock.record_sample({.member_id = NodeId{1},
+                         .wall_time = now.wall - 315ms,
+                         .request_time = now.monotonic - 300ms,
+                         .receive_time = now.monotonic});
   }
-  clock.record_sample({.member_id = NodeId{1},
-                       .wall_time = now.wall - 315ms,
-                       .request_time = now.monotonic - 300ms,
-                       .receive_time = now.monotonic});
   ASSERT_TRUE(clock.is_confirmed());
   EXPECT_EQ((now.wall - clock.get_time()).count(), 15);
 }
@@ -237,6 +240,21 @@ TEST_F(ShardClockInputTest, UnsynchronizedMemberWitnessesAgainstAFastLeader) {
   }
   ASSERT_TRUE(clock.is_confirmed());
   EXPECT_NEAR((clock.get_time() - sample.wall_time).count(), 0, 25);
+}
+
+TEST_F(ShardClockInputTest, CountWithoutAnOriginIsNoWitness) {
+  clock.begin_leading();
+  record_next_sample(1);
+  const MonotonicTime pause_time = now.monotonic;
+  advance_clocks(700ms);
+  ClockSample sample = make_sample(1, -3s);
+  sample.origin_id.reset();
+  sample.report = {.monotonic_time = pause_time};
+  sample.is_synchronized = false;
+  clock.record_sample(sample);
+  clock.record_sample(sample);
+  ASSERT_TRUE(clock.is_confirmed());
+  EXPECT_EQ(clock.get_time(), now.wall);
 }
 
 TEST_F(ShardClockInputTest, FollowerDoesNotWitnessTheLeadersExtrapolation) {
