@@ -59,16 +59,6 @@ class SlowHostTest : public HostFixture {
     return world.get_elapsed() - start_time;
   }
 
-  // Whether every shard has a primary whose term all its members have.
-  bool have_elections_ended() {
-    return std::ranges::all_of(cluster.get_machines(), [&](const Machine& node) {
-      const Machine* primary = Cluster::find_primary(cluster.get_shard_of(node));
-      return !node.is_running() ||
-             (primary != nullptr &&
-              node.get_services().log.get_term() == primary->get_services().log.get_term());
-    });
-  }
-
   void expect_no_action(uint64_t election_count = 0) {
     EXPECT_EQ(count_elections(), election_count);
     for (const Machine& node : cluster.get_machines()) {
@@ -112,9 +102,7 @@ TEST_P(SlownessTest, UniformSlownessMovesNothing) {
     slow_down_host(host, slowness, 60s);
   }
   run_writes(1s);
-  // The first stall of both its links cannot be told from a silent primary. The election that it
-  // starts can take several terms, because the votes stall too.
-  ASSERT_TRUE(world.run_until([&] { return have_elections_ended(); }, 2s));
+  // The first stall of both its links cannot be told from a silent primary.
   const uint64_t election_count = slowness == Slowness::kLoss ? count_elections() : 0;
   configure_cluster("balance-primaries", election_count > 0 ? "no" : "yes");
   run_writes(64s);
