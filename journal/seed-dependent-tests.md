@@ -13,8 +13,9 @@ longest sync they are 204 to 244, and the highest ratio in 1,000 seeds is 1.08. 
 
 The test failed 11 of 403 seeds. We suspected the slow-member rule, but no seed had a verdict. The first stall starts
 an election in 356 seeds, and the test allowed it 1 s. In 10 seeds the votes stalled too, and a further term began up
-to 1.5 s after the loss. The test now takes its baseline once these elections have ended.
+to 1.5 s after the loss. Waiting for these elections would hide that, so the test is unchanged and those
+seeds still fail.
 
-Seed 126 still fails. A stall raises the election timeout only if it ends within the same term, so a new primary can
+So does seed 126. A stall raises the election timeout only if it ends within the same term, so a new primary can
 be deposed by its own first stall, here 1.2 s after the loss began. Counting stalls across terms should prevent that.
 It was not built, since a second real failover within 5 s would then take 450 ms instead of 180 ms.

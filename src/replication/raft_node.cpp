@@ -382,6 +382,8 @@ void RaftNode::flush_output() {
     election_.flush_output();
     fetch_responder_.flush_output();
     snapshot_receiver_.flush_output();
+  } else {
+    fetch_responder_.cancel_snapshots();  // Their timers would stay due.
   }
   log_.get_writer().submit_next_request(clock_.get_time());
   if (is_configured_) {

@@ -235,6 +235,34 @@ TEST_F(CopiedDiskTest, RefusedCopyDoesNotDisturbAnElection) {
   EXPECT_TRUE(elects_primary());
 }
 
+TEST_F(CopiedDiskTest, CopyThatIsRefusedWhileItSendsASnapshotSleeps) {
+  std::optional<ReplicationHeader> header;  // For a message to the copy.
+  int chunk_count = 0;
+  shard.set_message_filter([&](const TestNode& sender, const TestNode& recipient,
+                               const ReplicationMessage& message, const auto& /*bytes*/) {
+    if (&sender == &spare && &recipient == &other_replica) {
+      header = message.header;
+      std::swap(header->sender_id, header->recipient_id);
+      header->recipient_incarnation = std::exchange(header->sender_incarnation, IncarnationId{1});
+    }
+    chunk_count += has_message_body<SnapshotChunk>(message) ? 1 : 0;
+    return !has_message_body<SnapshotChunk>(message);
+  });
+  start_copy_of(replica);
+  ASSERT_TRUE(shard.run_until([&] { return header.has_value(); }));
+  ByteBuffer request;
+  encode_replication_message(header.value_or(ReplicationHeader{}), FetchRequest{.has_state = false},
+                             kLatestFormatVersion, request);
+  spare.enqueue_message(shard.get_time(), other_replica, std::string(request.get_view()));
+  shard.run_for(3s);
+
+  ASSERT_GT(chunk_count, 0);
+  ASSERT_THAT(spare.get_log().describe_unavailability(), HasSubstr("is a copy of a member"));
+  const uint64_t iteration_count = spare.get_iteration_count();
+  shard.run_for(1s);
+  EXPECT_LT(spare.get_iteration_count() - iteration_count, 100);
+}
+
 TEST_F(CopiedDiskTest, DisplacedMemberCannotFormAQuorumWithARestartedVoter) {
   replica.pause_process(3s);
   shard.isolate_node(replica);
