@@ -128,12 +128,9 @@ def test_mass_expiry_slows_down_for_a_subscriber(
     nodes = {"primary": primary, "replica": cluster.shards[0].get_replicas()[0]}
     server = nodes.get(server_name) or start_proxy(cluster, "--max-subscriber-output", "8mb")
     subscriber = subscribe(server, "SUBSCRIBE", EXPIRY_CHANNEL)
-    script = "for n = 1, 1000 do redis.call('MSETEX', 1, ARGV[1] .. n, 1, 'PXAT', ARGV[2]) end"
-    deadline_ms = int(1000 * time.time()) + 1500
-    with primary.connect() as client:
-        execute_in_batches(
-            client, [["EVAL", script, 0, f"{index:040}:", deadline_ms] for index in range(250)]
-        )
+    # One command, so that the subscriber reads from the first expiry on, however slow the write is.
+    pairs = [word for index in range(250_000) for word in (f"{index:044}", "1")]
+    primary.execute("MSETEX", 250_000, *pairs, "PX", 500)
     assert len(set(read_payloads(subscriber, 250_000))) == 250_000
 
 
