@@ -49,6 +49,7 @@ void AddressExchange::refuse_move(const ShardPeer& sender, const MemberAddress& 
 void AddressExchange::handle_notice(const ShardPeer& sender, const AddressNotice& notice,
                                     RaftLeader* leader) {
   const ShardPeer* remote_leader = follower_.find_leader();
+  bool should_ask_leader = false;
   for (const MemberAddress& moved : notice.moved_members) {
     if (moved.epoch <= log_.get_addresses().get_epoch(moved.id)) {
       continue;
@@ -60,12 +61,16 @@ void AddressExchange::handle_notice(const ShardPeer& sender, const AddressNotice
         (has_other_leader && remote_leader->id == moved.id)) {
       refuse_move(sender, moved);
     } else if (moved.id != log_.get_node_id() && has_other_leader) {
-      request_addresses(*remote_leader);
+      // A leader that has restarted would answer each request with this same notice.
+      should_ask_leader = remote_leader->id != sender.id;
     } else {
       log_info("member {} has moved to {}", format_identifier(moved.id),
                format_endpoint(moved.address.get_client_endpoint()));
       log_.merge_address(moved);
     }
+  }
+  if (should_ask_leader) {
+    request_addresses(*remote_leader);
   }
   if (notice.kind == AddressNoticeKind::kRequest) {
     send_notice(sender, AddressNoticeKind::kReply);

@@ -207,6 +207,28 @@ TEST_F(Version1RecoveryTest, DiskOfAnotherNodeIsRefused) {
   EXPECT_TRUE(replica.get_log().verify_stored_identity());
 }
 
+TEST_F(RecoveryTest, AddressNoticeOfARestartedLeaderCausesNoRequest) {
+  ReplicationHeader header;
+  int notice_count = 0;
+  shard.set_message_filter(
+      [&](const auto& sender, const auto& recipient, const auto& message, const auto&) {
+        header = &sender == &primary && &recipient == &replica ? message.header : header;
+        notice_count += has_message_body<AddressNotice>(message) ? 1 : 0;
+        return true;
+      });
+  shard.run_for(200ms);
+  ++header.sender_incarnation.value;
+  ByteBuffer notice;
+  encode_replication_message(
+      header,
+      AddressNotice{AddressNoticeKind::kReply,
+                    {{other_replica.get_id(), spare.get_address(), AddressEpoch{1}}}},
+      kLatestFormatVersion, notice);
+  replica.enqueue_message(shard.get_time(), primary, std::string(notice.get_view()));
+  shard.run_for(200ms);
+  EXPECT_EQ(notice_count, 0);
+}
+
 class CopiedDiskTest : public RecoveryTest {
  protected:
   void start_copy_of(TestNode& original) {
