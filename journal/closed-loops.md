@@ -90,3 +90,7 @@ Three shards on nine cores, with 384 operations in flight on three threads. Medi
 
 The multiplexed rate is 0.65 of that of `baseline`, which never delays a batch. Within slotkv's runs a lower rate
 comes with fewer wake-ups, so the probes are the suspect here too.
+
+Three further runs on a VM with CPU steal support that. The multiplexed rate was 204 (198-299) thousand by default, 291
+(290-466) with `--batch-interval-us 500`, and 527 (371-577) with 0, at 12.0, 12.8 and 13.6 µs. So the delays
+halve this rate to save an eighth of the CPU time.
