@@ -182,7 +182,11 @@ void RaftElection::flush_output() {
   // Requests leave while this node's own vote is being synced. If it crashes first, the replies
   // name a former incarnation and are dropped.
   if (campaign_ && clock_.get_time() >= campaign_->request_backoff.get_retry_time()) {
-    send_to_voters(VoteRequest{campaign_->id, campaign_->is_pre_vote, log_.get_last()});
+    // Further requests of a candidate that waits only for its stalled disk would suppress the
+    // others.
+    if (disk_health_.is_healthy() || !has_quorum_of_grants()) {
+      send_to_voters(VoteRequest{campaign_->id, campaign_->is_pre_vote, log_.get_last()});
+    }
     campaign_->request_backoff.record_failure(clock_.get_time());
   } else if (should_announce()) {
     send_to_voters(ProbeRequest{});

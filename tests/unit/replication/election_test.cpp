@@ -39,6 +39,14 @@ TEST_F(ElectionTest, ReplicaWithTheNewestLogRetriesIfItSeesTheResetFirst) {
   EXPECT_TRUE(shard.run_until([&] { return replica.has_role(ServingRole::kPrimary); }, 15ms));
 }
 
+TEST_F(ElectionTest, CandidateWithAStalledDiskAndALongTimeoutLetsOthersCampaign) {
+  replica.run_iteration([](ReplicatedLog& log) { log.set_timeout_extension(2s); });
+  replica.stall_disk(10s);
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::transfer_leadership, replica.get_id()), "OK");
+  ASSERT_TRUE(shard.run_until([&] { return primary.get_log().get_term() > initial_term; }));
+  EXPECT_TRUE(shard.run_until([&] { return shard.find_primary() != nullptr; }, 1700ms));
+}
+
 TEST_F(ElectionTest, ResetOfOneLinkToALivePrimaryChangesNoTerm) {
   shard.transmit_message(primary, replica, {});
   shard.run_for(1ms);
