@@ -362,6 +362,7 @@ void RequestPipeline::finish_request(PendingRequest& request, std::string_view r
     handle_partial_reply(request, reply);
   }
   waiting_count_ -= request.state == State::kWaiting ? 1 : 0;
+  unanswered_watch_ = unanswered_watch_ == &request ? nullptr : unanswered_watch_;
   request.state = State::kAnswered;
   request.stream = nullptr;
   if (&request == exclusive_request_) [[unlikely]] {

@@ -61,6 +61,7 @@ class RequestPipeline {
   NodeLink* select_link(const PendingRequest& request, const ShardLinks& shard,
                         const ShardStream* stream) const;
   bool has_exclusive_conflict(const PendingRequest& request) const;
+  bool may_overtake_watch(const ShardLinks& shard) const;
   bool may_overtake_moved_request(const PendingRequest& request, const ShardLinks& shard) const;
   void send_request(PendingRequest& request, ShardStream& stream);
   void register_as_waiting();
@@ -83,6 +84,7 @@ class RequestPipeline {
   ProxyServices& proxy_;
   ClientConnection& connection_;
   std::unique_ptr<PendingRequest> first_request_;
+  PendingRequest* unanswered_watch_ = nullptr;  // The last one sent.
   PendingRequest* last_request_ = nullptr;
   const PendingRequest* exclusive_request_ = nullptr;  // From its first send until its reply.
   uint32_t request_count_ = 0;

@@ -74,7 +74,7 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
     }
     stream.reset();
   }
-  if (may_overtake_moved_request(request, shard)) [[unlikely]] {
+  if (may_overtake_watch(shard) || may_overtake_moved_request(request, shard)) [[unlikely]] {
     return false;
   }
   if (request.watch && finish_without_watch(request, stream.get())) [[unlikely]] {
@@ -170,6 +170,16 @@ bool RequestPipeline::has_exclusive_conflict(const PendingRequest& request) cons
   return first_unanswered != &request;
 }
 
+// The map may be outdated, so a WATCH that is unanswered elsewhere can still end up on `shard`.
+bool RequestPipeline::may_overtake_watch(const ShardLinks& shard) const {
+  ShardStream* stream = unanswered_watch_ != nullptr ? unanswered_watch_->stream : nullptr;
+  if (stream == nullptr || &stream->shard == &shard) [[likely]] {
+    return false;
+  }
+  stream->is_awaited = true;
+  return true;
+}
+
 // An earlier request that is still at the former owner of its slot may be refused, and would then
 // reach `shard` after this one.
 bool RequestPipeline::may_overtake_moved_request(const PendingRequest& request,
@@ -226,6 +236,7 @@ void RequestPipeline::send_request(PendingRequest& request, ShardStream& stream)
       stream.watch->is_lost = true;
     }
     stream.watch = request.ends_watch ? nullptr : request.watch;
+    unanswered_watch_ = request.ends_watch ? unanswered_watch_ : &request;
   }
   ++(stream.was_primary ? proxy_.statistics.primary_request_count
                         : proxy_.statistics.replica_request_count);

@@ -36,6 +36,16 @@ TEST_F(ProxyRoutingTest, PipelinedWritesApplyOnceAndInOrderWhileTheirSlotMoves) 
   EXPECT_GT(get_statistics().retried_request_count, 0);
 }
 
+TEST_F(ProxyRoutingTest, RequestForAnotherShardWaitsForAnEarlierWatch) {
+  foreign_primary.pause_process(20ms);
+  application.send_command({"WATCH", foreign_key});
+  application.send_command({"EXISTS", key});
+  world.run_for(10ms);
+  EXPECT_EQ(count_calls(primary, "exists"), 0);
+  EXPECT_EQ(application.receive_text(), "OK");
+  EXPECT_EQ(application.receive_text(), "0");
+}
+
 TEST_F(ProxyRoutingTest, ScriptWithoutDeclaredKeysKeepsItsOrderInAPipeline) {
   for (const std::string& name : {key, foreign_key}) {
     application.send_command({"INCR", name});
