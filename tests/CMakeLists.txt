@@ -13,6 +13,8 @@ target_link_libraries(scripting_test PRIVATE lua_archives)
 target_link_libraries(node_test PRIVATE slotkv_simulation)
 target_link_libraries(proxy_test PRIVATE slotkv_simulation)
 
-file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/data/format_v1.tar.xz
-     DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/data)
+foreach(version 1 2)
+  file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/data/format_v${version}.tar.xz
+       DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/data)
+endforeach()
 target_compile_definitions(node_test PRIVATE SLOTKV_TEST_DATA="${CMAKE_CURRENT_BINARY_DIR}/data")

@@ -16,8 +16,9 @@
 // a struct checks its enums and other invariants.
 //
 // A struct grows only at its end. With `static constexpr size_t kVersion1FieldCount = N`, version 1
-// has only its first N fields, and decoding that version leaves the others at their defaults. A
-// whole message or record of a later version starts with a prefix, which version 1 rejects.
+// has only its first N fields, and decoding that version leaves the others at their defaults.
+// `kVersion2FieldCount` does the same for versions 1 and 2. A whole message or record of a version
+// after 1 starts with a prefix, which every earlier version rejects.
 
 #include <algorithm>
 #include <boost/mp11/algorithm.hpp>
@@ -45,17 +46,30 @@ concept ByteString = std::same_as<Value, std::string> || std::same_as<Value, std
 // An overlong varint, followed by one byte with the version.
 inline constexpr std::string_view kVersionPrefix = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff";
 
+// Returns the version that added the field at `index` to `Struct`.
+template <typename Struct>
+constexpr FormatVersion get_field_version([[maybe_unused]] size_t index) {
+  if constexpr (requires { Struct::kVersion2FieldCount; }) {
+    if (index >= Struct::kVersion2FieldCount) {
+      return kFormatVersion3;
+    }
+  }
+  if constexpr (requires { Struct::kVersion1FieldCount; }) {
+    if (index >= Struct::kVersion1FieldCount) {
+      return kFormatVersion2;
+    }
+  }
+  return kFormatVersion1;
+}
+
 template <typename Struct, typename Visitor>
 void for_each_field_of_version(Struct& value, FormatVersion version, Visitor visit) {
-  if constexpr (requires { Struct::kVersion1FieldCount; }) {
-    boost::pfr::for_each_field(value, [&](auto& field, size_t index) {
-      if (index < Struct::kVersion1FieldCount || version > kFormatVersion1) {
-        visit(field);
-      }
-    });
-  } else {
-    boost::pfr::for_each_field(value, visit);
-  }
+  boost::pfr::for_each_field(value, [&](auto& field, auto index) {
+    constexpr FormatVersion kFieldVersion = get_field_version<Struct>(decltype(index)::value);
+    if (kFieldVersion == kFormatVersion1 || version >= kFieldVersion) {
+      visit(field);
+    }
+  });
 }
 
 template <typename Value>
@@ -168,40 +182,42 @@ bool have_equal_encodings(const Value& first, const Value& second) {
   return first_bytes.get_view() == second_bytes.get_view();
 }
 
-template <typename Struct, size_t kIndex>
-concept FieldAfterVersion1 = kIndex >= Struct::kVersion1FieldCount;
-
-// Whether every field of `value` that version 1 lacks, at any depth, has its default.
+// Returns the oldest version whose missing fields, at any depth, have their defaults in `value`.
 template <typename Value>
-bool fits_version1(const Value& value) {
-  const auto fits = [](const auto& part) { return fits_version1(part); };
+FormatVersion compute_required_version(const Value& value) {
+  FormatVersion version = kFormatVersion1;
+  const auto include_part = [&](const auto& part) {
+    version = std::max(version, compute_required_version(part));
+  };
   if constexpr (kIsInstanceOf<Value, std::vector>) {
-    return std::ranges::all_of(value, fits);
+    std::ranges::for_each(value, include_part);
   } else if constexpr (kIsInstanceOf<Value, std::optional>) {
-    return !value || fits(*value);
+    if (value) {
+      include_part(*value);
+    }
   } else if constexpr (kIsInstanceOf<Value, std::variant>) {
-    return std::visit(fits, value);
+    std::visit(include_part, value);
   } else if constexpr (std::is_aggregate_v<Value>) {
-    bool is_fitting = true;
     boost::pfr::for_each_field(value, [&](const auto& field, auto index) {
       constexpr size_t kIndex = decltype(index)::value;
-      if constexpr (FieldAfterVersion1<Value, kIndex>) {
+      constexpr FormatVersion kFieldVersion = get_field_version<Value>(kIndex);
+      if constexpr (kFieldVersion > kFormatVersion1) {
         static const Value kDefault{};
-        is_fitting = is_fitting && have_equal_encodings(field, boost::pfr::get<kIndex>(kDefault));
-      } else {
-        is_fitting = is_fitting && fits(field);
+        if (have_equal_encodings(field, boost::pfr::get<kIndex>(kDefault))) {
+          return;
+        }
+        version = std::max(version, kFieldVersion);
       }
+      include_part(field);
     });
-    return is_fitting;
-  } else {
-    return true;
   }
+  return version;
 }
 
 // Returns the oldest version that loses nothing of `value`, or `max_version` if that is older.
 template <typename Value>
 FormatVersion select_format_version(const Value& value, FormatVersion max_version) {
-  return fits_version1(value) ? kFormatVersion1 : max_version;
+  return std::min(compute_required_version(value), max_version);
 }
 
 template <typename Value>

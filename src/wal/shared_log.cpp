@@ -211,7 +211,8 @@ void encode_shared_batch(uint64_t log_id, uint64_t sequence, std::string_view re
   const size_t padding_bytes = (block_bytes - used_bytes % block_bytes) % block_bytes;
   output.clear();
   append_fixed<uint32_t>(output, 0);
-  append_fixed<uint32_t>(output, kLatestFormatVersion);
+  // Version 3 has the same layout, and a node of version 2 may still have to read its stream here.
+  append_fixed<uint32_t>(output, kFormatVersion2);
   append_fixed(output, log_id);
   append_fixed(output, sequence);
   append_fixed(output, static_cast<uint32_t>(records.size()));

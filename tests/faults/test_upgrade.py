@@ -1,22 +1,33 @@
-"""A cluster of format version 1 is upgraded node by node while it serves."""
+"""A cluster of an earlier format version is upgraded node by node while it serves."""
 
+import shutil
 import time
 
 import pytest
 
 from faults.conftest import LOG_SETTINGS
 from harness import convert_to_dict, make_key, run_program, wait_until
-from harness.programs import RELEASE_DIRECTORY, get_program
+from harness.operations import run_restart
+from harness.programs import find_release_directory, get_program
 from harness.transfers import get_migration_states, start_migration
 
-pytestmark = pytest.mark.skipif(
-    not RELEASE_DIRECTORY.exists(), reason="scripts/build_release.sh needs the git history"
-)
+LATEST_VERSION = 3
+
+
+@pytest.fixture(params=[1, 2], ids="version{}".format)
+def old_version(request):
+    return request.param
 
 
 @pytest.fixture
-def old_cluster(start_cluster):
-    return start_cluster(2, LOG_SETTINGS, program_directory=RELEASE_DIRECTORY)
+def old_cluster(start_cluster, old_version):
+    """Two shards of `old_version`, without agents."""
+    return start_cluster(
+        2,
+        LOG_SETTINGS,
+        program_directory=find_release_directory(old_version),
+        host_count=None if old_version == 1 else 0,
+    )
 
 
 def get_shard_version(node):
@@ -40,18 +51,23 @@ def make_primary(shard, node):
 
 
 def wait_for_shard_version(shard):
-    wait_until(lambda: set(map(get_shard_version, shard.nodes)) == {2}, "version 2 is enabled")
+    wait_until(
+        lambda: set(map(get_shard_version, shard.nodes)) == {LATEST_VERSION},
+        f"version {LATEST_VERSION} is enabled",
+    )
 
 
 @pytest.mark.parametrize("order", ["by_host", "by_shard"])
-def test_rolling_upgrade_under_load_and_transfers(old_cluster, start_load, choose_size, order):
+def test_rolling_upgrade_under_load_and_transfers(
+    old_cluster, old_version, start_load, choose_size, order
+):
     load = start_load(old_cluster)
     steps = [(index, shard) for shard in old_cluster.shards for index in range(3)]
     if order == "by_host":
         steps.sort(key=lambda step: step[0])
 
     for index, shard in steps:
-        assert get_shard_version(shard.nodes[0]) == 1
+        assert get_shard_version(shard.nodes[0]) == old_version
         upgrade_node(shard, shard.nodes[index])
         # A mixed shard serves under a primary of either version.
         for primary in (shard.nodes[2], shard.nodes[0]):
@@ -65,8 +81,38 @@ def test_rolling_upgrade_under_load_and_transfers(old_cluster, start_load, choos
     run_program("slotkv", "cluster", "check", "--seed", old_cluster.get_seed().address)
 
 
+def install_program(program, directory):
+    """Replaces the file as a package manager does, while the old one runs."""
+    shutil.copy(program, directory / "new")
+    (directory / "new").rename(directory / program.name)
+
+
+def test_cluster_restart_upgrades_agents_and_nodes_behind_proxies(
+    start_cluster, start_proxy, start_load, tmp_path
+):
+    directory = shutil.copytree(find_release_directory(2), tmp_path / "bin")
+    cluster = start_cluster(2, LOG_SETTINGS, program_directory=directory, host_count=3)
+    proxies = [start_proxy(cluster, program=directory / "slotkv-proxy") for _ in range(2)]
+    load = start_load(cluster, proxies=proxies)
+    seed = cluster.get_seed().address
+
+    for name in ("slotkv-server", "slotkv-agent", "slotkv-proxy", "slotkv"):
+        install_program(get_program(name), directory)
+    run_restart(cluster)
+    for shard in cluster.shards:
+        wait_for_shard_version(shard)
+    proxies[0].terminate()
+    proxies[0].start()
+    for proxy in proxies:
+        with proxy.connect() as client:
+            assert client.execute("SET", f"seat:{proxy.port}", "sold") == "OK"
+
+    assert load.finish().onsale_totals["failed_operations"] == 0
+    run_program("slotkv", "cluster", "check", "--seed", seed, "--timeout", 60)
+
+
 def test_old_replica_applies_bitmap_and_hyperloglog_writes(start_cluster):
-    [shard] = start_cluster(1, LOG_SETTINGS, program_directory=RELEASE_DIRECTORY).shards
+    [shard] = start_cluster(1, LOG_SETTINGS, program_directory=find_release_directory(1)).shards
     new_node, old_node = shard.nodes[:2]
     upgrade_node(shard, new_node)
     make_primary(shard, new_node)
@@ -85,6 +131,7 @@ def test_old_replica_applies_bitmap_and_hyperloglog_writes(start_cluster):
     assert old_node.execute("MGET", "a", "b", "c") == expected
 
 
+@pytest.mark.parametrize("old_version", [1])
 def test_field_ttls_never_reach_an_old_node(old_cluster):
     shard, old_shard = old_cluster.shards
     key = make_key(0, "cart")
@@ -125,7 +172,7 @@ def test_mixed_shard_survives_crashes_and_an_empty_disk(old_cluster, start_load)
     load.finish()
 
 
-def test_released_program_refuses_an_upgraded_directory(old_cluster):
+def test_released_program_refuses_an_upgraded_directory(old_cluster, old_version):
     shard = old_cluster.shards[0]
     old_cluster.execute("SET", "{b}seat", "sold")
     node = shard.nodes[1]
@@ -133,21 +180,29 @@ def test_released_program_refuses_an_upgraded_directory(old_cluster):
     node.terminate()
 
     result = run_program(
-        RELEASE_DIRECTORY / "slotkv-server", "--config", node.config_path, check=False
+        find_release_directory(old_version) / "slotkv-server",
+        "--config",
+        node.config_path,
+        check=False,
     )
 
     assert result.returncode == 1
-    assert "has format version 2, but this server reads only up to version 1" in result.stderr
+    assert (
+        f"has format version {LATEST_VERSION}, but this server reads only "
+        f"up to version {old_version}"
+    ) in result.stderr
     node.start()
     shard.wait_until_replicated()
     assert node.execute("GET", "{b}seat") == "sold"
 
 
-def test_backup_of_the_release_restores(old_cluster, cluster, tmp_path):
+def test_backup_of_the_release_restores(old_cluster, old_version, cluster, tmp_path):
     old_cluster.execute("HSET", "cart", "seat", "A12")
     old_cluster.execute("SET", "hold", "cart", "PXAT", 4102444800000)
     seed = old_cluster.get_seed().address
-    run_program(RELEASE_DIRECTORY / "slotkv", "backup", "--seed", seed, "--dir", tmp_path)
+    run_program(
+        find_release_directory(old_version) / "slotkv", "backup", "--seed", seed, "--dir", tmp_path
+    )
 
     run_program("slotkv", "import", "--from", tmp_path, "--to", cluster.get_seed().address)
 

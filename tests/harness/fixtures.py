@@ -3,6 +3,7 @@
 import resource
 from collections.abc import Callable, Generator, Iterator, Mapping
 from contextlib import ExitStack
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -93,9 +94,9 @@ def start_proxy(
 ) -> Callable[..., Proxy]:
     """Starts slotkv-proxy for a cluster, with further flags."""
 
-    def start(cluster: Cluster, *flags: object) -> Proxy:
+    def start(cluster: Cluster, *flags: object, program: Path | None = None) -> Proxy:
         [port] = cleanup.enter_context(reserve_port_range(1))
-        proxy = Proxy(tmp_path_factory.mktemp("proxy"), port, cluster, flags)
+        proxy = Proxy(tmp_path_factory.mktemp("proxy"), port, cluster, flags, program)
         cleanup.callback(proxy.close)
         proxy.start()
         return proxy

@@ -33,6 +33,14 @@ def find_optional_program(environment: str, name: str) -> Path:
     return path
 
 
+def find_release_directory(format_version: int) -> Path:
+    """Returns the programs of an earlier release. If they are missing, skips, or fails in CI."""
+    directory = REPOSITORY_ROOT / f"build/environments/format-{format_version}/bin"
+    if not directory.exists():
+        skip_outside_ci(f"{directory} is missing: scripts/build_release.sh needs the git history")
+    return directory
+
+
 def run_program(
     program: str | Path,
     *arguments: object,

@@ -17,9 +17,15 @@ class Proxy(ServerProcess):
     """A proxy whose seeds are the first three nodes of `cluster`, and which has its password."""
 
     def __init__(
-        self, directory: Path, port: int, cluster: Cluster, flags: Sequence[object]
+        self,
+        directory: Path,
+        port: int,
+        cluster: Cluster,
+        flags: Sequence[object],
+        program: Path | None = None,
     ) -> None:
         super().__init__(directory, "proxy", {})
+        self.program = program or get_program("slotkv-proxy")
         self.port = port
         self.address = f"{HOST}:{port}"
         self.password = cluster.password
@@ -34,7 +40,7 @@ class Proxy(ServerProcess):
     def start(self) -> None:
         """Starts the proxy and waits until it listens."""
         start_count = self.read_log().count("is listening")
-        self.spawn_process([get_program("slotkv-proxy"), *self._flags])
+        self.spawn_process([self.program, *self._flags])
         wait_until(
             lambda: not self.is_running() or self.read_log().count("is listening") > start_count,
             f"{self} listens",

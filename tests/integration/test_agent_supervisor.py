@@ -15,7 +15,7 @@ import pytest
 from harness import Node, get_program, run_program, wait_until
 from harness.certificates import create_certificate
 from harness.process import find_process_ids
-from harness.programs import RELEASE_DIRECTORY
+from harness.programs import find_release_directory
 
 
 class Host:
@@ -274,9 +274,12 @@ def test_second_agent_in_a_directory_changes_nothing(host, reserve_ports, tmp_pa
     assert host.nodes[0].config_path.read_text() == config_text
 
 
-@pytest.mark.skipif(not RELEASE_DIRECTORY.exists(), reason="needs scripts/build_release.sh")
 def test_agent_takes_over_the_nodes_of_single_node_units_one_by_one(host, tmp_path):
-    command = [RELEASE_DIRECTORY / "slotkv-server", "--marker-dir", tmp_path / "unit-markers"]
+    command = [
+        find_release_directory(1) / "slotkv-server",
+        "--marker-dir",
+        tmp_path / "unit-markers",
+    ]
     command[-1].mkdir()
     servers = [
         host.spawn(*command, "--port", node.port, "--data-dir", node.directory)

@@ -10,7 +10,7 @@ import pytest
 from harness import run_program, wait_until
 from harness.operations import get_node_state
 from harness.process import find_process_ids
-from harness.programs import RELEASE_DIRECTORY
+from harness.programs import find_release_directory
 
 
 def run_local(action, directory, *arguments):
@@ -202,9 +202,8 @@ def test_stop_of_a_copied_directory_leaves_the_original_running(start_cluster, t
     assert all(process.is_running() for process in cluster.nodes + cluster.agents)
 
 
-@pytest.mark.skipif(not RELEASE_DIRECTORY.exists(), reason="needs scripts/build_release.sh")
 def test_directory_of_format_version_1_reopens_with_agents(start_cluster):
-    cluster = start_cluster(3, program_directory=RELEASE_DIRECTORY)
+    cluster = start_cluster(3, program_directory=find_release_directory(1))
     cluster.execute("SET", "seat", "sold")
     stop_cluster(cluster)
 

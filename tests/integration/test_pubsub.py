@@ -15,7 +15,7 @@ from harness import (
 )
 from harness.keys import execute_in_batches
 from harness.operations import run_operation
-from harness.programs import RELEASE_DIRECTORY, get_program
+from harness.programs import find_release_directory, get_program
 from harness.subscribers import read_payloads, read_until_pong
 from harness.transfers import ImportSource, migrate_slots
 
@@ -206,9 +206,8 @@ def test_subscribing_needs_the_read_permission_and_publishing_the_write_permissi
             assert list(map(get_error_code, client.execute_pipeline(commands))) == codes
 
 
-@pytest.mark.skipif(not RELEASE_DIRECTORY.exists(), reason="needs the released build")
 def test_upgraded_nodes_exchange_messages_in_a_mixed_cluster(start_cluster, subscribe):
-    cluster = start_cluster(2, program_directory=RELEASE_DIRECTORY)
+    cluster = start_cluster(2, program_directory=find_release_directory(1))
     mixed_shard, upgraded_shard = cluster.shards
     upgraded_replica = mixed_shard.get_replicas()[0]
     for node in (upgraded_replica, *upgraded_shard.nodes):

@@ -8,9 +8,14 @@ namespace {
 
 // Whether `message`, or a record in it, has a version that `recipient` does not read.
 bool has_unreadable_version(std::string_view message, const Machine& recipient) {
-  return recipient.get_format_version() < kLatestFormatVersion &&
-         message.find(std::string(kVersionPrefix) + static_cast<char>(kLatestFormatVersion)) !=
-             std::string_view::npos;
+  for (int version = recipient.get_format_version() + 1; version <= kLatestFormatVersion;
+       ++version) {
+    if (message.find(std::string(kVersionPrefix) + static_cast<char>(version)) !=
+        std::string_view::npos) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace

@@ -137,8 +137,14 @@ class DiskFormatTest : public ShardTest {
   }
 };
 
-TEST_F(DiskFormatTest, OpensVersion1) {
-  ASSERT_NO_FATAL_FAILURE(restart_from(SLOTKV_TEST_DATA "/format_v1"));
+class ReleasedDiskFormatTest : public DiskFormatTest,
+                               public testing::WithParamInterface<const char*> {};
+
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedDiskFormatTest,
+                         testing::Values("format_v1", "format_v2"));
+
+TEST_P(ReleasedDiskFormatTest, OpensWhole) {
+  ASSERT_NO_FATAL_FAILURE(restart_from(std::filesystem::path(SLOTKV_TEST_DATA) / GetParam()));
   for (Machine* machine : {&primary, &replica, &other_replica}) {
     EXPECT_GT(machine->get_services().log.get_checkpoint_index().value, 0);
     BlockingClient reader = cluster.connect_to(*machine);

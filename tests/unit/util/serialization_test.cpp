@@ -77,6 +77,39 @@ TEST(SerializationTest, KeepsNewFieldsUnlessLimitedToVersion1) {
   EXPECT_EQ(encode_value(records, kFormatVersion1), encode_value(OldRecords{{1}, {2}}));
 }
 
+struct Version3Record {
+  int first = 0;
+  static constexpr size_t kVersion1FieldCount = 1;
+  int second = 5;
+  static constexpr size_t kVersion2FieldCount = 2;
+  int third = 7;
+
+  friend bool operator==(const Version3Record&, const Version3Record&) = default;
+};
+
+struct NestedRecord {
+  int first = 0;
+  static constexpr size_t kVersion1FieldCount = 1;
+  std::optional<Version3Record> second;
+};
+
+TEST(SerializationTest, UsesTheOldestVersionThatLosesNothing) {
+  EXPECT_EQ(encode_value(Version3Record{1}), encode_value(OldRecord{1}));
+  EXPECT_EQ(encode_value(Version3Record{1, 2}), encode_value(NewRecord{1, 2}));
+  EXPECT_EQ(encode_value(Version3Record{1, 2})[kVersionPrefix.size()], kFormatVersion2);
+  EXPECT_EQ(encode_value(Version3Record{1, 5, 3})[kVersionPrefix.size()], kFormatVersion3);
+  EXPECT_EQ(compute_required_version(NestedRecord{1, Version3Record{}}), kFormatVersion2);
+  EXPECT_EQ(compute_required_version(NestedRecord{1, Version3Record{1, 5, 3}}), kFormatVersion3);
+}
+
+TEST(SerializationTest, KeepsVersion3FieldsUnlessLimitedToVersion2) {
+  const Version3Record record{1, 2, 3};
+  EXPECT_EQ(decode_value<Version3Record>(encode_value(record)), record);
+  EXPECT_EQ(encode_value(record, kFormatVersion2), encode_value(NewRecord{1, 2}));
+  EXPECT_EQ(decode_value<Version3Record>(encode_value(record, kFormatVersion2)),
+            (Version3Record{1, 2, 7}));
+}
+
 TEST(SerializationTest, RejectsLaterVersion) {
   std::string encoded = encode_value(NewRecord{1, 2});
   ByteReader version1_reader(encoded);
