@@ -371,6 +371,7 @@ void KeyWriter::erase_list_items(const SlotKey& key, size_t index, size_t count)
 void KeyWriter::delete_all_keys() {
   SLOTKV_CHECK(!get_staging_id() && keyspace_.count_slots(SlotState::kMigrating) == 0);
   keyspace_.execute_structural_effect({.kind = EffectKind::kDeleteAllKeys});
+  keyspace_.delete_record(kKeyOriginsRecordName);
 }
 
 }  // namespace slotkv

@@ -23,6 +23,9 @@ inline Status check_field_deadline_support(FormatVersion version) {
   return {};
 }
 
+// The control record that says where served keys came from. delete_all_keys deletes it with them.
+inline constexpr std::string_view kKeyOriginsRecordName = "transfer/origins";
+
 // The primitives that change keys. Each one records an effect and an undo record in the Keyspace,
 // and aborts the process if a served key's slot is not stable. Arguments may point into entries.
 //

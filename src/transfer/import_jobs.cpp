@@ -1,6 +1,7 @@
 #include "transfer/import_jobs.h"
 
 #include "transfer/import_fingerprints.h"
+#include "transfer/import_origins.h"
 #include "transfer/import_records.h"
 #include "transfer/import_supervisor.h"
 #include "util/slot_filter.h"
@@ -24,6 +25,18 @@ Status check_name(std::string_view kind, std::string_view name) {
                       name.size());
   }
   return {};
+}
+
+Status check_origin(const ImportOrigin& origin, FormatVersion format_version) {
+  if (format_version < kFormatVersion3) {
+    return make_error("ERR ORIGIN needs format version 3, but the shard has version {}",
+                      format_version);
+  }
+  if (origin.value.size() > kMaxOriginValueBytes) {
+    return make_error("ERR the origin value must have at most {} bytes, but has {}",
+                      kMaxOriginValueBytes, origin.value.size());
+  }
+  return check_name("origin name", origin.name);
 }
 
 Status check_keys(const ImportJob& job, std::span<const SlotKey> keys) {
@@ -210,7 +223,11 @@ Status ImportJobs::stage_command(const ImportJob& job, ImportSession& session,
   return {};
 }
 
-Result<StepProgress> ImportJobs::commit_import(std::string_view id, uint64_t command_count) {
+Result<StepProgress> ImportJobs::commit_import(std::string_view id, uint64_t command_count,
+                                               const std::optional<ImportOrigin>& origin) {
+  if (origin) {
+    SLOTKV_RETURN_IF_ERROR(check_origin(*origin, context_.environment.format_version));
+  }
   const ImportJob* job = context_.jobs.imports.find_by_id(id);
   if (!job) {
     const EndedImport* ended = context_.jobs.ended_imports.find_by_id(id);
@@ -231,8 +248,10 @@ Result<StepProgress> ImportJobs::commit_import(std::string_view id, uint64_t com
   if (!job->is_committing) {
     const uint64_t staged_bytes = get_staged_bytes(context_.keyspace, job->number);
     SLOTKV_RETURN_IF_ERROR(add_full_code(context_.budget.check_serving_headroom(staged_bytes)));
-    context_.jobs.imports.modify_record(*job,
-                                        [](ImportJob& record) { record.is_committing = true; });
+    context_.jobs.imports.modify_record(*job, [&](ImportJob& record) {
+      record.is_committing = true;
+      record.origin = origin;
+    });
     context_.budget.reserve_serving_bytes(staged_bytes);
     session.last_progress_time = context_.environment.now;
     session.refused_bytes = 0;

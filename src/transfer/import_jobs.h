@@ -45,7 +45,8 @@ class ImportJobs {
 
   Status begin_import(ClientId client_id, std::string_view id, SlotSet slots, MergePolicy policy);
   Status apply_command(ClientId client_id, const ImportCommand& command);
-  Result<StepProgress> commit_import(std::string_view id, uint64_t command_count);
+  Result<StepProgress> commit_import(std::string_view id, uint64_t command_count,
+                                     const std::optional<ImportOrigin>& origin = std::nullopt);
   Status abort_import(std::string_view id);
   // Makes the IDs of the committed imports that have left the history usable again.
   void forget_old_imports();

@@ -1,6 +1,7 @@
 #include "transfer/import_records.h"
 
 #include "transfer/control_records.h"
+#include "transfer/import_origins.h"
 #include "util/log.h"
 #include "util/serialization.h"
 
@@ -38,6 +39,7 @@ void publish_import(TransferContext& context, const ImportJob& job) {
   const StagingId staging_id = get_staging_id(job.number);
   const KeyCounters counters = keyspace.get_staging_counters(staging_id);
   keyspace.suppress_staged_expiries(job.slots, context.environment.shard_time);
+  add_import_origin(keyspace, job);
   MergeConflicts conflicts;
   for (const Slot slot : job.slots.list_slots()) {
     if (const SlotStatus status = keyspace.get_slot_status(slot);

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "transfer/import_fingerprints.h"
+#include "transfer/import_origins.h"
 #include "transfer/import_records.h"
 #include "util/slot_filter.h"
 
@@ -55,6 +56,9 @@ void ImportSupervisor::advance_commit(const ImportJob& job) {
   // The fingerprint may have arrived, with its slot, since IMPORT BEGIN.
   if (const Status status = check_import_not_committed(context_.keyspace, job.id, job.slots);
       !status) {
+    return roll_back_job(job, status.get_error().message);
+  }
+  if (const Status status = check_import_not_superseded(context_.keyspace, job); !status) {
     return roll_back_job(job, status.get_error().message);
   }
   if (foreign_slots.is_empty()) {

@@ -35,10 +35,28 @@ struct ImportFingerprintPage {
   std::string fingerprints;
 };
 
+// What a loader says about the data of an import. See import_origins.h.
+struct ImportOrigin {
+  std::string name;       // Equal for the runs of one import.
+  uint64_t sequence = 0;  // Orders those runs.
+  std::string value;
+
+  friend bool operator==(const ImportOrigin&, const ImportOrigin&) = default;
+};
+
+struct SlotOrigin {
+  ImportOrigin origin;
+  SlotSet slots;
+  SlotSet populated_slots;  // Those of `slots` for which the import had keys.
+};
+
 // The control records that belong to slots, and change their owner with them.
 struct SlotRecords {
+  static constexpr size_t kVersion2FieldCount = 2;
+
   std::vector<SlotGroup> groups;
   std::vector<ImportFingerprintPage> fingerprint_pages;
+  std::vector<SlotOrigin> import_origins;
 };
 
 enum class SourceState : uint8_t {
@@ -124,6 +142,8 @@ struct EndedMigration {
 };
 
 struct ImportJob {
+  static constexpr size_t kVersion2FieldCount = 7;
+
   JobNumber number;
   std::string id;
   SlotSet slots;
@@ -131,6 +151,7 @@ struct ImportJob {
   bool is_committing = false;
   uint64_t command_count = 0;
   uint64_t source_name_count = 0;
+  std::optional<ImportOrigin> origin;  // Of IMPORT COMMIT.
 
   bool is_valid() const { return policy <= MergePolicy::kReplaceLiveKeys; }
 };

@@ -3,6 +3,7 @@
 #include "storage/table/entry.h"
 #include "transfer/group_records.h"
 #include "transfer/import_fingerprints.h"
+#include "transfer/import_origins.h"
 #include "util/log.h"
 #include "util/slot_filter.h"
 
@@ -123,7 +124,8 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
     }
     if (context_.environment.format_version >= kFormatVersion2) {
       slot_records = {extract_slot_groups(context_.keyspace, job.slots),
-                      extract_import_fingerprints(context_.keyspace, job.slots)};
+                      extract_import_fingerprints(context_.keyspace, job.slots),
+                      extract_import_origins(context_.keyspace, job.slots)};
     }
   } else {
     change_slot_states(job.slots, SlotState::kMigrating, SlotState::kStable);
@@ -151,10 +153,12 @@ void MigrationSource::restore_lost_handoffs() {
     restore_lost_handoff(slot, context_.cluster_map.get_assignment(slot));
   }
   if (!restored_slots.is_empty()) {
-    // The new owner has received the groups with the lost handoff.
-    extract_slot_groups(context_.keyspace, filter_slots(restored_slots, [this](Slot slot) {
-                          return context_.keyspace.get_slot_state(slot) == SlotState::kAbsent;
-                        }));
+    // The new owner has received the groups and origins with the lost handoff.
+    const SlotSet absent_slots = filter_slots(restored_slots, [this](Slot slot) {
+      return context_.keyspace.get_slot_state(slot) == SlotState::kAbsent;
+    });
+    extract_slot_groups(context_.keyspace, absent_slots);
+    extract_import_origins(context_.keyspace, absent_slots);
     log_warning("restored the handoff of slots {}, which a forced recovery had lost",
                 format_slot_set(restored_slots));
   }

@@ -2,6 +2,7 @@
 
 #include "transfer/group_records.h"
 #include "transfer/import_fingerprints.h"
+#include "transfer/import_origins.h"
 #include "transfer/import_records.h"
 #include "util/log.h"
 
@@ -369,6 +370,9 @@ void MigrationTarget::activate_slots(const IncomingMigration& job) {
                                           MergePolicy::kReplaceLiveKeys, environment.shard_time);
   }
   store_slot_records(context_.keyspace, get_session(job).slot_records);
+  if (environment.format_version >= kFormatVersion3) {
+    merge_import_origins(context_.keyspace, get_session(job).slot_records.import_origins);
+  }
   context_.messenger.send_to_primary(job.peer_shard_id, DecisionConfirmation{job.id});
   end_job(job, {.outcome = MigrationOutcome::kSuccess, .time = environment.shard_time});
 }

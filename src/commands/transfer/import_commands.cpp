@@ -6,7 +6,9 @@
 #include "commands/transfer/transfer_command_support.h"
 #include "replication/replicated_log.h"
 #include "transfer/import_jobs.h"
+#include "transfer/import_origins.h"
 #include "transfer/transfer_manager.h"
+#include "util/slot_filter.h"
 
 namespace slotkv {
 namespace {
@@ -95,16 +97,26 @@ void execute_import_apply(ServerContext& context, ReplyWriter& reply) {
       context.node.transfers.get_imports().apply_command(context.session.id, command));
 }
 
-// IMPORT COMMIT id command_count
+// IMPORT COMMIT id command_count [ORIGIN name sequence value]
 void execute_import_commit(ServerContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(
       const uint64_t command_count,
       parse_count(context.arguments[3], 0, "ERR command_count must be a non-negative integer"),
       reply);
-  SLOTKV_ASSIGN_OR_REPLY(
-      const StepProgress progress,
-      context.node.transfers.get_imports().commit_import(context.arguments[2], command_count),
-      reply);
+  std::optional<ImportOrigin> origin;
+  if (const Arguments option = context.arguments.subspan(4); !option.empty()) {
+    if (option.size() != 4 || !equals_ignoring_case(option[0], "origin")) {
+      return reply.write_error(kSyntaxError);
+    }
+    SLOTKV_ASSIGN_OR_REPLY(const uint64_t sequence,
+                           parse_count(option[2], 1, "ERR sequence must be a positive integer"),
+                           reply);
+    origin = {std::string(option[1]), sequence, std::string(option[3])};
+  }
+  SLOTKV_ASSIGN_OR_REPLY(const StepProgress progress,
+                         context.node.transfers.get_imports().commit_import(context.arguments[2],
+                                                                            command_count, origin),
+                         reply);
   reply_or_retry(progress, context, reply);
 }
 
@@ -136,6 +148,26 @@ void execute_import_list(ServerContext& context, ReplyWriter& reply) {
   }
 }
 
+// IMPORT ORIGINS
+void execute_import_origins(ServerContext& context, ReplyWriter& reply) {
+  const Keyspace& keyspace = context.node.keyspace;
+  const SlotSet owned_slots = filter_all_slots(
+      [&](Slot slot) { return keyspace.get_slot_state(slot) != SlotState::kAbsent; });
+  const std::vector<SlotOrigin> entries = read_import_origins(keyspace);
+  reply.write_map_header(2);
+  write_field(reply, "owned_slots", format_slot_set(owned_slots));
+  reply.write_bulk_string("origins");
+  reply.write_array_header(entries.size());
+  for (const SlotOrigin& entry : entries) {
+    reply.write_map_header(5);
+    write_field(reply, "name", entry.origin.name);
+    write_field(reply, "sequence", entry.origin.sequence);
+    write_field(reply, "value", entry.origin.value);
+    write_field(reply, "slots", format_slot_set(entry.slots));
+    write_field(reply, "populated_slots", format_slot_set(entry.populated_slots));
+  }
+}
+
 // clang-format off
 constexpr auto kCommands = std::to_array<CommandSpec>({
     {"import|abort", 3, execute_import_abort, {}, kChangesTransferJobs,
@@ -144,12 +176,14 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Runs a numbered write command against an import's staging area."},
     {"import|begin", -6, execute_import_begin, {}, kChangesTransferJobs,
      "Opens an import into slots that this shard is to own."},
-    {"import|commit", 4, execute_import_commit, {}, kChangesTransferJobs,
+    {"import|commit", -4, execute_import_commit, {}, kChangesTransferJobs,
      "Publishes an import's keys and takes over its slots, atomically."},
     {"import|forget", 2, execute_import_forget, {}, kChangesTransferJobs,
      "Forgets the IDs of the committed imports that IMPORT LIST no longer shows."},
     {"import|list", 2, execute_import_list, {}, kReadsTransferJobs,
      "Returns the status of the running and recent imports."},
+    {"import|origins", 2, execute_import_origins, {}, kChangesTransferJobs,
+     "Returns which imports have published the shard's slots."},
     {"import|status", 3, execute_import_status, {}, kReadsTransferJobs,
      "Returns the state and counters of an import."},
 });

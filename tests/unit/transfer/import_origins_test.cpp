@@ -1,0 +1,110 @@
+#include "transfer/import_origins.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/transfer/test_cluster.h"
+
+namespace slotkv::transfer_test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Returns "name sequence slots populated_slots" for each origin.
+std::vector<std::string> describe_origins(const Keyspace& keyspace) {
+  std::vector<std::string> lines;
+  for (const SlotOrigin& entry : read_import_origins(keyspace)) {
+    lines.push_back(format_text("{} {} {} {}", entry.origin.name, entry.origin.sequence,
+                                format_slot_set(entry.slots),
+                                format_slot_set(entry.populated_slots)));
+  }
+  return lines;
+}
+
+class ImportOriginsTest : public testing::Test {
+ protected:
+  // Imports one key into the first of `slots`.
+  std::string run_import(TestShard& target, const SlotSet& slots, const ImportOrigin& origin) {
+    const std::string id = format_text("job{}", job_count++);
+    const ClientId client_id{1};
+    EXPECT_TRUE(
+        target.get_imports().begin_import(client_id, id, slots, MergePolicy::kReplaceLiveKeys));
+    EXPECT_TRUE(target.apply_append(client_id, id, 1,
+                                    make_key(slots.ranges.front().first.value, "imported"), id));
+    return cluster.run_waiting_command(
+        [&](auto) { return target.get_imports().commit_import(id, 1, origin); });
+  }
+
+  TestCluster cluster{2};
+  TestShard& shard = cluster.get_shard(0);
+  TestShard& other = cluster.get_shard(1);
+  size_t job_count = 0;
+};
+
+TEST_F(ImportOriginsTest, LaterRunReplacesTheOriginOfItsOwnSlotsOnly) {
+  ASSERT_EQ(run_import(shard, make_slots(0, 1), {"tour", 1}), "OK");
+  ASSERT_EQ(run_import(shard, make_slots(2, 3), {"tour", 1}), "OK");
+  ASSERT_EQ(run_import(shard, make_slots(0, 3), {"other", 1}), "OK");
+  ASSERT_EQ(run_import(shard, make_slots(2, 2), {"tour", 2}), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  shard.fail_over();
+
+  EXPECT_THAT(describe_origins(shard.get_keyspace()),
+              ElementsAre("tour 1 0-1,3 0", "other 1 0-3 0", "tour 2 2 2"));
+}
+
+TEST_F(ImportOriginsTest, SupersededRunPublishesNothing) {
+  ASSERT_EQ(run_import(shard, make_slots(1, 1), {"tour", 2}), "OK");
+
+  for (const uint64_t sequence : {1, 2}) {
+    EXPECT_THAT(run_import(shard, make_slots(0, 1), {"tour", sequence}),
+                HasSubstr("another run has finished slots 1 "));
+  }
+  EXPECT_EQ(shard.find_string(make_key(0, "imported")), std::nullopt);
+}
+
+TEST_F(ImportOriginsTest, OriginMovesWithItsSlot) {
+  ASSERT_EQ(run_import(shard, make_slots(0, 3), {"tour", 1}), "OK");
+  ASSERT_EQ(TestCluster::start_migration(shard, make_slots(0, 0), other), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  ASSERT_EQ(run_import(other, make_slots(1, 1), {"pull", 1}), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+
+  EXPECT_THAT(describe_origins(shard.get_replica_keyspace()), ElementsAre("tour 1 2-3 "));
+  EXPECT_THAT(describe_origins(other.get_replica_keyspace()),
+              ElementsAre("tour 1 0-1 0", "pull 1 1 1"));
+}
+
+TEST_F(ImportOriginsTest, OriginsAreDeletedWithAllKeys) {
+  ASSERT_EQ(run_import(shard, make_slots(0, 3), {"tour", 1}), "OK");
+
+  KeyWriter(shard.get_keyspace(), shard.get_shard_time()).delete_all_keys();
+  ASSERT_TRUE(cluster.run_until_idle());
+
+  EXPECT_THAT(describe_origins(shard.get_replica_keyspace()), IsEmpty());
+}
+
+TEST_F(ImportOriginsTest, EvictedOriginsLeaveTheirSlotsUnderAnEmptyName) {
+  const std::string value(kMaxOriginValueBytes, 'v');
+  for (size_t index = 0; index < 5; ++index) {
+    const SlotSet slots = make_slots(index % 4, index % 4);
+    ASSERT_EQ(run_import(shard, slots, {std::to_string(index), 1, value}), "OK");
+  }
+
+  EXPECT_THAT(describe_origins(shard.get_keyspace()),
+              ElementsAre(" 0 0-1 0-1", "2 1 2 2", "3 1 3 3", "4 1 0 0"));
+  EXPECT_THAT(run_import(shard, make_slots(0, 0), {"large", 1, value + "v"}),
+              HasSubstr("at most 65536 bytes"));
+}
+
+TEST_F(ImportOriginsTest, OriginNeedsFormatVersion3) {
+  shard.format_version = kFormatVersion2;
+  cluster.run_step();
+
+  EXPECT_THAT(run_import(shard, make_slots(0, 0), {"tour", 1}), HasSubstr("format version 3"));
+}
+
+}  // namespace
+}  // namespace slotkv::transfer_test
