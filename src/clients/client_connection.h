@@ -96,6 +96,8 @@ struct ClientConnection {
   ByteCharge input_charge;
   ByteCharge output_charge;
   ByteCharge source_charge;
+  ByteCharge source_count_charge;   // One while it is an import source.
+  ByteCharge drained_count_charge;  // One while it is an import source that has hung up.
 
   ListHook schedule_hook;  // Among the ready connections.
   SetHook order_hook;      // Among the deferred or the waiting connections.
@@ -103,13 +105,14 @@ struct ClientConnection {
   ListHook update_hook;
   ListHook throttle_hook;
 
-  bool is_import_source = false;
+  bool is_import_source = false;     // See ImportFlowController.
   bool is_preferred_source = false;  // Continues to read while the other sources are paused.
   bool is_reading = true;
   bool is_socket_full = false;
   bool is_slow_reader = false;        // Its socket stayed full for long the last time.
   bool is_postponed = false;          // Its next request has already yielded to others.
   bool has_released_replies = false;  // Since the last send.
+  bool has_hung_up = false;           // Its input has an end, which may be unread.
   bool has_ended_input = false;
   bool is_aborted = false;  // Its replies are discarded.
   bool is_closed = false;

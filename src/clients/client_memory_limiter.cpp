@@ -18,7 +18,7 @@ bool ClientMemoryLimiter::should_read(const ClientConnection& connection) {
     return true;
   }
   const bool has_backlog = connection.has_backlog();
-  if (has_input_pressure()) {
+  if (has_input_pressure() && !connection.is_import_source) {
     return connection.session.id == preferred_reader_id_ && !has_backlog;
   }
   if (is_barrier_wait(connection.wait.reason) &&

@@ -9,7 +9,7 @@ namespace slotkv {
 //
 // Input and output each have a node-wide limit. From half of it, large requests and replies wait,
 // smaller ones proceed, and connections that make no progress are closed. At the limit, the largest
-// user is closed.
+// user is closed. The input of import sources counts only toward the ImportFlowController's limit.
 class ClientMemoryLimiter {
  public:
   ClientMemoryLimiter(const ClientLimits& limits, const ClientConnectionMap& connections,
@@ -30,7 +30,8 @@ class ClientMemoryLimiter {
   }
   void update_charges(ClientConnection& connection) {
     charge_output(connection);
-    connection.input_charge.set_bytes(input_bytes_, connection.input.size());
+    connection.input_charge.set_bytes(input_bytes_,
+                                      connection.is_import_source ? 0 : connection.input.size());
   }
 
   // Returns the size of the largest reply that `connection` may produce now, possibly zero.

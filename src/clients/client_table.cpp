@@ -95,7 +95,8 @@ ClientConnection& ClientTable::open_stream(ClientId id, std::string remote_addre
 void ClientTable::open_connection(ClientId id, std::string remote_address) {
   ClientConnection& connection = add_connection(id, std::move(remote_address));
   unauthenticated_.update_connection(connection, now_);
-  const bool is_below_client_limit = ++open_count_ <= settings_.clients.max_client_count;
+  const bool is_below_client_limit =
+      ++open_count_ <= settings_.clients.max_client_count + import_flow_.count_sources();
   if (is_below_client_limit &&
       unauthenticated_.count_connections() <= settings_.clients.max_unauthenticated_count) {
     ++statistics_.accepted_connection_count;
@@ -164,9 +165,15 @@ void ClientTable::resume_sending(ClientId id) {
   schedule_update(connection);
 }
 
+void ClientTable::record_hangup(ClientId id) {
+  ClientConnection& connection = get_connection(id);
+  connection.has_hung_up = true;
+  schedule_update(connection);
+}
+
 void ClientTable::end_input(ClientId id) {
   ClientConnection& connection = get_connection(id);
-  connection.has_ended_input = true;
+  connection.has_hung_up = connection.has_ended_input = true;
   if (connection.wait.reason == WaitReason::kHandler) {
     wake_connection(connection);  // Its wait now has a limit.
   }
@@ -246,7 +253,8 @@ std::vector<ClientSummary> ClientTable::list_clients() const {
 }
 
 ClientTotals ClientTable::get_totals() const {
-  return {.client_count = open_count_ + stream_count_, .buffer_bytes = memory_.get_total_bytes()};
+  return {.client_count = open_count_ + stream_count_, 
+          .buffer_bytes = memory_.get_total_bytes() + import_flow_.get_buffer_bytes()};
 }
 
 ClientConnection& ClientTable::get_connection(ClientId id) {
@@ -271,6 +279,12 @@ void ClientTable::update_connections(std::vector<ClientId>& closed_sources) {
 void ClientTable::update_connection(ClientConnection& connection,
                                     std::vector<ClientId>& closed_sources) {
   const ClientId id = connection.session.id;
+  if (connection.has_hung_up) [[unlikely]] {
+    if (const Status status = import_flow_.admit_hangup(connection); !status) {
+      // Flapping sources cause thousands of these each second. It schedules another update.
+      return evict_without_warning(connection, status.get_error().message);
+    }
+  }
   if (connection.is_aborted) {
     discard_output(connection);
   }
@@ -379,7 +393,12 @@ void ClientTable::evict_connection(ClientConnection& connection, std::string_vie
       "closing client {} at {} to bound the node's {} buffers: input_bytes={} output_bytes={}",
       connection.session.id.value, connection.session.remote_address, buffer_kind,
       connection.input.size(), connection.output_charge.get_bytes());
+  evict_without_warning(connection, error);
+}
+
+void ClientTable::evict_without_warning(ClientConnection& connection, std::string_view error) {
   ++statistics_.evicted_connection_count;
+  memory_.charge_output(connection);
   // An error can only answer the next request, and only if that has not started to run.
   if (connection.output_charge.get_bytes() == 0 && !connection.wait.retry_term) {
     close_with_error(connection, error);

@@ -41,6 +41,7 @@ class ClientTable final : private ConnectionControl {
   void receive_input(ClientId id, std::string_view bytes);
   void receive_input(ClientConnection& connection, std::string_view bytes);
   void resume_sending(ClientId id);
+  void record_hangup(ClientId id);
   void end_input(ClientId id);
   // Discards the connection's unexecuted requests and unsent replies, and closes it at the next
   // flush.
@@ -116,6 +117,7 @@ class ClientTable final : private ConnectionControl {
   void evict_unauthenticated(ClientConnection& connection);
   void evict_connection(ClientConnection& connection, std::string_view buffer_kind,
                         std::string_view error) override;
+  void evict_without_warning(ClientConnection& connection, std::string_view error);
 
   const NodeSettings& settings_;
   NodeStatistics& statistics_;
@@ -128,7 +130,7 @@ class ClientTable final : private ConnectionControl {
   ScheduleList ready_;
   ConnectionList<&ClientConnection::update_hook> updated_;
   ClientMemoryLimiter memory_{settings_.clients, connections_, *this};
-  ImportFlowController import_flow_{connections_, *this};
+  ImportFlowController import_flow_{settings_.clients, connections_, *this};
   AuthenticationDeadlines unauthenticated_{settings_.clients};
   SubscriptionTable subscriptions_{
       KeyHasher(statistics_.run_id).hash_bytes(settings_.cluster_secret)};

@@ -1,6 +1,8 @@
 #include "clients/import_flow_controller.h"
 
 #include <algorithm>
+#include <array>
+#include <set>
 
 namespace slotkv {
 namespace {
@@ -15,14 +17,64 @@ constexpr size_t kMaxUnpacedIterations = 32;
 constexpr Duration kMaxPacedPause = 2ms;
 // While a member lags, sources are read once in this interval.
 constexpr Duration kLaggingInterval = 40ms;
+// Sources may have this fraction of maxclients or of the descriptors, whichever is lower.
+constexpr size_t kConnectionShareDivisor = 4;
+constexpr size_t kMaxDrainedSourceCount = 64;
 
 }  // namespace
+
+bool starts_with_source_command(std::string_view input) {
+  constexpr size_t kMaxArrayHeaderBytes = 10;
+  if (input.starts_with('*')) {
+    input.remove_prefix(input.substr(0, kMaxArrayHeaderBytes).find('\n') + 1);
+  }
+  const auto is_prefix = [&](std::string_view text) {
+    return equals_ignoring_case(input.substr(0, text.size()), text);
+  };
+  return std::ranges::any_of(
+      std::to_array({"$6\r\nimport\r\n$5\r\napply", "$6\r\nimport\r\n$5\r\nbegin", "import apply ",
+                     "import begin "}),
+      is_prefix);
+}
+
+Status ImportFlowController::admit_source(ClientConnection& connection) {
+  const size_t connection_limit = std::min(limits_.max_client_count, max_socket_count_);
+  if (source_count_ * kConnectionShareDivisor >= connection_limit) {
+    return make_error(
+        "IMPORTFULL import_sources={} is a quarter of the {} connections that maxclients and the "
+        "descriptor limit allow",
+        source_count_, connection_limit);
+  }
+  if (buffer_bytes_ + connection.input.size() > get_admission_limit()) {
+    return describe_full_buffers();
+  }
+  connection.is_import_source = true;
+  update_charge(connection);
+  return {};
+}
+
+Status ImportFlowController::admit_hangup(ClientConnection& connection) {
+  const bool needs_draining = connection.is_import_source && !connection.session.is_closing &&
+                              (!connection.has_ended_input || connection.has_backlog());
+  connection.drained_count_charge.set_bytes(drained_count_, needs_draining ? 1 : 0);
+  if (drained_count_ <= kMaxDrainedSourceCount) {
+    return {};
+  }
+  connection.drained_count_charge.release_bytes(1);
+  return make_error("IMPORTFULL {} sources that have ended their input still have requests",
+                    kMaxDrainedSourceCount);
+}
+
+Error ImportFlowController::describe_full_buffers() const {
+  return make_error("IMPORTFULL buffered requests exceed max_source_bytes={}", max_buffer_bytes_);
+}
 
 void ImportFlowController::record_input(ClientConnection& source, size_t byte_count) {
   quota_bytes_ -= static_cast<int64_t>(byte_count);
   has_used_quota_ = true;
   if ((quota_bytes_ <= 0 || !throttled_.empty()) && !source.throttle_hook.is_linked()) {
-    throttled_.push_back(source);
+    // The other sources cannot be read before a preferred one has completed its request.
+    throttled_.insert(source.is_preferred_source ? throttled_.begin() : throttled_.end(), source);
   }
 }
 
@@ -69,12 +121,13 @@ void ImportFlowController::grant_quota(const ImportLoad& load) {
 }
 
 void ImportFlowController::release_former_sources(const TransferManager& transfers) {
-  if (buffer_bytes_ == 0 || now_ < next_release_time_) {
+  if (source_count_ == 0 || now_ < next_release_time_) {
     return;
   }
   next_release_time_ = now_ + kReleaseInterval;
   for (const auto& [id, connection] : connections_) {
-    if (connection->is_import_source && !transfers.is_import_source(id)) {
+    if (connection->is_import_source && !transfers.is_import_source(id) &&
+        !starts_with_source_command(connection->input.get_view())) {
       connection->is_import_source = false;
       update_charge(*connection);
       control_.schedule_update(*connection);
@@ -83,14 +136,19 @@ void ImportFlowController::release_former_sources(const TransferManager& transfe
 }
 
 // Prefers the source with the largest partial request, and the next one while that sends nothing.
+// Sources that stall just before the end of a request must not fill the buffers in this way.
 void ImportFlowController::select_sources() {
+  std::set<ClientId> former_ids;
   for (const auto& [id, connection] : connections_) {
-    connection->is_preferred_source = false;
+    if (std::exchange(connection->is_preferred_source, false)) {
+      former_ids.insert(id);
+    }
     if (connection->is_import_source) {
       control_.schedule_update(*connection);
     }
   }
   bool has_active_source = false;
+  bool has_preferred_source = false;
   for (ClientConnection* source :
        list_largest_first(connections_, &ClientConnection::source_charge)) {
     if (!has_pressure()) {
@@ -98,12 +156,11 @@ void ImportFlowController::select_sources() {
     }
     if (buffer_bytes_ > max_buffer_bytes_ || is_sender_stalled(*source, now_) ||
         is_receiver_stalled(*source, now_)) {
-      control_.evict_connection(
-          *source, "import",
-          format_text("IMPORTFULL buffered requests exceed max_source_bytes={}",
-                      max_buffer_bytes_));
-    } else if (!has_active_source && !source->has_backlog()) {
-      source->is_preferred_source = true;
+      control_.evict_connection(*source, "import", describe_full_buffers().message);
+    } else if (!has_active_source && !source->has_backlog() &&
+               (!has_preferred_source || former_ids.contains(source->session.id) ||
+                buffer_bytes_ <= get_admission_limit())) {
+      has_preferred_source = source->is_preferred_source = true;
       source->throttle_hook.unlink();
       has_active_source =
           !source->is_reading || now_ - source->last_input_time < kPressureCheckInterval;

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "clients/connection_control.h"
+#include "config/node_settings.h"
 
 namespace slotkv {
 
@@ -14,26 +15,43 @@ struct ImportLoad {
   size_t max_iteration_bytes = 0;
 };
 
-// Decides when the connections of import sources are read.
+// Whether `input` starts with IMPORT BEGIN or IMPORT APPLY, which may be incomplete.
+bool starts_with_source_command(std::string_view input);
+
+// Keeps import sources within their own shares of the connections, the input memory and the rate. A
+// connection is a source while it is one of a job, or while its next request would make it one.
 //
 // Rate: sources share a quota, which is renewed while the log keeps up. Memory: from half of their
 // buffer limit they are read one at a time, and a stalled one is closed. At the limit, the largest
 // is closed.
 class ImportFlowController {
  public:
-  ImportFlowController(const ClientConnectionMap& connections, ConnectionControl& control)
-      : connections_(connections), control_(control) {}
+  ImportFlowController(const ClientLimits& limits, const ClientConnectionMap& connections,
+                       ConnectionControl& control)
+      : limits_(limits), connections_(connections), control_(control) {}
 
   void set_time(MonotonicTime now) { now_ = now; }
   void set_max_buffer_bytes(size_t byte_count) {
     max_buffer_bytes_ = std::max(byte_count, kMinBufferLimitBytes);
   }
+  void set_max_socket_count(size_t socket_count) { max_socket_count_ = socket_count; }
   size_t get_buffer_bytes() const { return buffer_bytes_; }
+  size_t count_sources() const { return source_count_; }
+
+  // After an error of either, the caller must close `connection` with that error.
+
+  // Makes `connection` a source, if the sources' shares have room for it.
+  Status admit_source(ClientConnection& connection);
+  // Lets a few sources that have hung up run their remaining requests. They may be waiting for the
+  // replies, but more often they have left, which only a reply would reveal.
+  Status admit_hangup(ClientConnection& connection);
 
   void record_input(ClientConnection& source, size_t byte_count);
   void update_charge(ClientConnection& connection) {
     connection.source_charge.set_bytes(buffer_bytes_,
                                        connection.is_import_source ? connection.input.size() : 0);
+    connection.source_count_charge.set_bytes(
+        source_count_, connection.is_import_source && !connection.session.is_closing ? 1 : 0);
     if (connection.is_preferred_source && connection.source_charge.get_bytes() == 0) [[unlikely]] {
       connection.is_preferred_source = false;
       next_selection_time_ = now_;
@@ -64,9 +82,13 @@ class ImportFlowController {
   static constexpr size_t kMinBufferLimitBytes = 2 * kMiB;
 
   bool has_pressure() const { return buffer_bytes_ >= max_buffer_bytes_ / 2; }
+  // The last quarter of the buffers is left to the requests that are nearly complete.
+  size_t get_admission_limit() const { return max_buffer_bytes_ - max_buffer_bytes_ / 4; }
+  Error describe_full_buffers() const;
   // Returns the maximum if only a commit can allow the next grant.
   MonotonicTime compute_grant_time(const ImportLoad& load) const;
 
+  const ClientLimits& limits_;
   const ClientConnectionMap& connections_;
   ConnectionControl& control_;
   MonotonicTime now_;
@@ -76,6 +98,10 @@ class ImportFlowController {
   MonotonicTime last_grant_time_;
   MonotonicTime next_grant_time_;
   ConnectionList<&ClientConnection::throttle_hook> throttled_;
+
+  size_t max_socket_count_ = SIZE_MAX;
+  size_t source_count_ = 0;
+  size_t drained_count_ = 0;
 
   size_t buffer_bytes_ = 0;
   size_t max_buffer_bytes_ = kMinBufferLimitBytes;

@@ -48,6 +48,7 @@ struct Node::Components final : NodeControl {
         services{settings,  statistics, keyspace, log,   cluster_map,
                  transfers, scripts,    pubsub,   *this, now} {
     keyspace.set_max_memory_bytes(settings.memory.max_memory_bytes);
+    clients.get_import_flow().set_max_socket_count(io.clients.get_max_connection_count());
     services.process = io.process_control;
   }
 
@@ -223,6 +224,8 @@ void Node::handle_client_input(ClientId id, std::string_view bytes) {
 void Node::handle_client_writable(ClientId id) { components_->links.resume_sending(id); }
 
 void Node::handle_client_end_of_input(ClientId id) { components_->clients.end_input(id); }
+
+void Node::handle_client_hangup(ClientId id) { components_->clients.record_hangup(id); }
 
 void Node::handle_client_error(ClientId id) { components_->clients.abort_connection(id); }
 

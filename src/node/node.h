@@ -44,6 +44,7 @@ class Node final : public ClientReceiver {
   void handle_client_input(ClientId id, std::string_view bytes) override;
   void handle_client_writable(ClientId id) override;
   void handle_client_end_of_input(ClientId id) override;
+  void handle_client_hangup(ClientId id) override;
   void handle_client_error(ClientId id) override;
   void set_segment_relay(SegmentRelay& relay);
   void handle_relayed_segment(ClientId relay_connection_id, const Segment& segment);

@@ -125,6 +125,10 @@ void RequestRunner::run_window() {
     if ((index < turn.end_index || turn.has_more_requests) && !connection.has_backlog()) {
       scheduler_.enqueue_connection(connection);
     }
+    if (!connection.input.empty() && !connection.has_backlog() &&
+        starts_with_source_command(connection.input.get_view())) [[unlikely]] {
+      admit_source(connection);  // The rest of the request must not take serving input memory.
+    }
   }
   window_requests_.clear();
   request_sizes_.clear();
@@ -157,7 +161,11 @@ size_t RequestRunner::run_turn(const Turn& turn, size_t index, Duration end_time
     const size_t request_bytes = request_sizes_[index];
     const Request request = window_requests_.get_request(index);
     if (request_bytes == 0) [[unlikely]] {
-      report_protocol_error(connection);
+      report_fatal_error(connection, connection.parser.get_error());
+    } else if ((request.command == import_apply_command_ ||
+                request.command == import_begin_command_) &&
+               !admit_source(connection)) [[unlikely]] {
+      return index;
     } else if (request.command != nullptr && request.command->flags.is_bulk) [[unlikely]] {
       run_bulk_request(connection, request, request_bytes);
     } else {
@@ -253,10 +261,12 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
                          !is_error);
   }
   client_request_count_ += connection.is_import_source ? 0 : 1;
-  if (connection.is_import_source ||
-      (request.command != nullptr && request.command->flags.requires_primary)) {
-    connection.is_import_source = node_.transfers.is_import_source(connection.session.id);
-    if (is_import_command && connection.is_import_source) {
+  if (connection.is_import_source && result.wait_reason == WaitReason::kNone) {
+    const bool has_job = node_.transfers.is_import_source(connection.session.id);
+    const std::string_view input = connection.input.get_view();
+    connection.is_import_source =
+        has_job || starts_with_source_command(input.substr(std::min(attempt.request_bytes, input.size())));
+    if (is_import_command && has_job) {
       node_.transfers.charge_import_bytes(attempt.request_bytes);
     }
   }
@@ -291,12 +301,25 @@ void RequestRunner::finish_notifications(bool has_succeeded) {
   }
 }
 
-void RequestRunner::report_protocol_error(ClientConnection& connection) {
+bool RequestRunner::admit_source(ClientConnection& connection) {
+  const Session& session = connection.session;
+  if (connection.is_import_source || session.is_closing ||
+      !session.is_permitted(*import_apply_command_)) {
+    return true;
+  }
+  const Status status = clients_.get_import_flow().admit_source(connection);
+  if (!status) {
+    report_fatal_error(connection, status.get_error().message);
+  }
+  return static_cast<bool>(status);
+}
+
+void RequestRunner::report_fatal_error(ClientConnection& connection, std::string_view error) {
   if (!connection.held_replies.empty()) {
     wait_queue_.park_connection(connection, WaitReason::kLog, connection.input_offset);
     return;
   }
-  clients_.close_with_error(connection, connection.parser.get_error());
+  clients_.close_with_error(connection, error);
 }
 
 }  // namespace slotkv

@@ -50,7 +50,11 @@ class RequestRunner {
   // Passes on the reply that starts at `reply_offset` of the held replies.
   void hold_reply(ClientConnection& connection, size_t reply_offset, const ExecutionResult& result);
   void finish_notifications(bool has_succeeded);
-  void report_protocol_error(ClientConnection& connection);
+  // Returns false if the connection's next request would make it an import source, and is
+  // refused because the sources' share is used up.
+  bool admit_source(ClientConnection& connection);
+  // Closes the connection with `error`, or makes it wait until its held replies are released.
+  void report_fatal_error(ClientConnection& connection, std::string_view error);
 
   NodeServices& node_;
   ClientTable& clients_;
@@ -63,6 +67,7 @@ class RequestRunner {
   Duration last_bulk_duration_{};
 
   const CommandSpec* import_apply_command_ = find_command("import|apply");
+  const CommandSpec* import_begin_command_ = find_command("import|begin");
   KeyPrefetcher prefetcher_ = node_.keyspace.make_prefetcher();
   std::vector<SharedValue> shared_values_;  // Of the running request.
   RequestList window_requests_;

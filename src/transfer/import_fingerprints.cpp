@@ -1,6 +1,7 @@
 #include "transfer/import_fingerprints.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <unordered_set>
 
@@ -16,8 +17,38 @@ constexpr std::string_view kPagePrefix = "transfer/fingerprints/";
 // Gives all page indexes equally many digits, so that the records sort by them.
 constexpr int64_t kFirstPageIndex = 100'000'000;
 constexpr size_t kFingerprintBytes = sizeof(uint64_t);
-// Bounds what one commit rewrites.
-constexpr size_t kMaxPageBytes = 128 * kFingerprintBytes;
+// Bounds what one commit rewrites, unless the page's name is longer.
+constexpr size_t kMinPageCapacityBytes = 128 * kFingerprintBytes;
+// The memory of a control record besides its name and value.
+constexpr size_t kRecordOverheadBytes = 128;
+// The *excess* of a page is what its name costs beyond its fingerprints. A full page has none, so
+// the pages take at most 16 bytes for each fingerprint, plus their excess. Commits store their exact
+// slots up to the first limit of the total excess, and compaction restores the second.
+constexpr size_t kMaxExactExcessBytes = 256 * kKiB;
+constexpr size_t kMaxExcessBytes = 2 * kMiB;
+// Half of the limit of a control record's value.
+constexpr size_t kMaxHandoffBytes = 32 * kMiB;
+
+size_t compute_excess_bytes(std::string_view name, std::string_view page) {
+  return subtract_saturating(name.size() + kRecordOverheadBytes, page.size());
+}
+
+// Stops counting at `max_bytes`.
+size_t sum_excess_bytes(const Keyspace& keyspace, size_t max_bytes) {
+  size_t excess_bytes = 0;
+  for (const auto& [name, page] : find_records_with_prefix(keyspace, kPagePrefix)) {
+    excess_bytes += compute_excess_bytes(name, page);
+    if (excess_bytes >= max_bytes) {
+      break;
+    }
+  }
+  return excess_bytes;
+}
+
+SlotSet list_owned_slots(const Keyspace& keyspace) {
+  return filter_all_slots(
+      [&](Slot slot) { return keyspace.get_slot_state(slot) != SlotState::kAbsent; });
+}
 
 std::string make_fingerprint(std::string_view id) {
   ByteBuffer bytes;
@@ -60,27 +91,71 @@ std::unordered_set<std::string> read_fingerprints(const Keyspace& keyspace, cons
   return fingerprints;
 }
 
-void append_fingerprints(Keyspace& keyspace, const SlotSet& slots,
-                         const std::string& fingerprints) {
-  const std::string prefix = format_page_prefix(slots);
-  const auto records = find_records_with_prefix(keyspace, prefix);
-  int64_t page_index = kFirstPageIndex;
-  if (!records.empty()) {
-    const auto [last_name, last_page] = records.back();
-    if (last_page.size() + fingerprints.size() <= kMaxPageBytes) {
-      return keyspace.set_record(last_name, last_page + fingerprints);
-    }
-    page_index = parse_int64(last_name.substr(prefix.size())).value_or(0) + 1;
+// Leaves only the last page of `slots` partly filled.
+void append_fingerprints(Keyspace& keyspace, const SlotSet& slots, std::string_view fingerprints) {
+  if (fingerprints.empty() || slots.is_empty()) {
+    return;
   }
-  keyspace.set_record(format_text("{}{}", prefix, page_index), fingerprints);
+  const std::string prefix = format_page_prefix(slots);
+  const size_t capacity_bytes =
+      std::max(kMinPageCapacityBytes,
+               (prefix.size() + 2 * kRecordOverheadBytes) / kFingerprintBytes * kFingerprintBytes);
+  int64_t page_index = kFirstPageIndex;
+  std::string page;
+  if (const auto records = find_records_with_prefix(keyspace, prefix); !records.empty()) {
+    page_index = parse_int64(records.back().first.substr(prefix.size())).value_or(0);
+    page = records.back().second;
+  }
+  for (; !fingerprints.empty(); ++page_index, page.clear()) {
+    const std::string_view part =
+        fingerprints.substr(0, subtract_saturating(capacity_bytes, page.size()));
+    if (!part.empty()) {
+      keyspace.set_record(format_text("{}{}", prefix, page_index), page.append(part));
+      fingerprints.remove_prefix(part.size());
+    }
+  }
+}
+
+void store_fingerprints(Keyspace& keyspace, std::span<const EndedImport* const> jobs) {
+  const SlotSet owned_slots = list_owned_slots(keyspace);
+  std::string shard_fingerprints;
+  for (const EndedImport* job : jobs) {
+    if (!owned_slots.overlaps(job->slots)) {
+      continue;
+    }
+    if (shard_fingerprints.empty() &&
+        sum_excess_bytes(keyspace, kMaxExactExcessBytes) < kMaxExactExcessBytes) {
+      append_fingerprints(keyspace, job->slots, make_fingerprint(job->id));
+    } else {
+      shard_fingerprints += make_fingerprint(job->id);
+    }
+  }
+  append_fingerprints(keyspace, owned_slots, shard_fingerprints);
 }
 
 }  // namespace
 
-void add_import_fingerprint(Keyspace& keyspace, std::string_view id, const SlotSet& slots) {
-  if (check_import_not_committed(keyspace, id, slots)) {
-    append_fingerprints(keyspace, slots, make_fingerprint(id));
+void add_import_fingerprint(Keyspace& keyspace, const EndedImport& job) {
+  if (check_import_not_committed(keyspace, job.id, job.slots)) {
+    store_fingerprints(keyspace, std::array{&job});
   }
+}
+
+void restore_import_fingerprints(Keyspace& keyspace, std::span<const EndedImport* const> jobs) {
+  std::unordered_set<std::string> missing_fingerprints;
+  for (const EndedImport* job : jobs) {
+    missing_fingerprints.insert(make_fingerprint(job->id));
+  }
+  for (const auto& [name, page] : find_records_with_prefix(keyspace, kPagePrefix)) {
+    for (const std::string& fingerprint : split_page(page)) {
+      missing_fingerprints.erase(fingerprint);
+    }
+  }
+  std::vector<const EndedImport*> missing_jobs;
+  std::ranges::copy_if(jobs, std::back_inserter(missing_jobs), [&](const EndedImport* job) {
+    return missing_fingerprints.contains(make_fingerprint(job->id));
+  });
+  store_fingerprints(keyspace, missing_jobs);
 }
 
 Status check_import_not_committed(const Keyspace& keyspace, std::string_view id,
@@ -106,14 +181,51 @@ void delete_import_fingerprints(Keyspace& keyspace) {
   delete_records_with_prefix(keyspace, kPagePrefix);
 }
 
+void compact_import_fingerprints(Keyspace& keyspace, size_t max_bytes) {
+  if (sum_excess_bytes(keyspace, kMaxExcessBytes) < kMaxExcessBytes) {
+    return;
+  }
+  // Two or more pages leave at most one partly filled, so repeated calls terminate.
+  std::vector<std::string> names;
+  std::string fingerprints;
+  size_t name_bytes = 0;
+  for (const auto& [name, page] : find_records_with_prefix(keyspace, kPagePrefix)) {
+    if (name_bytes >= max_bytes && names.size() >= 2) {
+      break;
+    }
+    if (compute_excess_bytes(name, page) > 0) {
+      names.push_back(name);
+      name_bytes += name.size();
+      fingerprints += page;
+    }
+  }
+  for (const std::string& name : names) {
+    keyspace.delete_record(name);
+  }
+  append_fingerprints(keyspace, list_owned_slots(keyspace), fingerprints);
+}
+
+Status check_fingerprints_fit_handoff(const Keyspace& keyspace) {
+  size_t byte_count = 0;
+  for (const auto& [name, page] : find_records_with_prefix(keyspace, kPagePrefix)) {
+    byte_count += name.size() + page.size();
+  }
+  if (byte_count > kMaxHandoffBytes) {
+    return make_error(
+        "the IDs of committed imports take {} bytes, but a handoff carries at most {}; once no "
+        "source can retry them, run IMPORT FORGET",
+        byte_count, kMaxHandoffBytes);
+  }
+  return {};
+}
+
 std::vector<ImportFingerprintPage> extract_import_fingerprints(Keyspace& keyspace,
                                                                const SlotSet& slots) {
   const auto records = find_records_with_prefix(keyspace, kPagePrefix);
   if (records.empty()) {
     return {};
   }
-  const SlotSet owned_slots = filter_all_slots(
-      [&](Slot slot) { return keyspace.get_slot_state(slot) != SlotState::kAbsent; });
+  const SlotSet owned_slots = list_owned_slots(keyspace);
   std::vector<ImportFingerprintPage> pages;
   std::vector<std::string> names;
   for (const auto& [name, page] : records) {
@@ -144,9 +256,7 @@ void merge_import_fingerprints(Keyspace& keyspace, std::span<const ImportFingerp
         new_fingerprints += fingerprint;
       }
     }
-    if (!new_fingerprints.empty()) {
-      append_fingerprints(keyspace, page.slots, new_fingerprints);
-    }
+    append_fingerprints(keyspace, page.slots, new_fingerprints);
   }
 }
 

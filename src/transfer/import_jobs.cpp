@@ -81,10 +81,12 @@ Status ImportJobs::begin_import(ClientId client_id, std::string_view id, SlotSet
       return Error{"ERR " + status.get_error().message};
     }
     SLOTKV_RETURN_IF_ERROR(check_slots(slots));
-    SLOTKV_RETURN_IF_ERROR(add_full_code(check_space_for_job()));
-    job = &context_.jobs.imports.store_record(
-        {context_.jobs.allocate_number(), std::string(id), std::move(slots), policy});
-    context_.budget.charge_record();
+    ImportJob new_job{.id = std::string(id), .slots = std::move(slots), .policy = policy};
+    const uint64_t record_bytes = compute_record_bytes(new_job);
+    SLOTKV_RETURN_IF_ERROR(add_full_code(check_space_for_job(record_bytes)));
+    new_job.number = context_.jobs.allocate_number();
+    job = &context_.jobs.imports.store_record(std::move(new_job));
+    context_.budget.charge_record(record_bytes);
   } else if (job->slots != slots || job->policy != policy) {
     return make_error("ERR import '{}' is already open with other slots or options",
                       sanitize_text(id));
@@ -113,7 +115,7 @@ Status ImportJobs::check_slots(const SlotSet& slots) const {
   return {};
 }
 
-Status ImportJobs::check_space_for_job() const {
+Status ImportJobs::check_space_for_job(uint64_t record_bytes) const {
   if (context_.jobs.imports.count_records() >= kMaxRunningJobCount) {
     return make_error("a shard runs at most {} imports", kMaxRunningJobCount);
   }
@@ -126,7 +128,7 @@ Status ImportJobs::check_space_for_job() const {
   }
   // A new job must not take the space that an older one waits for.
   const uint64_t requested_bytes =
-      std::max(kMinInitialBytes, sessions_.compute_max_refused_bytes());
+      std::max(kMinInitialBytes + record_bytes, sessions_.compute_max_refused_bytes());
   SLOTKV_RETURN_IF_ERROR(context_.budget.check_staging_space(requested_bytes));
   return context_.budget.check_serving_headroom(kMinInitialBytes);
 }
@@ -169,7 +171,7 @@ Status ImportJobs::apply_command(ClientId client_id, const ImportCommand& comman
   }
   if (is_new_name) {
     ++batch.new_source_name_count;
-    context_.budget.charge_record();
+    context_.budget.charge_record(kImportRecordBytes);
   }
   ++batch.command_count;
   session.last_progress_time = context_.environment.now;
@@ -183,6 +185,13 @@ Status ImportJobs::stage_command(const ImportJob& job, ImportSession& session,
   const Savepoint savepoint = keyspace.get_savepoint();
   const uint64_t previous_bytes = budget.get_used_bytes();
   const uint64_t previous_staged_bytes = keyspace.get_memory_usage().staged_bytes;
+  // The next command would free a refused one's garbage as it allocates, and so appear not to grow.
+  const auto discard_changes = [&] {
+    keyspace.roll_back_to(savepoint);
+    while (budget.get_used_bytes() > previous_bytes && budget.is_overcommitted() &&
+           keyspace.run_maintenance(kFreeingStepCount)) {
+    }
+  };
   Status limit_status;
   if (command.execute) {
     const UnixTime now = context_.environment.shard_time;
@@ -192,15 +201,17 @@ Status ImportJobs::stage_command(const ImportJob& job, ImportSession& session,
     limit_status =
         writer.run_within_limits([&] { status = command.execute(writer, now, context_.random); });
     if (!status) {
-      keyspace.roll_back_to(savepoint);
+      discard_changes();
       return status;
     }
   }
   // Only running a command reveals its size: SETRANGE and COPY stage more than their arguments.
   const uint64_t used_bytes = budget.get_used_bytes() + record_bytes;
-  const uint64_t requested_bytes = subtract_saturating(used_bytes, previous_bytes);
+  const uint64_t requested_bytes =
+      std::max(subtract_saturating(used_bytes, previous_bytes),
+               subtract_saturating(keyspace.get_memory_usage().staged_bytes, previous_staged_bytes));
   if (requested_bytes > 0 && budget.is_overcommitted(record_bytes)) {
-    keyspace.roll_back_to(savepoint);
+    discard_changes();
     if (requested_bytes <= budget.get_staging_limit()) {
       session.refused_bytes = requested_bytes;
       context_.request_wakeup(context_.environment.now);
@@ -208,15 +219,15 @@ Status ImportJobs::stage_command(const ImportJob& job, ImportSession& session,
     return add_full_code(budget.describe_shortage(requested_bytes));
   }
   if (!limit_status) {
-    keyspace.roll_back_to(savepoint);
+    discard_changes();
     return limit_status;
   }
-  if (requested_bytes == 0 && keyspace.get_memory_usage().staged_bytes <= previous_staged_bytes) {
+  if (requested_bytes == 0) {
     return {};
   }
   if (Status status = budget.check_serving_headroom(get_staged_bytes(keyspace, job.number));
       !status) {
-    keyspace.roll_back_to(savepoint);
+    discard_changes();
     return add_full_code(std::move(status));
   }
   session.refused_bytes = 0;
@@ -274,7 +285,10 @@ Status ImportJobs::abort_import(std::string_view id) {
   return {};
 }
 
-void ImportJobs::forget_old_imports() { delete_import_fingerprints(context_.keyspace); }
+void ImportJobs::forget_old_imports() {
+  delete_import_fingerprints(context_.keyspace);
+  context_.jobs.restore_listed_fingerprints();
+}
 
 Result<ImportSummary> ImportJobs::describe_import(std::string_view id) const {
   if (const ImportJob* job = context_.jobs.imports.find_by_id(id)) {

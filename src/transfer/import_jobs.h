@@ -62,7 +62,7 @@ class ImportJobs {
   Error describe_closed_import(std::string_view id) const;
 
   Status check_slots(const SlotSet& slots) const;
-  Status check_space_for_job() const;
+  Status check_space_for_job(uint64_t record_bytes) const;
   // Runs `command` and keeps its changes if they and `record_bytes` fit in the budget.
   Status stage_command(const ImportJob& job, ImportSession& session, const ImportCommand& command,
                        uint64_t record_bytes);

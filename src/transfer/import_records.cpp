@@ -38,6 +38,9 @@ void publish_import(TransferContext& context, const ImportJob& job) {
   Keyspace& keyspace = context.keyspace;
   const StagingId staging_id = get_staging_id(job.number);
   const KeyCounters counters = keyspace.get_staging_counters(staging_id);
+  if (job.policy == MergePolicy::kReplaceLiveKeys) {
+    keyspace.delete_expired_replacements(staging_id, job.slots, context.environment.shard_time);
+  }
   keyspace.suppress_staged_expiries(job.slots, context.environment.shard_time);
   add_import_origin(keyspace, job);
   MergeConflicts conflicts;

@@ -36,16 +36,7 @@ void ImportSupervisor::check_leases(const ImportJob& job) {
 
 void ImportSupervisor::advance_commit(const ImportJob& job) {
   if (const IncomingMigration* migration = context_.jobs.find_incoming(job.slots)) {
-    // A manual migration can wait for its operator indefinitely.
-    ImportSession& session = sessions_.get_session(job);
-    const Duration timeout = context_.config.import_idle_timeout;
-    if (!migration->is_manual) {
-      session.last_progress_time = context_.environment.now;
-    } else if (context_.poll_deadline(session.last_progress_time + timeout)) {
-      roll_back_job(job, format_text("a manual migration of its slots did not end within {} ms",
-                                     timeout / 1ms));
-    }
-    return;
+    return check_awaited_migration(job, *migration);
   }
   SlotSet foreign_slots = filter_slots(job.slots, [this](Slot slot) {
     return context_.keyspace.get_slot_status(slot).state == SlotState::kAbsent;
@@ -62,6 +53,14 @@ void ImportSupervisor::advance_commit(const ImportJob& job) {
     return roll_back_job(job, status.get_error().message);
   }
   if (foreign_slots.is_empty()) {
+    // The deletions that precede the publication of a large job may not fit in one log entry.
+    if (job.policy == MergePolicy::kReplaceLiveKeys &&
+        get_staged_bytes(context_.keyspace, job.number) > kMaxUnitEffectBytes / 2 &&
+        !context_.keyspace.delete_expired_replacements(get_staging_id(job.number), job.slots,
+                                                       context_.environment.shard_time,
+                                                       kMaxUnitEffectBytes / 16)) {
+      return context_.request_wakeup(context_.environment.now);
+    }
     publish_import(context_, job);
     return context_.request_wakeup(context_.environment.now);  // Another import may have waited.
   }
@@ -71,6 +70,42 @@ void ImportSupervisor::advance_commit(const ImportJob& job) {
   }
   target_.request_slots(std::move(foreign_slots), owner, job.number);
   context_.request_wakeup(context_.environment.now);
+}
+
+void ImportSupervisor::check_awaited_migration(const ImportJob& job,
+                                               const IncomingMigration& migration) {
+  const TransferBudget& budget = context_.budget;
+  const bool is_queued = migration.state == TargetState::kQueued;
+  const uint64_t staged_bytes = get_staged_bytes(context_.keyspace, job.number);
+  const uint64_t budget_bytes = context_.environment.memory_limits.import_budget_bytes;
+  if (is_queued && can_roll_back(job) &&
+      staged_bytes + migration.offered_bytes > budget.get_staging_limit()) {
+    context_.request_wakeup(context_.environment.now);
+    return roll_back_job(
+        job, format_text("its {} bytes and the {} bytes of its slots exceed staging_limit_bytes={} "
+                         "of import_budget_bytes={}",
+                         staged_bytes, migration.offered_bytes, budget.get_staging_limit(),
+                         budget_bytes));
+  }
+  // A manual migration can wait for its operator indefinitely, and a queued one for an idle import.
+  ImportSession& session = sessions_.get_session(job);
+  const bool has_usage_changed =
+      std::exchange(session.observed_used_bytes, budget.get_used_bytes()) != budget.get_used_bytes();
+  const bool has_progress =
+      !is_queued || has_usage_changed || preparer_.delays_migration(migration) ||
+      context_.jobs.incoming.find_record(std::mem_fn(&IncomingMigration::is_in_progress));
+  const Duration timeout = context_.config.import_idle_timeout;
+  if (has_progress && !migration.is_manual) {
+    session.last_progress_time = context_.environment.now;
+  }
+  if (context_.poll_deadline(session.last_progress_time + timeout) && can_roll_back(job)) {
+    context_.request_wakeup(context_.environment.now);
+    roll_back_job(
+        job, migration.is_manual
+                 ? format_text("a manual migration of its slots did not end within {} ms", timeout / 1ms)
+                 : format_text("its slots got no share of import_budget_bytes={} within {} ms",
+                               budget_bytes, timeout / 1ms));
+  }
 }
 
 void ImportSupervisor::resolve_budget_deadlock() {

@@ -26,6 +26,8 @@ class ImportSupervisor {
  private:
   void check_leases(const ImportJob& job);
   void advance_commit(const ImportJob& job);
+  // Rolls the committing `job` back if `migration`, which includes one of its slots, cannot end.
+  void check_awaited_migration(const ImportJob& job, const IncomingMigration& migration);
   bool is_blocked_by_budget(const ImportJob& job);
   const IncomingMigration* find_pull(const ImportJob& job) const;
 

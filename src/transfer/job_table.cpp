@@ -1,7 +1,5 @@
 #include "transfer/job_table.h"
 
-#include <functional>
-
 #include "transfer/import_fingerprints.h"
 #include "util/serialization.h"
 
@@ -55,15 +53,22 @@ void JobTable::add_to_history(EndedMigration record) {
 void JobTable::add_to_history(EndedImport record) {
   const bool is_committed = record.is_committed;
   if (is_committed) {
-    add_import_fingerprint(keyspace_, record.id, record.slots);
-  }
-  if (is_committed && may_have_evicted_commit()) {
-    // The commit that is evicted now has no fingerprint after an upgrade or IMPORT FORGET.
-    const EndedImport& oldest = *ended_imports.find_record(std::mem_fn(&EndedImport::is_committed));
-    add_import_fingerprint(keyspace_, oldest.id, oldest.slots);
+    add_import_fingerprint(keyspace_, record);
   }
   append_bounded(ended_imports, allocate_number(), std::move(record),
                  [=](const EndedImport& job) { return job.is_committed == is_committed; });
+}
+
+void JobTable::restore_listed_fingerprints() {
+  std::vector<const EndedImport*> commits;
+  for (const EndedImport& job : ended_imports.get_records()) {
+    if (job.is_committed) {
+      commits.push_back(&job);
+    }
+  }
+  if (!commits.empty()) {
+    restore_import_fingerprints(keyspace_, commits);
+  }
 }
 
 bool JobTable::may_have_evicted_commit() const {

@@ -106,11 +106,18 @@ void MigrationSource::start_attempt(const OutgoingMigration& job) {
 
 void MigrationSource::allow_handoff(const OutgoingMigration& job) {
   if (job.state == SourceState::kPrepared) {
-    decide_job(job, MigrationOutcome::kSuccess, {});
+    hand_off_slots(job);
   } else if (job.is_manual) {
     context_.jobs.outgoing.modify_record(
         job, [](OutgoingMigration& record) { record.is_manual = false; });
   }
+}
+
+void MigrationSource::hand_off_slots(const OutgoingMigration& job) {
+  if (const Status status = check_fingerprints_fit_handoff(context_.keyspace); !status) {
+    return decide_job(job, MigrationOutcome::kFailed, status.get_error().message);
+  }
+  decide_job(job, MigrationOutcome::kSuccess, {});
 }
 
 void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome outcome,
@@ -487,7 +494,7 @@ void MigrationSource::handle_acknowledgement(const OutgoingMigration& job,
       set_state(job, SourceState::kPrepared);
       replace_session(job);
     } else {
-      decide_job(job, MigrationOutcome::kSuccess, {});
+      hand_off_slots(job);
     }
   }
 }

@@ -69,6 +69,8 @@ class MigrationSource {
   // Restarts the copy if an earlier primary was running it.
   Session& get_session(const OutgoingMigration& job);
   Session& replace_session(const OutgoingMigration& job);
+  // Fails `job` instead if the records of its slots do not fit in the decision.
+  void hand_off_slots(const OutgoingMigration& job);
   void restore_lost_handoff(Slot slot, SlotAssignment assignment);
   // The reasons for refusing `request` that no other job's end can remove.
   Status check_pull_request(const PullRequest& request) const;

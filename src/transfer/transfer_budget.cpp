@@ -14,7 +14,7 @@ void TransferBudget::recompute_reservations() {
     }
   }
   for (const ImportJob& job : jobs_.imports.get_records()) {
-    record_bytes_ += (1 + job.source_name_count) * kImportRecordBytes;
+    record_bytes_ += compute_record_bytes(job) + job.source_name_count * kImportRecordBytes;
     if (job.is_committing) {
       reserved_serving_bytes_ += get_staged_bytes(keyspace_, job.number);
     }
@@ -74,6 +74,10 @@ Status TransferBudget::check_serving_reservations() const {
         served_bytes, reserved_serving_bytes_, serving_bytes);
   }
   return {};
+}
+
+uint64_t compute_record_bytes(const ImportJob& job) {
+  return kImportRecordBytes + 2 * sizeof(SlotRange) * subtract_saturating(job.slots.ranges.size(), 1);
 }
 
 uint64_t get_staged_bytes(const Keyspace& keyspace, JobNumber number) {

@@ -8,6 +8,8 @@ namespace slotkv {
 
 // The charge for the control record of one import job or source name.
 inline constexpr uint64_t kImportRecordBytes = 320;
+// The steps of Keyspace::run_maintenance between two checks of the budget.
+inline constexpr size_t kFreeingStepCount = 256;
 
 // Accounts for the memory of migrations and imports. One eighth of the import budget is set aside
 // for buffered input. The rest, the staging limit, holds staged data until it is freed, control
@@ -23,7 +25,7 @@ class TransferBudget {
   // Derives the reservations and record charges from the job table.
   void recompute_reservations();
   // Charges for a record that the job table will show at the end of the batch.
-  void charge_record() { record_bytes_ += kImportRecordBytes; }
+  void charge_record(uint64_t byte_count) { record_bytes_ += byte_count; }
   // Accounts for an import that has begun to commit in this batch.
   void reserve_serving_bytes(uint64_t byte_count) { reserved_serving_bytes_ += byte_count; }
 
@@ -68,6 +70,8 @@ class TransferBudget {
   uint64_t reserved_serving_bytes_ = 0;
 };
 
+// The charge for the record of `job` and its cached copy, without the source names.
+uint64_t compute_record_bytes(const ImportJob& job);
 uint64_t get_staged_bytes(const Keyspace& keyspace, JobNumber number);
 
 }  // namespace slotkv

@@ -1,5 +1,6 @@
 #include "transfer/transfer_manager.h"
 
+#include "transfer/import_fingerprints.h"
 #include "transfer/import_jobs.h"
 #include "transfer/import_supervisor.h"
 #include "transfer/migration_control.h"
@@ -11,7 +12,6 @@ namespace {
 // From this size on, queued messages wait for the agent's next tick. Those of a handoff are
 // smaller.
 constexpr size_t kMinBulkMessageBytes = kKiB;
-constexpr size_t kFreeingStepCount = 256;
 constexpr Duration kCapacityPollInterval = 10ms;
 
 // Calls `visitor` with the slots and the move of each job that keeps transactions off its slots.
@@ -120,7 +120,17 @@ void TransferManager::advance_jobs() {
   if (!context.environment.has_proposal_capacity) {
     return context.request_wakeup(context.environment.now + kCapacityPollInterval);
   }
-  source.send_chunks();
+  // No slots are frozen before the fingerprints that their handoff carries are complete and small.
+  if (std::exchange(restored_term_, context.environment.primary_term) !=
+      context.environment.primary_term) {
+    context.jobs.restore_listed_fingerprints();  // Earlier releases can leave some missing.
+  }
+  compact_import_fingerprints(context.keyspace, context.config.max_bytes_per_iteration);
+  if (context.keyspace.get_open_effects().empty()) {
+    source.send_chunks();
+  } else {
+    context.request_wakeup(context.environment.now);
+  }
   process_messages();
   source.run_timers();
   target.run_timers();

@@ -116,6 +116,7 @@ class TransferManager {
   void process_messages();
 
   std::unique_ptr<Components> components_;
+  uint64_t restored_term_ = 0;  // The last in which the listed fingerprints were restored.
 };
 
 }  // namespace slotkv

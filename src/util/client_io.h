@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <span>
 #include <string>
 #include <string_view>
@@ -28,6 +29,8 @@ class ClientReceiver {
   virtual void handle_client_writable(ClientId id) = 0;
   // The client will send nothing more. Its complete requests are still answered.
   virtual void handle_client_end_of_input(ClientId id) = 0;
+  // The end of the input has arrived while reading is disabled. The bytes before it are unread.
+  virtual void handle_client_hangup(ClientId /*id*/) {}
   // The connection is broken. ClientIo::close_client follows within this iteration.
   virtual void handle_client_error(ClientId id) = 0;
 };
@@ -47,6 +50,8 @@ class ClientIo {
   virtual void set_client_reading(ClientId id, bool is_enabled) = 0;
   // Called exactly once for each connection. No input for `id` may follow.
   virtual void close_client(ClientId id) = 0;
+  // The number of connections that the descriptor limit allows.
+  virtual size_t get_max_connection_count() const { return SIZE_MAX; }
 };
 
 }  // namespace slotkv

@@ -1,5 +1,6 @@
 """F1 to F3 under load."""
 
+import resource
 import time
 
 import pytest
@@ -7,6 +8,8 @@ import pytest
 from faults.checked_load import CONNECTION_ERRORS, MAX_DURATION_SECONDS
 from faults.flapping_sources import FlappingSources
 from faults.memory_monitor import monitor_memory
+from faults.retrying_sources import RetryingSources
+from harness import make_key
 from harness.transfers import wait_until_transfers_released
 
 pytestmark = pytest.mark.timeout(MAX_DURATION_SECONDS)
@@ -83,6 +86,51 @@ def test_flapping_import_sources_stay_within_the_budget(
     assert result.onsale_totals["failed_operations"] == 0
     assert not result.history.error_counts.keys() & CONNECTION_ERRORS
     assert shard.wait_for_primary().execute("KEYS", "staged:*") == []
+
+
+def test_retrying_import_sources_under_agents_leave_serving_clients_their_share(
+    start_fault_cluster, start_load, choose_size, cleanup
+):
+    source_count = 2000
+    budget_bytes = 32 * MIB
+    max_client_count = 4 * (source_count + 100)
+    descriptor_limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limits[1], descriptor_limits[1]))
+    cleanup.callback(resource.setrlimit, resource.RLIMIT_NOFILE, descriptor_limits)
+    settings = {
+        "maxmemory": 4 * budget_bytes,
+        "import-budget": budget_bytes,
+        "maxclients": max_client_count,
+        "max-input-memory": "4mb",
+        "repl-backlog-size": "16mb",
+        # Only the departure of the sources can end the job.
+        "import-idle-timeout-ms": 1000 * MAX_DURATION_SECONDS,
+    }
+    cluster = start_fault_cluster(settings, host_count=3)
+    shard = cluster.shards[0]
+    load = start_load(
+        cluster, rate=choose_size(short=3000, full=25_000), recorder_rate=500, transfers=False
+    )
+    primary = shard.wait_for_primary()
+    slots = range(shard.get_slots()[0], shard.get_slots()[0] + 300)
+
+    with monitor_memory(shard.nodes) as peaks:
+        sources = RetryingSources(primary, slots, source_count)
+        cleanup.callback(sources.close)
+        for _ in range(choose_size(short=4, full=100)):
+            sources.reconnect_sources(source_count, rate=2000)
+            # Each needs a new connection, and more input memory than a small request.
+            shard.wait_for_primary().execute("SET", make_key(slots[0], "seat-map"), "v" * 200_000)
+        sources.close()
+        wait_until_transfers_released(cluster)
+
+    result = load.finish()
+    assert sources.refusal_count > 0
+    assert budget_bytes / 2 < peaks["import_memory_bytes"] <= budget_bytes
+    assert peaks["import_sources"] <= max_client_count / 4
+    assert result.onsale_totals["failed_operations"] == 0
+    assert not result.history.error_counts.keys() & CONNECTION_ERRORS
+    assert shard.wait_for_primary().execute("KEYS", "*staged:*") == []
 
 
 def test_replicas_refuse_writes_without_refusing_reads_or_disconnecting(

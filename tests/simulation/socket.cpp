@@ -112,7 +112,7 @@ void Socket::notify_server(std::function<void(ClientReceiver&)> input) {
 
 void Socket::deliver_requests(ClientReceiver& server) {
   if (!is_server_reading_) {
-    return;
+    return has_unread_end_ ? server.handle_client_hangup(id_) : void();
   }
   if (!unread_requests_.empty()) {
     const size_t size =

@@ -131,12 +131,13 @@ void ClientTransport::add_connection(AcceptedSocket accepted, ClientReceiver& re
                           max_connection_count_));
   }
   const ClientId id = {++last_id_.value};
-  const Status status =
-      poller_.add_descriptor(stream.get_socket(), {EventSource::kClient, id.value}, EPOLLIN);
+  Connection connection{.stream = std::move(stream)};
+  const Status status = poller_.add_descriptor(connection.stream.get_socket(),
+                                               {EventSource::kClient, id.value}, connection.interest);
   if (!status) {
     return warnings_.write_warning(now_, "refusing clients: " + status.get_error().message);
   }
-  connections_.emplace(id, Connection{.stream = std::move(stream)});
+  connections_.emplace(id, std::move(connection));
   receiver.handle_client_connected(
       id, is_unix ? "unix:0" : format_endpoint(to_endpoint(accepted.remote_address)));
 }
@@ -161,6 +162,9 @@ void ClientTransport::handle_connection_event(const PollEvent& event, size_t max
     receiver.handle_client_error(id);
   } else if (event.is_readable() && (entry->second.interest & EPOLLIN) != 0) {
     receive_input(id, entry->second, max_input_bytes, receiver);
+  } else if ((event.flags & EPOLLRDHUP) != 0) {
+    set_interest_flag(id, entry->second, EPOLLRDHUP, false);
+    receiver.handle_client_hangup(id);
   }
 }
 
@@ -186,7 +190,7 @@ void ClientTransport::receive_input(ClientId id, Connection& connection, size_t 
   const bool has_input_ended = *state == StreamState::kEndOfInput;
   if (has_input_ended) {
     connection.has_input_ended = true;
-    set_interest_flag(id, connection, EPOLLIN, false);
+    set_interest_flag(id, connection, EPOLLIN | EPOLLRDHUP, false);
   }
   if (!input_.empty()) {
     receiver.handle_client_input(id, input_.get_view());

@@ -31,11 +31,12 @@ class ClientTransport final : public ClientIo {
   size_t send_parts_to_client(ClientId id, std::span<const std::string_view> parts) override;
   void set_client_reading(ClientId id, bool is_enabled) override;
   void close_client(ClientId id) override;
+  size_t get_max_connection_count() const override { return max_connection_count_; }
 
  private:
   struct Connection {
     SocketStream stream;
-    uint32_t interest = EPOLLIN;
+    uint32_t interest = EPOLLIN | EPOLLRDHUP;  // EPOLLRDHUP until it has been reported.
     bool has_input_ended = false;
     bool has_failed = false;
     bool has_filled_share = false;  // In its last read that was not in place.

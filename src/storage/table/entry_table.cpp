@@ -250,6 +250,23 @@ void EntryTable::visit_entries(const std::function<void(const Entry&)>& visitor)
   }
 }
 
+void EntryTable::collect_expired_entries(UnixTime now, std::vector<const Entry*>& entries) const {
+  for (const TableSegment& segment : get_directory()) {
+    if (!is_bound_due(segment.get_deadline_bound(), now) && segment.count_marked_entries() == 0) {
+      continue;
+    }
+    for (const TableBucket& bucket : segment.get_buckets()) {
+      for (const unsigned cell : is_bound_due(bucket.get_deadline_bound(), now)
+                                     ? bucket.get_used_cells()
+                                     : bucket.get_marked_cells()) {
+        if (const Entry* entry = bucket.get_entry(cell); entry->is_expired(now)) {
+          entries.push_back(entry);
+        }
+      }
+    }
+  }
+}
+
 const Entry* EntryTable::sample_unmarked_entry(Random& random) const {
   const TableSegment* segment = directory_;
   for (size_t rank = random.draw_below(count_unmarked_entries());

@@ -88,6 +88,8 @@ class EntryTable {
   uint64_t scan_entries(uint64_t position, size_t count, MarkedEntries marked_entries,
                         std::vector<const Entry*>& entries) const;
   void visit_entries(const std::function<void(const Entry&)>& visitor) const;
+  // Appends the entries that are expired at `now`, without marking them.
+  void collect_expired_entries(UnixTime now, std::vector<const Entry*>& entries) const;
   // Draws uniformly. There must be an unmarked entry.
   const Entry* sample_unmarked_entry(Random& random) const;
 

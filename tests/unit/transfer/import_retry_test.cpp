@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "transfer/control_records.h"
 #include "transfer/import_fingerprints.h"
 #include "unit/transfer/test_cluster.h"
+#include "util/byte_codec.h"
 
 namespace slotkv::transfer_test {
 namespace {
@@ -82,15 +84,135 @@ TEST_F(ImportRetryTest, RollsBackRetryThatBeganWhileItsSlotsWereArriving) {
 }
 
 TEST_F(ImportRetryTest, RefusesNewImportsAtLimitUntilOldIdsAreForgotten) {
-  cluster.config.max_import_fingerprint_count = kMaxEndedJobCount + 10;
-  commit_imports(kMaxEndedJobCount + 10);
+  cluster.config.max_import_fingerprint_count = kMaxEndedJobCount + 30;
+  commit_imports(kMaxEndedJobCount + 30);
   EXPECT_THAT(cluster.run_import(shard, "new", slots), StartsWith("IMPORTFULL"));
 
   shard.get_imports().forget_old_imports();
   commit_imports(20);
 
-  EXPECT_EQ(cluster.run_import(shard, "job9", slots), "OK");
-  EXPECT_EQ(cluster.run_import(shard, "job10", slots), "ERR import 'job10' is already committed");
+  EXPECT_EQ(cluster.run_import(shard, "job29", slots), "OK");
+  EXPECT_EQ(cluster.run_import(shard, "job30", slots), "ERR import 'job30' is already committed");
+}
+
+TEST_F(ImportRetryTest, ListedIdFollowsItsSlotsAfterForget) {
+  commit_imports(1);
+  shard.get_imports().forget_old_imports();
+  EXPECT_THAT(cluster.run_import(other, "job0", slots), EndsWith(refusal));
+  ASSERT_EQ(TestCluster::start_migration(shard, slots, cluster.get_shard(2)), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(cluster.run_import(cluster.get_shard(2), "job0", slots), "ERR " + refusal);
+}
+
+TEST_F(ImportRetryTest, NewPrimaryRestoresTheFingerprintsThatAnEarlierReleaseHasForgotten) {
+  commit_imports(1);
+  delete_import_fingerprints(shard.get_keyspace());
+  ASSERT_TRUE(cluster.run_until_idle());
+  cluster.run_step();
+  shard.fail_over();
+  ASSERT_EQ(TestCluster::start_migration(shard, slots, other), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(cluster.run_import(other, "job0", slots), "ERR " + refusal);
+}
+
+// The shard also owns the slots from kFirstSlot, of which each job has its own scattered set.
+class ScatteredImportTest : public ImportRetryTest {
+ protected:
+  static constexpr size_t kFirstSlot = 100;
+  static constexpr size_t kMaxPageBytes = 3 * kMiB;
+
+  ScatteredImportTest() {
+    for (size_t index = kFirstSlot; index < kSlotCount; ++index) {
+      shard.get_keyspace().set_slot_status(make_slot(index),
+                                           {SlotState::kStable, {1}, shard.get_id()});
+    }
+    cluster.run_step();
+  }
+
+  static SlotSet make_job_slots(size_t job_index, size_t range_count) {
+    SlotSet job_slots = make_slots(0, 0);
+    for (size_t index = 0; index < range_count; ++index) {
+      job_slots.insert_slot(make_slot(kFirstSlot + job_index + 2 * index));
+    }
+    return job_slots;
+  }
+
+  static size_t measure_page_bytes(TestShard& owner) {
+    size_t byte_count = 0;
+    for (const auto& [name, page] : find_records_with_prefix(owner.get_keyspace(), kPagePrefix)) {
+      byte_count += name.size() + page.size();
+    }
+    return byte_count;
+  }
+
+  // Stores a page as the release of format version 2 did.
+  void store_page(const SlotSet& job_slots, size_t page_index, std::string_view fingerprints) {
+    shard.get_keyspace().set_record(
+        format_text("{}{}/{}", kPagePrefix, format_slot_set(job_slots), 100'000'000 + page_index),
+        fingerprints);
+    cluster.run_step();
+  }
+
+  void expect_refusals_after_migration(size_t count) {
+    ASSERT_EQ(TestCluster::start_migration(shard, make_slots(0, 0), other), "OK");
+    ASSERT_TRUE(cluster.run_until_idle());
+    ASSERT_EQ(other.get_slot_state(0), SlotState::kStable);
+    for (size_t index = 0; index < count; ++index) {
+      ASSERT_EQ(cluster.run_import(other, format_text("job{}", index), make_slots(0, 0)),
+                format_text("ERR import 'job{}' is already committed", index));
+    }
+    EXPECT_EQ(cluster.run_import(other, "job0", make_slots(4, 5)), "OK");
+    EXPECT_LT(measure_page_bytes(shard), kMaxPageBytes);
+    EXPECT_LT(measure_page_bytes(other), kMaxPageBytes);
+  }
+
+  static constexpr std::string_view kPagePrefix = "transfer/fingerprints/";
+};
+
+TEST_F(ScatteredImportTest, SlotSetsOfCommitsAreBoundedAndEveryIdIsStillRefused) {
+  constexpr size_t kJobCount = 300;
+  for (size_t index = 0; index < kJobCount; ++index) {
+    ASSERT_EQ(cluster.run_import(shard, format_text("job{}", index), make_job_slots(index, 4000)),
+              "OK");
+  }
+  EXPECT_LT(measure_page_bytes(shard), 512 * kKiB);
+  shard.get_imports().forget_old_imports();
+  EXPECT_LT(measure_page_bytes(shard), 512 * kKiB);
+  expect_refusals_after_migration(kJobCount);
+}
+
+TEST_F(ScatteredImportTest, ShardWithMoreSlotSetsThanFitInOneRecordMigrates) {
+  constexpr size_t kJobCount = 2600;
+  for (size_t index = 0; index < kJobCount; ++index) {
+    const std::string id = format_text("job{}", index);
+    ByteBuffer fingerprint;
+    append_fixed(fingerprint, uint64_t{XXH3_64bits(id.data(), id.size())});
+    store_page(make_job_slots(index, 6800), 0, fingerprint.get_view());
+  }
+  expect_refusals_after_migration(kJobCount);
+}
+
+TEST_F(ScatteredImportTest, MigrationFailsIfTheHashesAloneExceedAHandoff) {
+  for (size_t index = 0; index < 33; ++index) {
+    store_page(slots, index, std::string(kMiB, 'f'));
+  }
+  ASSERT_EQ(TestCluster::start_migration(shard, slots, other), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_THAT(shard.get_migrations().list_migrations().front().message,
+              EndsWith("run IMPORT FORGET"));
+  EXPECT_EQ(shard.get_slot_state(0), SlotState::kStable);
+}
+
+TEST_F(ScatteredImportTest, OpenJobIsChargedForItsSlots) {
+  shard.memory_limits.import_budget_bytes = kMiB;
+  cluster.run_step();
+  size_t count = 0;
+  while (shard.get_imports().begin_import(ClientId{1}, format_text("job{}", count),
+                                          make_job_slots(0, 4000), MergePolicy::kKeepLiveKeys)) {
+    ++count;
+  }
+  EXPECT_GT(count, 0);
+  EXPECT_LT(count * 4000 * sizeof(SlotRange), kMiB / 2);
 }
 
 }  // namespace

@@ -166,6 +166,34 @@ TEST_P(ImportConflictTest, EveryMemberReportsTheKeysThatLostToLiveKeys) {
   EXPECT_EQ(get_summary("job").conflicts.value().samples, conflicts.samples);
 }
 
+TEST_P(ImportConflictTest, ExpiredImportedKeyReplacesNoLiveKey) {
+  const auto [slot, live_key_count, max_unprepared_key_count] = GetParam();
+  cluster.config.max_unprepared_key_count = max_unprepared_key_count;
+  ASSERT_EQ(begin_import("job", slot, slot, MergePolicy::kReplaceLiveKeys), "OK");
+  for (size_t index = 0; index < live_key_count; ++index) {
+    (slot == 0 ? shard : other).set_string(make_key(slot, std::to_string(index)), "live");
+  }
+  for (size_t index = 0; index < 100; ++index) {
+    const std::string name = make_key(slot, std::to_string(index));
+    const SlotKey key = shard.get_keyspace().get_hasher().make_key(name);
+    const auto write_hold = [&](KeyWriter& writer, UnixTime now, Random&) {
+      writer.set_string(key, "imported", now + (index % 2 == 0 ? 1ms : 600'000ms));
+      return Status{};
+    };
+    ASSERT_TRUE(shard.get_imports().apply_command(
+        kClient, {"job", "source", index + 1, {&key, 1}, write_hold}));
+  }
+  cluster.run_for(2ms);
+  ASSERT_EQ(commit_import("job", 100), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+
+  for (size_t index = 0; index < 100; ++index) {
+    EXPECT_EQ(shard.find_string(make_key(slot, std::to_string(index))).value_or("absent"),
+              index % 2 == 1 ? "imported" : (index < live_key_count ? "live" : "absent"));
+  }
+  EXPECT_EQ(shard.get_keyspace().compute_digest(), shard.get_replica_keyspace().compute_digest());
+}
+
 TEST_F(ImportTest, TruncatesConflictSamplesAndCountsNoReplacedKey) {
   const std::string key = make_key(0, std::string(1000, 'k'));
   shard.set_string(key, "live");
@@ -330,6 +358,29 @@ TEST_F(ImportTest, RefusesCommandsAndJobsAtBudgetButStillCommits) {
   EXPECT_EQ(begin_import("second", 1, 1), "OK");
 }
 
+// A large value that is rolled back becomes garbage, which the next command frees as it allocates.
+TEST_F(ImportTest, RefusedCommandMakesNoRoomForTheNext) {
+  shard.memory_limits.import_budget_bytes = kMiB;
+  cluster.run_step();
+  ASSERT_EQ(begin_import("job", 0, 0), "OK");
+  const std::string value(100'000, 'v');
+  for (const bool is_overwrite : {false, true}) {
+    for (size_t index = 0; index < 100; ++index) {
+      const SlotKey key = shard.get_keyspace().get_hasher().make_key(owned_key);
+      const auto write_value = [&](KeyWriter& writer, UnixTime, Random&) {
+        const std::string name = is_overwrite ? make_key(0, "0") : make_key(0, std::to_string(index));
+        writer.set_string(shard.get_keyspace().get_hasher().make_key(name), value, kNoDeadline);
+        return Status{};
+      };
+      std::ignore = shard.get_imports().apply_command(
+          kClient, {"job", "source", get_summary("job").command_count + 1, {&key, 1}, write_value});
+      ASSERT_LE(shard.get_transfers().get_import_gauges().import_memory_bytes, kMiB - kMiB / 8);
+    }
+    cluster.run_step();
+  }
+  EXPECT_GE(get_summary("job").keys.key_count, 7);
+}
+
 TEST_F(ImportTest, ChargesSourceNamesToBudget) {
   shard.memory_limits.import_budget_bytes = 800 * kImportRecordBytes;
   cluster.run_step();
@@ -457,6 +508,40 @@ TEST_F(ImportTest, CommitRollsBackIfForeignSlotsDoNotFitBesideImport) {
               HasSubstr("import_budget_bytes=1048576"));
   ASSERT_TRUE(cluster.run_until_idle());
   EXPECT_EQ(other.get_slot_state(4), SlotState::kStable);
+}
+
+TEST_F(ImportTest, CommitThatCanNeverFitRollsBackBesideAnotherImport) {
+  shard.memory_limits.import_budget_bytes = kMiB;
+  cluster.run_step();
+  other.set_string(foreign_key, std::string(500'000, 'v'));
+  ASSERT_EQ(begin_import("idle", 0, 0), "OK");
+  ASSERT_EQ(begin_import("job", 4, 4), "OK");
+  ASSERT_TRUE(shard.get_imports().commit_import("job", stage_values("job", 4, 500)));
+  ASSERT_TRUE(start_migration(other, 5, 5, shard));
+  cluster.run_for(1s);
+
+  EXPECT_THAT(get_summary("job").reason, HasSubstr("import_budget_bytes=1048576"));
+  EXPECT_EQ(get_summary("idle").state, "open");
+  EXPECT_EQ(shard.get_slot_state(5), SlotState::kStable);
+}
+
+TEST_F(ImportTest, CommitRollsBackIfAnIdleImportKeepsTheBudgetForItsSlots) {
+  shard.memory_limits.import_budget_bytes = kMiB;
+  cluster.run_step();
+  other.set_string(foreign_key, std::string(500'000, 'v'));
+  ASSERT_EQ(begin_import("idle", 0, 0), "OK");
+  ASSERT_EQ(stage_values("idle", 0, 500), 500);
+  ASSERT_EQ(begin_import("job", 4, 4), "OK");
+  ASSERT_TRUE(shard.get_imports().commit_import("job", 0));
+  for (uint64_t sequence = 501; sequence <= 532; ++sequence) {
+    ASSERT_TRUE(shard.get_imports().apply_command(kClient, {"idle", "source", sequence}));
+    cluster.run_for(1s);
+    ASSERT_TRUE(sequence >= 530 || get_summary("job").state == "committing");
+  }
+
+  EXPECT_EQ(get_summary("job").reason,
+            "its slots got no share of import_budget_bytes=1048576 within 30000 ms");
+  EXPECT_EQ(get_summary("idle").state, "open");
 }
 
 TEST_F(ImportTest, AbortEndsCommitOnlyUntilSlotsArePrepared) {

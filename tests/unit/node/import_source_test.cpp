@@ -1,0 +1,125 @@
+#include "transfer/transfer_manager.h"
+#include "unit/node/shard_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+class ImportSourceTest : public ShardTest {
+ protected:
+  static constexpr size_t kMaxClientCount = 400;
+  static constexpr size_t kMaxSourceCount = kMaxClientCount / 4;
+
+  ImportSourceTest() : ShardTest(make_settings()) {}
+
+  // The sources' share of the input memory, 32 MiB, exceeds that of the other clients.
+  static NodeSettings make_settings() {
+    NodeSettings settings;
+    settings.clients = {.max_client_count = kMaxClientCount, .max_input_bytes = 4 * kMiB};
+    settings.memory = {.max_memory_bytes = kGiB, .import_budget_bytes = 256 * kMiB};
+    return settings;
+  }
+
+  Command make_apply_command(size_t source_index, size_t value_bytes) const {
+    const std::string name = std::to_string(source_index);
+    return {"IMPORT", "APPLY", "job", name, "1", "SET", key + name, std::string(value_bytes, 'v')};
+  }
+
+  // Connects sources that send all of a request except its final CRLF.
+  std::vector<BlockingClient> send_partial_requests(size_t count, bool starts_with_begin) {
+    std::vector<BlockingClient> sources;
+    sources.reserve(count);
+    for (size_t index = 0; index < count; ++index) {
+      BlockingClient& source = sources.emplace_back(cluster.connect_to(primary));
+      if (starts_with_begin) {
+        EXPECT_EQ(source.run_command(begin_command), "OK");
+      }
+      ByteBuffer request;
+      client::append_command(request, make_apply_command(index, 600 * kKiB));
+      source.send_bytes(request.get_view().substr(0, request.size() - 2), 1);
+    }
+    world.run_for(200ms);
+    return sources;
+  }
+
+  const Command begin_command = {"IMPORT", "BEGIN", "job", "SLOTSRANGE", "0", "9"};
+};
+
+TEST_F(ImportSourceTest, PartialRequestsTakeNoInputMemoryOfOtherClients) {
+  BlockingClient owner = cluster.connect_to(primary);
+  ASSERT_EQ(owner.run_command(begin_command), "OK");
+  for (const bool starts_with_begin : {false, true}) {
+    std::vector<BlockingClient> sources = send_partial_requests(20, starts_with_begin);
+    const Duration start_time = world.get_elapsed();
+    EXPECT_EQ(client.run_command({"SET", other_key, std::string(500 * kKiB, 'v')}), "OK");
+    EXPECT_LT(world.get_elapsed() - start_time, 100ms);
+    for (BlockingClient& source : sources) {
+      source.send_bytes("\r\n", 0);
+      ASSERT_EQ(source.receive_text(), "OK");
+    }
+  }
+}
+
+TEST_F(ImportSourceTest, PartialRequestsOfAnEndedJobTakeNoInputMemoryOfOtherClients) {
+  std::vector<BlockingClient> sources = send_partial_requests(20, /*starts_with_begin=*/true);
+  ASSERT_EQ(client.run_command({"IMPORT", "ABORT", "job"}), "OK");
+  world.run_for(200ms);
+  const Duration start_time = world.get_elapsed();
+  EXPECT_EQ(client.run_command({"SET", other_key, std::string(500 * kKiB, 'v')}), "OK");
+  EXPECT_LT(world.get_elapsed() - start_time, 100ms);
+}
+
+TEST_F(ImportSourceTest, SourcesHaveTheirOwnShareOfConnections) {
+  for (size_t count = 0; count < kMaxSourceCount; ++count) {
+    ASSERT_EQ(cluster.connect_to(primary).run_command(begin_command), "OK");
+  }
+  for (const Command& command : {begin_command, make_apply_command(0, 1)}) {
+    BlockingClient source = cluster.connect_to(primary);
+    EXPECT_THAT(source.run_command(command), StartsWith("-IMPORTFULL import_sources=100 "));
+    EXPECT_EQ(source.run_command({"PING"}), "-CLOSED");
+  }
+  for (size_t count = 1; count < kMaxClientCount; ++count) {
+    ASSERT_EQ(cluster.connect_to(primary).run_command({"PING"}), "PONG");
+  }
+  EXPECT_EQ(cluster.connect_to(primary).run_command({"PING"}),
+            "-ERR max number of clients reached");
+}
+
+TEST_F(ImportSourceTest, EndedJobReturnsTheShareOfItsIdleSources) {
+  for (size_t count = 0; count < kMaxSourceCount; ++count) {
+    ASSERT_EQ(cluster.connect_to(primary).run_command(begin_command), "OK");
+  }
+  ASSERT_EQ(client.run_command({"IMPORT", "ABORT", "job"}), "OK");
+  world.run_for(200ms);
+  EXPECT_EQ(client.run_command({"IMPORT", "BEGIN", "next", "SLOTSRANGE", "0", "9"}), "OK");
+}
+
+TEST_F(ImportSourceTest, SourceThatEndsItsOutputIsStillAnswered) {
+  std::vector<Command> commands = {begin_command};
+  for (size_t index = 0; index < 50; ++index) {
+    commands.push_back(make_apply_command(index, 100 * kKiB));
+  }
+  commands.push_back({"IMPORT", "COMMIT", "job", "50"});
+  BlockingClient source = cluster.connect_to(primary);
+  ByteBuffer requests;
+  for (const Command& command : commands) {
+    client::append_command(requests, command);
+  }
+  source.send_bytes(requests.get_view(), commands.size());
+  source.get_socket().end_output();
+  for (size_t count = 0; count < commands.size(); ++count) {
+    ASSERT_EQ(source.receive_text(), "OK");
+  }
+}
+
+// Under memory pressure sources are read one at a time, so only a hangup shows that they have left.
+TEST_F(ImportSourceTest, PausedSourcesThatHangUpAreClosed) {
+  std::vector<BlockingClient> sources = send_partial_requests(90, /*starts_with_begin=*/true);
+  for (BlockingClient& source : sources) {
+    source.get_socket().end_output();
+  }
+  world.run_for(2ms);
+  EXPECT_LE(primary.get_services().transfers.get_import_gauges().import_sources, 64);
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
