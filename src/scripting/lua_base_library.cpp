@@ -39,7 +39,7 @@ int guard_pcall(lua_State* lua) {
 // Lua calls a failing message handler again with its own error. A C function would repeat without
 // executing an instruction.
 int call_message_handler(lua_State* lua) {
-  get_runtime(lua).check_deadline(lua);
+  get_runtime(lua).begin_message_handler(lua);
   lua_pushvalue(lua, lua_upvalueindex(1));
   lua_insert(lua, 1);
   lua_call(lua, 1, 1);

@@ -9,6 +9,8 @@ namespace {
 
 // Bounds the garbage and the compiled functions, of evicted scripts too, that a state retains.
 constexpr size_t kMaxRetainedBytes = 8 * kMiB;
+// A larger block would make later scripts read the clock after every few instructions.
+constexpr size_t kMaxRetainedBlockBytes = 256 * kKiB;
 
 // The upvalues of run_task.
 constexpr int kGlobalsIndex = lua_upvalueindex(1);
@@ -127,7 +129,8 @@ Status LuaInterpreter::run_script(const ScriptCall& call, ScriptContext& context
 }
 
 bool LuaInterpreter::is_reusable() const {
-  return !runtime_.must_discard_state && get_memory_bytes() <= kMaxRetainedBytes;
+  return !runtime_.must_discard_state && get_memory_bytes() <= kMaxRetainedBytes &&
+         runtime_.find_largest_block_bytes() <= kMaxRetainedBlockBytes;
 }
 
 Status LuaInterpreter::run_protected(const Script& script, ScriptContext& context,
@@ -137,8 +140,7 @@ Status LuaInterpreter::run_protected(const Script& script, ScriptContext& contex
   const size_t max_bytes = node.settings.scripts.max_memory_bytes;
   Task task{script, call, reply};
   runtime_.context = &context;
-  runtime_.begin_script(node.control, context.start_time + timeout, max_bytes,
-                        script.source.size());
+  runtime_.begin_script(node.control, context.start_time + timeout, max_bytes);
   lua_pushvalue(lua_, 1);
   lua_pushlightuserdata(lua_, &task);
   const int status = lua_pcall(lua_, 1, 0, 0);
@@ -154,6 +156,12 @@ Status LuaInterpreter::run_protected(const Script& script, ScriptContext& contex
         "ERR Script rolled back: it exceeded the memory limit of {} bytes (max-script-memory), or "
         "a quarter of that in one string or table",
         max_bytes);
+  } else if (abort_reason == AbortReason::kStack) {
+    runtime_.must_discard_state = true;
+    task.status = make_error(
+        "ERR Script rolled back: it exceeded the stack limit of {} bytes in nested xpcall message "
+        "handlers",
+        ScriptLimiter::kMaxStackBytes);
   } else if (status != 0) {
     task.status = Error{"ERR " + get_reply_line(lua_, -1)};
   }

@@ -5,6 +5,11 @@
 #include <new>
 
 namespace slotkv {
+namespace {
+
+uintptr_t get_stack_address() { return reinterpret_cast<uintptr_t>(__builtin_frame_address(0)); }
+
+}  // namespace
 
 lua_State* ScriptLimiter::create_state() {
   main_thread_ = lua_newstate(reallocate_block, this);
@@ -21,13 +26,13 @@ ScriptLimiter& ScriptLimiter::get_instance(lua_State* lua) {
   return *static_cast<ScriptLimiter*>(instance);
 }
 
-void ScriptLimiter::begin_script(NodeControl& control, Duration deadline, size_t max_added_bytes,
-                                 size_t code_bytes) {
+void ScriptLimiter::begin_script(NodeControl& control, Duration deadline, size_t max_added_bytes) {
   control_ = &control;
   deadline_ = deadline;
   max_heap_bytes_ = heap_bytes_ + max_added_bytes;
   max_object_bytes_ = max_added_bytes / 4;
-  largest_object_bytes_ = std::bit_ceil(std::max(code_bytes, kMinObjectBytes));
+  largest_object_bytes_ = find_largest_block_bytes();
+  stack_start_ = get_stack_address();
   work_bytes_ = 0;
   set_running_thread(main_thread_);
 }
@@ -35,6 +40,23 @@ void ScriptLimiter::begin_script(NodeControl& control, Duration deadline, size_t
 AbortReason ScriptLimiter::end_script() {
   control_ = nullptr;
   return std::exchange(abort_reason_, AbortReason::kNone);
+}
+
+size_t ScriptLimiter::find_largest_block_bytes() const {
+  for (size_t exponent = std::bit_width(heap_bytes_); exponent > 0; --exponent) {
+    if (block_counts_[exponent] > 0) {
+      return size_t{1} << exponent;
+    }
+  }
+  return kMinObjectBytes;
+}
+
+void ScriptLimiter::begin_message_handler(lua_State* lua) {
+  parser_input_ = {};
+  if (stack_start_ - get_stack_address() > kMaxStackBytes) {
+    abort_script(lua, AbortReason::kStack);
+  }
+  check_deadline(lua);
 }
 
 void ScriptLimiter::check_deadline(lua_State* lua) {
@@ -65,6 +87,7 @@ void ScriptLimiter::abort_script(lua_State* lua, AbortReason reason) {
   if (abort_reason_ == AbortReason::kNone) {
     abort_reason_ = reason;
   }
+  parser_input_ = {};
   lua_newuserdata(lua, 1);  // Throws, because admit_growth now refuses.
   std::abort();
 }
@@ -82,6 +105,8 @@ void* ScriptLimiter::reallocate_block(void* instance, void* block, size_t old_si
     return nullptr;
   }
   limiter.heap_bytes_ += new_size - old_size;
+  limiter.count_block(old_size, -1);
+  limiter.count_block(new_size, 1);
   if (new_size == 0) {
     std::free(block);
     return nullptr;
@@ -113,6 +138,12 @@ bool ScriptLimiter::admit_growth(size_t old_size, size_t new_size) {
     }
   }
   return abort_reason_ == AbortReason::kNone || !parser_input_.empty();
+}
+
+void ScriptLimiter::count_block(size_t byte_count, int increment) {
+  if (byte_count > kMinObjectBytes) [[unlikely]] {
+    block_counts_[std::bit_width(byte_count - 1)] += increment;
+  }
 }
 
 void ScriptLimiter::poll_clock() {

@@ -182,6 +182,68 @@ def test_unbounded_scripts_roll_back_without_an_election(shard):
     assert primary.get_info("replication")["term"] == term
 
 
+def test_limit_inside_a_message_handler_of_the_json_parser_rolls_back(start_cluster):
+    [shard] = start_cluster(1, {"max-script-memory": "8mb"}).shards
+    calls = [
+        "xpcall(function() cjson.decode('[' .. ('[],'):rep(5e5) .. '1]') end, tostring)",
+        "xpcall(function() cjson.decode('[x') end, function() while true do end end)",
+        "xpcall(function() cjson.decode('[x') end, function() return ('x'):rep(2^26) end)",
+    ]
+
+    with shard.wait_for_primary().connect() as client:
+        for call in calls:
+            reply = client.try_execute("EVAL", INCREMENT_KEYS + call, 1, FIRST_KEY)
+            assert str(reply).startswith("ERR Script rolled back: it exceeded the"), call
+
+    assert_shard_contents(shard, {})
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "cjson.encode(cycle)",
+        "cjson.decode(('['):rep(2000))",
+        r"cmsgpack.unpack(('\145'):rep(2000))",
+        "('a'):rep(2000):find(('a?'):rep(2000))",
+    ],
+)
+def test_nesting_error_that_repeats_in_its_message_handler_gets_a_reply(shard, call):
+    code = f"local cycle = {{}} cycle[1] = cycle local function f() {call} end xpcall(f, f) error()"
+
+    with shard.wait_for_primary().connect() as client:
+        assert client.try_execute("EVAL", INCREMENT_KEYS + code, 1, FIRST_KEY).code == "ERR"
+
+    assert_shard_contents(shard, {})
+
+
+@pytest.mark.parametrize("value", ["ARGV[1]", "ARGV[2] .. ARGV[2]"])
+def test_time_limit_holds_for_a_string_that_an_earlier_script_has_left(shard, value):
+    # Comparing zero bytes is slow. 300 comparisons take seconds, but under 1,024 instructions.
+    arguments = [0, bytes(2_000_000), bytes(1_000_000)][: 2 if value == "ARGV[1]" else 3]
+    comparisons = f"local s = {value} " + "if s < s then end " * 300
+
+    with shard.wait_for_primary().connect(timeout=120) as client:
+        client.execute("SCRIPT", "LOAD", comparisons)
+        assert client.execute("EVAL", f"return #({value})", *arguments) == 2_000_000
+        client.execute("CONFIG", "SET", "script-timeout-ms", 50)
+        assert "exceeded the time limit" in str(client.try_execute("EVAL", comparisons, *arguments))
+
+
+def test_known_memory_errors_of_lua_are_unreachable(shard):
+    expected_replies = {
+        "return bit.tohex(255, -2^31)": "000000FF",
+        "return {pcall(unpack, {1}, -2^31, 2^31 - 1)}": [None, "too many results to unpack"],
+        "return select('#', unpack({1}, -2^31, -2^31 + 1))": 2,
+        "return select('#', unpack({1}, 2^31 - 2, 2^31 - 1))": 2,
+        "for i = 1, 200 do loadstring('return ' .. i, 'n' .. i) collectgarbage() end return 1": 1,
+        "return {getmetatable(''), getmetatable(cjson.null) == nil}": [None, 1],
+    }
+
+    with shard.wait_for_primary().connect() as client:
+        for code, expected in expected_replies.items():
+            assert client.execute("EVAL", code, 0) == expected, code
+
+
 def test_scripts_of_a_transaction_share_one_time_limit(shard):
     script = "local start = os.clock() while os.clock() < start + 0.05 do end"
 

@@ -42,7 +42,7 @@ TEST(ScriptLimiterTest, InterruptsAParserThatOnlyFindsExistingStrings) {
   lua_getfield(lua, -1, "decode");
   lua_pushlstring(lua, text.data(), text.size());
   SlowBatchControl control;
-  limiter.begin_script(control, /*deadline=*/100ms, /*max_added_bytes=*/kMiB, /*code_bytes=*/0);
+  limiter.begin_script(control, /*deadline=*/100ms, /*max_added_bytes=*/kMiB);
   limiter.set_parser_input({const_cast<char*>(lua_tostring(lua, -1)), text.size()});
 
   EXPECT_EQ(lua_pcall(lua, 1, 1, 0), LUA_ERRRUN);
