@@ -33,8 +33,8 @@ struct RecordBatch {
 
 class CheckpointReader {
  public:
-  CheckpointReader(File& file, std::string name, uint64_t file_bytes)
-      : file_(file), name_(std::move(name)), file_bytes_(file_bytes) {}
+  CheckpointReader(File& file, std::string name, uint64_t file_bytes, uint32_t salt)
+      : file_(file), name_(std::move(name)), file_bytes_(file_bytes), salt_(salt) {}
 
   Status load_file(const CheckpointReference& reference, bool reads_ahead,
                    StoredStateLoader& loader) {
@@ -90,7 +90,7 @@ class CheckpointReader {
       const RecordHeader header = read_record_header(reader);
       batch.records.push_back({record_offset_, batch.bytes.size(), header.body_bytes});
       SLOTKV_ASSIGN_OR_RETURN(reader, read_bytes(header.body_bytes, batch.bytes));
-      if (header != make_record_header(reader.get_remaining())) {
+      if (header != make_record_header(reader.get_remaining(), salt_)) {
         return make_corruption_error(name_, record_offset_, "wrong record checksum");
       }
     }
@@ -108,6 +108,7 @@ class CheckpointReader {
   File& file_;
   std::string name_;
   uint64_t file_bytes_;
+  uint32_t salt_;
   uint64_t offset_ = 0;
   uint64_t record_offset_ = 0;
 };
@@ -140,7 +141,7 @@ Result<CheckpointReference> CheckpointWriter::finish_file(const CheckpointMetada
 
 Status CheckpointWriter::append_record(std::string_view body) {
   ByteBuffer header;
-  append_record_header(header, body);
+  append_record_header(header, body, reference_.salt);
   SLOTKV_RETURN_IF_ERROR(
       file_->write_parts_at(written_bytes_, std::array{header.get_view(), body}));
   written_bytes_ += header.size() + body.size();
@@ -159,7 +160,7 @@ Status load_checkpoint(FileSystem& file_system, const CheckpointReference& refer
   std::string name = format_file_name(kCheckpointFile, reference.file_number);
   SLOTKV_ASSIGN_OR_RETURN(const std::unique_ptr<File> file, file_system.open_file(name, {}));
   SLOTKV_ASSIGN_OR_RETURN(const uint64_t file_bytes, file->get_size());
-  return CheckpointReader(*file, std::move(name), file_bytes)
+  return CheckpointReader(*file, std::move(name), file_bytes, reference.salt)
       .load_file(reference, reads_ahead, loader);
 }
 

@@ -15,13 +15,17 @@ struct CheckpointReference {
   uint64_t file_number = 0;
   uint64_t chunk_count = 0;
   LogPosition position;
+
+  static constexpr size_t kVersion2FieldCount = 3;
+  // XORed into each record's checksum, so that no record of an overwritten checkpoint is valid.
+  uint32_t salt = 0;
 };
 
 // Writes one checkpoint file. After a failure it must not be used again.
 class CheckpointWriter {
  public:
-  CheckpointWriter(FileSystem& file_system, uint64_t file_number)
-      : file_system_(file_system), reference_{.file_number = file_number} {}
+  CheckpointWriter(FileSystem& file_system, uint64_t file_number, uint32_t salt)
+      : file_system_(file_system), reference_{.file_number = file_number, .salt = salt} {}
 
   uint64_t get_file_number() const { return reference_.file_number; }
   uint64_t get_written_bytes() const { return written_bytes_; }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "util/random.h"
 #include "wal/checkpoint_file.h"
 
 namespace slotkv {
@@ -15,7 +16,8 @@ namespace slotkv {
 // log writes for tens of milliseconds on a file system that discards them (journal/flat-tails.md).
 class CheckpointStore {
  public:
-  explicit CheckpointStore(FileSystem& file_system) : file_system_(file_system) {}
+  CheckpointStore(FileSystem& file_system, uint64_t random_seed)
+      : file_system_(file_system), random_(random_seed) {}
 
   // Before the lanes start. Removes every checkpoint file except `active`.
   Status open_store(const std::optional<CheckpointReference>& active);
@@ -43,6 +45,7 @@ class CheckpointStore {
   Status abort_on_error(Status status);
 
   FileSystem& file_system_;
+  Random random_;
   std::optional<CheckpointWriter> writer_;
   Error writer_error_ = {"no checkpoint has begun"};  // Why there is no writer.
   uint64_t next_file_number_ = 1;

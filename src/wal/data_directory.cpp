@@ -73,7 +73,7 @@ DataDirectory::DataDirectory(FileSystem& file_system, MarkerStore& marker_store,
       reads_ahead_(options.reads_ahead),
       random_(random_seed),
       segment_pool_(file_system, options, random_()),
-      checkpoint_store_(file_system),
+      checkpoint_store_(file_system, random_()),
       state_store_(file_system) {}
 
 Result<LoadOutcome> DataDirectory::load_contents(StoredStateLoader& loader,

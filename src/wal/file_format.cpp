@@ -60,13 +60,13 @@ Status read_file_header(ByteReader& reader, const FileKind& kind, std::string_vi
   return {};
 }
 
-RecordHeader make_record_header(std::string_view body) {
+RecordHeader make_record_header(std::string_view body, uint32_t salt) {
   // The CRC of no bytes is 0. Without the complement, zeroed blocks would be valid empty records.
-  return {.body_bytes = body.size(), .checksum = ~compute_crc32c(body)};
+  return {.body_bytes = body.size(), .checksum = ~compute_crc32c(body) ^ salt};
 }
 
-void append_record_header(ByteBuffer& output, std::string_view body) {
-  const RecordHeader header = make_record_header(body);
+void append_record_header(ByteBuffer& output, std::string_view body, uint32_t salt) {
+  const RecordHeader header = make_record_header(body, salt);
   append_fixed(output, header.body_bytes);
   append_fixed(output, header.checksum);
 }

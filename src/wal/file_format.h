@@ -48,8 +48,8 @@ struct RecordHeader {
   friend bool operator==(const RecordHeader&, const RecordHeader&) = default;
 };
 
-RecordHeader make_record_header(std::string_view body);
-void append_record_header(ByteBuffer& output, std::string_view body);
+RecordHeader make_record_header(std::string_view body, uint32_t salt = 0);
+void append_record_header(ByteBuffer& output, std::string_view body, uint32_t salt = 0);
 RecordHeader read_record_header(ByteReader& reader);
 
 // A file header and one record, with which state files and segments start.

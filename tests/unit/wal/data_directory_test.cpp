@@ -64,6 +64,22 @@ TEST_F(DataDirectoryTest, LoadsCheckpointThenLaterEntries) {
   EXPECT_EQ(loaded.hard_state, make_hard_state(1));
 }
 
+TEST_F(DataDirectoryTest, IntactChunkOfAnOverwrittenCheckpointIsCorruption) {
+  write_batches(1, 3);
+  activate_checkpoint(1, {"first", "free", "third"});
+  const std::string old_contents = file_system.get_contents(format_file_name(kCheckpointFile, 1));
+  activate_checkpoint(2, {"first", "held", "third"});
+  activate_checkpoint(3, {"first", "sold", "third"});
+  const std::string name = format_file_name(kCheckpointFile, 3);
+  std::string contents = file_system.get_contents(name);
+  const size_t offset = contents.find("sold") - kRecordHeaderBytes;
+  const size_t record_bytes = kRecordHeaderBytes + 4;
+  contents.replace(offset, record_bytes, old_contents, offset, record_bytes);
+  file_system.set_contents(name, contents);
+
+  EXPECT_EQ(restart_and_get_trust(), DiskTrust::kDamaged);
+}
+
 TEST_F(DataDirectoryTest, ReplacesSuffixThatSpansSegments) {
   write_batches(1, 30);
   ASSERT_TRUE(run_request(make_write(3, {"replacement"})));
