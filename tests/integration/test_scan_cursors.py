@@ -84,3 +84,26 @@ def test_pattern_with_a_hash_tag_visits_only_its_slot(shard):
         cursor, names = client.execute("SCAN", 0, "MATCH", "{f}:seat:*", "COUNT", 100)
         assert (cursor, sorted(names)) == ("0", sorted(seats))
         Iteration(["SCAN"], ["MATCH", make_key(1, "*")], STRING_KEYS[1::3]).finish([client])
+
+
+def test_iteration_repeats_nothing_after_a_restart_has_packed_a_shrunken_collection(shard):
+    kept, removed = ELEMENTS[:60], ELEMENTS[60:]
+    iterations = [
+        Iteration(["HSCAN", HASH_KEY], ["NOVALUES", "COUNT", 20], kept),
+        Iteration(["SSCAN", SET_KEY], ["COUNT", 20], kept),
+    ]
+    with shard.wait_for_primary().connect() as client:
+        client.execute_pipeline([["HSET", HASH_KEY, name, 1] for name in ELEMENTS])
+        client.execute("SADD", SET_KEY, *ELEMENTS)
+        client.execute("HDEL", HASH_KEY, *removed)
+        client.execute("SREM", SET_KEY, *removed)
+        assert all(iteration.advance(client) for iteration in iterations)
+    shard.wait_until_replicated()
+    replica = shard.get_replicas()[0]
+    replica.execute("BGSAVE")
+    wait_until(lambda: replica.get_info()["checkpoint_index"], "a checkpoint exists")
+    replica.restart()
+    shard.wait_until_replicated()
+
+    for iteration in iterations:
+        iteration.finish([replica.connect(readonly=True)])

@@ -206,7 +206,7 @@ void execute_hscan(ReadContext& context, ReplyWriter& reply) {
   const uint64_t next_cursor =
       context.reader.view_hash(*scan.entry)
           .scan_fields(scan.cursor, scan.options.count, [&](const HashField& field) {
-            if (scan.options.matches_pattern(context.reader, field.name)) {
+            if (scan.selects_element(context.reader, field.name)) {
               fields.push_back(field);
             }
           });

@@ -75,6 +75,14 @@ void write_scan_header(uint64_t next_cursor, size_t element_count, ReplyWriter& 
   reply.write_array_header(element_count);
 }
 
+// A packed collection is visited whole. It may have been large for the call that returned `cursor`.
+bool CollectionScan::selects_element(const KeyReader& reader, std::string_view name) const {
+  const bool was_returned =
+      cursor != 0 && !entry->is_large() &&
+      get_table_position(reader.get_keyspace().get_hasher().hash_bytes(name)) < cursor;
+  return !was_returned && options.matches_pattern(reader, name);
+}
+
 Result<CollectionScan> prepare_collection_scan(ReadContext& context, ValueType type) {
   CollectionScan scan;
   SLOTKV_ASSIGN_OR_RETURN(scan.cursor, parse_scan_cursor(context.arguments[2]));

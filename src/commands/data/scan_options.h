@@ -32,6 +32,9 @@ struct CollectionScan {
   const Entry* entry = nullptr;  // Null if the key is absent. The options are then ignored.
   uint64_t cursor = 0;           // Decoded by kElementCursorCodec.
   ScanOptions options;
+
+  // Whether the reply includes `name`, which a scan from `cursor` has visited.
+  bool selects_element(const KeyReader& reader, std::string_view name) const;
 };
 
 Result<CollectionScan> prepare_collection_scan(ReadContext& context, ValueType type);

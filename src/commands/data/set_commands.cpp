@@ -185,7 +185,7 @@ void execute_sscan(ReadContext& context, ReplyWriter& reply) {
   std::vector<std::string_view> names;
   const uint64_t next_cursor = scan.entry->get_set().scan_members(
       scan.cursor, scan.options.count, [&](std::string_view name) {
-        if (scan.options.matches_pattern(context.reader, name)) {
+        if (scan.selects_element(context.reader, name)) {
           names.push_back(name);
         }
       });

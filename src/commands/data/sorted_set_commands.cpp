@@ -189,7 +189,7 @@ void execute_zscan(ReadContext& context, ReplyWriter& reply) {
   std::vector<ScoredMember> members;
   const uint64_t next_cursor = scan.entry->get_sorted_set().scan_members(
       scan.cursor, scan.options.count, [&](ScoredMember member) {
-        if (scan.options.matches_pattern(context.reader, member.name)) {
+        if (scan.selects_element(context.reader, member.name)) {
           members.push_back(member);
         }
       });
