@@ -85,6 +85,11 @@ void KeyWriter::throw_limit_error() const {
                                                    : limits_.max_total_bytes));
 }
 
+void KeyWriter::append_event(KeyEvent event, const SlotKey& key) {
+  keyspace_.append_event(event, key.get_name());
+  enforce_limits();
+}
+
 constexpr KeyEventFlags kImplicitEvents = kExpiredEvents | kNewEvents | kGenericEvents;
 
 [[gnu::noinline]] void KeyWriter::record_implicit_events(const SlotKey& key,
@@ -273,10 +278,15 @@ bool KeyWriter::record_expired_field(const Entry& hash, std::string_view name) {
 
 void KeyWriter::set_field_deadline(const SlotKey& key, std::string_view name, UnixTime deadline) {
   ++keyspace_.new_field_deadline_count_;
-  execute_effect(key, {.kind = EffectKind::kSetFieldDeadline,
-                       .type = ValueType::kHash,
-                       .name = name,
-                       .time = deadline});
+  const auto execute = [&] {
+    execute_effect(key, {.kind = EffectKind::kSetFieldDeadline,
+                         .type = ValueType::kHash,
+                         .name = name,
+                         .time = deadline});
+  };
+  // A field that has a deadline only moves in the index, where it may split a node.
+  const std::optional<HashField> field = find_hash_field(find_key(key), name);
+  field && field->deadline != kNoDeadline ? run_removal(execute) : execute();
 }
 
 size_t KeyWriter::set_hash_fields(const SlotKey& key,

@@ -69,7 +69,7 @@ class KeyWriter : public KeyReader {
   void record_event(KeyEvent event, const SlotKey& key) {
     if (keyspace_.records_events(get_event_spec(event).event_class) && !get_staging_id())
         [[unlikely]] {
-      keyspace_.append_event(event, key.get_name());
+      append_event(event, key);
     }
   }
   // Records `event`, which has removed elements, and then `del` if the key has none left.
@@ -167,11 +167,12 @@ class KeyWriter : public KeyReader {
   void enforce_limits() const;
   [[noreturn, gnu::cold]] void throw_limit_error() const;
 
+  void append_event(KeyEvent event, const SlotKey& key);
   // Precedes a change of `key`, after which it exists if `is_stored_afterwards`.
   void record_implicit_events(const SlotKey& key, bool is_stored_afterwards);
   // Returns whether the effect added an element.
   bool execute_effect(const SlotKey& key, Effect&& effect);
-  // Calls `remove`, which executes only removals.
+  // Calls `remove`, which only removes or moves elements.
   template <typename Function>
   void run_removal(const Function& remove);
   void execute_removal(const SlotKey& key, Effect&& effect);

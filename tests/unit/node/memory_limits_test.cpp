@@ -289,6 +289,31 @@ TEST_F(MemoryLimitsTest, FullShardRefusesLongerNamesButRenewsAndRemoves) {
   EXPECT_EQ(client.run_command({"FLUSHALL"}), "OK");
 }
 
+TEST_F(MemoryLimitsTest, FullShardChangesTheDeadlinesOfFields) {
+  constexpr int kFieldCount = 1000;
+  set_max_memory(16 * kMiB);
+  for (int index = 0; index < kFieldCount; ++index) {
+    const std::string name = std::to_string(index);
+    ASSERT_EQ(client.run_command({"HSETEX", key, "EX", "600", "FIELDS", "1", name, "cart"}), "1");
+  }
+  fill_shard(2 * kServingBytes + kOvershootBytes);
+
+  for (int index = 0; index < kFieldCount; ++index) {
+    const std::string name = std::to_string(index * 7 % kFieldCount);
+    ASSERT_EQ(client.run_command({"HEXPIRE", key, "900", "FIELDS", "1", name}), "[1]");
+  }
+  EXPECT_THAT(client.run_command({"HSET", key, "new", "cart"}), StartsWith("-OOM "));
+}
+
+TEST_F(MemoryLimitsTest, KeyspaceEventsCountAsLogData) {
+  ASSERT_EQ(client.run_command({"CONFIG", "SET", "notify-keyspace-events", "KEAn"}), "OK");
+  primary.get_services().settings.clients.max_queued_transaction_bytes = 64 * kMiB;
+  const std::vector<Command> commands(
+      400, {"HSETEX", make_long_key("absent", 60'000), "PXAT", "1", "FIELDS", "1", "a", "1"});
+
+  EXPECT_THAT(client.run_transaction(commands), testing::HasSubstr("log data need more than"));
+}
+
 TEST_F(MemoryLimitsTest, OneCommandIsStoppedAtTheUndoLimitAlsoInAnImport) {
   Command command = {"HSET", make_long_key("hash")};
   for (int count = 0; count < 5000; ++count) {
