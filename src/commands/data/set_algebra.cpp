@@ -96,10 +96,10 @@ std::vector<ScoredMember> compute_union(const SetExpression& expression, const K
       member_indexes.reserve(count);
     }
     scan_members(operand, 0, SIZE_MAX, [&](ScoredMember member) {
+      reader.report_work(1, member.name.size());
       if (members.size() > kMaxCollectedElementCount) {
         return;
       }
-      reader.report_work(1, member.name.size());
       member.score = replace_nan(member.score * operand.weight);
       const auto [position, is_new] = member_indexes.try_emplace(member.name, members.size());
       if (is_new) {
@@ -109,6 +109,9 @@ std::vector<ScoredMember> compute_union(const SetExpression& expression, const K
         total = aggregate_scores(expression.aggregate, total, member.score);
       }
     });
+    if (members.size() > kMaxCollectedElementCount) {
+      break;
+    }
   }
   return members;
 }

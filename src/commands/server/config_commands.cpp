@@ -36,6 +36,8 @@ void execute_get(ServerContext& context, ReplyWriter& reply) {
   for (const std::string_view argument : context.arguments.subspan(2)) {
     SLOTKV_REPLY_IF_ERROR(parse_pattern(argument), reply);
     const std::string pattern = to_lower_case(argument);
+    const size_t setting_count = get_settings_table().size();
+    context.work_limiter->add_steps(setting_count, setting_count * pattern.size());
     for (const SettingSpec& setting : get_settings_table()) {
       if (matches_glob(pattern, setting.name) && !values.contains(setting.name)) {
         values.emplace(setting.name, setting.format_value(context.node.settings));

@@ -75,6 +75,23 @@ TEST_F(SizeLimitsTest, RangeRemovalSpansSeveralGroups) {
   EXPECT_EQ(set.get_member(1).score, 9999);
 }
 
+TEST_F(SizeLimitsTest, UnionEndsAtTheElementLimit) {
+  for (size_t index = 0; index <= kMaxCollectedElementCount; ++index) {
+    writer.add_set_member(make_key(index % 2 == 0 ? "even" : "odd"), std::to_string(index));
+    if (index % 1024 == 0) {
+      commit_batch(keyspace);
+    }
+  }
+  std::string line = "SUNION odd";
+  for (int count = 0; count < 100'000; ++count) {  // A scan of each would take hours.
+    line += " even";
+  }
+
+  run_command(line);
+
+  EXPECT_EQ(output.get_view(), "-ERR the result exceeds the limit of 8388608 elements\r\n");
+}
+
 TEST_F(SizeLimitsTest, CollectingTooManyMatchesFails) {
   const SlotKey key = make_key("list");
   for (size_t index = 0; index <= kMaxCollectedElementCount; ++index) {
