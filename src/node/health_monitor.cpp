@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kSampleInterval = 1s;
 constexpr Duration kMaxReplicaLag = 5s;
 constexpr size_t kSampleCount = kMaxReplicaLag / kSampleInterval + 1;
+constexpr Duration kMaxWriteStall = 3s;
 
 }  // namespace
 
@@ -23,6 +24,25 @@ void HealthMonitor::sample_commit_index(MonotonicTime now) {
     commit_samples_.pop_front();
   }
   commit_samples_.push_back(log_.get_commit_index());
+}
+
+void HealthMonitor::sample_write_capacity(MonotonicTime now) {
+  if (log_.get_serving_role() != ServingRole::kPrimary || log_.has_proposal_capacity()) [[likely]] {
+    write_stall_start_time_.reset();
+  } else if (!write_stall_start_time_) {
+    write_stall_start_time_ = now;
+  }
+}
+
+std::string HealthMonitor::describe_write_stall(MonotonicTime now) const {
+  if (!write_stall_start_time_ || now - *write_stall_start_time_ < kMaxWriteStall) {
+    return {};
+  }
+  return format_text("writes have waited for {} s, because {}",
+                     (now - *write_stall_start_time_) / 1s,
+                     !log_.is_time_confirmed()     ? "no member confirms the shard's time"
+                     : log_.are_proposals_paused() ? "a backup pauses them"
+                                                   : "the log does not commit");
 }
 
 void HealthMonitor::collect_clock_problems(std::vector<HealthProblem>& problems) const {

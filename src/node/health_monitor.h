@@ -1,6 +1,8 @@
 #pragma once
 
 #include <deque>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "metrics/health_problem.h"
@@ -18,7 +20,11 @@ class HealthMonitor {
 
   // Call it in each batch.
   void sample_commit_index(MonotonicTime now);
+  // Call it in each batch, before requests run.
+  void sample_write_capacity(MonotonicTime now);
   std::vector<HealthProblem> list_problems() const;
+  // Returns why a primary has long made all writes wait, or else an empty string.
+  std::string describe_write_stall(MonotonicTime now) const;
 
  private:
   void collect_clock_problems(std::vector<HealthProblem>& problems) const;
@@ -28,6 +34,7 @@ class HealthMonitor {
   const TransferManager& transfers_;
   std::deque<LogIndex> commit_samples_;  // Since this node became the primary, oldest first.
   MonotonicTime next_sample_time_;
+  std::optional<MonotonicTime> write_stall_start_time_;
 };
 
 }  // namespace slotkv

@@ -92,10 +92,11 @@ struct Node::Components final : NodeControl {
     if (repairer.is_replaced()) {
       return std::string(kReplacedNodeDescription);
     }
-    const std::string reason = log.describe_unavailability();
-    return reason.empty() && membership_check.is_pending()
-               ? membership_check.describe_missing_answers()
-               : reason;
+    if (std::string reason = log.describe_unavailability(); !reason.empty()) {
+      return reason;
+    }
+    return membership_check.is_pending() ? membership_check.describe_missing_answers()
+                                         : health.describe_write_stall(services.now.monotonic);
   }
 
   // Returns the owners of the slots whose status has changed since the last call.
@@ -313,6 +314,7 @@ void Node::run_batch() {
       [[unlikely]] {
     components.transfers.restore_lost_handoffs();
   }
+  components.health.sample_write_capacity(now);
   components.wait_queue.wake_connections();
 
   components.request_runner.run_requests();

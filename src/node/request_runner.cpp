@@ -6,6 +6,13 @@ namespace slotkv {
 namespace {
 
 constexpr size_t kWindowRequests = 96;
+// A window ends with the request that reaches this, so parsing it takes a few milliseconds more
+// than one request.
+constexpr size_t kWindowBytes = kMiB;
+
+// An iteration this long can interrupt the shard clock.
+constexpr Duration kSlowIterationDuration = 50ms;
+constexpr Duration kMaxClockWait = 500ms;
 
 bool may_write(const Request& request) {
   const CommandSpec* command = request.command;
@@ -27,6 +34,12 @@ RequestRunner::RequestRunner(NodeServices& node, ClientTable& clients, WorkSched
       notifier_(notifier) {}
 
 void RequestRunner::run_requests() {
+  // Only short iterations confirm the shard time. Parsing a request that will wait for it, or
+  // running one that needs no time, could prevent that for ever.
+  if (executor_.get_admission_state().is_time_unconfirmed &&
+      node_.now.monotonic < clock_wait_end_time_) [[unlikely]] {
+    return;
+  }
   scheduler_.begin_iteration(clients_.get_ready_connections(), node_.now.monotonic);
   do {
     fill_window();
@@ -35,6 +48,14 @@ void RequestRunner::run_requests() {
     }
     run_window();
   } while (executor_.get_last_batch_duration() < WorkScheduler::kMaxBatchDuration);
+  if (const Duration duration = executor_.get_last_batch_duration();
+      duration >= kSlowIterationDuration) [[unlikely]] {
+    clock_wait_end_time_ = node_.now.monotonic + duration + kMaxClockWait;
+  }
+}
+
+bool RequestRunner::is_window_full() const {
+  return request_sizes_.size() == kWindowRequests || window_bytes_ >= kWindowBytes;
 }
 
 // A deferred connection gets a window of its own, because its turn may end the batch.
@@ -46,7 +67,7 @@ void RequestRunner::fill_window() {
     clients_.schedule_update(*connection);
     const bool has_more_requests = !connection->session.is_closing && !parse_requests(*connection);
     turns_.push_back({connection, request_sizes_.size(), has_more_requests});
-    return request_sizes_.size() < kWindowRequests;
+    return !is_window_full();
   };
   while (add_turn(scheduler_.take_runnable_connection())) {
   }
@@ -62,8 +83,7 @@ bool RequestRunner::parse_requests(ClientConnection& connection) {
   connection.session.last_request_time = node_.now.monotonic;
   for (std::string_view input = connection.input.get_view(); !input.empty();) {
     // AUTH changes the limits for the request after it.
-    if (request_sizes_.size() == kWindowRequests ||
-        (!is_authenticated && input.size() < connection.input.size())) {
+    if (is_window_full() || (!is_authenticated && input.size() < connection.input.size())) {
       return false;
     }
     const ParseResult result =
@@ -77,6 +97,7 @@ bool RequestRunner::parse_requests(ClientConnection& connection) {
       break;
     }
     request_sizes_.push_back(result.request_bytes);
+    window_bytes_ += result.request_bytes;
     input.remove_prefix(result.request_bytes);
   }
   return true;
@@ -132,6 +153,7 @@ void RequestRunner::run_window() {
   }
   window_requests_.clear();
   request_sizes_.clear();
+  window_bytes_ = 0;
   turns_.clear();
 }
 

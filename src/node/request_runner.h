@@ -34,6 +34,7 @@ class RequestRunner {
     bool has_more_requests;
   };
 
+  bool is_window_full() const;
   void fill_window();
   // Returns whether the connection has no further complete request.
   bool parse_requests(ClientConnection& connection);
@@ -65,6 +66,7 @@ class RequestRunner {
   Notifier& notifier_;
   uint64_t client_request_count_ = 0;
   Duration last_bulk_duration_{};
+  MonotonicTime clock_wait_end_time_ = MonotonicTime::min();
 
   const CommandSpec* import_apply_command_ = find_command("import|apply");
   const CommandSpec* import_begin_command_ = find_command("import|begin");
@@ -72,6 +74,7 @@ class RequestRunner {
   std::vector<SharedValue> shared_values_;  // Of the running request.
   RequestList window_requests_;
   std::vector<size_t> request_sizes_;  // Parallel to window_requests_. Zero for a protocol error.
+  size_t window_bytes_ = 0;
   std::vector<Turn> turns_;
 };
 

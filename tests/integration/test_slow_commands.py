@@ -5,6 +5,8 @@ import time
 
 import pytest
 
+from checker.resp import encode_command
+
 pytestmark = pytest.mark.sanitize
 
 MEMBER_COUNT = 20_000
@@ -133,6 +135,7 @@ def test_requests_are_rolled_back_at_the_execution_timeout(shard):
             ["PFMERGE", "changed", *["sketch"] * 100_000],
             ["PFCOUNT", *["sketch"] * 100_000],
             ["PFADD", "changed", *list(range(1500)) * 100],
+            ["CONFIG", "GET", *["*a*b*c"] * 100_000],
             ["KEYS", pattern],
             ["SCAN", 0, "MATCH", pattern, "COUNT", 1000],
             ["SSCAN", "names", 0, "MATCH", pattern, "COUNT", 1000],
@@ -148,3 +151,17 @@ def test_requests_are_rolled_back_at_the_execution_timeout(shard):
     client.execute("CONFIG", "SET", "execution-timeout-ms", 600_000)
     assert client.execute("EXISTS", "changed") == 0
     assert client.execute("KEYS", pattern) == [long_names[7]]
+
+
+def test_concurrent_requests_that_are_slow_to_parse_are_all_answered(primary):
+    request = encode_command(["EXISTS", *range(200_000)])
+    clients = [primary.connect(timeout=120) for _ in range(40)]
+    for client in clients:
+        client.socket.sendall(request[:-1])
+    primary.pause()
+    for client in clients:
+        client.socket.sendall(request[-1:])
+    primary.resume()
+
+    assert [client.read_reply() for client in clients] == [0] * len(clients)
+    assert primary.execute("SET", "seat", "sold") == "OK"

@@ -67,6 +67,18 @@ TEST_F(FairnessTest, PingOvertakesRequestsForTheSlotMap) {
   EXPECT_TRUE(wait_for_other_clients());
 }
 
+// Each local request takes longer than the shard clock may go without a sample.
+TEST_F(FairnessTest, WriteRunsBetweenLocalRequestsThatInterruptTheShardClock) {
+  primary.set_request_duration(30ms);
+  start_clients(1, "SCRIPT LOAD " + std::string(2000, 'x'), 100);
+  world.run_for(1s);
+
+  EXPECT_EQ(client.run_command({"SET", key, "sold"}), "OK");
+
+  EXPECT_EQ(finished_count, 0);
+  EXPECT_TRUE(wait_for_other_clients());
+}
+
 // After each script, all requests wait until a replica confirms the shard time.
 TEST_F(FairnessTest, PipelineCatchesUpBetweenRequestsThatInterruptTheShardClock) {
   ASSERT_EQ(client.run_command({"CONFIG", "SET", "script-timeout-ms", "1000"}), "OK");

@@ -65,6 +65,31 @@ TEST_F(HealthMonitorTest, ReportsFailingCheckpointsUntilOneSucceeds) {
   expect_no_problems();
 }
 
+TEST_F(HealthMonitorTest, PrimaryThatMakesAllWritesWaitIsNotReady) {
+  const NodeControl& control = primary.get_services().control;
+  BlockingClient backup_client = cluster.connect_to(primary);
+  const std::string stream_id = backup_client.run_command({"BACKUP", "BEGIN", "FOLLOW"});
+  do {
+    backup_client.send_command({"BACKUP", "READ"});
+  } while (backup_client.receive_reply().elements.at(1).is_null());
+  const auto pause_writes = [&](int half_second_count) {
+    for (; half_second_count > 0; --half_second_count) {
+      ASSERT_EQ(backup_client.run_command({"BACKUP", "PAUSE", stream_id, "1000"}), "OK");
+      world.run_for(500ms);
+    }
+  };
+
+  pause_writes(4);
+  client.send_command({"SET", key, "value"});
+  EXPECT_EQ(control.describe_unavailability(), "");
+  pause_writes(3);
+  ASSERT_FALSE(client.has_reply());
+  EXPECT_THAT(control.describe_unavailability(), StartsWith("writes have waited for 3 s"));
+
+  EXPECT_EQ(client.receive_text(), "OK");
+  EXPECT_EQ(control.describe_unavailability(), "");
+}
+
 TEST_F(HealthMonitorTest, ReportsOnlyTheWrongClock) {
   for (Machine* machine : {&primary, &replica}) {
     machine->set_wall_clock_error(-1h);
