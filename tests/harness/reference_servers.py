@@ -36,10 +36,16 @@ class ReferenceServer:
         if name != "redis6":
             defaults += ["--enable-debug-command", "yes"]
         # The first of `flags` may be a configuration file.
-        command = [program, *flags, "--bind", HOST, "--port", port, *defaults]
-        self._process = subprocess.Popen(
-            list(map(str, command)), cwd=directory, stdout=subprocess.DEVNULL
-        )
+        self._command = list(map(str, [program, *flags, "--bind", HOST, "--port", port, *defaults]))
+        self._process = self._start_process()
+
+    def _start_process(self) -> subprocess.Popen[bytes]:
+        return subprocess.Popen(self._command, cwd=self.directory, stdout=subprocess.DEVNULL)
+
+    def restart(self) -> None:
+        self.kill()
+        self._process = self._start_process()
+        wait_until(lambda: self.execute("DBSIZE") >= 0, "the server has loaded its data")
 
     def connect(self) -> Client:
         return Client(self.address, password=self.password)

@@ -33,6 +33,10 @@ def test_keys_of_an_unrecognized_earlier_run_fail_the_import(cluster, start_refe
         "restart": ["--restart"],
     }
     flags = ["--follow", *slot_flags, *changed_flags.get(change, [])]
+    if change in ("evicted_jobs", "removed_shard"):  # The slots still have their origin.
+        error = run_failing_import(cluster, source.url, *flags)
+        assert "slots 16382-16383, which an earlier run has published, may be stale" in error
+        flags.append("--restart")
 
     assert "(16382-16383) may hold stale keys" in run_failing_import(cluster, source.url, *flags)
 

@@ -455,7 +455,8 @@ class CommandLine {
     command.add_flag("--skip-unsupported", import_.skips_unsupported,
                      "List and omit data that slotkv cannot store, instead of stopping");
     command.add_flag("--allow-incomplete", import_.allows_incomplete_files,
-                     "Accept files that may lack writes, such as a truncated append-only file");
+                     "Accept a source that may lack writes, such as a truncated append-only file "
+                     "or an unreachable replica");
     command.add_flag("--dry-run", import_.is_dry_run,
                      "Only report the size, the fit on each shard and all unsupported data");
     command.add_flag("--restart", import_.repeats_finished_slots,

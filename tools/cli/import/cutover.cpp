@@ -4,26 +4,72 @@
 #include "util/slot_filter.h"
 
 namespace slotkv::cli {
+namespace {
+
+// The source resumes this long after a cut-over has failed before its first commit. A run that
+// stalls for longer finds the source's writes, and fails.
+constexpr Milliseconds kShortPause = 5s;
+constexpr Duration kPauseRenewalInterval = 200ms;
+constexpr Duration kDiscoveryInterval = 1s;
+
+Milliseconds get_short_pause(const ImportOptions& options) {
+  return std::min<Milliseconds>(kShortPause, options.pause_seconds * 1s);
+}
+
+}  // namespace
+
+Status Cutover::verify_source() {
+  SLOTKV_RETURN_IF_ERROR(verify_finished_slots());
+  return members_.verify_topology();
+}
+
+void Cutover::observe_source() {
+  if (read_monotonic_clock() >= next_discovery_time_) {
+    members_.discover_replicas();
+    next_discovery_time_ = read_monotonic_clock() + kDiscoveryInterval;
+  }
+}
 
 Status Cutover::pause_and_drain() {
+  // This keeps most failures, and the timeouts of unreachable nodes, out of the pause.
+  SLOTKV_RETURN_IF_ERROR(members_.verify_topology());
   // Draining first keeps a replication backlog out of the pause.
   SLOTKV_RETURN_IF_ERROR(run_on_readers([](ShardReader& reader) -> Status {
     SLOTKV_RETURN_IF_ERROR(reader.drain_stream());
     return {};
   }));
   pause_time_ = read_monotonic_clock();
-  SLOTKV_RETURN_IF_ERROR(run_on_readers(&ShardReader::pause_writes));
+  SLOTKV_RETURN_IF_ERROR(begin_short_pause());
   SLOTKV_RETURN_IF_ERROR(run_on_readers(&ShardReader::spool_final_state));
   // confirm_pause detects any write that follows this verification.
   SLOTKV_RETURN_IF_ERROR(verify_finished_slots());
-  // The fence precedes every commit, so it also holds if this process is killed.
-  if (!options_.skips_fence) {
-    SLOTKV_RETURN_IF_ERROR(run_on_readers(&ShardReader::fence_primary));
-    is_fenced_ = true;
-  }
   print_line("Cut-over: the source is paused and its replication stream is drained");
   is_spool_complete_ = true;
   return {};
+}
+
+Status Cutover::begin_short_pause() {
+  const Milliseconds duration = get_short_pause(options_);
+  SLOTKV_RETURN_IF_ERROR(
+      run_on_readers([&](ShardReader& reader) { return reader.pause_writes(duration); }));
+  for (ShardReader& reader : readers_) {
+    pause_renewals_.start_task([this, &reader, duration] {
+      MonotonicTime renewal_time = read_monotonic_clock() + kPauseRenewalInterval;
+      for (; should_renew_pause_; std::this_thread::sleep_for(5ms)) {
+        if (read_monotonic_clock() >= renewal_time) {
+          std::ignore = reader.pause_writes(duration);  // confirm_pause detects a gap.
+          renewal_time = read_monotonic_clock() + kPauseRenewalInterval;
+        }
+      }
+      return Status{};
+    });
+  }
+  return {};
+}
+
+void Cutover::stop_pause_renewals() {
+  should_renew_pause_ = false;
+  std::ignore = pause_renewals_.join_tasks();
 }
 
 Status Cutover::verify_finished_slots() {
@@ -61,35 +107,59 @@ ReplicationOffsets Cutover::get_drained_offsets(const SlotSet& slots) const {
 }
 
 Status Cutover::authorize_commit(const SlotSet& slots) {
-  SLOTKV_RETURN_IF_ERROR(run_on_readers(&ShardReader::confirm_pause, slots));
-  has_authorized_commit_ = true;
-  return {};
+  std::call_once(first_commit_flag_, [this] { first_commit_status_ = prepare_first_commit(); });
+  SLOTKV_RETURN_IF_ERROR(first_commit_status_);
+  return confirm_pause(slots);
 }
 
+Status Cutover::prepare_first_commit() {
+  SLOTKV_RETURN_IF_ERROR(members_.verify_topology());
+  SLOTKV_RETURN_IF_ERROR(run_on_readers(&ShardReader::confirm_final_state));
+  has_authorized_commit_ = true;
+  should_renew_pause_ = false;
+  return refuse_writes();
+}
+
+// A primary that cannot be paused must not leave the other nodes unfenced.
+Status Cutover::refuse_writes() {
+  Status pause_status = run_on_readers(
+      [this](ShardReader& reader) { return reader.pause_writes(options_.pause_seconds * 1s); });
+  if (has_authorized_commit_ && !options_.skips_fence) {
+    is_fenced_ = false;
+    SLOTKV_RETURN_IF_ERROR(members_.fence_members());
+    is_fenced_ = true;
+  }
+  return pause_status;
+}
+
+Status Cutover::confirm_pause(const SlotSet& slots) {
+  const auto confirm_shard = [this](ShardReader& reader) -> Status {
+    SLOTKV_RETURN_IF_ERROR(reader.pause_writes(options_.pause_seconds * 1s));
+    return reader.confirm_final_state();
+  };
+  return run_on_readers(confirm_shard, slots);
+}
+
+// The second fence covers the nodes that have joined or restarted since the first.
 Status Cutover::finish_cutover() {
-  SLOTKV_RETURN_IF_ERROR(run_on_readers(&ShardReader::confirm_pause));
+  SLOTKV_RETURN_IF_ERROR(authorize_commit({}));
+  stop_pause_renewals();
+  SLOTKV_RETURN_IF_ERROR(members_.verify_topology());
+  SLOTKV_RETURN_IF_ERROR(refuse_writes());
+  SLOTKV_RETURN_IF_ERROR(run_on_readers(&ShardReader::confirm_final_state));
   print_line("Cut-over: finished {} ms after the pause began",
              (read_monotonic_clock() - *pause_time_) / 1ms);
-  complete_fence();
+  print_fence_state();
   return {};
 }
 
-// An unreachable replica must neither delay nor prevent the commits.
-void Cutover::complete_fence() {
+void Cutover::print_fence_state() const {
   if (!is_fenced_) {
     print_warning(
         "the source is not fenced. It accepts writes again in {} s, and they are not copied",
         options_.pause_seconds);
     return;
   }
-  std::ignore = run_on_readers([](ShardReader& reader) {
-    if (const Status status = reader.fence_replicas(); !status) {
-      print_warning(
-          "cannot fence every replica of {}. Stop them, since a promoted one accepts writes: {}",
-          format_endpoint(reader.get_shard().endpoint), status.get_error().message);
-    }
-    return Status{};
-  });
   const std::string& url = options_.sources.front();
   print_line(
       "The source is fenced: move its clients. To undo that, run: slotkv unfence --from {}://{}",
@@ -100,24 +170,21 @@ void Cutover::abandon_cutover(bool has_finished_slots) {
   if (!pause_time_) {
     return;
   }
-  const bool keeps_pause = has_authorized_commit_ || has_finished_slots;
-  const auto refuse_writes = [this](ShardReader& reader) -> Status {
-    SLOTKV_RETURN_IF_ERROR(reader.pause_writes());
-    return is_fenced_ ? reader.fence_primary() : Status{};
-  };
-  if (const Status status =
-          keeps_pause ? run_on_readers(refuse_writes) : run_on_readers(&ShardReader::resume_writes);
-      !status) {
-    print_warning("cannot {} the source's pause: {}", keeps_pause ? "extend" : "end",
-                  status.get_error().message);
+  stop_pause_renewals();
+  if (!has_authorized_commit_ && !has_finished_slots) {
+    const Milliseconds duration = get_short_pause(options_);
+    print_line("Cut-over: abandoned. This run's pause of the source ends in {} s", duration / 1s);
+    std::this_thread::sleep_for(duration);
+    return;
   }
-  if (keeps_pause) {
-    print_warning(
-        "the source stays paused, because slots may have been published. Run the import again. "
-        "If the source has accepted a write since, empty the target's "
-        "imported slots and add --restart");
-    complete_fence();
+  if (const Status status = refuse_writes(); !status) {
+    print_warning("cannot extend the source's pause or fence: {}", status.get_error().message);
   }
+  print_warning(
+      "the source stays paused, because slots may have been published. Run the import again. "
+      "If the source has accepted a write since, empty the target's "
+      "imported slots and add --restart");
+  print_fence_state();
 }
 
 Status Cutover::run_on_readers(const std::function<Status(ShardReader&)>& action,

@@ -40,7 +40,7 @@ class ConflictReport {
 struct ImportContext {
   // Fails with `subject` and `description`, or prints them if the operator has asked to skip.
   Status report_unsupported(std::string_view subject, std::string_view description);
-  // Fails with `message`, which says why a file may lack writes, or warns if that is allowed.
+  // Fails with `message`, which says why the copy may lack writes, or warns if that is allowed.
   Status report_incomplete(std::string_view message) const;
   // Splits `selected_slots` into the smallest sets that a job can publish: slots and moving groups.
   std::vector<SlotSet> list_job_units(const SlotSet& selected_slots) const;

@@ -25,6 +25,9 @@ bool is_routing_error(const client::Reply& reply) {
 }
 
 JobRecovery choose_recovery(std::string_view error) {
+  if (contains_text(error, "another run has finished")) {
+    return JobRecovery::kNone;
+  }
   if (contains_text(error, "was aborted")) {
     return contains_text(error, "budget") ? JobRecovery::kSplit : JobRecovery::kRepeat;
   }
@@ -87,9 +90,14 @@ Status JobSender::stage_commands() {
   return context_.tasks.check_cancellation();
 }
 
-Status JobSender::commit_job() {
-  SLOTKV_RETURN_IF_ERROR(
-      run_control_command({"IMPORT", "COMMIT", id_, std::to_string(command_count_)}));
+Status JobSender::commit_job(const ReplicationOffsets& drained_offsets) {
+  client::Command command{"IMPORT", "COMMIT", id_, std::to_string(command_count_)};
+  if (const RunIdentity& identity = target_.get_identity(); identity.stores_origins) {
+    command.insert(command.end(),
+                   {"ORIGIN", identity.origin_name, std::to_string(identity.origin_sequence),
+                    identity.make_origin_value(drained_offsets)});
+  }
+  SLOTKV_RETURN_IF_ERROR(run_control_command(command));
   ++context_.counters.published_job_count;
   context_.counters.published_slot_count += plan_.slots.count_slots();
   SLOTKV_ASSIGN_OR_RETURN(const auto summary, run_control_command({"IMPORT", "STATUS", id_}));

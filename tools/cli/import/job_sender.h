@@ -27,7 +27,7 @@ class JobSender {
   // Stages the commands spooled since the last call, and waits for their acknowledgements. Sends
   // PING now and then if there are none.
   Status stage_commands();
-  Status commit_job();
+  Status commit_job(const ReplicationOffsets& drained_offsets);
 
   // After a failure.
   JobRecovery get_recovery() const { return recovery_; }

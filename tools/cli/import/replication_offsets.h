@@ -9,10 +9,9 @@ namespace slotkv::cli {
 // Offsets in the streams of source shards, by replication ID.
 using ReplicationOffsets = std::map<std::string, int64_t>;
 
-// What one earlier run has published on one target shard.
+// What earlier runs have published.
 struct FinishedSlots {
   SlotSet slots;
-  uint64_t key_count = 0;
   ReplicationOffsets drained_offsets;  // Empty without --follow.
 };
 

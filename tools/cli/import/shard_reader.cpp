@@ -2,7 +2,6 @@
 
 #include "cli/console.h"
 #include "cli/import/source_commands.h"
-#include "cli/import/source_fence.h"
 #include "cli/retry.h"
 
 namespace slotkv::cli {
@@ -104,7 +103,7 @@ Status ShardReader::check_topology() {
   if (std::ranges::find(topology.shards, shard_) == topology.shards.end()) {
     return Error{"the source has failed over or moved slots during the import"};
   }
-  return {};
+  return topology.check_owners(source_shards_);
 }
 
 Status ShardReader::check_follow_support() {
@@ -184,25 +183,9 @@ Result<uint64_t> ShardReader::drain_stream() {
   return stream_.get_write_count();
 }
 
-Status ShardReader::pause_writes() {
+Status ShardReader::pause_writes(std::chrono::milliseconds duration) {
   const std::scoped_lock lock(node_mutex_);
-  return node_.pause_writes(context_.options.pause_seconds * 1s);
-}
-
-Status ShardReader::fence_primary() {
-  const std::scoped_lock lock(node_mutex_);
-  has_added_fence_ = !is_node_fenced(node_);
-  return fence_node(node_);
-}
-
-Status ShardReader::fence_replicas() {
-  const std::scoped_lock lock(node_mutex_);
-  return visit_replicas(node_, fence_node);
-}
-
-Status ShardReader::resume_writes() {
-  const std::scoped_lock lock(node_mutex_);
-  return has_added_fence_ ? unfence_node(node_) : node_.resume_writes();
+  return node_.pause_writes(duration);
 }
 
 Status ShardReader::spool_final_state() {
@@ -215,8 +198,7 @@ Status ShardReader::spool_final_state() {
 }
 
 // A paused source still replicates PING, so its offset cannot show that nothing was written.
-Status ShardReader::confirm_pause() {
-  SLOTKV_RETURN_IF_ERROR(pause_writes());
+Status ShardReader::confirm_final_state() {
   SLOTKV_ASSIGN_OR_RETURN(const uint64_t write_count, drain_stream());
   if (write_count != final_write_count_) {
     return Error{"the source accepted writes during the cut-over: its pause was ended or expired"};

@@ -8,8 +8,12 @@ namespace slotkv::cli {
 // Copies one shard of a running source into the spool, and controls its pause.
 class ShardReader {
  public:
-  ShardReader(ImportContext& context, SourceShard shard, const client::ConnectionOptions& options)
+  // `source_shards` are all those that the import reads.
+  ShardReader(ImportContext& context, SourceShard shard,
+              const std::vector<SourceShard>& source_shards,
+              const client::ConnectionOptions& options)
       : context_(context),
+        source_shards_(source_shards),
         shard_(std::move(shard)),
         connection_options_(options),
         link_(context, shard_.endpoint, options),
@@ -32,15 +36,11 @@ class ShardReader {
   // Waits until everything that the source has executed so far is handled. Returns the write count.
   Result<uint64_t> drain_stream();
   // Starts or extends the pause.
-  Status pause_writes();
-  Status fence_primary();
-  Status fence_replicas();
-  // Ends the pause, and removes the fence unless it preceded fence_primary.
-  Status resume_writes();
+  Status pause_writes(std::chrono::milliseconds duration);
   // Completes the spool with the final state of the paused source.
   Status spool_final_state();
-  // Extends the pause, and fails if a selected slot was written after spool_final_state.
-  Status confirm_pause();
+  // Fails if a selected slot was written after spool_final_state, or has another owner.
+  Status confirm_final_state();
   // The replication ID and offset that spool_final_state has reached.
   ReplicationOffsets::value_type get_final_offset() const {
     return {link_.get_replication_id(), final_offset_};
@@ -58,6 +58,7 @@ class ShardReader {
   Result<client::Reply> run_command(const client::Command& command);
 
   ImportContext& context_;
+  const std::vector<SourceShard>& source_shards_;
   SourceShard shard_;
   client::ConnectionOptions connection_options_;
   ReplicationLink link_;
@@ -66,7 +67,6 @@ class ShardReader {
   std::mutex node_mutex_;
   SourceNode node_;
   bool is_scanning_ = false;
-  bool has_added_fence_ = false;
   uint64_t final_write_count_ = 0;
   int64_t final_offset_ = 0;
 };

@@ -24,7 +24,7 @@ Status SlotLoader::load_slots() {
           return {};
         },
         [this] { return context_.tasks.check_cancellation(); }));
-    JobSender job(context_, target_, plan, target_.make_job_id());
+    JobSender job(context_, target_, plan, target_.get_identity().make_job_id());
     if (const Status status = run_job(job, plan)) {
       pending_slots_.erase_set(plan.slots);
       failure_time_.reset();
@@ -88,10 +88,12 @@ Status SlotLoader::run_job(JobSender& job, const JobPlan& plan) {
     SLOTKV_RETURN_IF_ERROR(record_drained_offsets(plan));
   }
   SLOTKV_RETURN_IF_ERROR(job.stage_commands());
-  if (cutover_ != nullptr) {
-    SLOTKV_RETURN_IF_ERROR(cutover_->authorize_commit(plan.slots));
+  if (cutover_ == nullptr) {
+    return job.commit_job(/*drained_offsets=*/{});
   }
-  return job.commit_job();
+  SLOTKV_RETURN_IF_ERROR(cutover_->authorize_commit(plan.slots));
+  // Equal offsets for all jobs let a shard store them as one origin.
+  return job.commit_job(cutover_->get_drained_offsets(context_.slots));
 }
 
 Status SlotLoader::follow_until_cutover(JobSender& job) {
@@ -106,11 +108,12 @@ Status SlotLoader::follow_until_cutover(JobSender& job) {
 }
 
 Status SlotLoader::record_drained_offsets(const JobPlan& plan) {
-  if (recorded_shard_id_ == plan.shard_id) {
+  if (target_.get_identity().stores_origins || recorded_shard_id_ == plan.shard_id) {
     return {};
   }
   for (const auto& [replication_id, offset] : cutover_->get_drained_offsets(pending_slots_)) {
-    JobSender job(context_, target_, plan, target_.make_offset_job_id(replication_id, offset));
+    JobSender job(context_, target_, plan,
+                  target_.get_identity().make_offset_job_id(replication_id, offset));
     SLOTKV_RETURN_IF_ERROR(job.begin_job());
     job.abort_job();
   }

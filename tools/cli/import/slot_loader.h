@@ -33,7 +33,8 @@ class SlotLoader {
   Status run_job(JobSender& job, const JobPlan& plan);
   Status follow_until_cutover(JobSender& job);
   // Stores the drained offsets of the pending slots in the job history of the shard of `plan`,
-  // once. They precede the commits there, so the history evicts them first.
+  // once, unless the origins store them. They precede the commits there, so the history evicts them
+  // first.
   Status record_drained_offsets(const JobPlan& plan);
   // Fails unless another job can succeed where `plan` has failed with `error`.
   Status prepare_recovery(const JobPlan& plan, JobRecovery recovery, const Error& error);

@@ -91,7 +91,25 @@ Result<SourceFile> SourceFile::open_file(const std::filesystem::path& path) {
       return make_system_error("read " + path.string());
     }
   }
+  SLOTKV_RETURN_IF_ERROR(file.identify_content());
   return file;
+}
+
+// A snapshot ends with the opcode 0xFF and a checksum, which is zero if the source computes none.
+Status SourceFile::identify_content() {
+  content_identity_ = identity_;
+  std::string trailer(1 + sizeof(uint64_t), '\0');
+  if (!starts_with_snapshot() || get_size() < trailer.size()) {
+    return {};
+  }
+  const auto offset = static_cast<off_t>(get_size() - trailer.size());
+  if (::pread(file_.get(), trailer.data(), trailer.size(), offset) < 0) {
+    return make_system_error("read " + path_.string());
+  }
+  if (trailer.front() == '\xff' && trailer.find_first_not_of('\0', 1) != std::string::npos) {
+    content_identity_ = format_text("{} {} {};", get_size(), first_bytes_, trailer);
+  }
+  return {};
 }
 
 Status SourceFile::add_path(Status status) const {

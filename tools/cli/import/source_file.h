@@ -17,6 +17,8 @@ class SourceFile {
   uint64_t get_size() const { return size_.value_or(0); }
   // Changes if the file is replaced or modified.
   const std::string& get_identity() const { return identity_; }
+  // Also equal for the copies of a snapshot that ends with a checksum.
+  const std::string& get_content_identity() const { return content_identity_; }
   // Prefixes an error with the path.
   Status add_path(Status status) const;
 
@@ -35,6 +37,7 @@ class SourceFile {
   void limit_size(uint64_t size) { size_ = size; }
 
  private:
+  Status identify_content();
   // Returns nothing at the end. The block is valid until `buffer` changes.
   Result<std::string_view> read_block(ImportContext& context, ByteBuffer& buffer);
 
@@ -42,6 +45,7 @@ class SourceFile {
   FileDescriptor file_;
   std::optional<uint64_t> size_;  // A pipe has none, and can be read only once.
   std::string identity_;
+  std::string content_identity_;
   std::string first_bytes_;
   uint64_t offset_ = 0;
 };

@@ -2,10 +2,32 @@
 
 #include <sstream>
 
+#include "cli/import/source_commands.h"
 #include "cli/import/source_url.h"
 #include "client/slot_map.h"
 
 namespace slotkv::cli {
+
+Status SourceTopology::check_no_migration() const {
+  if (!nodes.empty() && !nodes.front().migrating_slot.empty()) {
+    return make_error("the source is moving slot {}. Finish its resharding first",
+                      sanitize_text(nodes.front().migrating_slot));
+  }
+  return {};
+}
+
+Status SourceTopology::check_owners(const std::vector<SourceShard>& expected_shards) const {
+  for (const SourceShard& expected : expected_shards) {
+    for (const SourceShard& shard : shards) {
+      if (shard.primary_id != expected.primary_id && shard.slots.overlaps(expected.slots)) {
+        return make_error(
+            "the source has failed over or moved slots during the import: {} owns slots of {}",
+            sanitize_text(format_endpoint(shard.endpoint)), format_endpoint(expected.endpoint));
+      }
+    }
+  }
+  return {};
+}
 
 Result<SourceNode> SourceNode::parse_url(std::string_view url,
                                          client::CredentialOptions credential_options) {
@@ -48,31 +70,94 @@ Result<client::Reply> SourceNode::run_checked_command(const client::Command& com
 }
 
 Result<SourceTopology> SourceNode::fetch_topology() {
-  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_checked_command({"INFO"}));
-  const std::string run_id(client::find_info_field(info.text, "run_id").value_or(""));
+  SLOTKV_ASSIGN_OR_RETURN(SourceTopology topology, fetch_unchecked_topology());
+  const std::string run_id(client::find_info_field(topology.info, "run_id").value_or(""));
   run_id_ = run_id_.value_or(run_id);
   if (run_id_ != run_id) {
     return Error{"the source has restarted during the import"};
   }
+  SLOTKV_RETURN_IF_ERROR(topology.check_no_migration());
+  return topology;
+}
+
+Result<SourceTopology> SourceNode::fetch_unchecked_topology() {
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_checked_command({"INFO"}));
+  const std::string address = format_endpoint(endpoint_);
+  SourceTopology topology{.info = info.text, .identity = {.hints = {"address " + address}}};
+  SourceIdentity& identity = topology.identity;
   if (client::find_info_field(info.text, "cluster_enabled") != "1") {
-    return SourceTopology{{{endpoint_, {{kAllSlots}}}},
-                          run_id.empty() ? format_endpoint(endpoint_) : run_id};
+    topology.shards = {{endpoint_, {{kAllSlots}}}};
+    identity.job_name = client::find_info_field(info.text, "run_id").value_or(address);
+    identity.names = {identity.job_name};
+    // Servers that have since diverged can share a replication ID.
+    for (const char* name : {"master_replid", "master_replid2"}) {
+      const std::string_view id = client::find_info_field(info.text, name).value_or("");
+      if (id.find_first_not_of('0') != std::string_view::npos) {
+        identity.hints.emplace_back(id);
+      }
+    }
+    return topology;
   }
-  SLOTKV_ASSIGN_OR_RETURN(const client::Reply nodes, run_checked_command({"CLUSTER", "NODES"}));
-  if (const size_t offset = nodes.text.find(" ["); offset != std::string::npos) {
-    const size_t slot_size = nodes.text.find('-', offset) - offset - 2;
-    return make_error("the source is moving slot {}. Finish its resharding first",
-                      sanitize_text(nodes.text.substr(offset + 2, slot_size)));
-  }
+  SLOTKV_ASSIGN_OR_RETURN(topology.nodes, fetch_cluster_nodes());
+  std::ranges::transform(topology.nodes, std::back_inserter(identity.names),
+                         &SourceClusterNode::id);
   SLOTKV_ASSIGN_OR_RETURN(const client::SlotMap map, client::fetch_slot_map(*connection_));
-  SourceTopology topology;
   for (const client::MappedShard& shard : map.get_shards()) {
-    topology.shards.push_back({shard.primary.endpoint, shard.slots});
+    topology.shards.push_back({shard.primary.endpoint, shard.slots, shard.primary.id});
     for (const client::MappedNode& node : shard.list_members()) {
-      topology.identity = std::max(topology.identity, node.id);
+      identity.job_name = std::max(identity.job_name, node.id);
     }
   }
   return topology;
+}
+
+// A line is: ID HOST:PORT@BUS_PORT FLAGS PRIMARY_ID ... SLOTS [SLOT->-ID] [SLOT-<-ID]
+Result<std::vector<SourceClusterNode>> SourceNode::fetch_cluster_nodes() {
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply, run_checked_command({"CLUSTER", "NODES"}));
+  std::vector<SourceClusterNode> nodes;
+  bool has_own_line = false;
+  std::istringstream lines(reply.text);
+  for (std::string id, address, flags, primary_id, rest;
+       std::getline(lines >> id >> address >> flags >> primary_id, rest);) {
+    // A node whose address is unknown keeps an endpoint that accepts no connection.
+    const Result<Endpoint> endpoint = parse_endpoint(address.substr(0, address.find('@')));
+    SourceClusterNode node{id, endpoint ? *endpoint : Endpoint{id},
+                           primary_id == "-" ? "" : primary_id};
+    if (const size_t offset = rest.find('['); offset != std::string::npos) {
+      node.migrating_slot = rest.substr(offset + 1, rest.find('-', offset) - offset - 1);
+    }
+    if (flags.starts_with("myself")) {
+      has_own_line = true;
+      node.endpoint = endpoint_;
+      nodes.insert(nodes.begin(), std::move(node));
+    } else if (flags.find("handshake") == std::string::npos) {
+      nodes.push_back(std::move(node));
+    }
+  }
+  if (!has_own_line) {
+    return Error{"the reply to CLUSTER NODES does not list the node itself"};
+  }
+  return nodes;
+}
+
+// Redis has such migrations from version 8.4, and Valkey from 9.0.
+Result<bool> SourceNode::detect_atomic_migration() {
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply state, run_checked_command({"CLUSTER", "INFO"}));
+  if (const auto task_count =
+          client::find_info_field(state.text, "cluster_slot_migration_active_tasks")) {
+    return task_count != "0";
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_checked_command({"INFO", "server"}));
+  const std::string_view version =
+      client::find_info_field(info.text, "valkey_version").value_or("");
+  if (parse_int64(version.substr(0, version.find('.'))).value_or(0) < 9) {
+    return false;
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply jobs,
+                          run_checked_command({"CLUSTER", "GETSLOTMIGRATIONS"}));
+  return std::ranges::any_of(jobs.elements, [](const client::Reply& job) {
+    return !is_one_of(job.get_field("state").text, {"success", "failed", "cancelled"});
+  });
 }
 
 Result<SourceVersion> SourceNode::fetch_version() {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "cli/import/source_identity.h"
 #include "client/connection.h"
 #include "util/slot_set.h"
 
@@ -10,13 +11,29 @@ namespace slotkv::cli {
 struct SourceShard {
   Endpoint endpoint;  // Of its primary.
   SlotSet slots;
+  std::string primary_id;  // Empty for a standalone server.
 
   friend bool operator==(const SourceShard&, const SourceShard&) = default;
 };
 
+// A line of CLUSTER NODES.
+struct SourceClusterNode {
+  std::string id;
+  Endpoint endpoint;
+  std::string primary_id;      // Empty for a primary.
+  std::string migrating_slot;  // One that it moves key by key, if it is the node that was asked.
+};
+
+// What one node of the source reports.
 struct SourceTopology {
-  std::vector<SourceShard> shards;  // A standalone server is one shard with every slot.
-  std::string identity;             // Distinguishes sources that have used the same address.
+  Status check_no_migration() const;
+  // Fails if a slot of `expected_shards` has another primary.
+  Status check_owners(const std::vector<SourceShard>& expected_shards) const;
+
+  std::vector<SourceShard> shards;       // A standalone server is one shard with every slot.
+  std::vector<SourceClusterNode> nodes;  // The node itself comes first. Empty unless in a cluster.
+  std::string info;                      // The reply to INFO.
+  SourceIdentity identity;
 };
 
 using SourceVersion = std::pair<int, int>;  // Major and minor. Valkey reports 7.2.
@@ -43,6 +60,11 @@ class SourceNode {
   // Fails if this node has a slot in the migrating or importing state, or has restarted since the
   // last call, which may have emptied it.
   Result<SourceTopology> fetch_topology();
+  Result<SourceTopology> fetch_unchecked_topology();
+  // The node itself comes first. Omits the nodes that are in their handshake.
+  Result<std::vector<SourceClusterNode>> fetch_cluster_nodes();
+  // Whether this cluster node sends or receives slots in a way that CLUSTER NODES does not show.
+  Result<bool> detect_atomic_migration();
   Result<SourceVersion> fetch_version();
 
   // Starts or extends a pause. A server never shortens one.

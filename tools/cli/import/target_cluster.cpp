@@ -1,189 +1,116 @@
 #include "cli/import/target_cluster.h"
 
-#include <xxhash.h>
-
-#include <random>
-#include <sstream>
-
-#include "cli/rebalance/slot_usage.h"
 #include "cli/retry.h"
-#include "transfer/job_table.h"
-#include "util/slot_filter.h"
 
 namespace slotkv::cli {
 namespace {
 
-constexpr std::string_view kJobIdPrefix = "import-";
-constexpr size_t kRandomIdLength = 16;
-
-std::string make_random_id() {
-  std::random_device random;
-  return format_text("{:08x}{:08x}", random(), random());
-}
-
-// Adds to `offsets` if `job_id` ends with "@<replication ID>@<offset>-<generation>".
-void parse_drained_offset(const std::string& job_id, ReplicationOffsets& offsets) {
-  std::istringstream fields(job_id);
-  std::string prefix;
-  std::string replication_id;
-  int64_t offset = 0;
-  if (std::getline(fields, prefix, '@') && std::getline(fields, replication_id, '@') &&
-      fields >> offset) {
-    offsets[replication_id] = offset;
+SlotSet find_slots_with_origin(const std::vector<StoredOrigin>& origins,
+                               const RunIdentity& identity) {
+  SlotSet slots;
+  for (const StoredOrigin& origin : origins) {
+    if (identity.match_origin(origin.value) == OriginMatch::kCertain) {
+      slots.insert_set(origin.slots);
+    }
   }
+  return slots;
 }
 
 }  // namespace
 
-TargetCluster::TargetCluster(ClusterClient& cluster, std::string_view import_identity,
-                             bool is_read_only)
-    : cluster_(cluster),
-      is_read_only_(is_read_only),
-      job_id_prefix_(format_text("{}{:016x}-", kJobIdPrefix,
-                                 XXH3_64bits(import_identity.data(), import_identity.size()))),
-      run_id_(make_random_id()) {}
-
-Result<std::vector<FinishedSlots>> TargetCluster::resolve_earlier_jobs(const SlotSet& slots,
-                                                                       bool starts_new_generation) {
+Result<EarlierRuns> TargetCluster::resolve_earlier_runs(const SlotSet& slots, bool is_restart) {
   const std::scoped_lock lock(mutex_);
-  std::vector<FinishedSlots> finished;
+  ImportHistory history;
   SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster_.get_timeout(), [&]() -> Status {
-    finished.clear();
-    SLOTKV_RETURN_IF_ERROR(cluster_.refresh_map());
-    for (const auto& [shard_id, shard] : cluster_.get_map().get_shards()) {
-      SLOTKV_RETURN_IF_ERROR(resolve_jobs_of_shard(shard_id, slots, finished));
-    }
-    if (std::ranges::any_of(finished, [](const auto& run) { return run.key_count > 0; })) {
-      SLOTKV_ASSIGN_OR_RETURN(const SlotSet populated_slots, fetch_populated_slots());
-      starts_new_generation |= std::ranges::none_of(
-          finished, [&](const auto& run) { return run.slots.overlaps(populated_slots); });
-    }
-    // A slot is reserved again if it has moved to a shard that was then recreated.
-    for (const auto& [shard_id, shard] : cluster_.get_map().get_shards()) {
-      SLOTKV_ASSIGN_OR_RETURN(const NodeState state, cluster_.fetch_primary_state(shard_id));
-      for (FinishedSlots& run : finished) {
-        run.slots.erase_set(state.reserved_slots);
-      }
-    }
-    return {};
+    SLOTKV_ASSIGN_OR_RETURN(history, fetch_import_history(cluster_, slots));
+    return is_read_only_ ? Status{} : end_running_jobs(history, slots);
   }));
-  if (starts_new_generation) {
-    ++generation_;
-    finished.clear();
+  complete_identity(history, is_restart);
+  const EarlierRuns runs =
+      is_restart ? EarlierRuns{} : find_earlier_runs(history, cluster_.get_map(), identity_, slots);
+  if (identity_.stores_origins) {
+    origin_slots_ = slots;
+    for (const FinishedSlots& finished : runs.finished) {
+      origin_slots_.erase_set(finished.slots);
+    }
+    origin_slots_.insert_set(find_slots_with_origin(history.origins, identity_));
   }
-  return finished;
+  return runs;
 }
 
-Status TargetCluster::resolve_jobs_of_shard(ShardId shard_id, const SlotSet& slots,
-                                            std::vector<FinishedSlots>& finished) {
-  SLOTKV_ASSIGN_OR_RETURN(const auto jobs, cluster_.run_on_primary(shard_id, {"IMPORT", "LIST"}));
-  std::map<std::string, FinishedSlots> runs;
-  for (const client::Reply& job : jobs.elements) {
-    const std::string& id = job.get_field("id").text;
-    const std::string& state = job.get_field("state").text;
-    if (!id.starts_with(job_id_prefix_)) {
+Status TargetCluster::end_running_jobs(const ImportHistory& history, const SlotSet& slots) {
+  for (const ListedJob& job : history.jobs) {
+    if (!identity_.is_same_import(job.parsed_id) || !job.slots.overlaps(slots)) {
       continue;
     }
-    const std::string run_id = id.substr(job_id_prefix_.size(), kRandomIdLength);
-    parse_drained_offset(id, runs[run_id].drained_offsets);
-    SLOTKV_ASSIGN_OR_RETURN(const SlotSet job_slots, parse_slot_set(job.get_field("slots").text));
-    if (!job_slots.overlaps(slots)) {
-      continue;
+    if (job.state == "committing" || job.has_source) {
+      return make_error("another run of this import has the {} job {}", job.state,
+                        sanitize_text(job.id));
     }
-    const int64_t generation = parse_int64(id.substr(id.rfind('-') + 1)).value_or(0);
-    if (generation > generation_) {
-      generation_ = generation;
-      finished.clear();
-      for (auto& [earlier_run_id, run] : runs) {
-        run.slots = {};
-        run.key_count = 0;
-      }
+    if (job.state == "open") {
+      SLOTKV_RETURN_IF_ERROR(cluster_.run_on_primary(job.shard_id, {"IMPORT", "ABORT", job.id}));
     }
-    if (is_read_only_ && state != "committed") {
-      continue;
-    }
-    if (state == "committing" || job.get_field("source_count").integer > 0) {
-      return make_error("another run of this import has the {} job {}", state, sanitize_text(id));
-    }
-    if (state == "open") {
-      SLOTKV_RETURN_IF_ERROR(cluster_.run_on_primary(shard_id, {"IMPORT", "ABORT", id}));
-    } else if (state == "committed" && generation == generation_) {
-      runs[run_id].slots.insert_set(job_slots);
-      runs[run_id].key_count += job.get_field("key_count").integer;
-    }
-  }
-  for (auto& [run_id, run] : runs) {
-    finished.push_back(std::move(run));
   }
   return {};
 }
 
-Result<SlotSet> TargetCluster::find_slots_with_imported_keys(const SlotSet& slots) {
+// A run that commits a slot after this call has at least this run's sequence, so the shard refuses
+// to publish that slot again.
+void TargetCluster::complete_identity(const ImportHistory& history, bool is_restart) {
+  identity_.stores_origins = history.can_store_origins;
+  for (const StoredOrigin& origin : history.origins) {
+    if (identity_.match_origin(origin.value) == OriginMatch::kCertain &&
+        origin.sequence >= identity_.origin_sequence) {
+      identity_.origin_name = origin.name;
+      identity_.origin_sequence = origin.sequence + 1;
+    }
+  }
+  for (const ListedJob& job : history.jobs) {
+    if (identity_.is_same_import(job.parsed_id)) {
+      identity_.generation =
+          std::max(identity_.generation, job.parsed_id.generation + (is_restart ? 1 : 0));
+    }
+  }
+}
+
+Result<SlotSet> TargetCluster::fetch_slots_with_imported_keys(const SlotSet& slots) {
   const std::scoped_lock lock(mutex_);
-  SlotSet found_slots;
+  ImportHistory history;
   SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster_.get_timeout(), [&]() -> Status {
-    SLOTKV_RETURN_IF_ERROR(cluster_.refresh_map());
-    SLOTKV_ASSIGN_OR_RETURN(const SlotSet imported_slots, fetch_imported_slots());
-    SLOTKV_ASSIGN_OR_RETURN(const SlotSet populated_slots, fetch_populated_slots());
-    found_slots = intersect_slots(slots, intersect_slots(imported_slots, populated_slots));
+    SLOTKV_ASSIGN_OR_RETURN(history, fetch_import_history(cluster_, slots));
     return {};
   }));
-  return found_slots;
+  return find_slots_with_imported_keys(history, cluster_.get_map(), identity_, slots);
 }
 
-// A slot that no shard reports is moving, and counts as populated.
-Result<SlotSet> TargetCluster::fetch_populated_slots() {
-  SlotSet populated_slots{{kAllSlots}};
-  for (const auto& [shard_id, shard] : cluster_.get_map().get_shards()) {
-    SLOTKV_ASSIGN_OR_RETURN(const NodeState state, cluster_.fetch_primary_state(shard_id));
-    SLOTKV_ASSIGN_OR_RETURN(
-        const NodeCounters counters,
-        parse_slot_counters(cluster_.run_on_primary(shard_id, make_slot_counters_command())));
-    SlotSet empty_slots = state.reserved_slots;
-    for (const auto& [slot, slot_counters] : counters) {
-      if (slot_counters.key_count == 0) {
-        empty_slots.insert_slot(slot);
-      }
+Status TargetCluster::verify_origins() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<StoredOrigin> origins;
+  SlotSet unread_slots = origin_slots_;
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster_.get_timeout(), [&]() -> Status {
+    SLOTKV_ASSIGN_OR_RETURN(const auto slots_by_owner, fetch_owners(unread_slots));
+    for (const auto& [shard_id, slots] : slots_by_owner) {
+      SLOTKV_RETURN_IF_ERROR(fetch_origins(cluster_, shard_id, unread_slots, origins));
     }
-    populated_slots.erase_set(empty_slots);
+    return check_all_slots_read(unread_slots);
+  }));
+  SlotSet lost_slots = origin_slots_;
+  lost_slots.erase_set(find_slots_with_origin(origins, identity_));
+  if (!lost_slots.is_empty()) {
+    return make_error(
+        "slots {} no longer have the origin of this import, as after FLUSHALL or the loss of their "
+        "shard. Run the import again",
+        sanitize_text(format_slot_set(lost_slots)));
   }
-  return populated_slots;
-}
-
-// Returns all slots if a job may have been evicted, or was lost with a removed shard.
-Result<SlotSet> TargetCluster::fetch_imported_slots() {
-  bool is_history_complete = cluster_.get_map().get_removed_shard_ids().empty();
-  SlotSet imported_slots;
-  for (const auto& [shard_id, shard] : cluster_.get_map().get_shards()) {
-    SLOTKV_ASSIGN_OR_RETURN(const auto jobs, cluster_.run_on_primary(shard_id, {"IMPORT", "LIST"}));
-    size_t committed_count = 0;
-    for (const client::Reply& job : jobs.elements) {
-      const std::string& id = job.get_field("id").text;
-      const std::string& state = job.get_field("state").text;
-      committed_count += state == "committed" ? 1 : 0;
-      if (id.starts_with(kJobIdPrefix) && !id.starts_with(job_id_prefix_ + run_id_) &&
-          state != "aborted" && job.get_field("key_count").integer > 0) {
-        SLOTKV_ASSIGN_OR_RETURN(const SlotSet slots, parse_slot_set(job.get_field("slots").text));
-        imported_slots.insert_set(slots);
-      }
-    }
-    is_history_complete &= committed_count < kMaxEndedJobCount;
-  }
-  return is_history_complete ? imported_slots : SlotSet{{kAllSlots}};
-}
-
-std::string TargetCluster::make_job_id(std::string_view annotation) const {
-  return format_text("{}{}{}{}-{}", job_id_prefix_, run_id_, make_random_id(), annotation,
-                     generation_);
-}
-
-std::string TargetCluster::make_offset_job_id(std::string_view replication_id,
-                                              int64_t offset) const {
-  return make_job_id(format_text("@{}@{}", replication_id, offset));
+  return {};
 }
 
 Result<std::map<ShardId, SlotSet>> TargetCluster::group_by_owner(const SlotSet& slots) {
   const std::scoped_lock lock(mutex_);
+  return fetch_owners(slots);
+}
+
+Result<std::map<ShardId, SlotSet>> TargetCluster::fetch_owners(const SlotSet& slots) {
   SLOTKV_RETURN_IF_ERROR(cluster_.refresh_map());
   std::map<ShardId, SlotSet> groups;
   for (const Slot slot : slots.list_slots()) {

@@ -1,30 +1,30 @@
 #pragma once
 
-#include "cli/cluster/cluster_client.h"
+#include "cli/import/earlier_runs.h"
 #include "cli/import/import_context.h"
 
 namespace slotkv::cli {
 
 // The cluster that receives an import. Thread-safe.
 //
-// A job's ID starts with a digest of the source and the options. The shards' job histories thus
+// Each commit stores an origin with digests of the source and the options. The slots' owners thus
 // record which slots are finished, and the CLI keeps no state of its own.
 class TargetCluster {
  public:
-  // If `is_read_only`, resolve_earlier_jobs neither aborts nor waits for a job.
-  TargetCluster(ClusterClient& cluster, std::string_view import_identity, bool is_read_only);
+  // If `is_read_only`, resolve_earlier_runs neither aborts nor waits for a job.
+  TargetCluster(ClusterClient& cluster, RunIdentity identity, bool is_read_only)
+      : cluster_(cluster), identity_(std::move(identity)), is_read_only_(is_read_only) {}
 
-  // Aborts the jobs on `slots` that earlier runs have left open, waits for those that are
-  // committing, and returns the slots of the committed ones. A new generation disregards all
-  // earlier jobs, also in later runs. One also starts if their slots have been emptied since.
-  Result<std::vector<FinishedSlots>> resolve_earlier_jobs(const SlotSet& slots,
-                                                          bool starts_new_generation);
-  // Returns those of `slots` that have keys, unless the job histories prove that no other run of
-  // `slotkv import`, with any source and options, has published keys in them.
-  Result<SlotSet> find_slots_with_imported_keys(const SlotSet& slots);
-  std::string make_job_id(std::string_view annotation = "") const;
-  // The ID of an empty job that records where this run has drained a source shard.
-  std::string make_offset_job_id(std::string_view replication_id, int64_t offset) const;
+  // Aborts the jobs on `slots` that earlier runs have left open, and waits for those that are
+  // committing. Precedes all other calls. Finds no runs if `is_restart`.
+  Result<EarlierRuns> resolve_earlier_runs(const SlotSet& slots, bool is_restart);
+  // See the function in earlier_runs.h.
+  Result<SlotSet> fetch_slots_with_imported_keys(const SlotSet& slots);
+  // Fails if the present owner of a slot that this run has published or skipped has lost its
+  // origin.
+  Status verify_origins();
+
+  const RunIdentity& get_identity() const { return identity_; }
 
   // Refreshes the map, and partitions `slots` by owner.
   Result<std::map<ShardId, SlotSet>> group_by_owner(const SlotSet& slots);
@@ -33,17 +33,15 @@ class TargetCluster {
 
  private:
   // These need `mutex_`.
-  Result<SlotSet> fetch_populated_slots();
-  Result<SlotSet> fetch_imported_slots();
-  Status resolve_jobs_of_shard(ShardId shard_id, const SlotSet& slots,
-                               std::vector<FinishedSlots>& finished);
+  Status end_running_jobs(const ImportHistory& history, const SlotSet& slots);
+  void complete_identity(const ImportHistory& history, bool is_restart);
+  Result<std::map<ShardId, SlotSet>> fetch_owners(const SlotSet& slots);
 
   std::mutex mutex_;
   ClusterClient& cluster_;
+  RunIdentity identity_;
   bool is_read_only_;
-  std::string job_id_prefix_;
-  std::string run_id_;      // Follows the prefix in job IDs.
-  int64_t generation_ = 0;  // The suffix of job IDs.
+  SlotSet origin_slots_;  // Those that have an origin of this import once the run has succeeded.
 };
 
 }  // namespace slotkv::cli

@@ -29,12 +29,13 @@ class Importer {
       SLOTKV_ASSIGN_OR_RETURN(destination_id_,
                               select_shard(cluster_, options_.target_shard_selector));
     }
-    SLOTKV_ASSIGN_OR_RETURN(const std::string source_identity, discover_source());
+    SLOTKV_ASSIGN_OR_RETURN(const SourceIdentity source_identity, discover_source());
     SLOTKV_RETURN_IF_ERROR(skip_finished_slots(source_identity));
     create_readers();
     if (options_.follows_source) {
-      // Reports stale slots before the source forks or pauses. The cut-over verifies them again.
-      SLOTKV_RETURN_IF_ERROR(cutover_.verify_finished_slots());
+      cutover_.emplace(options_, readers_, SourceMembers(context_, topology_, source_options_),
+                       finished_);
+      SLOTKV_RETURN_IF_ERROR(cutover_->verify_source());
       SLOTKV_RETURN_IF_ERROR(check_no_earlier_copy());
       warn_of_unselected_fenced_slots();
     }
@@ -52,7 +53,9 @@ class Importer {
     context_.tasks.report_status(status ? load_spool() : status);
     should_stop_following_ = true;
     if (const Status outcome = context_.tasks.join_tasks(); !outcome) {
-      cutover_.abandon_cutover(/*has_finished_slots=*/context_.slots != options_.slots);
+      if (cutover_) {
+        cutover_->abandon_cutover(/*has_finished_slots=*/context_.slots != options_.slots);
+      }
       print_line("Stopped with {} of {} slots published",
                  context_.counters.published_slot_count.load(), context_.slots.count_slots());
       context_.conflicts.print_report();
@@ -63,8 +66,7 @@ class Importer {
   }
 
  private:
-  // Returns the source's identity.
-  Result<std::string> discover_source() {
+  Result<SourceIdentity> discover_source() {
     if (std::ranges::none_of(options_.sources, is_url)) {
       if (options_.follows_source || options_.uses_scan) {
         return Error{"--follow and --scan need a server: --from redis://HOST:PORT"};
@@ -72,10 +74,11 @@ class Importer {
       SLOTKV_ASSIGN_OR_RETURN(SourceListing listing, open_file_sources(context_));
       file_sources_ = std::move(listing.sources);
       SLOTKV_RETURN_IF_ERROR(select_backup_groups(listing.slot_groups));
-      std::string identity;
+      SourceIdentity identity{.names = {""}};
       for (const FileSource& source : file_sources_) {
         for (const SourceFile& file : source.files) {
-          identity += file.get_identity();
+          identity.job_name += file.get_identity();
+          identity.names.front() += file.get_content_identity();
           file_bytes_ += file.get_size();
           ++file_count_;
         }
@@ -149,18 +152,23 @@ class Importer {
     return {};
   }
 
-  Status skip_finished_slots(const std::string& source_identity) {
+  Status skip_finished_slots(const SourceIdentity& source_identity) {
     // A followed source is identified by its replication IDs instead, so that its restart cannot
     // hide the slots that were published before.
-    target_.emplace(
-        cluster_,
-        format_text("{} {} {} {}", options_.follows_source ? "" : source_identity,
-                    destination_id_.value, options_.follows_source, options_.replaces_keys),
-        options_.is_dry_run);
+    const RunIdentity identity(
+        options_.follows_source ? SourceIdentity{.names = {""}} : source_identity,
+        format_text("{} {} {}", destination_id_.value, options_.follows_source,
+                    options_.replaces_keys));
+    target_.emplace(cluster_, identity, options_.is_dry_run);
     SLOTKV_ASSIGN_OR_RETURN(
-        finished_, target_->resolve_earlier_jobs(options_.slots, options_.repeats_finished_slots));
+        const EarlierRuns runs,
+        target_->resolve_earlier_runs(options_.slots, options_.repeats_finished_slots));
+    finished_ = runs.finished;
     for (const FinishedSlots& finished : finished_) {
       context_.slots.erase_set(finished.slots);
+    }
+    if (!runs.uncertain_slots.is_empty()) {
+      return describe_uncertain_slots(runs);
     }
     // Only --follow can verify that the source has not changed since.
     if (context_.slots.is_empty() && !options_.follows_source) {
@@ -184,6 +192,19 @@ class Importer {
     return {};
   }
 
+  Error describe_uncertain_slots(const EarlierRuns& runs) const {
+    SlotSet unfinished_slots = context_.slots;
+    unfinished_slots.erase_set(runs.uncertain_slots);
+    return make_error(
+        "nothing was copied, because it is uncertain whether slots {} have the data of an earlier "
+        "run: {}. Add --restart to import them again, which also revives keys that clients have "
+        "deleted{}",
+        sanitize_text(format_slot_set(runs.uncertain_slots)), runs.uncertainty_cause,
+        unfinished_slots.is_empty() ? ""
+                                    : ". To import only the unfinished slots, add --slots " +
+                                          format_slot_set(unfinished_slots));
+  }
+
   // A key of an earlier copy would hide the source's later write or, even with --replace, survive
   // its deletion there. Only finished slots have the drained offsets that exclude both.
   Status check_no_earlier_copy() {
@@ -191,7 +212,7 @@ class Importer {
       return {};
     }
     SLOTKV_ASSIGN_OR_RETURN(const SlotSet slots,
-                            target_->find_slots_with_imported_keys(context_.slots));
+                            target_->fetch_slots_with_imported_keys(context_.slots));
     if (slots.is_empty()) {
       return {};
     }
@@ -206,7 +227,8 @@ class Importer {
   void create_readers() {
     for (const SourceShard& shard : topology_.shards) {
       if (shard.slots.overlaps(options_.follows_source ? options_.slots : context_.slots)) {
-        readers_.emplace_back(context_, shard, source_options_);
+        read_shards_.push_back(shard);
+        readers_.emplace_back(context_, shard, read_shards_, source_options_);
       }
     }
   }
@@ -307,19 +329,20 @@ class Importer {
   Status load_spool() {
     SLOTKV_RETURN_IF_ERROR(restore_groups_before_keys());
     for (const auto& [owner_id, slots] : slots_by_owner_) {
-      SlotLoader& loader = loaders_.emplace_back(
-          context_, *target_, options_.follows_source ? &cutover_ : nullptr, slots, destination_id_,
-          destination_id_ ? slots_by_owner_.size() : 1);
+      SlotLoader& loader =
+          loaders_.emplace_back(context_, *target_, cutover_ ? &*cutover_ : nullptr, slots,
+                                destination_id_, destination_id_ ? slots_by_owner_.size() : 1);
       context_.tasks.start_task([&loader] { return loader.load_slots(); });
     }
     ProgressReporter progress(context_);
-    if (options_.follows_source) {
+    if (cutover_) {
       SLOTKV_RETURN_IF_ERROR(wait_for_cutover(progress));
       SLOTKV_RETURN_IF_ERROR(check_no_earlier_copy());
-      SLOTKV_RETURN_IF_ERROR(cutover_.pause_and_drain());
+      SLOTKV_RETURN_IF_ERROR(cutover_->pause_and_drain());
     }
     SLOTKV_RETURN_IF_ERROR(wait_for_loaders(progress, &SlotLoader::is_finished));
-    return options_.follows_source ? cutover_.finish_cutover() : Status{};
+    SLOTKV_RETURN_IF_ERROR(target_->verify_origins());
+    return cutover_ ? cutover_->finish_cutover() : Status{};
   }
 
   Status wait_for_cutover(ProgressReporter& progress) {
@@ -337,6 +360,7 @@ class Importer {
     }
     print_line("Following the source. Create {} to cut over", options_.cutover_file);
     SLOTKV_RETURN_IF_ERROR(context_.tasks.wait_until([this] {
+      cutover_->observe_source();
       std::error_code ignored;
       return std::filesystem::exists(options_.cutover_file, ignored);
     }));
@@ -370,11 +394,12 @@ class Importer {
   uint64_t file_bytes_ = 0;
   SourceTopology topology_;
   client::ConnectionOptions source_options_{.reply_timeout = 30s};
+  std::vector<SourceShard> read_shards_;
   std::deque<ShardReader> readers_;
   std::atomic<size_t> pending_snapshot_count_ = 0;
   std::atomic<bool> should_stop_following_ = false;
   std::vector<FinishedSlots> finished_;
-  Cutover cutover_{options_, readers_, finished_};
+  std::optional<Cutover> cutover_;
 
   ShardId destination_id_;
   std::optional<TargetCluster> target_;

@@ -1,0 +1,152 @@
+"""A cut-over verifies every node of the source, and ends no pause or fence of another run."""
+
+import signal
+
+import pytest
+
+from harness import get_error_code, has_reply, make_key, wait_until
+from harness.datasets import read_cluster_contents
+from harness.imports import run_failing_import, run_import, unfence_source
+from harness.ports import HOST
+from harness.reference_servers import form_reference_cluster
+
+CLUSTER_FLAGS = ["--cluster-enabled", "yes"]
+KEY = make_key(0, "sold")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(1)
+
+
+@pytest.fixture
+def cutover_path(tmp_path):
+    return tmp_path / "cutover"
+
+
+@pytest.fixture
+def start_following(start_import, cutover_path):
+    def start(cluster, source, *flags):
+        run = start_import(cluster, source.url, "--follow", "--cutover-file", cutover_path, *flags)
+        run.wait_for_output("Following the source")
+        return run
+
+    return start
+
+
+def start_replicated_source(start_reference, is_cluster):
+    flags = CLUSTER_FLAGS if is_cluster else []
+    primary, replica = (start_reference("valkey", *flags) for _ in range(2))
+    if is_cluster:
+        form_reference_cluster([primary])
+    replica.replicate_from(primary)
+    primary.execute("SET", KEY, 10)
+    return primary, replica
+
+
+def start_cluster_with_empty_primary(start_reference, name):
+    owner, empty = (start_reference(name, *CLUSTER_FLAGS) for _ in range(2))
+    form_reference_cluster([owner])
+    owner.execute("CLUSTER", "MEET", HOST, empty.port)
+    empty_id = empty.execute("CLUSTER", "MYID")
+    wait_until(lambda: empty_id in owner.execute("CLUSTER", "NODES"), "the nodes meet")
+    wait_until(lambda: "cluster_state:ok" in empty.execute("CLUSTER", "INFO"), "it has the map")
+    owner.execute("SET", KEY, 10)
+    return owner, empty
+
+
+@pytest.mark.parametrize("is_cluster", [False, True], ids=["standalone", "cluster"])
+def test_failover_that_the_primary_has_missed_fails_the_cutover(
+    cluster, start_reference, start_following, cutover_path, is_cluster
+):
+    primary, replica = start_replicated_source(start_reference, is_cluster)
+    run = start_following(cluster, primary)
+    if is_cluster:
+        primary.execute("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -2)
+        replica.execute("CLUSTER", "FAILOVER", "TAKEOVER")
+    else:
+        replica.execute("REPLICAOF", "NO", "ONE")
+    wait_until(lambda: replica.execute("INCR", KEY), "the new primary acknowledges a write")
+
+    cutover_path.touch()
+
+    assert "the source has failed over" in run.wait_for_exit(1)
+    assert read_cluster_contents(cluster) == {}
+
+
+@pytest.mark.parametrize("is_cluster", [False, True], ids=["standalone", "cluster"])
+def test_unreachable_replica_fails_the_cutover_unless_that_is_allowed(
+    cluster, start_reference, start_following, cutover_path, is_cluster
+):
+    primary, replica = start_replicated_source(start_reference, is_cluster)
+    run = start_following(cluster, primary)
+
+    replica.kill()
+    cutover_path.touch()
+
+    assert f"cannot verify the source's node {replica.address}" in run.wait_for_exit(1)
+    assert read_cluster_contents(cluster) == {}
+    run_import(cluster, primary.url, "--follow", "--allow-incomplete")
+    assert cluster.execute("GET", KEY) == "10"
+
+
+@pytest.mark.parametrize("name", ["valkey", "redis"])
+def test_atomic_migration_fails_the_cutover(
+    cluster, start_reference, start_following, cutover_path, name
+):
+    owner, empty = start_cluster_with_empty_primary(start_reference, name)
+    run = start_following(cluster, owner)
+    owner.execute("CONFIG", "SET", "rdb-key-save-delay", 30_000_000)
+    if name == "valkey":
+        empty_id = empty.execute("CLUSTER", "MYID")
+        owner.execute("CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", 0, 99, "NODE", empty_id)
+    else:
+        empty.execute("CLUSTER", "MIGRATION", "IMPORT", 0, 99)
+
+    cutover_path.touch()
+
+    assert "the source is moving slots" in run.wait_for_exit(1)
+    assert read_cluster_contents(cluster) == {}
+
+
+def test_primary_without_slots_is_fenced_and_unfenced(cluster, start_reference):
+    owner, empty = start_cluster_with_empty_primary(start_reference, "valkey")
+
+    run_import(cluster, owner.url, "--follow")
+
+    assert empty.execute("CONFIG", "GET", "min-replicas-to-write")[1] == "1000000000"
+    unfence_source(owner)
+    assert empty.execute("CONFIG", "GET", "min-replicas-to-write")[1] == "0"
+
+
+def test_cluster_that_has_failed_over_is_refused_before_the_copy(cluster, start_reference):
+    primary, replica = start_replicated_source(start_reference, is_cluster=True)
+    primary.execute("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -2)
+    replica.execute("CLUSTER", "FAILOVER", "TAKEOVER")
+
+    assert "has failed over" in run_failing_import(cluster, primary.url, "--follow", "--dry-run")
+
+
+@pytest.mark.parametrize("has_config", [True, False], ids=["configuration", "held_pause"])
+def test_failing_run_leaves_the_fence_of_another(
+    cluster, start_cluster, start_reference, start_following, cutover_path, has_config
+):
+    source = start_reference("valkey", *([] if has_config else ["--rename-command", "CONFIG", ""]))
+    small_cluster = start_cluster(1, {"maxmemory": "32mb", "import-budget": "24mb"})
+    failing_run = start_following(small_cluster, source)
+    # This key is fetched during the pause, and its job then waits for serving memory.
+    source.execute_script("RPUSH a 1; RENAME a b")
+    source.execute_all([["RPUSH", "b", "x" * 100_000]] * 100)
+    cutover_path.touch()
+    failing_run.wait_for_output("of serving memory")
+    run_import(cluster, source.url, "--follow")
+
+    failing_run.process.send_signal(signal.SIGINT)
+    failing_run.wait_for_exit(1)
+
+    with source.connect() as client:
+        if has_config:
+            assert get_error_code(client.try_execute("INCR", KEY)) == "NOREPLICAS"
+        else:
+            client.send_commands([["INCR", KEY]])
+            assert not has_reply(client, timeout=1)

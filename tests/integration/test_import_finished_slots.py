@@ -1,0 +1,164 @@
+"""A repeated `slotkv import` skips exactly the slots that still have the data of an earlier run."""
+
+import shutil
+import signal
+
+import pytest
+
+from harness import make_key, run_program, wait_until
+from harness.datasets import read_cluster_contents, read_contents
+from harness.imports import run_failing_import, run_import
+from harness.operations import run_operation
+from harness.reference_servers import form_reference_cluster
+from harness.transfers import migrate_slots
+
+HOLD_KEY, COUNTER_KEY = make_key(16383, "hold"), make_key(16383, "sold")
+
+
+@pytest.fixture
+def source(start_reference):
+    server = start_reference("valkey")
+    server.execute("MSET", HOLD_KEY, "cart", COUNTER_KEY, 10, make_key(0), 1, make_key(1), 1)
+    return server
+
+
+def sell_seat(cluster):
+    assert cluster.execute("DEL", HOLD_KEY) == 1
+    assert cluster.execute("INCR", COUNTER_KEY) == 11
+
+
+def assert_repeat_copies_nothing(cluster, location):
+    assert "nothing was copied" in run_failing_import(cluster, location, "--replace")
+    assert cluster.execute("MGET", HOLD_KEY, COUNTER_KEY) == [None, "11"]
+
+
+def test_slot_of_a_recreated_shard_is_imported_again(cluster, source):
+    kept, lost = cluster.shards
+    run_import(cluster, source.url)
+    migrate_slots(kept, lost, range(1))
+    addresses = [node.address for node in cluster.start_spare_nodes(3)]
+    for node in lost.nodes:
+        node.kill()
+    run_program(
+        *("slotkv", "shard", "recreate", "--seed", kept.nodes[0].address, "--accept-data-loss"),
+        *("--shard", lost.nodes[0].address, *addresses),
+    )
+
+    assert "skipping 8191 slots" in run_import(cluster, source.url).stderr
+
+    assert cluster.execute("GET", make_key(0)) == "1"
+
+
+def test_flushed_slots_are_imported_again_despite_new_keys(cluster, source):
+    run_import(cluster, source.url, "--slots", "0-1")
+    cluster.shards[0].wait_for_primary().execute("FLUSHALL")
+    for slot in (0, 1):
+        cluster.execute("SET", make_key(slot, "health"), 1)
+
+    run_import(cluster, source.url)
+
+    assert read_contents(source).items() <= read_cluster_contents(cluster).items()
+
+
+def test_slots_whose_keys_were_deleted_are_neither_skipped_nor_revived(cluster, source):
+    run_import(cluster, source.url, "--slots", "0-1")
+    cluster.execute("DEL", make_key(0), make_key(1))
+
+    error = run_failing_import(cluster, source.url)
+
+    assert "uncertain whether slots 0-1 " in error and "--slots 2-16383" in error
+    assert read_cluster_contents(cluster) == {}
+    run_import(cluster, source.url, "--restart")
+    assert read_cluster_contents(cluster) == read_contents(source)
+
+
+def test_flush_during_a_run_fails_it(cluster, source, start_import, tmp_path):
+    run_import(cluster, source.url, "--follow", "--slots", "0-1")
+    cutover_path = tmp_path / "cutover"
+    run = start_import(cluster, source.url, "--follow", "--cutover-file", cutover_path)
+    run.wait_for_output("Following the source")
+
+    cluster.shards[0].wait_for_primary().execute("FLUSHALL")
+    cutover_path.touch()
+
+    assert "slots 0-1 no longer have the origin" in run.wait_for_exit(1)
+
+
+def test_restart_of_one_slot_leaves_the_others_finished(cluster, source):
+    run_import(cluster, source.url, "--replace")
+    run_import(cluster, source.url, "--replace", "--restart", "--slots", 1)
+    sell_seat(cluster)
+
+    assert_repeat_copies_nothing(cluster, source.url)
+
+
+def test_slots_of_a_removed_shard_stay_finished(cluster, source):
+    run_import(cluster, source.url, "--replace")
+    sell_seat(cluster)
+
+    run_operation(cluster, "remove-shard", cluster.shards.pop().nodes[0].address)
+
+    assert_repeat_copies_nothing(cluster, source.url)
+
+
+def test_source_cluster_is_recognized_without_one_of_its_nodes(cluster, start_reference):
+    servers = [start_reference("valkey", "--cluster-enabled", "yes") for _ in range(2)]
+    primary, replica = sorted(servers, key=lambda server: server.execute("CLUSTER", "MYID"))
+    replica_id = replica.execute("CLUSTER", "MYID")
+    form_reference_cluster([primary])
+    replica.replicate_from(primary)
+    primary.execute("MSET", HOLD_KEY, "cart", COUNTER_KEY, 10)
+    wait_until(lambda: replica_id in str(primary.execute("CLUSTER", "SLOTS")), "it is listed")
+    run_import(cluster, primary.url, "--replace")
+    sell_seat(cluster)
+
+    replica.kill()
+    primary.execute("CLUSTER", "FORGET", replica_id)
+
+    assert_repeat_copies_nothing(cluster, primary.url)
+
+
+def test_promoted_replica_of_the_source_is_no_new_source(cluster, source, start_reference):
+    replica = start_reference("valkey")
+    replica.replicate_from(source)
+    run_import(cluster, source.url, "--replace")
+    sell_seat(cluster)
+
+    replica.execute("REPLICAOF", "NO", "ONE")
+
+    assert_repeat_copies_nothing(cluster, replica.url)
+
+
+def test_restarted_source_is_no_new_source(cluster, source):
+    run_import(cluster, source.url, "--replace")
+    sell_seat(cluster)
+    wait_until(source.save_snapshot, "the child process of the import has exited")
+
+    source.restart()
+
+    assert_repeat_copies_nothing(cluster, source.url)
+
+
+def test_copy_of_a_file_is_no_new_source(cluster, source, tmp_path):
+    path = source.save_snapshot()
+    run_import(cluster, path, "--replace")
+    sell_seat(cluster)
+
+    assert_repeat_copies_nothing(cluster, shutil.copy(path, tmp_path))
+
+
+def test_slower_run_does_not_publish_what_another_has_finished(cluster, source, start_import):
+    # The snapshot of the slower run takes until the source ends it.
+    source.execute("CONFIG", "SET", "rdb-key-save-delay", 30_000_000)
+    run = start_import(cluster, source.url, "--replace")
+    wait_until(lambda: "rdb_bgsave_in_progress:1" in source.execute("INFO"), "the source forks")
+    run.process.send_signal(signal.SIGSTOP)
+    source.execute("CONFIG", "SET", "rdb-key-save-delay", 0)
+    source.execute("CLIENT", "KILL", "TYPE", "replica")
+    run_import(cluster, source.url, "--replace", "--scan")
+    sell_seat(cluster)
+
+    run.process.send_signal(signal.SIGCONT)
+
+    assert "another run has finished slots" in run.wait_for_exit(1)
+    assert cluster.execute("MGET", HOLD_KEY, COUNTER_KEY) == [None, "11"]

@@ -1,0 +1,55 @@
+#pragma once
+
+// Reads what the target remembers of earlier imports.
+
+#include "cli/cluster/cluster_client.h"
+#include "cli/import/run_identity.h"
+
+namespace slotkv::cli {
+
+// An element of IMPORT ORIGINS. An empty name stands for evicted origins.
+struct StoredOrigin {
+  std::string name;
+  int64_t sequence = 0;
+  std::string value;
+  SlotSet slots;
+  SlotSet populated_slots;
+};
+
+// A job of `slotkv import` in IMPORT LIST.
+struct ListedJob {
+  ShardId shard_id;
+  std::string id;
+  ParsedJobId parsed_id;
+  std::string state;
+  SlotSet slots;
+  uint64_t key_count = 0;
+  bool has_source = false;
+
+  // Whether the job history is the only record of its commit.
+  bool lacks_origin() const { return state == "committed" && !parsed_id.stores_origin; }
+};
+
+struct ImportHistory {
+  // The share of `slots` that has keys. A slot that is moving counts as having them.
+  SlotSet find_populated_slots(const SlotSet& slots) const;
+  uint64_t count_keys(const SlotSet& slots) const;
+
+  std::vector<StoredOrigin> origins;  // One for each run, with the slots of all shards.
+  std::vector<ListedJob> jobs;
+  std::map<Slot, uint64_t> key_counts;  // Lacks the slots that are moving.
+  SlotSet reserved_slots;
+  bool can_store_origins = true;
+  bool may_have_evicted_jobs = false;
+};
+
+// Fails if a primary does not answer, or if one of `slots` is between two owners.
+Result<ImportHistory> fetch_import_history(ClusterClient& cluster, const SlotSet& slots);
+
+// Adds the origins of the slots of `unread_slots` that the shard owns, and erases those slots from
+// `unread_slots`. The shard must have format version 3.
+Status fetch_origins(ClusterClient& cluster, ShardId shard_id, SlotSet& unread_slots,
+                     std::vector<StoredOrigin>& origins);
+Status check_all_slots_read(const SlotSet& unread_slots);
+
+}  // namespace slotkv::cli

@@ -1,0 +1,121 @@
+#include "cli/import/run_identity.h"
+
+#include <xxhash.h>
+
+#include <random>
+#include <ranges>
+#include <sstream>
+
+#include "util/text.h"
+
+namespace slotkv::cli {
+namespace {
+
+constexpr std::string_view kJobIdPrefix = "import-";
+constexpr std::string_view kOriginAnnotation = "+origin";
+constexpr size_t kHexadecimalIdLength = 16;
+// One that the source still has is enough to recognize it.
+constexpr size_t kMaxStoredNameCount = 64;
+
+std::string make_random_id() {
+  std::random_device random;
+  return format_text("{:08x}{:08x}", random(), random());
+}
+
+std::string compute_source_digest(std::string_view name, std::string_view options) {
+  const std::string text = format_text("{} {}", name, options);
+  return format_text("{:016x}", XXH3_64bits(text.data(), text.size()));
+}
+
+// Adds to `offsets` if `text` contains "@<replication ID>@<offset>".
+void parse_drained_offset(const std::string& text, ReplicationOffsets& offsets) {
+  std::istringstream fields(text);
+  std::string prefix;
+  std::string replication_id;
+  int64_t offset = 0;
+  if (std::getline(fields, prefix, '@') && std::getline(fields, replication_id, '@') &&
+      fields >> offset) {
+    offsets[replication_id] = offset;
+  }
+}
+
+}  // namespace
+
+std::optional<ParsedJobId> parse_job_id(const std::string& id) {
+  constexpr size_t kRunIdOffset = kJobIdPrefix.size() + kHexadecimalIdLength + 1;
+  if (!id.starts_with(kJobIdPrefix) || id.size() < kRunIdOffset) {
+    return std::nullopt;
+  }
+  ParsedJobId job{.digest = id.substr(kJobIdPrefix.size(), kHexadecimalIdLength),
+                  .run_id = id.substr(kRunIdOffset, kHexadecimalIdLength),
+                  .generation = parse_int64(id.substr(id.rfind('-') + 1)).value_or(0),
+                  .stores_origin = id.find(kOriginAnnotation) != std::string::npos};
+  parse_drained_offset(id, job.drained_offsets);
+  return job;
+}
+
+ReplicationOffsets parse_drained_offsets(const std::string& origin_value) {
+  ReplicationOffsets offsets;
+  std::istringstream words(origin_value);
+  for (std::string word; words >> word;) {
+    parse_drained_offset(word, offsets);
+  }
+  return offsets;
+}
+
+RunIdentity::RunIdentity(const SourceIdentity& source, std::string_view options)
+    : run_id_(make_random_id()), job_digest_(compute_source_digest(source.job_name, options)) {
+  for (const std::string& name : source.names) {
+    name_digests_.insert(compute_source_digest(name, options));
+  }
+  for (const std::string& hint : source.hints) {
+    hint_digests_.insert(compute_source_digest(hint, options));
+  }
+  origin_name = std::string(kJobIdPrefix) + *name_digests_.begin();
+}
+
+bool RunIdentity::is_same_import(const ParsedJobId& job) const {
+  return job.digest == job_digest_ || name_digests_.contains(job.digest);
+}
+
+OriginMatch RunIdentity::match_origin(const std::string& origin_value) const {
+  OriginMatch match = OriginMatch::kNone;
+  std::istringstream words(origin_value);
+  for (std::string word; words >> word;) {
+    if (name_digests_.contains(word)) {
+      return OriginMatch::kCertain;
+    }
+    match = hint_digests_.contains(word) ? OriginMatch::kPossible : match;
+  }
+  return match;
+}
+
+std::string RunIdentity::make_job_id() const {
+  return format_job_id(stores_origins ? kOriginAnnotation : "");
+}
+
+std::string RunIdentity::make_offset_job_id(std::string_view replication_id, int64_t offset) const {
+  return format_job_id(format_text("@{}@{}", replication_id, offset));
+}
+
+std::string RunIdentity::format_job_id(std::string_view annotation) const {
+  return format_text("{}{}-{}{}{}-{}", kJobIdPrefix, job_digest_, run_id_, make_random_id(),
+                     annotation, generation);
+}
+
+std::string RunIdentity::make_origin_value(const ReplicationOffsets& drained_offsets) const {
+  std::string value;
+  for (const std::string& digest : name_digests_ | std::views::take(kMaxStoredNameCount)) {
+    value += digest + ' ';
+  }
+  for (const std::string& digest : hint_digests_) {
+    value += digest + ' ';
+  }
+  for (const auto& [replication_id, offset] : drained_offsets) {
+    value += format_text("@{}@{} ", replication_id, offset);
+  }
+  value.pop_back();
+  return value;
+}
+
+}  // namespace slotkv::cli

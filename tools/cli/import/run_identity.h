@@ -1,0 +1,56 @@
+#pragma once
+
+#include <set>
+
+#include "cli/import/replication_offsets.h"
+#include "cli/import/source_identity.h"
+
+namespace slotkv::cli {
+
+// The parts of a job ID of `slotkv import`:
+// import-<digest>-<run ID><random ID>[+origin | @<replication ID>@<offset>]-<generation>
+struct ParsedJobId {
+  std::string digest;
+  std::string run_id;
+  int64_t generation = 0;
+  bool stores_origin = false;
+  ReplicationOffsets drained_offsets;
+};
+
+// Returns nothing for the job of another loader.
+std::optional<ParsedJobId> parse_job_id(const std::string& id);
+ReplicationOffsets parse_drained_offsets(const std::string& origin_value);
+
+enum class OriginMatch : uint8_t { kNone, kPossible, kCertain };
+
+// Writes the job IDs and the origin of one run, and recognizes those of earlier runs with the same
+// source and options.
+class RunIdentity {
+ public:
+  RunIdentity(const SourceIdentity& source, std::string_view options);
+
+  bool is_same_import(const ParsedJobId& job) const;
+  OriginMatch match_origin(const std::string& origin_value) const;
+
+  std::string make_job_id() const;
+  // The ID of an empty job that records where this run has drained a source shard.
+  std::string make_offset_job_id(std::string_view replication_id, int64_t offset) const;
+  std::string make_origin_value(const ReplicationOffsets& drained_offsets) const;
+  const std::string& get_run_id() const { return run_id_; }
+
+  // The target's state determines these before the first job.
+  bool stores_origins = false;  // Needs format version 3 on every shard.
+  std::string origin_name;
+  int64_t origin_sequence = 1;
+  int64_t generation = 0;  // Orders the runs that store no origin.
+
+ private:
+  std::string format_job_id(std::string_view annotation) const;
+
+  std::string run_id_;
+  std::string job_digest_;
+  std::set<std::string> name_digests_;
+  std::set<std::string> hint_digests_;
+};
+
+}  // namespace slotkv::cli
