@@ -44,8 +44,10 @@ class NodeControl : public ClientDirectory {
   virtual Status become_spare(std::string_view encoded_map) = 0;
   // See MembershipCheck.
   virtual void set_shard_fence(ShardId shard_id, bool is_fenced) = 0;
+  virtual Result<std::string> register_substitutes(ShardId shard_id,
+                                                   std::string_view encoded_map) = 0;
   // See ReplicatedLog. In a shard that has a primary, it only ends a pending membership check.
-  virtual Status force_recovery(std::vector<NodeId> running_ids) = 0;
+  virtual Status force_recovery(std::vector<NodeId> running_ids, bool is_fenced) = 0;
   // Says why this node serves no data. Empty if it does.
   virtual std::string describe_unavailability() const = 0;
 };
@@ -70,6 +72,7 @@ struct NodeServices {
   NodeControl& control;
   ClockReading now;
   bool is_membership_check_pending = false;
+  SlotSet disputed_slots;                            // See HandoffVerifier.
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
   SlowLog slow_log;
   std::weak_ptr<BackupStream> backup;              // Owned by the session that reads it.

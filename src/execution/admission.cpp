@@ -1,5 +1,6 @@
 #include "execution/admission.h"
 
+#include <algorithm>
 #include <bitset>
 
 #include "execution/memory_admission.h"
@@ -151,6 +152,27 @@ Admission route_migrating_slot(const AdmissionState& state, Slot slot,
   return redirect_to_shard(state, "ASK", slot, move ? move->peer_shard_id : ShardId{});
 }
 
+bool needs_disputed_slot(const AdmissionState& state, const AdmissionRequirements& requirements) {
+  return state.disputed_slots != nullptr && !state.disputed_slots->is_empty() &&
+         (requirements.is_keyspace_wide || requirements.writes_all_slots ||
+          std::ranges::any_of(requirements.keys, [&](const SlotKey& key) {
+            return state.disputed_slots->contains(key.get_slot());
+          }));
+}
+
+Admission route_disputed_request(const AdmissionState& state,
+                                 const AdmissionRequirements& requirements,
+                                 const RequestProgress& progress) {
+  if (progress.waited < state.settings.unavailable_timeout) {
+    return {WaitReason::kRouting};
+  }
+  const std::optional<Slot> slot = get_first_slot(requirements.keys);
+  const ShardId owner = slot ? state.cluster_map.get_assignment(*slot).owner : state.shard_id;
+  return owner != state.shard_id
+             ? redirect_to_shard(state, "MOVED", *slot, owner)
+             : refuse_routing("CLUSTERDOWN The owner of a slot is unknown after a forced recovery");
+}
+
 std::optional<Slot> find_migrating_slot(const Keyspace& keyspace) {
   for (size_t index = 0; index < kSlotCount; ++index) {
     if (keyspace.get_slot_status(make_slot(index)).state == SlotState::kMigrating) {
@@ -214,6 +236,10 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
   }
   if (state.is_time_unconfirmed) [[unlikely]] {
     return {WaitReason::kLog};
+  }
+
+  if (needs_disputed_slot(state, requirements)) [[unlikely]] {
+    return route_disputed_request(state, requirements, progress);
   }
 
   std::optional<Slot> migrating_slot;

@@ -64,6 +64,7 @@ struct AdmissionState {
   // The cluster has removed the shard or this member of it, whatever this node's log says.
   bool is_removed = false;
   bool is_membership_check_pending = false;     // `is_removed` may be out of date after a restart.
+  const SlotSet* disputed_slots = nullptr;      // See HandoffVerifier.
   const NodeAddress* remote_primary = nullptr;  // Null if it is unknown or is this node.
   bool is_withdrawn = false;                    // See NodeRecord::is_withdrawn.
   Duration primary_silence = Duration::max();   // See ReplicatedLog::get_primary_silence.

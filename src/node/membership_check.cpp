@@ -14,8 +14,16 @@ constexpr uint64_t kInitialQueryCount = 50;
 constexpr Duration kInitialQueryInterval = 20ms;
 constexpr Duration kQueryInterval = 100ms;
 
+constexpr Duration kAbandonedSubstituteDelay = 3s;
+// The value is empty, or for an abandoned substitute the ID of the shard that it was to replace.
+constexpr std::string_view kFenceRecordPrefix = "topology/fenced/";
+
 std::string make_fence_record_name(ShardId shard_id) {
-  return "topology/fenced/" + format_identifier(shard_id);
+  return std::string(kFenceRecordPrefix) + format_identifier(shard_id);
+}
+
+std::string make_substitutes_record_name(ShardId shard_id) {
+  return "topology/substitutes/" + format_identifier(shard_id);
 }
 
 }  // namespace
@@ -25,11 +33,95 @@ void MembershipCheck::set_shard_fence(ShardId shard_id, bool is_fenced) {
     keyspace_.set_record(make_fence_record_name(shard_id), "");
   } else if (is_shard_fenced(shard_id)) {
     keyspace_.delete_record(make_fence_record_name(shard_id));
+    // An abandoned substitute that was confirmed would remove the shard that has returned.
+    const ClusterMap substitutes =
+        map_.is_shard_removed(shard_id) ? ClusterMap{} : read_substitutes(shard_id);
+    for (const auto& [substitute_id, substitute] : substitutes.get_shards()) {
+      keyspace_.set_record(make_fence_record_name(substitute_id), format_identifier(shard_id));
+    }
+  }
+}
+
+// A substitute that was confirmed spreads the lost shard's tombstone along with its own record.
+void MembershipCheck::remove_abandoned_substitutes(MonotonicTime now) {
+  std::vector<ShardId> abandoned_ids;
+  const RecordMap& records = keyspace_.get_records();
+  for (auto record = records.lower_bound(kFenceRecordPrefix);
+       record != records.end() && record->first.starts_with(kFenceRecordPrefix); ++record) {
+    const ShardId id{parse_identifier(record->first.substr(kFenceRecordPrefix.size())).value_or(0)};
+    const ShardId returned_id{parse_identifier(record->second).value_or(0)};
+    if (map_.find_shard(id) != nullptr && map_.find_shard(returned_id) != nullptr) {
+      abandoned_ids.push_back(id);
+    }
+  }
+  if (std::exchange(abandoned_ids_, abandoned_ids) != abandoned_ids) {
+    removal_time_ = now + kAbandonedSubstituteDelay;
+  }
+  for (const ShardId id : now >= removal_time_ ? abandoned_ids : std::vector<ShardId>{}) {
+    log_warning("removing shard {}, which an abandoned `slotkv shard recreate` has created",
+                format_identifier(id));
+    map_.merge_shard_removal(id);
+  }
+}
+
+ClusterMap MembershipCheck::read_substitutes(ShardId shard_id) const {
+  ClusterMap substitutes;
+  if (const auto record = keyspace_.get_records().find(make_substitutes_record_name(shard_id));
+      record != keyspace_.get_records().end()) {
+    SLOTKV_CHECK(substitutes.merge_encoded(record->second));
+  }
+  substitutes.set_cluster_id(map_.get_cluster_id());
+  return substitutes;
+}
+
+Result<std::string> MembershipCheck::register_substitutes(ShardId shard_id,
+                                                          std::string_view encoded_map) {
+  if (log_.get_format_version() < kFormatVersion3) {
+    return make_error("ERR the shard has format_version={}; finish the upgrade first",
+                      int{log_.get_format_version()});
+  }
+  ClusterMap substitutes = read_substitutes(shard_id);
+  std::string earlier_substitutes = substitutes.encode_map();
+  if (const Status status = substitutes.merge_encoded(encoded_map); !status) {
+    return make_error("ERR {}", status.get_error().message);
+  }
+  keyspace_.set_record(make_substitutes_record_name(shard_id), substitutes.encode_map());
+  return earlier_substitutes;
+}
+
+// Moved shards need each other's records to be confirmed, and a discarded shard's record loses
+// against its successor's. An initial assignment loses against every other.
+Status MembershipCheck::merge_stored_map(std::string_view encoded_map) {
+  if (is_confirmed()) {
+    return map_.merge_encoded(encoded_map);
+  }
+  SLOTKV_RETURN_IF_ERROR(stored_map_.merge_encoded(encoded_map));
+  MapDelta records = stored_map_.export_buckets(MapBucketSet().set());
+  records.removed_shard_ids.clear();
+  std::erase_if(records.assignments, [](const AssignedRange& range) {
+    return range.assignment.epoch > kInitialSlotEpoch;
+  });
+  ClusterMap published_map;
+  published_map.set_cluster_id(stored_map_.get_cluster_id());
+  published_map.merge_delta(records);
+  return map_.merge_encoded(published_map.encode_map());
+}
+
+void MembershipCheck::confirm_membership() {
+  stage_ = Stage::kConfirmed;
+  if (const ClusterMap stored_map = std::exchange(stored_map_, {});
+      stored_map.get_cluster_id() == map_.get_cluster_id()) {
+    map_.merge_delta(stored_map.export_buckets(MapBucketSet().set()));
   }
 }
 
 bool MembershipCheck::is_shard_fenced(ShardId shard_id) const {
   return keyspace_.get_records().contains(make_fence_record_name(shard_id));
+}
+
+bool MembershipCheck::is_witness_shard(ShardId shard_id) const {
+  return shard_id != log_.get_shard_id() && !stored_map_.is_shard_removed(shard_id) &&
+         !is_shard_fenced(shard_id);
 }
 
 bool MembershipCheck::is_in_live_shard() const {
@@ -48,7 +140,7 @@ bool MembershipCheck::can_attest(const GossipMessage::MembershipQuery& query) co
   }
   if (query.shard_id != log_.get_shard_id()) {
     return stage_ != Stage::kAskingMembers && has_current_state() &&
-           !is_shard_fenced(query.shard_id);
+           is_witness_shard(query.shard_id);
   }
   return !log_.is_forcing_recovery() &&
          std::ranges::count(log_.list_members(), query.node_id, &Member::id) > 0;
@@ -105,10 +197,17 @@ bool MembershipCheck::has_witness_majority() const {
   };
   return std::ranges::any_of(map_.get_shards(), [&](const auto& entry) {
     const std::vector<NodeRecord>& nodes = entry.second.nodes;
-    return entry.first != log_.get_shard_id() &&
-           2 * std::ranges::count_if(nodes, has_attested) >
+    return 2 * std::ranges::count_if(nodes, has_attested) >
                std::ranges::count_if(nodes, &NodeRecord::is_voter) &&
-           !is_shard_fenced(entry.first);
+           is_witness_shard(entry.first);
+  });
+}
+
+// Only `recreate` founds a shard with slots of a later epoch.
+bool MembershipCheck::is_substitute() const {
+  return std::ranges::any_of(stored_map_.get_assigned_ranges(), [&](const AssignedRange& range) {
+    return range.assignment.owner == log_.get_shard_id() &&
+           range.assignment.epoch > kInitialSlotEpoch;
   });
 }
 
@@ -116,9 +215,12 @@ void MembershipCheck::advance_stage() {
   if (stage_ == Stage::kAskingMembers && has_current_state() && list_silent_members().empty()) {
     stage_ = Stage::kAskingOtherShards;
   }
-  const bool has_proof = stage_ == Stage::kAskingOtherShards &&
-                         (map_.get_shards().size() == 1 || has_witness_majority());
-  if (has_proof || log_.is_founding_process() || log_.is_forcing_recovery()) {
+  const bool is_only_shard = std::ranges::all_of(map_.get_shards(), [&](const auto& entry) {
+    return entry.first == log_.get_shard_id() || stored_map_.is_shard_removed(entry.first);
+  });
+  const bool has_proof = stage_ == Stage::kAskingOtherShards && !map_.get_shards().empty() &&
+                         (is_only_shard || has_witness_majority());
+  if (has_proof || (log_.is_founding_process() && !is_substitute()) || log_.is_forcing_recovery()) {
     confirm_membership();
   }
 }

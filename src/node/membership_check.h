@@ -18,11 +18,16 @@ namespace slotkv {
 //   - A member whose own process has such proof lists this node.
 //   - Every other member lists it, which excludes `slotkv shard recover`, and a majority of one
 //     other shard, if there is any, has not fenced its shard, which excludes `recreate`.
+//
+// The founders of a substitute need it too, because their `recreate` may have been abandoned.
+//
+// The log of a discarded node can hold handoffs and removals that the cluster has never heard of.
+// So those of the stored map enter the cluster map only with the proof.
 class MembershipCheck {
  public:
   // `nonce` must differ between processes.
-  MembershipCheck(Keyspace& keyspace, const ReplicatedLog& log, const ClusterMap& map,
-                  PeerSender& peers, uint64_t nonce)
+  MembershipCheck(Keyspace& keyspace, const ReplicatedLog& log, ClusterMap& map, PeerSender& peers,
+                  uint64_t nonce)
       : keyspace_(keyspace), log_(log), map_(map), peers_(peers), nonce_(nonce) {}
 
   // Takes each message of PeerChannel::kGossip after Gossip has merged it.
@@ -35,8 +40,17 @@ class MembershipCheck {
   // On a primary: adds to the open batch. This shard and a fenced one are no witnesses for each
   // other. `recreate` fences a shard in all others before it discards it.
   void set_shard_fence(ShardId shard_id, bool is_fenced);
+  // On a primary: adds the shards of `encoded_map` to the substitutes that `recreate` has planned
+  // for `shard_id`. Returns a map of those that were registered before.
+  Result<std::string> register_substitutes(ShardId shard_id, std::string_view encoded_map);
+  // On a confirmed primary: removes the substitutes that have started although their `recreate` was
+  // abandoned.
+  void remove_abandoned_substitutes(MonotonicTime now);
+  // Merges the map that the shard's log holds.
+  Status merge_stored_map(std::string_view encoded_map);
   // Accepts an operator's decision in place of the proof.
-  void confirm_membership() { stage_ = Stage::kConfirmed; }
+  void confirm_membership();
+  bool is_confirmed() const { return stage_ == Stage::kConfirmed; }
   bool is_pending() const { return stage_ != Stage::kConfirmed && is_in_live_shard(); }
   // Says whose answer a pending check lacks.
   std::string describe_missing_answers() const;
@@ -46,6 +60,9 @@ class MembershipCheck {
 
   bool is_in_live_shard() const;
   bool is_shard_fenced(ShardId shard_id) const;
+  // Whether the shard is another one, and neither removed nor fenced.
+  bool is_witness_shard(ShardId shard_id) const;
+  ClusterMap read_substitutes(ShardId shard_id) const;
   // Whether the membership and the stored map include all that the shard has committed.
   bool has_current_state() const;
   bool can_attest(const GossipMessage::MembershipQuery& query) const;
@@ -53,22 +70,26 @@ class MembershipCheck {
   void record_version1_reply(const Endpoint& sender);
   std::vector<Member> list_silent_members() const;
   bool has_witness_majority() const;
+  bool is_substitute() const;
   void advance_stage();
   void select_next_witnesses();
   void send_queries();
 
   Keyspace& keyspace_;
   const ReplicatedLog& log_;
-  const ClusterMap& map_;
+  ClusterMap& map_;
   PeerSender& peers_;
   uint64_t nonce_;
 
   Stage stage_ = Stage::kAskingMembers;
+  ClusterMap stored_map_;  // Empty once the node is confirmed.
   std::set<NodeId> attesting_ids_;
   std::vector<Endpoint> witnesses_;  // The nodes of the other shards that are being asked.
   ShardId last_witness_shard_id_;
   uint64_t query_count_ = 0;
   MonotonicTime next_query_time_;
+  std::vector<ShardId> abandoned_ids_;
+  MonotonicTime removal_time_;  // Of those shards.
 };
 
 }  // namespace slotkv

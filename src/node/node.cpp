@@ -5,6 +5,7 @@
 #include "clients/link_server.h"
 #include "commands/backup_stream.h"
 #include "node/background_jobs.h"
+#include "node/handoff_verifier.h"
 #include "node/health_monitor.h"
 #include "node/keyspace_state_machine.h"
 #include "node/member_locator.h"
@@ -78,12 +79,25 @@ struct Node::Components final : NodeControl {
   void set_shard_fence(ShardId shard_id, bool is_fenced) override {
     membership_check.set_shard_fence(shard_id, is_fenced);
   }
-  Status force_recovery(std::vector<NodeId> running_ids) override {
-    if (!membership_check.is_pending() || log.find_primary() == nullptr) {
-      return log.force_recovery(std::move(running_ids));
+  Result<std::string> register_substitutes(ShardId shard_id,
+                                           std::string_view encoded_map) override {
+    return membership_check.register_substitutes(shard_id, encoded_map);
+  }
+  Status force_recovery(std::vector<NodeId> running_ids, bool is_fenced) override {
+    if (repairer.is_replaced() || log.find_removal_record()) {
+      return make_error("ERR {}", describe_unavailability());
     }
-    membership_check.confirm_membership();
-    return {};
+    if (membership_check.is_pending() && log.find_primary() != nullptr) {
+      membership_check.confirm_membership();
+      return {};
+    }
+    ForcedRecovery request{.running_ids = std::move(running_ids), .is_fenced = is_fenced};
+    if (const ShardRecord* shard = cluster_map.find_shard(log.get_shard_id())) {
+      for (const NodeRecord& node : shard->nodes) {
+        request.published_members.push_back({node.id, node.address, node.is_voter});
+      }
+    }
+    return log.force_recovery(std::move(request));
   }
   std::string describe_unavailability() const override {
     if (spare.is_spare()) {
@@ -102,6 +116,9 @@ struct Node::Components final : NodeControl {
   // Returns the owners of the slots whose status has changed since the last call.
   std::vector<SlotAssignmentUpdate> take_assignment_updates() {
     std::vector<SlotAssignmentUpdate> updates;
+    if (!membership_check.is_confirmed()) [[unlikely]] {
+      return updates;
+    }
     for (const Slot slot : keyspace.take_changed_slots()) {
       wait_queue.handle_slot_change();
       if (const SlotStatus& status = keyspace.get_slot_status(slot); status.owner) {
@@ -114,6 +131,12 @@ struct Node::Components final : NodeControl {
     membership_check.run_timers(services.now.monotonic);
     const bool is_pending = membership_check.is_pending();
     if (std::exchange(services.is_membership_check_pending, is_pending) != is_pending) {
+      wait_queue.handle_slot_change();
+    }
+  }
+  void verify_handoffs() {
+    if (handoff_verifier.run_timers(services.now.monotonic, is_confirmed_primary())) [[unlikely]] {
+      services.disputed_slots = handoff_verifier.get_disputed_slots();
       wait_queue.handle_slot_change();
     }
   }
@@ -165,7 +188,9 @@ struct Node::Components final : NodeControl {
   TransferManager transfers;
   HealthMonitor health{log, transfers};
   PlacementAdvisor advisor{settings.health, log, cluster_map};
-  TopologyPublisher topology{advisor, statistics, settings.profile, keyspace, log, cluster_map};
+  TopologyPublisher topology{advisor, statistics,  settings.profile, keyspace,
+                             log,     cluster_map, membership_check};
+  HandoffVerifier handoff_verifier{keyspace, log, cluster_map, transfers, pipeline};
   SpareNode spare{settings, log, cluster_map, peers, statistics.run_id};
   ShardRepairer repairer{settings.repair, statistics, keyspace, log, cluster_map, peers};
   MemberLocator locator{settings, log, cluster_map, peers};
@@ -246,6 +271,7 @@ void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
       if (const std::optional<GossipMessage> decoded = components_->gossip.handle_message(
               sender, message, components_->services.now.monotonic)) {
         components_->membership_check.handle_message(sender, decoded->body);
+        components_->handoff_verifier.handle_message(sender, decoded->body);
         components_->spare.handle_message(sender, decoded->body);
         components_->repairer.handle_message(decoded->body);
         components_->locator.handle_message(sender, decoded->body);
@@ -298,7 +324,6 @@ void Node::run_batch() {
   prepare_exit_if_finished();
   components.log.run_timers();
   adopt_state_changes();
-  components.run_membership_check();
   deliver_notifications();
   begin_batch();
   components.pipeline.resolve_batches(components.log, components.executor.get_admission_state(),
@@ -310,10 +335,7 @@ void Node::run_batch() {
   components.topology.publish_changes(now);
   components.repairer.run_timers(components.is_confirmed_primary());
   components.locator.run_timers();
-  if (components.log.get_recovery_epoch() > RecoveryEpoch{} && components.is_confirmed_primary())
-      [[unlikely]] {
-    components.transfers.restore_lost_handoffs();
-  }
+  components.verify_handoffs();
   components.health.sample_write_capacity(now);
   components.wait_queue.wake_connections();
 
@@ -357,6 +379,7 @@ void Node::adopt_state_changes() {
     components.topology.handle_record_change(name);
     components.transfers.handle_record_change(name);
   }
+  components.run_membership_check();
   // In other roles the state may be part of an uncommitted snapshot.
   const ServingRole role = components.log.get_serving_role();
   const bool is_serving = role == ServingRole::kPrimary || role == ServingRole::kReplica;
@@ -457,6 +480,7 @@ MonotonicTime Node::get_next_wakeup() const {
           : MonotonicTime::max();
   return std::min({pause_end, components.log.get_next_wakeup(), components.gossip.get_next_wakeup(),
                    components.membership_check.get_next_wakeup(),
+                   components.handoff_verifier.get_next_wakeup(),
                    components.notifier.get_next_wakeup(),
                    components.log.compute_wakeup(components.transfers.get_next_wakeup()),
                    components.clients.get_next_wakeup(), components.wait_queue.get_next_wakeup(),

@@ -34,6 +34,12 @@ std::string encode_initial_effects(const ClusterMap& map, ShardId shard_id,
   return std::string(initial_state.get_open_effects());
 }
 
+void report_merge_failure(const Status& status) {
+  if (!status) {
+    log_error("cannot use the stored cluster map: {}", status.get_error().message);
+  }
+}
+
 }  // namespace
 
 Status TopologyPublisher::bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots) {
@@ -66,13 +72,7 @@ void TopologyPublisher::handle_record_change(std::string_view name) {
     return;
   }
   // The stored map holds committed facts only, even while the record itself is uncommitted.
-  merge_stored_map(record->second);
-}
-
-void TopologyPublisher::merge_stored_map(std::string_view encoded_map) {
-  if (const Status status = cluster_map_.merge_encoded(encoded_map); !status) {
-    log_error("cannot use the stored cluster map: {}", status.get_error().message);
-  }
+  report_merge_failure(membership_check_.merge_stored_map(record->second));
 }
 
 // The log of a retired shard shows that it has no slots, so its nodes need no other record. The
@@ -92,7 +92,7 @@ void TopologyPublisher::discard_if_removed() {
     return;
   }
   if (const std::optional<std::string_view> removal_record = log_.find_removal_record()) {
-    return merge_stored_map(*removal_record);
+    return report_merge_failure(cluster_map_.merge_encoded(*removal_record));
   }
   const ShardId shard_id = log_.get_shard_id();
   if (!cluster_map_.is_member_discarded(shard_id, log_.get_node_id(), log_.get_term().value) ||
@@ -119,11 +119,16 @@ void TopologyPublisher::publish_changes(MonotonicTime now) {
   }
   next_publish_time_ = now + kPublishInterval;
   log_.set_profile(profile_);
-  if (role == ServingRole::kPrimary || role == ServingRole::kReplica) {
+  const bool is_confirmed = membership_check_.is_confirmed();
+  if (is_confirmed && (role == ServingRole::kPrimary || role == ServingRole::kReplica)) {
     publish_retirement();
   }
   if (role == ServingRole::kPrimary) {
     publish_members(now);
+  }
+  // Until the confirmation, the cluster map lacks a part of the stored one.
+  if (is_confirmed && role == ServingRole::kPrimary) {
+    membership_check_.remove_abandoned_substitutes(now);
     store_map(now);
   }
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "metrics/node_statistics.h"
+#include "node/membership_check.h"
 #include "node/placement_advisor.h"
 #include "replication/replicated_log.h"
 #include "storage/keyspace.h"
@@ -18,13 +19,14 @@ class TopologyPublisher {
  public:
   TopologyPublisher(const PlacementAdvisor& advisor, NodeStatistics& statistics,
                     const NodeProfile& profile, Keyspace& keyspace, ReplicatedLog& log,
-                    ClusterMap& cluster_map)
+                    ClusterMap& cluster_map, MembershipCheck& membership_check)
       : advisor_(advisor),
         statistics_(statistics),
         profile_(profile),
         keyspace_(keyspace),
         log_(log),
-        cluster_map_(cluster_map) {}
+        cluster_map_(cluster_map),
+        membership_check_(membership_check) {}
 
   // See NodeControl.
   Status bootstrap_shard(const ClusterMap& map, const SlotSet& reserved_slots);
@@ -49,7 +51,6 @@ class TopologyPublisher {
   };
 
   bool has_shard_retired() const;
-  void merge_stored_map(std::string_view encoded_map);
   NodeRecord make_node_record(const MemberProgress& progress) const;
   void report_withdrawals(const ShardRecord& record);
   bool should_delay_record(const ShardRecord& record, MonotonicTime now);
@@ -64,6 +65,7 @@ class TopologyPublisher {
   Keyspace& keyspace_;
   ReplicatedLog& log_;
   ClusterMap& cluster_map_;
+  MembershipCheck& membership_check_;
 
   uint64_t checked_map_version_ = UINT64_MAX;  // No map has this version.
   ShardRecord published_record_;

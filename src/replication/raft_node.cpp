@@ -165,12 +165,12 @@ Status RaftNode::request_leadership_transfer(NodeId successor_id) {
   return {};
 }
 
-Status RaftNode::request_forced_recovery(std::vector<NodeId> running_ids) {
+Status RaftNode::request_forced_recovery(ForcedRecovery request) {
   if (!is_configured_ && !recovery_) {
     return make_error("ERR this node does not belong to a shard");
   }
   if (!leader_ && follower_.find_leader() == nullptr) {
-    force_request_ = ForceRequest{std::move(running_ids)};
+    force_request_ = std::move(request);
     was_forced_ = true;
   } else if (!was_forced_) {
     return make_error("ERR the shard has a primary and needs no forced recovery");
@@ -178,12 +178,12 @@ Status RaftNode::request_forced_recovery(std::vector<NodeId> running_ids) {
   return {};
 }
 
-void RaftNode::force_recovery(ForceRequest request) {
+void RaftNode::force_recovery(ForcedRecovery request) {
   if (!recovery_) {
     start_recovery(/*is_damaged=*/false);
   }
   election_.cancel_campaign();
-  recovery_->force_completion(std::move(request.running_ids));
+  recovery_->request_forced_completion(std::move(request));
 }
 
 void RaftNode::leave_term(std::string_view reason) {

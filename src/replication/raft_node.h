@@ -43,7 +43,7 @@ class RaftNode {
 
   Status request_bootstrap(ShardId shard_id, std::vector<Member> members, std::string_view effects);
   Status request_leadership_transfer(NodeId successor_id);
-  Status request_forced_recovery(std::vector<NodeId> running_ids);
+  Status request_forced_recovery(ForcedRecovery request);
   void discard_node(std::string_view removal_record);
   std::optional<std::string_view> find_removal_record() const;
   void store_spare_state(std::string state);
@@ -85,9 +85,6 @@ class RaftNode {
     std::vector<Member> members;
     std::string effects;
   };
-  struct ForceRequest {
-    std::vector<NodeId> running_ids;
-  };
   // An incoming message with its origin.
   struct Delivery {
     const Endpoint& endpoint;
@@ -102,7 +99,7 @@ class RaftNode {
   void join_shard(ShardId shard_id);
   void adopt_identity(const ReplicationMessage& message);
   void bootstrap_shard(BootstrapRequest request);
-  void force_recovery(ForceRequest request);
+  void force_recovery(ForcedRecovery request);
   void start_recovery(bool is_damaged);
   void run_recovery();
   void adopt_address_changes();
@@ -158,7 +155,7 @@ class RaftNode {
   MonotonicTime next_adoption_time_ = MonotonicTime::min();
   JoinRestriction join_restriction_;
   std::optional<BootstrapRequest> bootstrap_request_;
-  std::optional<ForceRequest> force_request_;
+  std::optional<ForcedRecovery> force_request_;
   bool was_forced_ = false;
   Term requested_term_;  // In which an operator has asked this node to lead.
   bool is_clean_stop_requested_ = false;

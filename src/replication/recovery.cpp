@@ -90,13 +90,19 @@ void LogRecovery::remove_silent_members() {
                          /*is_self_committing=*/true);
 }
 
-void LogRecovery::force_completion(std::vector<NodeId> running_ids) {
-  running_ids_ = std::move(running_ids);
-  if (std::exchange(is_forced_locally_, true)) {
-    return;
+void LogRecovery::request_forced_completion(ForcedRecovery request) {
+  for (const Member& member : request.published_members) {
+    if (member.id != log_.get_node_id()) {
+      add_contact({member.id, member.address.get_peer_endpoint()});
+    }
   }
+  force_request_ = std::move(request);
+  update_floor();
+}
+
+void LogRecovery::force_completion(std::span<const RecoveryReport> reports) {
+  is_forced_locally_ = true;
   log_warning("recovery was forced: acknowledged writes may be lost");
-  const std::vector<RecoveryReport> reports = collect_reports();
   floor_.reset();
   const Term highest_term = std::ranges::max_element(reports, {}, &RecoveryReport::term)->term;
   handle_forced_probe(Term{get_first_term(get_recovery_epoch(highest_term.value) + 1)});
@@ -152,17 +158,28 @@ void LogRecovery::set_status(std::string status) {
   }
 }
 
-Status LogRecovery::check_expected_reports(std::span<const RecoveryReport> reports,
-                                           const Membership& possible) const {
-  for (const NodeId id : running_ids_) {
-    if (const Member* member = possible.find_member(id);
-        member != nullptr && !has_report(reports, id)) {
+Status LogRecovery::check_force_request(std::span<const RecoveryReport> reports,
+                                        const Membership& possible) const {
+  const Membership published{.members = force_request_->published_members};
+  for (const NodeId id : force_request_->running_ids) {
+    if (!has_report(reports, id)) {
+      const Member* member = (possible.find_member(id) ? possible : published).find_member(id);
       return make_error(
           "waiting for an answer from {}, which is running; restore the link to it, or stop it and "
           "repeat `slotkv shard recover`",
-          format_endpoint(member->address.get_client_endpoint()));
+          member != nullptr ? format_endpoint(member->address.get_client_endpoint())
+                            : format_identifier(id));
     }
   }
+  if (!force_request_->is_fenced && !has_quorum_of_logs(reports)) {
+    return make_error(
+        "the members that answer with their data are no quorum, so the others may still be "
+        "serving; stop them, and repeat `slotkv shard recover` with --fenced");
+  }
+  return {};
+}
+
+Status LogRecovery::check_expected_reports(std::span<const RecoveryReport> reports) const {
   // An old disk, an emptied former voter and one that has heard of no change report exactly what a
   // power loss with one lost disk does (journal/restart-rule.md). Only a present member can reveal
   // the difference, and it contacts the old disk's node within an election timeout.
@@ -183,12 +200,21 @@ void LogRecovery::update_floor() {
   const Membership possible{.members = list_possible_members(reports)};
   is_removed_ = !possible.members.empty() && possible.find_member(log_.get_node_id()) == nullptr;
   for (const Member& member : possible.members) {
-    if (member.id != log_.get_node_id() && (member.is_voter || force_time_)) {
+    if (member.id != log_.get_node_id() && (member.is_voter || force_time_ || force_request_)) {
       add_contact({member.id, member.address.get_peer_endpoint()});
     }
   }
   for (Contact& contact : contacts_) {
     contact.is_member = possible.find_member(contact.peer.id) != nullptr;
+  }
+  if (force_request_) {
+    if (const Status status = check_force_request(reports, possible); !status) {
+      return set_status(status.get_error().message);
+    }
+    if (!is_forced_locally_ && !is_removed_) {
+      force_completion(reports);
+      return update_floor();
+    }
   }
   const Result<RecoveryFloor> floor =
       compute_recovery_floor(reports, force_time_ && clock_.get_time() >= *force_time_);
@@ -201,7 +227,7 @@ void LogRecovery::update_floor() {
     return;
   }
   sufficient_reports_time_ = sufficient_reports_time_.value_or(clock_.get_time());
-  if (const Status status = check_expected_reports(reports, possible); !status) {
+  if (const Status status = check_expected_reports(reports); !status) {
     return set_status(status.get_error().message);
   }
   if (!floor_ || floor->term > log_.get_term()) {
@@ -223,6 +249,14 @@ void LogRecovery::run_timers(bool has_leader) {
   }
   if (is_completion_recorded_) {
     return;
+  }
+  const auto has_reported_leader = [](const Contact& contact) {
+    return contact.report && contact.report->reply.is_leader;
+  };
+  if (force_request_ && !is_forced_locally_ &&
+      std::ranges::any_of(contacts_, has_reported_leader)) {
+    log_info("the shard has a primary and needs no forced recovery");
+    force_request_.reset();
   }
   // A leader's log reaches the floor. Probing on would only move the floor along with that log.
   if (!floor_ || !has_leader) {
@@ -247,7 +281,7 @@ void LogRecovery::run_probes(bool is_probe_due) {
   const Duration report_lifetime = kReportLifetimeTimeouts * config_.get_response_timeout();
   for (Contact& contact : contacts_) {
     contact.needs_probe = contact.needs_probe || is_probe_due;
-    if (contact.report && (floor_ || force_time_) &&
+    if (contact.report && (floor_ || force_time_ || force_request_) &&
         clock_.get_time() - contact.report_time >= report_lifetime) {
       contact.report.reset();
     }

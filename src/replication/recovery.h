@@ -35,8 +35,9 @@ class LogRecovery {
   bool is_complete() const;
 
   // Proceeds without the voters that are damaged or do not answer, and tells the others to do so.
-  // It begins a recovery epoch, and still waits for the members in `running_ids`.
-  void force_completion(std::vector<NodeId> running_ids);
+  // It begins a recovery epoch once the members that `request` requires have answered, and changes
+  // nothing until then.
+  void request_forced_completion(ForcedRecovery request);
   bool is_forced() const { return force_time_.has_value(); }
 
   // Probes `peer`, which may know a newer membership than this node.
@@ -63,8 +64,11 @@ class LogRecovery {
   Contact& find_or_add_contact(const ShardPeer& peer);
   std::vector<RecoveryReport> collect_reports() const;
   // Fails, with what the node is waiting for, while a report that is not required may still come.
-  Status check_expected_reports(std::span<const RecoveryReport> reports,
-                                const Membership& possible) const;
+  Status check_expected_reports(std::span<const RecoveryReport> reports) const;
+  // Fails, with what the node is waiting for, unless the reports satisfy `force_request_`.
+  Status check_force_request(std::span<const RecoveryReport> reports,
+                             const Membership& possible) const;
+  void force_completion(std::span<const RecoveryReport> reports);
   void update_floor();
   void set_status(std::string status);
   void send_fetch_request();
@@ -91,7 +95,7 @@ class LogRecovery {
   MonotonicTime fetch_time_;
   LogPosition fetched_;
   std::optional<MonotonicTime> force_time_;  // When missing and damaged voters stop counting.
-  std::vector<NodeId> running_ids_;
+  std::optional<ForcedRecovery> force_request_;
   bool is_forced_locally_ = false;
   bool is_completion_recorded_ = false;
 };

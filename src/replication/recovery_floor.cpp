@@ -115,6 +115,23 @@ std::vector<Member> list_possible_members(std::span<const RecoveryReport> report
   return members;
 }
 
+bool has_quorum_of_logs(std::span<const RecoveryReport> reports) {
+  const auto has_log = [&](const Member& member) {
+    const auto report = std::ranges::find(reports, member.id, &RecoveryReport::node_id);
+    return member.is_voter && report != reports.end() && report->reply.last.index != LogIndex{};
+  };
+  const auto has_majority = [&](const Membership& membership) {
+    return 2 * static_cast<size_t>(std::ranges::count_if(membership.members, has_log)) >
+           membership.count_voters();
+  };
+  const ProbeReply& newest = find_newest_commit(reports);
+  return has_majority(newest.committed_membership) &&
+         std::ranges::all_of(reports, [&](const RecoveryReport& report) {
+           const Membership& latest = report.reply.latest_membership;
+           return latest.position <= newest.commit || has_majority(latest);
+         });
+}
+
 Result<RecoveryFloor> compute_recovery_floor(std::span<const RecoveryReport> reports,
                                              bool is_forced) {
   const Membership possible{.members = list_possible_members(reports)};

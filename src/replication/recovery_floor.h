@@ -27,6 +27,10 @@ struct RecoveryFloor {
 // become committed. A member counts as a voter if it is a possible leader in any of them.
 std::vector<Member> list_possible_members(std::span<const RecoveryReport> reports);
 
+// Whether the voters that have reported a log are a quorum of every possible membership. The others
+// then cannot serve. An empty node does not count, because it takes any identity at its address.
+bool has_quorum_of_logs(std::span<const RecoveryReport> reports);
+
 // `reports` begins with the recovering node's own. Fails, with what the node is waiting for, unless
 // every possible voter has reported, at most one has lost data, two have a log or one has a
 // verified disk, and no node knows of a membership beyond the floor. `is_forced` waives all four.

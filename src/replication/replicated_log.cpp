@@ -238,8 +238,8 @@ Status ReplicatedLog::start_repair(NodeId old_id, NodeId new_id, const NodeAddre
                                     /*is_automatic=*/true);
 }
 
-Status ReplicatedLog::force_recovery(std::vector<NodeId> running_ids) {
-  return node_->request_forced_recovery(std::move(running_ids));
+Status ReplicatedLog::force_recovery(ForcedRecovery request) {
+  return node_->request_forced_recovery(std::move(request));
 }
 
 void ReplicatedLog::set_learner_snapshot_rate(uint64_t bytes_per_second) {

@@ -132,10 +132,8 @@ class ReplicatedLog : public StoredStateLoader {
   Status replace_member(NodeId old_id, NodeId new_id, const NodeAddress& address);
   // The same with MemberReplacement::is_automatic. Requires a kPrimary of format version 2.
   Status start_repair(NodeId old_id, NodeId new_id, const NodeAddress& address);
-  // An operator's decision, where recovery cannot proceed, that the newest log among this node and
-  // the members that answer it is authoritative. If they are no quorum, the others are removed.
-  // It waits for the members in `running_ids`, because a running node must not be discarded.
-  Status force_recovery(std::vector<NodeId> running_ids);
+  // If the members that answer are no quorum, the others are removed.
+  Status force_recovery(ForcedRecovery request);
   // Ends this node's part in its shard, also for later processes. Stores `removal_record`, which is
   // opaque. Call it before run_timers, since it may roll back proposals.
   void discard_node(std::string_view removal_record);

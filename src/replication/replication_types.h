@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include "replication/membership.h"
 #include "util/clock.h"
@@ -20,6 +21,17 @@ enum class BarrierKind : uint8_t {
   kReadIndex,
   // An entry that a primary appended after the request, and with it that entry's time.
   kLogEntry,
+};
+
+// An operator's decision, where recovery cannot proceed, that the newest log among one node and the
+// members that answer it is authoritative.
+struct ForcedRecovery {
+  // It waits for these nodes, also if no log that answers lists them.
+  std::vector<NodeId> running_ids;
+  // The shard's record in the cluster map, which may be newer than the log.
+  std::vector<Member> published_members;
+  // Every member that does not answer has stopped, so those that answer need not be a quorum.
+  bool is_fenced = true;
 };
 
 // What a node may serve.

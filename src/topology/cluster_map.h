@@ -22,7 +22,8 @@ struct OwnedRange {
 };
 
 // A node's view of which shard owns each slot and which nodes form each shard. It holds committed
-// facts only, but may be out of date: it is a routing hint, and no safety property depends on it.
+// facts only, but may be out of date, and a forced recovery can lose the entry that committed one.
+// So no slot is served or deleted because of the map alone.
 //
 // Merging is commutative, associative and idempotent. A slot's owner may be a shard whose record
 // has not arrived yet.
@@ -42,6 +43,8 @@ class ClusterMap {
   const MapDigest& get_digest() const { return digest_; }
 
   SlotAssignment get_assignment(Slot slot) const;
+  // Covers all slots, in ascending order.
+  const std::vector<AssignedRange>& get_assigned_ranges() const { return runs_; }
   // Both omit unassigned slots.
   std::vector<OwnedRange> list_owned_ranges() const;
   std::map<ShardId, SlotSet> group_slots_by_owner() const;

@@ -72,9 +72,18 @@ struct GossipMessage {
     NodeId node_id;
     Endpoint endpoint;
   };
+  // From a shard whose forced recovery has lost a handoff, to its target (node/handoff_verifier.h).
+  // A node of version 1 or 2 drops both messages.
+  struct OwnershipQuery {
+    std::vector<AssignedRange> assignments;
+  };
+  struct OwnershipReply {
+    std::vector<AssignedRange> activated_assignments;
+    std::vector<AssignedRange> unknown_assignments;  // The sender is not prepared for them either.
+  };
   using Body = std::variant<MapDelta, RootDigest, BucketDigests, BucketContents, ClockReport,
                             MembershipQuery, MembershipReply, SpareClaim, SpareReply, LocationQuery,
-                            MemberLocation>;
+                            MemberLocation, OwnershipQuery, OwnershipReply>;
 
   ClusterId cluster_id;
   Body body;

@@ -64,6 +64,9 @@ struct SpareRecord {
   friend auto operator<=>(const SpareRecord&, const SpareRecord&) = default;
 };
 
+// Of the slots that a new cluster gives its shards. Every other assignment is later.
+inline constexpr SlotEpoch kInitialSlotEpoch{1};
+
 // The assignment with the higher epoch wins. An unassigned slot has the zero value.
 struct SlotAssignment {
   SlotEpoch epoch;

@@ -5,6 +5,7 @@
 #include "transfer/import_fingerprints.h"
 #include "transfer/import_origins.h"
 #include "util/log.h"
+#include "util/recovery_epoch.h"
 #include "util/slot_filter.h"
 
 namespace slotkv {
@@ -75,6 +76,10 @@ const OutgoingMigration& MigrationSource::create_job(SlotSet slots, ShardId targ
     SLOTKV_CHECK(status.state != SlotState::kAbsent);
     highest_epoch = std::max(highest_epoch, status.epoch);
   }
+  // A handoff that a forced recovery has lost may still be in a map, and must lose against this
+  // one.
+  const uint64_t epoch_step =
+      1 + get_first_term(get_recovery_epoch(context_.environment.primary_term));
   return context_.jobs.outgoing.store_record({.number = context_.jobs.allocate_number(),
                                               .id = {context_.random() | 1},
                                               .slots = std::move(slots),
@@ -83,7 +88,7 @@ const OutgoingMigration& MigrationSource::create_job(SlotSet slots, ShardId targ
                                               .update_time = context_.environment.shard_time,
                                               .request_id = request_id,
                                               .is_manual = is_manual,
-                                              .epoch = highest_epoch + 1});
+                                              .epoch = highest_epoch + epoch_step});
 }
 
 void MigrationSource::restart_copy(const OutgoingMigration& job, const std::string& reason) {
@@ -146,16 +151,7 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
   replace_session(job);
 }
 
-void MigrationSource::restore_lost_handoffs() {
-  const std::pair inputs{context_.environment.primary_term, context_.cluster_map.get_version()};
-  if (std::exchange(restored_term_and_map_version_, inputs) == inputs) {
-    return;
-  }
-  const SlotSet restored_slots = filter_all_slots([this](Slot slot) {
-    const SlotStatus& status = context_.keyspace.get_slot_status(slot);
-    return status.state != SlotState::kAbsent &&
-           context_.cluster_map.get_assignment(slot).epoch > status.epoch;
-  });
+void MigrationSource::restore_lost_handoffs(const SlotSet& restored_slots) {
   for (const Slot slot : restored_slots.list_slots()) {
     restore_lost_handoff(slot, context_.cluster_map.get_assignment(slot));
   }
@@ -171,9 +167,23 @@ void MigrationSource::restore_lost_handoffs() {
   }
 }
 
+void MigrationSource::revoke_lost_handoffs(const SlotSet& slots) {
+  for (const Slot slot : slots.list_slots()) {
+    if (const OutgoingMigration* job = context_.jobs.find_outgoing({{{slot, slot}}})) {
+      decide_job(*job, MigrationOutcome::kFailed, "a forced recovery has lost its outcome");
+    }
+    SlotStatus status = context_.keyspace.get_slot_status(slot);
+    status.epoch = context_.cluster_map.get_assignment(slot).epoch + 1;
+    context_.keyspace.set_slot_status(slot, status);
+  }
+  if (!slots.is_empty()) {
+    log_warning("keeping slots {}: the target of their lost handoff has not taken them",
+                format_slot_set(slots));
+  }
+}
+
 void MigrationSource::restore_lost_handoff(Slot slot, SlotAssignment assignment) {
   if (const OutgoingMigration* job = context_.jobs.find_outgoing({{{slot, slot}}})) {
-    // The target of the lost decision may still be prepared, and would drop the keys on an abort.
     if (assignment == SlotAssignment{job->epoch, job->peer_shard_id}) {
       set_state(*job, SourceState::kFrozen);
       decide_job(*job, MigrationOutcome::kSuccess, {});

@@ -31,7 +31,8 @@ class MigrationSource {
   // Hands the slots off or resumes serving them. `job` must be undecided.
   void decide_job(const OutgoingMigration& job, MigrationOutcome outcome, std::string reason);
   // See TransferManager.
-  void restore_lost_handoffs();
+  void restore_lost_handoffs(const SlotSet& restored_slots);
+  void revoke_lost_handoffs(const SlotSet& slots);
 
   // The data that is read or forwarded, but not acknowledged.
   uint64_t get_pending_bytes(const OutgoingMigration& job) const;
@@ -93,7 +94,6 @@ class MigrationSource {
 
   TransferContext& context_;
   std::map<JobNumber, Session> sessions_;
-  std::pair<uint64_t, uint64_t> restored_term_and_map_version_;
 };
 
 }  // namespace slotkv

@@ -339,10 +339,8 @@ void MigrationTarget::run_job_timers(const IncomingMigration& job) {
   if (is_import_request(job) && context_.find_common_owner(job.slots) != job.peer_shard_id) {
     return withdraw_request(job);
   }
-  // A shard is not removed while it holds an unconfirmed handoff, so this one has decided none.
   if (context_.cluster_map.is_shard_removed(job.peer_shard_id)) {
-    return end_job(job, {MigrationOutcome::kFailed, "the source shard was removed",
-                         context_.environment.shard_time});
+    return resolve_job_without_source(job);
   }
   const Duration timeout = context_.config.migration_timeout;
   if (is_leased(job) && context_.poll_deadline(session.last_contact_time + timeout)) {
@@ -360,6 +358,27 @@ void MigrationTarget::run_job_timers(const IncomingMigration& job) {
   } else {
     context_.messenger.send_to_members(job.peer_shard_id, make_progress(context_, job));
   }
+}
+
+// A source that was lost may have committed the handoff. The map then assigns the slots to this
+// shard, and otherwise to the source's substitute. Both can arrive after the tombstone.
+void MigrationTarget::resolve_job_without_source(const IncomingMigration& job) {
+  if (job.state == TargetState::kPrepared) {
+    const SlotAssignment handoff{job.epoch, context_.environment.shard_id};
+    bool is_handed_off = true;
+    for (const Slot slot : job.slots.list_slots()) {
+      const SlotAssignment assignment = context_.cluster_map.get_assignment(slot);
+      if (assignment.epoch < job.epoch && context_.cluster_map.is_shard_removed(assignment.owner)) {
+        return context_.request_wakeup(context_.environment.now + 100ms);
+      }
+      is_handed_off = is_handed_off && assignment == handoff;
+    }
+    if (is_handed_off) {
+      return activate_slots(job);
+    }
+  }
+  end_job(job, {MigrationOutcome::kFailed, "the source shard was removed",
+                context_.environment.shard_time});
 }
 
 void MigrationTarget::activate_slots(const IncomingMigration& job) {

@@ -57,6 +57,7 @@ class MigrationTarget {
   // freed.
   Result<StepProgress> stage_chunk(const IncomingMigration& job, const MigrationChunk& chunk);
   void run_job_timers(const IncomingMigration& job);
+  void resolve_job_without_source(const IncomingMigration& job);
   void activate_slots(const IncomingMigration& job);
   // Erases a request without ending its import, which then requests its slots again.
   void withdraw_request(const IncomingMigration& job);

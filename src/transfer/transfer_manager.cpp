@@ -97,7 +97,13 @@ void TransferManager::begin_batch(const TransferEnvironment& environment) {
   }
 }
 
-void TransferManager::restore_lost_handoffs() { components_->source.restore_lost_handoffs(); }
+void TransferManager::restore_lost_handoffs(const SlotSet& slots) {
+  components_->source.restore_lost_handoffs(slots);
+}
+
+void TransferManager::revoke_lost_handoffs(const SlotSet& slots) {
+  components_->source.revoke_lost_handoffs(slots);
+}
 
 void TransferManager::finish_client_batch() { components_->import_sessions.record_progress(); }
 

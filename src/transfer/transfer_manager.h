@@ -68,9 +68,11 @@ class TransferManager {
   // Starts each batch, on every node, after the record changes were reported. Changes no replicated
   // state.
   void begin_batch(const TransferEnvironment& environment);
-  // Precedes the client requests on a primary whose log may lack committed entries. Gives up the
-  // slots for which the cluster map has a later owner than the log.
-  void restore_lost_handoffs();
+  // Both precede the client requests on a primary, and take slots that its log owns although the
+  // cluster map has a later assignment. The first adopts that assignment. The second keeps the
+  // slots, under a still later epoch.
+  void restore_lost_handoffs(const SlotSet& slots);
+  void revoke_lost_handoffs(const SlotSet& slots);
   // Follows the last client request of each batch, before the batch is sealed. Records the progress
   // of the imports that the batch has advanced.
   void finish_client_batch();

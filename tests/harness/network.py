@@ -71,6 +71,11 @@ class PeerNetwork:
     def heal_links(self) -> None:
         self._links.clear()
 
+    def heal_links_among(self, nodes: Sequence[Node]) -> None:
+        for sender in nodes:
+            for receiver in nodes:
+                self._links.pop((sender, receiver), None)
+
     def close(self) -> None:
         self._run_coroutine(self._stop_proxies())
         self._loop.call_soon_threadsafe(self._loop.stop)

@@ -30,15 +30,16 @@ def kill_nodes_for_repair(cluster, repair):
         node.kill()
     if repair == "recover":
         wait_until(lambda: not get_node_state(primary)["has_primary"], "the quorum is lost")
-        return lost_nodes, ["shard", "recover", "--node", primary.address]
+        return lost_nodes, ["shard", "recover", "--fenced", "--node", primary.address]
     return lost_nodes, [
         *("shard", "recreate", "--seed", cluster.get_seed().address, "--accept-data-loss"),
+        "--fenced",
         *("--shard", primary.address, *(node.address for node in cluster.start_spare_nodes(3))),
     ]
 
 
 @pytest.mark.parametrize("repair", ["recover", "recreate"])
-@pytest.mark.parametrize("unreachable_count", [1, 2])
+@pytest.mark.parametrize("unreachable_count", [0, 1, 2])
 def test_repair_refuses_unreachable_members_unless_they_are_fenced(
     cluster, cleanup, repair, unreachable_count
 ):
@@ -48,9 +49,11 @@ def test_repair_refuses_unreachable_members_unless_they_are_fenced(
         cleanup.enter_context(socket.create_server((HOST, node.port), backlog=0))
         cleanup.enter_context(socket.create_connection((HOST, node.port)))
 
-    assert "may still be serving" in run_program("slotkv", *arguments, check=False).stderr
+    # A firewall also refuses connections, so the other members need the flag too.
+    unfenced_arguments = [argument for argument in arguments if argument != "--fenced"]
+    assert "may still be serving" in run_program("slotkv", *unfenced_arguments, check=False).stderr
 
-    run_program("slotkv", *arguments, "--fenced")
+    run_program("slotkv", *arguments)
     assert cluster.execute("GET", KEY) is None
 
 
@@ -153,13 +156,13 @@ def test_shard_that_missed_the_tombstone_confirms_no_discarded_node(start_cluste
     new_nodes = [node for node in cluster.nodes if node not in old_nodes]
     cluster.network.isolate_nodes(*new_nodes)
     assert run_program("slotkv", *arguments, "--timeout", 3, check=False).returncode == 1
-    assert Shard(new_nodes).wait_for_primary().execute("SET", KEY, "new") == "OK"
     for node in lost_nodes:
         node.start()
 
-    with Shard(lost_nodes).wait_for_primary().connect() as client:
-        for _ in range(5):
-            assert get_error_code(client.try_execute("SET", KEY, "lost")) == "CLUSTERDOWN"
+    for nodes in (lost_nodes, new_nodes):
+        with Shard(nodes).wait_for_primary().connect() as client:
+            for _ in range(5):
+                assert get_error_code(client.try_execute("SET", KEY, "lost")) == "CLUSTERDOWN"
 
 
 def test_recover_confirms_two_restarted_nodes_and_keeps_the_third(shard):
@@ -228,7 +231,7 @@ def test_recovered_shard_gives_up_a_slot_whose_handoff_it_lost(cluster, knows_jo
             node.kill()
     survivor.start()
 
-    run_program("slotkv", "shard", "recover", "--node", survivor.address)
+    run_program("slotkv", "shard", "recover", "--fenced", "--node", survivor.address)
 
     with survivor.connect() as client:
         assert client.try_execute("GET", KEY) == make_redirect(KEY, target.wait_for_primary())

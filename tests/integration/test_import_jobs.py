@@ -185,7 +185,7 @@ def test_finished_slot_that_is_reserved_again_is_imported_again(cluster, source)
         node.kill()
     run_program(
         *("slotkv", "shard", "recreate", "--seed", kept.nodes[0].address, "--accept-data-loss"),
-        *("--shard", lost.nodes[0].address, "--reserve", 0, *addresses),
+        *("--fenced", "--shard", lost.nodes[0].address, "--reserve", 0, *addresses),
     )
 
     run_import(cluster, source.url)

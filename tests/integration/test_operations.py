@@ -220,7 +220,7 @@ def test_recover_restores_a_shard_that_lost_two_disks(cluster, run_onsale):
         wait_until(lambda: not get_node_state(survivor)["has_primary"], "the quorum is lost")
         for node in replicas:
             node.start()
-        run_program("slotkv", "shard", "recover", "--node", survivor.address)
+        run_program("slotkv", "shard", "recover", "--fenced", "--node", survivor.address)
 
 
 def test_recover_and_replace_restore_a_shard_that_lost_two_machines(start_cluster):
@@ -232,7 +232,7 @@ def test_recover_and_replace_restore_a_shard_that_lost_two_machines(start_cluste
         node.kill()
     wait_until(lambda: not get_node_state(survivor)["has_primary"], "the quorum is lost")
 
-    run_program("slotkv", "shard", "recover", "--node", survivor.address)
+    run_program("slotkv", "shard", "recover", "--fenced", "--node", survivor.address)
     client = survivor.connect()
     assert client.execute("GET", "seat") == "sold"
     for command in ("DEL seat", "FLUSHALL", "IMPORT BEGIN job SLOTSRANGE 0 0"):
@@ -289,7 +289,7 @@ def test_recreate_gives_the_slots_of_a_lost_shard_to_an_empty_one(cluster):
         cluster.execute("SET", key, "value")
     nodes = cluster.shards[1].nodes
     arguments = ["shard", "recreate", "--seed", cluster.nodes[0].address, "--accept-data-loss"]
-    arguments += ["--shard", nodes[0].execute("CLUSTER", "MYSHARDID")]
+    arguments += ["--fenced", "--shard", nodes[0].execute("CLUSTER", "MYSHARDID")]
     arguments += [node.address for node in nodes]
     assert "is still a member" in run_program("slotkv", *arguments, check=False).stderr
 
@@ -319,7 +319,7 @@ def test_recreate_ends_an_undecided_migration(cluster, lost_shard_index):
 
     run_program(
         *("slotkv", "shard", "recreate", "--seed", cluster.get_seed().address),
-        *("--accept-data-loss", "--shard", lost_nodes[0].address, *spare_addresses),
+        *("--accept-data-loss", "--fenced", "--shard", lost_nodes[0].address, *spare_addresses),
     )
 
     wait_until_transfers_released(cluster)
@@ -334,7 +334,12 @@ def test_recreated_shard_that_returns_redirects_to_its_substitute(cluster):
         node.kill()
     run_program(
         *("slotkv", "shard", "recreate", "--seed", cluster.nodes[0].address, "--accept-data-loss"),
-        *("--shard", lost_nodes[0].address, *(node.address for node in substitute.nodes)),
+        *(
+            "--fenced",
+            "--shard",
+            lost_nodes[0].address,
+            *(node.address for node in substitute.nodes),
+        ),
     )
 
     for node in lost_nodes:

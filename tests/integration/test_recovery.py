@@ -228,6 +228,6 @@ def test_shard_with_two_empty_disks_waits_for_the_operator(shard):
     assert_serves_no_data(survivor)
     assert_serves_no_data(replicas[0])
 
-    run_program("slotkv", "shard", "recover", "--node", survivor.address)
+    run_program("slotkv", "shard", "recover", "--fenced", "--node", survivor.address)
 
     assert_shard_contents(shard, {"seat": "sold"})

@@ -170,9 +170,8 @@ class CommandLine {
   }
 
   void add_fenced_flag(CLI::App& command) {
-    command.add_flag(
-        "--fenced", is_fenced_,
-        "Confirm that unreachable members are stopped, and never restart with their data");
+    command.add_flag("--fenced", is_fenced_,
+                     "Confirm that the process of every member that does not answer has ended");
   }
 
   void add_planning_options(CLI::App& command) {

@@ -100,12 +100,14 @@ Status remove_member(ServerContext& context) {
 }
 
 Status force_recovery(ServerContext& context) {
+  const bool is_fenced =
+      context.arguments.size() == 2 || !equals_ignoring_case(context.arguments[2], "unfenced");
   std::vector<NodeId> running_ids;
-  for (const std::string_view argument : context.arguments.subspan(2)) {
+  for (const std::string_view argument : context.arguments.subspan(is_fenced ? 2 : 3)) {
     SLOTKV_ASSIGN_OR_RETURN(const NodeId id, parse_node_id(argument));
     running_ids.push_back(id);
   }
-  return context.node.control.force_recovery(std::move(running_ids));
+  return context.node.control.force_recovery(std::move(running_ids), is_fenced);
 }
 
 Status add_spare(ServerContext& context) {
@@ -134,15 +136,30 @@ Status retire_shard(ServerContext& context) {
   return {};
 }
 
-template <bool kIsFenced>
-Status set_shard_fence(ServerContext& context) {
+Result<ShardId> parse_other_shard_id(const ServerContext& context) {
   const ShardId id{parse_identifier(context.arguments[2]).value_or(0)};
   if (!id || id == context.node.log.get_shard_id()) {
     return make_error("ERR '{}' is not the ID of another shard",
                       sanitize_text(context.arguments[2]));
   }
+  return id;
+}
+
+template <bool kIsFenced>
+Status set_shard_fence(ServerContext& context) {
+  SLOTKV_ASSIGN_OR_RETURN(const ShardId id, parse_other_shard_id(context));
   context.node.control.set_shard_fence(id, kIsFenced);
   return {};
+}
+
+void execute_addsubstitute(ServerContext& context, ReplyWriter& reply) {
+  const Result<ShardId> id = parse_other_shard_id(context);
+  const Result<std::string> earlier_substitutes =
+      id ? context.node.control.register_substitutes(*id, context.arguments[3]) : id.get_error();
+  if (!earlier_substitutes) {
+    return reply.write_error(earlier_substitutes.get_error());
+  }
+  reply.write_bulk_string(*earlier_substitutes);
 }
 
 template <Status (*Operation)(ServerContext&)>
@@ -164,6 +181,8 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Adds a non-voting member to this shard. Arguments: node-id host:port peer-port."},
     {"cluster|addspare", 3, execute_operation<add_spare>, {}, kOnAnyNode,
      "Makes this empty node a spare of a cluster. Arguments: encoded-map."},
+    {"cluster|addsubstitute", 4, execute_addsubstitute, {}, kChangesMembership,
+     "Records a planned substitute of a lost shard. Arguments: shard-id encoded-map."},
     {"cluster|bootstrap", -3, execute_operation<bootstrap_shard>, {}, kOnAnyNode,
      "Creates a shard with this node as its primary. Arguments: encoded-map [RESERVE slots]."},
     {"cluster|failover", -2, execute_operation<start_failover>, {}, kOnAnyNode,
@@ -173,7 +192,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
     {"cluster|promotelearner", 3, execute_operation<promote_learner>, {}, kChangesMembership,
      "Makes a learner of this shard a voter. Arguments: node-id."},
     {"cluster|recover", -2, execute_operation<force_recovery>, {}, kOnAnyNode,
-     "Declares this node's log authoritative in a shard that cannot recover by itself."},
+     "Continues a shard from the newest log that answers. Arguments: [UNFENCED] [node-id ...]."},
     {"cluster|removemember", 3, execute_operation<remove_member>, {}, kChangesMembership,
      "Removes a member from this shard. Arguments: node-id."},
     {"cluster|removespare", 3, execute_operation<remove_spare>, {}, kOnAnyNode,

@@ -413,11 +413,11 @@ TEST_F(RecoveryTest, TwoDamagedVotersWaitForAnOperator) {
   EXPECT_FALSE(elects_primary());
   EXPECT_THAT(replica.get_log().describe_unavailability(), HasSubstr("node:1, node:2 lost data"));
 
-  ASSERT_EQ(send_request(primary, &ReplicatedLog::force_recovery, std::vector<NodeId>{}), "OK");
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::force_recovery, ForcedRecovery{}), "OK");
   ASSERT_TRUE(wait_until_converged());
   EXPECT_EQ(replica.get_state().get_registers(), committed);
   EXPECT_EQ(replica.get_log().get_committed_membership().count_voters(), 3);
-  EXPECT_EQ(send_request(primary, &ReplicatedLog::force_recovery, std::vector<NodeId>{}), "OK");
+  EXPECT_EQ(send_request(primary, &ReplicatedLog::force_recovery, ForcedRecovery{}), "OK");
 }
 
 TEST_F(RecoveryTest, OneOfTwoVotersRestoresAnEmptyDiskOnlyFromAVerifiedOne) {
@@ -432,7 +432,7 @@ TEST_F(RecoveryTest, OneOfTwoVotersRestoresAnEmptyDiskOnlyFromAVerifiedOne) {
   reboot_node(primary);
   restart_with_empty_disk(replica);
   EXPECT_FALSE(elects_primary());
-  ASSERT_EQ(send_request(primary, &ReplicatedLog::force_recovery, std::vector<NodeId>{}), "OK");
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::force_recovery, ForcedRecovery{}), "OK");
   ASSERT_TRUE(wait_until_converged());
   EXPECT_EQ(replica.get_state().get_registers(), committed);
 }
@@ -444,7 +444,7 @@ TEST_F(RecoveryTest, ForcedRecoveryDoesNotExtendToARemovedNode) {
   reboot_node(other_replica);
   restart_with_empty_disk(replica);
   shard.run_for(2s);
-  ASSERT_EQ(send_request(primary, &ReplicatedLog::force_recovery, std::vector<NodeId>{}), "OK");
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::force_recovery, ForcedRecovery{}), "OK");
   ASSERT_TRUE(wait_until_converged());
   EXPECT_FALSE(other_replica.get_log().is_forcing_recovery());
 }
@@ -454,8 +454,7 @@ TEST_F(RecoveryTest, ForcedRecoveryTakesTheNewestLogThatAnswers) {
   primary.lose_power();
   reboot_node(other_replica);
   EXPECT_FALSE(elects_primary());
-  ASSERT_EQ(send_request(other_replica, &ReplicatedLog::force_recovery, std::vector<NodeId>{}),
-            "OK");
+  ASSERT_EQ(send_request(other_replica, &ReplicatedLog::force_recovery, ForcedRecovery{}), "OK");
   ASSERT_TRUE(wait_until_converged());
   EXPECT_EQ(other_replica.get_state().get_registers(), committed);
   EXPECT_EQ(replica.get_log().get_committed_membership().count_voters(), 3);
@@ -466,14 +465,14 @@ TEST_F(RecoveryTest, ForcedRecoveryWithoutAQuorumRemovesTheSilentMembers) {
   primary.lose_power();
   other_replica.lose_power();
   shard.run_for(1s);
-  ASSERT_EQ(send_request(replica, &ReplicatedLog::force_recovery, std::vector<NodeId>{}), "OK");
+  ASSERT_EQ(send_request(replica, &ReplicatedLog::force_recovery, ForcedRecovery{}), "OK");
   ASSERT_TRUE(wait_until_converged());
   EXPECT_EQ(replica.get_state().get_registers(), committed);
   EXPECT_EQ(replica.get_log().get_committed_membership().members.size(), 1);
 
   reboot_node(replica);  // Its disk could be a copy from before other voters were added.
   EXPECT_FALSE(elects_primary());
-  ASSERT_EQ(send_request(replica, &ReplicatedLog::force_recovery, std::vector<NodeId>{}), "OK");
+  ASSERT_EQ(send_request(replica, &ReplicatedLog::force_recovery, ForcedRecovery{}), "OK");
   ASSERT_TRUE(wait_until_converged());
   ASSERT_EQ(send_request(replica, &ReplicatedLog::add_learner, spare.get_id(), spare.get_address()),
             "OK");
@@ -486,9 +485,9 @@ TEST_F(RecoveryTest, ForcedRecoveryWaitsForARunningMemberThatItCannotReach) {
   shard.isolate_node(other_replica);
   primary.lose_power();
   shard.run_for(1s);
-  ASSERT_EQ(
-      send_request(other_replica, &ReplicatedLog::force_recovery, std::vector{replica.get_id()}),
-      "OK");
+  ASSERT_EQ(send_request(other_replica, &ReplicatedLog::force_recovery,
+                         ForcedRecovery{{replica.get_id()}}),
+            "OK");
   EXPECT_FALSE(elects_primary());
   EXPECT_THAT(other_replica.get_log().describe_unavailability(),
               HasSubstr("node:1, which is running"));
@@ -510,8 +509,7 @@ TEST_F(RecoveryTest, NodeWithAnAbandonedHistoryIsOverwritten) {
     restart_with_empty_disk(replica);
     shard.run_for(6s);
     shard.get_checker().abandon_history_after(surviving_index);
-    ASSERT_EQ(send_request(other_replica, &ReplicatedLog::force_recovery, std::vector<NodeId>{}),
-              "OK");
+    ASSERT_EQ(send_request(other_replica, &ReplicatedLog::force_recovery, ForcedRecovery{}), "OK");
     shard.commit_writes(5);
 
     shard.heal_links();
@@ -523,9 +521,9 @@ TEST_F(RecoveryTest, NodeWithAnAbandonedHistoryIsOverwritten) {
 }
 
 TEST_F(RecoveryTest, ForcedRecoveryIsRefusedWhereItIsNotNeeded) {
-  EXPECT_EQ(send_request(replica, &ReplicatedLog::force_recovery, std::vector<NodeId>{}),
+  EXPECT_EQ(send_request(replica, &ReplicatedLog::force_recovery, ForcedRecovery{}),
             "ERR the shard has a primary and needs no forced recovery");
-  EXPECT_EQ(send_request(spare, &ReplicatedLog::force_recovery, std::vector<NodeId>{}),
+  EXPECT_EQ(send_request(spare, &ReplicatedLog::force_recovery, ForcedRecovery{}),
             "ERR this node does not belong to a shard");
 }
 

@@ -382,14 +382,30 @@ TEST_F(MigrationTest, RemovalOfTargetConfirmsHandoff) {
   EXPECT_EQ(get_latest_migration(source).state, "success");
 }
 
-TEST_F(MigrationTest, RemovalOfSourceAbortsPreparedTarget) {
-  ASSERT_EQ(start_migration(0, 0), "OK");
-  ASSERT_TRUE(cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kMigrating; }));
-  cluster.faults.loss_probability = 1;
-  ASSERT_TRUE(cluster.run_until([&] { return !source.get_transfers().has_unfinished_jobs(); }));
-  cluster.get_cluster_map().merge_shard_removal(source.get_id());
+// The source is removed after a handoff that the prepared target has not heard of.
+class RemovedSourceTest : public MigrationTest {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(start_migration(0, 0), "OK");
+    ASSERT_TRUE(
+        cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kMigrating; }));
+    cluster.faults.loss_probability = 1;
+    ASSERT_TRUE(cluster.run_until([&] { return !source.get_transfers().has_unfinished_jobs(); }));
+    cluster.get_cluster_map().merge_shard_removal(source.get_id());
+    cluster.run_for(1s);
+  }
+};
+
+TEST_F(RemovedSourceTest, AssignmentToASubstituteAbortsPreparedTarget) {
+  cluster.get_cluster_map().merge_assignment({Slot{0}, Slot{0}}, {{100}, ShardId{999}});
   ASSERT_TRUE(cluster.run_until_idle());
   EXPECT_EQ(get_latest_migration(target).message, "the source shard was removed");
+}
+
+TEST_F(RemovedSourceTest, HandoffInTheMapActivatesPreparedTarget) {
+  cluster.get_cluster_map().merge_assignment({Slot{0}, Slot{0}}, {{2}, target.get_id()});
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(target.get_slot_state(0), SlotState::kStable);
 }
 
 class ManualMigrationTest : public MigrationTest, public testing::WithParamInterface<size_t> {

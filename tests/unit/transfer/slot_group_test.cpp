@@ -112,7 +112,7 @@ TEST_F(SlotGroupTest, NeverReachesShardOfFormatVersion1) {
 
 TEST_F(SlotGroupTest, LeavesShardWhoseForcedRecoveryLostTheHandoff) {
   cluster.get_cluster_map().merge_assignment(group.slots.ranges.front(), {{2}, target.get_id()});
-  source.get_transfers().restore_lost_handoffs();
+  source.get_transfers().restore_lost_handoffs(group.slots);
 
   EXPECT_THAT(read_slot_groups(source.get_keyspace()), IsEmpty());
 }

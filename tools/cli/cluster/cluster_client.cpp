@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "cli/retry.h"
+#include "util/slot_filter.h"
 
 namespace slotkv::cli {
 namespace {
@@ -48,6 +50,29 @@ Status ClusterClient::refresh_map() {
     }
   }
   return status;
+}
+
+void ClusterClient::fetch_all_maps() {
+  const Endpoint source = map_source_;
+  std::set<Endpoint> visited_endpoints;
+  std::set<std::string> fetched_digests;
+  while (true) {
+    std::vector<Endpoint> endpoints = list_endpoints(map_);
+    std::erase_if(endpoints, [&](const Endpoint& endpoint) {
+      return !visited_endpoints.insert(endpoint).second;
+    });
+    if (endpoints.empty()) {
+      break;
+    }
+    const std::vector<Result<NodeState>> states = fetch_node_states(endpoints);
+    for (size_t index = 0; index < endpoints.size(); ++index) {
+      if (states[index] && !fetched_digests.contains(states[index]->map_digest) &&
+          fetch_map(endpoints[index])) {
+        fetched_digests.insert(states[index]->map_digest);
+      }
+    }
+  }
+  map_source_ = source;
 }
 
 // A node that is cut off or removed still answers, but its map may never change again.
@@ -97,13 +122,18 @@ Status ClusterClient::wait_for_seed(const Endpoint& seed) {
   const MonotonicTime rejoin_deadline =
       read_monotonic_clock() + std::min(timeout_, kMaxRejoinDelay);
   Status status;
-  return retry_until_success(
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(
       timeout_, [&] { return status = fetch_map(seed); },
       [&] {
         const Result<NodeState> state = fetch_node_state(seed);
         const bool is_unconfigured = state && state->role == NodeRole::kUnconfigured;
         return is_unconfigured && read_monotonic_clock() >= rejoin_deadline ? status : Status();
-      });
+      }));
+  // A restarted node withholds the owners of migrated slots until its membership is confirmed.
+  if (!filter_all_slots([&](Slot slot) { return !map_.get_assignment(slot).owner; }).is_empty()) {
+    fetch_all_maps();
+  }
+  return {};
 }
 
 Status ClusterClient::check_secret(const NodeState& node) {

@@ -26,6 +26,10 @@ class ClusterClient {
   // Fetches from the last source while that is serving, and otherwise from another node.
   Status refresh_map();
 
+  // Fetches from every node that answers and has another map, also from those that are not serving,
+  // and from the nodes that their maps add.
+  void fetch_all_maps();
+
   Result<NodeState> fetch_node_state(const Endpoint& endpoint);
   // The results are parallel to `endpoints`.
   std::vector<Result<NodeState>> fetch_node_states(std::span<const Endpoint> endpoints);

@@ -239,35 +239,6 @@ std::vector<std::string> find_warnings(const ClusterSnapshot& snapshot) {
   return warnings;
 }
 
-Status check_silent_members_stopped(const ClusterSnapshot& snapshot, const ShardRecord& shard,
-                                    size_t max_unreachable_count) {
-  const std::string refusal = make_system_error("connect", ECONNREFUSED).message;
-  std::string unreachable_members;
-  size_t unreachable_count = 0;
-  for (const NodeRecord& node : shard.nodes) {
-    const Result<NodeState>& state = snapshot.states.at(node.id);
-    if (state) {
-      continue;
-    }
-    const auto connection = client::Connection::open(node.address.get_client_endpoint());
-    if (connection) {
-      return make_error(
-          "{} is running and may hold acknowledged writes; wait until it answers, or stop it ({})",
-          format_address(node.address), state.get_error().message);
-    }
-    if (!connection.get_error().message.ends_with(refusal)) {
-      unreachable_members += (unreachable_count++ > 0 ? "; " : "") + connection.get_error().message;
-    }
-  }
-  if (unreachable_count > max_unreachable_count) {
-    return make_error(
-        "unreachable members may still be serving behind a partition ({}). Power off or destroy "
-        "their hosts, then add --fenced",
-        unreachable_members);
-  }
-  return {};
-}
-
 bool is_node_discarded(const ClusterMap& map, const NodeState& node) {
   return map.is_member_discarded(node.shard_id, node.id, node.term);
 }

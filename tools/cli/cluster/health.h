@@ -34,12 +34,6 @@ std::vector<std::string> find_problems(const ClusterSnapshot& snapshot,
 // What needs no action yet: missing agents and spares, and unequal memory limits within a shard.
 std::vector<std::string> find_warnings(const ClusterSnapshot& snapshot);
 
-// Fails if a member accepts connections but has not reported its state, as a process does that is
-// loading or paused. Such a member may hold acknowledged writes, so a repair must not discard it.
-// Also fails if over `max_unreachable_count` members neither accept nor refuse connections.
-Status check_silent_members_stopped(const ClusterSnapshot& snapshot, const ShardRecord& shard,
-                                    size_t max_unreachable_count);
-
 // Refreshes the map, and fails with the first problem. These three ignore the problems that nodes
 // report while they serve, which must not block an operation.
 Status check_health(ClusterClient& cluster);

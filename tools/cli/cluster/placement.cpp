@@ -141,7 +141,7 @@ ClusterMap plan_cluster(std::vector<NodeRecord> nodes, Random& random, Placement
     map.merge_shard(shards[index]);
     if (const size_t first = get_first_slot(index), end = get_first_slot(index + 1); first < end) {
       map.merge_assignment({make_slot(first), make_slot(end - 1)},
-                           {SlotEpoch{1}, shards[index].id});
+                           {kInitialSlotEpoch, shards[index].id});
     }
   }
   return map;

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "cli/cluster/health.h"
+#include "cli/cluster/member_survey.h"
 #include "cli/console.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
@@ -8,12 +9,19 @@
 namespace slotkv::cli {
 namespace {
 
-Status check_not_discarded(const ClusterMap& map, const NodeState& node) {
+Status check_present_member(const ClusterMap& map, const NodeState& node) {
   if (is_node_discarded(map, node)) {
     return make_error(
         "{} was removed from the cluster, so recovering from it would give its slots a second "
         "owner. Name a present member of the shard",
         format_address(node.address));
+  }
+  const ShardRecord* shard = map.find_shard(node.shard_id);
+  if (shard != nullptr && shard->find_node(node.id) == nullptr) {
+    return make_error(
+        "{} was replaced, and lacks the writes since then. Name a present member of the shard, "
+        "such as {}",
+        format_address(node.address), format_address(shard->get_primary().address));
   }
   return {};
 }
@@ -22,34 +30,54 @@ Status check_not_discarded(const ClusterMap& map, const NodeState& node) {
 // running could confirm a restarted one, and the two would be a quorum.
 Result<client::Command> plan_recovery(ClusterClient& cluster, const NodeState& node,
                                       bool is_fenced) {
-  SLOTKV_RETURN_IF_ERROR(check_not_discarded(cluster.get_map(), node));
+  SLOTKV_RETURN_IF_ERROR(check_present_member(cluster.get_map(), node));
   client::Command command{"CLUSTER", "RECOVER"};
-  const ClusterSnapshot snapshot = fetch_snapshot(cluster);
-  const ShardRecord* shard = snapshot.map.find_shard(node.shard_id);
+  // The node repeats the check below with the memberships in the logs, which may be newer.
+  if (!is_fenced && node.format_version >= kFormatVersion3) {
+    command.emplace_back("UNFENCED");
+  }
+  const ShardRecord* shard = cluster.get_map().find_shard(node.shard_id);
   if (shard == nullptr) {
     return command;
   }
+  SLOTKV_ASSIGN_OR_RETURN(const MemberSurvey survey, survey_members(cluster, *shard));
   ptrdiff_t answering_voter_count = 0;
-  for (const NodeRecord& member : shard->nodes) {
-    const NodeState* state = snapshot.find_state(member.id);
-    answering_voter_count += state != nullptr && member.is_voter ? 1 : 0;
-    if (state == nullptr || state->shard_id != node.shard_id || state->id == node.id) {
+  for (const NodeState& member : survey.running_members) {
+    answering_voter_count += shard->find_node(member.id)->is_voter ? 1 : 0;
+    if (member.id == node.id) {
       continue;
     }
-    if (state->is_serving() && state->role == NodeRole::kPrimary) {
+    if (member.is_serving() && member.role == NodeRole::kPrimary) {
       return make_error(
           "{} is serving as the primary of this shard; restore the link to it from {}",
-          format_address(state->address), format_address(node.address));
+          format_address(member.address), format_address(node.address));
     }
     if (node.format_version >= kFormatVersion2) {
-      command.push_back(format_identifier(state->id));
+      command.push_back(format_identifier(member.id));
     }
   }
-  const bool keeps_members =
-      2 * answering_voter_count > std::ranges::count_if(shard->nodes, &NodeRecord::is_voter);
-  SLOTKV_RETURN_IF_ERROR(
-      check_silent_members_stopped(snapshot, *shard, is_fenced || keeps_members ? SIZE_MAX : 0));
+  if (2 * answering_voter_count <= std::ranges::count_if(shard->nodes, &NodeRecord::is_voter)) {
+    SLOTKV_RETURN_IF_ERROR(check_fenced(survey.missing_members, is_fenced));
+  }
   return command;
+}
+
+// The new shard of an interrupted `recreate` would otherwise remove this one once it is confirmed.
+// A shard without a primary confirms nobody, and must not block the recovery.
+void cancel_recreation(ClusterClient& cluster, ShardId shard_id) {
+  for (const auto& [id, state] : fetch_snapshot(cluster).states) {
+    if (!state || state->role != NodeRole::kPrimary || !state->is_serving() ||
+        state->shard_id == shard_id || state->shard_format_version < kFormatVersion3) {
+      continue;
+    }
+    if (const Result<client::Reply> reply = cluster.get_connections().run_command(
+            state->address.get_client_endpoint(),
+            {"CLUSTER", "UNFENCESHARD", format_identifier(shard_id)});
+        !reply) {
+      print_warning("cannot lift a fence on {}: {}", format_address(state->address),
+                    reply.get_error().message);
+    }
+  }
 }
 
 }  // namespace
@@ -64,9 +92,11 @@ Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fen
     return {};
   }
   SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(endpoint));
+  cluster.fetch_all_maps();
   SLOTKV_ASSIGN_OR_RETURN(const client::Command command,
                           plan_recovery(cluster, initial_state, is_fenced));
   SLOTKV_RETURN_IF_ERROR(cluster.get_connections().run_command(endpoint, command));
+  cancel_recreation(cluster, initial_state.shard_id);
   SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
     SLOTKV_ASSIGN_OR_RETURN(const NodeState state, cluster.fetch_node_state(endpoint));
     if (!state.is_serving() || !state.has_primary) {

@@ -1,11 +1,14 @@
 // Gives the slots of a shard that has lost all its copies to a new, empty shard. One BOOTSTRAP
 // carries the tombstone, the new shard and the assignments, so they commit and spread together.
-// Every other shard fences the lost one first, so its nodes find no witness after that.
+// Every other shard fences the lost one first, so its nodes find no witness after that. They also
+// record each attempt's new shard before it exists, so that the next attempt can discard it.
 
 #include <algorithm>
+#include <set>
 
 #include "cli/cluster/bootstrap.h"
 #include "cli/cluster/health.h"
+#include "cli/cluster/member_survey.h"
 #include "cli/cluster/placement.h"
 #include "cli/cluster/selector.h"
 #include "cli/console.h"
@@ -15,16 +18,55 @@
 namespace slotkv::cli {
 namespace {
 
-Status check_no_surviving_member(const ClusterSnapshot& snapshot, const ShardRecord& lost_shard,
-                                 bool is_fenced) {
-  for (const NodeRecord& node : lost_shard.nodes) {
-    if (const NodeState* state = snapshot.find_state(node.id);
-        state != nullptr && state->shard_id == lost_shard.id) {
-      return make_error("{} is still a member of shard {}; use 'slotkv shard recover'",
-                        format_address(node.address), abbreviate_id(lost_shard.id));
+// Exceeds the epoch of every handoff that only the lost shard has heard of.
+constexpr uint64_t kSubstituteEpochStep = uint64_t{1} << 40;
+
+// The shards that an attempt needs, and those that it does without.
+struct ShardPartition {
+  std::vector<ShardId> witness_ids;
+  std::set<ShardId> other_lost_ids;
+};
+
+// Returns the members that do not answer.
+Result<std::vector<std::string>> check_no_surviving_member(ClusterClient& cluster,
+                                                           const ShardRecord& shard,
+                                                           std::string_view advice) {
+  SLOTKV_ASSIGN_OR_RETURN(MemberSurvey survey, survey_members(cluster, shard));
+  if (!survey.running_members.empty()) {
+    return make_error("{} is still a member of shard {}; {}",
+                      format_address(survey.running_members.front().address),
+                      abbreviate_id(shard.id), advice);
+  }
+  return std::move(survey.missing_members);
+}
+
+Result<std::vector<std::string>> check_shard_lost(ClusterClient& cluster, ShardId lost_id) {
+  const ShardRecord* shard = cluster.get_map().find_shard(lost_id);
+  if (shard == nullptr) {
+    return make_error("shard {} has been removed meanwhile", abbreviate_id(lost_id));
+  }
+  return check_no_surviving_member(cluster, *shard, "use 'slotkv shard recover'");
+}
+
+// Shards that share their hosts are lost together, and none of them could go first if each needed
+// all others. Appends the members of the other lost shards to `missing_members`.
+ShardPartition partition_shards(ClusterClient& cluster, ShardId lost_id,
+                                std::vector<std::string>& missing_members) {
+  ShardPartition partition;
+  const ClusterSnapshot snapshot = fetch_snapshot(cluster);
+  for (const auto& [id, shard] : snapshot.map.get_shards()) {
+    if (id == lost_id) {
+      continue;
+    }
+    const Result<MemberSurvey> survey = survey_members(snapshot, shard);
+    if (survey && survey->running_members.empty()) {
+      partition.other_lost_ids.insert(id);
+      std::ranges::copy(survey->missing_members, std::back_inserter(missing_members));
+    } else {
+      partition.witness_ids.push_back(id);
     }
   }
-  return check_silent_members_stopped(snapshot, lost_shard, is_fenced ? SIZE_MAX : 0);
+  return partition;
 }
 
 Status check_majority_applied(ClusterClient& cluster, const NodeState& primary) {
@@ -44,62 +86,152 @@ Status check_majority_applied(ClusterClient& cluster, const NodeState& primary) 
   return {};
 }
 
-// A shard of version 1 cannot store a fence, and relies on the tombstone alone.
-Status fence_lost_shard(ClusterClient& cluster, ShardId witness_id, ShardId lost_id) {
-  NodeState primary;
+// Sends nothing, and returns nullopt, if the shard is older than `min_version`.
+Result<std::optional<client::Reply>> run_on_witness(ClusterClient& cluster, ShardId witness_id,
+                                                    FormatVersion min_version,
+                                                    const client::Command& command) {
+  std::optional<client::Reply> reply;
   SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
     SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
-    SLOTKV_ASSIGN_OR_RETURN(primary, cluster.fetch_primary_state(witness_id));
-    if (primary.shard_format_version >= kFormatVersion2) {
-      SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(
-          witness_id, {"CLUSTER", "FENCESHARD", format_identifier(lost_id)}));
-      SLOTKV_ASSIGN_OR_RETURN(primary, cluster.fetch_primary_state(witness_id));
+    SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(witness_id));
+    if (primary.shard_format_version >= min_version) {
+      SLOTKV_ASSIGN_OR_RETURN(reply, cluster.run_on_primary(witness_id, command));
     }
     return {};
   }));
-  return retry_until_success(cluster.get_timeout(),
-                             [&] { return check_majority_applied(cluster, primary); });
+  return reply;
 }
 
-// A handoff from the lost shard is known at least to its target, so every primary must answer.
-Status fetch_maps_of_other_shards(ClusterClient& cluster, const ClusterMap& map, ShardId lost_id) {
-  for (const auto& [id, shard] : map.get_shards()) {
-    if (id != lost_id) {
-      SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(id));
-      SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(primary.address.get_client_endpoint()));
-    }
+// A shard of version 1 cannot store a fence, and relies on the tombstone alone.
+Status fence_shard(ClusterClient& cluster, std::span<const ShardId> witness_ids, ShardId id) {
+  for (const ShardId witness_id : witness_ids) {
+    SLOTKV_RETURN_IF_ERROR(run_on_witness(cluster, witness_id, kFormatVersion2,
+                                          {"CLUSTER", "FENCESHARD", format_identifier(id)}));
+    std::optional<NodeState> primary;
+    SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
+      if (!primary) {
+        SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
+        SLOTKV_ASSIGN_OR_RETURN(primary, cluster.fetch_primary_state(witness_id));
+      }
+      return check_majority_applied(cluster, *primary);
+    }));
   }
   return {};
 }
 
-ClusterMap substitute_shard(ClusterMap map, ShardId lost_id, const ShardRecord& new_shard) {
+// Returns a map of the substitutes that the witnesses knew before, from any attempt.
+Result<ClusterMap> register_substitute(ClusterClient& cluster, std::span<const ShardId> witness_ids,
+                                       ShardId lost_id, const ShardRecord* new_shard) {
+  ClusterMap planned;
+  planned.set_cluster_id(cluster.get_map().get_cluster_id());
+  if (new_shard != nullptr) {
+    planned.merge_shard(*new_shard);
+  }
+  const client::Command command{"CLUSTER", "ADDSUBSTITUTE", format_identifier(lost_id),
+                                planned.encode_map()};
+  ClusterMap substitutes;
+  for (const ShardId witness_id : witness_ids) {
+    SLOTKV_ASSIGN_OR_RETURN(const std::optional<client::Reply> reply,
+                            run_on_witness(cluster, witness_id, kFormatVersion3, command));
+    if (reply) {
+      SLOTKV_RETURN_IF_ERROR(substitutes.merge_encoded(reply->text));
+    }
+  }
+  return substitutes;
+}
+
+Status check_substitutes_stopped(ClusterClient& cluster, const ClusterMap& substitutes) {
+  for (const auto& [id, shard] : substitutes.get_shards()) {
+    SLOTKV_RETURN_IF_ERROR(check_no_surviving_member(
+        cluster, shard,
+        "an earlier 'slotkv shard recreate' has created it. Let its nodes reach the cluster and "
+        "repeat the command with them, or stop them"));
+  }
+  return {};
+}
+
+// Fences the lost shard and the substitutes of all earlier attempts, and returns the latter. Of two
+// concurrent attempts, one either fails or is among the other's earlier ones.
+Result<ClusterMap> fence_former_owners(ClusterClient& cluster, std::span<const ShardId> witness_ids,
+                                       ShardId lost_id, const ShardRecord& new_shard) {
+  SLOTKV_ASSIGN_OR_RETURN(ClusterMap substitutes,
+                          register_substitute(cluster, witness_ids, lost_id, nullptr));
+  SLOTKV_RETURN_IF_ERROR(check_substitutes_stopped(cluster, substitutes));
+  SLOTKV_RETURN_IF_ERROR(fence_shard(cluster, witness_ids, lost_id));
+  for (const auto& [id, shard] : substitutes.get_shards()) {
+    SLOTKV_RETURN_IF_ERROR(fence_shard(cluster, witness_ids, id));
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const ClusterMap latest_substitutes,
+                          register_substitute(cluster, witness_ids, lost_id, &new_shard));
+  for (const auto& [id, shard] : latest_substitutes.get_shards()) {
+    if (id != new_shard.id && substitutes.find_shard(id) == nullptr) {
+      return make_error("another 'slotkv shard recreate' of shard {} is running",
+                        abbreviate_id(lost_id));
+    }
+  }
+  return substitutes;
+}
+
+// A handoff from the lost shard is known at least to its target, so every primary must answer.
+// Returns the slots that their logs own.
+Result<SlotSet> fetch_maps_of_witnesses(ClusterClient& cluster,
+                                        std::span<const ShardId> witness_ids) {
+  SlotSet owned_slots;
+  for (const ShardId id : witness_ids) {
+    SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
+      SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
+      SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(id));
+      if (!primary.is_serving()) {
+        return make_error("{} is not serving: {}", format_address(primary.address), primary.reason);
+      }
+      owned_slots.insert_set(primary.owned_slots);
+      return cluster.fetch_map(primary.address.get_client_endpoint());
+    }));
+  }
+  return owned_slots;
+}
+
+ClusterMap substitute_shard(ClusterMap map, ShardId lost_id, const ShardRecord& new_shard,
+                            const ClusterMap& earlier_substitutes, const SlotSet& served_slots) {
+  SlotSet slots = map.group_slots_by_owner()[lost_id];
+  // A recovered shard may have kept a slot whose handoff to the lost one it has lost.
+  slots.erase_set(served_slots);
   map.merge_shard_removal(lost_id);
+  for (const auto& [id, shard] : earlier_substitutes.get_shards()) {
+    map.merge_shard_removal(id);
+  }
   map.merge_shard(new_shard);
-  for (const Slot slot : map.group_slots_by_owner()[lost_id].list_slots()) {
-    map.merge_assignment({slot, slot}, {map.get_assignment(slot).epoch + 1, new_shard.id});
+  SlotEpoch epoch;
+  for (const Slot slot : SlotSet{{kAllSlots}}.list_slots()) {
+    epoch = std::max(epoch, map.get_assignment(slot).epoch);
+  }
+  epoch = epoch + (1 + earlier_substitutes.get_shards().size()) * kSubstituteEpochStep;
+  for (const SlotRange range : slots.ranges) {
+    map.merge_assignment(range, {epoch, new_shard.id});
   }
   return map;
 }
 
 Result<ShardId> create_substitute(ClusterClient& cluster, ShardId lost_id,
+                                  std::span<const ShardId> witness_ids,
                                   const std::vector<NodeState>& nodes,
-                                  const SlotSet& reserved_slots, bool is_fenced) {
-  const ClusterSnapshot snapshot = fetch_snapshot(cluster);
-  const ShardRecord& lost_shard = *snapshot.map.find_shard(lost_id);
-  SLOTKV_RETURN_IF_ERROR(check_no_surviving_member(snapshot, lost_shard, is_fenced));
-  SLOTKV_RETURN_IF_ERROR(fetch_maps_of_other_shards(cluster, snapshot.map, lost_id));
+                                  const SlotSet& reserved_slots) {
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeRecord> records, make_node_records(nodes));
-  for (const auto& [id, shard] : snapshot.map.get_shards()) {
-    if (id != lost_id) {
-      SLOTKV_RETURN_IF_ERROR(fence_lost_shard(cluster, id, lost_id));
-    }
-  }
-  // A member that has started meanwhile may have been confirmed before the last fence.
-  SLOTKV_RETURN_IF_ERROR(check_no_surviving_member(fetch_snapshot(cluster), lost_shard, is_fenced));
   Random random = make_id_generator();
   const ShardRecord new_shard = plan_shards(records, random).front();
+  // No fence is left behind if a shard has no primary from the start.
+  SLOTKV_RETURN_IF_ERROR(fetch_maps_of_witnesses(cluster, witness_ids));
+  SLOTKV_ASSIGN_OR_RETURN(const ClusterMap earlier_substitutes,
+                          fence_former_owners(cluster, witness_ids, lost_id, new_shard));
+  SLOTKV_ASSIGN_OR_RETURN(const SlotSet served_slots,
+                          fetch_maps_of_witnesses(cluster, witness_ids));
+  // A member that has started meanwhile may have been confirmed before the last fence.
+  SLOTKV_RETURN_IF_ERROR(check_shard_lost(cluster, lost_id));
+  SLOTKV_RETURN_IF_ERROR(check_substitutes_stopped(cluster, earlier_substitutes));
   SLOTKV_RETURN_IF_ERROR(bootstrap_shards(
-      cluster, substitute_shard(cluster.get_map(), lost_id, new_shard), nodes, reserved_slots));
+      cluster,
+      substitute_shard(cluster.get_map(), lost_id, new_shard, earlier_substitutes, served_slots),
+      nodes, reserved_slots));
   return new_shard.id;
 }
 
@@ -130,16 +262,29 @@ Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
   SLOTKV_ASSIGN_OR_RETURN(const ShardId lost_id, select_shard(cluster, shard_selector));
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
                           fetch_distinct_nodes(cluster, endpoints));
+  cluster.fetch_all_maps();
   ShardId new_id = nodes.front().shard_id;
-  if (!cluster.get_map().is_shard_removed(lost_id)) {
-    SLOTKV_ASSIGN_OR_RETURN(new_id,
-                            create_substitute(cluster, lost_id, nodes, reserved_slots, is_fenced));
-  } else if (!new_id) {
+  const bool is_removed = cluster.get_map().is_shard_removed(lost_id);
+  if (is_removed && (!new_id || cluster.get_map().is_shard_removed(new_id))) {
     return make_error("shard {} is already removed", abbreviate_id(lost_id));
+  }
+  std::vector<std::string> missing_members;
+  if (!is_removed) {
+    SLOTKV_ASSIGN_OR_RETURN(missing_members, check_shard_lost(cluster, lost_id));
+  }
+  const ShardPartition partition = partition_shards(cluster, lost_id, missing_members);
+  if (!is_removed) {
+    SLOTKV_RETURN_IF_ERROR(check_fenced(missing_members, is_fenced));
+    SLOTKV_ASSIGN_OR_RETURN(
+        new_id, create_substitute(cluster, lost_id, partition.witness_ids, nodes, reserved_slots));
   }
   SLOTKV_RETURN_IF_ERROR(wait_until_shard_healthy(cluster, new_id));
   const ClusterMap map = cluster.get_map();
   for (const auto& entry : map.get_shards()) {
+    if (partition.other_lost_ids.contains(entry.first)) {
+      print_warning("no member of shard {} answers either", abbreviate_id(entry.first));
+      continue;
+    }
     SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&] {
       return check_tombstone_committed(cluster, entry.first, lost_id);
     }));

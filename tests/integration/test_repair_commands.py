@@ -1,0 +1,249 @@
+"""`slotkv shard recover` and `recreate` destroy nothing that has survived."""
+
+import pytest
+
+from harness import Shard, make_key, run_program, wait_until
+from harness.operations import assert_healthy, get_node_state
+from harness.transfers import set_slot_migrating, wait_until_transfers_released
+
+SLOT = 16383
+KEY = make_key(SLOT)
+
+
+def run_recover(node, *arguments, check=True):
+    return run_program(
+        "slotkv", "shard", "recover", "--node", node.address, *arguments, check=check
+    )
+
+
+def run_recreate(seed, shard_id, new_nodes, *arguments, check=True):
+    return run_program(
+        *("slotkv", "shard", "recreate", "--seed", seed.address, "--shard", shard_id),
+        *("--accept-data-loss", "--fenced", *arguments, *(node.address for node in new_nodes)),
+        check=check,
+    )
+
+
+def run_replace_node(seed, *arguments):
+    run_program("slotkv", "cluster", "replace-node", "--seed", seed.address, *arguments)
+
+
+def kill_nodes(nodes):
+    for node in nodes:
+        node.kill()
+
+
+def start_nodes(nodes):
+    for node in nodes:
+        node.start()
+
+
+def wait_for_reason(node, text):
+    wait_until(lambda: text in get_node_state(node)["reason"], f"{node} reports '{text}'")
+
+
+def wait_until_without_primary(node):
+    wait_until(lambda: not get_node_state(node)["has_primary"], f"{node} has no primary")
+
+
+def find_mapped_owner(node):
+    """Returns the port of the primary to which the map of `node` assigns SLOT, or None."""
+    ranges = node.execute("CLUSTER", "SLOTS")
+    return next((owner[1] for _, last, owner, *_ in ranges if last == SLOT), None)
+
+
+def commit_unheard_handoff(source, target):
+    """Hands SLOT off to the prepared `target`, which must be cut off from `source`."""
+    primary = source.wait_for_primary()
+    with primary.connect() as client:
+        client.send_commands([["CLUSTER", "SETSLOT", SLOT, "NODE", target.nodes[0].get_id()]])
+        target_ports = [node.port for node in target.nodes]
+        wait_until(lambda: find_mapped_owner(primary) in target_ports, "the handoff commits")
+
+
+def test_recover_refuses_a_replaced_node(cluster):
+    shard = cluster.shards[1]
+    primary, (replica, replaced_node) = shard.wait_for_primary(), shard.get_replicas()
+    [survivor] = cluster.start_spare_nodes(1)
+    replaced_node.kill()
+    run_replace_node(primary, "--old", replaced_node.address, "--new", survivor.address)
+    cluster.execute("SET", KEY, "sold")
+    Shard([primary, replica, survivor]).wait_until_replicated()
+    kill_nodes([primary, replica])
+    replaced_node.start()
+    wait_for_reason(replaced_node, "replaced")
+    wait_until_without_primary(survivor)
+
+    assert "was replaced" in run_recover(replaced_node, "--fenced", check=False).stderr
+    with replaced_node.connect() as client:
+        assert "was replaced" in str(client.try_execute("CLUSTER", "RECOVER"))
+
+    run_recover(survivor, "--fenced")
+    assert survivor.execute("GET", KEY) == "sold"
+
+
+def test_recover_waits_for_a_running_member_that_the_log_does_not_list(start_cluster):
+    cluster = start_cluster(2, fault_injection=True)
+    shard = cluster.shards[1]
+    primary, (old_node, lagging_node) = shard.wait_for_primary(), shard.get_replicas()
+    [new_node] = cluster.start_spare_nodes(1)
+    lagging_node.kill()
+    run_replace_node(primary, "--old", old_node.address, "--new", new_node.address)
+    old_node.kill()
+    cluster.execute("SET", KEY, "sold")
+    primary.kill()
+    cluster.network.cut_links([lagging_node], [new_node])
+    cluster.network.cut_links([new_node], [lagging_node])
+    lagging_node.start()
+    wait_until(lambda: new_node.address in lagging_node.execute("CLUSTER", "NODES"), "it is mapped")
+    wait_until_without_primary(new_node)
+
+    result = run_recover(lagging_node, "--fenced", "--timeout", 3, check=False)
+
+    assert f"{new_node.address}, which is running" in result.stderr
+    cluster.network.heal_links()
+    assert cluster.execute("GET", KEY) == "sold"
+
+
+def test_recover_counts_no_other_node_at_the_address_of_a_member(cluster):
+    shard = cluster.shards[1]
+    survivor, replicas = shard.wait_for_primary(), shard.get_replicas()
+    kill_nodes(replicas)
+    replicas[0].wipe_disk()
+    replicas[0].start()
+    wait_until_without_primary(survivor)
+
+    result = run_recover(survivor, check=False)
+
+    assert f"{replicas[0].address} is an empty node" in result.stderr
+    # The node applies the same rule to the memberships in the logs.
+    assert survivor.execute("CLUSTER", "RECOVER", "UNFENCED") == "OK"
+    wait_for_reason(survivor, "--fenced")
+    replicas[1].start()
+    assert_healthy(cluster)
+
+
+@pytest.mark.parametrize("source_of_gossip", ["discarded node", "third shard"])
+def test_recovered_shard_keeps_a_slot_that_its_target_never_took(start_cluster, source_of_gossip):
+    cluster = start_cluster(3, fault_injection=True)
+    target, third, source = cluster.shards
+    [new_node] = cluster.start_spare_nodes(1)
+    primary, (replica, survivor) = source.wait_for_primary(), source.get_replicas()
+    survivor.kill()
+    set_slot_migrating(source, target, SLOT)
+    informed_nodes = third.nodes if source_of_gossip == "third shard" else []
+    cluster.network.isolate_nodes(primary, replica, *informed_nodes)
+    commit_unheard_handoff(source, target)
+    if informed_nodes:
+        wait_until(lambda: find_mapped_owner(third.nodes[0]) != primary.port, "the gossip arrives")
+    kill_nodes([primary, replica])
+    survivor.start()
+    run_recover(survivor, "--fenced")
+    run_replace_node(survivor, "--shard", survivor.address, "--new", new_node.address)
+    wait_until(
+        lambda: get_node_state(target.wait_for_primary())["importing_slot_count"] == 0, "abort"
+    )
+    assert survivor.execute("SET", KEY, "sold") == "OK"
+
+    if informed_nodes:
+        cluster.network.heal_links()
+    else:
+        # These two elect a primary, and apply the handoff, before they hear of the recovery.
+        start_nodes([primary, replica])
+        Shard([primary, replica]).wait_for_primary()
+        cluster.network.heal_links()
+        wait_for_reason(primary, "was removed")
+    nodes = [*target.nodes, *third.nodes, survivor, new_node]
+    wait_until(
+        lambda: len({get_node_state(node)["map_digest"] for node in nodes}) == 1, "the maps agree"
+    )
+
+    assert cluster.execute("GET", KEY) == "sold"
+    if not informed_nodes:
+        assert "keeping slots" not in survivor.read_log() + new_node.read_log()
+
+
+def lose_shard_and_interrupt_recreate(cluster):
+    """Returns the lost shard's ID, and the running nodes of a substitute that reach nobody else."""
+    shard_id = cluster.shards[1].nodes[0].execute("CLUSTER", "MYSHARDID")
+    first_nodes = cluster.start_spare_nodes(3)
+    kill_nodes(cluster.shards[1].nodes)
+    cluster.network.isolate_nodes(*first_nodes)
+    seed = cluster.shards[0].nodes[0]
+    assert run_recreate(seed, shard_id, first_nodes, "--timeout", 3, check=False).returncode == 1
+    Shard(first_nodes).wait_for_primary()
+    return shard_id, first_nodes
+
+
+def test_recreate_with_other_nodes_discards_the_earlier_substitute(start_cluster):
+    cluster = start_cluster(2, fault_injection=True)
+    seed, second_nodes = cluster.shards[0].nodes[0], cluster.start_spare_nodes(3)
+    shard_id, first_nodes = lose_shard_and_interrupt_recreate(cluster)
+    assert "an earlier" in run_recreate(seed, shard_id, second_nodes, check=False).stderr
+    kill_nodes(first_nodes)
+    cluster.network.heal_links()
+
+    run_recreate(seed, shard_id, second_nodes)
+    cluster.execute("SET", KEY, "sold")
+    start_nodes(first_nodes)
+
+    for node in first_nodes:
+        wait_for_reason(node, "was removed")
+    assert cluster.execute("GET", KEY) == "sold"
+    assert_healthy(cluster)
+
+
+@pytest.mark.parametrize("should_restart", [False, True])
+def test_abandoned_recreate_leaves_the_shard_that_has_returned(start_cluster, should_restart):
+    cluster = start_cluster(2, fault_injection=True)
+    cluster.execute("SET", KEY, "sold")
+    shard_id, first_nodes = lose_shard_and_interrupt_recreate(cluster)
+    kill_nodes(first_nodes if should_restart else [])
+    start_nodes(cluster.shards[1].nodes)
+    if should_restart:
+        run_recover(cluster.shards[1].wait_for_primary())
+    else:
+        cluster.shards[0].wait_for_primary().execute("CLUSTER", "UNFENCESHARD", shard_id)
+    assert_healthy(cluster)
+
+    start_nodes(first_nodes if should_restart else [])
+    cluster.network.heal_links()
+
+    wait_for_reason(first_nodes[0], "was removed")
+    assert cluster.execute("GET", KEY) == "sold"
+    assert_healthy(cluster)
+
+
+def test_recreate_replaces_two_lost_shards_in_turn(start_cluster):
+    cluster = start_cluster(3)
+    kept, *lost_shards = cluster.shards
+    shard_ids = [shard.nodes[0].execute("CLUSTER", "MYSHARDID") for shard in lost_shards]
+    for shard in lost_shards:
+        kill_nodes(shard.nodes)
+
+    for shard_id in shard_ids:
+        run_recreate(kept.nodes[0], shard_id, cluster.start_spare_nodes(3))
+
+    assert_healthy(cluster)
+    assert cluster.execute("SET", KEY, "new") == "OK"
+
+
+def test_prepared_target_takes_the_slot_that_a_lost_shard_has_handed_off(start_cluster):
+    cluster = start_cluster(3, fault_injection=True)
+    target, third, source = cluster.shards
+    shard_id = source.nodes[0].execute("CLUSTER", "MYSHARDID")
+    new_nodes = cluster.start_spare_nodes(3)
+    cluster.execute("SET", KEY, "sold")
+    set_slot_migrating(source, target, SLOT)
+    cluster.network.isolate_nodes(*target.nodes)
+    commit_unheard_handoff(source, target)
+    target_ports = [node.port for node in target.nodes]
+    wait_until(lambda: find_mapped_owner(third.nodes[0]) in target_ports, "the gossip arrives")
+    kill_nodes(source.nodes)
+    # A cut link holds its messages, and the target must not get the decision.
+    cluster.network.heal_links_among([*target.nodes, *third.nodes, *new_nodes])
+
+    run_recreate(third.nodes[0], shard_id, new_nodes)
+
+    wait_until_transfers_released(cluster)
+    assert target.wait_for_primary().execute("GET", KEY) == "sold"
