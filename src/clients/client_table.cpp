@@ -253,7 +253,7 @@ std::vector<ClientSummary> ClientTable::list_clients() const {
 }
 
 ClientTotals ClientTable::get_totals() const {
-  return {.client_count = open_count_ + stream_count_, 
+  return {.client_count = open_count_ + stream_count_,
           .buffer_bytes = memory_.get_total_bytes() + import_flow_.get_buffer_bytes()};
 }
 

@@ -166,8 +166,29 @@ void ImportFlowController::select_sources() {
           !source->is_reading || now_ - source->last_input_time < kPressureCheckInterval;
     }
   }
-  next_selection_time_ =
-      has_pressure() ? std::optional(now_ + kPressureCheckInterval) : std::nullopt;
+  if (has_pressure()) {
+    next_selection_time_ = now_ + kPressureCheckInterval;
+  } else {
+    end_pressure();
+  }
+}
+
+// If all paused sources resumed at once, their next reads together could exceed the limit.
+void ImportFlowController::end_pressure() {
+  next_selection_time_.reset();
+  std::vector<ClientConnection*> paused_sources;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->is_import_source && !connection->is_reading &&
+        !connection->throttle_hook.is_linked()) {
+      paused_sources.push_back(connection.get());
+    }
+  }
+  std::ranges::sort(paused_sources, {}, [](const ClientConnection* source) {
+    return std::pair(source->last_input_time, source->session.id);
+  });
+  for (ClientConnection* source : paused_sources) {
+    throttled_.push_back(*source);
+  }
 }
 
 }  // namespace slotkv

@@ -84,6 +84,7 @@ class ImportFlowController {
   bool has_pressure() const { return buffer_bytes_ >= max_buffer_bytes_ / 2; }
   // The last quarter of the buffers is left to the requests that are nearly complete.
   size_t get_admission_limit() const { return max_buffer_bytes_ - max_buffer_bytes_ / 4; }
+  void end_pressure();
   Error describe_full_buffers() const;
   // Returns the maximum if only a commit can allow the next grant.
   MonotonicTime compute_grant_time(const ImportLoad& load) const;

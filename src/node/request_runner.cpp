@@ -287,7 +287,8 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
     const bool has_job = node_.transfers.is_import_source(connection.session.id);
     const std::string_view input = connection.input.get_view();
     connection.is_import_source =
-        has_job || starts_with_source_command(input.substr(std::min(attempt.request_bytes, input.size())));
+        has_job ||
+        starts_with_source_command(input.substr(std::min(attempt.request_bytes, input.size())));
     if (is_import_command && has_job) {
       node_.transfers.charge_import_bytes(attempt.request_bytes);
     }

@@ -22,8 +22,8 @@ constexpr size_t kMinPageCapacityBytes = 128 * kFingerprintBytes;
 // The memory of a control record besides its name and value.
 constexpr size_t kRecordOverheadBytes = 128;
 // The *excess* of a page is what its name costs beyond its fingerprints. A full page has none, so
-// the pages take at most 16 bytes for each fingerprint, plus their excess. Commits store their exact
-// slots up to the first limit of the total excess, and compaction restores the second.
+// the pages take at most 16 bytes for each fingerprint, plus their excess. Commits store their
+// exact slots up to the first limit of the total excess, and compaction restores the second.
 constexpr size_t kMaxExactExcessBytes = 256 * kKiB;
 constexpr size_t kMaxExcessBytes = 2 * kMiB;
 // Half of the limit of a control record's value.

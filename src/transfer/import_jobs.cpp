@@ -207,9 +207,9 @@ Status ImportJobs::stage_command(const ImportJob& job, ImportSession& session,
   }
   // Only running a command reveals its size: SETRANGE and COPY stage more than their arguments.
   const uint64_t used_bytes = budget.get_used_bytes() + record_bytes;
-  const uint64_t requested_bytes =
-      std::max(subtract_saturating(used_bytes, previous_bytes),
-               subtract_saturating(keyspace.get_memory_usage().staged_bytes, previous_staged_bytes));
+  const uint64_t requested_bytes = std::max(
+      subtract_saturating(used_bytes, previous_bytes),
+      subtract_saturating(keyspace.get_memory_usage().staged_bytes, previous_staged_bytes));
   if (requested_bytes > 0 && budget.is_overcommitted(record_bytes)) {
     discard_changes();
     if (requested_bytes <= budget.get_staging_limit()) {

@@ -19,7 +19,7 @@ struct ImportSession {
 
   MonotonicTime last_progress_time;
   std::optional<MonotonicTime> grace_deadline;  // Present while the job has no source.
-  uint64_t refused_bytes = 0;  // What the budget refused, if nothing was staged since.
+  uint64_t refused_bytes = 0;        // What the budget refused, if nothing was staged since.
   uint64_t observed_used_bytes = 0;  // Of the budget, when a waiting commit last checked it.
   BatchProgress batch;
 };

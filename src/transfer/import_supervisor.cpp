@@ -89,8 +89,8 @@ void ImportSupervisor::check_awaited_migration(const ImportJob& job,
   }
   // A manual migration can wait for its operator indefinitely, and a queued one for an idle import.
   ImportSession& session = sessions_.get_session(job);
-  const bool has_usage_changed =
-      std::exchange(session.observed_used_bytes, budget.get_used_bytes()) != budget.get_used_bytes();
+  const bool has_usage_changed = std::exchange(session.observed_used_bytes,
+                                               budget.get_used_bytes()) != budget.get_used_bytes();
   const bool has_progress =
       !is_queued || has_usage_changed || preparer_.delays_migration(migration) ||
       context_.jobs.incoming.find_record(std::mem_fn(&IncomingMigration::is_in_progress));
@@ -101,10 +101,11 @@ void ImportSupervisor::check_awaited_migration(const ImportJob& job,
   if (context_.poll_deadline(session.last_progress_time + timeout) && can_roll_back(job)) {
     context_.request_wakeup(context_.environment.now);
     roll_back_job(
-        job, migration.is_manual
-                 ? format_text("a manual migration of its slots did not end within {} ms", timeout / 1ms)
-                 : format_text("its slots got no share of import_budget_bytes={} within {} ms",
-                               budget_bytes, timeout / 1ms));
+        job,
+        migration.is_manual
+            ? format_text("a manual migration of its slots did not end within {} ms", timeout / 1ms)
+            : format_text("its slots got no share of import_budget_bytes={} within {} ms",
+                          budget_bytes, timeout / 1ms));
   }
 }
 

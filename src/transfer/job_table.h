@@ -22,7 +22,8 @@ class JobTable {
   void add_to_history(EndedMigration record);
   void add_to_history(EndedImport record);
   bool may_have_evicted_commit() const;
-  // Gives each commit in the history a fingerprint, without which its ID would not follow its slots.
+  // Gives each commit in the history a fingerprint, without which its ID would not follow its
+  // slots.
   void restore_listed_fingerprints();
 
   bool has_running_jobs() const {

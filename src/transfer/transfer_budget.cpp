@@ -77,7 +77,8 @@ Status TransferBudget::check_serving_reservations() const {
 }
 
 uint64_t compute_record_bytes(const ImportJob& job) {
-  return kImportRecordBytes + 2 * sizeof(SlotRange) * subtract_saturating(job.slots.ranges.size(), 1);
+  return kImportRecordBytes +
+         2 * sizeof(SlotRange) * subtract_saturating(job.slots.ranges.size(), 1);
 }
 
 uint64_t get_staged_bytes(const Keyspace& keyspace, JobNumber number) {

@@ -132,8 +132,8 @@ void ClientTransport::add_connection(AcceptedSocket accepted, ClientReceiver& re
   }
   const ClientId id = {++last_id_.value};
   Connection connection{.stream = std::move(stream)};
-  const Status status = poller_.add_descriptor(connection.stream.get_socket(),
-                                               {EventSource::kClient, id.value}, connection.interest);
+  const Status status = poller_.add_descriptor(
+      connection.stream.get_socket(), {EventSource::kClient, id.value}, connection.interest);
   if (!status) {
     return warnings_.write_warning(now_, "refusing clients: " + status.get_error().message);
   }

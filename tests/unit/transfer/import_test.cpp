@@ -368,7 +368,8 @@ TEST_F(ImportTest, RefusedCommandMakesNoRoomForTheNext) {
     for (size_t index = 0; index < 100; ++index) {
       const SlotKey key = shard.get_keyspace().get_hasher().make_key(owned_key);
       const auto write_value = [&](KeyWriter& writer, UnixTime, Random&) {
-        const std::string name = is_overwrite ? make_key(0, "0") : make_key(0, std::to_string(index));
+        const std::string name =
+            is_overwrite ? make_key(0, "0") : make_key(0, std::to_string(index));
         writer.set_string(shard.get_keyspace().get_hasher().make_key(name), value, kNoDeadline);
         return Status{};
       };
