@@ -197,6 +197,15 @@ def test_damaged_log_publishes_nothing(cluster, tmp_path):
     assert import_values(cluster, path, "--allow-incomplete") == {"a": "1"}
 
 
+def test_log_with_an_unfinished_transaction_before_another_is_refused(cluster, tmp_path):
+    path = write_log(tmp_path / "appendonly.aof", "MULTI; SET seat sold; MULTI; SET a 1; EXEC")
+
+    error = run_failing_import(cluster, path, "--allow-incomplete")
+
+    assert "the transaction at offset 0 has no EXEC" in error
+    assert read_cluster_contents(cluster) == {}
+
+
 def test_server_directory_with_a_disabled_log_is_refused(cluster, start_reference):
     source = start_reference("valkey", *AOF_FLAGS)
     source.execute_script("SET seat free; CONFIG SET appendonly no; SET seat sold; DEBUG SLEEP 0.1")
@@ -239,10 +248,10 @@ def test_partial_copy_of_a_migrating_slot_is_never_published(
     partial_path = shutil.copy(receiver.save_snapshot(), tmp_path)
     owner.execute_all([["DEL", *keys[1:]], ["SET", keys[0], "final"]])
 
-    assert import_values(cluster, whole_path, partial_path) == {keys[0]: "saved"}
+    assert import_values(cluster, whole_path, partial_path, "--stable-slots") == {keys[0]: "saved"}
     assert import_values(cluster, partial_path) == {}
     if name == "valkey":
-        assert import_values(cluster, *log_paths) == {keys[0]: "final"}
+        assert import_values(cluster, *log_paths, "--stable-slots") == {keys[0]: "final"}
     else:
         assert "unfinished slot migration" in run_failing_import(cluster, *log_paths)
 
@@ -252,7 +261,7 @@ def test_partial_copy_of_a_migrating_slot_is_never_published(
     wait_until(lambda: initiator.execute(*start.split()), "the second migration starts")
     wait_until(lambda: "db0:" not in owner.execute("INFO", "keyspace"), "the slot has moved")
 
-    assert import_values(cluster, *log_paths) == {keys[0]: "final"}
+    assert import_values(cluster, *log_paths, "--stable-slots") == {keys[0]: "final"}
     later_path = wait_until(owner.save_snapshot, "the child process of the migration has exited")
     error = run_failing_import(cluster, later_path, partial_path)
     assert "slots 0 were migrating" in error
@@ -274,6 +283,30 @@ def test_files_that_divide_a_slot_are_refused(cluster, start_reference, name):
     for ordered_paths in (paths, paths[::-1]):
         assert "different keys in slots 0," in run_failing_import(cluster, *ordered_paths)
     assert import_values(cluster, *paths, "--allow-incomplete").keys() == {keys[0], keys[2]}
+
+
+@pytest.mark.parametrize("name", REFERENCE_NAMES)
+def test_files_of_several_nodes_need_the_confirmation_that_no_slot_moved(
+    cluster, start_reference, name
+):
+    owner, receiver = servers = [
+        start_reference(name, "--cluster-enabled", "yes") for _ in range(2)
+    ]
+    form_reference_cluster(servers)
+    owner.execute_all([["SET", make_key(slot), "sold"] for slot in (0, 1)])
+    paths = [receiver.save_snapshot()]
+    receiver_id = receiver.execute("CLUSTER", "MYID")
+    receiver.execute("CLUSTER", "SETSLOT", 0, "IMPORTING", owner.execute("CLUSTER", "MYID"))
+    owner.execute("CLUSTER", "SETSLOT", 0, "MIGRATING", receiver_id)
+    owner.execute("MIGRATE", *receiver.address.split(":"), make_key(0), 0, 30_000)
+    for server in (receiver, owner):
+        server.execute("CLUSTER", "SETSLOT", 0, "NODE", receiver_id)
+    paths.append(owner.save_snapshot())
+
+    assert "--stable-slots" in run_failing_import(cluster, *paths)
+
+    receiver.save_snapshot()
+    assert len(import_values(cluster, *paths, "--stable-slots")) == 2
 
 
 def test_earlier_snapshot_of_the_same_shard_is_omitted(cluster, start_reference):

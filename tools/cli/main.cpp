@@ -456,6 +456,8 @@ class CommandLine {
     command.add_flag("--allow-incomplete", import_.allows_incomplete_files,
                      "Accept a source that may lack writes, such as a truncated append-only file "
                      "or an unreachable replica");
+    command.add_flag("--stable-slots", import_.has_stable_slots,
+                     "Confirm that no slot was moving while the files of several nodes were saved");
     command.add_flag("--dry-run", import_.is_dry_run,
                      "Only report the size, the fit on each shard and all unsupported data");
     command.add_flag("--restart", import_.repeats_finished_slots,

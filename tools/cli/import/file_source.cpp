@@ -7,6 +7,7 @@
 #include "cli/import/aof_manifest.h"
 #include "cli/import/aof_replayer.h"
 #include "cli/import/rdb_handlers.h"
+#include "cli/import/source_node.h"
 #include "cli/import/value_spooler.h"
 #include "util/slot_filter.h"
 
@@ -65,6 +66,8 @@ class SourceMerger final : public RdbKeyRouter {
     earlier_slots_ = populated_slots_;
     importing_slots_ = {};
     is_cluster_node_ = false;
+    has_keys_ = false;
+    version_ = {};
     SourceFile& file = source.files.front();
     if (source.is_append_only) {
       SLOTKV_ASSIGN_OR_RETURN(const ReplayOutcome outcome,
@@ -77,6 +80,7 @@ class SourceMerger final : public RdbKeyRouter {
       SLOTKV_RETURN_IF_ERROR(file.add_path(read_snapshot_file(file)));
     }
     SLOTKV_RETURN_IF_ERROR(report_duplicates(source));
+    possible_cluster_node_count_ += source.is_append_only || may_be_cluster_snapshot() ? 1 : 0;
     has_read_log_ |= source.is_append_only;
     return report_divided_slots(source);
   }
@@ -99,10 +103,18 @@ class SourceMerger final : public RdbKeyRouter {
       print_warning("omitted the partial copy of slots {} that a node was receiving in a migration",
                     format_slot_bits(omitted_slots_));
     }
+    if (possible_cluster_node_count_ > 1 && !context_.options.has_stable_slots) {
+      return context_.report_incomplete(format_text(
+          "{} of the sources may be cluster nodes, whose files do not show whether keys moved "
+          "between their saves and are in none of them. Import from the running cluster, or add "
+          "--stable-slots if no slot was moving from the first save until the last",
+          possible_cluster_node_count_));
+    }
     return {};
   }
 
   Status begin_value(const RdbKey& key, ValueType type) override {
+    has_keys_ = true;
     const Slot slot = compute_slot(key.name);
     if (earlier_slots_[slot.value] && !importing_slots_.contains(slot) && key.database_index == 0) {
       SLOTKV_RETURN_IF_ERROR(duplicate_finder_.check_key(key.name, slot));
@@ -124,6 +136,9 @@ class SourceMerger final : public RdbKeyRouter {
   void handle_slot_header() override { is_cluster_node_ = true; }
 
   Status handle_auxiliary_field(std::string_view name, std::string_view value) override {
+    if (name == "redis-ver" || name == "valkey-ver") {
+      version_ = std::max(version_, parse_source_version(value));
+    }
     if (name == "aof-base" && value == "1") {  // Only a pipe gets here.
       return context_.report_incomplete(kDetachedAofBaseMessage);
     }
@@ -137,6 +152,11 @@ class SourceMerger final : public RdbKeyRouter {
   }
 
  private:
+  // A backup has no version. From version 7.4, a cluster node writes a header before each slot.
+  bool may_be_cluster_snapshot() const {
+    return is_cluster_node_ || (version_ && (!has_keys_ || version_ < SourceVersion{7, 4}));
+  }
+
   RdbHandler* select_handler(RdbKey& key) override {
     const Slot slot = compute_slot(key.name);
     const bool is_omitted = importing_slots_.contains(slot);
@@ -193,12 +213,17 @@ class SourceMerger final : public RdbKeyRouter {
   ValueSpooler* spooler_ = &appending_spooler_;  // Has received the latest value.
   DuplicateKeyFinder duplicate_finder_{context_.spool};
 
-  SlotSet importing_slots_;  // Of the current source.
-  SlotBits earlier_slots_;   // Populated before the current source.
+  // Of the current source.
+  SlotSet importing_slots_;
+  bool is_cluster_node_ = false;
+  bool has_keys_ = false;
+  std::optional<SourceVersion> version_;
+
+  SlotBits earlier_slots_;  // Populated before the current source.
   SlotBits populated_slots_;
   SlotBits omitted_slots_;
-  SlotBits cluster_slots_;        // First populated by a cluster node.
-  bool is_cluster_node_ = false;  // Of the current source.
+  SlotBits cluster_slots_;  // First populated by a cluster node.
+  size_t possible_cluster_node_count_ = 0;
   bool has_read_log_ = false;
   bool may_have_unmarked_import_ = false;
 };

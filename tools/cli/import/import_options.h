@@ -20,6 +20,7 @@ struct ImportOptions {
   bool repeats_finished_slots = false;
   bool uses_scan = false;
   bool allows_incomplete_files = false;
+  bool has_stable_slots = false;  // No slot moved while the files of the source were saved.
   bool is_dry_run = false;
 
   bool follows_source = false;

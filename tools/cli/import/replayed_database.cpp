@@ -3,7 +3,6 @@
 #include "cli/import/source_commands.h"
 #include "commands/data/field_list.h"
 #include "commands/data/hyperloglog_encoding.h"
-#include "storage/collections/expiring_hash.h"
 
 namespace slotkv::cli {
 namespace {
@@ -60,22 +59,9 @@ std::vector<std::string_view> move_fields_to_end(std::string_view name, Argument
   return result;
 }
 
-// A source logs HPERSIST with all of its fields if one has changed, and a log has no times. So only
-// the fields with the last deadline, or with a future one, are known to have been live.
-bool may_persist_expired_field(const Entry* entry, Arguments names) {
-  if (entry == nullptr || !entry->is_expiring_hash()) {
-    return false;
-  }
-  const ExpiringHash hash(*entry, UnixTime{});
-  UnixTime first_deadline = kNoDeadline;
-  UnixTime last_deadline = UnixTime::min();
-  for (const std::string_view name : names) {
-    if (const auto field = hash.find_stored_field(name); field && field->deadline != kNoDeadline) {
-      first_deadline = std::min(first_deadline, field->deadline);
-      last_deadline = std::max(last_deadline, field->deadline);
-    }
-  }
-  return first_deadline < last_deadline && first_deadline <= read_clocks().wall;
+std::string describe_logged_result(std::string_view command, const Error& cause) {
+  return format_text("the result of a logged {} ({}; BGREWRITEAOF logs values instead)", command,
+                     sanitize_text(cause.message));
 }
 
 }  // namespace
@@ -108,7 +94,7 @@ Result<CommandKeys> find_command_keys(std::string_view name, Arguments arguments
 }
 
 void ReplayedDatabase::mark_unsupported(std::string_view key, std::string_view description) {
-  values_.delete_key(key);
+  delete_key(key);
   unsupported_keys_[std::string(key)] = description;
 }
 
@@ -120,10 +106,9 @@ Status ReplayedDatabase::replay_command(std::string_view name, Arguments argumen
       description = position->second;
     }
   }
-  if (const Status status = description.empty() ? execute_command(name, arguments) : Status{};
+  if (const Status status = description.empty() ? execute_command(name, arguments, keys) : Status{};
       !status) {
-    description = format_text("the result of a logged {} ({}; BGREWRITEAOF logs values instead)",
-                              to_upper_case(name), sanitize_text(status.get_error().message));
+    description = describe_logged_result(to_upper_case(name), status.get_error());
   }
   for (const std::string_view key : keys.outputs) {
     if (!description.empty()) {
@@ -138,7 +123,8 @@ Status ReplayedDatabase::replay_command(std::string_view name, Arguments argumen
   return {};
 }
 
-Status ReplayedDatabase::execute_command(std::string_view name, Arguments arguments) {
+Status ReplayedDatabase::execute_command(std::string_view name, Arguments arguments,
+                                         const CommandKeys& keys) {
   if (name == "pfcount" && arguments.size() == 2) {
     return store_cardinality(arguments[1]);
   }
@@ -151,11 +137,64 @@ Status ReplayedDatabase::execute_command(std::string_view name, Arguments argume
       key && has_unequal_scores(values_.find_key(*key))) {
     return Error{"a range by name over unequal scores depends on the encoding"};
   }
-  if (name == "hpersist" &&
-      may_persist_expired_field(values_.find_key(arguments[1]), arguments.subspan(4))) {
-    return Error{"the log does not show which of its fields had expired"};
+  SLOTKV_RETURN_IF_ERROR(check_uncertain_fields(name, arguments, keys));
+  if (name == "copy") {
+    values_.delete_key(arguments[2]);  // A source logs it only if it has succeeded.
   }
-  return values_.execute_command(arguments);
+  SLOTKV_RETURN_IF_ERROR(values_.execute_command(arguments));
+  const bool is_rename = name.starts_with("rename");
+  const bool transfers_value = is_rename || name == "copy";
+  const bool is_restore = name.starts_with("restore");
+  UncertainFields fields = transfers_value ? get_uncertain_fields(arguments[1]) : UncertainFields{};
+  if (is_rename || is_restore || overwrites_outputs(name, arguments)) {
+    for (const std::string_view key : keys.outputs) {
+      uncertain_fields_.erase(std::string(key));
+    }
+  }
+  if (transfers_value || is_restore) {
+    set_uncertain_fields(keys.outputs.back(), std::move(fields), /*is_copy=*/!is_rename);
+  }
+  return {};
+}
+
+Status ReplayedDatabase::check_uncertain_fields(std::string_view name, Arguments arguments,
+                                                const CommandKeys& keys) {
+  const std::optional<std::string> deletion_key = std::exchange(last_deletion_key_, {});
+  for (const std::string_view key : keys.inputs) {
+    const Entry* entry = values_.find_key(key);
+    if ((entry == nullptr || !entry->is_expiring_hash()) && !uncertain_fields_.contains(key) &&
+        key != deletion_key) {
+      continue;
+    }
+    const auto position = uncertain_fields_.try_emplace(std::string(key)).first;
+    UncertainFields& fields = position->second;
+    if (name == "hdel" && fields.may_hide_key_deadline(arguments, entry)) {
+      last_deletion_key_ = key;
+    } else if (name == "hsetex" && key == deletion_key && !fields.has_certain_field(entry) &&
+               depends_on_written_fields(name, arguments)) {
+      return Error{kUncertainFieldsMessage};
+    }
+    SLOTKV_RETURN_IF_ERROR(fields.handle_command(name, arguments, entry));
+    if (fields.is_empty()) {
+      uncertain_fields_.erase(position);
+    }
+  }
+  return {};
+}
+
+UncertainFields ReplayedDatabase::get_uncertain_fields(std::string_view key) const {
+  const auto position = uncertain_fields_.find(key);
+  return position == uncertain_fields_.end() ? UncertainFields{} : position->second;
+}
+
+void ReplayedDatabase::set_uncertain_fields(std::string_view key, UncertainFields fields,
+                                            bool is_copy) {
+  if (is_copy) {
+    fields.handle_copy(values_.find_key(key));
+  }
+  if (!fields.is_empty()) {
+    uncertain_fields_[std::string(key)] = std::move(fields);
+  }
 }
 
 // A source logs a PFCOUNT that has stored its result in the value. Later commands can read those
@@ -179,21 +218,34 @@ Status ReplayedDatabase::copy_key(std::string_view key, ReplayedDatabase& destin
     destination.mark_unsupported(new_key, position->second);
   }
   const Entry* entry = values_.find_key(key);
-  return entry != nullptr ? export_entry(*entry, {new_key}, destination.values_) : Status{};
+  if (entry != nullptr) {
+    SLOTKV_RETURN_IF_ERROR(export_entry(*entry, {new_key}, destination.values_));
+  }
+  destination.set_uncertain_fields(new_key, get_uncertain_fields(key), /*is_copy=*/true);
+  return {};
 }
 
 void ReplayedDatabase::delete_key(std::string_view key) {
   values_.delete_key(key);
   unsupported_keys_.erase(std::string(key));
+  uncertain_fields_.erase(std::string(key));
 }
 
 void ReplayedDatabase::clear_slots(const SlotSet& slots) {
   values_.clear_slots(slots);
-  std::erase_if(unsupported_keys_,
-                [&](const auto& entry) { return slots.contains(compute_slot(entry.first)); });
+  const auto is_cleared = [&](const auto& entry) {
+    return slots.contains(compute_slot(entry.first));
+  };
+  std::erase_if(unsupported_keys_, is_cleared);
+  std::erase_if(uncertain_fields_, is_cleared);
 }
 
-Status ReplayedDatabase::export_keys(uint64_t database_index, RdbHandler& handler) const {
+Status ReplayedDatabase::export_keys(uint64_t database_index, RdbHandler& handler) {
+  for (const auto& [name, fields] : std::exchange(uncertain_fields_, {})) {
+    if (const Status status = fields.check_final_value(values_.find_key(name)); !status) {
+      mark_unsupported(name, describe_logged_result("HPEXPIREAT or HPERSIST", status.get_error()));
+    }
+  }
   for (const auto& [name, description] : unsupported_keys_) {
     const RdbKey key{name, database_index};
     SLOTKV_RETURN_IF_ERROR(handler.handle_unsupported(&key, description));

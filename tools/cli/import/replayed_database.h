@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cli/import/local_database.h"
+#include "cli/import/uncertain_fields.h"
 
 namespace slotkv::cli {
 
@@ -30,14 +30,23 @@ class ReplayedDatabase {
   void delete_key(std::string_view key);
   void clear_slots(const SlotSet& slots);
 
-  Status export_keys(uint64_t database_index, RdbHandler& handler) const;
+  // Ends the replay.
+  Status export_keys(uint64_t database_index, RdbHandler& handler);
 
  private:
-  Status execute_command(std::string_view name, Arguments arguments);
+  Status execute_command(std::string_view name, Arguments arguments, const CommandKeys& keys);
+  Status check_uncertain_fields(std::string_view name, Arguments arguments,
+                                const CommandKeys& keys);
+  UncertainFields get_uncertain_fields(std::string_view key) const;
+  // `key` has just received its value.
+  void set_uncertain_fields(std::string_view key, UncertainFields fields, bool is_copy);
   Status store_cardinality(std::string_view key);
 
   LocalDatabase values_;
   std::map<std::string, std::string, std::less<>> unsupported_keys_;  // With their descriptions.
+  std::map<std::string, UncertainFields, std::less<>> uncertain_fields_;
+  // The key of the previous command, if that satisfied UncertainFields::may_hide_key_deadline.
+  std::optional<std::string> last_deletion_key_;
 };
 
 }  // namespace slotkv::cli

@@ -165,7 +165,7 @@ std::optional<uint64_t> ReplayedServer::find_final_database(const RdbKey& key) c
   return std::nullopt;
 }
 
-Status ReplayedServer::export_state(RdbHandler& handler) const {
+Status ReplayedServer::export_state(RdbHandler& handler) {
   for (const auto& [job_name, slots] : slot_imports_) {
     SLOTKV_RETURN_IF_ERROR(handler.handle_slot_import(job_name, slots));
   }

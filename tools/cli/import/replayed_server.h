@@ -29,7 +29,7 @@ class ReplayedServer {
   // Redis logs neither the slots nor the end of a slot import, but starts it with FUNCTION RESTORE.
   bool may_have_unmarked_import() const { return has_restored_functions_; }
   // Reports the unfinished slot imports, and then the data.
-  Status export_state(RdbHandler& handler) const;
+  Status export_state(RdbHandler& handler);
 
  private:
   struct Database {

@@ -56,11 +56,8 @@ Status ShardReader::try_spool_snapshot() {
   SLOTKV_ASSIGN_OR_RETURN(const std::optional<std::string> refusal, link_.request_snapshot());
   if (!refusal) {
     ValueSpooler spooler(context_, shard_.slots, DuplicateKeys::kImpossible,
-                         [this](std::string_view key) {
-                           if (context_.options.follows_source) {
-                             stream_.register_skipped_key(key);
-                           }
-                         });
+                         context_.options.follows_source ? stream_.make_snapshot_handlers()
+                                                         : ValueSpooler::KeyHandlers{});
     return link_.read_snapshot(spooler);
   }
   if (context_.options.follows_source) {

@@ -60,6 +60,21 @@ bool creates_function_library(std::string_view name, Arguments arguments) {
            arguments[2].size() > kEmptyPayloadBytes));
 }
 
+bool deletes_fields(std::string_view name) { return is_one_of(name, {"hdel", "hgetdel"}); }
+
+bool sets_field_values(std::string_view name) {
+  return is_one_of(name, {"hset", "hmset", "hsetex", "hsetnx", "hincrby", "hincrbyfloat"});
+}
+
+bool depends_on_written_fields(std::string_view name, Arguments arguments) {
+  if (name != "hsetex") {
+    return !is_one_of(name, {"hset", "hmset"});
+  }
+  const Arguments options =
+      arguments.first(find_fields_keyword(arguments, 2).value_or(2)).subspan(2);
+  return has_keyword(options, "fnx") || has_keyword(options, "keepttl");
+}
+
 std::optional<std::string_view> find_option_value(Arguments arguments, size_t first_index,
                                                   std::string_view keyword) {
   for (size_t index = arguments.size() - 1; index > first_index; --index) {

@@ -22,6 +22,11 @@ size_t count_request_bytes(Arguments arguments);
 bool is_replicated_write(std::string_view name);
 bool creates_function_library(std::string_view name, Arguments arguments);
 
+bool deletes_fields(std::string_view name);
+bool sets_field_values(std::string_view name);
+// For a command that sets field values: whether their earlier state affects the result.
+bool depends_on_written_fields(std::string_view name, Arguments arguments);
+
 // Returns the argument after the last `keyword` at or after `first_index`.
 std::optional<std::string_view> find_option_value(Arguments arguments, size_t first_index,
                                                   std::string_view keyword);

@@ -52,13 +52,25 @@ class LogParser {
         return size_t{0};
       }
       if (result.status == ParseStatus::kComplete && !arguments_.empty()) {
-        is_in_transaction_ = is_in_transaction_ ? !equals_ignoring_case(arguments_[0], "exec")
-                                                : equals_ignoring_case(arguments_[0], "multi");
+        SLOTKV_RETURN_IF_ERROR(track_transaction(arguments_[0]));
         SLOTKV_RETURN_IF_ERROR(visit_command(arguments_));
         return result.request_bytes;
       }
     }
     return Error{"the append-only file is corrupt: expected a command or an annotation"};
+  }
+
+  // A source that recovers from a crash inside a transaction can leave its start in the file.
+  Status track_transaction(std::string_view command_name) {
+    if (!equals_ignoring_case(command_name, "multi")) {
+      is_in_transaction_ &= !equals_ignoring_case(command_name, "exec");
+    } else if (std::exchange(is_in_transaction_, true)) {
+      return make_error(
+          "the append-only file is corrupt: the transaction at offset {} has no EXEC. Run "
+          "BGREWRITEAOF on the source, or import the running server",
+          complete_offset_);
+    }
+    return {};
   }
 
   RequestParser parser_;

@@ -8,6 +8,14 @@
 
 namespace slotkv::cli {
 
+std::optional<SourceVersion> parse_source_version(std::string_view text) {
+  std::istringstream stream{std::string(text)};
+  SourceVersion version;
+  char separator = 0;
+  return stream >> version.first >> separator >> version.second ? std::optional(version)
+                                                                : std::nullopt;
+}
+
 Status SourceTopology::check_no_migration() const {
   if (!nodes.empty() && !nodes.front().migrating_slot.empty()) {
     return make_error("the source is moving slot {}. Finish its resharding first",
@@ -150,7 +158,7 @@ Result<bool> SourceNode::detect_atomic_migration() {
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_checked_command({"INFO", "server"}));
   const std::string_view version =
       client::find_info_field(info.text, "valkey_version").value_or("");
-  if (parse_int64(version.substr(0, version.find('.'))).value_or(0) < 9) {
+  if (parse_source_version(version) < SourceVersion{9, 0}) {
     return false;
   }
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply jobs,
@@ -162,13 +170,11 @@ Result<bool> SourceNode::detect_atomic_migration() {
 
 Result<SourceVersion> SourceNode::fetch_version() {
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_checked_command({"INFO", "server"}));
-  std::istringstream text{
-      std::string(client::find_info_field(info.text, "redis_version").value_or(""))};
-  SourceVersion version;
-  if (char separator = 0; !(text >> version.first >> separator >> version.second)) {
-    return Error{"the reply to INFO has no valid redis_version"};
+  if (const auto version =
+          parse_source_version(client::find_info_field(info.text, "redis_version").value_or(""))) {
+    return *version;
   }
-  return version;
+  return Error{"the reply to INFO has no valid redis_version"};
 }
 
 Status SourceNode::pause_writes(std::chrono::milliseconds duration) {

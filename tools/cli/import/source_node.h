@@ -37,6 +37,7 @@ struct SourceTopology {
 };
 
 using SourceVersion = std::pair<int, int>;  // Major and minor. Valkey reports 7.2.
+std::optional<SourceVersion> parse_source_version(std::string_view text);
 
 // A Redis or Valkey server. Opens a new connection after a failure. Not thread-safe.
 class SourceNode {

@@ -29,7 +29,19 @@ bool may_name_expired_field(std::string_view name, Arguments arguments) {
          find_fields_keyword(arguments, 2) != arguments.size() - 3;
 }
 
+// If fields have expired, a source can keep a hash and its deadline although it replicates the
+// deletion of all fields. COPY omits expired fields silently.
+bool depends_on_expired_fields(std::string_view name) {
+  return deletes_fields(name) || name == "copy";
+}
+
 }  // namespace
+
+ValueSpooler::KeyHandlers StreamSpooler::make_snapshot_handlers() {
+  return {
+      [this](std::string_view key) { skipped_key_hashes_.insert(hasher_.hash_bytes(key)); },
+      [this](std::string_view key) { field_deadline_key_hashes_.insert(hasher_.hash_bytes(key)); }};
+}
 
 Status StreamSpooler::handle_command(Arguments arguments) {
   const std::string name = to_lower_case(arguments[0]);
@@ -92,9 +104,10 @@ Status StreamSpooler::handle_write(const std::string& name, Arguments arguments)
       SLOTKV_RETURN_IF_ERROR(
           spool_overwrite(arguments[index], {"SET", arguments[index], arguments[index + 1]}));
     }
-  } else if (is_within_limits && !name.starts_with("restore") && can_replay_on_keys() &&
+  } else if (is_within_limits && !name.starts_with("restore") && can_replay_on_keys(name) &&
              can_replay_arguments(name, arguments)) {
     // RESTORE is excluded because its payload may have an unsupported type.
+    track_field_deadlines(name);
     SLOTKV_ASSIGN_OR_RETURN(const bool is_imported, register_write(keys_[0].get_name()));
     return is_imported ? context_.spool.append_command(keys_[0].get_slot(), arguments) : Status{};
   } else {
@@ -151,11 +164,21 @@ Status StreamSpooler::spool_overwrite(std::string_view key,
   return is_imported ? context_.spool.append_command(compute_slot(key), command) : Status{};
 }
 
-bool StreamSpooler::can_replay_on_keys() const {
+bool StreamSpooler::can_replay_on_keys(std::string_view name) const {
+  if (depends_on_expired_fields(name) && field_deadline_key_hashes_.contains(keys_[0].get_hash())) {
+    return false;
+  }
   return std::ranges::all_of(keys_, [this](const SlotKey& key) {
     return key.get_slot() == keys_[0].get_slot() && !dirty_keys_.contains(key.get_name()) &&
            !skipped_key_hashes_.contains(key.get_hash());
   });
+}
+
+void StreamSpooler::track_field_deadlines(std::string_view name) {
+  if (is_one_of(name, {"hpexpireat", "hexpireat", "hsetex", "hgetex"}) ||
+      (name.starts_with("rename") && field_deadline_key_hashes_.contains(keys_[0].get_hash()))) {
+    field_deadline_key_hashes_.insert(keys_.back().get_hash());
+  }
 }
 
 // A handler validates its arguments before it reads a key, so an empty database reveals what the

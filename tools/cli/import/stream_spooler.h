@@ -19,10 +19,8 @@ class StreamSpooler {
                 const client::ConnectionOptions& options)
       : context_(context), shard_(shard), node_(shard.endpoint, options) {}
 
-  // For a key that the snapshot has omitted. Replaying its commands would create a partial value.
-  void register_skipped_key(std::string_view key) {
-    skipped_key_hashes_.insert(hasher_.hash_bytes(key));
-  }
+  // They register the keys of the snapshot on which not every command can be replayed.
+  ValueSpooler::KeyHandlers make_snapshot_handlers();
   Status handle_command(Arguments arguments);
   // The source must be paused, and all its commands handled.
   Status fetch_dirty_keys();
@@ -35,7 +33,8 @@ class StreamSpooler {
   Result<std::vector<std::string>> fetch_key_names(const std::string& name, Arguments arguments);
   // Spools a command that determines the whole state of its only `key`.
   Status spool_overwrite(std::string_view key, std::initializer_list<std::string_view> command);
-  bool can_replay_on_keys() const;
+  bool can_replay_on_keys(std::string_view name) const;
+  void track_field_deadlines(std::string_view name);
   bool can_replay_arguments(const std::string& name, Arguments arguments);
   bool can_replay_offsets(Arguments arguments);
   // Returns whether `key` is in an imported slot. Counts a write to any selected slot.
@@ -54,7 +53,9 @@ class StreamSpooler {
   std::set<std::string, std::less<>> dirty_keys_;
   size_t dirty_key_bytes_ = 0;
   KeyHasher hasher_{0};
-  boost::unordered_flat_set<uint64_t> skipped_key_hashes_;  // A collision only makes a key dirty.
+  // A collision only makes a key dirty.
+  boost::unordered_flat_set<uint64_t> skipped_key_hashes_;  // A replay would create partial values.
+  boost::unordered_flat_set<uint64_t> field_deadline_key_hashes_;  // They have had such a deadline.
   std::unique_ptr<LocalDatabase> empty_database_;
   std::unique_ptr<LocalDatabase> string_database_;
   uint64_t write_count_ = 0;

@@ -56,6 +56,9 @@ Status ValueSpooler::add_element(const RdbElement& element) {
     return {};
   }
   if (element.field_deadline != kNoDeadline) {
+    if (handlers_.handle_field_deadline) {
+      handlers_.handle_field_deadline(key_.name);
+    }
     SLOTKV_RETURN_IF_ERROR(flush_elements());
     return context_.spool.append_command(
         slot_, {"HSETEX", key_.name, "PXAT", format_deadline(element.field_deadline), "FIELDS", "1",
@@ -103,8 +106,8 @@ Status ValueSpooler::handle_unsupported(const RdbKey* key, std::string_view desc
   if (key->database_index != 0 || key->name.size() > kMaxKeyBytes) {
     return {};
   }
-  if (handle_skipped_key_) {
-    handle_skipped_key_(key->name);
+  if (handlers_.handle_skipped_key) {
+    handlers_.handle_skipped_key(key->name);
   }
   // Neither a part of the skipped value nor an older version of it may be published.
   return context_.spool.append_command(slot, {"DEL", key->name});

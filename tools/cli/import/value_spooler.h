@@ -15,15 +15,18 @@ Status check_source_ownership(const SlotSet& source_slots, std::string_view key,
 // slots. A large collection becomes several commands.
 class ValueSpooler final : public RdbHandler {
  public:
-  // Receives the name of each key of database 0 whose unsupported value is omitted.
-  using SkippedKeyHandler = std::function<void(std::string_view)>;
+  // Each receives names of keys in database 0.
+  struct KeyHandlers {
+    std::function<void(std::string_view)> handle_skipped_key;  // Its value is unsupported.
+    std::function<void(std::string_view)> handle_field_deadline;
+  };
 
   ValueSpooler(ImportContext& context, const SlotSet& source_slots, DuplicateKeys duplicate_keys,
-               SkippedKeyHandler handle_skipped_key = {})
+               KeyHandlers handlers = {})
       : context_(context),
         source_slots_(source_slots),
         duplicate_keys_(duplicate_keys),
-        handle_skipped_key_(std::move(handle_skipped_key)) {}
+        handlers_(std::move(handlers)) {}
 
   Status begin_value(const RdbKey& key, ValueType type) override;
   Status add_element(const RdbElement& element) override;
@@ -39,7 +42,7 @@ class ValueSpooler final : public RdbHandler {
   ImportContext& context_;
   const SlotSet& source_slots_;
   DuplicateKeys duplicate_keys_;
-  SkippedKeyHandler handle_skipped_key_;
+  KeyHandlers handlers_;
 
   // The current value.
   RdbKey key_;
