@@ -41,7 +41,7 @@ def test_slot_of_a_recreated_shard_is_imported_again(cluster, source):
         node.kill()
     run_program(
         *("slotkv", "shard", "recreate", "--seed", kept.nodes[0].address, "--accept-data-loss"),
-        *("--shard", lost.nodes[0].address, *addresses),
+        *("--fenced", "--shard", lost.nodes[0].address, *addresses),
     )
 
     assert "skipping 8191 slots" in run_import(cluster, source.url).stderr

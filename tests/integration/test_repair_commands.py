@@ -125,7 +125,7 @@ def test_recover_counts_no_other_node_at_the_address_of_a_member(cluster):
 
 @pytest.mark.parametrize("source_of_gossip", ["discarded node", "third shard"])
 def test_recovered_shard_keeps_a_slot_that_its_target_never_took(start_cluster, source_of_gossip):
-    cluster = start_cluster(3, fault_injection=True)
+    cluster = start_cluster(3, fault_injection=True, host_count=9)
     target, third, source = cluster.shards
     [new_node] = cluster.start_spare_nodes(1)
     primary, (replica, survivor) = source.wait_for_primary(), source.get_replicas()
@@ -229,7 +229,7 @@ def test_recreate_replaces_two_lost_shards_in_turn(start_cluster):
 
 
 def test_prepared_target_takes_the_slot_that_a_lost_shard_has_handed_off(start_cluster):
-    cluster = start_cluster(3, fault_injection=True)
+    cluster = start_cluster(3, fault_injection=True, host_count=9)
     target, third, source = cluster.shards
     shard_id = source.nodes[0].execute("CLUSTER", "MYSHARDID")
     new_nodes = cluster.start_spare_nodes(3)
