@@ -238,6 +238,10 @@ Result<ShardId> create_substitute(ClusterClient& cluster, ShardId lost_id,
 // Only the tombstone tells a node of the lost shard that it is discarded.
 Status check_tombstone_committed(ClusterClient& cluster, ShardId shard_id, ShardId lost_id) {
   SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
+  // The new shard's record can arrive before the tombstones.
+  if (cluster.get_map().is_shard_removed(shard_id)) {
+    return {};
+  }
   SLOTKV_RETURN_IF_ERROR(cluster.fetch_primary_state(shard_id));
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
                           cluster.run_on_primary(shard_id, {"CLUSTER", "GETMAP"}));
