@@ -275,14 +275,14 @@ SEEDED_BUGS = (
     SeededBug(
         "proxy-overtakes-moved-request",
         "src/proxy/request_pipeline_dispatch.cpp",
-        "if (may_overtake_moved_request(request, shard))",
+        "if (is_reserved(shard))",
         "if (false)",
     ),
     SeededBug(
         "proxy-retries-overtaken-read",
-        "src/proxy/request_pipeline.cpp",
-        "else if (last_unknown_write != nullptr)",
-        "else if (false)",
+        "src/proxy/request_pipeline_order.cpp",
+        "later->shard != nullptr &&",
+        "false &&",
     ),
     SeededBug(
         "proxy-ignores-lost-watch",

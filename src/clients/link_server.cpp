@@ -57,9 +57,43 @@ void LinkServer::finish_input(Link& link, bool is_valid) {
       [[unlikely]] {
     log_warning("closing the link of the proxy at {}: it sent an invalid frame",
                 link.remote_address);
-    links_by_token_.erase(std::exchange(link.token, 0));
-    clients_.abort_connection(link.socket_id);
+    abort_link(link);
   }
+}
+
+void LinkServer::abort_link(Link& link) {
+  links_by_token_.erase(std::exchange(link.token, 0));
+  clients_.abort_connection(link.socket_id);
+  abort_streams(link);
+}
+
+void LinkServer::abort_streams(const Link& link) {
+  for (const Stream& stream : link.streams) {
+    if (stream.connection != nullptr) {
+      clients_.abort_connection(stream.connection->session.id);
+    }
+  }
+}
+
+// The proxy has given up the requests of its earlier links, which an agent or the network may still
+// deliver.
+bool LinkServer::identify_link(Link& link, std::string_view encoded_identity) {
+  const std::optional<LinkIdentity> identity = decode_value<LinkIdentity>(encoded_identity);
+  if (!identity || link.identity.is_valid()) {
+    return false;
+  }
+  for (const std::unique_ptr<Link>& other : links_) {
+    if (other && !other->is_closed && other->identity.series_id == identity->series_id) {
+      if (other->identity.generation >= identity->generation) {
+        return false;
+      }
+      abort_link(*other);
+    }
+  }
+  link.identity = *identity;
+  link.needs_departures = true;
+  schedule_flush(link);
+  return true;
 }
 
 LinkServer::Link& LinkServer::get_link(const Session& session) {
@@ -117,6 +151,15 @@ bool LinkServer::handle_frame(Link& link, const Frame& frame) {
       link.token = header.value;
       links_by_token_[link.token] = &link;
       return true;
+    case FrameKind::kIdentity:
+      return identify_link(link, frame.payload);
+    case FrameKind::kView:
+      if (std::optional<ProxyView> view = decode_value<ProxyView>(frame.payload)) {
+        link.view = std::make_shared<const ProxyView>(*std::move(view));
+        return true;
+      }
+      return false;
+    case FrameKind::kDepartures:
     case FrameKind::kMap:
     case FrameKind::kSchedule:
     case FrameKind::kSegmentCopy:
@@ -149,10 +192,14 @@ bool LinkServer::handle_data(StreamAddress address, const Frame& frame) {
   }
   session.resp_version = header.is_resp3 ? RespVersion::kResp3 : RespVersion::kResp2;
   session.allows_replica_reads = header.allows_replica_reads;
-  // Requests that have yet to run keep their requirement.
+  // Requests that have yet to run keep their requirement and their view.
   session.min_read_position =
       std::max(ReadPosition{header.value},
                stream.connection->input.empty() ? ReadPosition{} : session.min_read_position);
+  if (session.proxy_view != address.link.view && stream.connection->input.empty() &&
+      !session.transaction.is_open()) [[unlikely]] {
+    session.proxy_view = address.link.view;
+  }
   // Successive clients of one stream would look like one client in lockstep.
   stream.connection->lockstep = {};
   statistics_.lockstep_request_count += header.is_in_lockstep ? 1 : 0;
@@ -262,11 +309,7 @@ void LinkServer::close_client(ClientId id) {
   links_by_token_.erase(link.token);
   link.is_closed = true;
   schedule_flush(link);
-  for (const Stream& stream : link.streams) {
-    if (stream.connection != nullptr) {
-      clients_.abort_connection(stream.connection->session.id);
-    }
-  }
+  abort_streams(link);
 }
 
 void LinkServer::close_stream(StreamAddress address) {
@@ -299,6 +342,9 @@ std::vector<ClientId> LinkServer::flush_connections(const LinkedNodeState& state
       [[unlikely]] {
     push_map_changes();
   }
+  if (!links_by_socket_.empty()) {
+    update_departures();
+  }
   std::vector<ClientId> closed_sources = clients_.flush_connections();
   for (Link* link : scheduled_links_) {
     link->is_closed ? links_[link->index].reset() : flush_link(*link);
@@ -312,6 +358,9 @@ void LinkServer::flush_link(Link& link) {
     // A proxy that reads nothing gets only the latest map afterwards.
     if (std::exchange(link.needs_own_shard, false)) [[unlikely]] {
       push_own_shard(link);
+    }
+    if (std::exchange(link.needs_departures, false)) [[unlikely]] {
+      push_departures(link);
     }
     if (link.subscribed_digest &&
         link.subscribed_digest->get_root() != map_.get_digest().get_root()) [[unlikely]] {
@@ -370,6 +419,32 @@ void LinkServer::push_map_changes() {
       schedule_flush(*link);
     }
   }
+}
+
+void LinkServer::update_departures() {
+  std::vector<SlotDeparture> departures = state_.transfers->list_departures();
+  if (departures == departures_) [[likely]] {
+    return;
+  }
+  departures_ = std::move(departures);
+  for (const std::unique_ptr<Link>& link : links_) {
+    if (link && link->identity.is_valid()) {
+      link->needs_departures = true;
+      schedule_flush(*link);
+    }
+  }
+}
+
+// The proxy learns the new owner of a slot before it stops expecting the slot to move.
+void LinkServer::push_departures(Link& link) {
+  SlotSet settled_slots = std::exchange(link.announced_slots, {});
+  for (const SlotDeparture& departure : departures_) {
+    link.announced_slots.insert_set(departure.slots);
+  }
+  settled_slots.erase_set(link.announced_slots);
+  push_slot_owners(link, settled_slots);
+  link.channel.require_socket();
+  send_frame(link, {.kind = FrameKind::kDepartures}, encode_value(departures_));
 }
 
 void LinkServer::push_own_shard(Link& link) {

@@ -7,6 +7,7 @@
 #include "clients/client_table.h"
 #include "protocol/link_channel.h"
 #include "topology/cluster_map.h"
+#include "topology/map_update.h"
 
 namespace slotkv {
 
@@ -15,6 +16,7 @@ struct LinkedNodeState {
   ShardId shard_id;
   ReadPosition position;
   MonotonicTime now;
+  const TransferManager* transfers = nullptr;
 };
 
 // The node's end of the links from proxies. It turns each stream into a connection of the
@@ -68,6 +70,10 @@ class LinkServer final : public ClientIo {
     std::string remote_address;
     LinkChannel channel;
     uint64_t token = 0;
+    LinkIdentity identity;                  // Invalid with link version 1.
+    std::shared_ptr<const ProxyView> view;  // The latest.
+    bool needs_departures = false;
+    SlotSet announced_slots;       // Of the departures that it has received.
     ClientId relay_connection_id;  // Zero unless the last input came through the agent.
     bool has_announced_ticks = false;
     bool is_socket_full = false;
@@ -93,8 +99,12 @@ class LinkServer final : public ClientIo {
   // These return false if the proxy violates the protocol.
   bool handle_frame(Link& link, const Frame& frame);
   bool handle_data(StreamAddress address, const Frame& frame);
+  bool identify_link(Link& link, std::string_view encoded_identity);
   bool add_user(Link& link, std::string_view encoded_user) const;
   void handle_close(StreamAddress address);
+  // No further request of the link runs.
+  void abort_link(Link& link);
+  void abort_streams(const Link& link);
 
   void send_frame(Link& link, FrameHeader header, std::string_view payload = {});
   void schedule_flush(Link& link);
@@ -104,6 +114,8 @@ class LinkServer final : public ClientIo {
   void send_output(Link& link);
 
   void push_map_changes();
+  void update_departures();
+  void push_departures(Link& link);
   void push_own_shard(Link& link);
   void push_changed_buckets(Link& link);
   void push_slot_owners(Link& link, const SlotSet& slots);
@@ -121,6 +133,7 @@ class LinkServer final : public ClientIo {
   uint64_t pushed_map_version_ = 0;
   ShardId pushed_shard_id_;
   ShardRecord pushed_record_;
+  std::vector<SlotDeparture> departures_;
 
   std::vector<std::unique_ptr<Link>> links_;  // Null where an index is free.
   boost::unordered_flat_map<ClientId, Link*> links_by_socket_;

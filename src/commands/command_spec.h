@@ -40,9 +40,10 @@ struct CommandFlags {
   // Thousands of clients may request its large reply at once, so other requests overtake it.
   bool is_bulk : 1 = false;
   bool is_admin : 1 = false;
-  bool grows_memory : 1 = false;      // Refused at maxmemory.
-  bool is_keyspace_wide : 1 = false;  // Reaches keys that its arguments do not name.
-  bool reads_all_keys : 1 = false;    // The expiry of any key can change its result.
+  bool grows_memory : 1 = false;       // Refused at maxmemory.
+  bool is_keyspace_wide : 1 = false;   // Reaches keys that its arguments do not name.
+  bool reads_all_keys : 1 = false;     // The expiry of any key can change its result.
+  bool has_slot_argument : 1 = false;  // It covers only the slot after its subcommand.
   bool allows_unauthenticated : 1 = false;
   // Refused inside MULTI, because a rollback could not undo it.
   bool forbids_transaction : 1 = false;

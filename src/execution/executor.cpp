@@ -294,6 +294,12 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
       !admission.is_granted()) [[unlikely]] {
     return defer_or_refuse(admission, unit, attempt);
   }
+  if (attempt.session.proxy_view) {
+    if (const Admission admission = admit_in_view(unit.requirements, attempt.session);
+        !admission.is_granted()) [[unlikely]] {
+      return defer_or_refuse(admission, unit, attempt);
+    }
+  }
   if (!writer_ && !read_position_.covers(attempt.session.min_read_position) &&
       unit.requirements.uses_replicated_state() && !attempt.progress.passed_barrier) [[unlikely]] {
     return defer_or_refuse(admit_after_barrier(BarrierKind::kReadIndex, admission_state_,
@@ -369,6 +375,9 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
     return defer_or_refuse(outcome, unit, attempt);
   }
 
+  if (unit.needs_script_source) [[unlikely]] {
+    mark_refusal(attempt, reply_offset, {});
+  }
   ExecutionResult result{.slot = get_first_slot(unit.requirements.keys)};
   if (writer_ && (unit.requirements.uses_replicated_state() || unit.reads_replicated_state)) {
     const size_t effect_bytes = keyspace_.get_savepoint().effect_bytes;
@@ -385,17 +394,20 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
 
 ExecutionResult Executor::defer_or_refuse(const Admission& admission, const Unit& unit,
                                           Attempt& attempt) {
-  if (!admission.refusal) {
+  if (!admission.refusal && !is_wait_futile(admission.wait_reason, attempt.session)) {
     return {admission.wait_reason};
   }
-  if (admission.refusal->code == ErrorCode::kRedirect) {
+  const Error refusal =
+      admission.refusal.value_or(Error{"CLUSTERDOWN The cluster is down", ErrorCode::kUnavailable});
+  if (refusal.code == ErrorCode::kRedirect) {
     ++node_.statistics.redirect_count;
   }
   ++get_statistics(*unit.request.command).rejected_count;
   const size_t reply_offset = attempt.output.size();
-  make_reply_writer(attempt).write_error(*admission.refusal);
-  if (attempt.session.is_proxied && (admission.refusal->code == ErrorCode::kRedirect ||
-                                     admission.refusal->code == ErrorCode::kUnavailable)) {
+  make_reply_writer(attempt).write_error(refusal);
+  if (attempt.session.is_proxied &&
+      (refusal.code == ErrorCode::kRedirect || refusal.code == ErrorCode::kUnavailable ||
+       unit.needs_script_source)) {
     mark_refusal(attempt, reply_offset, unit.requirements.keys);
   }
   return {.reply_kind = writer_ ? ReplyKind::kRead : ReplyKind::kLocal,
@@ -406,6 +418,10 @@ ExecutionResult Executor::defer_or_refuse(const Admission& admission, const Unit
 void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply) {
   if (attempt.session.transaction.has_changed_watch(get_reader())) {
     return reply.write_null_array();
+  }
+  if (attempt.session.proxy_view && runs_on_arbitrary_shard(unit)) [[unlikely]] {
+    unit.outcome.refusal = Error{std::string(kArbitraryShardError)};
+    return;
   }
   reply.write_array_header(transaction_requests_.size());
   for (size_t index = 0; index < transaction_requests_.size() && !reply.has_overflowed(); ++index) {
@@ -432,6 +448,14 @@ void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply)
 
 bool Executor::run_handler(const Request& request, Unit& unit, Attempt& attempt,
                            ReplyWriter& reply) {
+  if (const CommandFlags flags = request.command->flags;
+      attempt.session.is_proxied &&
+      (flags.has_slot_argument || flags.reads_replicated_state || flags.is_pubsub)) [[unlikely]] {
+    unit.outcome = admit_proxied_command(request, unit, attempt);
+    if (!unit.outcome.is_granted()) {
+      return false;
+    }
+  }
   CommandStatistics& statistics = get_statistics(*request.command);
   bool should_retry = false;
   const Status status = WorkLimiter::run_within_limit([&] {

@@ -9,6 +9,10 @@
 
 namespace slotkv {
 
+inline constexpr std::string_view kArbitraryShardError =
+    "CROSSSLOT A transaction covers one shard, so its keyspace-wide commands need another "
+    "command with a key";
+
 // What must happen before a reply may be sent, and what replaces it if the primary is deposed
 // first.
 enum class ReplyKind : uint8_t {
@@ -96,6 +100,7 @@ class Executor {
     Savepoint savepoint;
     Admission outcome;  // Unless it is granted at the end, the unit is rolled back.
     std::optional<Duration> script_start_time;
+    bool needs_script_source = false;  // The proxy may have the script that this node lacks.
   };
   class ScriptCommandRunner;
   struct UndeclaredKey {
@@ -120,6 +125,15 @@ class Executor {
   bool dispatch_handler(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply,
                         CommandStatistics& statistics);
   void run_script(const Request& request, Unit& unit, Attempt& attempt, ReplyWriter& reply);
+
+  // executor_proxy.cpp
+  Admission admit_in_view(const AdmissionRequirements& requirements, Session& session) const;
+  Admission admit_proxied_command(const Request& request, const Unit& unit, Attempt& attempt) const;
+  bool has_other_shards() const;
+  // Whether a proxy has chosen this shard among several for the keyspace-wide commands of an EXEC.
+  bool runs_on_arbitrary_shard(const Unit& unit) const;
+  // Whether the request would wait for a primary for which its proxy has already waited.
+  bool is_wait_futile(WaitReason reason, const Session& session) const;
 
   // executor_pubsub.cpp
   ExecutionResult execute_pubsub_request(const Request& request, Attempt& attempt);

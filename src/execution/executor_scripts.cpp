@@ -18,8 +18,8 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
 
   bool run_command(const Request& request, ReplyWriter& reply) override {
     const CommandSpec& command = *request.command;
-    if (command.flags.is_keyspace_wide && request.keys.empty() && command.name != "randomkey" &&
-        runs_on_arbitrary_shard()) [[unlikely]] {
+    if (command.flags.is_keyspace_wide && request.keys.empty() &&
+        !command.flags.has_slot_argument && runs_on_arbitrary_shard()) [[unlikely]] {
       unit_.outcome.refusal = Error{
           "CROSSSLOT A script covers one shard, so its keyspace-wide commands need a declared key"};
       return false;
@@ -52,8 +52,7 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
     const bool has_declared_key =
         unit_.requirements.has_watches ||
         (!keys.empty() && !(undeclared_key && keys.data() == &*undeclared_key));
-    return attempt_.session.is_proxied && !has_declared_key &&
-           executor_.node_.cluster_map.group_slots_by_owner().size() > 1;
+    return attempt_.session.is_proxied && !has_declared_key && executor_.has_other_shards();
   }
 
   bool admit_requirements(AdmissionRequirements requirements) {
@@ -64,8 +63,13 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
     Admission admission =
         admit_request(executor_.admission_state_, requirements, attempt_.progress);
     // A unit that has written could be waiting for memory that only its own commit frees.
-    if (admission.is_granted() ||
-        (admission.wait_reason == WaitReason::kLog && unit_.requirements.is_write)) {
+    if (admission.wait_reason == WaitReason::kLog && unit_.requirements.is_write) {
+      admission = {};
+    }
+    if (attempt_.session.proxy_view && admission.is_granted()) {
+      admission = executor_.admit_in_view(requirements, attempt_.session);
+    }
+    if (admission.is_granted()) {
       return true;
     }
     unit_.outcome = std::move(admission);
@@ -98,6 +102,10 @@ void Executor::run_script(const Request& request, Unit& unit, Attempt& attempt,
       !status) {
     attempt.output.truncate_to(reply_offset);
     reply.write_error(status.get_error());
+    // A refusal would end the watch, so a proxy sends the source along while there is one.
+    unit.needs_script_source = attempt.session.proxy_view &&
+                               attempt.session.transaction.count_watches() == 0 &&
+                               status.get_error().message.starts_with("NOSCRIPT");
   }
 }
 

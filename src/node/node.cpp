@@ -366,7 +366,7 @@ void Node::send_replies() {
   }
   for (const ClientId source_id : components.links.flush_connections(
            {components.log.get_shard_id(), components.executor.get_read_position(),
-            components.services.now.monotonic})) {
+            components.services.now.monotonic, &components.transfers})) {
     components.transfers.handle_client_closed(source_id);
   }
   components.background_jobs.run_jobs(components.can_propose());

@@ -14,7 +14,7 @@
 
 namespace slotkv {
 
-inline constexpr int64_t kLinkVersion = 1;
+inline constexpr int64_t kLinkVersion = 2;
 
 // The bytes that either end may send on a stream before the other returns credit.
 inline constexpr size_t kStreamWindowBytes = 256 * kKiB;
@@ -40,6 +40,10 @@ enum class FrameKind : uint8_t {
   kSchedule,     // From a node: a LinkSchedule.
   kSegmentCopy,  // The payload of the segment whose sequence is `value`.
   kResendRequest,  // A segment is missing.
+  // From link version 2.
+  kIdentity,    // From a proxy, as its first frame: a LinkIdentity.
+  kView,        // From a proxy: the ProxyView of the following kData frames.
+  kDepartures,  // From a node: a vector of all SlotDepartures of its shard.
 };
 
 struct FrameHeader {

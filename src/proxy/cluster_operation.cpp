@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "commands/argument_parsing.h"
 #include "commands/data/scan_cursor.h"
 #include "commands/data/scan_options.h"
 
@@ -40,26 +41,76 @@ void write_elements(std::span<const std::string_view> elements, ReplyWriter& rep
   }
 }
 
-// DBSIZE, KEYS and FLUSHALL. A slot that moves meanwhile can be in two replies or in none. The
+// FLUSHALL and FLUSHDB. Each slot is named to one shard at a time, until that shard has owned it.
+class FlushOperation final : public ClusterOperation {
+ public:
+  FlushOperation(const Request& request, const RoutingTable& routes)
+      : has_valid_options_(request.arguments.size() == 1 ||
+                           (request.arguments.size() == 2 &&
+                            (equals_ignoring_case(request.arguments[1], "async") ||
+                             equals_ignoring_case(request.arguments[1], "sync")))),
+        routes_(routes) {}
+
+  bool has_effects() const override { return true; }
+
+  std::optional<Round> plan_round(std::vector<ShardReply> replies, ReplyWriter& reply) override {
+    if (!has_valid_options_) {
+      reply.write_error(kSyntaxError);
+      return std::nullopt;
+    }
+    for (size_t index = 0; index < replies.size(); ++index) {
+      SlotSet skipped_slots = named_slots_[index];
+      skipped_slots.erase_set(CoveredReply(std::move(replies[index].bytes)).slots);
+      named_slots_[index].erase_set(skipped_slots);
+      flushed_slots_.insert_set(named_slots_[index]);
+    }
+    SlotSet missing_slots = routes_.list_assigned_slots();
+    missing_slots.erase_set(flushed_slots_);
+    if (missing_slots.is_empty()) {
+      reply.write_ok();
+      return std::nullopt;
+    }
+    Round round{{encode_command({"CLUSTER", "MYSLOTS"})},
+                routes_.select_slot_per_owner(missing_slots),
+                /*is_repetition=*/!replies.empty()};
+    named_slots_.clear();
+    for (const Slot slot : round.slots) {
+      const ShardLinks* owner = routes_.find_owner(slot);
+      SlotSet& slots = named_slots_.emplace_back(routes_.list_owned_slots(owner));
+      slots.erase_set(flushed_slots_);
+      round.own_commands.push_back(
+          owner->primary == nullptr || owner->primary->supports_views()
+              ? encode_command({"CLUSTER", "EMPTYSLOTS", format_slot_set(slots)})
+              : encode_command({"FLUSHALL"}));
+    }
+    return round;
+  }
+
+ private:
+  bool has_valid_options_;
+  const RoutingTable& routes_;
+  std::vector<SlotSet> named_slots_;  // In each request of the last round.
+  SlotSet flushed_slots_;
+};
+
+// DBSIZE and KEYS. A slot that moves meanwhile can be in two replies or in none. The
 // shards involved are then asked again, until the replies cover each slot once.
 class WholeKeyspaceOperation final : public ClusterOperation {
  public:
   WholeKeyspaceOperation(const Request& request, const RoutingTable& routes)
       : spec_(*request.command), command_(encode_command(request.arguments)), routes_(routes) {}
 
+  bool has_large_replies() const override { return spec_.name == "keys"; }
+
   std::optional<Round> plan_round(std::vector<ShardReply> replies, ReplyWriter& reply) override {
     for (ShardReply& shard_reply : replies) {
       results_.insert_or_assign(shard_reply.shard->id, CoveredReply(std::move(shard_reply.bytes)));
     }
-    if (!spec_.is_write()) {
-      discard_overlapping_results();
-      covered_slots_ = {};
-    }
-    for (const auto& [id, result] : results_) {
-      covered_slots_.insert_set(result.slots);
-    }
+    discard_overlapping_results();
     SlotSet missing_slots = routes_.list_assigned_slots();
-    missing_slots.erase_set(covered_slots_);
+    for (const auto& [id, result] : results_) {
+      missing_slots.erase_set(result.slots);
+    }
     if (!missing_slots.is_empty()) {
       return make_covered_round(command_, routes_.select_slot_per_owner(missing_slots),
                                 /*is_repetition=*/!replies.empty());
@@ -91,16 +142,13 @@ class WholeKeyspaceOperation final : public ClusterOperation {
       key_count += get_reply_integer(covered.result);
       std::ranges::copy(split_array_reply(covered.result), std::back_inserter(keys));
     }
-    spec_.is_write()         ? reply.write_ok()
-    : spec_.name == "dbsize" ? reply.write_integer(key_count)
-                             : write_elements(keys, reply);
+    spec_.name == "dbsize" ? reply.write_integer(key_count) : write_elements(keys, reply);
   }
 
   const CommandSpec& spec_;
   std::string command_;
   const RoutingTable& routes_;
   std::map<ShardId, CoveredReply> results_;
-  SlotSet covered_slots_;
 };
 
 // A node's cursor advances in the order of the slots, and skips those of other shards. So a step is
@@ -111,7 +159,11 @@ class ScanOperation final : public ClusterOperation {
     if (const Result<uint64_t> cursor = parse_scan_cursor(request.arguments[1])) {
       slot_ = get_cursor_slot(*cursor);
     }
+    const Result<ScanOptions> options = parse_scan_options(request.arguments, 2, std::nullopt);
+    has_large_count_ = options && options->count > kMaxSmallCount;
   }
+
+  bool has_large_replies() const override { return has_large_count_; }
 
   std::optional<Round> plan_round(std::vector<ShardReply> replies, ReplyWriter& reply) override {
     if (!replies.empty()) {
@@ -128,6 +180,8 @@ class ScanOperation final : public ClusterOperation {
   }
 
  private:
+  static constexpr size_t kMaxSmallCount = 10'000;
+
   static Slot get_cursor_slot(uint64_t cursor) {
     return make_slot(cursor % kKeyCursorCodec.end_position / kEndTablePosition);
   }
@@ -147,10 +201,11 @@ class ScanOperation final : public ClusterOperation {
 
   std::string command_;
   Slot slot_;
+  bool has_large_count_ = false;
 };
 
 // Draws a shard with a probability proportional to its recent size. If the sizes are outdated or
-// that shard has no such key, it asks all shards for both.
+// that shard has no such key, it asks all shards for both, until their replies cover every slot.
 class RandomKeyOperation final : public ClusterOperation {
  public:
   RandomKeyOperation(const Request& request, ProxyServices& proxy)
@@ -158,8 +213,8 @@ class RandomKeyOperation final : public ClusterOperation {
 
   std::optional<Round> plan_round(std::vector<ShardReply> replies, ReplyWriter& reply) override {
     if (has_asked_all_) {
-      select_key(replies, reply);
-      return std::nullopt;
+      return select_key(replies, reply) ? std::nullopt
+                                        : std::optional(ask_all_shards(/*is_repetition=*/true));
     }
     if (!replies.empty() && is_key(replies.front().bytes.get_view())) {
       reply.write_encoded(replies.front().bytes.get_view());
@@ -168,12 +223,17 @@ class RandomKeyOperation final : public ClusterOperation {
     if (replies.empty() && proxy_.now < proxy_.shard_sizes_expiry && !proxy_.shard_sizes.empty()) {
       return Round{{command_}, {proxy_.shard_sizes[draw_index(proxy_.shard_sizes)].slot}};
     }
-    has_asked_all_ = true;
-    return Round{{command_, encode_command({"DBSIZE"})},
-                 proxy_.routes.select_slot_per_owner({{kAllSlots}})};
+    return ask_all_shards(/*is_repetition=*/false);
   }
 
  private:
+  Round ask_all_shards(bool is_repetition) {
+    has_asked_all_ = true;
+    return {{command_, encode_command({"DBSIZE"}), encode_command({"CLUSTER", "MYSLOTS"})},
+            proxy_.routes.select_slot_per_owner({{kAllSlots}}),
+            is_repetition};
+  }
+
   static bool is_key(std::string_view reply) {
     return reply.starts_with('$') && !reply.starts_with("$-");
   }
@@ -190,7 +250,8 @@ class RandomKeyOperation final : public ClusterOperation {
     return selected_index;
   }
 
-  void select_key(std::span<const ShardReply> replies, ReplyWriter& reply) {
+  // Returns false if no reply has a key, and some slot is in none of them.
+  bool select_key(std::span<const ShardReply> replies, ReplyWriter& reply) {
     std::vector<ShardSize> candidates;
     std::vector<std::string_view> keys;
     proxy_.shard_sizes.clear();
@@ -198,7 +259,13 @@ class RandomKeyOperation final : public ClusterOperation {
     proxy_.shard_sizes_expiry = proxy_.now + std::max<Duration>(100ms, std::ssize(replies) * 1ms);
     for (const ShardReply& shard_reply : replies) {
       const std::vector<std::string_view> parts = split_array_reply(shard_reply.bytes.get_view());
-      if (parts.size() != 2 || get_reply_integer(parts[1]) == 0) {
+      if (parts.size() != 3) {
+        continue;
+      }
+      if (const Result<SlotSet> slots = parse_slot_set(get_bulk_text(parts[2]))) {
+        covered_slots_.insert_set(*slots);
+      }
+      if (get_reply_integer(parts[1]) == 0) {
         continue;
       }
       proxy_.shard_sizes.push_back(
@@ -208,19 +275,30 @@ class RandomKeyOperation final : public ClusterOperation {
         keys.push_back(parts[0]);
       }
     }
+    SlotSet missing_slots = proxy_.routes.list_assigned_slots();
+    missing_slots.erase_set(covered_slots_);
+    if (keys.empty() && !missing_slots.is_empty()) {
+      return false;
+    }
     keys.empty() ? reply.write_null() : reply.write_encoded(keys[draw_index(candidates)]);
+    return true;
   }
 
   std::string command_;
   ProxyServices& proxy_;
   bool has_asked_all_ = false;
+  SlotSet covered_slots_;
 };
 
 // SCRIPT FLUSH, WAIT and WAITAOF. The reply is the smallest one, whose counts have one digit.
 class BroadcastOperation final : public ClusterOperation {
  public:
   BroadcastOperation(const Request& request, std::function<std::vector<Slot>()> list_slots)
-      : command_(encode_command(request.arguments)), list_slots_(std::move(list_slots)) {}
+      : spec_(*request.command),
+        command_(encode_command(request.arguments)),
+        list_slots_(std::move(list_slots)) {}
+
+  bool has_effects() const override { return spec_.name == "script|flush"; }
 
   std::optional<Round> plan_round(std::vector<ShardReply> replies, ReplyWriter& reply) override {
     if (replies.empty()) {
@@ -234,6 +312,7 @@ class BroadcastOperation final : public ClusterOperation {
   }
 
  private:
+  const CommandSpec& spec_;
   std::string command_;
   std::function<std::vector<Slot>()> list_slots_;
 };
@@ -253,6 +332,9 @@ std::unique_ptr<ClusterOperation> create_cluster_operation(const Request& reques
   const std::string_view name = request.command->name;
   if (name == "scan") {
     return std::make_unique<ScanOperation>(request);
+  }
+  if (request.command->is_write()) {
+    return std::make_unique<FlushOperation>(request, proxy.routes);
   }
   if (name == "randomkey") {
     return std::make_unique<RandomKeyOperation>(request, proxy);

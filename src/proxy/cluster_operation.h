@@ -8,9 +8,10 @@ namespace slotkv {
 class ClusterOperation {
  public:
   struct Round {
-    std::vector<std::string> commands;  // Several form a transaction.
-    std::vector<Slot> slots;            // The owner of each runs them.
-    bool is_repetition = false;         // It waits briefly for the map to change.
+    std::vector<std::string> commands;      // Several form a transaction.
+    std::vector<Slot> slots;                // The owner of each runs them.
+    bool is_repetition = false;             // It waits briefly for the map to change.
+    std::vector<std::string> own_commands;  // If any, one for each slot. It precedes `commands`.
   };
 
   virtual ~ClusterOperation() = default;
@@ -18,6 +19,10 @@ class ClusterOperation {
   // Takes the replies of the previous round, among which is no error. Either returns the next
   // round or writes the reply.
   virtual std::optional<Round> plan_round(std::vector<ShardReply> replies, ReplyWriter& reply) = 0;
+  // Whether its rounds change anything.
+  virtual bool has_effects() const { return false; }
+  // Whether its replies can take a large share of max-output-memory.
+  virtual bool has_large_replies() const { return false; }
 };
 
 bool is_cluster_operation(const CommandSpec& command);

@@ -10,6 +10,7 @@ CommandPolicy derive_policy(const CommandSpec& command) {
   using enum CommandPolicy;
   const std::map<std::string_view, CommandPolicy> named_policies = {
       {"cluster|countkeysinslot", kForwardToSlot},
+      {"cluster|emptyslots", kUnsupported},
       {"cluster|getkeysinslot", kForwardToSlot},
       {"cluster|myslots", kUnsupported},
       {"client|link", kUnsupported},

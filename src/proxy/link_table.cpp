@@ -86,6 +86,11 @@ void LinkTable::handle_usability_change(NodeLink& link) {
   }
 }
 
+void LinkTable::handle_departure_change() {
+  has_route_changed_ = true;
+  routes_.increase_version();
+}
+
 Status LinkTable::handle_map_update(const MapUpdate& update) {
   has_route_changed_ = true;
   ++environment_.statistics.map_update_count;
@@ -144,14 +149,20 @@ void LinkTable::remove_unlisted_links() {
 }
 
 // A silent node keeps the subscription for a while, because each new one transfers the whole map.
-// A node outside the map, such as a spare, serves only until it has named a member.
+// A node outside the map, such as a spare, serves only until it has named a member. So does one
+// that its primary does not hear, because it may hear no other node either.
 void LinkTable::select_subscription() {
   const auto is_member = [this](const NodeLink* link) {
     const auto entry = routes_.get_shards().find(link->get_shard_id());
-    return entry != routes_.get_shards().end() && !entry->second->is_removed;
+    return entry != routes_.get_shards().end() &&
+           std::ranges::any_of(entry->second->record.nodes, [&](const NodeRecord& node) {
+             return node.is_up() && node.address.get_client_endpoint() == link->get_endpoint();
+           });
   };
+  const bool is_distrusted = std::exchange(is_subscription_distrusted_, false);
   if (subscribed_link_ != nullptr && subscribed_link_->get_silence() < 1s &&
-      (is_member(subscribed_link_) || environment_.now < subscription_time_ + 100ms)) {
+      (environment_.now < subscription_time_ + 100ms ||
+       (!is_distrusted && is_member(subscribed_link_)))) {
     return;
   }
   subscription_time_ = environment_.now;

@@ -10,7 +10,7 @@ namespace slotkv {
 // Keeps a link to each seed and to each node of the map, and keeps the map current.
 //
 // Every node pushes the record of its own shard, so a new primary announces itself, and the owners
-// of the slots that it refuses. One node also pushes all other changes.
+// of the slots that it refuses or has handed off. One node also pushes all other changes.
 class LinkTable final : public LinkReceiver, private LinkObserver {
  public:
   LinkTable(const ProxySettings& settings, ProxyStatistics& statistics, LinkIo& io,
@@ -27,6 +27,8 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   // Returns whether the map or the usability of a link has changed since the last call.
   bool take_route_change() { return std::exchange(has_route_changed_, false); }
   bool has_route_changed() const { return has_route_changed_; }
+  // The map has proved outdated, so another node is asked for it.
+  void distrust_subscription() { is_subscription_distrusted_ = true; }
   // Connects, pings and removes links.
   void maintain_links();
   // Sends the output that is due.
@@ -37,6 +39,7 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   void schedule_flush(NodeLink& link, bool is_new) override;
   std::shared_ptr<HostLink> get_host_link(const Endpoint& endpoint) override;
   void handle_usability_change(NodeLink& link) override;
+  void handle_departure_change() override;
   Status handle_map_update(const MapUpdate& update) override;
 
   NodeLink& get_link(const Endpoint& endpoint);
@@ -58,6 +61,7 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   MonotonicTime next_flush_time_ = MonotonicTime::max();
   NodeLink* subscribed_link_ = nullptr;
   bool has_route_changed_ = false;
+  bool is_subscription_distrusted_ = false;
   MonotonicTime next_removal_time_;
   MonotonicTime subscription_time_;
   RoutingTable routes_;

@@ -61,6 +61,7 @@ void add_proxy_section(ProxyServices& proxy, ProxyInfoText& info) {
   info.add_field("proxy_primary_requests", statistics.primary_request_count);
   info.add_field("proxy_replica_requests", statistics.replica_request_count);
   info.add_field("proxy_retried_requests", statistics.retried_request_count);
+  info.add_field("proxy_overtaken_requests", statistics.overtaken_request_count);
   info.add_field("proxy_hedged_requests", statistics.hedged_request_count);
   info.add_field("proxy_timed_out_requests", statistics.timed_out_request_count);
   info.add_field("proxy_unknown_outcomes", statistics.unknown_outcome_count);

@@ -30,14 +30,21 @@ NodeBroadcast::NodeBroadcast(ProxyServices& proxy, ClientConnection& connection,
 
 std::optional<std::string_view> NodeBroadcast::find_reply() const {
   std::string_view reply;
+  bool has_succeeded = false;
   for (const NodeCall& call : calls_) {
     if (call.reply.ends_with("\r\n")) {
       reply = reply.starts_with('-') ? reply : call.reply;
+      has_succeeded |= !call.reply.starts_with('-');
     } else if (call.stream != nullptr && call.stream->link.get_silence() < kMaxBroadcastSilence) {
       return std::nullopt;
     }
   }
-  return reply.empty() ? "-CLUSTERDOWN No node answers the proxy\r\n" : reply;
+  if (calls_.empty()) {
+    return "-CLUSTERDOWN No node answers the proxy\r\n";
+  }
+  return reply.empty() || (has_succeeded && reply.starts_with('-'))
+             ? "-UNKNOWN Not every node has confirmed the command; some may have applied it\r\n"
+             : reply;
 }
 
 void NodeBroadcast::check_completion() {

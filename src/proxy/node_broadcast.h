@@ -14,7 +14,7 @@ class NodeBroadcast {
   NodeBroadcast& operator=(const NodeBroadcast&) = delete;
   ~NodeBroadcast() { std::erase(proxy_.broadcasts, this); }
 
-  // Returns the first error or else any reply, once no node that answers is missing.
+  // Returns the common reply, or UNKNOWN, once no node that answers is missing.
   std::optional<std::string_view> find_reply() const;
   // Wakes the connection if there is a reply.
   void check_completion();

@@ -59,6 +59,11 @@ void NodeLink::send_data(LinkStream& stream, FrameHeader header, std::string_vie
   send_unsent(stream);
 }
 
+void NodeLink::send_view(const ViewVersion& version, const ProxyView& view) {
+  view_version_ = version;
+  send_frame({.kind = FrameKind::kView}, encode_value(view));
+}
+
 void NodeLink::send_unsent(LinkStream& stream) {
   const std::string_view bytes = stream.unsent.get_view().substr(0, stream.send_credit);
   if (bytes.empty()) {
@@ -193,9 +198,16 @@ void NodeLink::connect_if_due() {
   for (const UserCredential& credential : credentials) {
     handshake_output_.append(encode_command({"AUTH", credential.user_name, credential.password}));
   }
-  handshake_output_.append(encode_command({"CLIENT", "LINK", std::to_string(kLinkVersion)}));
-  missing_reply_count_ = credentials.size() + 1;
+  missing_reply_count_ = credentials.size();
   token_ = environment_.io.generate_token() | 1;
+  series_id_ = series_id_ != 0 ? series_id_ : environment_.io.generate_token() | 1;
+  request_version(kLinkVersion);
+}
+
+void NodeLink::request_version(int64_t version) {
+  requested_version_ = version;
+  handshake_output_.append(encode_command({"CLIENT", "LINK", std::to_string(version)}));
+  ++missing_reply_count_;
   schedule_flush(environment_.now);
 }
 
@@ -283,6 +295,10 @@ Status NodeLink::receive_handshake_replies(std::string_view& bytes) {
     if (--missing_reply_count_ > 0) {
       continue;
     }
+    if (line == "-ERR this node supports only link version 1" && requested_version_ > 1) {
+      request_version(1);
+      continue;
+    }
     if (line != "+OK") {
       const std::string_view advice =
           line.starts_with("-NOAUTH")
@@ -292,6 +308,10 @@ Status NodeLink::receive_handshake_replies(std::string_view& bytes) {
       return make_error("it answered {}{}", sanitize_text(line), advice);
     }
     state_ = State::kAwaitingMap;
+    supports_views_ = requested_version_ > 1;
+    if (supports_views_) {
+      send_frame({.kind = FrameKind::kIdentity}, encode_value(LinkIdentity{series_id_, id_.value}));
+    }
     send_frame({.kind = FrameKind::kToken, .value = token_});
     for (size_t index = 0; index < environment_.settings.retired_user_count; ++index) {
       send_frame({.kind = FrameKind::kUser}, encode_value(LinkUser{}));
@@ -316,6 +336,9 @@ void NodeLink::send_users() {
 Status NodeLink::handle_frame(const Frame& frame) {
   if (frame.header.kind == FrameKind::kMap) [[unlikely]] {
     return handle_map_frame(frame.payload);
+  }
+  if (frame.header.kind == FrameKind::kDepartures) [[unlikely]] {
+    return handle_departures(frame.payload);
   }
   if (frame.header.kind == FrameKind::kSchedule) {
     return handle_schedule(frame.payload);
@@ -397,6 +420,16 @@ Status NodeLink::handle_map_frame(std::string_view payload) {
   return {};
 }
 
+Status NodeLink::handle_departures(std::string_view payload) {
+  auto departures = decode_value<std::vector<SlotDeparture>>(payload);
+  if (!departures) {
+    return make_error("it sent a malformed list of migrations");
+  }
+  departures_ = *std::move(departures);
+  environment_.observer.handle_departure_change();
+  return {};
+}
+
 void NodeLink::handle_close(LinkStream& stream, bool is_clean) {
   StreamReceiver* owner = stream.owner;
   if (owner == nullptr && !stream.is_closing) {
@@ -438,6 +471,8 @@ void NodeLink::disconnect(std::string_view reason) {
   idle_streams_.clear();
   closed_streams_.clear();
   loaded_scripts_.clear();
+  view_version_ = {};
+  departures_.clear();
   channel_ = {};
   handshake_input_ = {};
   handshake_output_ = {};

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/link_channel.h"
+#include "protocol/link_records.h"
 #include "proxy/host_link.h"
 #include "proxy/proxy_settings.h"
 #include "proxy/tick_tracker.h"
@@ -45,6 +46,16 @@ struct LinkStream {
   ByteBuffer unsent;  // Beyond the window.
 };
 
+// Changes whenever the ProxyView of a shard does.
+struct ViewVersion {
+  ShardId shard_id;
+  uint64_t term = 0;
+  uint64_t slot_version = 0;
+  bool is_shard_down = false;
+
+  friend bool operator==(const ViewVersion&, const ViewVersion&) = default;
+};
+
 class LinkObserver {
  public:
   // The result of get_flush_time has decreased. `is_new` says that there was no output before.
@@ -52,6 +63,8 @@ class LinkObserver {
   virtual std::shared_ptr<HostLink> get_host_link(const Endpoint& endpoint) = 0;
   // The result of is_usable has changed.
   virtual void handle_usability_change(NodeLink& link) = 0;
+  // The result of get_departures has changed.
+  virtual void handle_departure_change() = 0;
   // An error closes the link.
   virtual Status handle_map_update(const MapUpdate& update) = 0;
 
@@ -97,6 +110,14 @@ class NodeLink {
   // The Script::id of each script that the node is known to have.
   boost::unordered_flat_set<uint64_t>& get_loaded_scripts() { return loaded_scripts_; }
 
+  // The running migrations from the node's shard.
+  const std::vector<SlotDeparture>& get_departures() const { return departures_; }
+  // False if the last connection had link version 1.
+  bool supports_views() const { return supports_views_; }
+  const ViewVersion& get_view_version() const { return view_version_; }
+  // `view` applies to the data that is sent from now on.
+  void send_view(const ViewVersion& version, const ProxyView& view);
+
   // Requires can_open_stream. The owner must send something on the stream at once.
   LinkStream& open_stream(StreamReceiver& owner);
   // `header` has the client's state and position.
@@ -133,6 +154,7 @@ class NodeLink {
  private:
   enum class State : uint8_t { kDisconnected, kAuthenticating, kAwaitingMap, kReady };
 
+  void request_version(int64_t version);
   Status receive_handshake_replies(std::string_view& bytes);
   void record_input();
   bool accept_frame(const Frame& frame);
@@ -141,6 +163,7 @@ class NodeLink {
   Status handle_schedule(std::string_view payload);
   Status handle_stream_frame(LinkStream& stream, const Frame& frame);
   Status handle_map_frame(std::string_view payload);
+  Status handle_departures(std::string_view payload);
   void handle_close(LinkStream& stream, bool is_clean);
   void send_unsent(LinkStream& stream);
   void return_credit(LinkStream& stream);
@@ -157,8 +180,11 @@ class NodeLink {
   State state_ = State::kDisconnected;
   bool is_unresponsive_ = false;
   bool is_socket_full_ = false;
+  bool supports_views_ = true;
   ShardId shard_id_;
   LinkId id_;
+  ViewVersion view_version_;  // Of the last view sent on this connection.
+  std::vector<SlotDeparture> departures_;
   MonotonicTime flush_time_ = MonotonicTime::max();
   MonotonicTime last_flush_time_;
   MonotonicTime ticked_until_;  // The node has recently said that it reads only at ticks.
@@ -180,6 +206,7 @@ class NodeLink {
 
   std::shared_ptr<HostLink> host_link_;
   uint64_t token_ = 0;
+  uint64_t series_id_ = 0;  // See LinkIdentity.
   uint16_t peer_port_ = 0;
   RetryBackoff relay_backoff_{50ms, 5s};
 
@@ -187,6 +214,7 @@ class NodeLink {
   ByteBuffer handshake_input_;  // An incomplete reply.
   ByteBuffer handshake_output_;
   std::string input_error_;
+  int64_t requested_version_ = kLinkVersion;
   size_t missing_reply_count_ = 0;  // Of the handshake.
   RetryBackoff backoff_{10ms, 500ms};
   std::string logged_reason_;

@@ -4,6 +4,8 @@ namespace slotkv {
 namespace {
 
 constexpr Duration kRepetitionDelay = 2ms;
+// Repetitions that last longer show that the map is outdated.
+constexpr Duration kMaxHandoffDuration = 100ms;
 
 // The client has sent no transaction, so it gets the error of the command itself.
 std::string_view extract_error_message(std::string_view reply) {
@@ -24,55 +26,93 @@ OperationRunner::OperationRunner(const Request& request, const Session& session,
       operation_(create_cluster_operation(request, proxy, pipeline)) {
   route_.add_request(request);
   route_.allows_replica = session.allows_replica_reads && route_.reads_keys && !route_.may_write;
+  if (operation_->has_large_replies()) {
+    queue_position_ =
+        proxy.collecting_client_ids.insert(proxy.collecting_client_ids.end(), session.id);
+  }
 }
 
-bool OperationRunner::run_round(ReplyWriter& reply) {
+OperationRunner::~OperationRunner() {
+  if (queue_position_) {
+    proxy_.collecting_client_ids.erase(*queue_position_);
+    proxy_.wake_collecting_client();
+  }
+}
+
+OperationRunner::Progress OperationRunner::run_round(ReplyWriter& reply) {
+  std::string_view error;
   for (const ShardReply& shard_reply : replies_) {
-    if (shard_reply.bytes.get_view().starts_with('-')) {
-      reply.write_error(extract_error_message(shard_reply.bytes.get_view()));
-      return true;
-    }
+    const std::string_view bytes = shard_reply.bytes.get_view();
+    may_have_applied_ |= has_started_ && operation_->has_effects() &&
+                         (!bytes.starts_with('-') || bytes.starts_with("-UNKNOWN"));
+    error = error.empty() && bytes.starts_with('-') ? extract_error_message(bytes) : error;
+  }
+  if (!error.empty()) {
+    return write_error(error, reply);
   }
   if (!has_started_) {
     replies_.clear();
     if (!proxy_.routes.is_complete()) {
       submit_round({{encode_command({"PING"})}, {Slot{}}});  // It waits for the map.
-      return false;
+      return Progress::kRunning;
+    }
+    if (queue_position_ && (*queue_position_ != proxy_.collecting_client_ids.begin() ||
+                            proxy_.clients.get_memory_limiter().has_output_pressure())) {
+      return Progress::kQueued;
     }
     has_started_ = true;
   }
   const std::optional<ClusterOperation::Round> round =
       operation_->plan_round(std::exchange(replies_, {}), reply);
   if (!round) {
-    return true;
+    return Progress::kFinished;
   }
   if (round->is_repetition) {
     deadline_ = deadline_.value_or(proxy_.now + proxy_.settings.retry_timeout);
     if (proxy_.now >= *deadline_) {
-      reply.write_error(make_error("CLUSTERDOWN No shard serves slot {}", round->slots[0].value));
-      return true;
+      return write_error(format_text("CLUSTERDOWN No shard serves slot {}", round->slots[0].value),
+                         reply);
+    }
+    if (*deadline_ - proxy_.now <= proxy_.settings.retry_timeout - kMaxHandoffDuration) {
+      proxy_.links.distrust_subscription();
     }
   }
   submit_round(*round);
-  return false;
+  return Progress::kRunning;
+}
+
+OperationRunner::Progress OperationRunner::write_error(std::string_view message,
+                                                       ReplyWriter& reply) const {
+  if (may_have_applied_ && !message.starts_with("UNKNOWN")) {
+    ++proxy_.statistics.unknown_outcome_count;
+    reply.write_error(
+        make_error("UNKNOWN Only some shards may have applied the command: {}", message));
+  } else {
+    reply.write_error(message);
+  }
+  return Progress::kFinished;
 }
 
 void OperationRunner::submit_round(const ClusterOperation::Round& round) {
-  const bool is_transaction = round.commands.size() > 1;
-  std::string bytes = is_transaction ? encode_command({"MULTI"}) : "";
+  const size_t command_count = round.commands.size() + (round.own_commands.empty() ? 0 : 1);
+  const bool is_transaction = command_count > 1;
+  const std::string prefix = is_transaction ? encode_command({"MULTI"}) : "";
+  std::string suffix;
   for (const std::string& command : round.commands) {
-    bytes += command;
+    suffix += command;
   }
-  bytes += is_transaction ? encode_command({"EXEC"}) : "";
+  suffix += is_transaction ? encode_command({"EXEC"}) : "";
   available_bytes_ = proxy_.settings.common.clients.max_output_bytes / 2;
   replies_.reserve(round.slots.size());  // The requests point into it.
   for (const Slot slot : round.slots) {
+    const std::string own_command =
+        round.own_commands.empty() ? "" : round.own_commands[replies_.size()];
     replies_.push_back({.slot = slot, .available_bytes = &available_bytes_});
     auto request = std::make_unique<PendingRequest>();
     request->route = route_;
     request->route.slot = slot;
-    request->generated_bytes = bytes;
-    request->preceding_reply_count = is_transaction ? 1 + round.commands.size() : 0;
+    request->generated_bytes.append(prefix).append(own_command).append(suffix);
+    request->preceding_reply_count = is_transaction ? 1 + command_count : 0;
     request->capture = &replies_.back();
     request->retry_time = round.is_repetition ? proxy_.now + kRepetitionDelay : MonotonicTime();
     pipeline_.submit_request(std::move(request));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -17,6 +18,7 @@ struct WatchState {
   std::string first_key;
   Slot slot;
   uint64_t stream_number = 0;  // Of the ShardStream that holds them. Zero before the first reply.
+  bool is_refused = false;     // The first WATCH has failed, so no key is watched.
   bool is_lost = false;        // The transaction must fail as if a key had changed.
 };
 
@@ -45,6 +47,17 @@ struct RequestRoute {
       other_slots.push_back(added);
     }
   }
+  template <typename Visitor>
+  void visit_slots(Visitor visit_slot) const {
+    if (slot) {
+      visit_slot(*slot);
+    }
+    std::ranges::for_each(other_slots, visit_slot);
+  }
+  template <typename Predicate>
+  bool has_slot_that(Predicate is_selected) const {
+    return (slot && is_selected(*slot)) || std::ranges::any_of(other_slots, is_selected);
+  }
   void add_request(const Request& request) {
     for (const SlotKey& key : request.keys) {
       add_slot(key.get_slot());
@@ -66,6 +79,9 @@ struct PendingRequest {
   std::unique_ptr<PendingRequest> next;  // Of the same client.
   PendingRequest* next_in_stream = nullptr;
   ShardStream* stream = nullptr;  // While it is sent.
+  ShardLinks* shard = nullptr;    // Where it is sent, or has or may have run.
+  uint64_t number = 0;            // Increases in the client's order.
+  uint64_t stream_number = 0;     // Of the last ShardStream on which it was sent.
   State state = State::kWaiting;
   bool is_refused = false;  // In its present stream.
   bool is_hedged = false;

@@ -54,14 +54,27 @@ void Proxy::handle_client_input(ClientId id, std::string_view bytes) {
 
 void Proxy::handle_client_end_of_input(ClientId id) {
   ProxyClient& client = *clients_.at(id);
+  if (client.has_ended_input()) {
+    return;
+  }
   client.end_input();
   ended_clients_.emplace_back(now_ + kMaxWaitAfterEndOfInput, id);
   connections_.wake_connection(client.get_connection());
 }
 
+// The requests that have arrived still run, as on a node, and their replies are discarded.
+void Proxy::handle_client_error(ClientId id) {
+  disconnected_client_ids_.insert(id);
+  sockets_.close_client(id);
+  connections_.resume_sending(id);
+  handle_client_end_of_input(id);
+}
+
 void Proxy::close_client(ClientId id) {
   clients_.erase(id);
-  sockets_.close_client(id);
+  if (disconnected_client_ids_.erase(id) == 0) {
+    sockets_.close_client(id);
+  }
 }
 
 void Proxy::run_iteration() {
@@ -95,6 +108,7 @@ void Proxy::run_maintenance() {
   check_streams();
   check_ended_clients();
   feeds_.handle_route_change();
+  services_.wake_collecting_client();
   std::ranges::for_each(services_.broadcasts, &NodeBroadcast::check_completion);
   for (const ClientId id : std::exchange(services_.waiting_client_ids, {})) {
     if (const auto entry = clients_.find(id); entry != clients_.end()) {

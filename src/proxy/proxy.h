@@ -4,6 +4,7 @@
 
 #include "proxy/feed_merger.h"
 #include "proxy/proxy_client.h"
+#include "util/byte_parts.h"
 
 namespace slotkv {
 
@@ -27,7 +28,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   void handle_client_input(ClientId id, std::string_view bytes) override;
   void handle_client_writable(ClientId id) override { connections_.resume_sending(id); }
   void handle_client_end_of_input(ClientId id) override;
-  void handle_client_error(ClientId id) override { connections_.abort_connection(id); }
+  void handle_client_error(ClientId id) override;
   LinkReceiver& get_link_receiver() { return links_; }
 
   // Routes the requests that have arrived, and sends requests and replies.
@@ -51,13 +52,17 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
  private:
   size_t send_to_client(ClientId id, std::string_view bytes) override {
     flush_overdue_links();
-    return sockets_.send_to_client(id, bytes);
+    return disconnected_client_ids_.contains(id) ? bytes.size()
+                                                 : sockets_.send_to_client(id, bytes);
   }
   size_t send_parts_to_client(ClientId id, std::span<const std::string_view> parts) override {
-    return sockets_.send_parts_to_client(id, parts);
+    return disconnected_client_ids_.contains(id) ? count_part_bytes(parts)
+                                                 : sockets_.send_parts_to_client(id, parts);
   }
   void set_client_reading(ClientId id, bool is_enabled) override {
-    sockets_.set_client_reading(id, is_enabled);
+    if (!disconnected_client_ids_.contains(id)) {
+      sockets_.set_client_reading(id, is_enabled);
+    }
   }
   void close_client(ClientId id) override;
   std::vector<ClientSummary> list_clients() const override { return connections_.list_clients(); }
@@ -87,6 +92,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   ClientTable connections_{settings_.common, client_statistics_, *this};
   ProxyServices services_;
   boost::unordered_flat_map<ClientId, std::unique_ptr<ProxyClient>> clients_;
+  boost::unordered_flat_set<ClientId> disconnected_client_ids_;  // Their sockets are closed.
   FeedMerger feeds_{settings_,
                     links_,
                     connections_,

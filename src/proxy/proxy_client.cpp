@@ -40,10 +40,12 @@ bool ProxyClient::advance_operation(ReplyWriter& reply) {
   if (!pipeline_.is_empty()) {
     return false;
   }
-  if (operation_->run_round(reply)) {
+  const OperationRunner::Progress progress = operation_->run_round(reply);
+  if (progress == OperationRunner::Progress::kFinished) {
     operation_.reset();
+    pipeline_.release_operation_bytes();
   }
-  return true;
+  return progress != OperationRunner::Progress::kQueued;
 }
 
 bool ProxyClient::run_next_request(RequestList& requests, ReplyWriter& reply,
@@ -110,6 +112,9 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
       !pipeline_.is_empty()) {
     return false;
   }
+  if (watch_ && watch_->is_refused && !transaction.is_open()) [[unlikely]] {
+    watch_.reset();
+  }
   switch (policy) {
     case CommandPolicy::kForward:
     case CommandPolicy::kForwardScript:
@@ -128,16 +133,21 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
     case CommandPolicy::kClusterWide:
       operation_ =
           std::make_unique<OperationRunner>(request, connection_.session, proxy_, pipeline_);
+      pipeline_.charge_operation_bytes(request_bytes);
       break;
     case CommandPolicy::kPublish:
-      return run_publish(request, request_bytes);
+      run_publish(request, request_bytes);
+      break;
     case CommandPolicy::kConfigSet:
       return pipeline_.is_empty() && run_config_set(request, reply);
     case CommandPolicy::kMulti:
+      // A WATCH whose keys are on several shards is about to be refused.
+      if (watch_ && pipeline_.has_exclusive_request()) {
+        return false;
+      }
       transaction.open_transaction();
       transaction_ = create_request(request, request_bytes);
       transaction_->preceding_reply_count = 1;
-      has_keyspace_command_ = false;
       reply.write_ok();
       break;
     case CommandPolicy::kExec:
@@ -154,8 +164,7 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
       reply.write_ok();
       break;
     case CommandPolicy::kWatch:
-      run_watch(request, request_bytes);
-      break;
+      return run_watch(request, request_bytes);
     case CommandPolicy::kUnsupported:
       reply.write_error(make_unsupported_error(*request.command));
       break;
@@ -163,16 +172,11 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
   return true;
 }
 
-// A message must not overtake the client's earlier writes. A node ensures that within its shard.
-bool ProxyClient::run_publish(const Request& request, size_t request_bytes) {
+void ProxyClient::run_publish(const Request& request, size_t request_bytes) {
   std::unique_ptr<PendingRequest> pending = create_request(request, request_bytes);
-  if (!pipeline_.route_behind_writes(pending->route)) {
-    return false;
-  }
   pending->receiver_count = proxy_.clients.get_subscriptions().count_receivers(
       {.channel = request.arguments[1], .is_sharded = !request.keys.empty()});
   forward_request(std::move(pending));
-  return true;
 }
 
 bool ProxyClient::run_config_set(const Request& request, ReplyWriter& reply) {
@@ -183,11 +187,13 @@ bool ProxyClient::run_config_set(const Request& request, ReplyWriter& reply) {
   }
   if (!broadcast_) {
     broadcast_ = std::make_unique<NodeBroadcast>(proxy_, connection_, request.arguments);
+    pipeline_.charge_operation_bytes(sizeof(NodeBroadcast));
   }
   const std::optional<std::string_view> node_reply = broadcast_->find_reply();
   if (node_reply) {
     reply.write_encoded(*node_reply);
     broadcast_.reset();
+    pipeline_.release_operation_bytes();
   }
   return node_reply.has_value();
 }
@@ -227,7 +233,6 @@ void ProxyClient::queue_command(const Request& request, size_t request_bytes, Re
     }
     add_command(request, *transaction_);
     ++transaction_->preceding_reply_count;
-    has_keyspace_command_ |= command.flags.is_keyspace_wide && command.name != "randomkey";
   }
   reply.write_simple_string("QUEUED");
 }
@@ -240,17 +245,10 @@ void ProxyClient::run_exec(size_t request_bytes, ReplyWriter& reply) {
     reset_transaction();
     return reply.write_error("EXECABORT Transaction discarded because of previous errors.");
   }
-  RequestRoute& route = transaction_->route;
-  if (!route.slot && route.reads_keys) {
-    if (has_keyspace_command_ && proxy_.routes.select_slot_per_owner({{kAllSlots}}).size() != 1) {
-      reset_transaction();
-      return reply.write_error(
-          "CROSSSLOT A transaction covers one shard, so its keyspace-wide commands need another "
-          "command with a key");
-    }
-    if (!route.has_script) {
-      route.slot = make_slot(proxy_.random.draw_below(kSlotCount));
-    }
+  if (!transaction_->route.slot && transaction_->route.reads_keys &&
+      proxy_.routes.select_slot_per_owner({{kAllSlots}}).size() > 1) {
+    reset_transaction();
+    return reply.write_error(kArbitraryShardError);
   }
   connection_.session.transaction.reset();
   transaction_->input_bytes = parse_offset_ + request_bytes - transaction_->input_offset;
@@ -259,12 +257,17 @@ void ProxyClient::run_exec(size_t request_bytes, ReplyWriter& reply) {
   forward_request(std::move(transaction_));
 }
 
-void ProxyClient::run_watch(const Request& request, size_t request_bytes) {
+bool ProxyClient::run_watch(const Request& request, size_t request_bytes) {
+  // Its shard depends on whether the first WATCH succeeds.
+  if (watch_ && watch_->stream_number == 0 && !pipeline_.is_empty()) {
+    return false;
+  }
   if (!watch_) {
     const SlotKey& key = request.keys.front();
     watch_ = std::make_shared<WatchState>(WatchState{std::string(key.get_name()), key.get_slot()});
   }
   forward_request(create_request(request, request_bytes));
+  return true;
 }
 
 void ProxyClient::reset_transaction() {
@@ -291,6 +294,10 @@ std::unique_ptr<PendingRequest> ProxyClient::create_request(const Request& reque
     attach_watch(*pending);
   }
   add_command(request, *pending);
+  if (request.command->name == "script|exists") [[unlikely]] {
+    pending->generated_bytes = proxy_.scripts.encode_existence_check(request.arguments);
+    pending->input_bytes = 0;
+  }
   return pending;
 }
 

@@ -21,6 +21,7 @@ class ProxyClient {
   bool run_requests(RequestList& requests, ByteBuffer& scratch);
   bool has_cluster_operation() const { return operation_ != nullptr; }
   void end_input() { has_ended_input_ = true; }
+  bool has_ended_input() const { return has_ended_input_; }
 
  private:
   // These return false if the request must be passed again later.
@@ -28,14 +29,14 @@ class ProxyClient {
   bool run_request(const Request& request, size_t request_bytes, ReplyWriter& reply);
   bool run_command(const Request& request, size_t request_bytes, ReplyWriter& reply);
   bool advance_operation(ReplyWriter& reply);
-  bool run_publish(const Request& request, size_t request_bytes);
+  bool run_watch(const Request& request, size_t request_bytes);
   bool run_config_set(const Request& request, ReplyWriter& reply);
 
   void run_local_command(const Request& request, ReplyWriter& reply);
   void reject_command(const Request& request, const Error& error, ReplyWriter& reply);
   void queue_command(const Request& request, size_t request_bytes, ReplyWriter& reply);
   void run_exec(size_t request_bytes, ReplyWriter& reply);
-  void run_watch(const Request& request, size_t request_bytes);
+  void run_publish(const Request& request, size_t request_bytes);
   // Leaves MULTI, and makes the node forget the watched keys.
   void reset_transaction();
 
@@ -48,7 +49,6 @@ class ProxyClient {
   ClientConnection& connection_;
   uint64_t parse_offset_ = 0;  // Of the next request, counted like ClientConnection::input_offset.
   bool has_ended_input_ = false;
-  bool has_keyspace_command_ = false;            // In the open transaction, other than RANDOMKEY.
   std::unique_ptr<PendingRequest> transaction_;  // From MULTI on, unless it has failed.
   std::shared_ptr<WatchState> watch_;
   std::unique_ptr<OperationRunner> operation_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "clients/client_table.h"
 #include "proxy/script_registry.h"
 #include "proxy/shard_stream.h"
@@ -33,8 +35,16 @@ struct ProxyServices {
   AutoUnlinkList<ShardStream> streams;
   std::vector<NodeBroadcast*> broadcasts;
   std::vector<ClientId> waiting_client_ids;  // They have a request that no node accepts yet.
+  // They have an operation that collects large replies. Only the first runs.
+  std::list<ClientId> collecting_client_ids;
   std::vector<ShardSize> shard_sizes;
   MonotonicTime shard_sizes_expiry;
+
+  void wake_collecting_client() const {
+    if (!collecting_client_ids.empty()) {
+      clients.wake_connection(clients.get_connection(collecting_client_ids.front()));
+    }
+  }
 };
 
 }  // namespace slotkv

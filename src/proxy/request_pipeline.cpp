@@ -21,8 +21,6 @@ constexpr Duration kMaxReplicaSilence = 500ms;
 constexpr std::string_view kUnknownOutcomeReply =
     "-UNKNOWN The link to the node failed before the command was confirmed; it may have been "
     "applied\r\n";
-constexpr std::string_view kOvertakenReply =
-    "-TRYAGAIN The node failed, and a retry could observe a later write of this connection\r\n";
 
 // A former primary that is cut off from its shard still answers pings, but holds requests for
 // seconds in case it learns their outcome.
@@ -59,7 +57,7 @@ RequestPipeline::ShardState& RequestPipeline::get_state(const ShardLinks& shard)
 
 bool RequestPipeline::accepts_requests() const {
   proxy_.clients.charge_output(connection_);
-  return waiting_count_ == 0 && request_count_ < kMaxRequestCount &&
+  return !is_blocked_ && request_count_ < kMaxRequestCount &&
          (is_empty() || last_request_->input_offset + last_request_->input_bytes <
                             first_request_->input_offset + kMaxRequestBytes) &&
          proxy_.clients.get_memory_limiter().get_reply_allowance(connection_) > 0;
@@ -67,32 +65,29 @@ bool RequestPipeline::accepts_requests() const {
 
 void RequestPipeline::submit_request(std::unique_ptr<PendingRequest> request) {
   PendingRequest& added = *request;
+  if (is_empty()) {
+    clear_reservations();
+  }
   (is_empty() ? first_request_ : last_request_->next) = std::move(request);
   last_request_ = &added;
   ++request_count_;
   connection_.forwarded_bytes += sizeof(PendingRequest);
+  proxy_.clients.charge_output(connection_);  // A client without a charge may be told of an error.
+  added.number = ++last_request_number_;
   added.first_map_version = proxy_.routes.get_version();
   added.input_offset = std::max(added.input_offset, released_offset_);
-  if (added.state == State::kWaiting && ++waiting_count_ == 1) {
-    dispatch_request(added);
+  if (added.state != State::kWaiting) {
+    return;
   }
-}
-
-bool RequestPipeline::route_behind_writes(RequestRoute& route) const {
-  // An unanswered message has passed this check itself.
-  const bool follows_message =
-      !is_empty() && last_request_->receiver_count && last_request_->state != State::kAnswered;
-  for (const PendingRequest* request = follows_message ? last_request_ : first_request_.get();
-       request != nullptr; request = request->next.get()) {
-    if (request->route.may_write && request->state != State::kAnswered) {
-      const Slot slot = request->route.slot.value_or(home_slot_);
-      route.slot = route.slot.value_or(slot);
-      if (proxy_.routes.find_owner(*route.slot) != proxy_.routes.find_owner(slot)) {
-        return false;
-      }
-    }
+  ++waiting_count_;
+  if (is_blocked_) {
+    return;
   }
-  return true;
+  if (reservation_map_version_ != proxy_.routes.get_version()) [[unlikely]] {
+    return dispatch_waiting_requests();
+  }
+  is_blocked_ = !dispatch_request(added);
+  reserve_shards(added);
 }
 
 void RequestPipeline::append_output(std::string_view bytes) {
@@ -112,12 +107,25 @@ void RequestPipeline::append_output(std::string_view bytes) {
 void RequestPipeline::release_input(uint64_t offset) { released_offset_ = offset; }
 
 std::vector<Slot> RequestPipeline::list_written_shards() const {
-  std::vector<Slot> slots = proxy_.routes.select_slot_per_owner({{kAllSlots}});
-  std::erase_if(slots, [this](Slot slot) {
-    const size_t index = proxy_.routes.find_owner(slot)->index;
-    return index >= shards_.size() || !shards_[index].has_written;
-  });
-  return slots;
+  SlotSet slots;
+  for (size_t index = 0; written_slots_ && index < kSlotCount; ++index) {
+    const ShardLinks* owner = proxy_.routes.find_owner(make_slot(index));
+    if (written_slots_->test(index) ||
+        (owner != nullptr && owner->index < shards_.size() && shards_[owner->index].has_written)) {
+      slots.insert_slot(make_slot(index));
+    }
+  }
+  return proxy_.routes.select_slot_per_owner(slots);
+}
+
+void RequestPipeline::charge_operation_bytes(size_t byte_count) {
+  operation_bytes_ += byte_count;
+  connection_.forwarded_bytes += byte_count;
+  proxy_.clients.charge_output(connection_);
+}
+
+void RequestPipeline::release_operation_bytes() {
+  connection_.forwarded_bytes -= std::exchange(operation_bytes_, 0);
 }
 
 void RequestPipeline::retry_requests() {
@@ -130,12 +138,16 @@ void RequestPipeline::advance() {
     return;
   }
   const size_t old_count = request_count_ + waiting_count_;
-  dispatch_waiting_requests();
+  const bool was_blocked = is_blocked_;
+  if (waiting_count_ > 0) {
+    dispatch_waiting_requests();
+  }
   output_replies();
   if (has_paused_stream_) [[unlikely]] {
     resume_streams();
   }
-  if (request_count_ + waiting_count_ < old_count && connection_.has_backlog()) {
+  if ((request_count_ + waiting_count_ < old_count || (was_blocked && !is_blocked_)) &&
+      connection_.has_backlog()) {
     proxy_.clients.wake_connection(connection_);
   }
 }
@@ -200,18 +212,19 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
     return handle_refusal(request, reply);
   }
   // A deposed primary can refuse a request that it has run, and still answer a later one.
-  if (stream.is_refusing) [[unlikely]] {
-    if (!request.route.may_write) {
-      request.is_refused = true;
-      return;
-    }
-    fail_overtaken_requests(request);
-  }
-  if (!request.script_digests.empty() && retry_for_missing_script(request, reply)) {
+  if (stream.is_refusing && !request.route.may_write) [[unlikely]] {
+    request.is_refused = true;
     return;
+  }
+  if (request.watch && request.watch->stream_number == 0 && reply.front() == '-') [[unlikely]] {
+    return fail_request(request, reply);
+  }
+  if (request.loads_scripts && reply.front() != '-') {
+    proxy_.scripts.mark_loaded(request.script_digests, stream.link);
   }
   if (ShardLinks& shard = stream.shard; reply.front() != '-' && request.route.reads_keys) {
     shard.is_down &= !stream.was_primary;
+    shards_[shard.index].has_unknown_write &= !stream.was_primary;
     if (shard.min_position == kUnknownReadPosition &&
         request.last_map_version >= shard.gain_version) {
       shard.min_position = position;
@@ -230,6 +243,9 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
 void RequestPipeline::handle_refusal(PendingRequest& request, std::string_view reply) {
   ShardStream& stream = *request.stream;
   stream.is_refusing = true;
+  if (reply.substr(1).starts_with("NOSCRIPT") || reply.substr(1).starts_with("EXECABORT")) {
+    return handle_missing_script(request, reply);
+  }
   request.is_refused = true;
   request.last_error = reply;
   request.last_error.front() = '-';
@@ -246,21 +262,17 @@ void RequestPipeline::handle_refusal(PendingRequest& request, std::string_view r
 }
 
 // A node loses a loaded script through SCRIPT FLUSH, or when its cache is full.
-bool RequestPipeline::retry_for_missing_script(PendingRequest& request, std::string_view reply) {
-  const ShardStream& stream = *request.stream;
-  if (!reply.starts_with('-') || reply.find("NOSCRIPT") == std::string_view::npos) {
-    if (request.loads_scripts) {
-      proxy_.scripts.mark_loaded(request.script_digests, stream.link);
-    }
-    return false;
+void RequestPipeline::handle_missing_script(PendingRequest& request, std::string_view reply) {
+  // Each of these would close the stream again if nobody has its script.
+  for (PendingRequest* later = request.next_in_stream; later != nullptr;
+       later = later->next_in_stream) {
+    later->is_exclusive |= later->route.has_script && later->script_digests.empty();
   }
-  stream.link.get_loaded_scripts().clear();
-  if (request.loads_scripts || request.watch || stream.find_first_request() != nullptr ||
-      std::exchange(request.has_missed_script, true)) {
-    return false;
+  if (request.script_digests.empty() || std::exchange(request.has_missed_script, true)) {
+    return fail_request(request, "-" + std::string(reply.substr(1)));
   }
-  requeue_request(request);
-  return true;
+  request.stream->link.get_loaded_scripts().clear();
+  request.is_refused = true;
 }
 
 void RequestPipeline::finish_stream_input(ShardStream& stream, ReadPosition position) {
@@ -268,7 +280,7 @@ void RequestPipeline::finish_stream_input(ShardStream& stream, ReadPosition posi
   state.position = std::max(state.position, position);
   stream.last_progress_time = proxy_.now;
   if (stream.find_first_request() == nullptr && !stream.watch && !stream.is_refusing) {
-    state.stream.reset();
+    state.get_stream(stream.is_internal).reset();
   } else if (!should_read(stream)) [[unlikely]] {
     stream.set_reading(false);
     has_paused_stream_ = true;
@@ -290,10 +302,12 @@ bool RequestPipeline::should_read(const ShardStream& stream) const {
 void RequestPipeline::resume_streams() {
   has_paused_stream_ = false;
   for (const ShardState& state : shards_) {
-    if (state.stream && !state.stream->is_reading()) {
-      state.stream->set_reading(should_read(*state.stream));
-      state.stream->last_progress_time = proxy_.now;
-      has_paused_stream_ |= !state.stream->is_reading();
+    for (const std::unique_ptr<ShardStream>& stream : state.streams) {
+      if (stream && !stream->is_reading()) {
+        stream->set_reading(should_read(*stream));
+        stream->last_progress_time = proxy_.now;
+        has_paused_stream_ |= !stream->is_reading();
+      }
     }
   }
   if (has_paused_stream_) {
@@ -303,59 +317,54 @@ void RequestPipeline::resume_streams() {
 
 void RequestPipeline::abandon_stream(ShardStream& stream, bool is_clean) {
   std::vector<PendingRequest*> requests;
-  const PendingRequest* last_unknown_write = nullptr;
-  const auto has_unknown_outcome = [&](const PendingRequest& request) {
-    return request.route.may_write && !is_clean && !request.is_refused;
-  };
   for (PendingRequest* request = first_request_.get(); request != nullptr;
        request = request->next.get()) {
     if (request->stream == &stream) {
       requests.push_back(request);
-      last_unknown_write = has_unknown_outcome(*request) ? request : last_unknown_write;
     }
   }
   // A replica that still owns the slot is cut off or withdrawn.
   if (stream.is_refusing && !stream.was_primary && !requests.empty() &&
+      requests.front()->refusing_link_id == stream.link_id &&
       proxy_.routes.find_owner(requests.front()->route.slot.value_or(home_slot_)) ==
           &stream.shard) {
     RoutingTable::avoid_replica(stream.shard, stream.link, proxy_.now);
   }
+  const bool is_shard_refusing = stream.shard.is_down && stream.was_primary && !requests.empty() &&
+                                 requests.front()->is_refused &&
+                                 requests.front()->last_error.starts_with("-CLUSTERDOWN");
   for (PendingRequest* request : requests) {
     take_reply(*request);
     if (request->has_partial_reply) {
       proxy_.clients.abort_connection(connection_.session.id);
     }
-    if (has_unknown_outcome(*request)) {
+    if (request->route.may_write && !is_clean && !request->is_refused) {
       ++proxy_.statistics.unknown_outcome_count;
       fail_request(*request, kUnknownOutcomeReply);
-    } else if (last_unknown_write != nullptr) {
-      fail_request(*request, kOvertakenReply);
     } else if (is_clean && !request->refusing_link_id && !request->last_error.empty()) {
       fail_request(*request, request->last_error);  // The node has closed it within a transaction.
     } else {
       requeue_request(*request);
+      if (is_shard_refusing) {  // The node would refuse each in turn, on a new stream.
+        request->refusing_link_id = stream.link_id;
+        request->retry_time = proxy_.now + kRetryDelay;
+      }
     }
-    last_unknown_write = request == last_unknown_write ? nullptr : last_unknown_write;
   }
-  shards_[stream.shard.index].stream.reset();
+  shards_[stream.shard.index].get_stream(stream.is_internal).reset();
   advance();
 }
 
-void RequestPipeline::fail_overtaken_requests(const PendingRequest& write) {
-  for (PendingRequest* request = first_request_.get(); request != &write;
-       request = request->next.get()) {
-    if (request->stream == write.stream && request->is_refused) {
-      fail_request(*request, kOvertakenReply);
-    }
-  }
-}
-
 void RequestPipeline::finish_request(PendingRequest& request, std::string_view reply) {
+  if (request.shard != nullptr && reply.starts_with("-UNKNOWN")) [[unlikely]] {
+    shards_[request.shard->index].has_unknown_write = true;
+  }
   if (request.capture != nullptr) [[unlikely]] {
     request.capture->shard = request.stream != nullptr ? &request.stream->shard : nullptr;
     request.capture->bytes.append(*request.capture->available_bytes > 0
                                       ? reply
                                       : "-ERR the reply exceeds half of max-output-memory\r\n");
+    charge_operation_bytes(request.capture->bytes.size());
   } else if (&request == first_request_.get() && !request.discards_reply) {
     connection_.output.append(reply);
   } else if (!request.discards_reply) {
@@ -376,10 +385,12 @@ void RequestPipeline::fail_request(PendingRequest& request, std::string_view rep
     return;
   }
   request.watch->is_lost = true;
-  for (const ShardState& state : shards_) {
-    if (state.stream && state.stream->watch == request.watch) {
-      state.stream->watch.reset();
-      state.stream->has_stale_watch = true;
+  request.watch->is_refused |= !request.ends_watch && request.watch->stream_number == 0;
+  for (ShardState& state : shards_) {
+    if (ShardStream* stream = state.get_stream(/*is_internal=*/false).get();
+        stream != nullptr && stream->watch == request.watch) {
+      stream->watch.reset();
+      stream->has_stale_watch = true;
     }
   }
 }
@@ -389,7 +400,9 @@ void RequestPipeline::requeue_request(PendingRequest& request) {
   ++waiting_count_;
   request.state = State::kWaiting;
   request.stream = nullptr;
+  request.shard = nullptr;
   request.is_refused = false;
+  is_blocked_ = true;
 }
 
 void RequestPipeline::check_stream(ShardStream& stream) {

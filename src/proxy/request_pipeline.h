@@ -1,5 +1,8 @@
 #pragma once
 
+#include <array>
+#include <bitset>
+
 #include "proxy/proxy_services.h"
 
 namespace slotkv {
@@ -9,7 +12,12 @@ namespace slotkv {
 //
 // All unanswered requests for one shard are on one stream, which the node runs in order and closes
 // at its first refusal. A request that needs another member of the shard waits until that stream is
-// idle. No request is sent while an earlier one waits.
+// idle.
+//
+// A request is never sent where a later one has run, and gets TRYAGAIN instead. So that this is
+// rare, each unanswered request *reserves* the shards to which the map or an announced migration
+// may yet send it. Later requests for those are *held*, while the ones for other shards go on. Any
+// other wait *blocks* all later requests.
 class RequestPipeline {
  public:
   RequestPipeline(ProxyServices& proxy, ClientConnection& connection);
@@ -18,16 +26,18 @@ class RequestPipeline {
   ~RequestPipeline();
 
   bool is_empty() const { return !first_request_; }
+  bool has_exclusive_request() const { return exclusive_request_ != nullptr; }
   bool accepts_requests() const;
   void submit_request(std::unique_ptr<PendingRequest> request);
-  // Returns whether all unanswered writes are in the shard of `route`, which it selects if it can.
-  bool route_behind_writes(RequestRoute& route) const;
   // Outputs `bytes` after the replies of all submitted requests.
   void append_output(std::string_view bytes);
   // The client's input before `offset` is needed only by the submitted requests.
   void release_input(uint64_t offset);
-  // Returns one slot of each shard to which the client has written.
+  // Returns one slot of each shard to which the client has written, or a written slot has moved.
   std::vector<Slot> list_written_shards() const;
+  // Charges the client with memory of its running operation, until release_operation_bytes.
+  void charge_operation_bytes(size_t byte_count);
+  void release_operation_bytes();
 
   // Sends the waiting requests, outputs the due replies and adjusts the backpressure.
   void advance();
@@ -47,11 +57,20 @@ class RequestPipeline {
  private:
   struct ShardState {
     ReadPosition position;  // Covers all that the client has seen of the shard.
-    std::unique_ptr<ShardStream> stream;
+    // The second is internal, so that the proxy's own transactions never end the client's watch.
+    std::array<std::unique_ptr<ShardStream>, 2> streams;
+    uint64_t last_sent_number = 0;    // The highest PendingRequest::number.
+    uint64_t reservation_number = 0;  // It is reserved while this is `reservation_number_`.
     bool has_written = false;
+    // Only a reply of the primary shows that such a write cannot still take effect.
+    bool has_unknown_write = false;
+
+    std::unique_ptr<ShardStream>& get_stream(bool is_internal) {
+      return streams[is_internal ? 1 : 0];
+    }
   };
 
-  // request_pipeline_dispatch.cpp. Each bool function returns false if the request still waits.
+  // request_pipeline_dispatch.cpp. Each bool function returns false if the request blocks.
   void dispatch_waiting_requests();
   bool dispatch_request(PendingRequest& request);
   bool dispatch_to_shard(PendingRequest& request, ShardLinks& shard);
@@ -60,18 +79,27 @@ class RequestPipeline {
   Slot select_home_slot();
   NodeLink* select_link(const PendingRequest& request, const ShardLinks& shard,
                         const ShardStream* stream) const;
-  bool has_exclusive_conflict(const PendingRequest& request) const;
-  bool may_overtake_watch(const ShardLinks& shard) const;
-  bool may_overtake_moved_request(const PendingRequest& request, const ShardLinks& shard) const;
+  void record_write(const RequestRoute& route, ShardState& state);
   void send_request(PendingRequest& request, ShardStream& stream);
   void register_as_waiting();
   std::string_view get_request_bytes(const PendingRequest& request) const;
   std::string describe_split_keys(const PendingRequest& request) const;
 
+  // request_pipeline_order.cpp
+  // Returns a later request that has run or is sent where `request` must precede it, or null.
+  const PendingRequest* find_overtaking_request(const PendingRequest& request,
+                                                const ShardLinks& shard);
+  // The reservations cover the requests that were passed to reserve_shards since they were cleared.
+  void clear_reservations();
+  void reserve_shards(const PendingRequest& request);
+  bool is_reserved(const ShardLinks& shard);
+  bool may_message_overtake_write(const ShardLinks& shard) const;
+  bool has_exclusive_conflict(const PendingRequest& request) const;
+  bool may_overtake_watch(const PendingRequest& request, const ShardLinks& shard) const;
+
   ShardState& get_state(const ShardLinks& shard);
   void handle_refusal(PendingRequest& request, std::string_view reply);
-  bool retry_for_missing_script(PendingRequest& request, std::string_view reply);
-  void fail_overtaken_requests(const PendingRequest& write);
+  void handle_missing_script(PendingRequest& request, std::string_view reply);
   void finish_request(PendingRequest& request, std::string_view reply);
   void fail_request(PendingRequest& request, std::string_view reply);
   void requeue_request(PendingRequest& request);
@@ -89,7 +117,15 @@ class RequestPipeline {
   const PendingRequest* exclusive_request_ = nullptr;  // From its first send until its reply.
   uint32_t request_count_ = 0;
   uint32_t waiting_count_ = 0;
+  uint64_t last_request_number_ = 0;
+  uint64_t reservation_number_ = 1;
+  uint64_t reservation_map_version_ = 0;
+  ShardLinks* write_shard_ = nullptr;  // Of the last unanswered write among the reservations.
+  bool has_writes_on_several_shards_ = false;  // Or one that is not sent.
+  bool is_blocked_ = false;
   uint64_t released_offset_ = 0;
+  size_t operation_bytes_ = 0;
+  std::unique_ptr<std::bitset<kSlotCount>> written_slots_;
   bool has_paused_stream_ = false;
   bool is_registered_as_waiting_ = false;
   Slot home_slot_;  // For requests without keys.

@@ -11,15 +11,18 @@ constexpr Duration kStickyDuration = 100ms;
 constexpr Duration kPrimaryPreferenceDuration = 1s;
 constexpr std::string_view kGroupingAdvice =
     "Give them one hash tag, or keep their slots together with 'slotkv cluster group add'";
+constexpr std::string_view kOvertakenReply =
+    "-TRYAGAIN The request was not applied, and a later one of this connection may have been\r\n";
 
 }  // namespace
 
 void RequestPipeline::dispatch_waiting_requests() {
-  for (PendingRequest* request = first_request_.get(); waiting_count_ > 0;
+  clear_reservations();
+  is_blocked_ = false;
+  for (PendingRequest* request = first_request_.get(); request != nullptr && !is_blocked_;
        request = request->next.get()) {
-    if (request->state == PendingRequest::State::kWaiting && !dispatch_request(*request)) {
-      return;
-    }
+    is_blocked_ = request->state == PendingRequest::State::kWaiting && !dispatch_request(*request);
+    reserve_shards(*request);
   }
 }
 
@@ -31,6 +34,9 @@ bool RequestPipeline::dispatch_request(PendingRequest& request) {
   const RoutingTable& routes = proxy_.routes;
   if (!routes.is_complete()) [[unlikely]] {
     return wait_for_route(request, nullptr);
+  }
+  if (request.receiver_count && !request.route.slot && write_shard_ != nullptr) [[unlikely]] {
+    return dispatch_to_shard(request, *write_shard_);
   }
   const Slot slot = request.route.slot ? *request.route.slot : select_home_slot();
   if (ShardLinks* shard = routes.find_owner(slot)) [[likely]] {
@@ -45,10 +51,24 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
     return proxy_.routes.find_owner(slot) != &shard;
   });
   request.is_exclusive |= is_split || (request.route.has_script && !request.route.slot);
-  if (has_exclusive_conflict(request)) [[unlikely]] {
+  if (has_exclusive_conflict(request) || may_overtake_watch(request, shard) ||
+      (request.receiver_count && may_message_overtake_write(shard))) [[unlikely]] {
     return false;
   }
-  std::unique_ptr<ShardStream>& stream = get_state(shard).stream;
+  if (is_reserved(shard)) [[unlikely]] {
+    return !request.receiver_count && (!request.watch || request.ends_watch);  // It is held.
+  }
+  if (const PendingRequest* later = find_overtaking_request(request, shard)) [[unlikely]] {
+    if (later->stream != nullptr) {  // The node may yet refuse it.
+      later->stream->is_awaited = true;
+      return false;
+    }
+    ++proxy_.statistics.overtaken_request_count;
+    fail_request(request, kOvertakenReply);
+    return true;
+  }
+  const bool is_internal = request.capture != nullptr;
+  std::unique_ptr<ShardStream>& stream = get_state(shard).get_stream(is_internal);
   NodeLink* link = is_split ? shard.primary : select_link(request, shard, stream.get());
   if (link == nullptr || !link->serves_shard(shard.id)) [[unlikely]] {
     return wait_for_route(request, &shard);
@@ -74,14 +94,12 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
     }
     stream.reset();
   }
-  if (may_overtake_watch(shard) || may_overtake_moved_request(request, shard)) [[unlikely]] {
-    return false;
-  }
   if (request.watch && finish_without_watch(request, stream.get())) [[unlikely]] {
     return true;
   }
   if (!stream) {
-    stream = std::make_unique<ShardStream>(*this, shard, *link, ++proxy_.last_stream_number);
+    stream = std::make_unique<ShardStream>(*this, shard, *link, ++proxy_.last_stream_number,
+                                           is_internal);
     stream->sticky_until = proxy_.now + kStickyDuration;
     proxy_.streams.push_back(*stream);
   }
@@ -138,7 +156,7 @@ Slot RequestPipeline::select_home_slot() {
   for (int draw_count = 0; draw_count < kMaxDrawCount; ++draw_count) {
     const ShardLinks* shard = proxy_.routes.find_owner(home_slot_);
     if (shard != nullptr &&
-        (get_state(*shard).stream ||
+        (get_state(*shard).get_stream(/*is_internal=*/false) ||
          (shard->primary != nullptr && shard->primary->serves_shard(shard->id)))) {
       break;
     }
@@ -149,7 +167,7 @@ Slot RequestPipeline::select_home_slot() {
 
 NodeLink* RequestPipeline::select_link(const PendingRequest& request, const ShardLinks& shard,
                                        const ShardStream* stream) const {
-  if (!request.route.allows_replica) {
+  if (!request.route.allows_replica || shards_[shard.index].has_unknown_write) {
     return shard.primary;
   }
   if (stream != nullptr && (stream->watch || proxy_.now < stream->sticky_until)) {
@@ -159,45 +177,12 @@ NodeLink* RequestPipeline::select_link(const PendingRequest& request, const Shar
                                              : RoutingTable::select_reader(shard, proxy_.now);
 }
 
-bool RequestPipeline::has_exclusive_conflict(const PendingRequest& request) const {
-  if (!request.is_exclusive) [[likely]] {
-    return exclusive_request_ != nullptr;
+void RequestPipeline::record_write(const RequestRoute& route, ShardState& state) {
+  state.has_written = true;
+  if (!written_slots_) [[unlikely]] {
+    written_slots_ = std::make_unique<std::bitset<kSlotCount>>();
   }
-  const PendingRequest* first_unanswered = first_request_.get();
-  while (first_unanswered->state == PendingRequest::State::kAnswered) {
-    first_unanswered = first_unanswered->next.get();
-  }
-  return first_unanswered != &request;
-}
-
-// The map may be outdated, so a WATCH that is unanswered elsewhere can still end up on `shard`.
-bool RequestPipeline::may_overtake_watch(const ShardLinks& shard) const {
-  ShardStream* stream = unanswered_watch_ != nullptr ? unanswered_watch_->stream : nullptr;
-  if (stream == nullptr || &stream->shard == &shard) [[likely]] {
-    return false;
-  }
-  stream->is_awaited = true;
-  return true;
-}
-
-// An earlier request that is still at the former owner of its slot may be refused, and would then
-// reach `shard` after this one.
-bool RequestPipeline::may_overtake_moved_request(const PendingRequest& request,
-                                                 const ShardLinks& shard) const {
-  if (shard.gain_version <= first_request_->first_map_version) [[likely]] {
-    return false;
-  }
-  const auto is_owned = [&](Slot slot) { return proxy_.routes.find_owner(slot) == &shard; };
-  for (const PendingRequest* earlier = first_request_.get(); earlier != &request;
-       earlier = earlier->next.get()) {
-    if (earlier->stream != nullptr && &earlier->stream->shard != &shard &&
-        (is_owned(earlier->route.slot.value_or(home_slot_)) ||
-         std::ranges::any_of(earlier->route.other_slots, is_owned))) {
-      earlier->stream->is_awaited = true;
-      return true;
-    }
-  }
-  return false;
+  route.visit_slots([this](Slot slot) { written_slots_->set(slot.value); });
 }
 
 void RequestPipeline::send_request(PendingRequest& request, ShardStream& stream) {
@@ -208,10 +193,13 @@ void RequestPipeline::send_request(PendingRequest& request, ShardStream& stream)
                            .allows_replica_reads = session.allows_replica_reads,
                            .is_in_lockstep = connection_.lockstep.is_in_lockstep(),
                            .value = std::max(state.position, stream.shard.min_position).value};
+  proxy_.routes.send_view(stream.shard, stream.link);
   request.skipped_reply_count = request.preceding_reply_count;
   if (!request.script_digests.empty()) {
+    // The node cannot ask for a source without closing the stream, and so ending the watch.
+    const bool sends_all = stream.watch != nullptr || !stream.link.supports_views();
     for (const std::string& load :
-         proxy_.scripts.encode_missing_scripts(request.script_digests, stream.link)) {
+         proxy_.scripts.encode_missing_scripts(request.script_digests, stream.link, sends_all)) {
       stream.send_bytes(header, load);
       ++request.skipped_reply_count;
     }
@@ -223,10 +211,15 @@ void RequestPipeline::send_request(PendingRequest& request, ShardStream& stream)
   --waiting_count_;
   request.state = PendingRequest::State::kSent;
   request.stream = &stream;
+  request.shard = &stream.shard;
+  request.stream_number = stream.number;
+  state.last_sent_number = std::max(state.last_sent_number, request.number);
   request.send_time = proxy_.now;
   request.last_map_version = proxy_.routes.get_version();
   exclusive_request_ = request.is_exclusive ? &request : nullptr;
-  state.has_written |= request.route.may_write;
+  if (request.route.may_write) {
+    record_write(request.route, state);
+  }
   if (!request.route.allows_replica) {
     stream.sticky_until = proxy_.now + kStickyDuration;
   }
@@ -272,8 +265,10 @@ std::string RequestPipeline::describe_split_keys(const PendingRequest& request) 
                          kGroupingAdvice);
     }
   }
-  return format_text("CROSSSLOT The script uses undeclared keys on different shards. {}",
-                     kGroupingAdvice);
+  return format_text(
+      "CROSSSLOT The {} on different shards. {}",
+      request.route.has_script ? "script uses undeclared keys" : "request names slots",
+      kGroupingAdvice);
 }
 
 }  // namespace slotkv

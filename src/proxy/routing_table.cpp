@@ -93,9 +93,12 @@ void RoutingTable::merge_assignment(const AssignedRange& range, uint64_t new_ver
     if (range.assignment <= assignments_[index]) {
       continue;
     }
+    if (ShardLinks* former_owner = find_owner(make_slot(index))) {
+      former_owner->slot_version = new_version;
+    }
     assignments_[index] = range.assignment;
     owner_indexes_[index] = owner.index;
-    owner.gain_version = version_ = new_version;
+    owner.slot_version = owner.gain_version = version_ = new_version;
     owner.min_position = kUnknownReadPosition;
   }
 }
@@ -115,16 +118,54 @@ std::vector<Slot> RoutingTable::select_slot_per_owner(const SlotSet& slots) cons
   return selected;
 }
 
-SlotSet RoutingTable::list_assigned_slots() const {
-  SlotSet unassigned;
-  for (size_t index = 0; index < kSlotCount; ++index) {
-    if (owner_indexes_[index] == 0) {
-      unassigned.insert_slot(make_slot(index));
+ShardLinks* RoutingTable::find_next_owner(Slot slot) const {
+  const ShardLinks* owner = find_owner(slot);
+  if (owner == nullptr || owner->primary == nullptr) {
+    return nullptr;
+  }
+  for (const SlotDeparture& departure : owner->primary->get_departures()) {
+    if (departure.slots.contains(slot)) {
+      const auto target = shards_by_id_.find(departure.target_id);
+      return target != shards_by_id_.end() ? target->second : nullptr;
     }
   }
+  return nullptr;
+}
+
+SlotSet RoutingTable::list_owned_slots(const ShardLinks* owner) const {
+  SlotSet slots;
+  for (size_t first = 0, end = 0; first < kSlotCount; first = end) {
+    while (end < kSlotCount && owner_indexes_[end] == owner_indexes_[first]) {
+      ++end;
+    }
+    if (find_owner(make_slot(first)) == owner) {
+      slots.ranges.push_back({make_slot(first), make_slot(end - 1)});
+    }
+  }
+  return slots;
+}
+
+SlotSet RoutingTable::list_assigned_slots() const {
   SlotSet assigned{{kAllSlots}};
-  assigned.erase_set(unassigned);
+  assigned.erase_set(list_owned_slots(nullptr));
   return assigned;
+}
+
+void RoutingTable::send_view(const ShardLinks& shard, NodeLink& link) const {
+  const ViewVersion version{shard.id, shard.record.term, shard.slot_version, shard.is_down};
+  if (version == link.get_view_version() || !link.supports_views()) [[likely]] {
+    return;
+  }
+  ProxyView view{.term = version.term, .is_shard_down = version.is_shard_down};
+  for (const Slot slot : list_owned_slots(&shard).list_slots()) {
+    const uint64_t epoch = assignments_[slot.value].epoch.value;
+    if (view.ranges.empty() || view.ranges.back().epoch != epoch ||
+        view.ranges.back().slots.last.value + 1 != slot.value) {
+      view.ranges.push_back({{slot, slot}, epoch});
+    }
+    view.ranges.back().slots.last = slot;
+  }
+  link.send_view(version, view);
 }
 
 NodeLink* RoutingTable::select_reader(const ShardLinks& shard, MonotonicTime now) {

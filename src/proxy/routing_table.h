@@ -28,6 +28,7 @@ struct ShardLinks {
 
   // The RoutingTable version at which the shard last gained a slot.
   uint64_t gain_version = 0;
+  uint64_t slot_version = 0;  // Likewise for a gain or a loss.
   // A position that was current after the last gain. A replica behind it may still have a slot from
   // before that slot left the shard and returned.
   ReadPosition min_position = kUnknownReadPosition;
@@ -48,9 +49,15 @@ class RoutingTable {
 
   // Whether a node has sent its whole map.
   bool is_complete() const { return is_complete_; }
-  // Increases when slots change their owner.
+  // Increases when slots change their owner, or are announced to.
   uint64_t get_version() const { return version_; }
+  void increase_version() { ++version_; }
   ShardLinks* find_owner(Slot slot) const { return shards_[owner_indexes_[slot.value]].get(); }
+  // Returns the target of the migration of `slot` that its primary has announced, or null.
+  ShardLinks* find_next_owner(Slot slot) const;
+  SlotSet list_owned_slots(const ShardLinks* owner) const;
+  // Sends the ProxyView of `shard` unless the node has it.
+  void send_view(const ShardLinks& shard, NodeLink& link) const;
   // Returns one of `slots` for each of their owners.
   std::vector<Slot> select_slot_per_owner(const SlotSet& slots) const;
   SlotSet list_assigned_slots() const;

@@ -50,15 +50,23 @@ void ScriptRegistry::broadcast_script(const Script& script, size_t credential_in
 }
 
 std::vector<std::string> ScriptRegistry::encode_missing_scripts(
-    std::span<const std::string> digests, NodeLink& link) {
+    std::span<const std::string> digests, NodeLink& link, bool sends_all) {
   std::vector<std::string> requests;
   for (const std::string& digest : digests) {
     const Script* script = cache_.find_by_digest(digest);
-    if (script != nullptr && !link.get_loaded_scripts().contains(script->id)) {
+    if (script != nullptr && (sends_all || !link.get_loaded_scripts().contains(script->id))) {
       requests.push_back(encode_command({"SCRIPT", "LOAD", script->source}));
     }
   }
   return requests;
+}
+
+std::string ScriptRegistry::encode_existence_check(Arguments arguments) {
+  std::vector<std::string_view> checked(arguments.begin(), arguments.end());
+  for (std::string_view& digest : std::span(checked).subspan(2)) {
+    digest = cache_.find_by_digest(digest) != nullptr ? digest : "";
+  }
+  return encode_command(checked);
 }
 
 void ScriptRegistry::mark_loaded(std::span<const std::string> digests, NodeLink& link) {

@@ -14,9 +14,13 @@ class ScriptRegistry final : private StreamReceiver {
   // Takes a request of the group "scripting". Appends the digests that it names to `digests`.
   void record_request(const Request& request, size_t credential_index,
                       std::vector<std::string>& digests);
-  // Returns SCRIPT LOAD for each known script among `digests` that the node may lack.
+  // Returns SCRIPT LOAD for each known script among `digests`. Unless `sends_all`, it omits those
+  // that the node has had.
   std::vector<std::string> encode_missing_scripts(std::span<const std::string> digests,
-                                                  NodeLink& link);
+                                                  NodeLink& link, bool sends_all);
+  // Returns SCRIPT EXISTS, with an invalid digest in place of each that this proxy could not load
+  // into another node.
+  std::string encode_existence_check(Arguments arguments);
   void mark_loaded(std::span<const std::string> digests, NodeLink& link);
   void flush_scripts() { cache_ = {}; }
 

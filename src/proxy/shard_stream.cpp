@@ -5,12 +5,13 @@
 namespace slotkv {
 
 ShardStream::ShardStream(RequestPipeline& owner, ShardLinks& shard_links, NodeLink& node_link,
-                         uint64_t unique_number)
+                         uint64_t unique_number, bool is_for_operation)
     : pipeline(owner),
       shard(shard_links),
       link(node_link),
       link_id(link.get_id()),
       number(unique_number),
+      is_internal(is_for_operation),
       was_primary(&link == shard.primary),
       stream_(&link.open_stream(*this)) {}
 

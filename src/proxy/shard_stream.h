@@ -13,7 +13,7 @@ class RequestPipeline;
 class ShardStream final : public AutoUnlinkHook, private StreamReceiver {
  public:
   ShardStream(RequestPipeline& owner, ShardLinks& shard_links, NodeLink& node_link,
-              uint64_t unique_number);
+              uint64_t unique_number, bool is_for_operation);
   ShardStream(const ShardStream&) = delete;
   ShardStream& operator=(const ShardStream&) = delete;
   // Releases the stream, or closes it if it has any state at the node.
@@ -33,6 +33,7 @@ class ShardStream final : public AutoUnlinkHook, private StreamReceiver {
   NodeLink& link;
   const LinkId link_id;
   const uint64_t number;
+  const bool is_internal;    // It carries the rounds of a ClusterOperation.
   const bool was_primary;    // When it was opened.
   bool is_refusing = false;  // The node is about to close it.
   bool has_stale_watch = false;

@@ -148,6 +148,8 @@ class KeyWriter : public KeyReader {
 
   // Empties every stable slot. No slot may be migrating.
   void delete_all_keys();
+  // For the records that share the fate of keys.
+  Keyspace& get_mutable_keyspace() { return keyspace_; }
 
  private:
   class ElementWriter;

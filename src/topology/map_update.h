@@ -12,4 +12,13 @@ struct MapUpdate {
   MapDelta delta;
 };
 
+// Slots that a running migration may hand to the shard `target_id`.
+struct SlotDeparture {
+  SlotSet slots;
+  ShardId target_id;
+
+  bool is_valid() const { return slots.is_valid(); }
+  friend bool operator==(const SlotDeparture&, const SlotDeparture&) = default;
+};
+
 }  // namespace slotkv

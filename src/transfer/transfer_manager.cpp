@@ -280,6 +280,19 @@ std::vector<MovingSlot> TransferManager::list_moving_slots() const {
   return moving_slots;
 }
 
+std::vector<SlotDeparture> TransferManager::list_departures() const {
+  const TransferContext& context = components_->context;
+  std::vector<SlotDeparture> departures;
+  for (const OutgoingMigration& job : context.jobs.outgoing.get_records()) {
+    if (!job.is_decided() ||
+        (job.decision.outcome == MigrationOutcome::kSuccess &&
+         context.cluster_map.get_assignment(job.slots.ranges.front().first).epoch < job.epoch)) {
+      departures.push_back({job.slots, job.peer_shard_id});
+    }
+  }
+  return departures;
+}
+
 bool TransferManager::has_unfinished_jobs() const {
   return components_->context.jobs.has_running_jobs();
 }

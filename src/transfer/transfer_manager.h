@@ -7,6 +7,7 @@
 
 #include "storage/keyspace.h"
 #include "topology/cluster_map.h"
+#include "topology/map_update.h"
 #include "transfer/transfer_config.h"
 #include "transfer/transfer_environment.h"
 #include "util/peer_sender.h"
@@ -103,6 +104,8 @@ class TransferManager {
   ImportGauges get_import_gauges() const;
   // Every slot for which find_move has a result, in ascending order.
   std::vector<MovingSlot> list_moving_slots() const;
+  // Each outgoing migration from its start until it has failed or the cluster map has its handoff.
+  std::vector<SlotDeparture> list_departures() const;
   // Whether a job runs, or a decision is not yet confirmed by its target.
   bool has_unfinished_jobs() const;
   std::vector<std::string> describe_stalled_jobs() const;

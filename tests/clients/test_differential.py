@@ -15,7 +15,14 @@ SEEDS = range(int(os.environ.get("SLOTKV_DIFFERENTIAL_SEEDS", "1")))
 COMMAND_COUNT = 20_000
 CONTENTS_CHECK_INTERVAL = 200
 # Data commands that neither Valkey 9.1 nor Redis can check, or that have their own comparison.
-UNCOMPARED_COMMANDS = {"ASSERT", "CLUSTER MYSLOTS", "CLUSTERSCAN", "EVAL_RO", "EVALSHA_RO"}
+UNCOMPARED_COMMANDS = {
+    "ASSERT",
+    "CLUSTER EMPTYSLOTS",
+    "CLUSTER MYSLOTS",
+    "CLUSTERSCAN",
+    "EVAL_RO",
+    "EVALSHA_RO",
+}
 
 # These need a reference in cluster mode, which refuses the generator's multi-slot commands.
 CLUSTER_MODE_SCRIPT = f"""

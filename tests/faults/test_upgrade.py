@@ -111,6 +111,20 @@ def test_cluster_restart_upgrades_agents_and_nodes_behind_proxies(
     run_program("slotkv", "cluster", "check", "--seed", seed, "--timeout", 60)
 
 
+@pytest.mark.parametrize("old_version", [2])
+def test_new_proxy_serves_old_and_mixed_shards(old_cluster, start_proxy):
+    keys = [make_key(shard.get_slots()[0], "seat") for shard in old_cluster.shards]
+    shard = old_cluster.shards[0]
+    with start_proxy(old_cluster, "--retry-timeout-ms=20000").connect() as client:
+        digest = client.execute("SCRIPT", "LOAD", "return redis.call('INCR', KEYS[1])")
+        for node in shard.nodes[:2]:
+            assert [client.execute("EVALSHA", digest, 1, key) for key in keys] == [1, 1]
+            assert client.execute_pipeline([["DBSIZE"], ["FLUSHALL"]]) == [2, "OK"]
+            upgrade_node(shard, node)
+            make_primary(shard, node)
+            assert client.execute("DBSIZE") == 0
+
+
 def test_old_replica_applies_bitmap_and_hyperloglog_writes(start_cluster):
     [shard] = start_cluster(1, LOG_SETTINGS, program_directory=find_release_directory(1)).shards
     new_node, old_node = shard.nodes[:2]

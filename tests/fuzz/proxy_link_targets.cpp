@@ -51,6 +51,8 @@ void run_request_input(std::string_view input) { exchange_with_node({input}); }
 std::vector<std::string> make_request_corpus() {
   ByteBuffer frames;
   append_frame(frames, {.kind = FrameKind::kSegmentCopy}, encode_request_frames());
+  append_frame(frames, {.kind = FrameKind::kIdentity}, encode_value(LinkIdentity{1, 1}));
+  append_frame(frames, {.kind = FrameKind::kView}, encode_value(ProxyView{1, {{kAllSlots, 1}}}));
   append_frame(frames, {.stream_index = 1, .allows_replica_reads = true, .value = 99}, "GET a\r\n");
   append_frame(frames, {.kind = FrameKind::kClose, .stream_index = 1});
   append_frame(frames, {.stream_index = 1}, "QUIT\r\n");

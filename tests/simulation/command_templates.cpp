@@ -182,6 +182,9 @@ static_assert(std::ranges::is_sorted(kTemplates, {}, &CommandTemplate::name));
 }  // namespace
 
 bool is_data_command(const CommandSpec& command) {
+  if (command.name == "cluster|emptyslots") {  // Only a proxy sends it.
+    return false;
+  }
   return std::holds_alternative<ReadHandler>(command.handler) ||
          std::holds_alternative<WriteHandler>(command.handler);
 }

@@ -49,6 +49,31 @@ void ProxyMachine::reset_link(const Machine& machine) {
   }
 }
 
+void ProxyMachine::hold_link(const Machine& machine) {
+  for (const auto& [id, socket] : process_->links) {
+    if (&socket->get_server() == &machine) {
+      socket->set_client_reading(false);
+      held_links_[id].socket = socket;
+    }
+  }
+}
+
+void ProxyMachine::release_links(const Machine* excluded) {
+  for (auto entry = held_links_.begin(); entry != held_links_.end();) {
+    HeldLink& link = entry->second;
+    if (&link.socket->get_server() == excluded) {
+      ++entry;
+      continue;
+    }
+    link.socket->set_client_reading(true);
+    for (; !link.sends.empty(); link.sends.pop_front()) {
+      link.socket->send_bytes(link.sends.front(), /*reply_count=*/0, {});
+      world_.run_for(5ms);
+    }
+    entry = held_links_.erase(entry);
+  }
+}
+
 ClientId ProxyMachine::accept_socket(std::shared_ptr<Socket> socket) {
   if (!is_running()) {
     return {};
@@ -120,11 +145,20 @@ LinkId ProxyMachine::open_link(const Endpoint& endpoint) {
 
 size_t ProxyMachine::send_on_link(LinkId id, std::string_view bytes) {
   world_.add_to_trace(bytes);
-  process_->links.at(id)->send_bytes(bytes, /*reply_count=*/0, {});
+  if (const auto held = held_links_.find(id); held != held_links_.end()) {
+    held->second.sends.emplace_back(bytes);
+  } else {
+    process_->links.at(id)->send_bytes(bytes, /*reply_count=*/0, {});
+  }
   return bytes.size();
 }
 
-void ProxyMachine::close_link(LinkId id) { process_->links.extract(id).mapped()->close_socket(); }
+void ProxyMachine::close_link(LinkId id) {
+  const std::shared_ptr<Socket> socket = process_->links.extract(id).mapped();
+  if (!held_links_.contains(id)) {
+    socket->close_socket();
+  }
+}
 
 void ProxyMachine::schedule_iteration(Duration delay) {
   delay += world_.draw_duration(kMinIterationTime, kMaxWakeupLatency);

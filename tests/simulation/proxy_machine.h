@@ -22,6 +22,10 @@ class ProxyMachine final : public SocketServer, ClientIo, LinkIo, ProcessMonitor
   void kill_process();
   // Resets the link to `machine`, whose process continues.
   void reset_link(const Machine& machine);
+  // Delays all bytes of the present link to `machine`, and loses its close. Later links work.
+  void hold_link(const Machine& machine);
+  // Delivers the held sends 5 ms apart, which advances the simulation.
+  void release_links(const Machine* excluded = nullptr);
 
   ClientId accept_socket(std::shared_ptr<Socket> socket) override;
   void post_client_input(ClientId id, std::function<void(ClientReceiver&)> input) override;
@@ -33,6 +37,11 @@ class ProxyMachine final : public SocketServer, ClientIo, LinkIo, ProcessMonitor
     std::vector<std::function<void()>> inputs;
     Duration next_iteration_time = Duration::max();
     std::optional<Proxy> proxy;
+  };
+
+  struct HeldLink {
+    std::shared_ptr<Socket> socket;
+    std::deque<std::string> sends;
   };
 
   size_t send_to_client(ClientId id, std::string_view bytes) override;
@@ -57,6 +66,7 @@ class ProxyMachine final : public SocketServer, ClientIo, LinkIo, ProcessMonitor
   std::string name_ = "proxy";
   uint64_t last_id_ = 0;  // Of clients and links, over all processes.
   std::unique_ptr<Process> process_;
+  std::map<LinkId, HeldLink> held_links_;
 };
 
 }  // namespace slotkv::simulation

@@ -6,6 +6,7 @@
 #include "commands/data/family_support.h"
 #include "commands/data/scan_options.h"
 #include "util/slot_set.h"
+#include "transfer/import_origins.h"
 
 namespace slotkv {
 namespace {
@@ -25,16 +26,15 @@ void execute_scan(ReadContext& context, ReplyWriter& reply) {
     return write_scan_header(0, 0, reply);
   }
   std::vector<const Entry*> entries;
-  uint64_t position =
-      context.reader.scan_keys(kKeyCursorCodec.decode_cursor(context.reader, cursor), options.count,
-                               options.filter, entries);
+  uint64_t position = context.reader.scan_keys(decode_key_cursor(context, cursor), options.count,
+                                               options.filter, entries);
   if (const uint64_t table_cursor = position % kEndTablePosition; table_cursor != 0) {
-    const uint64_t next_table_cursor = finish_slot_during_upgrade(
+    const uint64_t next_table_cursor = scan_to_encodable_position(
         context, make_slot(position / kEndTablePosition), table_cursor, options.filter, entries);
     position += (next_table_cursor == 0 ? kEndTablePosition : next_table_cursor) - table_cursor;
     position %= kKeyCursorCodec.end_position;
   }
-  write_scan_header(kKeyCursorCodec.encode_cursor(context.reader, position), entries.size(), reply);
+  write_scan_header(encode_key_cursor(context, position), entries.size(), reply);
   write_key_names(entries, reply);
 }
 
@@ -110,32 +110,70 @@ void execute_getkeysinslot(ReadContext& context, ReplyWriter& reply) {
   write_key_names(entries, reply);
 }
 
-// CLUSTER MYSLOTS
-void execute_myslots(ReadContext& context, ReplyWriter& reply) {
+SlotSet list_owned_slots(const Keyspace& keyspace) {
   SlotSet slots;
   for (size_t index = 0; index < kSlotCount; ++index) {
     const size_t first_index = index;
-    while (index < kSlotCount &&
-           context.reader.get_keyspace().get_slot_state(make_slot(index)) != SlotState::kAbsent) {
+    while (index < kSlotCount && keyspace.get_slot_state(make_slot(index)) != SlotState::kAbsent) {
       ++index;
     }
     if (index > first_index) {
       slots.ranges.push_back({make_slot(first_index), make_slot(index - 1)});
     }
   }
-  reply.write_bulk_string(format_slot_set(slots));
+  return slots;
+}
+
+// CLUSTER MYSLOTS
+void execute_myslots(ReadContext& context, ReplyWriter& reply) {
+  reply.write_bulk_string(format_slot_set(list_owned_slots(context.reader.get_keyspace())));
+}
+
+// CLUSTER EMPTYSLOTS slots. It skips those of other shards.
+void execute_emptyslots(WriteContext& context, ReplyWriter& reply) {
+  const Result<SlotSet> requested_slots = parse_slot_set(context.arguments[2]);
+  if (!requested_slots) {
+    return reply.write_error(make_error("ERR {}", requested_slots.get_error().message));
+  }
+  KeyWriter& writer = context.writer;
+  SlotSet flushed_slots = list_owned_slots(writer.get_keyspace());
+  SlotSet kept_slots = flushed_slots;
+  kept_slots.erase_set(*requested_slots);
+  flushed_slots.erase_set(kept_slots);
+  if (std::ranges::all_of(kept_slots.list_slots(),
+                          [&](Slot slot) { return writer.count_keys_in_slot(slot) == 0; })) {
+    writer.delete_all_keys();
+    return reply.write_ok();
+  }
+  extract_import_origins(writer.get_mutable_keyspace(), flushed_slots);
+  std::vector<const Entry*> entries;
+  for (const Slot slot : flushed_slots.list_slots()) {
+    writer.scan_slot(slot, 0, SIZE_MAX, {}, entries);
+    std::vector<std::string> names;
+    for (const Entry* entry : std::exchange(entries, {})) {
+      names.emplace_back(entry->get_key());
+    }
+    for (const std::string& name : names) {
+      writer.delete_key(writer.get_keyspace().get_hasher().make_key(name));
+    }
+  }
+  reply.write_ok();
 }
 
 constexpr KeyPositions kNoKeys;
 constexpr CommandFlags kWide{.is_keyspace_wide = true};
+constexpr CommandFlags kWideNoScript{.is_keyspace_wide = true, .forbids_script = true};
+constexpr CommandFlags kOneSlot{.is_keyspace_wide = true, .has_slot_argument = true};
 constexpr CommandFlags kFullScan{.is_keyspace_wide = true, .reads_all_keys = true};
 constexpr CommandFlags kFullCount{
     .is_fast = true, .is_keyspace_wide = true, .reads_all_keys = true};
 
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"cluster|countkeysinslot", 3, execute_countkeysinslot, kNoKeys, kWide,
+    {"cluster|countkeysinslot", 3, execute_countkeysinslot, kNoKeys, kOneSlot,
      "Counts the live keys of a slot."},
-    {"cluster|getkeysinslot", 4, execute_getkeysinslot, kNoKeys, kWide,
+    {"cluster|emptyslots", 3, execute_emptyslots, kNoKeys, kWideNoScript,
+     "For slotkv-proxy: deletes the keys of those listed slots that the shard owns."},
+    {"cluster|getkeysinslot", 4, execute_getkeysinslot, kNoKeys, kOneSlot,
      "Returns live keys of a slot."},
     {"cluster|myslots", 2, execute_myslots, kNoKeys, kWide,
      "Returns the slots that the node's keyspace-wide commands cover."},

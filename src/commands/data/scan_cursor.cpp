@@ -1,11 +1,21 @@
 #include "commands/data/scan_cursor.h"
 
+#include <algorithm>
+
 namespace slotkv {
 namespace {
 
 constexpr uint64_t kEndClientCursor = uint64_t{1} << 53;
 constexpr size_t kMaxUpgradeKeyCount = 250'000;
 constexpr size_t kMaxUpgradeCollectionBytes = 32 * kMiB;
+constexpr uint64_t kKeyPositionStep = uint64_t{1} << 16;
+
+// Is below kKeyPositionStep. Each migration of the slot raises its epoch.
+uint64_t compute_owner_tag(const KeyReader& reader, uint64_t position) {
+  const Slot slot = make_slot(position / kEndTablePosition);
+  return (compute_seed_fingerprint(reader) % 256) * 256 +
+         reader.get_keyspace().get_slot_status(slot).epoch.value % 256;
+}
 
 }  // namespace
 
@@ -27,6 +37,44 @@ uint64_t ScanCursorCodec::decode_cursor(const KeyReader& reader, uint64_t cursor
   const uint64_t position = cursor % end_position;
   return encode_cursor(reader, position) == cursor ? position
                                                    : position - position % kEndTablePosition;
+}
+
+uint64_t encode_key_cursor(const ReadContext& context, uint64_t position) {
+  const bool has_tag =
+      context.format_version >= kFormatVersion3 && position % kEndTablePosition != 0;
+  return kKeyCursorCodec.encode_cursor(
+      context.reader, position + (has_tag ? compute_owner_tag(context.reader, position) : 0));
+}
+
+// A replica may get a cursor with a tag before it has learned of format version 3.
+uint64_t decode_key_cursor(const ReadContext& context, uint64_t cursor) {
+  const uint64_t position = kKeyCursorCodec.decode_cursor(context.reader, cursor);
+  const uint64_t tag = position % kKeyPositionStep;
+  if (tag == compute_owner_tag(context.reader, position)) {
+    return position - tag;
+  }
+  return context.format_version >= kFormatVersion3 ? position - position % kEndTablePosition
+                                                   : position;
+}
+
+uint64_t scan_to_encodable_position(ReadContext& context, Slot slot, uint64_t table_cursor,
+                                    const KeyFilter& filter, std::vector<const Entry*>& entries) {
+  if (context.format_version < kFormatVersion3) {
+    return finish_slot_during_upgrade(context, slot, table_cursor, filter, entries);
+  }
+  const uint64_t end_position =
+      (table_cursor + kKeyPositionStep - 1) / kKeyPositionStep * kKeyPositionStep;
+  const auto old_size = std::ssize(entries);
+  while (table_cursor != 0 && table_cursor < end_position) {
+    table_cursor = context.reader.scan_slot(slot, table_cursor, 1, filter, entries);
+  }
+  const KeyHasher& hasher = context.reader.get_keyspace().get_hasher();
+  const auto is_beyond_end = [&](const Entry* entry) {
+    return get_table_position(hasher.hash_bytes(entry->get_key())) >= end_position;
+  };
+  entries.erase(std::remove_if(entries.begin() + old_size, entries.end(), is_beyond_end),
+                entries.end());
+  return end_position % kEndTablePosition;
 }
 
 uint64_t finish_slot_during_upgrade(ReadContext& context, Slot slot, uint64_t table_cursor,

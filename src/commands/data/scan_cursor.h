@@ -23,6 +23,16 @@ struct ScanCursorCodec {
 inline constexpr ScanCursorCodec kKeyCursorCodec{kSlotCount * kEndTablePosition};
 inline constexpr ScanCursorCodec kElementCursorCodec{kEndTablePosition};
 
+// kKeyCursorCodec leaves 7 bits for the fingerprint, which is equal for some pairs of shards. From
+// format version 3, SCAN stops only at positions whose low 16 bits are zero, and a cursor carries
+// the slot's epoch and more of the fingerprint there.
+uint64_t encode_key_cursor(const ReadContext& context, uint64_t position);
+uint64_t decode_key_cursor(const ReadContext& context, uint64_t cursor);
+// Continues KeyReader::scan_slot from its nonzero result `table_cursor` to a position that
+// encode_key_cursor accepts, and returns the new result.
+uint64_t scan_to_encodable_position(ReadContext& context, Slot slot, uint64_t table_cursor,
+                                    const KeyFilter& filter, std::vector<const Entry*>& entries);
+
 // A member of format version 1 checks no fingerprint, and can continue an iteration only at the
 // start of a table. While the shard may have one, these two extend a call to the end of its table,
 // unless that is too large for one reply.

@@ -256,9 +256,10 @@ void execute_no_touch(ConnectionContext& context, ReplyWriter& reply) {
 
 // CLIENT LINK version. The proxy sends its first frame after the reply.
 void execute_link(ConnectionContext& context, ReplyWriter& reply) {
-  if (parse_int64(context.arguments[2]) != kLinkVersion) {
+  if (const int64_t version = parse_int64(context.arguments[2]).value_or(0);
+      version < 1 || version > kLinkVersion) {
     return reply.write_error(
-        make_error("ERR this node supports only link version {}", kLinkVersion));
+        make_error("ERR this node supports only link versions 1 to {}", kLinkVersion));
   }
   context.session.is_link = true;
   reply.write_ok();

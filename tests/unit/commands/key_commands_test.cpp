@@ -99,5 +99,41 @@ TEST_F(KeyCommandsTest, AssertNamesTheFailedCondition) {
   EXPECT_EQ(run_command("ASSERT stock EQ"), kSyntaxError);
 }
 
+TEST_F(KeyCommandsTest, ScanStartsASlotAgainInALaterEpochWhateverTheFingerprint) {
+  for (int index = 0; index < 200; ++index) {
+    run_command(format_text("SET {{a}}{} 1", index));
+  }
+  const std::string first_step = run_command("SCAN 0 COUNT 50");
+  const std::string last_step =
+      format_text("SCAN {} COUNT 1000", first_step.substr(2, first_step.find('\'', 2) - 2));
+  const std::string all_keys = run_command("SCAN 0 COUNT 1000");
+  ASSERT_NE(run_command(last_step), all_keys);
+  keyspace.set_slot_status(compute_slot("a"), {SlotState::kStable, SlotEpoch{2}, ShardId{1}});
+  EXPECT_EQ(run_command(last_step), all_keys);
+}
+
+TEST_F(KeyCommandsTest, ScanReturnsEachKeyOfALargeSlotOnce) {
+  constexpr int kKeyCount = 200'000;
+  for (int index = 0; index < kKeyCount; ++index) {
+    run_command(format_text("SET {{a}}{} 1", index));
+  }
+  int64_t listed_count = 0;
+  std::string cursor = "0";
+  do {
+    const std::string step = run_command(format_text("SCAN {} COUNT 1", cursor));
+    cursor = step.substr(2, step.find('\'', 2) - 2);
+    listed_count += std::ranges::count(step, '{');
+  } while (cursor != "0");
+  EXPECT_EQ(listed_count, kKeyCount);
+}
+
+TEST_F(KeyCommandsTest, EmptySlotsKeepsTheOtherSlots) {
+  run_command("MSET {a}1 1 {a}2 1 b 1");
+  EXPECT_EQ(run_command(format_text("CLUSTER EMPTYSLOTS 0-9,{}", compute_slot("a").value)), "OK");
+  EXPECT_EQ(run_command("KEYS *"), "['b']");
+  EXPECT_EQ(run_command("CLUSTER EMPTYSLOTS 0-16383"), "OK");
+  EXPECT_EQ(run_command("DBSIZE"), "0");
+}
+
 }  // namespace
 }  // namespace slotkv

@@ -1,4 +1,5 @@
 #include <map>
+#include <ranges>
 #include <sstream>
 
 #include "commands/command_table.h"
@@ -33,6 +34,7 @@ const std::map<std::string_view, std::string_view> kWriteArguments = {
     {"expireat", "$string 9000000000000#"},
     {"pexpire", "$string 9000000000000#"},
     {"pexpireat", "$string 9000000000000#"},
+    {"cluster|emptyslots", "0-100"},
     {"flushall", ""},
     {"flushdb", ""},
     {"getex", "$string EX 1000#"},
@@ -171,7 +173,10 @@ class WriteCommandMemoryTest : public MemoryLimitsTest,
   }
 
   Command make_command(std::string_view name, size_t index) const {
-    Command command = {std::string(name)};
+    Command command;
+    for (const auto part : std::views::split(name, '|')) {
+      command.emplace_back(part.begin(), part.end());
+    }
     std::istringstream words{std::string(kWriteArguments.at(name))};
     for (std::string word; words >> word;) {
       if (const size_t offset = word.find('#'); offset != std::string::npos) {

@@ -42,6 +42,19 @@ class ProxyTest : public ShardTest {
     start_migration(slot_index);
     world.run_for(500ms);
   }
+  // The proxy hears nothing from its seeds, and so learns of no migration.
+  void hold_seed_links(const Machine* excluded = nullptr) {
+    for (const Machine* machine : {&primary, &replica, &other_replica}) {
+      if (machine != excluded) {
+        proxy.hold_link(*machine);
+      }
+    }
+  }
+  void transfer_leadership(Machine& successor) {
+    ASSERT_EQ(cluster.connect_to(successor).run_command({"CLUSTER", "FAILOVER"}), "OK");
+    world.run_for(500ms);
+    ASSERT_EQ(Cluster::find_primary(shard), &successor);
+  }
 
   ProxyMachine proxy;
   BlockingClient application = proxy.connect();

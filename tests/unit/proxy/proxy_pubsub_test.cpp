@@ -23,6 +23,7 @@ TEST_F(ProxyPubSubTest, CountsItsOwnSubscribersAndRestrictsTheirCommands) {
   RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE news");
   EXPECT_EQ(application.run_command({"PUBLISH", "news", "a"}), "1");
   EXPECT_EQ(application.run_command({"PUBSUB", "NUMSUB", "news"}), "[news, 1]");
+  ASSERT_TRUE(world.run_until([&] { return subscriber.count_texts() == 1; }, 5ms));
   subscriber.send_request("GET a\r\nPING\r\nUNSUBSCRIBE\r\nGET a");
   EXPECT_THAT(subscriber.take_texts(1s),
               ElementsAre("[message, news, a]", StartsWith("-ERR Can't execute 'get'"), "[pong, ]",

@@ -85,5 +85,16 @@ TEST_F(ProxyReplicaReadTest, PrefersTheMemberInItsOwnZone) {
   }
 }
 
+TEST_F(ProxyReplicaReadTest, ReadsItsOwnWriteAfterAMigrationHasJoinedTwoSlots) {
+  ASSERT_EQ(application.run_command({"GET", key}), "0");
+  network.isolate_machine(reader);
+  hold_seed_links(&reader);
+  start_migration(1);
+  ASSERT_TRUE(world.run_until([&] { return cluster.find_owner(Slot{1}) == &foreign_primary; }, 1s));
+  world.run_for(20ms);
+  ASSERT_EQ(application.run_command({"MSET", foreign_key, "paid", key, "sold"}), "OK");
+  EXPECT_EQ(application.run_command({"GET", key}), "sold");
+}
+
 }  // namespace
 }  // namespace slotkv::simulation

@@ -227,5 +227,23 @@ TEST_F(ProxyRoutingTest, RequestThatWaitsAtTheNodeDelaysNoOtherClient) {
   EXPECT_EQ(application.receive_text(), "2");
 }
 
+TEST_F(ProxyRoutingTest, ShardWithoutAQuorumDelaysOnlyTheFirstRequest) {
+  replica.kill_process();
+  other_replica.kill_process();
+  world.run_for(3s);
+  ASSERT_THAT(application.run_command({"GET", key}), StartsWith("-CLUSTERDOWN"));
+  const Duration start_time = world.get_elapsed();
+  for (int index = 0; index < 30; ++index) {
+    application.send_command({index % 2 == 0 ? "GET" : "INCR", key});
+  }
+  for (int index = 0; index < 30; ++index) {
+    ASSERT_THAT(application.receive_text(), StartsWith("-CLUSTERDOWN"));
+  }
+  EXPECT_LT(world.get_elapsed() - start_time, 50ms);
+  replica.start_process();
+  world.run_for(3s);
+  EXPECT_EQ(application.run_command({"INCR", key}), "1");
+}
+
 }  // namespace
 }  // namespace slotkv::simulation

@@ -111,5 +111,72 @@ TEST_F(ProxyTransactionTest, ScriptWithUndeclaredKeysFollowsThem) {
   EXPECT_EQ(application.run_command({"EVAL", "return {err='MOVED 1 a:1'}", "0"}), "-MOVED 1 a:1");
 }
 
+TEST_F(ProxyTransactionTest, WatchOutlastsCommandsThatCoverTheCluster) {
+  for (const Command& command : std::vector<Command>{{"DBSIZE"},
+                                                     {"KEYS", "*"},
+                                                     {"SCAN", "0"},
+                                                     {"RANDOMKEY"},
+                                                     {"WAIT", "1", "0"},
+                                                     {"FLUSHALL"}}) {
+    ASSERT_EQ(application.run_command({"WATCH", key}), "OK");
+    application.run_command(command);
+    ASSERT_EQ(other_application.run_command({"SET", key, "1"}), "OK");
+    EXPECT_EQ(application.run_transaction({{"INCR", key}}), "nil") << command[0];
+
+    ASSERT_EQ(application.run_command({"WATCH", key}), "OK");
+    application.run_command(command);
+    EXPECT_EQ(application.run_transaction({{"INCR", key}}),
+              command[0] == "FLUSHALL" ? "nil" : "[2]");
+  }
+}
+
+TEST_F(ProxyTransactionTest, RefusedWatchAffectsNoLaterTransaction) {
+  ASSERT_THAT(application.run_command({"WATCH", key, foreign_key}), StartsWith("-CROSSSLOT"));
+  EXPECT_EQ(application.run_transaction({{"INCR", foreign_key}}), "[1]");
+
+  for (const Command& command : std::vector<Command>{{"WATCH", key, foreign_key},
+                                                     {"MULTI"},
+                                                     {"INCR", foreign_key},
+                                                     {"EXEC"},
+                                                     {"WATCH", key, foreign_key},
+                                                     {"WATCH", foreign_key}}) {
+    application.send_command(command);
+  }
+  for (const char* expected : {"-CROSSSLOT", "OK", "QUEUED", "[2]", "-CROSSSLOT", "OK"}) {
+    EXPECT_THAT(application.receive_text(), StartsWith(expected));
+  }
+  ASSERT_EQ(other_application.run_command({"INCR", foreign_key}), "3");
+  EXPECT_EQ(application.run_transaction({{"INCR", foreign_key}}), "nil");
+}
+
+TEST_F(ProxyTransactionTest, PipelinedEvalshaRunsInOrderAfterTheNodeHasLostTheScript) {
+  const std::string digest =
+      application.run_command({"SCRIPT", "LOAD", "return redis.call('INCR', KEYS[1])"});
+  const Command increment = {"EVALSHA", digest, "1", key};
+  ASSERT_EQ(application.run_command(increment), "1");
+  ASSERT_EQ(client.run_command({"SCRIPT", "FLUSH"}), "OK");
+  for (const Command& command : {increment, Command{"INCR", key},
+                                 Command{"EVALSHA", std::string(40, '0'), "1", key}, increment}) {
+    application.send_command(command);
+  }
+  for (const char* expected : {"2", "3", "-NOSCRIPT", "4"}) {
+    EXPECT_THAT(application.receive_text(), StartsWith(expected));
+  }
+  ASSERT_EQ(client.run_command({"SCRIPT", "FLUSH"}), "OK");
+  EXPECT_EQ(application.run_transaction({{"INCR", key}, increment}), "[5, 6]");
+  ASSERT_EQ(client.run_command({"SCRIPT", "FLUSH"}), "OK");
+  ASSERT_EQ(application.run_command({"WATCH", key}), "OK");
+  EXPECT_EQ(application.run_transaction({increment}), "[7]");
+}
+
+TEST_F(ProxyTransactionTest, ScriptExistsOnlyIfTheProxyCanLoadItOnEveryNode) {
+  const Command load = {"SCRIPT", "LOAD", "return 1"};
+  const std::string digest = client.run_command(load);
+  ASSERT_EQ(cluster.connect_to(foreign_primary).run_command(load), digest);
+  EXPECT_EQ(application.run_command({"SCRIPT", "EXISTS", digest}), "[0]");
+  ASSERT_EQ(application.run_command(load), digest);
+  EXPECT_EQ(application.run_command({"SCRIPT", "EXISTS", "0", digest}), "[0, 1]");
+}
+
 }  // namespace
 }  // namespace slotkv::simulation

@@ -1,0 +1,101 @@
+// The order of one client's requests. See journal/proxy-order.md.
+
+#include <algorithm>
+
+#include "proxy/request_pipeline.h"
+
+namespace slotkv {
+namespace {
+
+using State = PendingRequest::State;
+
+// Whether a client can tell if `later` runs before `request`. A message must follow the earlier
+// writes and messages, but need not precede a later write.
+bool must_precede(const RequestRoute& request, const RequestRoute& later) {
+  return request.reads_keys ? later.reads_keys || later.may_write
+                            : request.may_write && later.may_write && !later.reads_keys;
+}
+
+}  // namespace
+
+// The invariant. It depends on where requests have run, and not on where the map expected them.
+const PendingRequest* RequestPipeline::find_overtaking_request(const PendingRequest& request,
+                                                               const ShardLinks& shard) {
+  if (request.capture != nullptr) {  // The requests of one round have no order.
+    return nullptr;
+  }
+  // A script can reach a slot that a later request has used on that slot's former owner.
+  const bool may_reach_gained_slot =
+      request.route.has_script && shard.gain_version > request.first_map_version;
+  if (get_state(shard).last_sent_number <= request.number && request.stream_number == 0 &&
+      !may_reach_gained_slot) [[likely]] {
+    return nullptr;
+  }
+  const auto is_owned = [&](Slot slot) { return proxy_.routes.find_owner(slot) == &shard; };
+  for (const PendingRequest* later = request.next.get(); later != nullptr;
+       later = later->next.get()) {
+    if (later->shard != nullptr && must_precede(request.route, later->route) &&
+        (later->shard == &shard || later->stream_number == request.stream_number ||
+         (may_reach_gained_slot && later->route.has_slot_that(is_owned)))) {
+      return later;
+    }
+  }
+  return nullptr;
+}
+
+void RequestPipeline::clear_reservations() {
+  ++reservation_number_;
+  reservation_map_version_ = proxy_.routes.get_version();
+  write_shard_ = nullptr;
+  has_writes_on_several_shards_ = false;
+}
+
+void RequestPipeline::reserve_shards(const PendingRequest& request) {
+  if (request.state == State::kAnswered) {
+    return;
+  }
+  const auto reserve_shard = [&](const ShardLinks* shard) {
+    if (shard != nullptr && shard != request.shard) [[unlikely]] {
+      get_state(*shard).reservation_number = reservation_number_;
+    }
+  };
+  request.route.visit_slots([&](Slot slot) {
+    reserve_shard(proxy_.routes.find_owner(slot));
+    reserve_shard(proxy_.routes.find_next_owner(slot));
+  });
+  if (request.route.may_write) {
+    has_writes_on_several_shards_ |=
+        request.shard == nullptr || (write_shard_ != nullptr && write_shard_ != request.shard);
+    write_shard_ = request.shard;
+  }
+}
+
+bool RequestPipeline::is_reserved(const ShardLinks& shard) {
+  return get_state(shard).reservation_number == reservation_number_;
+}
+
+// A node orders a message behind the earlier writes of its stream.
+bool RequestPipeline::may_message_overtake_write(const ShardLinks& shard) const {
+  return has_writes_on_several_shards_ || (write_shard_ != nullptr && write_shard_ != &shard);
+}
+
+bool RequestPipeline::has_exclusive_conflict(const PendingRequest& request) const {
+  if (!request.is_exclusive) [[likely]] {
+    return exclusive_request_ != nullptr;
+  }
+  const PendingRequest* first_unanswered = first_request_.get();
+  while (first_unanswered->state == State::kAnswered) {
+    first_unanswered = first_unanswered->next.get();
+  }
+  return first_unanswered != &request;
+}
+
+// A WATCH that is unanswered elsewhere can still end up on `shard`, unannounced.
+bool RequestPipeline::may_overtake_watch(const PendingRequest& request,
+                                         const ShardLinks& shard) const {
+  const ShardStream* stream = unanswered_watch_ != nullptr ? unanswered_watch_->stream : nullptr;
+  return stream != nullptr && &stream->shard != &shard &&
+         unanswered_watch_->number < request.number;
+}
+
+}  // namespace slotkv

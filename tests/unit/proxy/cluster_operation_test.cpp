@@ -1,0 +1,92 @@
+#include "unit/proxy/proxy_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+using ProxyOperationTest = ProxyTest;
+
+TEST_F(ProxyOperationTest, PartialFlushAnswersUnknown) {
+  ASSERT_EQ(application.run_command({"SET", foreign_key, "1"}), "OK");
+  for (Machine* machine : shard.machines) {
+    machine->kill_process();
+  }
+  world.run_for(10ms);
+  EXPECT_THAT(application.run_command({"FLUSHALL", "NOW"}), StartsWith("-ERR syntax"));
+  EXPECT_THAT(application.run_command({"FLUSHALL"}), StartsWith("-UNKNOWN"));
+  EXPECT_EQ(application.run_command({"GET", foreign_key}), "nil");
+}
+
+TEST_F(ProxyOperationTest, FlushEmptiesEachSlotOnceWhileOneMoves) {
+  ASSERT_EQ(application.run_command({"MSET", key, "old", other_key, "old"}), "OK");
+  ASSERT_EQ(application.run_command({"SET", foreign_key, "old"}), "OK");
+  hold_seed_links();
+  application.send_command({"FLUSHALL"});
+  world.run_for(20ms);
+  ASSERT_EQ(other_application.run_command({"SET", foreign_key, "new", "NX"}), "OK");
+  migrate_slot(1);
+  proxy.release_links();
+  EXPECT_EQ(application.receive_text(), "OK");
+  EXPECT_EQ(application.run_command({"KEYS", "*"}), "[" + foreign_key + "]");
+}
+
+TEST_F(ProxyOperationTest, RandomKeyFindsTheKeyOfASlotThatMovesBetweenTwoReplies) {
+  ASSERT_EQ(application.run_command({"SET", key, "1"}), "OK");
+  hold_seed_links();
+  application.send_command({"RANDOMKEY"});
+  migrate_slot(1);
+  proxy.release_links();
+  EXPECT_EQ(application.receive_text(), key);
+}
+
+TEST_F(ProxyOperationTest, RandomKeySamplesNoArbitraryShard) {
+  EXPECT_THAT(application.run_transaction({{"RANDOMKEY"}}), StartsWith("-CROSSSLOT"));
+  EXPECT_THAT(application.run_command({"EVAL", "return redis.call('RANDOMKEY')", "0"}),
+              StartsWith("-CROSSSLOT"));
+  EXPECT_EQ(application.run_transaction({{"INCR", key}, {"RANDOMKEY"}}), "[1, " + key + "]");
+}
+
+TEST_F(ProxyOperationTest, OnlyItsOwnerCountsASlot) {
+  ASSERT_EQ(application.run_command({"SET", key, "1"}), "OK");
+  const Command count_keys = {"CLUSTER", "COUNTKEYSINSLOT", "1"};
+  EXPECT_THAT(application.run_transaction({{"GET", foreign_key}, count_keys}),
+              StartsWith("-CROSSSLOT"));
+  EXPECT_EQ(application.run_transaction({count_keys}), "[1]");
+  hold_seed_links();
+  application.send_command(count_keys);
+  application.send_command({"CLUSTER", "GETKEYSINSLOT", "1", "10"});
+  migrate_slot(1);
+  proxy.release_links();
+  EXPECT_EQ(application.receive_text(), "1");
+  EXPECT_EQ(application.receive_text(), "[" + key + "]");
+}
+
+TEST_F(ProxyOperationTest, ScanReplacesAnIsolatedSourceOfTheMap) {
+  ProxyMachine sweeper_proxy(cluster, {.seeds = {replica.get_address().get_client_endpoint()}});
+  BlockingClient sweeper = sweeper_proxy.connect();
+  const std::string first_key = make_key(0);
+  ASSERT_EQ(sweeper.run_command({"SET", first_key, "1"}), "OK");
+  network.isolate_machine(replica);
+  sweeper_proxy.hold_link(primary);
+  sweeper_proxy.hold_link(other_replica);
+  migrate_slot(0);
+  sweeper_proxy.reset_link(primary);
+  EXPECT_THAT(sweeper.run_command({"SCAN", "0"}), HasSubstr(first_key));
+}
+
+TEST_F(ProxyOperationTest, WaitCountsTheReplicasOfAWrittenSlotsNewOwner) {
+  ASSERT_EQ(application.run_command({"SET", key, "1"}), "OK");
+  cluster.get_shards()[1].machines[1]->kill_process();
+  migrate_slot(1);
+  EXPECT_EQ(application.run_command({"WAIT", "2", "100"}), "1");
+}
+
+TEST_F(ProxyOperationTest, WaitContinuesOnTheNextPrimary) {
+  ASSERT_EQ(application.run_command({"SET", key, "1"}), "OK");
+  application.send_command({"WAIT", "3", "300"});
+  world.run_for(10ms);
+  transfer_leadership(replica);
+  EXPECT_EQ(application.receive_text(), "2");
+}
+
+}  // namespace
+}  // namespace slotkv::simulation

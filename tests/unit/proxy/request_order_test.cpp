@@ -1,0 +1,113 @@
+#include "unit/proxy/proxy_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+using ProxyOrderTest = ProxyTest;
+
+TEST_F(ProxyOrderTest, WriteOfAnAbandonedLinkDoesNotFollowALaterOne) {
+  proxy.hold_link(primary);
+  application.send_command({"SET", key, "held"});
+  world.run_for(5s);
+  ASSERT_THAT(application.receive_text(), StartsWith("-UNKNOWN"));
+  ASSERT_EQ(application.run_command({"SET", key, "sold"}), "OK");
+  proxy.release_links();
+  EXPECT_EQ(application.run_command({"GET", key}), "sold");
+}
+
+TEST_F(ProxyOrderTest, AbandonedWriteDoesNotRunInALaterTerm) {
+  proxy.hold_link(primary);
+  application.send_command({"SET", key, "held"});
+  world.run_for(5ms);
+  transfer_leadership(replica);
+  ASSERT_THAT(application.receive_text(), StartsWith("-UNKNOWN"));
+  ASSERT_EQ(application.run_command({"SET", key, "sold"}), "OK");
+  transfer_leadership(primary);
+  proxy.release_links();
+  EXPECT_EQ(application.run_command({"GET", key}), "sold");
+}
+
+TEST_F(ProxyOrderTest, WriteIsRefusedIfItsSlotHasLeftAndReturned) {
+  proxy.hold_link(primary);
+  application.send_command({"INCR", key});
+  migrate_slot(1);
+  migrate_slot(1);
+  proxy.kill_process();
+  proxy.release_links();
+  EXPECT_EQ(client.run_command({"GET", key}), "nil");
+}
+
+TEST_F(ProxyOrderTest, ReadAfterAnUnknownWriteGoesToThePrimaryOnce) {
+  application.run_command({"READONLY"});
+  primary.pause_process(10ms);
+  application.send_command({"SET", key, "held"});
+  world.run_for(5ms);
+  proxy.reset_link(primary);
+  ASSERT_THAT(application.receive_text(), StartsWith("-UNKNOWN"));
+  const std::string value = application.run_command({"GET", key});
+  world.run_for(200ms);
+  EXPECT_EQ(application.run_command({"GET", key}), value);
+  EXPECT_EQ(count_calls(primary, "get"), 1);
+}
+
+TEST_F(ProxyOrderTest, RequestIsNotRetriedWhereALaterOneHasRun) {
+  hold_seed_links();
+  application.send_command(
+      {"EVAL", "return redis.call('SET', ARGV[1], 'held')", "1", key, foreign_key});
+  application.send_command({"SET", foreign_key, "sold"});
+  migrate_slot(1);
+  proxy.release_links();
+  EXPECT_THAT(application.receive_text(), StartsWith("-TRYAGAIN"));
+  EXPECT_EQ(application.receive_text(), "OK");
+  EXPECT_EQ(application.run_command({"GET", foreign_key}), "sold");
+}
+
+TEST_F(ProxyOrderTest, AnnouncedMigrationFailsNoRequestAndKeepsTheOrder) {
+  constexpr int kPairCount = 1000;
+  // On the target, DBSIZE counts the keys of both slots.
+  const std::string source = "redis.call('SET', KEYS[1], 1) return redis.call('DBSIZE')";
+  start_migration(1);
+  for (int index = 0; index < kPairCount; ++index) {
+    application.send_command({"EVAL", source, "1", key + std::to_string(index)});
+    application.send_command({"SET", foreign_key + std::to_string(index), "1"});
+    world.run_for(200us);
+  }
+  ASSERT_EQ(cluster.find_owner(Slot{1}), &foreign_primary);
+  for (int index = 0; index < kPairCount; ++index) {
+    ASSERT_THAT(application.receive_text(),
+                testing::AnyOf(std::to_string(index + 1), std::to_string(2 * index + 1)));
+    ASSERT_EQ(application.receive_text(), "OK");
+  }
+}
+
+TEST_F(ProxyOrderTest, MessageWaitsForARedirectedWrite) {
+  hold_seed_links();
+  application.send_command({"SET", other_key, "1"});
+  application.send_command({"SET", key, "1"});
+  application.send_command({"PUBLISH", "orders", key});
+  migrate_slot(1);
+  proxy.hold_link(foreign_primary);
+  ASSERT_EQ(count_calls(primary, "publish"), 0);
+  proxy.release_links(&foreign_primary);
+  world.run_for(100ms);
+  EXPECT_EQ(count_calls(primary, "publish"), 0);
+  proxy.release_links();
+  for (const char* expected : {"OK", "OK", "0"}) {
+    EXPECT_EQ(application.receive_text(), expected);
+  }
+}
+
+TEST_F(ProxyOrderTest, ReceivedRequestsRunAfterTheClientHasClosed) {
+  primary.pause_process(10ms);
+  application.send_command({"INCR", key});
+  application.send_command({"CLIENT", "SETNAME", "job"});
+  application.send_command({"INCR", key});
+  world.run_for(5ms);
+  application.get_socket().close_socket();
+  world.run_for(100ms);
+  EXPECT_EQ(other_application.run_command({"GET", key}), "2");
+  EXPECT_EQ(proxy.get_services().clients.get_totals().client_count, 1);
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
