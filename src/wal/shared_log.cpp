@@ -68,7 +68,8 @@ bool replay_file(std::string_view file, SharedLogContents& contents) {
 }
 
 // A batch is written only after its predecessor was synced. So one that follows the first invalid
-// batch shows corruption instead of a torn write.
+// batch shows corruption instead of a torn write. A header that is torn within its sequence has old
+// data in place of its sizes.
 bool has_unreachable_batch(std::string_view file, const SharedLogContents& contents) {
   constexpr size_t kLogIdOffset = 8;
   for (size_t offset = 0; offset + kBatchHeaderBytes <= file.size();
@@ -76,7 +77,11 @@ bool has_unreachable_batch(std::string_view file, const SharedLogContents& conte
     ByteReader reader(file.substr(offset + kLogIdOffset));
     if (reader.read_fixed<uint64_t>() == contents.log_id &&
         reader.read_fixed<uint64_t>() > contents.sequence + 1) {
-      return true;
+      const auto record_bytes = reader.read_fixed<uint32_t>();
+      const auto padded_bytes = reader.read_fixed<uint32_t>();
+      if (padded_bytes > record_bytes && padded_bytes % kMinSharedBlockBytes == 0) {
+        return true;
+      }
     }
   }
   return false;
