@@ -266,8 +266,8 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
 
   const bool is_replica = state.role == ServingRole::kReplica;
   if (is_replica &&
-      (requirements.is_write || (!requirements.keys.empty() &&
-                                 (!requirements.allows_replica_reads || state.is_withdrawn)))) {
+      (requirements.is_write ||
+       (!requirements.keys.empty() && (!requirements.allows_replica_reads || state.is_drained)))) {
     return defer_to_primary(state, requirements, progress);
   }
   if (requirements.writes_all_slots && !migrating_slot) [[unlikely]] {
@@ -278,6 +278,9 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
   }
   if (is_replica && requirements.is_keyspace_wide) {
     return admit_replica_listing(state, requirements, progress);
+  }
+  if (is_replica && state.is_lag_unproven) [[unlikely]] {
+    return admit_after_barrier(BarrierKind::kReadIndex, state, requirements, progress);
   }
   return requirements.is_write ? admit_write(state, requirements) : Admission{};
 }

@@ -66,7 +66,8 @@ struct AdmissionState {
   bool is_membership_check_pending = false;     // `is_removed` may be out of date after a restart.
   const SlotSet* disputed_slots = nullptr;      // See HandoffVerifier.
   const NodeAddress* remote_primary = nullptr;  // Null if it is unknown or is this node.
-  bool is_withdrawn = false;                    // See NodeRecord::is_withdrawn.
+  bool is_drained = false;                      // See ClusterMap::is_member_drained.
+  bool is_lag_unproven = false;                 // See ReplicatedLog::is_lag_proven.
   Duration primary_silence = Duration::max();   // See ReplicatedLog::get_primary_silence.
   bool has_proposal_capacity = false;
   bool has_single_voter = false;

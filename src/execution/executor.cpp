@@ -90,8 +90,9 @@ void Executor::begin_batch() {
   admission_state_.is_membership_check_pending = node_.is_membership_check_pending;
   admission_state_.disputed_slots = &node_.disputed_slots;
   admission_state_.remote_primary = is_remote ? &primary->address : nullptr;
-  admission_state_.is_withdrawn =
-      is_remote && node_.cluster_map.is_member_withdrawn(log.get_shard_id(), log.get_node_id());
+  admission_state_.is_drained =
+      is_remote && node_.cluster_map.is_member_drained(log.get_shard_id(), log.get_node_id());
+  admission_state_.is_lag_unproven = !log.is_lag_proven();
   admission_state_.primary_silence = log.get_primary_silence();
 
   format_version_ = log.get_format_version();

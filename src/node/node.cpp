@@ -398,9 +398,6 @@ void Node::begin_batch() {
   const ReplicatedLog& log = components.log;
   const bool is_primary = components.is_confirmed_primary();
   components.advance_backup();
-  if (is_primary) {
-    components.log.advance_shard_time(components.transfers.get_required_shard_time());
-  }
   if (is_primary && std::exchange(last_primary_term_, log.get_term()) != log.get_term()) {
     ++components.statistics.won_election_count;
   }

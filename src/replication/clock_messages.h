@@ -11,7 +11,7 @@ namespace slotkv {
 // A follower's clocks, besides its wall clock.
 struct ClockReport {
   MonotonicTime monotonic_time;
-  // The shard time by that monotonic clock. Absent if the process has never known the time.
+  // Its count (shard_clock.h). If it is absent, the wall clock stands in.
   std::optional<UnixTime> estimate;
   UnixTime confirmed_time;  // The latest time that it knows a leader to have reached.
   bool is_rate_faulty = false;

@@ -1,39 +1,63 @@
 #include "replication/clock_witnesses.h"
 
-#include <utility>
-
 namespace slotkv {
 namespace {
 
 NodeId get_member_id(const ClockWitnesses::Member& member) { return member.sample.member_id; }
 
-// `clocks` starts with the local one.
-ClockEvidence compute_medians(const std::vector<TimeInterval>& clocks) {
-  ClockEvidence evidence{.remote_wall_clocks = {clocks.begin() + 1, clocks.end()}};
-  std::vector<Duration> lower_bounds;
-  std::vector<Duration> upper_bounds;
-  for (const TimeInterval& clock : clocks) {
-    lower_bounds.push_back(clock.earliest);
-    upper_bounds.push_back(clock.latest);
+TimeInterval compute_wall_median(const ClockEvidence& evidence) {
+  std::vector lower_bounds{evidence.local.wall.earliest};
+  std::vector upper_bounds{evidence.local.wall.latest};
+  for (const WitnessClocks& remote : evidence.remotes) {
+    lower_bounds.push_back(remote.wall.earliest);
+    upper_bounds.push_back(remote.wall.latest);
   }
   std::ranges::sort(lower_bounds);
   std::ranges::sort(upper_bounds);
-  const size_t middle = (clocks.size() - 1) / 2;
-  evidence.earlier_middle_clock = {lower_bounds[middle], upper_bounds[middle]};
-  evidence.wall_median = {lower_bounds[middle], upper_bounds[clocks.size() / 2]};
-  return evidence;
+  return {lower_bounds[(lower_bounds.size() - 1) / 2], upper_bounds[upper_bounds.size() / 2]};
 }
 
-auto rank_witness(const ClockEvidence::Witness& witness) {
-  return std::pair(!witness.is_rate_faulty, witness.time.latest);
+// Of two wall clocks that are over kMaxWallDisagreement apart, returns the correct one, or null if
+// either could be. A clock is refuted if it is before `min_time`, or if its own node's count lies
+// 75% of the way to the other clock. That is over kOrdinarySkew, so its node is faulty.
+const WitnessClocks* find_correct_clock(const WitnessClocks& earlier, const WitnessClocks& later,
+                                        Duration min_time) {
+  const Duration min_error = earlier.wall.compute_distance(later.wall) * 3 / 4;
+  const bool is_earlier_refuted = earlier.wall.latest < min_time || -earlier.wall_error > min_error;
+  const bool is_later_refuted = later.wall.latest < min_time || later.wall_error > min_error;
+  if (is_earlier_refuted == is_later_refuted) {
+    return nullptr;
+  }
+  return is_earlier_refuted ? &later : &earlier;
 }
 
 }  // namespace
 
 bool ClockEvidence::matches_remote_wall(Duration time, Duration tolerance) const {
-  return std::ranges::any_of(remote_wall_clocks, [&](const TimeInterval& clock) {
-    return std::chrono::abs(clock.clamp(time) - time) <= tolerance;
+  return std::ranges::any_of(remotes, [&](const WitnessClocks& remote) {
+    return remote.wall.compute_distance({time, time}) <= tolerance;
   });
+}
+
+std::optional<TimeBounds> ClockEvidence::bound_time(Duration min_time) const {
+  const WitnessClocks& remote = remotes.front();
+  const Duration distance = local.wall.compute_distance(remote.wall);
+  if (remotes.size() > 1 || distance == Duration{}) {
+    return TimeBounds{wall_median, wall_median.latest, /*has_majority=*/true};
+  }
+  if (distance <= kMaxWallDisagreement) {
+    // One of the two counts is correct, so the earlier one expires no key early.
+    const Duration earlier_count =
+        std::min(local.wall.latest - local.wall_error, remote.wall.latest - remote.wall_error);
+    return TimeBounds{wall_median, wall_median.clamp(earlier_count), distance <= kOrdinarySkew};
+  }
+  const WitnessClocks* correct = local.wall.earliest < remote.wall.earliest
+                                     ? find_correct_clock(local, remote, min_time)
+                                     : find_correct_clock(remote, local, min_time);
+  if (correct == nullptr) {
+    return std::nullopt;
+  }
+  return TimeBounds{correct->wall, correct->wall.latest, /*has_majority=*/true};
 }
 
 const ClockWitnesses::Member* ClockWitnesses::find_member(NodeId id) const {
@@ -41,69 +65,35 @@ const ClockWitnesses::Member* ClockWitnesses::find_member(NodeId id) const {
   return member == members_.end() ? nullptr : &*member;
 }
 
-ClockWitnesses::Member& ClockWitnesses::record_sample(const ClockSample& sample,
-                                                      std::optional<Duration> known_time) {
+ClockWitnesses::Member& ClockWitnesses::record_sample(const ClockSample& sample) {
   const auto position = std::ranges::find(members_, sample.member_id, get_member_id);
-  Member& member = position == members_.end() ? members_.emplace_back() : *position;
-  std::optional<TimeInterval> counted_time;
-  if (member.sample_time && sample.origin_id && member.sample.origin_id == sample.origin_id) {
-    Duration elapsed = sample.report.monotonic_time - member.sample.report.monotonic_time;
-    if (!sample.is_synchronized && known_time) {
-      // Only its wall clock counts a suspension.
-      elapsed = std::max<Duration>(elapsed, sample.wall_time - member.sample.wall_time);
-    }
-    counted_time = *member.sample_time + TimeInterval{elapsed, elapsed};
-  }
-  // After a gap its clocks may have jumped ahead, but they still witness against a fast leader.
-  if (counted_time &&
-      (sample.is_synchronized || !known_time || counted_time->latest <= *known_time)) {
-    member.sample_time = counted_time;
-  } else if (known_time) {
-    member.sample_time =
-        TimeInterval{*known_time, *known_time} - sample.get_age(sample.receive_time);
-  } else if (sample.report.estimate) {
-    member.sample_time = TimeInterval::from_reading(*sample.report.estimate);
-  } else {
-    member.sample_time.reset();
-  }
-  member.sample = sample;
-  member.receive_shard_time.reset();
-  return member;
+  return (position == members_.end() ? members_.emplace_back() : *position) = {sample};
 }
 
-ClockEvidence ClockWitnesses::compare_wall_clocks(ClockReading now,
-                                                  MonotonicTime min_request_time) const {
-  std::vector wall_clocks{TimeInterval::from_reading(now.wall)};
+void ClockWitnesses::overrule_samples(MonotonicTime now, UnixTime time) {
+  for (Member& member : members_) {
+    if (member.sample.receive_time == now) {
+      member.receive_shard_time = time;
+      member.has_majority = true;
+    }
+  }
+}
+
+ClockEvidence ClockWitnesses::collect_evidence(ClockReading now, Duration count,
+                                               MonotonicTime min_request_time) const {
+  ClockEvidence evidence{
+      .local = {TimeInterval::from_reading(now.wall),
+                now.wall.time_since_epoch() - std::chrono::floor<Milliseconds>(count)}};
   for (const Member& member : members_) {
     const ClockSample& sample = member.sample;
     if (is_recent(sample, now, min_request_time)) {
-      wall_clocks.push_back(TimeInterval::from_reading(sample.wall_time) +
-                            sample.get_age(now.monotonic));
+      evidence.remotes.push_back(
+          {TimeInterval::from_reading(sample.wall_time) + sample.get_age(now.monotonic),
+           sample.wall_time - sample.report.estimate.value_or(sample.wall_time)});
     }
   }
-  return compute_medians(wall_clocks);
-}
-
-std::optional<ClockEvidence::Witness> ClockWitnesses::select_witness(ClockReading now,
-                                                                     MonotonicTime min_request_time,
-                                                                     TimeInterval wall_median) {
-  std::optional<ClockEvidence::Witness> best_witness;
-  for (Member& member : members_) {
-    const ClockSample& sample = member.sample;
-    std::optional<TimeInterval>& sample_time = member.sample_time;
-    if (!sample_time || !is_recent(sample, now, min_request_time)) {
-      continue;
-    }
-    const TimeInterval age = sample.get_age(now.monotonic);
-    sample_time = (wall_median - age).clamp(*sample_time);
-    const ClockEvidence::Witness witness{wall_median.clamp(*sample_time + age),
-                                         sample.report.confirmed_time, sample.is_synchronized,
-                                         sample.report.is_rate_faulty, sample.report.estimate};
-    if (!best_witness || rank_witness(witness) > rank_witness(*best_witness)) {
-      best_witness = witness;
-    }
-  }
-  return best_witness;
+  evidence.wall_median = compute_wall_median(evidence);
+  return evidence;
 }
 
 }  // namespace slotkv

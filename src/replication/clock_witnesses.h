@@ -20,26 +20,23 @@ struct TimeInterval {
   }
 
   Duration get_width() const { return latest - earliest; }
-  Duration clamp(Duration time) const { return std::clamp(time, earliest, latest); }
-  TimeInterval clamp(TimeInterval other) const {
-    return {clamp(other.earliest), clamp(other.latest)};
+  // Zero if the two overlap.
+  Duration compute_distance(TimeInterval other) const {
+    return std::max({Duration{}, other.earliest - latest, earliest - other.latest});
   }
+  Duration clamp(Duration time) const { return std::clamp(time, earliest, latest); }
   TimeInterval operator+(TimeInterval other) const {
     return {earliest + other.earliest, latest + other.latest};
-  }
-  TimeInterval operator-(TimeInterval other) const {
-    return {earliest - other.latest, latest - other.earliest};
   }
 };
 
 // A member's clocks, read between `request_time` and `receive_time` of the local monotonic clock.
 struct ClockSample {
   NodeId member_id;
-  // Monotonic times are comparable only while this is present and stays the same.
+  // Identifies the member's process. Absent if its monotonic times are not comparable.
   std::optional<uint64_t> origin_id = 0;
   UnixTime wall_time;
   ClockReport report;
-  bool is_synchronized = false;  // See ShardClock::is_synchronized.
   MonotonicTime request_time;
   MonotonicTime receive_time;
 
@@ -47,23 +44,36 @@ struct ClockSample {
   TimeInterval get_age(MonotonicTime now) const { return {now - receive_time, now - request_time}; }
 };
 
+// Synchronized wall clocks differ by less than this.
+inline constexpr Duration kOrdinarySkew = 50ms;
+// Two wall clocks that are further apart confirm no time, unless one of them is refuted.
+inline constexpr Duration kMaxWallDisagreement = 80ms;
+
+// One node's clocks at the present time.
+struct WitnessClocks {
+  TimeInterval wall;
+  // The wall clock minus the node's count. At most kOrdinarySkew on a node with correct clocks.
+  Duration wall_error{};
+};
+
+struct TimeBounds {
+  TimeInterval wall;  // Includes a correct wall clock, or lies between two.
+  Duration latest{};  // Of the shard time. Within `wall`.
+  // Whether `wall` is within kOrdinarySkew and the round trip of every correct wall clock.
+  bool has_majority = false;
+};
+
 // What the members' clocks show about the present time.
 struct ClockEvidence {
-  struct Witness {
-    TimeInterval time;  // By its monotonic clock, within `wall_median`.
-    UnixTime confirmed_time;
-    bool is_synchronized = false;
-    bool is_rate_faulty = false;
-    std::optional<UnixTime> estimate;  // The member's own, which its last echo has corrected.
-  };
-
+  WitnessClocks local;
+  std::vector<WitnessClocks> remotes;  // At least one.
   // Of an even number of clocks, every time between the two middle ones is a median.
   TimeInterval wall_median;
-  TimeInterval earlier_middle_clock;
-  std::vector<TimeInterval> remote_wall_clocks;
-  std::optional<Witness> witness;  // The latest, and if possible one without a faulty rate.
 
   bool matches_remote_wall(Duration time, Duration tolerance) const;
+  // Returns nullopt if the evidence fits two true times that are over kMaxWallDisagreement apart.
+  // No correct wall clock is before `min_time`.
+  std::optional<TimeBounds> bound_time(Duration min_time) const;
 };
 
 // A leader's latest sample of each member's clocks.
@@ -71,24 +81,21 @@ class ClockWitnesses {
  public:
   struct Member {
     ClockSample sample;
-    // The time at which it took the sample, by its monotonic clock.
-    std::optional<TimeInterval> sample_time;
     std::optional<UnixTime> receive_shard_time;
-    Duration standstill{};  // How far that was ahead of the time that the sample confirmed.
+    Duration standstill{};      // How far that was ahead of the time that the sample confirmed.
+    bool has_majority = false;  // See ClockEcho.
   };
 
   // A sample counts for `sample_lifetime` after its receipt.
   explicit ClockWitnesses(Duration sample_lifetime) : sample_lifetime_(sample_lifetime) {}
 
   const Member* find_member(NodeId id) const;
-  // `known_time` is the present time, unless the leader is unsure of it.
-  Member& record_sample(const ClockSample& sample, std::optional<Duration> known_time);
-  // Uses the samples requested at `min_request_time` or later. The result has no witness yet.
-  ClockEvidence compare_wall_clocks(ClockReading now, MonotonicTime min_request_time) const;
-  // Also moves the times of those samples' monotonic clocks into `wall_median`.
-  std::optional<ClockEvidence::Witness> select_witness(ClockReading now,
-                                                       MonotonicTime min_request_time,
-                                                       TimeInterval wall_median);
+  Member& record_sample(const ClockSample& sample);
+  // Makes a sole voter's `time` the answer to the samples that were received at `now`.
+  void overrule_samples(MonotonicTime now, UnixTime time);
+  // Uses the samples requested at `min_request_time` or later. `count` is the local one.
+  ClockEvidence collect_evidence(ClockReading now, Duration count,
+                                 MonotonicTime min_request_time) const;
 
  private:
   bool is_recent(const ClockSample& sample, ClockReading now,

@@ -128,6 +128,11 @@ void RaftElection::handle_reply(NodeId sender_id, const VoteReply& reply) {
   if (campaign_) {
     log_.adopt_commit(reply.committed_membership_position);
   }
+  // A node that lacks a committed entry cannot win, and a removed one campaigns indefinitely.
+  if (campaign_ && reply.committed_membership_position > log_.get_last()) {
+    campaign_->request_backoff = {get_timeout(), get_timeout()};
+    campaign_->request_backoff.record_failure(clock_.get_time());
+  }
   if (campaign_ && campaign_->id == reply.campaign_id && reply.is_granted &&
       !has_granted(sender_id) && log_.find_member(sender_id) != nullptr) {
     campaign_->granted_ids.push_back(sender_id);

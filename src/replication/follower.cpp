@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/quorum.h"
 #include "util/log.h"
 
 namespace slotkv {
@@ -10,11 +11,18 @@ const ShardPeer* RaftFollower::find_leader() const {
   return session_.is_leader_alive && session_.term == log_.get_term() ? &session_.leader : nullptr;
 }
 
-bool RaftFollower::is_current() const { return clock_.get_reading().monotonic < current_until_; }
+bool RaftFollower::is_current() const {
+  return lag_.is_current(clock_.get_reading(), config_.replica_read_timeout);
+}
+
+bool RaftFollower::is_lag_proven() const {
+  return lag_.is_lag_proven(clock_.get_reading(), config_.replica_read_timeout);
+}
 
 BarrierId RaftFollower::request_barrier(BarrierKind kind) {
   (kind == BarrierKind::kReadIndex ? read_index_barriers_ : entry_barriers_)
       .request_barrier(++last_barrier_);
+  lag_.record_barrier_request(last_barrier_, clock_.get_reading());
   return last_barrier_;
 }
 
@@ -32,6 +40,7 @@ void RaftFollower::begin_session(const Endpoint& sender, const ReplicationHeader
   session_ = {.term = header.term, .leader = {header.sender_id, sender, header.sender_incarnation}};
   read_index_barriers_.discard_grants();
   entry_barriers_.discard_grants();
+  lag_.discard_targets();
 }
 
 void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& request,
@@ -61,7 +70,7 @@ void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& re
   if (request.is_established) {
     shard_clock_.follow_leader(
         request.shard_time, knows_incarnation ? find_clock_echo(request, message) : std::nullopt);
-    track_lag(request.commit_index);
+    track_lag(request, message.version, knows_incarnation);
   }
   shard_clock_.advance_to(log_.get_state_time());
   if (knows_incarnation) {
@@ -91,6 +100,7 @@ void RaftFollower::complete_barriers() {
   entry_barriers_.complete_through(log_.get_commit());
   read_index_barriers_.complete_barrier(entry_barriers_.get_completed());
   read_index_barriers_.complete_through(log_.get_commit());
+  lag_.record_completed_barrier(read_index_barriers_.get_completed());
 }
 
 // A request is never repeated. If it is lost, or the leader does not answer such requests, the
@@ -137,17 +147,19 @@ void RaftFollower::accept_entries(const AppendRequest& request, std::span<LogEnt
   }
 }
 
-// Under load the leader's commit index may always be ahead, so one target is kept until reached.
-void RaftFollower::track_lag(LogIndex leader_commit_index) {
-  const LogIndex applied_index = std::min(log_.get_commit().index, session_.match_index);
-  std::optional<CommitTarget>& target = session_.commit_target;
-  if (!target || applied_index >= leader_commit_index) {
-    target = CommitTarget{leader_commit_index, clock_.get_reading().monotonic};
+// The sender led after the echoed reading, and this node was then in its term. If the two are a
+// quorum, no later leader existed at that reading. A leader of version 1 sends no echo.
+void RaftFollower::track_lag(const AppendRequest& request, FormatVersion version,
+                             bool knows_incarnation) {
+  const Duration max_lag = config_.replica_read_timeout;
+  if (request.clock_echo && knows_incarnation) {
+    const bool is_quorum = has_quorum(
+        log_, [&](NodeId id) { return id == log_.get_node_id() || id == session_.leader.id; });
+    lag_.add_target({request.commit_index, request.clock_echo->reading, is_quorum}, max_lag);
+  } else if (version == kFormatVersion1) {
+    lag_.add_target({request.commit_index, clock_.get_reading()}, max_lag);
   }
-  if (applied_index >= target->index) {
-    current_until_ = target->receive_time + config_.replica_read_timeout;
-    target.reset();
-  }
+  lag_.record_applied_index(std::min(log_.get_commit().index, session_.match_index));
 }
 
 // The agent sends the acknowledgement of a shared write after its sync, which saves this node a

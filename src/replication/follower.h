@@ -5,6 +5,7 @@
 #include "health/disk_health_monitor.h"
 #include "health/observer_clock.h"
 #include "replication/barrier_tracker.h"
+#include "replication/lag_tracker.h"
 #include "replication/local_log.h"
 #include "replication/replication_config.h"
 #include "replication/shard_clock.h"
@@ -40,8 +41,10 @@ class RaftFollower {
   Duration get_leader_silence() const {
     return session_.activity_time ? clock_.get_time() - *session_.activity_time : Duration::max();
   }
-  // Whether the state includes all that a leader had committed replica_read_timeout ago.
+  // Whether the state includes all that its leader had committed replica_read_timeout ago.
   bool is_current() const;
+  // The same for every leader and by both local clocks. Otherwise a read needs a barrier.
+  bool is_lag_proven() const;
   // Entries from another node may have replaced those that matched the leader's.
   void reset_match() { session_.match_index = session_.reported_index = {}; }
 
@@ -61,11 +64,6 @@ class RaftFollower {
   void flush_output(bool is_serving);
 
  private:
-  // A commit index of the leader, and when it was received.
-  struct CommitTarget {
-    LogIndex index;
-    MonotonicTime receive_time;
-  };
   // What is valid for one term only.
   struct LeaderSession {
     Term term;
@@ -80,7 +78,6 @@ class RaftFollower {
     LogIndex reported_index;
     QuorumRound round;
     std::optional<MonotonicTime> send_time;
-    std::optional<CommitTarget> commit_target;
     bool is_rejected = false;
     bool needs_reply = false;
     bool is_link_shared = false;
@@ -91,7 +88,7 @@ class RaftFollower {
 
   void begin_session(const Endpoint& sender, const ReplicationHeader& header);
   void accept_entries(const AppendRequest& request, std::span<LogEntry> entries, bool is_serving);
-  void track_lag(LogIndex leader_commit_index);
+  void track_lag(const AppendRequest& request, FormatVersion version, bool knows_incarnation);
   std::optional<ClockEcho> find_clock_echo(const AppendRequest& request,
                                            const ReplicationMessage& message) const;
   void complete_barriers();
@@ -111,8 +108,7 @@ class RaftFollower {
   BarrierId last_barrier_;  // Of either kind.
   BarrierTracker read_index_barriers_;
   BarrierTracker entry_barriers_;
-  // On the machine's clock, because the state also ages while the process is paused.
-  MonotonicTime current_until_ = MonotonicTime::min();
+  LagTracker lag_;  // On the machine's clocks, because the state also ages during a pause.
 };
 
 }  // namespace slotkv

@@ -264,7 +264,6 @@ void RaftLeader::record_clock_sample(const ReplicationHeader& header, const Appe
        .origin_id = reply.clock_report ? header.sender_incarnation.value : derived_origin_id,
        .wall_time = reply.wall_time,
        .report = reply.clock_report.value_or(derived_report),
-       .is_synchronized = reply.is_clock_synchronized,
        .request_time = *reply.send_time,
        .receive_time = clock_.get_reading().monotonic});
 }

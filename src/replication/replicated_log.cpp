@@ -191,6 +191,8 @@ Duration ReplicatedLog::get_primary_silence() const {
   return node_->get_follower().get_leader_silence();
 }
 
+bool ReplicatedLog::is_lag_proven() const { return node_->get_follower().is_lag_proven(); }
+
 BarrierId ReplicatedLog::get_completed_barrier(BarrierKind kind) const {
   return node_->get_follower().get_completed_barrier(kind);
 }
@@ -340,8 +342,6 @@ void ReplicatedLog::discard_node(std::string_view removal_record) {
 std::optional<std::string_view> ReplicatedLog::find_removal_record() const {
   return node_->find_removal_record();
 }
-
-void ReplicatedLog::advance_shard_time(UnixTime time) { node_->get_shard_clock().advance_to(time); }
 
 UnixTime ReplicatedLog::get_shard_time() const { return node_->get_shard_clock().get_time(); }
 

@@ -115,6 +115,9 @@ class ReplicatedLog : public StoredStateLoader {
   BarrierId get_completed_barrier(BarrierKind kind) const;
   // The time since the last message or busy signal of another node that was the primary.
   Duration get_primary_silence() const;
+  // Whether the state is known to include all that was committed replica_read_timeout ago. A
+  // kReplica may lack that proof after a suspension or as a learner. Any barrier provides it.
+  bool is_lag_proven() const;
 
   // Administration. Each validates and records a request that flush_output starts. Repeating a
   // request that is under way or done succeeds. Errors start with "ERR".
@@ -215,8 +218,6 @@ class ReplicatedLog : public StoredStateLoader {
   // On a replica, the latest time that a primary has reported. It is no earlier than the primary's
   // time when a completed barrier was requested, and depends on no local clock.
   UnixTime get_reported_primary_time() const;
-  // Steps a primary's shard clock forward to `time`, if that is later. Call it between batches.
-  void advance_shard_time(UnixTime time);
   // The shard time of the last entry that the state includes, whether committed or proposed.
   UnixTime get_state_time() const;
   ClockHealth get_clock_health() const;

@@ -6,8 +6,6 @@ namespace slotkv {
 namespace {
 
 constexpr Duration kAgreementTolerance = 500ms;
-// Synchronized wall clocks differ by less than this.
-constexpr Duration kOrdinarySkew = 50ms;
 // Shorter gaps are ordinary scheduling delays, whatever the heartbeat interval.
 constexpr Duration kMinHeartbeatGap = 125ms;
 // Every quorum round yields a sample. Those that follow another within this time are skipped.
@@ -15,6 +13,8 @@ constexpr Duration kMinSampleInterval = 20ms;
 // A shard time that is further ahead does not stand still, but loses one part in kSlewDivisor.
 constexpr Duration kMaxStandstill = 500ms;
 constexpr int kSlewDivisor = 20;
+// A count follows its own wall clock by one part in this, which covers the drift of a crystal.
+constexpr int kDriftDivisor = 5000;
 // How far one sample moves the time within its bounds, with a correct and with a faulty local rate.
 constexpr Duration kMaxDriftCorrection = 500us;
 constexpr Duration kMaxRateCorrection = 20ms;
@@ -24,12 +24,9 @@ bool is_plausible(std::optional<Duration> estimate, TimeInterval bounds) {
   return estimate && *estimate <= bounds.latest + kOrdinarySkew;
 }
 
-// Whether one node's `count` stands against the other's `wall_time`. A wall clock that is behind
-// may be right, unless the count would have had to run twice too fast since `confirmed_time`, which
-// may itself include an extrapolation.
-bool is_count_credible(Duration count, Duration confirmed_time, Duration wall_time) {
-  return count <= wall_time + kOrdinarySkew ||
-         wall_time < (confirmed_time - kMinHeartbeatGap + count) / 2;
+// Dividing before subtracting keeps the remainders of short intervals.
+Duration divide_interval(MonotonicTime start, MonotonicTime end, int divisor) {
+  return end.time_since_epoch() / divisor - start.time_since_epoch() / divisor;
 }
 
 }  // namespace
@@ -37,7 +34,8 @@ bool is_count_credible(Duration count, Duration confirmed_time, Duration wall_ti
 ShardClock::ShardClock(ClockReading now, Duration heartbeat_interval)
     : max_heartbeat_gap_(std::max(heartbeat_interval * 5 / 4, kMinHeartbeatGap)),
       reading_(now),
-      gap_end_time_(now.monotonic) {}
+      gap_end_time_(now.monotonic),
+      count_(now.wall.time_since_epoch()) {}
 
 void ShardClock::set_reading(ClockReading now) {
   const Duration elapsed = now.monotonic - reading_.monotonic;
@@ -52,10 +50,12 @@ void ShardClock::set_reading(ClockReading now) {
   }
   is_confirmed_ = is_confirmed_ && now.monotonic - confirmation_time_ <= 2 * max_heartbeat_gap_;
   if (excess_ > Duration{}) [[unlikely]] {
-    // Dividing before subtracting keeps the remainders of short iterations.
-    excess_ -= std::min(excess_, now.monotonic.time_since_epoch() / kSlewDivisor -
-                                     reading_.monotonic.time_since_epoch() / kSlewDivisor);
+    excess_ -= std::min(excess_, divide_interval(reading_.monotonic, now.monotonic, kSlewDivisor));
   }
+  count_ += elapsed;
+  const Duration max_drift = divide_interval(reading_.monotonic, now.monotonic, kDriftDivisor);
+  count_ = std::clamp(TimeInterval::from_reading(now.wall).clamp(count_), count_ - max_drift,
+                      count_ + max_drift);
   if (estimate_) {
     *estimate_ += elapsed;
     time_ = is_confirmed_ ? std::max(time_, *estimate_ + excess_) : time_;
@@ -91,7 +91,7 @@ ClockReport ShardClock::make_report() const {
                      .confirmed_time = lower_bound_,
                      .is_rate_faulty = rate_.is_faulty()};
   if (estimate_) {
-    report.estimate = UnixTime(std::chrono::floor<Milliseconds>(*estimate_));
+    report.estimate = UnixTime(std::chrono::floor<Milliseconds>(count_));
   }
   return report;
 }
@@ -103,7 +103,7 @@ void ShardClock::follow_leader(UnixTime reported_time, const std::optional<Clock
   }
   time_ = lower_bound_.time_since_epoch();
   if (estimate_) {
-    // A report may include the leader's extrapolation, which a witness must not repeat as its own.
+    // A report may include the leader's extrapolation.
     estimate_ = std::max(*estimate_, time_ - 2 * max_heartbeat_gap_);
     time_ = is_synchronized_ && !rate_.is_faulty() ? std::max(time_, *estimate_) : time_;
   }
@@ -136,6 +136,7 @@ void ShardClock::adopt_echo(const ClockEcho& echo) {
   is_synchronized_ = echo.reading.monotonic >= gap_end_time_;
   const TimeInterval bounds =
       TimeInterval::from_reading(echo.receive_time) + TimeInterval{age - echo.round_trip, age};
+  count_ = echo.has_majority ? bounds.clamp(count_) : count_;
   estimate_ = is_plausible(estimate_, bounds) ? bounds.clamp(*estimate_) : bounds.earliest;
 }
 
@@ -161,24 +162,27 @@ void ShardClock::record_sample(const ClockSample& sample) {
       !verify_round_trip(sample)) {
     return;
   }
-  ClockWitnesses::Member& member =
-      witnesses_->record_sample(sample, is_confirmed_ ? estimate_ : std::nullopt);
-  ClockEvidence evidence = witnesses_->compare_wall_clocks(reading_, gap_end_time_);
+  ClockWitnesses::Member& member = witnesses_->record_sample(sample);
+  const ClockEvidence evidence = witnesses_->collect_evidence(reading_, count_, gap_end_time_);
   if (!verify_forward_step(sample, evidence.wall_median.earliest)) {
     return;
   }
-  evidence.witness = witnesses_->select_witness(reading_, gap_end_time_, evidence.wall_median);
-  const std::optional<TimeInterval> bounds = bound_time(evidence);
-  const std::optional<Duration> time = bounds ? select_time(evidence, *bounds) : std::nullopt;
+  // The shard time includes at most two heartbeats of extrapolation.
+  const std::optional<TimeBounds> bounds =
+      evidence.bound_time(time_ - excess_ - 2 * max_heartbeat_gap_ - kAgreementTolerance);
+  const std::optional<Duration> time =
+      bounds ? select_time(evidence, {bounds->wall.earliest, bounds->latest}) : std::nullopt;
   if (!time) {
+    is_confirmed_ = false;
     is_disputed_ = true;
     return;
   }
+  count_ = bounds->wall.clamp(count_);
   confirm_time(*time);
   member.receive_shard_time = get_time();
   member.standstill = time_ - *time - excess_;
-  has_majority_ = excess_ == Duration{} && has_wall_clock_majority(evidence);
-  rate_.record_sample({reading_.monotonic, time_}, has_majority_);
+  member.has_majority = bounds->has_majority && excess_ == Duration{};
+  rate_.record_sample({reading_.monotonic, time_}, member.has_majority);
 }
 
 bool ShardClock::is_sample_useful(const ClockSample& sample,
@@ -228,57 +232,6 @@ bool ShardClock::verify_forward_step(const ClockSample& sample, Duration wall_me
   return is_verified;
 }
 
-std::optional<TimeInterval> ShardClock::bound_time(const ClockEvidence& evidence) const {
-  const TimeInterval& median = evidence.wall_median;
-  const std::optional<ClockEvidence::Witness>& witness = evidence.witness;
-  // If a majority has found one of two nodes faulty, the other one is right. That verdict does not
-  // cover a later gap, in which the local clocks may have jumped.
-  if (witness && witness->is_rate_faulty && !rate_.is_faulty()) {
-    const bool has_witnessed_half_of_gap =
-        estimate_ && witness->estimate &&
-        *estimate_ - time_ <= 2 * (witness->estimate->time_since_epoch() - time_) + kOrdinarySkew;
-    if (is_synchronized_ || has_witnessed_half_of_gap || has_wall_clock_majority(evidence)) {
-      return estimate_ ? median : median.clamp(TimeInterval::from_reading(reading_.wall));
-    }
-    if (!is_disputed_) {
-      return std::nullopt;  // The next sample may come from the third member.
-    }
-  }
-  if (witness && !witness->is_rate_faulty && rate_.is_faulty()) {
-    return witness->time;
-  }
-  if (witness && estimate_) {
-    return *estimate_ > witness->time.latest ? witness->time
-                                             : TimeInterval{median.earliest, witness->time.latest};
-  }
-  // At most one node has a count.
-  if (estimate_ && evidence.matches_remote_wall(*estimate_, kOrdinarySkew)) {
-    return median;
-  }
-  if (!is_disputed_ && !is_wall_clock_confirmed(evidence)) {
-    return std::nullopt;  // The next sample may bring a third wall clock.
-  }
-  if (witness && witness->is_synchronized &&
-      is_count_credible(witness->time.earliest, witness->confirmed_time.time_since_epoch(),
-                        reading_.wall.time_since_epoch())) {
-    return witness->time;
-  }
-  if (is_synchronized_ && estimate_ &&
-      is_count_credible(*estimate_, time_, evidence.remote_wall_clocks.front().latest)) {
-    return median;
-  }
-  return median.get_width() <= kAgreementTolerance ? std::optional(evidence.earlier_middle_clock)
-                                                   : std::nullopt;
-}
-
-bool ShardClock::is_wall_clock_confirmed(const ClockEvidence& evidence) const {
-  return evidence.matches_remote_wall(reading_.wall.time_since_epoch(), kOrdinarySkew);
-}
-
-bool ShardClock::has_wall_clock_majority(const ClockEvidence& evidence) const {
-  return evidence.remote_wall_clocks.size() > 1 || is_wall_clock_confirmed(evidence);
-}
-
 // `bounds` are as wide as a round trip, so a delayed reply causes no correction.
 std::optional<Duration> ShardClock::select_time(const ClockEvidence& evidence,
                                                 TimeInterval bounds) const {
@@ -287,7 +240,9 @@ std::optional<Duration> ShardClock::select_time(const ClockEvidence& evidence,
     if (bounds.get_width() > kAgreementTolerance) {
       return std::nullopt;
     }
-    return is_wall_clock_confirmed(evidence) ? bounds.clamp(local_wall.earliest) : bounds.earliest;
+    return evidence.matches_remote_wall(local_wall.earliest, kOrdinarySkew)
+               ? bounds.clamp(local_wall.earliest)
+               : bounds.earliest;
   }
   const Duration time = bounds.clamp(*estimate_);
   Duration target = time;
@@ -316,6 +271,7 @@ void ShardClock::confirm_locally() {
   // A wall clock that is behind the last confirmed time cannot have measured the gap.
   confirm_time(is_synchronized_ || wall_time < time_ - excess_ ? estimate
                                                                : std::min(estimate, wall_time));
+  witnesses_->overrule_samples(reading_.monotonic, get_time());
 }
 
 bool ShardClock::is_sample_overdue(NodeId member_id, UnixTime wall_time) const {
@@ -333,7 +289,7 @@ std::optional<ClockEcho> ShardClock::make_echo(NodeId member_id, uint64_t origin
   return ClockEcho{.reading = {sample.report.monotonic_time, sample.wall_time},
                    .receive_time = *member->receive_shard_time,
                    .round_trip = sample.get_round_trip() + member->standstill,
-                   .has_majority = has_majority_};
+                   .has_majority = member->has_majority};
 }
 
 }  // namespace slotkv

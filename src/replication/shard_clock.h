@@ -8,9 +8,16 @@
 
 namespace slotkv {
 
-// The shard time, which no node's clocks can move alone. Each member counts time with its monotonic
-// clock. The leader keeps every count within the median of the wall clocks, and its own count no
-// later than that of one other member. A follower learns bounds of the result from round trips.
+// The shard time, which no node's clocks can move alone.
+//
+// Invariant: while at most one member has wrong clocks, a leader runs requests only at a time that
+// it has extrapolated for at most two heartbeats from a confirmed one. A confirmed time is, apart
+// from the round trip, at most kOrdinarySkew ahead of a correct wall clock, and at most
+// kMaxWallDisagreement behind. ClockEvidence::bound_time alone decides this, from the present
+// samples. If they do not suffice, the leader waits. A follower learns bounds from round trips.
+//
+// Each node also keeps a count: the time by its monotonic clock, since a majority last confirmed
+// it. Nothing else that a peer says changes it, so it can show which of two wall clocks is wrong.
 //
 // A gap between two readings is either a pause or a clock step, and only another node can tell
 // which. So the shard time omits a gap until a round trip that began after it has completed.
@@ -19,7 +26,7 @@ class ShardClock {
   ShardClock(ClockReading now, Duration heartbeat_interval);
 
   void set_reading(ClockReading now);
-  // `time` was confirmed earlier, in this shard or another.
+  // `time` is that of a log entry.
   void advance_to(UnixTime time);
 
   UnixTime get_time() const { return UnixTime(std::chrono::floor<Milliseconds>(time_)); }
@@ -63,11 +70,7 @@ class ShardClock {
   bool verify_round_trip(const ClockSample& sample);
   // Returns false while `wall_median` is ahead of both local clocks and needs another sample.
   bool verify_forward_step(const ClockSample& sample, Duration wall_median);
-  // Returns the times that two nodes support, or nullopt if there are none.
-  std::optional<TimeInterval> bound_time(const ClockEvidence& evidence) const;
   std::optional<Duration> select_time(const ClockEvidence& evidence, TimeInterval bounds) const;
-  bool is_wall_clock_confirmed(const ClockEvidence& evidence) const;
-  bool has_wall_clock_majority(const ClockEvidence& evidence) const;
   void confirm_time(Duration time);
   void adopt_echo(const ClockEcho& echo);
   // A very fast clock shows a gap at every reading, so only reports keep `time_` current.
@@ -79,6 +82,7 @@ class ShardClock {
   Duration time_{};  // Since the Unix epoch.
   // The time by the local monotonic clock, gaps included. Absent until this process learns it.
   std::optional<Duration> estimate_;
+  Duration count_;  // Starts at the wall clock.
   bool is_synchronized_ = false;
   ClockRateMonitor rate_;
 
@@ -94,7 +98,6 @@ class ShardClock {
   MonotonicTime confirmation_time_;
   bool is_confirmed_ = false;
   bool is_disputed_ = false;
-  bool has_majority_ = false;
 };
 
 }  // namespace slotkv

@@ -79,10 +79,10 @@ const ShardRecord* ClusterMap::find_shard_of_node(NodeId id) const {
   return nullptr;
 }
 
-bool ClusterMap::is_member_withdrawn(ShardId shard_id, NodeId node_id) const {
+bool ClusterMap::is_member_drained(ShardId shard_id, NodeId node_id) const {
   const ShardRecord* shard = find_shard(shard_id);
   const NodeRecord* node = shard != nullptr ? shard->find_node(node_id) : nullptr;
-  return node != nullptr && node->is_withdrawn;
+  return node != nullptr && node->is_withdrawn && node->profile.is_draining;
 }
 
 const SpareRecord* ClusterMap::find_spare(SpareId id) const {

@@ -61,7 +61,8 @@ class ClusterMap {
   bool is_member_removed(ShardId shard_id, NodeId node_id, uint64_t term) const;
   // The same for a primary of a later recovery epoch than that of `term`.
   bool is_member_discarded(ShardId shard_id, NodeId node_id, uint64_t term) const;
-  bool is_member_withdrawn(ShardId shard_id, NodeId node_id) const;
+  // Whether the primary has withdrawn the member because of an operator's drain.
+  bool is_member_drained(ShardId shard_id, NodeId node_id) const;
 
   // These three omit removed spares.
   const std::map<SpareId, SpareRecord>& get_spares() const { return spares_; }

@@ -324,15 +324,11 @@ void MigrationTarget::run_timers() {
 void MigrationTarget::run_job_timers(const IncomingMigration& job) {
   Session& session = get_session(job);
   if (session.handoff_time) {
-    // Serving before the source's time would revive the keys that the source saw expire.
+    // Serving before the source's time would revive the keys that the source saw expire, and
+    // stepping to that time would expire this shard's own keys early.
     const Milliseconds remaining = *session.handoff_time - context_.environment.shard_time;
     if (remaining <= 0ms) {
       return activate_slots(job);
-    }
-    // A source whose clock has jumped since the last check must not expire this shard's keys.
-    if (remaining <= kMaxClockSkew) {
-      context_.required_shard_time = std::max(context_.required_shard_time, *session.handoff_time);
-      context_.request_wakeup(context_.environment.now);
     }
     return context_.request_wakeup(context_.environment.now + std::min(remaining, 100ms));
   }

@@ -55,7 +55,6 @@ struct TransferContext {
   RateLimiter import_limiter;
   RateLimiter migration_limiter;
   MonotonicTime next_wakeup = MonotonicTime::max();
-  UnixTime required_shard_time;
 };
 
 }  // namespace slotkv

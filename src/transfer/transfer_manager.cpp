@@ -231,10 +231,6 @@ uint32_t TransferManager::count_transfers() const {
          (jobs.outgoing.is_empty() && jobs.incoming.is_empty() ? 0 : 1);
 }
 
-UnixTime TransferManager::get_required_shard_time() const {
-  return components_->context.required_shard_time;
-}
-
 uint64_t TransferManager::get_reserved_serving_bytes() const {
   return components_->context.budget.get_reserved_serving_bytes();
 }

@@ -95,9 +95,6 @@ class TransferManager {
   void charge_import_bytes(size_t byte_count);
   // This node's part of HostSharing::transfer_count: one each for its imports and its migrations.
   uint32_t count_transfers() const;
-  // A handoff to this shard waits until the shard time has reached this, so a primary advances to
-  // it.
-  UnixTime get_required_shard_time() const;
   // Serving memory that committing imports and accepted migrations will occupy.
   uint64_t get_reserved_serving_bytes() const;
 

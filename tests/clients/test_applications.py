@@ -153,7 +153,7 @@ def fail_primary(cluster, fault):
 def test_plain_client_runs_multi_slot_checkouts_through_a_proxy(
     start_cluster, start_proxy, client_name, tmp_path, cleanup
 ):
-    cluster = start_cluster(2, {"slow-host-hold-off-ms": 500}, default_timeouts=True)
+    cluster = start_cluster(2, default_timeouts=True)
     for parity in range(2):
         tags = ",".join(f"{event},carts{event}" for event in range(parity, EVENT_COUNT, 2))
         run_operation(cluster, "group add", f"events{parity}", "--tags", tags)

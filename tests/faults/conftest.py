@@ -19,7 +19,6 @@ def start_fault_cluster(start_cluster):
     """Starts two shards with the production timeouts."""
 
     def start(settings=LOG_SETTINGS, shard_count=2, **options):
-        settings = {"slow-host-hold-off-ms": 500, **settings}
         return start_cluster(shard_count, settings, default_timeouts=True, **options)
 
     return start

@@ -1,9 +1,11 @@
 """No fault of one node's clocks moves the shard time or stops the shard."""
 
+import contextlib
 import time
 
 import pytest
 
+from checker.resp import ReplyError
 from harness import wait_until
 from harness.clocks import ClockFault, NodeClocks
 from harness.transfers import migrate_slots
@@ -68,8 +70,7 @@ def control_replica_clocks(shard):
 
 @pytest.mark.parametrize(
     ("fault", "is_member_down"),
-    [(name, False) for name in FAULTS]
-    + [(name, True) for name in ("both_jump", "both_fast", "both_frozen")],
+    [(name, False) for name in FAULTS] + [("both_frozen", True)],
 )
 def test_clock_fault_of_the_primary_does_not_move_a_deadline(
     start_fault_cluster, choose_size, fault, is_member_down
@@ -85,6 +86,30 @@ def test_clock_fault_of_the_primary_does_not_move_a_deadline(
 
     hold.check_deadline(node, choose_size(short=4, full=45))
     assert node.execute("INCR", "counter") == 1
+
+
+@pytest.mark.parametrize("fault", ["both_jump", "both_fast", "both_slow"])
+def test_two_members_whose_clocks_disagree_wait_for_the_third(start_fault_cluster, fault):
+    shard = start_fault_cluster(shard_count=1).shards[0]
+    node, clocks = control_replica_clocks(shard)
+    make_primary(shard, node)
+    hold = Hold(node)
+    other_node, stopped_node = shard.get_replicas()
+    stopped_node.kill()
+
+    clocks.inject_faults(**FAULTS[fault])
+
+    def is_waiting():
+        with contextlib.suppress(ReplyError):
+            hold.check_deadline(node, 0.03)
+        return "wall clocks of two members agree" in node.read_log() + other_node.read_log()
+
+    wait_until(is_waiting, "the shard waits for the third member")
+    stopped_node.start()
+    shard.wait_until_replicated()
+    primary = shard.wait_for_primary()
+    hold.check_deadline(primary, 0.5)
+    assert primary.execute("INCR", "counter") == 1
 
 
 @pytest.mark.parametrize("fault", ["monotonic_jumps", "both_jump", "both_frozen"])

@@ -9,7 +9,8 @@ from faults.checked_load import CONNECTION_ERRORS, MAX_DURATION_SECONDS
 from faults.flapping_sources import FlappingSources
 from faults.memory_monitor import monitor_memory
 from faults.retrying_sources import RetryingSources
-from harness import make_key
+from harness import make_key, wait_until
+from harness.cluster import is_advertised
 from harness.transfers import wait_until_transfers_released
 
 pytestmark = pytest.mark.timeout(MAX_DURATION_SECONDS)
@@ -133,10 +134,32 @@ def test_retrying_import_sources_under_agents_leave_serving_clients_their_share(
     assert shard.wait_for_primary().execute("KEYS", "*staged:*") == []
 
 
+def test_replica_that_was_judged_slow_refuses_no_read(start_fault_cluster):
+    shard = start_fault_cluster(shard_count=1).shards[0]
+    shard.wait_for_primary().execute("SET", "seat", "free")
+    shard.wait_until_replicated()
+    replica = shard.get_replicas()[0]
+    client = replica.connect(readonly=True)
+
+    def pause_and_read():
+        replica.pause()
+        time.sleep(0.2)
+        replica.resume()
+        time.sleep(0.05)
+        is_withdrawn = not is_advertised(replica)
+        assert client.try_execute("GET", "seat") == "free"
+        return is_withdrawn
+
+    wait_until(pause_and_read, f"{replica} has left the map", 60)
+    for _ in range(20):
+        assert client.execute_transaction(("GET", "seat")) == ["free"]
+        time.sleep(0.05)
+
+
 def test_replicas_refuse_writes_without_refusing_reads_or_disconnecting(
     start_cluster, start_load, choose_size
 ):
-    cluster = start_cluster(3)
+    cluster = start_cluster(3, default_timeouts=True)
     load = start_load(
         cluster,
         *REPLICA_READ_FLAGS,

@@ -2,41 +2,24 @@
 
 from collections.abc import Mapping
 
-from checker.resp import Client, ReplyError, get_error_code
+from checker.resp import ReplyError
 from checker.slots import compute_slot
 from harness.cluster import Shard
 from harness.keys import read_strings, scan_keys
 from harness.node import Node
-from harness.waiting import wait_until
 
 
 def make_redirect(key: str, node: Node, code: str = "MOVED") -> ReplyError:
     return ReplyError(f"{code} {compute_slot(key)} {node.address}")
 
 
-def read_all_strings(client: Client) -> Mapping[str, object]:
-    """Waits while the node redirects reads, as a replica does for a time after it was slow."""
-    contents: dict[str, object] = {}
-
-    def try_read() -> bool:
-        try:
-            contents.update(read_strings(client, scan_keys(client)))
-        except ReplyError as error:
-            assert get_error_code(error) == "MOVED", error
-            return False
-        return True
-
-    wait_until(try_read, "the node serves reads")
-    return contents
-
-
 def assert_shard_contents(shard: Shard, expected: Mapping[str, str]) -> None:
     """Asserts that every running node of `shard` holds exactly the strings in `expected`."""
-    shard.wait_until_replicated()
+    shard.wait_until_readable()
     for node in shard.nodes:
         if node.is_running():
             with node.connect(readonly=True) as client:
-                actual = read_all_strings(client)
+                actual = read_strings(client, scan_keys(client))
                 key_count = client.execute("DBSIZE")
             differences = sorted({key for key, _ in actual.items() ^ expected.items()})
             assert not differences, f"{node} differs in {len(differences)} keys: {differences[:5]}"

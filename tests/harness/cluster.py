@@ -65,15 +65,20 @@ class Shard:
         ]
 
     def wait_until_replicated(self) -> None:
-        """Waits until every running node serves all writes acknowledged before this call."""
+        """Like wait_until_readable, and also waits until the map lists those nodes."""
+        nodes = self.wait_until_readable()
+        wait_until(lambda: all(map(is_advertised, nodes)), f"{nodes} are not withdrawn", 60)
+
+    def wait_until_readable(self) -> list[Node]:
+        """Returns the running nodes, once they serve all writes acknowledged before this call."""
         self.wait_for_primary()
         # On a replica, a keyspace-wide command first waits for a new entry from the primary.
         nodes = [node for node in self.nodes if node.is_running() and not node.is_paused]
         wait_until(lambda: [node.execute("DBSIZE") for node in nodes], f"{nodes} serve reads", 60)
-        wait_until(lambda: all(map(_is_advertised, nodes)), f"{nodes} are not withdrawn", 60)
+        return nodes
 
 
-def _is_advertised(node: Node) -> bool:
+def is_advertised(node: Node) -> bool:
     shards = map(convert_to_dict, node.execute("CLUSTER", "SHARDS"))
     members = [convert_to_dict(member) for shard in shards for member in shard["nodes"]]
     return all(member["health"] == "online" for member in members if member["port"] == node.port)

@@ -149,8 +149,6 @@ def test_node_paused_while_receiving_does_not_run_later_requests_at_an_old_time(
     primary = shard.wait_for_primary()
     node = primary if role == "primary" else shard.get_replicas()[0]
     clients = [node.connect(readonly=True) for _ in range(200)]
-    for member in shard.nodes:  # Together, the pauses make the node a slow host.
-        member.execute("CONFIG", "SET", "evict-slow-hosts", "no")
 
     for attempt in range(12):
         primary.execute("SET", "hold", "cart", "PX", 100)

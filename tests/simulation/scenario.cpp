@@ -50,7 +50,6 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
   settings.replication.max_uncommitted_bytes = draw_size(2 * kKiB, 8);
   settings.replication.max_inflight_bytes = settings.replication.max_uncommitted_bytes / 4;
   settings.replication.max_backlog_bytes = draw_size(8 * kKiB, 6);
-  settings.health.slow_hold_off = 1s;
   settings.replication.unused_file_timeout = 2s;
   settings.replication.checkpoint_log_bytes = draw_size(8 * kKiB, 6);
   settings.replication.snapshot_chunk_bytes = draw_size(256, 6);

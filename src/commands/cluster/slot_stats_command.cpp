@@ -123,7 +123,7 @@ void execute_slot_stats(ServerContext& context, ReplyWriter& reply) {
 
 // clang-format off
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"cluster|slot-stats", -4, execute_slot_stats, {}, {.reads_replicated_state = true},
+    {"cluster|slot-stats", -4, execute_slot_stats, {}, {.is_keyspace_wide = true},
      "Returns the key count, memory and access counts of this node's slots."},
 });
 // clang-format on

@@ -239,9 +239,33 @@ void add_cluster_section(const NodeServices& /*node*/, InfoText& info) {
   info.add_number("cluster_enabled", 1);
 }
 
+// INFO never waits for a barrier, so a node that may have missed a handoff reports no keys.
+bool can_count_keys(const NodeServices& node) {
+  const ReplicatedLog& log = node.log;
+  const ServingRole role = log.get_serving_role();
+  const bool is_current_replica =
+      role == ServingRole::kReplica && log.find_primary() != nullptr && log.is_lag_proven();
+  return (role == ServingRole::kPrimary || is_current_replica) &&
+         !node.is_membership_check_pending &&
+         !node.cluster_map.is_member_removed(log.get_shard_id(), log.get_node_id(),
+                                             log.get_term().value);
+}
+
+// The shard time omits a pause until a round trip has confirmed it.
+UnixTime estimate_present_time(const NodeServices& node) {
+  const ReplicatedLog& log = node.log;
+  const bool is_known = log.get_serving_role() == ServingRole::kPrimary
+                            ? log.is_time_confirmed()
+                            : log.compute_max_primary_time().has_value();
+  return is_known ? log.get_shard_time() : std::max(log.get_shard_time(), node.now.wall);
+}
+
 void add_keyspace_section(const NodeServices& node, InfoText& info) {
+  if (!can_count_keys(node)) {
+    return;
+  }
   const KeyCounters stored = node.keyspace.get_served_counters();
-  const uint64_t live_count = KeyReader(node.keyspace, node.log.get_shard_time()).count_keys();
+  const uint64_t live_count = KeyReader(node.keyspace, estimate_present_time(node)).count_keys();
   const uint64_t expired_count = stored.key_count - live_count;
   if (live_count > 0) {
     info.add_text("db0", format_text("keys={},expires={},avg_ttl=0", live_count,

@@ -47,7 +47,7 @@ TEST_F(ReplicaExpiryTest, RestartedReplicaDoesNotTrustTheTimeOfADelayedHeartbeat
   });
   BlockingClient reader = cluster.connect_to(replica);
   ASSERT_EQ(reader.run_command({"READONLY"}), "OK");
-  EXPECT_EQ(reader.run_command({"GET", other_key}), "permanent");
+  EXPECT_EQ(reader.run_command({"GET", other_key}), format_moved(2, primary));
   EXPECT_THAT(reader.run_command({"GET", key}), StartsWith("-CLUSTERDOWN"));
 }
 

@@ -109,19 +109,30 @@ TEST_P(SlownessTest, UniformSlownessMovesNothing) {
   expect_no_action(election_count);
 }
 
-TEST_F(SlowHostTest, WithdrawnReplicaRedirectsItsReadersAndRefusesAFailover) {
+TEST_F(SlowHostTest, SlowReplicaLeavesTheMapAndRefusesAFailoverButServesItsReaders) {
   BlockingClient reader = cluster.connect_to(get_node(1, 0));
   const Command read{"GET", get_hash_tag(cluster.get_shards()[1].pinned_slot) + "absent"};
   ASSERT_EQ(reader.run_command({"READONLY"}), "OK");
   slow_down_host(0, Slowness::kSyncs, 3s);
   run_writes(2s);
-  EXPECT_THAT(reader.run_command(read), testing::EndsWith(get_node(1, 1).get_name() + ":7000"));
+  EXPECT_EQ(reader.run_command(read), "nil");
+  EXPECT_EQ(reader.run_transaction({read}), "[nil]");
   EXPECT_THAT(reader.run_command({"CLUSTER", "SLOTS"}),
               testing::Not(HasSubstr(get_node(1, 0).get_name())));
   EXPECT_THAT(reader.run_command({"CLUSTER", "FAILOVER"}), StartsWith("-ERR this node is slow"));
   EXPECT_THAT(read_info(get_node(0, 0)), HasSubstr("primary_moves_slow_host:1"));
   EXPECT_THAT(read_info(get_node(1, 1)), HasSubstr("replica_withdrawals:1"));
-  run_writes(13s);
+}
+
+TEST_F(SlowHostTest, DrainingReplicaRedirectsItsReaders) {
+  BlockingClient reader = cluster.connect_to(get_node(1, 0));
+  const Command read{"GET", get_hash_tag(cluster.get_shards()[1].pinned_slot) + "absent"};
+  ASSERT_EQ(reader.run_command({"READONLY"}), "OK");
+  get_node(1, 0).get_services().settings.profile.is_draining = true;
+  run_writes(1s);
+  EXPECT_THAT(reader.run_command(read), testing::EndsWith(get_node(1, 1).get_name() + ":7000"));
+  get_node(1, 0).get_services().settings.profile.is_draining = false;
+  run_writes(1s);
   EXPECT_EQ(reader.run_command(read), "nil");
 }
 

@@ -15,7 +15,10 @@ struct ClockFault {
   double monotonic_rate = 1;
   double wall_rate = 1;
 
-  bool slows_both_clocks() const { return monotonic_rate < 1 && wall_rate < 1; }
+  // To two nodes, this equals the opposite fault of the other one.
+  bool affects_both_clocks_alike() const {
+    return monotonic_step == wall_step && monotonic_rate == wall_rate;
+  }
 };
 
 void PrintTo(const ClockFault& fault, std::ostream* output) { *output << fault.name; }
@@ -44,7 +47,7 @@ class ClockErrorTest : public ShardFixture {
  protected:
   // Returns the largest error of a time at which a primary would run requests. Checks the replicas'
   // upper bounds meanwhile.
-  int64_t measure_max_error_ms(Duration duration) {
+  int64_t measure_max_error_ms(Duration duration, bool may_wait = false) {
     constexpr Duration kStep = 7ms;
     Milliseconds max_error{};
     int64_t serving_count = 0;
@@ -64,8 +67,19 @@ class ClockErrorTest : public ShardFixture {
         }
       }
     }
-    EXPECT_GE(serving_count, duration / kStep * 3 / 4);
+    EXPECT_GE(serving_count, may_wait ? 0 : duration / kStep * 3 / 4);
     return max_error.count();
+  }
+
+  // For a fault that two members cannot attribute. `stopped_node` is the third.
+  void expect_wait_until_restart(TestNode& stopped_node) {
+    shard.get_checker().set_checks_replica_time(
+        false);  // No primary corrects a replica's estimate.
+    EXPECT_LE(measure_max_error_ms(45s, /*may_wait=*/true), kMaxErrorMs);
+    EXPECT_THAT(shard.describe_nodes(), testing::HasSubstr("the wall clocks of two members agree"));
+    stopped_node.start_process();
+    shard.wait_for_primary();
+    EXPECT_LE(measure_max_error_ms(5s), kMaxErrorMs);
   }
 
   void TearDown() override { EXPECT_EQ(low_bound_count_, 0); }
@@ -91,13 +105,12 @@ class ClockFaultTest : public ClockErrorTest, public testing::WithParamInterface
     node.set_clock_rates(GetParam().monotonic_rate, GetParam().wall_rate);
   }
 
-  // Two nodes cannot tell whether one is slow or the other is fast, so the slower one counts.
   void check_fault_with_one_member_down(TestNode& node) {
     other_replica.kill_process();
     shard.run_for(1s);
     inject_fault(node);
-    if (GetParam().slows_both_clocks()) {
-      EXPECT_LE(measure_max_error_ms(3s), 3000 * (1 - GetParam().wall_rate) + kMaxErrorMs);
+    if (GetParam().affects_both_clocks_alike()) {
+      expect_wait_until_restart(other_replica);
     } else {
       EXPECT_LE(measure_max_error_ms(45s), kMaxErrorMs);
     }
@@ -185,12 +198,44 @@ TEST_F(ClockErrorTest, FastSurvivorDoesNotOverruleARestartedMember) {
     survivor->set_clock_rates(1.083, 1.083);
     shard.run_for(4s);
     stopped_nodes[0]->start_process();
-    shard.wait_for_primary();
-    EXPECT_LE(measure_max_error_ms(1s), kMaxErrorMs);
+    expect_wait_until_restart(*stopped_nodes[1]);
     survivor->set_clock_rates(1, 1);
     survivor->set_wall_clock_offset({});
-    stopped_nodes[1]->start_process();
   }
+}
+
+TEST_F(ClockErrorTest, RestartsOfTheOnlyWitnessDoNotAccumulateAFastPrimarysLead) {
+  other_replica.kill_process();
+  shard.run_for(1s);
+  primary.set_clock_rates(1.2, 1.2);
+  for (int restart_count = 0; restart_count < 20; ++restart_count) {
+    replica.kill_process();
+    shard.run_for(100ms);
+    replica.start_process();
+    EXPECT_LE(measure_max_error_ms(100ms, /*may_wait=*/true), kMaxErrorMs);
+  }
+  expect_wait_until_restart(other_replica);
+}
+
+TEST_F(ClockErrorTest, SlowlyDivergingClocksOfTwoMembersNeverRefuteTheCorrectOne) {
+  other_replica.kill_process();
+  shard.run_for(1s);
+  replica.set_clock_rates(0.995, 0.995);
+  expect_wait_until_restart(other_replica);
+}
+
+TEST_F(ClockErrorTest, OutdatedVerdictOnThePrimaryDoesNotConfirmAJumpOfTheWitness) {
+  primary.set_clock_rates(1.083, 1);
+  shard.run_for(5s);
+  other_replica.kill_process();
+  primary.set_clock_rates(1, 1);
+  shard.run_for(200ms);
+  ASSERT_TRUE(primary.get_log().get_clock_health().is_monotonic_faulty);
+  primary.pause_process(200ms);
+  replica.advance_monotonic_clock(1h);
+  replica.set_wall_clock_offset(1h);
+  shard.run_for(200ms);
+  expect_wait_until_restart(other_replica);
 }
 
 TEST_F(ClockErrorTest, BusyPrimaryWhoseTimersNeverFireTransfersLeadership) {
@@ -226,7 +271,7 @@ TEST_F(ClockErrorTest, OutdatedVerdictOnTheWitnessDoesNotConfirmAJump) {
   ASSERT_TRUE(replica.get_log().get_clock_health().is_monotonic_faulty);
   primary.advance_monotonic_clock(1h);
   primary.set_wall_clock_offset(1h);
-  EXPECT_LE(measure_max_error_ms(1s), kMaxErrorMs);
+  expect_wait_until_restart(other_replica);
 }
 
 TEST_F(ClockErrorTest, RepairedClockIsNoLongerReported) {

@@ -167,7 +167,6 @@ class ShardClockInputTest : public testing::Test {
     return {.member_id = NodeId{member_id},
             .wall_time = now.wall + wall_offset,
             .report = {.monotonic_time = now.monotonic, .estimate = now.wall},
-            .is_synchronized = true,
             .request_time = now.monotonic,
             .receive_time = now.monotonic};
   }
@@ -227,19 +226,19 @@ TEST_F(ShardClockInputTest, DelayedSampleDoesNotEndADispute) {
   }
 }
 
-TEST_F(ShardClockInputTest, UnsynchronizedMemberWitnessesAgainstAFastLeader) {
+TEST_F(ShardClockInputTest, OnlyMemberWitnessesAgainstAFastLeader) {
   clock.begin_leading();
   ClockSample sample = make_sample(1);
-  sample.is_synchronized = false;
   for (int count = 0; count < 50; ++count) {
     advance_clocks(30ms);
     sample.wall_time += 20ms;
     sample.report.monotonic_time += 20ms;
+    sample.report.estimate = sample.wall_time;
     sample.request_time = sample.receive_time = now.monotonic;
     clock.record_sample(sample);
+    ASSERT_LE(clock.get_time() - sample.wall_time, 25ms);
+    ASSERT_EQ(clock.is_confirmed(), now.wall - sample.wall_time <= kMaxWallDisagreement);
   }
-  ASSERT_TRUE(clock.is_confirmed());
-  EXPECT_NEAR((clock.get_time() - sample.wall_time).count(), 0, 25);
 }
 
 TEST_F(ShardClockInputTest, CountWithoutAnOriginIsNoWitness) {
@@ -250,7 +249,6 @@ TEST_F(ShardClockInputTest, CountWithoutAnOriginIsNoWitness) {
   ClockSample sample = make_sample(1, -3s);
   sample.origin_id.reset();
   sample.report = {.monotonic_time = pause_time};
-  sample.is_synchronized = false;
   clock.record_sample(sample);
   clock.record_sample(sample);
   ASSERT_TRUE(clock.is_confirmed());
@@ -287,7 +285,7 @@ TEST_F(ShardClockInputTest, OnlyPersistentlyEarlierVersion1ReportsLowerTheEstima
   }
   receive_report(1s);
   EXPECT_TRUE(clock.is_synchronized());
-  EXPECT_EQ(clock.make_report().estimate, now.wall - 1s);
+  EXPECT_EQ(clock.get_time(), now.wall - 1s);
 }
 
 TEST(ShardClockBootstrapTest, IgnoresTheFoundersWrongWallClock) {

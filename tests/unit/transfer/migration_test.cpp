@@ -263,12 +263,13 @@ TEST_F(MigrationTest, TargetWithSlowerClockRevivesNoKey) {
   EXPECT_EQ(target.find_string(make_key(0, "hold")), std::nullopt);
 }
 
-TEST_F(MigrationTest, TargetAdvancesItsClockInsteadOfWaiting) {
+TEST_F(MigrationTest, TargetWaitsForTheSourcesTimeAndKeepsItsOwn) {
   source.clock_offset = 900ms;
   cluster.run_step();
   ASSERT_EQ(start_migration(0, 0), "OK");
-  EXPECT_TRUE(
-      cluster.run_until([&] { return target.get_slot_state(0) == SlotState::kStable; }, 50ms));
+  const auto is_active = [&] { return target.get_slot_state(0) == SlotState::kStable; };
+  EXPECT_FALSE(cluster.run_until(is_active, 900ms));
+  EXPECT_TRUE(cluster.run_until(is_active, 50ms));
 }
 
 TEST_F(MigrationTest, SetSlotNodeAdoptsSlotWhosePreparedStateWasLost) {

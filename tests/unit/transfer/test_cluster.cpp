@@ -138,9 +138,6 @@ void TestShard::run_iteration(MonotonicTime now) {
 void TestShard::begin_batch() {
   shard_time_ =
       kStartTime + std::chrono::floor<Milliseconds>(now_.time_since_epoch()) + clock_offset;
-  const Milliseconds step = std::max(get_transfers().get_required_shard_time() - shard_time_, 0ms);
-  clock_offset += step;
-  shard_time_ += step;
   for (Member* member : {primary_.get(), replica_.get()}) {
     member->report_record_changes();
     member->transfers.begin_batch({.now = now_,
