@@ -49,8 +49,8 @@ shard of one or two voters wait for `slotkv shard recover` after a reboot of its
 One history remains, and no rule can exclude it. Take voters R, B and C at some instant. In the first history
 all lose power and B loses its disk. In the second, C loses power, D replaces B and acknowledges writes, B is
 emptied, R reboots with a copy of its disk from that instant, and D is cut off. R, B and C have the same disks
-and receive the same messages in both, and the shard must recover by itself in the first. So the wait stays, as
-the only chance for D to make contact. `UNINFORMED_VOTER` in `models/restart.pml` is this history.
+and receive the same messages in both, and the shard must recover by itself in the first. That premise was
+[later given up](bug-former-members-recover.md).
 
 | Rejected option | Reason |
 |---|---|

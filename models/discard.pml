@@ -3,7 +3,8 @@
 // The three nodes of a shard stop and start at any time, and any message may be lost. Once, an
 // operator recovers the shard from one node, which discards the others, or recreates it, which
 // discards all. Attestations are collected one at a time and used later. The property: no discarded
-// node is ever confirmed, and so none acknowledges anything, whomever it can reach.
+// node is ever confirmed, and so none acknowledges anything, whomever it can reach. One node may
+// lose its disk, and then attests nobody until it has copied the log of two confirmed members.
 //
 // check passes:
 // check passes: -DSINGLE_SHARD
@@ -14,6 +15,7 @@
 // check fails: -DBUG_ONE_WITNESS_SUFFICES
 // check fails: -DBUG_DISCARDS_ONE_RUNNING_MEMBER
 // check fails: -DBUG_RECREATES_BEFORE_FENCE
+// check fails: -DBUG_EMPTY_NODE_TRUSTS_UNCONFIRMED_MEMBERS
 //
 // These show that the rule is not vacuous: the named restart can end confirmed.
 // check fails: -DREACH_RESTART_BESIDE_DEAD_MEMBER
@@ -29,6 +31,8 @@ byte running_mask = ALL_NODES;
 byte confirmed_mask = ALL_NODES;
 byte restarted_mask;
 byte discarded_mask;
+byte empty_mask;
+bool was_disk_lost;
 bool was_shard_stopped;
 byte fence_mask;  // The nodes of the other shard that have applied the fence.
 
@@ -72,7 +76,13 @@ byte self, peer;
 #define CAN_CONFIRM(id) HAS(confirmed_mask, id)
 #endif
 
-#define IS_PENDING(id) HAS(running_mask & ~confirmed_mask, id)
+#ifdef BUG_EMPTY_NODE_TRUSTS_UNCONFIRMED_MEMBERS
+#define LOG_SOURCE_MASK running_mask
+#else
+#define LOG_SOURCE_MASK confirmed_mask
+#endif
+
+#define IS_PENDING(id) HAS(running_mask & ~confirmed_mask & ~empty_mask, id)
 #define CAN_DISCARD(node_mask) \
   (discarded_mask == 0 && COUNT(running_mask & (node_mask)) <= MAX_RUNNING_DISCARDED_COUNT)
 // A discarded node's log lists every former member.
@@ -91,6 +101,17 @@ inline stop_process() {
 inline start_process() {
   running_mask = running_mask | BIT(self);
   restarted_mask = restarted_mask | BIT(self)
+}
+
+inline empty_disk() {
+  empty_mask = BIT(self);
+  was_disk_lost = true
+}
+
+// A node with the log of discarded nodes is one of them.
+inline copy_log() {
+  empty_mask = 0;
+  discarded_mask = ((discarded_mask | BIT(self)) == ALL_NODES -> ALL_NODES : discarded_mask)
 }
 
 inline query_member() {
@@ -119,6 +140,8 @@ init {
       :: STEP(HAS(running_mask, self), stop_process())
       :: STEP(!HAS(running_mask, self), start_process())
       :: STEP(CAN_DISCARD(ALL_NODES & ~BIT(self)), discarded_mask = ALL_NODES & ~BIT(self))
+      :: STEP(!HAS(running_mask, self) && !was_disk_lost, empty_disk())
+      :: STEP(HAS(empty_mask, self) && (LOG_SOURCE_MASK | BIT(self)) == ALL_NODES, copy_log())
 #ifndef SINGLE_SHARD
       :: fence_mask = fence_mask | BIT(peer)
       :: STEP(CAN_DISCARD(ALL_NODES) && COUNT(fence_mask) >= MIN_FENCE_COUNT,
@@ -126,7 +149,7 @@ init {
       :: STEP(IS_PENDING(self) && !HAS(fence_mask, peer),
               witness_masks[self] = witness_masks[self] | BIT(peer))
 #endif
-      :: STEP(IS_PENDING(self) && peer != self && HAS(running_mask, peer) &&
+      :: STEP(IS_PENDING(self) && peer != self && HAS(running_mask & ~empty_mask, peer) &&
               LISTS_MEMBER(peer, self), query_member())
       :: STEP(IS_PENDING(self) && HAS_PROOF(self), confirmed_mask = confirmed_mask | BIT(self))
       fi;

@@ -8,9 +8,8 @@
 // entry per index.
 //
 // With EMPTIED_ID, that node may be emptied once it is removed, and then answers probes under its
-// former identity. The floor must still cover the committed changes. The check with
-// UNINFORMED_VOTER shows the limit of the fault model (docs/replication.md): a third voter that has
-// heard of no change.
+// former identity. The floor must still cover the committed changes. That holds even if the third
+// voter has heard of no change.
 //
 // check passes: -DREMOVE_VOTER
 // check passes: -DADD_THEN_REMOVE_VOTER
@@ -19,9 +18,8 @@
 // check passes: -DSWAP_ONE_OF_THREE_VOTERS
 // check passes: -DSWAP_ONE_OF_TWO_VOTERS -DEMPTIED_ID=1
 // check passes: -DSWAP_ONE_OF_THREE_VOTERS -DEMPTIED_ID=2 -DMAX_TERM=1
-// check fails: -DSWAP_ONE_OF_TWO_VOTERS -DEMPTIED_ID=1 -DBUG_TRUSTS_SOLE_LOG
-// check fails: -DSWAP_ONE_OF_THREE_VOTERS -DEMPTIED_ID=2 -DMAX_TERM=1 -DBUG_IGNORES_MISSED_CHANGE
-// check fails: -DSWAP_ONE_OF_THREE_VOTERS -DEMPTIED_ID=2 -DMAX_TERM=1 -DUNINFORMED_VOTER
+// check fails: -DSWAP_ONE_OF_TWO_VOTERS -DEMPTIED_ID=1 -DBUG_COUNTS_EMPTY_VOTER
+// check fails: -DSWAP_ONE_OF_THREE_VOTERS -DEMPTIED_ID=2 -DMAX_TERM=1 -DBUG_COUNTS_EMPTY_VOTER
 // check fails: -DREMOVE_VOTER -DBUG_VOTES_BELOW_FLOOR
 // check fails: -DREMOVE_VOTER -DBUG_VOTES_AGAIN_IN_FLOOR_TERM
 // check fails: -DREMOVE_VOTER -DBUG_PROBES_ONLY_A_MAJORITY
@@ -125,6 +123,7 @@ typedef Recovery {
   byte committed_changes;
   byte change_positions[MAX_CHANGES + 1];  // Of the reporters' latest memberships.
   byte missed_position;
+  bool has_empty_report;
   bool has_floor;
   byte floor_position;
 };
@@ -335,9 +334,8 @@ inline restart_node() {
 inline probe_peer() {
   nodes[peer].match_indexes[self] = 0;
   record_log(peer);
-#ifndef BUG_IGNORES_MISSED_CHANGE
+  recovery.has_empty_report = recovery.has_empty_report || nodes[peer].is_empty;
   recovery.missed_position = MAX(recovery.missed_position, nodes[peer].missed_position);
-#endif
 #ifndef BUG_IGNORES_REPORTED_MEMBERSHIP
   record_membership(peer)
 #endif
@@ -399,8 +397,8 @@ inline compute_floor() {
     floor_position = MAX(floor_position, HAS(voters, other) * recovery.last_positions[other])
   }
   is_satisfied = is_satisfied && floor_position >= recovery.missed_position;
-#if defined(EMPTIED_ID) && !defined(BUG_TRUSTS_SOLE_LOG)
-  is_satisfied = is_satisfied && COUNT(voters & ~(nodes[EMPTIED_ID].is_empty << EMPTIED_ID)) >= 2;
+#if defined(EMPTIED_ID) && !defined(BUG_COUNTS_EMPTY_VOTER)
+  is_satisfied = is_satisfied && !(HAS(voters, EMPTIED_ID) && recovery.has_empty_report);
 #endif
   if
   :: is_satisfied -> adopt_floor()
@@ -443,15 +441,9 @@ inline complete_recovery() {
 
 #ifdef EMPTIED_ID
 #define COMMIT(id) POSITION(id, nodes[id].commit_index)
-#ifdef UNINFORMED_VOTER
-#define IS_INFORMED(id) true
-#else
-#define IS_INFORMED(id) \
-  ((id) == EMPTIED_ID || !HAS(VOTERS(0), id) || LATEST_CHANGES(id) + nodes[id].missed_position > 0)
-#endif
 #define CAN_EMPTY_NODE \
   (self == EMPTIED_ID && copied_id != self && !has_restarted && \
-   COMMITTED_CHANGES(peer) == MAX_CHANGES && IS_INFORMED(0) && IS_INFORMED(1) && IS_INFORMED(2))
+   COMMITTED_CHANGES(peer) == MAX_CHANGES)
 
 inline empty_node() {
   become_follower(self);

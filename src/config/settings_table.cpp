@@ -380,7 +380,7 @@ std::vector<SettingSpec> build_settings_table() {
           FIELD(repair.host_bytes_per_second),
           "Bytes per second for all copies to new members that one host sends or receives"),
       define_setting<SeedCodec>("rejoin-seed", kRuntime, FIELD(rejoin_seed),
-          "A node through which the members of a shard find each other after all have moved"),
+          "A node at which moved members meet. Asserts that none runs at its former address"),
       define_setting<DurationCodec>("busy-timeout-ms", kStartup, FIELD(busy_timeout),
           "A node that computes this long for one command or transaction counts as silent"),
       define_setting<DurationCodec>("disk-stall-timeout-ms", kStartup,

@@ -1,5 +1,6 @@
 #include "node/member_locator.h"
 
+#include "util/address_epoch.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -59,7 +60,7 @@ void MemberLocator::send_queries() {
     if (published != nullptr && published->address != member.address) {
       log_.query_member_at(member.id, published->address.get_peer_endpoint());
     }
-    if (member.id == log_.get_node_id() && member.address_epoch != AddressEpoch{}) {
+    if (member.id == log_.get_node_id() && get_move_id(member.address_epoch) != 0) {
       for (const Endpoint& endpoint : list_rendezvous_nodes()) {
         send_body(endpoint, GossipMessage::LocationQuery{log_.get_shard_id(), member.id});
       }

@@ -130,6 +130,8 @@ struct Node::Components final : NodeControl {
   void run_membership_check() {
     membership_check.run_timers(services.now.monotonic);
     const bool is_pending = membership_check.is_pending();
+    log.set_membership_evidence({.is_confirmed = membership_check.is_confirmed(),
+                                 .is_former_address_fenced = settings.rejoin_seed.has_value()});
     if (std::exchange(services.is_membership_check_pending, is_pending) != is_pending) {
       wait_queue.handle_slot_change();
     }

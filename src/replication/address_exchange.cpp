@@ -1,14 +1,10 @@
 #include "replication/address_exchange.h"
 
+#include "replication/quorum.h"
+#include "util/address_epoch.h"
 #include "util/log.h"
 
 namespace slotkv {
-namespace {
-
-// The low bits of an epoch are random, so two copies of a directory claim different epochs.
-constexpr int kRandomEpochBits = 32;
-
-}  // namespace
 
 bool AddressExchange::has_moved(const NodeAddress& address) const {
   if (const MemberAddress* moved = log_.get_addresses().find_member(log_.get_node_id())) {
@@ -19,16 +15,22 @@ bool AddressExchange::has_moved(const NodeAddress& address) const {
 }
 
 void AddressExchange::claim_address(const NodeAddress& address, Random& random) {
-  const NodeId id = log_.get_node_id();
-  const uint64_t move_count = (log_.get_addresses().get_epoch(id).value >> kRandomEpochBits) + 1;
-  const AddressEpoch epoch{(move_count << kRandomEpochBits) | static_cast<uint32_t>(random())};
-  log_warning("the shard knows this node at another address: announcing {} with peer-port={}",
-              format_endpoint(address.get_client_endpoint()), address.peer_port);
-  log_.merge_address({id, address, epoch});
+  const bool is_move = has_moved(address);
+  if (is_move) {
+    log_warning("the shard knows this node at another address: announcing {} with peer-port={}",
+                format_endpoint(address.get_client_endpoint()), address.peer_port);
+  }
+  const AddressEpoch epoch = draw_next_epoch(log_.get_address_epoch(), is_move, random);
+  log_.merge_address({log_.get_node_id(), address, epoch});
+  messenger_.set_held_epoch(epoch);
 }
 
 void AddressExchange::send_notice(const ShardPeer& recipient, AddressNoticeKind kind) {
-  messenger_.send_message(recipient, AddressNotice{kind, log_.get_addresses().get_members()});
+  const bool is_tentative = recovery_ && !recovery_->get_floor() &&
+                            !recovery_->has_force_request() &&
+                            (recovery_->has_unfenced_move() || refusal_backoff_.has_failed());
+  messenger_.send_message(recipient,
+                          AddressNotice{kind, log_.get_addresses().get_members(), is_tentative});
 }
 
 void AddressExchange::refuse_move(const ShardPeer& sender, const MemberAddress& moved) {
@@ -44,14 +46,20 @@ void AddressExchange::refuse_move(const ShardPeer& sender, const MemberAddress& 
   }
 }
 
-// Accepting a move is always safe. While there is a leader it decides alone, so that a copy does
-// not displace a running member.
+// Accepting a claim is always safe. While there is a leader it decides alone, so that a copy does
+// not displace a running member. A tentative claim also waits for an election that does not need
+// it.
 void AddressExchange::handle_notice(const ShardPeer& sender, const AddressNotice& notice,
                                     RaftLeader* leader) {
+  const bool awaits_election = leader == nullptr && follower_.find_leader() == nullptr &&
+                               has_quorum(log_, [&](NodeId id) { return id != sender.id; });
   const ShardPeer* remote_leader = follower_.find_leader();
   bool should_ask_leader = false;
   for (const MemberAddress& moved : notice.moved_members) {
     if (moved.epoch <= log_.get_addresses().get_epoch(moved.id)) {
+      continue;
+    }
+    if (notice.is_tentative && !recovery_ && (awaits_election || moved.id != sender.id)) {
       continue;
     }
     const AppendStream* stream = leader != nullptr ? leader->find_stream(moved.id) : nullptr;
@@ -64,7 +72,7 @@ void AddressExchange::handle_notice(const ShardPeer& sender, const AddressNotice
       // A leader that has restarted would answer each request with this same notice.
       should_ask_leader = remote_leader->id != sender.id;
     } else {
-      log_info("member {} has moved to {}", format_identifier(moved.id),
+      log_info("member {} has a new epoch at {}", format_identifier(moved.id),
                format_endpoint(moved.address.get_client_endpoint()));
       log_.merge_address(moved);
     }

@@ -8,7 +8,7 @@
 
 namespace slotkv {
 
-// The latest known address of each member that has moved. It overrides the addresses in the log,
+// The latest known epoch and address of each member that has claimed one. It overrides the log,
 // because a shard whose members have moved can commit nothing until they reach each other.
 class AddressTable {
  public:
@@ -17,7 +17,7 @@ class AddressTable {
     const auto member = std::ranges::find(members_, id, &MemberAddress::id);
     return member == members_.end() ? nullptr : &*member;
   }
-  // Zero for a member that has never moved.
+  // Zero for a member that has never claimed one.
   AddressEpoch get_epoch(NodeId id) const {
     const MemberAddress* member = find_member(id);
     return member == nullptr ? AddressEpoch{} : member->epoch;

@@ -121,7 +121,8 @@ void RaftElection::handle_vote(const ShardPeer& sender, Term term, const VoteReq
 void RaftElection::send_vote_reply(const ShardPeer& candidate, ExchangeId campaign_id,
                                    bool is_granted) {
   messenger_.send_message(
-      candidate, VoteReply{campaign_id, is_granted, log_.get_committed_membership().position});
+      candidate, VoteReply{campaign_id, is_granted, log_.get_committed_membership().position,
+                           log_.get_addresses().get_members()});
 }
 
 void RaftElection::handle_reply(NodeId sender_id, const VoteReply& reply) {

@@ -46,6 +46,7 @@ class LocalLog {
   std::vector<Member> list_members() const;
   // Both memberships have the addresses of this table.
   const AddressTable& get_addresses() const { return addresses_; }
+  AddressEpoch get_address_epoch() const { return addresses_.get_epoch(get_node_id()); }
   void merge_address(const MemberAddress& moved);
   // Returns whether a membership or an address may have changed since the last call.
   bool take_address_change() { return std::exchange(has_address_change_, false); }

@@ -98,6 +98,9 @@ struct VoteReply {
   static constexpr size_t kVersion1FieldCount = 2;
   // Tells a candidate that it no longer needs a majority of the former voters.
   LogPosition committed_membership_position;
+  static constexpr size_t kVersion2FieldCount = 3;
+  // The voter's AddressTable, so that a leader knows every epoch that a quorum has stored.
+  std::vector<MemberAddress> moved_members;
 };
 
 // From a node that does not trust its disk.
@@ -119,6 +122,10 @@ struct ProbeReply {
   bool is_recovering = false;              // The sender's disk may be an old copy.
   LogPosition missed_membership_position;  // See HardState.
   bool confirms_stop = false;              // The asker's disk is current (stop_witness.h).
+  static constexpr size_t kVersion2FieldCount = 10;
+  bool has_moved = false;       // The sender's member may still run at its former address.
+  bool is_unconfirmed = false;  // A forced recovery may have discarded the sender.
+  bool is_former_address_fenced = false;  // See MembershipEvidence.
 };
 
 // From a recovering node that has no leader, to a peer that reaches its floor.
@@ -169,6 +176,8 @@ enum class AddressNoticeKind : uint8_t {
 struct AddressNotice {
   AddressNoticeKind kind = AddressNoticeKind::kRequest;
   std::vector<MemberAddress> moved_members;
+  static constexpr size_t kVersion2FieldCount = 2;
+  bool is_tentative = false;  // The sender has moved, and may be a copy of a running member.
 
   bool is_valid() const { return kind <= AddressNoticeKind::kRefusal; }
 };

@@ -52,6 +52,8 @@ void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
   for (const MemberAddress& moved : hard_state.moved_members) {
     log_.merge_address(moved);
   }
+  // The log can hold the later epoch of another process.
+  messenger_.set_held_epoch(hard_state.get_address_epoch());
   if (log_.get_last().term > hard_state.term) {
     log_.set_term(log_.get_last().term, hard_state.node_id);  // A damaged disk lost the term.
   }
@@ -59,8 +61,9 @@ void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
     log_warning("{}", describe_unavailability());
   } else if (trust != DiskTrust::kVerified || !hard_state.is_active()) {
     const auto* recovering = std::get_if<RecoveringMember>(&hard_state.lifecycle);
-    start_recovery(trust == DiskTrust::kDamaged ||
-                   (recovering != nullptr && recovering->is_damaged));
+    RecoveringMember state = recovering != nullptr ? *recovering : RecoveringMember{};
+    state.is_damaged = state.is_damaged || trust == DiskTrust::kDamaged;
+    start_recovery(state);
     if (const auto* stopped = std::get_if<StoppedMember>(&hard_state.lifecycle);
         stopped != nullptr && stopped->last == log_.get_last() && !recovery_->is_damaged()) {
       recovery_->set_clean_stop(stopped->stop);
@@ -69,9 +72,9 @@ void RaftNode::finish_loading(const HardState& hard_state, DiskTrust trust) {
     log_warning(
         "recovering because the data directory {}",
         recovery_->is_damaged() ? "has lost data" : "may be an old copy, as after a reboot");
-    if (address_exchange_.has_moved(address_) && verify_stored_identity()) {
-      address_exchange_.claim_address(address_, random_);
-    }
+  }
+  if (!is_discarded()) {
+    adopt_address_changes();
   }
 }
 
@@ -93,6 +96,7 @@ void RaftNode::join_shard(ShardId shard_id) {
   log_info("joining shard {} as node {}", format_identifier(shard_id),
            format_identifier(initial_node_id_));
   log_.get_writer().modify_hard_state() = {shard_id, initial_node_id_};
+  messenger_.set_held_epoch(AddressEpoch{});
   is_configured_ = true;
   recovery_.reset();
 }
@@ -101,6 +105,7 @@ void RaftNode::join_shard(ShardId shard_id) {
 void RaftNode::store_spare_state(std::string state) {
   SLOTKV_CHECK(!is_configured_);
   recovery_.reset();
+  messenger_.set_held_epoch(std::nullopt);
   log_.get_writer().modify_hard_state() = {.lifecycle = SpareMember{std::move(state)}};
 }
 
@@ -180,7 +185,8 @@ Status RaftNode::request_forced_recovery(ForcedRecovery request) {
 
 void RaftNode::force_recovery(ForcedRecovery request) {
   if (!recovery_) {
-    start_recovery(/*is_damaged=*/false);
+    start_recovery({});
+    messenger_.set_held_epoch(log_.get_address_epoch());
   }
   election_.cancel_campaign();
   recovery_->request_forced_completion(std::move(request));
@@ -215,19 +221,28 @@ void RaftNode::query_member_at(NodeId id, const Endpoint& endpoint) {
   }
 }
 
-// If the shard knows this node at another address, a process there may have voted in its name. So
-// the node continues as a new incarnation with an old disk.
+// If the shard knows this node at another address or under a later epoch, another process may have
+// voted in its name. So the node continues as a new incarnation with an old disk.
 void RaftNode::adopt_address_changes() {
-  if (address_exchange_.has_moved(address_) && verify_stored_identity()) {
-    const bool is_damaged = recovery_ && recovery_->is_damaged();
-    leave_term("the shard knows it at another address");
+  const bool has_moved =
+      is_configured_ && address_exchange_.has_moved(address_) && verify_stored_identity();
+  if (has_moved || messenger_.is_displaced()) {
+    RecoveringMember state = recovery_ ? recovery_->get_state() : RecoveringMember{};
+    state.has_moved = state.has_moved || has_moved;
+    leave_term("the shard knows another process as this member");
     stop_witness_ = {};
-    messenger_.set_incarnation(IncarnationId{random_() | 1});
-    address_exchange_.claim_address(address_, random_);
-    start_recovery(is_damaged);
-    recovery_->record_start();
+    start_recovery(state);
+    if (has_moved) {
+      claim_epoch();
+    } else {
+      log_warning("recovering because another process has run as this member");
+      messenger_.set_incarnation(IncarnationId{random_() | 1});
+    }
+    if (is_configured_) {
+      recovery_->record_start();
+    }
   }
-  if (log_.get_hard_state().moved_members != log_.get_addresses().get_members()) {
+  if (is_configured_ && log_.get_hard_state().moved_members != log_.get_addresses().get_members()) {
     log_.get_writer().modify_hard_state().moved_members = log_.get_addresses().get_members();
   }
 }
@@ -304,8 +319,16 @@ void RaftNode::handle_disk_completion(const DiskCompletion& completion) {
   }
 }
 
-void RaftNode::start_recovery(bool is_damaged) {
-  recovery_.emplace(config_, clock_, log_, messenger_, shard_clock_, is_damaged);
+void RaftNode::start_recovery(RecoveringMember state) {
+  messenger_.set_held_epoch(std::nullopt);
+  recovery_.emplace(config_, clock_, log_, messenger_, shard_clock_, evidence_, state,
+                    [this] { claim_epoch(); });
+}
+
+// A new incarnation drops the replies to earlier probes.
+void RaftNode::claim_epoch() {
+  messenger_.set_incarnation(IncarnationId{random_() | 1});
+  address_exchange_.claim_address(address_, random_);
 }
 
 void RaftNode::run_recovery() {
@@ -314,6 +337,7 @@ void RaftNode::run_recovery() {
   is_configured_ = is_configured_ || !log_.get_hard_state().is_active();
   if (recovery_->is_complete()) {
     recovery_.reset();
+    address_exchange_.clear_refusals();
   }
 }
 
@@ -336,7 +360,8 @@ void RaftNode::run_timers() {
   if (std::exchange(is_clean_stop_requested_, false)) [[unlikely]] {
     record_clean_stop();
   }
-  if (is_configured_ && log_.take_address_change() && !is_inactive()) [[unlikely]] {
+  if (!is_inactive() &&
+      (messenger_.is_displaced() || (is_configured_ && log_.take_address_change()))) [[unlikely]] {
     adopt_address_changes();
   }
   snapshot_receiver_.run_timers();
@@ -428,7 +453,7 @@ std::string RaftNode::describe_unavailability() const {
     return "this node is stopping";
   }
   if (is_probing() && address_exchange_.is_refused()) {
-    return "the data directory is a copy of a member that still runs at another address";
+    return "the data directory is a copy of a member that still runs elsewhere";
   }
   if (recovery_) {
     return "recovering: " + recovery_->get_status();

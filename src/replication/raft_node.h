@@ -48,6 +48,7 @@ class RaftNode {
   std::optional<std::string_view> find_removal_record() const;
   void store_spare_state(std::string state);
   void set_join_restriction(JoinRestriction restriction) { join_restriction_ = restriction; }
+  void set_membership_evidence(MembershipEvidence evidence) { evidence_ = evidence; }
   void set_learner_snapshot_rate(uint64_t bytes_per_second) {
     config_.learner_snapshot_bytes_per_second = bytes_per_second;
   }
@@ -100,7 +101,8 @@ class RaftNode {
   void adopt_identity(const ReplicationMessage& message);
   void bootstrap_shard(BootstrapRequest request);
   void force_recovery(ForcedRecovery request);
-  void start_recovery(bool is_damaged);
+  void start_recovery(RecoveringMember state);
+  void claim_epoch();
   void run_recovery();
   void adopt_address_changes();
   void record_clean_stop();
@@ -154,6 +156,7 @@ class RaftNode {
   bool is_configured_ = false;
   MonotonicTime next_adoption_time_ = MonotonicTime::min();
   JoinRestriction join_restriction_;
+  MembershipEvidence evidence_;
   std::optional<BootstrapRequest> bootstrap_request_;
   std::optional<ForcedRecovery> force_request_;
   bool was_forced_ = false;
@@ -167,10 +170,10 @@ class RaftNode {
   FetchResponder fetch_responder_;
   RaftElection election_;
   RaftFollower follower_;
-  AddressExchange address_exchange_{config_, clock_, log_, messenger_, follower_};
   StopWitness stop_witness_;
   std::optional<RaftLeader> leader_;
   std::optional<LogRecovery> recovery_;
+  AddressExchange address_exchange_{config_, clock_, log_, messenger_, follower_, recovery_};
 };
 
 }  // namespace slotkv

@@ -41,13 +41,12 @@ void RaftNode::adopt_identity(const ReplicationMessage& message) {
     if (log_.get_last().index == LogIndex{} && (!claimant_id || is_addition_committed)) {
       join_shard(header.shard_id);
     }
-  } else if (!is_addressed_to_this_node(message) && clock_.get_time() >= next_adoption_time_ &&
-             !(recovery_ && recovery_->has_sufficient_reports())) {
+  } else if (!is_addressed_to_this_node(message) && clock_.get_time() >= next_adoption_time_) {
     log_warning("recovering because the data directory is empty and peers know this node as {}",
                 format_identifier(header.recipient_id));
     next_adoption_time_ = clock_.get_time() + 2 * config_.get_response_timeout();
     log_.get_writer().restore_hard_state({header.shard_id, header.recipient_id});
-    start_recovery(/*is_damaged=*/true);
+    start_recovery({.is_damaged = true});
   }
 }
 
@@ -176,14 +175,18 @@ void RaftNode::handle_body(const Delivery& delivery, const VoteRequest& request)
 
 void RaftNode::handle_body(const Delivery& delivery, const VoteReply& reply) {
   record_committed_membership(reply.committed_membership_position);
+  if (reply.is_granted) {
+    for (const MemberAddress& moved : reply.moved_members) {
+      log_.merge_address(moved);
+    }
+    adopt_address_changes();
+  }
   election_.handle_reply(delivery.get_header().sender_id, reply);
 }
 
 void RaftNode::handle_body(const Delivery& delivery, const AddressNotice& notice) {
   address_exchange_.handle_notice(delivery.get_sender(), notice, find_leader());
-  if (is_configured_) {
-    adopt_address_changes();
-  }
+  adopt_address_changes();
 }
 
 // A node without a stored identity is damaged, and learns all addresses again if it restarts.
@@ -209,10 +212,11 @@ void RaftNode::handle_body(const Delivery& delivery, const ProbeRequest& request
   }
   if (recovery_ && request.is_forced &&
       header.recipient_incarnation == messenger_.get_incarnation()) {
-    recovery_->handle_forced_probe(header.term);
+    recovery_->handle_forced_probe(header.sender_id, header.term);
     is_configured_ = true;
   }
-  ProbeReply reply = make_probe_reply(log_, recovery_ ? &*recovery_ : nullptr, leader_.has_value());
+  ProbeReply reply =
+      make_probe_reply(log_, evidence_, recovery_ ? &*recovery_ : nullptr, leader_.has_value());
   reply.confirms_stop = request.stop && can_confirm_stop(delivery.get_sender(), *request.stop);
   messenger_.send_message(delivery.get_sender(), reply);
 }

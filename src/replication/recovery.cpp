@@ -19,7 +19,8 @@ bool has_report(std::span<const RecoveryReport> reports, NodeId id) {
 
 }  // namespace
 
-ProbeReply make_probe_reply(const LocalLog& log, const LogRecovery* recovery, bool is_leader) {
+ProbeReply make_probe_reply(const LocalLog& log, const MembershipEvidence& evidence,
+                            const LogRecovery* recovery, bool is_leader) {
   return {.last = log.get_last(),
           .commit = log.get_commit(),
           .committed_membership = log.get_committed_membership(),
@@ -28,24 +29,31 @@ ProbeReply make_probe_reply(const LocalLog& log, const LogRecovery* recovery, bo
           .is_damaged = recovery != nullptr && recovery->is_damaged(),
           .floor = recovery != nullptr ? recovery->get_floor() : std::nullopt,
           .is_recovering = recovery != nullptr,
-          .missed_membership_position = log.get_hard_state().missed_membership_position};
+          .missed_membership_position = log.get_hard_state().missed_membership_position,
+          .has_moved = recovery != nullptr && recovery->get_state().has_moved,
+          .is_unconfirmed = !evidence.is_confirmed,
+          .is_former_address_fenced = evidence.is_former_address_fenced};
 }
 
 LogRecovery::LogRecovery(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
-                         ShardMessenger& messenger, ShardClock& shard_clock, bool is_damaged)
+                         ShardMessenger& messenger, ShardClock& shard_clock,
+                         const MembershipEvidence& evidence, RecoveringMember state,
+                         std::function<void()> claim_epoch)
     : config_(config),
       clock_(clock),
       log_(log),
       messenger_(messenger),
       shard_clock_(shard_clock),
-      is_damaged_(is_damaged),
+      evidence_(evidence),
+      state_(state),
+      claim_epoch_(std::move(claim_epoch)),
       status_("probing the other voters"),
       probe_time_(clock_.get_time()),
       fetch_time_(clock_.get_time()) {}
 
 void LogRecovery::record_start() {
   is_completion_recorded_ = false;
-  log_.get_writer().modify_hard_state().lifecycle = RecoveringMember{is_damaged_};
+  log_.get_writer().modify_hard_state().lifecycle = state_;
 }
 
 bool LogRecovery::is_complete() const {
@@ -105,10 +113,14 @@ void LogRecovery::force_completion(std::span<const RecoveryReport> reports) {
   log_warning("recovery was forced: acknowledged writes may be lost");
   floor_.reset();
   const Term highest_term = std::ranges::max_element(reports, {}, &RecoveryReport::term)->term;
-  handle_forced_probe(Term{get_first_term(get_recovery_epoch(highest_term.value) + 1)});
+  handle_forced_probe(log_.get_node_id(),
+                      Term{get_first_term(get_recovery_epoch(highest_term.value) + 1)});
 }
 
-void LogRecovery::handle_forced_probe(Term term) {
+void LogRecovery::handle_forced_probe(NodeId sender_id, Term term) {
+  if (!is_forced_locally_) {
+    forcing_id_ = sender_id;
+  }
   if (term > log_.get_term()) {
     record_start();
     log_.set_term(term, log_.get_node_id());
@@ -142,7 +154,8 @@ void LogRecovery::handle_probe_reply(const ShardPeer& sender, Term term, const P
 
 std::vector<RecoveryReport> LogRecovery::collect_reports() const {
   std::vector<RecoveryReport> reports{
-      {log_.get_node_id(), log_.get_term(), make_probe_reply(log_, this, /*is_leader=*/false)}};
+      {log_.get_node_id(), log_.get_term(),
+       make_probe_reply(log_, evidence_, this, /*is_leader=*/false)}};
   for (const Contact& contact : contacts_) {
     if (contact.report) {
       reports.push_back(*contact.report);
@@ -179,19 +192,48 @@ Status LogRecovery::check_force_request(std::span<const RecoveryReport> reports,
   return {};
 }
 
-Status LogRecovery::check_expected_reports(std::span<const RecoveryReport> reports) const {
-  // An old disk, an emptied former voter and one that has heard of no change report exactly what a
-  // power loss with one lost disk does (journal/restart-rule.md). Only a present member can reveal
-  // the difference, and it contacts the old disk's node within an election timeout.
-  const auto is_reported = [&](bool ProbeReply::* flag) {
-    return std::ranges::any_of(reports, flag, &RecoveryReport::reply);
-  };
-  if (!is_forced() && is_reported(&ProbeReply::is_damaged) &&
-      !is_reported(&ProbeReply::is_leader) &&
-      clock_.get_time() < *sufficient_reports_time_ + 2 * config_.get_response_timeout()) {
-    return make_error("waiting for members that no reported log names");
+// The claim follows a first set of sufficient reports, so a node that cannot recover displaces
+// nobody. A confirmed stop shows that no other process has the epoch, and a forced recovery cannot
+// wait for every voter.
+bool LogRecovery::acquire_epoch(std::span<const RecoveryReport> reports) {
+  if (messenger_.holds_epoch()) {
+    return true;
   }
-  return {};
+  const auto has_version3 = [](const ProbeReply& reply) {
+    return reply.committed_membership.format_version >= kFormatVersion3;
+  };
+  if (std::ranges::none_of(reports, has_version3, &RecoveryReport::reply) ||
+      std::ranges::any_of(reports, &ProbeReply::confirms_stop, &RecoveryReport::reply)) {
+    messenger_.set_held_epoch(log_.get_address_epoch());
+    return true;
+  }
+  claim_epoch_();
+  for (Contact& contact : contacts_) {
+    contact.needs_probe = true;
+    if (!is_forced()) {
+      contact.report.reset();
+    }
+  }
+  return is_forced();
+}
+
+// Only the node that the operator has named knows which members must answer. So the others proceed
+// only once it has a floor, and adopt that.
+Result<RecoveryFloor> LogRecovery::compute_floor(std::span<const RecoveryReport> reports) const {
+  const bool is_due = force_time_ && clock_.get_time() >= *force_time_;
+  if (!is_due || is_forced_locally_) {
+    return compute_recovery_floor(reports, is_due);
+  }
+  const auto forcing = std::ranges::find(reports, forcing_id_, &RecoveryReport::node_id);
+  const bool is_decided =
+      forcing != reports.end() &&
+      get_recovery_epoch(forcing->term.value) >= get_recovery_epoch(log_.get_term().value) &&
+      (forcing->reply.floor || !forcing->reply.is_recovering);
+  SLOTKV_ASSIGN_OR_RETURN(RecoveryFloor floor, compute_recovery_floor(reports, is_decided));
+  if (is_decided) {
+    floor.position = std::max(floor.position, forcing->reply.floor.value_or(LogPosition{}));
+  }
+  return floor;
 }
 
 // Any complete set of reports gives a valid floor, so a later one replaces an unreachable one.
@@ -216,20 +258,18 @@ void LogRecovery::update_floor() {
       return update_floor();
     }
   }
-  const Result<RecoveryFloor> floor =
-      compute_recovery_floor(reports, force_time_ && clock_.get_time() >= *force_time_);
+  const Result<RecoveryFloor> floor = compute_floor(reports);
   if (!floor) {
-    sufficient_reports_time_.reset();
     if (is_removed_) {
       floor_.reset();  // It came from an outdated membership.
     }
     set_status(floor.get_error().message);
     return;
   }
-  sufficient_reports_time_ = sufficient_reports_time_.value_or(clock_.get_time());
-  if (const Status status = check_expected_reports(reports); !status) {
-    return set_status(status.get_error().message);
+  if (!acquire_epoch(reports)) {
+    return set_status("fencing earlier processes of this member");
   }
+  state_.has_moved = false;
   if (!floor_ || floor->term > log_.get_term()) {
     record_start();
     // The node may already have voted in this term. A vote for itself prevents a second one.
@@ -271,7 +311,12 @@ void LogRecovery::reset_moved_contacts() {
   for (Contact& contact : contacts_) {
     const MemberAddress* moved = log_.get_addresses().find_member(contact.peer.id);
     if (moved != nullptr && moved->epoch != contact.address_epoch) {
-      contact = {{moved->id, moved->address.get_peer_endpoint()}, moved->epoch};
+      // A forced recovery would take a member without a report for silent.
+      const Endpoint endpoint = moved->address.get_peer_endpoint();
+      if (!is_forced() || contact.peer.endpoint != endpoint) {
+        contact = {{moved->id, endpoint}};
+      }
+      contact.address_epoch = moved->epoch;
     }
   }
 }

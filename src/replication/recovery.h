@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -18,19 +19,22 @@ namespace slotkv {
 // Without a floor the node takes no part in Raft. With one it follows a leader but does not vote.
 class LogRecovery {
  public:
-  // `is_damaged`: the node knows that it lost data.
+  // `claim_epoch` makes `messenger` hold a new address epoch, as a new incarnation.
   LogRecovery(const ReplicationConfig& config, const ObserverClock& clock, LocalLog& log,
-              ShardMessenger& messenger, ShardClock& shard_clock, bool is_damaged);
+              ShardMessenger& messenger, ShardClock& shard_clock,
+              const MembershipEvidence& evidence, RecoveringMember state,
+              std::function<void()> claim_epoch);
 
   // Asks the witness of `stop` to confirm that the disk is current.
   void set_clean_stop(const CleanStop& stop) { clean_stop_ = stop; }
   // Writes the hard state, so that a restart continues the recovery.
   void record_start();
 
-  bool is_damaged() const { return is_damaged_; }
+  const RecoveringMember& get_state() const { return state_; }
+  bool is_damaged() const { return state_.is_damaged; }
+  bool has_unfenced_move() const { return state_.has_moved && !evidence_.is_former_address_fenced; }
   const std::optional<LogPosition>& get_floor() const { return floor_; }
   const std::string& get_status() const { return status_; }
-  bool has_sufficient_reports() const { return sufficient_reports_time_.has_value(); }
   // Whether the durable log reaches the floor and the hard state says so. The node may then vote.
   bool is_complete() const;
 
@@ -38,11 +42,12 @@ class LogRecovery {
   // It begins a recovery epoch once the members that `request` requires have answered, and changes
   // nothing until then.
   void request_forced_completion(ForcedRecovery request);
+  bool has_force_request() const { return force_request_ || force_time_; }
   bool is_forced() const { return force_time_.has_value(); }
 
   // Probes `peer`, which may know a newer membership than this node.
   void add_contact(const ShardPeer& peer);
-  void handle_forced_probe(Term term);
+  void handle_forced_probe(NodeId sender_id, Term term);
   void handle_probe_reply(const ShardPeer& sender, Term term, const ProbeReply& reply);
   // Returns whether the log may have changed.
   bool handle_fetch_reply(const FetchReply& reply, std::span<LogEntry> entries);
@@ -63,12 +68,13 @@ class LogRecovery {
 
   Contact& find_or_add_contact(const ShardPeer& peer);
   std::vector<RecoveryReport> collect_reports() const;
-  // Fails, with what the node is waiting for, while a report that is not required may still come.
-  Status check_expected_reports(std::span<const RecoveryReport> reports) const;
+  // Ensures that this process holds an address epoch. Returns whether `reports` still count.
+  bool acquire_epoch(std::span<const RecoveryReport> reports);
   // Fails, with what the node is waiting for, unless the reports satisfy `force_request_`.
   Status check_force_request(std::span<const RecoveryReport> reports,
                              const Membership& possible) const;
   void force_completion(std::span<const RecoveryReport> reports);
+  Result<RecoveryFloor> compute_floor(std::span<const RecoveryReport> reports) const;
   void update_floor();
   void set_status(std::string status);
   void send_fetch_request();
@@ -83,24 +89,27 @@ class LogRecovery {
   LocalLog& log_;
   ShardMessenger& messenger_;
   ShardClock& shard_clock_;
-  bool is_damaged_;
+  const MembershipEvidence& evidence_;
+  RecoveringMember state_;
+  std::function<void()> claim_epoch_;
   std::optional<CleanStop> clean_stop_;
   std::vector<Contact> contacts_;
   bool has_new_report_ = true;
   bool is_removed_ = false;  // The reports name a membership, and it excludes this node.
   std::optional<LogPosition> floor_;
   std::string status_;
-  std::optional<MonotonicTime> sufficient_reports_time_;  // Since when the reports give a floor.
   MonotonicTime probe_time_;
   MonotonicTime fetch_time_;
   LogPosition fetched_;
   std::optional<MonotonicTime> force_time_;  // When missing and damaged voters stop counting.
+  NodeId forcing_id_;
   std::optional<ForcedRecovery> force_request_;
   bool is_forced_locally_ = false;
   bool is_completion_recorded_ = false;
 };
 
 // Describes the local log. `recovery` is null unless the node is recovering.
-ProbeReply make_probe_reply(const LocalLog& log, const LogRecovery* recovery, bool is_leader);
+ProbeReply make_probe_reply(const LocalLog& log, const MembershipEvidence& evidence,
+                            const LogRecovery* recovery, bool is_leader);
 
 }  // namespace slotkv

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "util/address_epoch.h"
+
 namespace slotkv {
 namespace {
 
@@ -22,7 +24,10 @@ struct VoterSummary {
   size_t unbounded_count = 0;  // Damaged, and without a floor that bounds what it lost.
   size_t log_count = 0;        // Its disk is not empty, or it has a floor.
   size_t verified_count = 0;   // Its disk is known to be current.
+  size_t recovering_count = 0;
+  size_t unconfirmed_count = 0;  // Verified, but a forced recovery may have discarded it.
   std::string missing_addresses;
+  std::string moved_addresses;
   std::string damaged_addresses;
   LogPosition highest_damaged_floor;
 };
@@ -41,7 +46,15 @@ VoterSummary summarize_voters(const std::vector<Member>& members,
       continue;
     }
     summary.log_count += report->reply.last.index != LogIndex{} || report->reply.floor ? 1 : 0;
-    summary.verified_count += report->reply.is_recovering || report->reply.is_damaged ? 0 : 1;
+    if (!report->reply.is_recovering && !report->reply.is_damaged) {
+      ++summary.verified_count;
+      summary.unconfirmed_count += report->reply.is_unconfirmed ? 1 : 0;
+    } else {
+      ++summary.recovering_count;
+    }
+    if (report->reply.has_moved) {
+      append_address(summary.moved_addresses, member);
+    }
     if (report->reply.is_damaged) {
       append_address(summary.damaged_addresses, member);
       ++summary.damaged_count;
@@ -70,12 +83,19 @@ Status check_membership_current(std::span<const RecoveryReport> reports, const V
         "only one voter has a log, and it may be an old copy; if the shard has no other members, "
         "run `slotkv shard recover`");
   }
+  if (voters.unbounded_count > 0 && (voters.recovering_count > 1 || voters.unconfirmed_count > 0)) {
+    return make_error(
+        "{} lost data while other voters restarted, so all of them may be former members; if the "
+        "shard has no other members, run `slotkv shard recover` on a node that has its data",
+        voters.damaged_addresses);
+  }
   return {};
 }
 
 // If two of three voters know of no later membership, the third can hold only one, uncommitted. It
-// may promote the learner, but every quorum of four includes two of the three. A learner that has
-// moved needs all voters, because each must fence its former address.
+// may promote the learner, but every quorum of four includes two of the three. One of the two must
+// lead, so that every later leader gets the learner's epoch with a vote. A learner that has moved
+// needs all voters.
 bool has_learner_quorum(std::span<const RecoveryReport> reports, const Membership& possible,
                         const VoterSummary& voters) {
   const NodeId id = reports.front().node_id;
@@ -84,8 +104,13 @@ bool has_learner_quorum(std::span<const RecoveryReport> reports, const Membershi
   const bool has_pending_change = std::ranges::any_of(reports, [&](const RecoveryReport& report) {
     return report.reply.latest_membership.position > newest.commit;
   });
-  return member != nullptr && member->address_epoch == AddressEpoch{} && !possible.has_voter(id) &&
-         !has_pending_change && voters.voter_count == 3 && voters.verified_count >= 2;
+  const Term term = std::ranges::max_element(reports, {}, &RecoveryReport::term)->term;
+  const bool has_leader = std::ranges::any_of(reports, [&](const RecoveryReport& report) {
+    return report.reply.is_leader && report.term == term;
+  });
+  return member != nullptr && get_move_id(member->address_epoch) == 0 && has_leader &&
+         !possible.has_voter(id) && !has_pending_change && voters.voter_count == 3 &&
+         voters.verified_count >= 2;
 }
 
 // A missing voter may know of a promise that the recovering node has lost, unless it has lost none,
@@ -148,10 +173,21 @@ Result<RecoveryFloor> compute_recovery_floor(std::span<const RecoveryReport> rep
     return floor;
   }
   const VoterSummary voters = summarize_voters(possible.members, reports);
+  if (!voters.moved_addresses.empty() && voters.recovering_count > 1 &&
+      std::ranges::none_of(reports, &ProbeReply::is_former_address_fenced,
+                           &RecoveryReport::reply)) {
+    return make_error(
+        "members may still be serving at the former addresses of {}; stop any that run, and then "
+        "set `rejoin-seed` on the moved nodes",
+        voters.moved_addresses);
+  }
   if (!voters.missing_addresses.empty() && !can_ignore_missing_voters(reports, possible, voters)) {
     return make_error(
-        "waiting for an answer from {}; if it cannot return, run `slotkv shard recover`",
-        voters.missing_addresses);
+        "waiting for an answer from {}; {}if it cannot return, run `slotkv shard recover`",
+        voters.missing_addresses,
+        voters.moved_addresses.empty() ? ""
+                                       : "if several members have moved and none runs at its "
+                                         "former address, set `rejoin-seed`; ");
   }
   // With one damaged voter, the others hold every committed entry, and its floor may name an
   // uncommitted entry that no longer exists. With more, each floor stands for a lost log.

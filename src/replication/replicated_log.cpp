@@ -260,6 +260,10 @@ void ReplicatedLog::set_join_restriction(JoinRestriction restriction) {
   node_->set_join_restriction(restriction);
 }
 
+void ReplicatedLog::set_membership_evidence(MembershipEvidence evidence) {
+  node_->set_membership_evidence(evidence);
+}
+
 void ReplicatedLog::request_clean_stop() { node_->request_clean_stop(); }
 
 bool ReplicatedLog::is_recording_clean_stop() const {

@@ -166,6 +166,7 @@ class ReplicatedLog : public StoredStateLoader {
   std::string_view get_loaded_spare_state() const { return loaded_spare_state_; }
   bool is_spare_state_durable() const;
   void set_join_restriction(JoinRestriction restriction);
+  void set_membership_evidence(MembershipEvidence evidence);
 
   // State.
 

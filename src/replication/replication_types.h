@@ -34,6 +34,13 @@ struct ForcedRecovery {
   bool is_fenced = true;
 };
 
+// What a node knows about its membership from outside its shard's log.
+struct MembershipEvidence {
+  bool is_confirmed = true;  // See MembershipCheck.
+  // An operator has asserted that no member of this shard runs at a former address.
+  bool is_former_address_fenced = false;
+};
+
 // What a node may serve.
 enum class ServingRole : uint8_t {
   kUnconfigured,  // Not a member of a shard.

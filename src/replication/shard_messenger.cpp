@@ -31,6 +31,9 @@ void ShardMessenger::send_entries(const ShardPeer& recipient, const ReplicationB
 
 // An epoch belongs to one address, so no process may send another's.
 AddressEpoch ShardMessenger::get_address_epoch() const {
+  if (held_epoch_) [[likely]] {
+    return *held_epoch_;
+  }
   const MemberAddress* moved = log_.get_addresses().find_member(log_.get_node_id());
   return moved != nullptr && moved->address == address_ ? moved->epoch : AddressEpoch{};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -25,6 +26,12 @@ class ShardMessenger {
 
   IncarnationId get_incarnation() const { return incarnation_; }
   void set_incarnation(IncarnationId incarnation) { incarnation_ = incarnation; }
+  // The epoch under which this process votes, or is about to. Without one it only probes, under the
+  // latest epoch of its address.
+  void set_held_epoch(std::optional<AddressEpoch> epoch) { held_epoch_ = epoch; }
+  bool holds_epoch() const { return held_epoch_.has_value(); }
+  // Whether another process of this member has claimed a later epoch.
+  bool is_displaced() const { return held_epoch_ && *held_epoch_ != log_.get_address_epoch(); }
   ExchangeId allocate_exchange_id() { return ++last_exchange_id_; }
   // The version of the messages for `peer`: the shard's, or a later one that both nodes read.
   FormatVersion get_message_version(const Endpoint& peer) const;
@@ -47,6 +54,7 @@ class ShardMessenger {
   PeerSender& peers_;
   NodeAddress address_;
   IncarnationId incarnation_;
+  std::optional<AddressEpoch> held_epoch_;
   ExchangeId last_exchange_id_;
   ByteBuffer encoded_message_;
   std::vector<std::string_view> message_parts_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "util/address_epoch.h"
 #include "util/log.h"
 
 namespace slotkv {
@@ -9,11 +10,9 @@ namespace {
 
 constexpr FileKind kQuarantineDirectory = {.name_prefix = "quarantine-"};
 
-// A directory that has moved finds the marker of another node, or of its own earlier address epoch.
+// A directory that has moved finds the marker of another node, or of its own earlier address.
 uint32_t compute_owner_hash(const HardState& state) {
-  const auto moved = std::ranges::find(state.moved_members, state.node_id, &MemberAddress::id);
-  return static_cast<uint32_t>(state.node_id.value ^
-                               (moved == state.moved_members.end() ? 0 : moved->epoch.value));
+  return static_cast<uint32_t>(state.node_id.value) ^ get_move_id(state.get_address_epoch());
 }
 
 DiskTrust assess_trust(const DirectoryState& state, uint64_t batch_count,

@@ -2,6 +2,7 @@
 
 // The disk as the state machines see it: requests go out, and completions come back as inputs.
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -45,6 +46,10 @@ struct HardState {
 
   // Only an active member has a marker, and so can restart with DiskTrust::kVerified.
   bool is_active() const { return std::holds_alternative<ActiveMember>(lifecycle); }
+  AddressEpoch get_address_epoch() const {
+    const auto own = std::ranges::find(moved_members, node_id, &MemberAddress::id);
+    return own != moved_members.end() ? own->epoch : AddressEpoch{};
+  }
   friend bool operator==(const HardState&, const HardState&) = default;
 };
 

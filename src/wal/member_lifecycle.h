@@ -18,6 +18,8 @@ struct ActiveMember {
 // It runs the restart protocol, and continues it after another restart.
 struct RecoveringMember {
   bool is_damaged = false;  // It knows that it lost data.
+  static constexpr size_t kVersion2FieldCount = 1;
+  bool has_moved = false;  // Some voter may still accept a process at its former address.
 
   friend bool operator==(const RecoveringMember&, const RecoveringMember&) = default;
 };

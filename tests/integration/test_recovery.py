@@ -168,6 +168,8 @@ def test_damaged_node_forms_no_quorum_with_a_lagging_replica(shard, disk, is_reb
     assert_serves_no_data(lagging_replica)
 
     primary.start()
+    if disk == "empty":  # Two discarded nodes beside an emptied survivor look the same.
+        run_program("slotkv", "shard", "recover", "--node", primary.address)
     assert_shard_contents(shard, {"seat": "sold-to-cart-7"})
 
 

@@ -97,6 +97,7 @@ def test_members_exchange_their_addresses_without_a_reboot(start_cluster):
 
         for node in nodes:
             node.start()
+        first.execute("CONFIG", "SET", "rejoin-seed", second.address)
 
         assert_healthy(cluster)
         assert_shard_contents(cluster.shards[0], {"seat": "sold"})

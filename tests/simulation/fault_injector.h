@@ -7,7 +7,7 @@
 #include "simulation/feature_set.h"
 #include "simulation/forced_recovery.h"
 #include "simulation/liveness_probe.h"
-#include "simulation/sole_log_operator.h"
+#include "simulation/recovery_operator.h"
 
 namespace slotkv::simulation {
 
@@ -131,7 +131,7 @@ class FaultInjector final : public Actor {
   std::set<const Machine*> moved_machines_;  // That may not have served at their new address yet.
   std::map<ShardId, Machine*> faulty_clocks_;
   std::map<ShardId, ForcedRecovery> forced_recoveries_;
-  SoleLogOperator sole_log_operator_{cluster_};
+  RecoveryOperator recovery_operator_{cluster_, last_data_losses_};
 };
 
 }  // namespace slotkv::simulation

@@ -50,6 +50,22 @@ TEST(DiscardedNodeTest, RestartedQuorumAcknowledgesNothingWhileTheSurvivorIsUnre
   }
 }
 
+TEST(DiscardedNodeTest, EmptiedSurvivorConfirmsNoDiscardedNode) {
+  Cluster cluster({.shard_count = 1});
+  const std::vector<Machine*>& machines = cluster.get_shards()[0].machines;
+  const std::vector discarded = {machines[1], machines[2]};
+  std::ranges::for_each(discarded, &Machine::kill_process);
+  cluster.get_world().run_for(2s);
+  ASSERT_EQ(cluster.connect_to(*machines[0]).run_command({"CLUSTER", "RECOVER"}), "OK");
+  elect_primary(cluster.get_world(), {machines[0]}).kill_process();
+  machines[0]->get_disk() = MemoryFileSystem(/*random_seed=*/1);
+
+  restart_processes({machines[0], machines[1], machines[2]});
+
+  EXPECT_THAT(run_write(cluster, elect_primary(cluster.get_world(), machines)),
+              StartsWith("-CLUSTERDOWN"));
+}
+
 class MembershipCheckTest : public ShardTest {
  protected:
   void cut_off_from_shard(const Machine& outsider) {
@@ -144,7 +160,7 @@ TEST_F(MembershipCheckTest, MemberWithAnEmptyDiskConfirmsNobody) {
   replica.get_disk() = MemoryFileSystem(/*random_seed=*/1);
   restart_processes(members);
   Machine& elected = elect_primary(world, members);
-  ASSERT_TRUE(replica.is_serving());
+  EXPECT_FALSE(replica.is_serving());
   EXPECT_THAT(run_write(cluster, elected), StartsWith("-CLUSTERDOWN"));
 }
 

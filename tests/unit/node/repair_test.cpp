@@ -259,29 +259,31 @@ class AddressChangeTest : public ShardTest {
   }
 };
 
-TEST_F(AddressChangeTest, MovedMembersRejoinByThemselves) {
-  for (const std::vector<Machine*>& machines : {std::vector{&replica},
-                                                {&primary},
-                                                {&primary, &replica},
-                                                {&primary, &replica, &other_replica}}) {
-    move_machines(machines);
-    ASSERT_TRUE(wait_until_rejoined()) << "moved_count=" << machines.size();
+TEST_F(AddressChangeTest, OneMovedMemberRejoinsByItself) {
+  for (Machine* machine : {&replica, &primary}) {
+    move_machines({machine});
+    ASSERT_TRUE(wait_until_rejoined());
   }
 }
 
-TEST_F(AddressChangeTest, MovedClusterNeedsOneSeed) {
-  std::vector<Machine*> machines = cluster.list_members(foreign_primary);
-  machines.insert(machines.end(), {&primary, &replica, &other_replica});
-  move_machines(machines);
-  ASSERT_FALSE(wait_until_rejoined());
+TEST_F(AddressChangeTest, SeveralMovedMembersNeedOneSeed) {
+  std::vector<Machine*> all_machines = cluster.list_members(foreign_primary);
+  all_machines.insert(all_machines.end(), {&primary, &replica, &other_replica});
+  for (const std::vector<Machine*>& machines :
+       {std::vector{&primary, &replica}, {&primary, &replica, &other_replica}, all_machines}) {
+    move_machines(machines);
+    ASSERT_FALSE(wait_until_rejoined());
+    EXPECT_THAT(replica.get_services().control.describe_unavailability(),
+                testing::HasSubstr("rejoin-seed"));
 
-  const std::string seed =
-      format_text("{}:7000@{}", replica.get_name(), replica.get_address().peer_port);
-  for (Machine* machine : machines) {
-    ASSERT_EQ(cluster.connect_to(*machine).run_command({"CONFIG", "SET", "rejoin-seed", seed}),
-              "OK");
+    const std::string seed =
+        format_text("{}:7000@{}", replica.get_name(), replica.get_address().peer_port);
+    for (Machine* machine : machines) {
+      ASSERT_EQ(cluster.connect_to(*machine).run_command({"CONFIG", "SET", "rejoin-seed", seed}),
+                "OK");
+    }
+    ASSERT_TRUE(wait_until_rejoined()) << "moved_count=" << machines.size();
   }
-  EXPECT_TRUE(wait_until_rejoined());
 }
 
 TEST_F(AddressChangeTest, DiskFromBeforeAMoveRejoinsAtAThirdAddress) {

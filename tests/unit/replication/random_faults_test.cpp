@@ -74,7 +74,7 @@ class RandomFaultRun {
       node.set_wall_clock_offset({});
     }
     shard_.run_for(5s);  // Pauses, stalls and delayed duplicates end.
-    confirm_sole_log();
+    confirm_membership();
     ASSERT_TRUE(shard_.wait_until_converged(30s)) << shard_.describe_nodes();
     shard_.run_for(1s);
     TestNode& primary = shard_.wait_for_primary();
@@ -102,22 +102,28 @@ class RandomFaultRun {
  private:
   using Fault = void (RandomFaultRun::*)(TestNode&);
 
-  // A shard of two voters waits for an operator if one has rebooted and the other is empty. The
+  // A shard waits for an operator if one voter has lost data and another has rebooted. The
   // SafetyChecker still requires that the forced recovery loses nothing.
-  void confirm_sole_log() {
+  void confirm_membership() {
     const auto newest = std::ranges::max_element(shard_.get_nodes(), {}, [](const TestNode& node) {
       return node.get_log().get_commit_index();
     });
-    if (newest->get_log().get_committed_membership().count_voters() > 2) {
-      return;
-    }
+    const bool is_small = newest->get_log().get_committed_membership().count_voters() <= 2;
+    TestNode* selected = nullptr;
     for (TestNode& node : shard_.get_nodes()) {
       const ReplicatedLog& log = node.get_log();
-      if (log.describe_unavailability().find("only one voter has a log") != std::string::npos &&
-          log.get_last_position().index >= shard_.get_checker().get_commit_index()) {
-        node.run_request([](ReplicatedLog& sole_log) { return sole_log.force_recovery({}); });
-        return;
+      const auto has_reason = [&](std::string_view text) {
+        return log.describe_unavailability().find(text) != std::string::npos;
+      };
+      if (((is_small && has_reason("only one voter has a log")) ||
+           (damaged_node_ != nullptr && has_reason("may be former members"))) &&
+          log.get_last_position() >
+              (selected ? selected->get_log().get_last_position() : LogPosition{})) {
+        selected = &node;
       }
+    }
+    if (selected != nullptr) {
+      selected->run_request([](ReplicatedLog& log) { return log.force_recovery({}); });
     }
   }
 

@@ -7,7 +7,7 @@ using testing::HasSubstr;
 
 class RecoveryTest : public ShardFixture {
  protected:
-  RecoveryTest() : ShardFixture(make_small_config()) {}
+  explicit RecoveryTest(size_t node_count = 4) : ShardFixture(make_small_config(), node_count) {}
 
   // Returns the resulting state.
   Registers commit_without_other_replica(int write_count) {
@@ -56,7 +56,8 @@ TEST_F(RecoveryTest, NodeBelowItsFloorDoesNotVote) {
   const MemoryFileSystem old_disk = replica.get_disk();
   commit_without_other_replica(3);
   shard.set_message_filter([&](const auto& sender, const auto&, const auto& message, auto) {
-    return &sender != &primary || has_message_body<ProbeReply>(message);
+    return &sender != &primary || has_message_body<ProbeReply>(message) ||
+           has_message_body<AddressNotice>(message);
   });
   replica.lose_power();
   replica.restore_disk(old_disk);
@@ -88,7 +89,8 @@ TEST_F(RecoveryTest, MemberThatCannotCampaignStillAddressesAnEmptyNode) {
 // `spare` is a learner that has caught up.
 class LearnerRecoveryTest : public ShardFixture {
  protected:
-  LearnerRecoveryTest() : ShardFixture({}, /*node_count=*/5) {
+  explicit LearnerRecoveryTest(const ReplicationConfig& config = {})
+      : ShardFixture(config, /*node_count=*/5) {
     add_learner(spare);
     old_disk = spare.get_disk();
   }
@@ -147,7 +149,38 @@ TEST_F(LearnerRecoveryTest, LearnerWaitsForEveryVoterDuringAMembershipChange) {
   expect_wait_after_lost_promotion();
 }
 
-TEST_F(LearnerRecoveryTest, LearnerAndItsCopyNeverBothVote) {
+TEST_F(LearnerRecoveryTest, VoterThatMissedTheRecoveryOfACopyDoesNotPromoteTheOriginal) {
+  TestNode& copy = other_spare;
+  primary.kill_process();
+  shard.isolate_node(spare);
+  copy.lose_power();
+  copy.share_address(spare);
+  copy.restore_disk(spare.get_disk());
+  copy.start_process();
+  ASSERT_TRUE(shard.run_until([&] { return copy.is_serving(); }));
+
+  copy.kill_process();
+  shard.heal_links();
+  shard.set_message_filter([](const auto&, const auto&, const auto& message, auto) {
+    return !has_message_body<AddressNotice>(message);
+  });
+  primary.start_process();
+  ASSERT_TRUE(shard.run_until([&] { return primary.is_serving(); }));
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::transfer_leadership, primary.get_id()), "OK");
+  ASSERT_TRUE(shard.run_until([&] { return shard.find_primary() == &primary; }));
+  shard.run_for(2s);
+
+  EXPECT_NE(send_request(primary, &ReplicatedLog::promote_learner, spare.get_id()), "OK");
+}
+
+// Votes of version 2 carry no address epochs.
+class Version2LearnerRecoveryTest : public LearnerRecoveryTest {
+ protected:
+  Version2LearnerRecoveryTest()
+      : LearnerRecoveryTest({.initial_format_version = kFormatVersion2}) {}
+};
+
+TEST_F(Version2LearnerRecoveryTest, LearnerAndItsCopyNeverBothVote) {
   TestNode& copy = other_spare;
   primary.kill_process();
   shard.isolate_node(spare);
@@ -231,6 +264,8 @@ TEST_F(RecoveryTest, AddressNoticeOfARestartedLeaderCausesNoRequest) {
 
 class CopiedDiskTest : public RecoveryTest {
  protected:
+  CopiedDiskTest() : RecoveryTest(/*node_count=*/5) {}
+
   void start_copy_of(TestNode& original) {
     spare.lose_power();
     spare.restore_disk(original.get_disk());
@@ -301,6 +336,68 @@ TEST_F(CopiedDiskTest, DisplacedMemberCannotFormAQuorumWithARestartedVoter) {
 
   EXPECT_FALSE(elects_primary());
   EXPECT_THAT(replica.get_log().describe_unavailability(), HasSubstr("an answer from node:0"));
+}
+
+TEST_F(CopiedDiskTest, RepeatedClaimDoesNotDisturbAnElection) {
+  start_copy_of(replica);
+  shard.run_for(3s);
+  shard.isolate_node(replica);
+  primary.kill_process();
+  shard.run_for(15s);
+  shard.heal_links();
+  EXPECT_TRUE(elects_primary());
+}
+
+TEST_F(CopiedDiskTest, CopiesOfTwoRunningMembersNeitherServeNorDisplaceThem) {
+  TestNode& other_copy = shard.get_node(4);
+  const auto is_original = [&](const TestNode& node) {
+    return &node == &primary || &node == &replica;
+  };
+  shard.set_message_filter([&](const auto& sender, const auto& recipient, const auto&, auto) {
+    return is_original(sender) == is_original(recipient);
+  });
+  start_copy_of(replica);
+  other_copy.lose_power();
+  other_copy.restore_disk(primary.get_disk());
+  other_copy.start_process();
+  EXPECT_FALSE(elects_primary());
+  shard.commit_writes(3);
+
+  shard.set_message_filter({});
+  EXPECT_FALSE(shard.run_until([&] { return !primary.is_serving() || !replica.is_serving(); }));
+  EXPECT_TRUE(wait_until_converged());
+}
+
+// A copy of `replica` has recovered at the same address, and has acknowledged writes.
+class SharedAddressTest : public CopiedDiskTest {
+ protected:
+  void SetUp() override {
+    shard.isolate_node(replica);
+    spare.share_address(replica);
+    start_copy_of(replica);
+    ASSERT_TRUE(shard.run_until([&] { return spare.is_serving(); }));
+    shard.isolate_node(other_replica);
+    shard.commit_writes(3);
+    primary.kill_process();
+    spare.kill_process();
+    shard.heal_links();
+  }
+
+  void expect_wait_for_primary() {
+    EXPECT_FALSE(elects_primary());
+    primary.start_process();
+    EXPECT_TRUE(wait_until_converged());
+  }
+};
+
+TEST_F(SharedAddressTest, RunningOriginalDoesNotVote) { expect_wait_for_primary(); }
+
+TEST_F(SharedAddressTest, OriginalThatRestartsWithItsMarkerDoesNotVote) {
+  for (TestNode* node : {&replica, &other_replica}) {
+    node->kill_process();
+    node->start_process();
+  }
+  expect_wait_for_primary();
 }
 
 // `replica` has stopped cleanly and lost power while `other_replica` is dead.
@@ -401,6 +498,8 @@ TEST_F(RecoveryTest, RebootOfTheWholeShardSendsSnapshotsWithoutALeader) {
   reboot_node(primary);
   reboot_node(other_replica);
   restart_with_empty_disk(replica);
+  EXPECT_FALSE(elects_primary());
+  ASSERT_EQ(send_request(other_replica, &ReplicatedLog::force_recovery, ForcedRecovery{}), "OK");
   ASSERT_TRUE(wait_until_converged());
   EXPECT_EQ(other_replica.get_state().get_registers(), committed);
   EXPECT_GE(other_replica.get_state().get_clear_count(), 1);
@@ -497,6 +596,24 @@ TEST_F(RecoveryTest, ForcedRecoveryWaitsForARunningMemberThatItCannotReach) {
   EXPECT_EQ(other_replica.get_state().get_registers(), committed);
   EXPECT_EQ(replica.get_log().get_committed_membership().count_voters(), 3);
   EXPECT_EQ(replica.get_log().get_recovery_epoch(), RecoveryEpoch{1});
+}
+
+TEST_F(RecoveryTest, ForcedRecoveryMakesNoOtherNodeSkipTheNamedOne) {
+  const Registers committed = commit_without_other_replica(3);
+  shard.set_message_filter([&](const auto& sender, const auto&, const auto& message, auto) {
+    return &sender != &primary || !has_message_body<ProbeReply>(message);
+  });
+  reboot_node(primary);
+  reboot_node(other_replica);
+  restart_with_empty_disk(replica);
+  shard.run_for(1s);
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::force_recovery, ForcedRecovery{}), "OK");
+  primary.stall_disk(5s);
+  shard.run_for(5s);
+
+  shard.set_message_filter({});
+  ASSERT_TRUE(wait_until_converged());
+  EXPECT_EQ(replica.get_state().get_registers(), committed);
 }
 
 TEST_F(RecoveryTest, NodeWithAnAbandonedHistoryIsOverwritten) {

@@ -235,23 +235,14 @@ TEST_F(ReplacedVotersTest, WaitForNewVotersStartsWithTheLastReport) {
   expect_recovery_from_new_voters();
 }
 
-TEST_F(ReplacedVotersTest, EmptyNodeDropsItsFloorOnceAReportExcludesIt) {
+TEST_F(ReplacedVotersTest, ThreeFormerVotersDoNotRecoverAnOutdatedShard) {
   replace_voters(3);
   isolate_new_voters();
   restore_old_disk();
-  // Only the empty node gets a floor, and it gets no entries.
-  shard.set_message_filter([&](const auto&, const auto& recipient, const auto& message, auto) {
-    return has_message_body<ProbeRequest>(message) ||
-           (has_message_body<ProbeReply>(message) && &recipient == &emptied);
-  });
-  shard.run_for(2s);
-  ASSERT_THAT(emptied.get_log().describe_unavailability(), HasSubstr("copying the log through"));
+  EXPECT_FALSE(elects_primary());
+  EXPECT_THAT(emptied.get_log().describe_unavailability(), HasSubstr("may be former members"));
 
-  shard.set_message_filter([&](const auto& sender, const auto&, const auto& message, auto) {
-    return &sender != &emptied || !has_message_body<FetchRequest>(message);
-  });
   expect_recovery_from_new_voters();
-  shard.set_message_filter({});
   shard.run_for(5s);
   EXPECT_EQ(emptied.get_log().get_last_position().index, LogIndex{});
 }

@@ -164,7 +164,8 @@ TEST_F(SnapshotTest, PeerBacksOffWhileSnapshotsFailWithoutAPrimary) {
   shard.set_message_filter([](const auto&, const auto&, const auto& message, auto) {
     return !has_message_body<VoteReply>(message);
   });
-  reboot_node(primary);
+  primary.kill_process();
+  primary.start_process();
   replica.start_process();
   ASSERT_TRUE(shard.run_until([&] { return replica.get_checkpoint_start_count() == 1; }));
   replica.get_disk().get_faults().is_full = true;

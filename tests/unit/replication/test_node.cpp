@@ -25,7 +25,7 @@ TestNode::TestNode(TestShard& shard, size_t index)
 }
 
 NodeAddress TestNode::get_address() const {
-  const auto port = static_cast<uint16_t>(index_);
+  const auto port = static_cast<uint16_t>(address_index_);
   return {"node", port, port};
 }
 
@@ -101,7 +101,11 @@ void TestNode::send_parts(const Endpoint& recipient, PeerChannel /*channel*/,
   for (const std::string_view part : parts) {
     message += part;
   }
-  shard_.transmit_message(*this, shard_.get_node(recipient.port), message);
+  for (TestNode& node : shard_.get_nodes()) {
+    if (node.address_index_ == recipient.port) {
+      shard_.transmit_message(*this, node, message);
+    }
+  }
 }
 
 // A shard keeps the format version with which it was founded.

@@ -22,6 +22,8 @@ class TestNode final : private PeerSender, private DiskQueue {
 
   size_t get_index() const { return index_; }
   NodeAddress get_address() const;
+  // Later processes announce the address of `other`. A message reaches every node at its address.
+  void share_address(const TestNode& other) { address_index_ = other.address_index_; }
   NodeId get_id() const { return get_log().get_node_id(); }
   const ReplicatedLog& get_log() const { return process_->log; }
   const RegisterStateMachine& get_state() const { return process_->state; }
@@ -103,6 +105,7 @@ class TestNode final : private PeerSender, private DiskQueue {
 
   TestShard& shard_;
   size_t index_;
+  size_t address_index_ = index_;
   MemoryFileSystem disk_;
   MemoryMarkerStore marker_;
   MonotonicTime stall_end_time_;
