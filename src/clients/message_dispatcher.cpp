@@ -64,6 +64,17 @@ void MessageDispatcher::end_slot_subscriptions(Slot slot) {
   }
 }
 
+void MessageDispatcher::close_subscribers() {
+  if (clients_.get_subscriptions().count_subscribers() == 0) {
+    return;
+  }
+  for (const ClientSummary& client : clients_.list_clients()) {
+    if (client.session->subscriber != nullptr) {
+      clients_.abort_connection(client.session->id);
+    }
+  }
+}
+
 MonotonicTime MessageDispatcher::confirm_subscriptions(uint64_t confirmed_version,
                                                        MonotonicTime now) {
   MonotonicTime next_deadline = MonotonicTime::max();

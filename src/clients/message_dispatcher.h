@@ -23,6 +23,8 @@ class MessageDispatcher {
   void write_push(ClientConnection& connection, std::string_view push);
   // Unsubscribes every client from the shard channels of `slot`, and tells it so.
   void end_slot_subscriptions(Slot slot);
+  // Tells every subscriber that it has missed messages, or would.
+  void close_subscribers();
   // Resumes the connections whose subscriptions the publishers know of, because they have
   // `confirmed_version` of the filter. Returns the time at which the next of the others times out.
   MonotonicTime confirm_subscriptions(uint64_t confirmed_version, MonotonicTime now);

@@ -36,24 +36,34 @@ Status KeyspaceStateMachine::apply_effects(std::string_view effects) {
   return keyspace_.apply_effects(effects);
 }
 
+void KeyspaceStateMachine::advance_position(LogPosition position) {
+  has_skipped_entry_ |= position.index != applied_position_.index + 1;
+  applied_position_ = position;
+  pipeline_.handle_committed_entry(position);
+}
+
 void KeyspaceStateMachine::confirm_proposal(const LogEntry& entry) {
   keyspace_.confirm_oldest_batch();
   if (!notifying_proposals_.empty() && notifying_proposals_.front() == entry.get_position()) {
     notifying_proposals_.pop_front();
     notifying_entries_.push_back(entry);
   }
-  pipeline_.handle_committed_entry(entry.get_position());
+  advance_position(entry.get_position());
 }
 
 Status KeyspaceStateMachine::apply_entry(const LogEntry& entry) {
-  pipeline_.handle_committed_entry(entry.get_position());
+  advance_position(entry.get_position());
   if (entry.get_header().type != LogEntryType::kEffects || entry.get_payload().empty()) {
     return {};
   }
   SLOTKV_RETURN_IF_ERROR(apply_effects(entry.get_payload()));
-  if (keyspace_.take_notification_flag() &&
-      entry.get_header().shard_time >= min_notification_time_) {
+  if (!keyspace_.take_notification_flag()) {
+    return {};
+  }
+  if (entry.get_header().shard_time >= min_notification_time_) {
     notifying_entries_.push_back(entry);
+  } else {
+    has_skipped_entry_ = true;
   }
   return {};
 }
@@ -76,6 +86,7 @@ std::unique_ptr<SnapshotSource> KeyspaceStateMachine::open_snapshot(FormatVersio
 void KeyspaceStateMachine::clear_state() {
   keyspace_.clear();
   has_hash_seed_ = false;
+  has_cleared_state_ = true;
   pipeline_.handle_skipped_entries();
 }
 

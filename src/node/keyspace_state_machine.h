@@ -33,6 +33,11 @@ class KeyspaceStateMachine : public StateMachine {
 
   // The committed entries that may have notifications. The caller delivers and removes them.
   std::vector<LogEntry>& get_notifying_entries() { return notifying_entries_; }
+  LogPosition get_applied_position() const { return applied_position_; }
+  // Whether, since the last call, that position has passed an entry whose notifications are lost.
+  bool take_skip_flag() { return std::exchange(has_skipped_entry_, false); }
+  // Whether a snapshot has begun to replace the state since the last call.
+  bool take_snapshot_flag() { return std::exchange(has_cleared_state_, false); }
   // Notifications are ignored unless their entry is at least as late as one of these calls.
   void enable_notifications_from(UnixTime time) {
     min_notification_time_ = std::min(min_notification_time_, time);
@@ -49,6 +54,7 @@ class KeyspaceStateMachine : public StateMachine {
 
  private:
   Status apply_effects(std::string_view effects);
+  void advance_position(LogPosition position);
 
   const ReplicationConfig& config_;
   Keyspace& keyspace_;
@@ -56,6 +62,9 @@ class KeyspaceStateMachine : public StateMachine {
   std::function<uint64_t()> get_hash_seed_;
   bool has_hash_seed_ = false;
   UnixTime min_notification_time_ = UnixTime::max();
+  LogPosition applied_position_;
+  bool has_skipped_entry_ = false;
+  bool has_cleared_state_ = false;
   Term own_term_;
   std::deque<LogPosition> notifying_proposals_;
   std::vector<LogEntry> notifying_entries_;

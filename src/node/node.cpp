@@ -427,15 +427,23 @@ void Node::begin_batch() {
 
 // Precedes the release of replies, so that a connection's next message cannot overtake these.
 void Node::deliver_notifications() {
-  std::vector<LogEntry>& entries = components_->state_machine.get_notifying_entries();
-  if (!entries.empty()) [[unlikely]] {
+  KeyspaceStateMachine& state_machine = components_->state_machine;
+  Notifier& notifier = components_->notifier;
+  if (state_machine.take_skip_flag()) [[unlikely]] {
+    notifier.close_feeds();
+  }
+  if (state_machine.take_snapshot_flag()) [[unlikely]] {
+    notifier.close_subscribers();
+  }
+  if (std::vector<LogEntry>& entries = state_machine.get_notifying_entries(); !entries.empty())
+      [[unlikely]] {
     for (const LogEntry& entry : entries) {
-      components_->notifier.deliver_committed_entry(entry,
-                                                    components_->state_machine.get_own_term());
+      notifier.deliver_committed_entry(entry, state_machine.get_own_term());
     }
     entries.clear();
   }
-  components_->notifier.flush_if_due();
+  components_->services.notified_position = state_machine.get_applied_position();
+  notifier.flush_if_due();
 }
 
 void Node::reclaim_expired_keys() {

@@ -36,10 +36,11 @@ void Notifier::deliver_notification(const Effect& effect, bool is_for_feeds) {
   visit_effect_messages(effect, node_.settings.keyspace_event_flags, channel_buffer_,
                         [&](const PublishedMessage& message) {
                           dispatcher_.deliver_message(message);
-                          for (const auto& [client_id, filter] : feeds) {
-                            if (is_for_feeds && filter.may_match(message)) {
-                              encode_effect(make_message_effect(message), feed_buffers_[client_id]);
-                            }
+                          const auto may_match = [&](const auto& feed) {
+                            return feed.second.may_match(message);
+                          };
+                          if (is_for_feeds && std::ranges::any_of(feeds, may_match)) {
+                            encode_effect(make_message_effect(message), feed_messages_);
                           }
                         });
 }
@@ -48,7 +49,7 @@ void Notifier::deliver_committed_entry(const LogEntry& entry, Term own_term) {
   // Nodes that a forced recovery has discarded can form a quorum, and commit expiries, after a
   // restart.
   if (node_.is_membership_check_pending) {
-    return;
+    return close_feeds();
   }
   const ReplicatedLog& log = node_.log;
   const Member* primary = log.find_primary();
@@ -100,12 +101,38 @@ void Notifier::flush_immediate_messages() {
   }
 }
 
+// Only one feed's batch exists at a time, and only once the output limits have admitted it.
 void Notifier::flush_feeds(const MessageOrigin& origin) {
-  for (const auto& [client_id, effects] : std::exchange(feed_buffers_, {})) {
-    ByteBuffer push;
-    ReplyWriter(push, RespVersion::kResp2)
-        .write_bulk_string(encode_value(FeedBatch{origin, effects.get_view()}));
-    dispatcher_.write_push(clients_.get_connection(client_id), push.get_view());
+  const ByteBuffer messages = std::exchange(feed_messages_, {});
+  std::vector<std::string_view> matches;
+  for (const auto& [client_id, filter] : subscriptions_.get_feeds()) {
+    matches.clear();
+    size_t byte_count = 0;
+    visit_notifications(messages.get_view(), [&](const Effect& effect, std::string_view encoded) {
+      if (filter.may_match(get_effect_message(effect))) {
+        matches.push_back(encoded);
+        byte_count += encoded.size();
+      }
+    });
+    ClientConnection& connection = clients_.get_connection(client_id);
+    if (matches.empty() || connection.session.is_closing ||
+        !clients_.admit_push(connection, byte_count)) {
+      continue;
+    }
+    ByteBuffer buffer;
+    for (const std::string_view encoded : matches) {
+      buffer.append(encoded);
+    }
+    const std::string batch = encode_value(FeedBatch{origin, buffer.get_view()});
+    buffer.clear();
+    ReplyWriter(buffer, RespVersion::kResp2).write_bulk_string(batch);
+    dispatcher_.write_push(connection, buffer.get_view());
+  }
+}
+
+void Notifier::close_feeds() {
+  for (const auto& [client_id, filter] : std::exchange(subscriptions_.get_feeds(), {})) {
+    clients_.abort_connection(client_id);
   }
 }
 
@@ -143,7 +170,7 @@ void Notifier::update_consumption() {
 
 void Notifier::flush_output() {
   const MonotonicTime now = node_.now.monotonic;
-  if (!unforwarded_messages_.empty() || !feed_buffers_.empty()) {
+  if (!unforwarded_messages_.empty() || !feed_messages_.empty()) {
     flush_immediate_messages();
   }
   end_lost_subscriptions();
@@ -188,12 +215,8 @@ void Notifier::end_lost_subscriptions() {
     }
   }
   // No message reaches a removed node, so its subscribers must connect to another.
-  if (is_removed_ && subscriptions_.count_subscribers() > 0) {
-    for (const ClientSummary& client : clients_.list_clients()) {
-      if (client.session->subscriber != nullptr) {
-        clients_.abort_connection(client.session->id);
-      }
-    }
+  if (is_removed_) {
+    dispatcher_.close_subscribers();
   }
 }
 

@@ -20,6 +20,9 @@ class Notifier {
   void deliver_committed_entry(const LogEntry& entry, Term own_term);
   // Takes the notifications of a request that has succeeded.
   void deliver_immediate(std::string_view effects);
+  // For when the notifications of an entry are lost. Each proxy then opens a new feed.
+  void close_feeds();
+  void close_subscribers() { dispatcher_.close_subscribers(); }
   void handle_peer_message(const Endpoint& sender, std::string_view message);
   void handle_peer_disconnect(const Endpoint& peer);
 
@@ -38,9 +41,6 @@ class Notifier {
   }
 
  private:
-  // The messages for one feed since its last batch.
-  using FeedBuffers = std::map<ClientId, ByteBuffer>;
-
   void flush_output();
   PubSubRouter& get_router();
   void deliver_notification(const Effect& effect, bool is_for_feeds);
@@ -58,7 +58,7 @@ class Notifier {
 
   std::string channel_buffer_;
   ByteBuffer unforwarded_messages_;  // The immediate ones of this batch.
-  FeedBuffers feed_buffers_;
+  ByteBuffer feed_messages_;   // Those that pass the filter of any feed, since the last FeedBatch.
   LogPosition last_position_;  // Of the last entry that this node has forwarded.
 
   // The inputs and results of the last flush_output.

@@ -1,12 +1,16 @@
 #include "proxy/feed_merger.h"
 
 #include "pubsub/filter_advertiser.h"
+#include "util/log.h"
 
 namespace slotkv {
 namespace {
 
-// A replica's batch is delivered once the primary's feed has been silent for this long.
-constexpr Duration kPrimaryFeedTimeout = 50ms;
+// When a replica's batch has waited this long for a silent primary, that is asked for its position.
+constexpr Duration kMaxPrimaryFeedSilence = 50ms;
+constexpr Duration kPrimaryFeedTimeout = 1s;
+// For the other members to send the entries before the start of a feed.
+constexpr Duration kFeedGapTimeout = 2s;
 constexpr size_t kMaxQueuedFeedBytes = 8 * kMiB;
 // A batch of this size is part of a mass expiry, whose rate the node adapts to its feeds.
 constexpr size_t kMinExpiryBurstCount = 256;
@@ -26,21 +30,27 @@ void FeedMerger::update_feeds() {
         const NodeFeed::QueuedBatch* batch = feed.find_first_batch();
         if (batch != nullptr &&
             (find_primary_feed(batch->origin.shard_id) == &feed) == is_primary_pass) {
-          deliver_batches(feed, is_primary_pass);
+          deliver_batches(feed);
         }
       }
     }
     update_filters();
     has_input_ = false;
   }
+  const size_t unconfirmed_count = subscriptions_.get_unconfirmed_clients().size();
   next_wakeup_ =
       std::min(next_wakeup_, dispatcher_.confirm_subscriptions(confirmed_version_, now_));
+  const size_t subscriber_count = subscriptions_.count_subscribers();
+  has_confirmed_subscriber_ =
+      subscriber_count > 0 && (has_confirmed_subscriber_ ||
+                               subscriptions_.get_unconfirmed_clients().size() < unconfirmed_count);
 }
 
 void FeedMerger::update_filters() {
   const CountingFilter& filter = subscriptions_.get_filter();
   auto& links = links_.get_links();
   if (filter.get_filter().is_empty()) {
+    shard_progress_.clear();
     return feeds_.clear();
   }
   if (feeds_.size() > links.size()) {
@@ -66,6 +76,11 @@ void FeedMerger::update_filters() {
       next_wakeup_ = std::min(next_wakeup_, now_ + kFeedTimerInterval);
     }
   }
+  for (auto& [endpoint, feed] : feeds_) {
+    if (feed.get_confirmed_version() < confirmed_version_) {
+      feed.mark_incomplete();
+    }
+  }
 }
 
 NodeFeed* FeedMerger::find_primary_feed(ShardId shard_id) {
@@ -78,29 +93,110 @@ NodeFeed* FeedMerger::find_primary_feed(ShardId shard_id) {
   return feed != feeds_.end() ? &feed->second : nullptr;
 }
 
-void FeedMerger::deliver_batches(NodeFeed& feed, bool is_primary) {
-  for (; const NodeFeed::QueuedBatch* batch = feed.find_first_batch(); feed.pop_batch()) {
-    if (batch->origin.is_logged) {
-      LogPosition& delivered_position = delivered_positions_[batch->origin.shard_id];
-      if (batch->origin.position <= delivered_position) {
-        continue;
-      }
-      if (!is_primary && awaits_primary(feed, *batch)) {
-        return;
-      }
-      delivered_position = batch->origin.position;
+void FeedMerger::deliver_batches(NodeFeed& feed) {
+  while (const NodeFeed::QueuedBatch* batch = feed.find_first_batch()) {
+    const MessageOrigin& origin = batch->origin;
+    if (origin.is_logged &&
+        origin.position <= shard_progress_[origin.shard_id].delivered_position) {
+      feed.pop_batch();
+      continue;
     }
-    deliver_batch(feed, *batch);
+    switch (origin.is_logged ? admit_logged_batch(feed, *batch) : BatchAction::kDeliver) {
+      case BatchAction::kDeliver:
+        deliver_batch(feed, *batch);
+        feed.pop_batch();
+        break;
+      case BatchAction::kDiscard:
+        feed.discard_batch();
+        break;
+      case BatchAction::kWait:
+        return;
+    }
   }
 }
 
-bool FeedMerger::awaits_primary(const NodeFeed& feed, const NodeFeed::QueuedBatch& batch) {
-  const NodeFeed* primary_feed = find_primary_feed(batch.origin.shard_id);
-  return primary_feed != nullptr && primary_feed->get_confirmed_version() != 0 &&
-         feed.get_queued_bytes() < kMaxQueuedFeedBytes &&
-         (!primary_feed->is_reading() ||
-          now_ - std::max(batch.receive_time, primary_feed->get_last_batch_time()) <
-              kPrimaryFeedTimeout);
+FeedMerger::BatchAction FeedMerger::admit_logged_batch(NodeFeed& feed,
+                                                       const NodeFeed::QueuedBatch& batch) {
+  const auto& [shard_id, position, is_logged] = batch.origin;
+  const bool has_messages = !batch.effects.empty();
+  NodeFeed* primary_feed = find_primary_feed(shard_id);
+  const bool is_replica_copy = has_messages && primary_feed != nullptr && primary_feed != &feed &&
+                               primary_feed->get_confirmed_version() != 0;
+  if (const BatchAction action =
+          is_replica_copy ? admit_replica_batch(feed, batch, *primary_feed) : BatchAction::kDeliver;
+      action != BatchAction::kDeliver) {
+    return action;
+  }
+  const bool can_wait =
+      now_ - batch.receive_time < kFeedGapTimeout && feed.get_queued_bytes() < kMaxQueuedFeedBytes;
+  if (!cover_entries(shard_id, std::min(feed.get_start_position(), position), can_wait)) {
+    return BatchAction::kWait;
+  }
+  ShardProgress& progress = shard_progress_[shard_id];
+  progress.covered_position = std::max(progress.covered_position, position);
+  if (has_messages) {
+    progress.delivered_position = position;
+  }
+  if (is_replica_copy) {
+    primary_feed->mark_overtaken(position);
+  }
+  return BatchAction::kDeliver;
+}
+
+FeedMerger::BatchAction FeedMerger::admit_replica_batch(const NodeFeed& feed,
+                                                        const NodeFeed::QueuedBatch& batch,
+                                                        NodeFeed& primary_feed) {
+  const LogPosition position = batch.origin.position;
+  const bool is_omitted = primary_feed.find_first_batch() == nullptr &&
+                          primary_feed.get_last_origin().position >= position;
+  if (primary_feed.get_start_position() >= position || is_omitted) {
+    return BatchAction::kDeliver;
+  }
+  const bool is_full = feed.get_queued_bytes() >= kMaxQueuedFeedBytes;
+  const Duration silence =
+      primary_feed.is_reading() ? now_ - primary_feed.get_last_batch_time() : Duration{};
+  if (silence < kMaxPrimaryFeedSilence) {
+    return is_full ? BatchAction::kDiscard : BatchAction::kWait;
+  }
+  const Duration delay = std::min(silence, now_ - batch.receive_time);
+  if (delay >= kMaxPrimaryFeedSilence || is_full) {
+    primary_feed.request_position();
+  }
+  return is_full || std::max(delay, primary_feed.get_reply_delay()) >= kPrimaryFeedTimeout
+             ? BatchAction::kDeliver
+             : BatchAction::kWait;
+}
+
+bool FeedMerger::cover_entries(ShardId shard_id, LogPosition position, bool can_wait) {
+  LogPosition& covered_position = shard_progress_[shard_id].covered_position;
+  if (position <= covered_position) [[likely]] {
+    return true;
+  }
+  bool is_covered = !has_confirmed_subscriber_ || covered_position == LogPosition{};
+  bool has_source = false;
+  for (auto& [endpoint, feed] : feeds_) {
+    if (!is_covered && feed.get_last_origin().shard_id == shard_id &&
+        feed.get_start_position() < position) {
+      const NodeFeed::QueuedBatch* batch = feed.find_first_batch();
+      is_covered = feed.get_start_position() <= covered_position && batch != nullptr &&
+                   batch->origin.is_logged && batch->origin.position > position;
+      has_source = true;
+      feed.request_position();
+    }
+  }
+  if (!is_covered) {
+    if (has_source && can_wait) {
+      return false;
+    }
+    log_warning(
+        "closing all subscribers: no member of shard {} has sent the messages of its entries {} to "
+        "{}",
+        format_identifier(shard_id), covered_position.index.value + 1, position.index.value);
+    dispatcher_.close_subscribers();
+    has_confirmed_subscriber_ = false;
+  }
+  covered_position = position;
+  return true;
 }
 
 void FeedMerger::deliver_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batch) {

@@ -12,6 +12,9 @@ namespace slotkv {
 //
 // All members of a shard send its logged messages, so the failure of one loses none. The primary's
 // feed is preferred, because it orders them among the messages that bypass the log.
+//
+// A logged message is delivered only when the feeds have covered all earlier entries of its shard.
+// If no feed can cover them, the subscribers are closed.
 class FeedMerger {
  public:
   FeedMerger(const ProxySettings& settings, LinkTable& links, ClientTable& clients,
@@ -36,10 +39,22 @@ class FeedMerger {
   }
 
  private:
+  struct ShardProgress {
+    LogPosition delivered_position;  // Of the last message.
+    LogPosition
+        covered_position;  // No undelivered message precedes it. Zero before the first feed.
+  };
+  enum class BatchAction : uint8_t { kDeliver, kWait, kDiscard };
+
   void update_feeds();
   void update_filters();
-  void deliver_batches(NodeFeed& feed, bool is_primary);
-  bool awaits_primary(const NodeFeed& feed, const NodeFeed::QueuedBatch& batch);
+  void deliver_batches(NodeFeed& feed);
+  BatchAction admit_logged_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batch);
+  BatchAction admit_replica_batch(const NodeFeed& feed, const NodeFeed::QueuedBatch& batch,
+                                  NodeFeed& primary_feed);
+  // Advances the shard's covered position to `position`, unless other feeds need more time for
+  // that.
+  bool cover_entries(ShardId shard_id, LogPosition position, bool can_wait);
   void deliver_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batch);
   NodeFeed* find_primary_feed(ShardId shard_id);
 
@@ -53,7 +68,8 @@ class FeedMerger {
   MonotonicTime next_wakeup_;
   uint64_t change_count_ = 0;
   uint64_t confirmed_version_ = 0;
-  std::map<ShardId, LogPosition> delivered_positions_;
+  bool has_confirmed_subscriber_ = false;
+  std::map<ShardId, ShardProgress> shard_progress_;
   std::map<Endpoint, NodeFeed> feeds_;
 };
 

@@ -7,6 +7,7 @@ namespace slotkv {
 namespace {
 
 constexpr Duration kFeedRetryDelay = 100ms;
+constexpr Duration kMinPositionRequestInterval = 4ms;
 
 }  // namespace
 
@@ -14,8 +15,12 @@ void NodeFeed::update_filter(NodeLink& link, const CountingFilter& filter) {
   if (stream_ == nullptr && link.is_usable() && now_ >= retry_time_) {
     stream_ = &link.open_stream(*this);
   }
-  if (stream_ != nullptr && sent_version_ == confirmed_version_ &&
-      sent_version_ != filter.get_version()) {
+  const bool is_position_due =
+      (std::exchange(needs_position_, false) || is_overtaken()) && now_ - request_time_ >= kMinPositionRequestInterval;
+  if (stream_ != nullptr && !awaits_reply_ &&
+      (sent_version_ != filter.get_version() || is_position_due)) {
+    awaits_reply_ = true;
+    request_time_ = now_;
     sent_version_ = filter.get_version();
     credential_index_ %= std::max<size_t>(settings_.common.credentials.size(), 1);
     link.send_data(*stream_, {.user_index = static_cast<uint16_t>(credential_index_)},
@@ -35,12 +40,18 @@ void NodeFeed::pop_batch() {
   batches_.pop_front();
 }
 
+void NodeFeed::discard_batch() {
+  discarded_position_ = batches_.front().origin.position;
+  pop_batch();
+}
+
 void NodeFeed::handle_stream_data(LinkStream& /*stream*/, std::string_view bytes,
-                                  ReadPosition /*position*/) {
+                                  ReadPosition position) {
   has_input_ = true;
   input_.append(bytes);
-  Result<size_t> frame_bytes = receive_frame(input_.get_view());
-  for (; frame_bytes && *frame_bytes > 0; frame_bytes = receive_frame(input_.get_view())) {
+  Result<size_t> frame_bytes = receive_frame(input_.get_view(), position);
+  for (; frame_bytes && *frame_bytes > 0;
+       frame_bytes = receive_frame(input_.get_view(), position)) {
     input_.consume_front(*frame_bytes);
   }
   if (!frame_bytes) {
@@ -53,13 +64,13 @@ void NodeFeed::handle_stream_data(LinkStream& /*stream*/, std::string_view bytes
   }
 }
 
-Result<size_t> NodeFeed::receive_frame(std::string_view input) {
+Result<size_t> NodeFeed::receive_frame(std::string_view input, ReadPosition position) {
   const size_t line_bytes = input.find("\r\n");
   if (line_bytes == std::string_view::npos) {
     return 0;
   }
   if (input.front() == '+') {
-    confirmed_version_ = sent_version_;
+    receive_reply(input.substr(1, line_bytes - 1));
     return line_bytes + 2;
   }
   const std::optional<int64_t> size = parse_int64(input.substr(1, line_bytes - 1));
@@ -67,6 +78,7 @@ Result<size_t> NodeFeed::receive_frame(std::string_view input) {
     return Error{"the node has refused the feed"};
   }
   const size_t frame_bytes = line_bytes + 2 + *size + 2;
+  last_batch_time_ = now_;
   if (input.size() < frame_bytes) {
     return 0;
   }
@@ -75,16 +87,40 @@ Result<size_t> NodeFeed::receive_frame(std::string_view input) {
   if (!batch) {
     return Error{"the batch is malformed"};
   }
-  last_batch_time_ = now_;
-  batches_.push_back({batch->origin, std::string(batch->effects), now_});
-  queued_bytes_ += sizeof(QueuedBatch) + batch->effects.size();
+  if (batch->origin.is_logged || !is_overtaken()) {
+    queue_batch(*batch, position);
+  }
   return frame_bytes;
+}
+
+void NodeFeed::receive_reply(std::string_view reply) {
+  awaits_reply_ = false;
+  const bool has_new_filter = std::exchange(confirmed_version_, sent_version_) != sent_version_;
+  // A node of format version 2 names no position.
+  const MessageOrigin origin = parse_feed_reply(reply).value_or(MessageOrigin{});
+  if (has_new_filter) {
+    start_position_ = std::min(start_position_, origin.position);
+  }
+  if (origin.shard_id) {
+    queue_batch({.origin = origin}, {});
+  }
+}
+
+void NodeFeed::queue_batch(const FeedBatch& batch, ReadPosition position) {
+  if (batch.origin.is_logged) {
+    last_origin_ = batch.origin;
+  }
+  batches_.push_back({batch.origin, std::string(batch.effects), now_, start_position_, position});
+  queued_bytes_ += sizeof(QueuedBatch) + batch.effects.size();
 }
 
 void NodeFeed::handle_stream_closed(bool /*is_clean*/) {
   has_input_ = true;
   stream_ = nullptr;
   sent_version_ = confirmed_version_ = 0;
+  awaits_reply_ = false;
+  start_position_ = kNoStartPosition;
+  overtaken_position_ = {};
   retry_time_ = now_ + kFeedRetryDelay;
   input_ = {};
 }

@@ -11,10 +11,14 @@ namespace slotkv {
 // One stream that has sent PUBSUB FEED to a node. It queues the batches that arrive.
 class NodeFeed final : private StreamReceiver {
  public:
+  static constexpr LogPosition kNoStartPosition{Term{UINT64_MAX}, LogIndex{}};
+
   struct QueuedBatch {
     MessageOrigin origin;
-    std::string effects;
+    std::string effects;  // Empty if the batch only reports the node's position.
     MonotonicTime receive_time;
+    LogPosition start_position;  // The feed has no gap between it and this batch.
+    ReadPosition read_position;  // Covers the changes that the messages announce.
   };
 
   // `has_input` is set whenever something arrives.
@@ -28,6 +32,23 @@ class NodeFeed final : private StreamReceiver {
   void update_filter(NodeLink& link, const CountingFilter& filter);
   // Zero unless the node sends the messages of that version of the filter.
   uint64_t get_confirmed_version() const { return confirmed_version_; }
+  // Until the node confirms a newer filter, its batches may lack messages.
+  void mark_incomplete() { start_position_ = kNoStartPosition; }
+  // Makes the next update_filter ask for the node's position.
+  void request_position() { needs_position_ = true; }
+  // For how long the node has left a request unanswered.
+  Duration get_reply_delay() const {
+    return awaits_reply_ ? now_ - std::max(request_time_, last_batch_time_) : Duration{};
+  }
+  // The latest logged batch or reply.
+  const MessageOrigin& get_last_origin() const { return last_origin_; }
+  // The queued and future batches have the messages of all entries after it.
+  LogPosition get_start_position() const {
+    return std::max(batches_.empty() ? start_position_ : batches_.front().start_position,
+                    discarded_position_);
+  }
+  // Unlogged messages that this node published before the entry at `position` would now be late.
+  void mark_overtaken(LogPosition position) { overtaken_position_ = position; }
   bool is_reading() const { return stream_ == nullptr || stream_->is_reading; }
   void set_reading(bool is_enabled);
   MonotonicTime get_last_batch_time() const { return last_batch_time_; }
@@ -36,6 +57,8 @@ class NodeFeed final : private StreamReceiver {
     return batches_.empty() ? nullptr : &batches_.front();
   }
   void pop_batch();
+  // Removes a logged batch that has not been delivered.
+  void discard_batch();
   size_t get_queued_bytes() const { return queued_bytes_; }
 
  private:
@@ -43,7 +66,10 @@ class NodeFeed final : private StreamReceiver {
                           ReadPosition position) override;
   void handle_stream_closed(bool is_clean) override;
   // Returns the size of the reply or batch at the start of `input`, or zero if it is incomplete.
-  Result<size_t> receive_frame(std::string_view input);
+  Result<size_t> receive_frame(std::string_view input, ReadPosition position);
+  void receive_reply(std::string_view reply);
+  void queue_batch(const FeedBatch& batch, ReadPosition position);
+  bool is_overtaken() const { return last_origin_.position < overtaken_position_; }
   void close_feed();
 
   const ProxySettings& settings_;
@@ -54,6 +80,13 @@ class NodeFeed final : private StreamReceiver {
   MonotonicTime retry_time_;
   uint64_t sent_version_ = 0;
   uint64_t confirmed_version_ = 0;
+  bool needs_position_ = false;
+  bool awaits_reply_ = false;
+  MonotonicTime request_time_;
+  LogPosition start_position_ = kNoStartPosition;  // Of the batches that arrive from now on.
+  LogPosition discarded_position_;
+  LogPosition overtaken_position_;
+  MessageOrigin last_origin_;
   ByteBuffer input_;
   MonotonicTime last_batch_time_;
   std::deque<QueuedBatch> batches_;

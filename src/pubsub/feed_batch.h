@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+#include <string>
 #include <string_view>
 
 #include "pubsub/peer_messages.h"
@@ -13,5 +15,10 @@ struct FeedBatch {
   MessageOrigin origin;
   std::string_view effects;
 };
+
+// The reply to each PUBSUB FEED names a log position. The connection's batches of entries up to it
+// precede the reply. Those of all later entries follow, or else the node closes the connection.
+std::string format_feed_reply(ShardId shard_id, LogPosition position);
+std::optional<MessageOrigin> parse_feed_reply(std::string_view reply);
 
 }  // namespace slotkv

@@ -5,7 +5,9 @@
 #include "commands/argument_parsing.h"
 #include "commands/command_families.h"
 #include "commands/server_context.h"
+#include "pubsub/feed_batch.h"
 #include "pubsub/subscription_replies.h"
+#include "replication/replicated_log.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -125,7 +127,8 @@ void execute_feed(ServerContext& context, ReplyWriter& reply) {
     return reply.write_error("ERR the channel filter is malformed");
   }
   context.node.control.get_subscriptions().get_feeds()[context.session.id] = *std::move(filter);
-  reply.write_ok();
+  reply.write_simple_string(
+      format_feed_reply(context.node.log.get_shard_id(), context.node.notified_position));
 }
 
 constexpr KeyPositions kOneChannel{.first = 1, .last = 1};

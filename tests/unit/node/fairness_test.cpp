@@ -69,7 +69,7 @@ TEST_F(FairnessTest, PingOvertakesRequestsForTheSlotMap) {
 
 // Each local request takes longer than the shard clock may go without a sample.
 TEST_F(FairnessTest, WriteRunsBetweenLocalRequestsThatInterruptTheShardClock) {
-  primary.set_request_duration(30ms);
+  primary.set_request_duration(50ms);
   start_clients(1, "SCRIPT LOAD " + std::string(2000, 'x'), 100);
   world.run_for(1s);
 

@@ -1,0 +1,83 @@
+#include "simulation/recording_subscriber.h"
+#include "unit/proxy/proxy_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+using testing::ElementsAre;
+
+class FeedMergerTest : public ProxyTest {
+ protected:
+  void publish_logged_message(const std::string& payload) {
+    client.run_transaction({{"SET", key, payload}, {"PUBLISH", "seats", payload}});
+    logged_texts.push_back(format_text("[message, seats, {}]", payload));
+  }
+  void publish_for(Duration duration) {
+    for (const Duration end = world.get_elapsed() + duration; world.get_elapsed() < end;) {
+      publish_logged_message(std::to_string(logged_texts.size()));
+    }
+  }
+  void set_replica_links_reading(bool is_enabled) {
+    proxy.set_link_reading(replica, is_enabled);
+    proxy.set_link_reading(other_replica, is_enabled);
+  }
+
+  RecordingSubscriber subscriber{world, proxy, "SUBSCRIBE seats"};
+  std::vector<std::string> logged_texts;
+};
+
+TEST_F(FeedMergerTest, ReplicasSupplyTheMessagesBeforeThePrimarysNewFeed) {
+  for (const bool are_replicas_delayed : {false, true}) {
+    publish_for(20ms);
+    set_replica_links_reading(!are_replicas_delayed);
+    proxy.reset_link(primary);
+    publish_for(500ms);
+    set_replica_links_reading(true);
+  }
+  EXPECT_EQ(subscriber.take_texts(1s), logged_texts);
+  EXPECT_TRUE(subscriber.get_socket().is_open());
+}
+
+TEST_F(FeedMergerTest, EntriesWithoutMessagesAreNoGap) {
+  for (const Machine* machine : shard.machines) {
+    proxy.reset_link(*machine);
+    client.run_command({"SET", key, "held"});
+    world.run_for(300ms);
+  }
+  publish_logged_message("sold");
+  EXPECT_EQ(subscriber.take_texts(), logged_texts);
+}
+
+TEST_F(FeedMergerTest, SubscriberIsClosedIfNoFeedHadTheMessage) {
+  for (const Machine* machine : shard.machines) {
+    proxy.reset_link(*machine);
+  }
+  publish_logged_message("held");
+  world.run_for(500ms);
+  publish_logged_message("sold");
+  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre());
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+  EXPECT_EQ(application.run_command({"GET", key}), "sold");
+}
+
+TEST_F(FeedMergerTest, StalledLinkToThePrimaryKeepsTheOrder) {
+  proxy.set_link_reading(primary, false);
+  client.run_command({"PUBLISH", "seats", "held"});
+  publish_logged_message("sold");
+  world.run_for(300ms);
+  proxy.set_link_reading(primary, true);
+  EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, seats, held]", "[message, seats, sold]"));
+}
+
+TEST_F(FeedMergerTest, UnloggedMessageOfAnUnreachablePrimaryIsNotDeliveredLate) {
+  proxy.set_link_reading(primary, false);
+  client.run_command({"PUBLISH", "seats", "held"});
+  publish_logged_message("sold");
+  EXPECT_EQ(subscriber.take_texts(1500ms), logged_texts);
+  proxy.set_link_reading(primary, true);
+  client.run_command({"PUBLISH", "seats", "refunded"});
+  EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, seats, refunded]"));
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
