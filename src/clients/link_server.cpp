@@ -160,6 +160,7 @@ bool LinkServer::handle_frame(Link& link, const Frame& frame) {
       }
       return false;
     case FrameKind::kDepartures:
+    case FrameKind::kUserAccess:
     case FrameKind::kMap:
     case FrameKind::kSchedule:
     case FrameKind::kSegmentCopy:
@@ -207,25 +208,6 @@ bool LinkServer::handle_data(StreamAddress address, const Frame& frame) {
   stream.uncredited_bytes += frame.payload.size();
   return_credit(address);
   return stream.uncredited_bytes <= kStreamWindowBytes;
-}
-
-bool LinkServer::add_user(Link& link, std::string_view encoded_user) const {
-  constexpr size_t kMaxUserNameBytes = 256;
-  const std::optional<LinkUser> user = decode_value<LinkUser>(encoded_user);
-  if (!user || link.users.size() == kMaxLinkUserCount) {
-    return false;
-  }
-  PermissionSet permissions = {};
-  if (const UserCredential* credential =
-          find_credential(settings_.credentials, user->user_name, user->password)) {
-    permissions = credential->role->permissions;
-  } else if (const auto role =
-                 std::ranges::find(get_user_roles(), user->role_name, &UserRole::name);
-             settings_.credentials.empty() && role != get_user_roles().end()) {
-    permissions = role->permissions;
-  }
-  link.users.push_back({sanitize_text(user->user_name, kMaxUserNameBytes), permissions});
-  return true;
 }
 
 void LinkServer::handle_close(StreamAddress address) {

@@ -36,6 +36,9 @@ class LinkServer final : public ClientIo {
   void receive_input(ClientId id, std::string_view bytes);
   void resume_sending(ClientId id);
 
+  // Must follow each change of the credentials.
+  void verify_users();
+
   void set_relay(SegmentRelay& relay) { relay_ = &relay; }
   void receive_segment(ClientId relay_connection_id, const Segment& segment);
 
@@ -63,6 +66,7 @@ class LinkServer final : public ClientIo {
   struct User {
     std::string name;
     PermissionSet permissions;
+    LinkUser credential;
   };
   struct Link {
     ClientId socket_id;
@@ -83,6 +87,7 @@ class LinkServer final : public ClientIo {
     std::vector<Stream> streams;
     std::vector<uint16_t> blocked_stream_indexes;  // They wait for room in `channel`.
     std::vector<User> users;
+    size_t credential_bytes = 0;
     std::optional<MapDigest> subscribed_digest;       // Of the map as it was last pushed.
     std::map<ShardId, uint64_t> pushed_map_versions;  // At which each owner's slots were sent.
   };
@@ -100,11 +105,14 @@ class LinkServer final : public ClientIo {
   bool handle_frame(Link& link, const Frame& frame);
   bool handle_data(StreamAddress address, const Frame& frame);
   bool identify_link(Link& link, std::string_view encoded_identity);
-  bool add_user(Link& link, std::string_view encoded_user) const;
+  bool add_user(Link& link, std::string_view encoded_user);
   void handle_close(StreamAddress address);
   // No further request of the link runs.
   void abort_link(Link& link);
   void abort_streams(const Link& link);
+
+  PermissionSet verify_user(const LinkUser& user) const;
+  void send_user_access(Link& link, size_t user_index);
 
   void send_frame(Link& link, FrameHeader header, std::string_view payload = {});
   void schedule_flush(Link& link);

@@ -72,7 +72,7 @@ struct NodeServices {
   NodeControl& control;
   ClockReading now;
   bool is_membership_check_pending = false;
-  SlotSet disputed_slots;                            // See HandoffVerifier.
+  SlotSet disputed_slots;         // See HandoffVerifier.
   LogPosition notified_position;  // The messages of all later entries have yet to be delivered.
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
   SlowLog slow_log;

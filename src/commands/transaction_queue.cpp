@@ -74,13 +74,21 @@ size_t TransactionQueue::measure_watch_bytes(std::span<const SlotKey> keys,
   return byte_count;
 }
 
-void TransactionQueue::watch_keys(KeyReader& reader, std::span<const SlotKey> keys,
-                                  size_t& total_bytes) {
+uint32_t TransactionQueue::watch_keys(KeyReader& reader, std::span<const SlotKey> keys,
+                                      size_t& total_bytes) {
   for (const SlotKey& key : keys) {
     if (!watches_.contains(key)) {
       watches_.insert(KeyWatch(reader, key));
       watch_charge_.set_bytes(total_bytes, watch_charge_.get_bytes() + get_watch_bytes(key));
     }
+  }
+  ++watch_request_count_;
+  return watch_generation_;
+}
+
+void TransactionQueue::withdraw_watch(uint32_t generation) {
+  if (generation == watch_generation_ && --watch_request_count_ == 0) {
+    clear_watches();
   }
 }
 
@@ -94,6 +102,8 @@ void TransactionQueue::clear_watches() {
     return;
   }
   watches_ = WatchSet();
+  watch_generation_ += 2;
+  watch_request_count_ = 0;
   watch_charge_.release_bytes(watch_charge_.get_bytes());
 }
 

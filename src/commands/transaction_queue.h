@@ -35,8 +35,11 @@ class TransactionQueue {
   // Returns at least what watch_keys adds to get_memory_bytes, if that is within `max_bytes`.
   // Only otherwise does the result exceed `max_bytes`.
   size_t measure_watch_bytes(std::span<const SlotKey> keys, size_t max_bytes) const;
-  // A key that is already watched keeps its earlier watch.
-  void watch_keys(KeyReader& reader, std::span<const SlotKey> keys, size_t& total_bytes);
+  // A key that is already watched keeps its earlier watch. Returns the generation of the watches,
+  // which is odd.
+  uint32_t watch_keys(KeyReader& reader, std::span<const SlotKey> keys, size_t& total_bytes);
+  // A WATCH has been refused after all. The watches end if that holds for all of `generation`.
+  void withdraw_watch(uint32_t generation);
   bool has_changed_watch(KeyReader& reader) const;
   void clear_watches();
 
@@ -54,6 +57,8 @@ class TransactionQueue {
   ByteBuffer encoded_requests_;
   ByteCharge request_charge_;
   WatchSet watches_;
+  uint32_t watch_generation_ = 1;
+  size_t watch_request_count_ = 0;
   ByteCharge watch_charge_;
 };
 

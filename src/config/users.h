@@ -29,6 +29,7 @@ class PermissionSet {
   constexpr bool contains(Permission permission) const {
     return (bits_ & static_cast<uint8_t>(permission)) != 0;
   }
+  friend bool operator==(PermissionSet, PermissionSet) = default;
 
  private:
   uint8_t bits_ = static_cast<uint8_t>(Permission::kAuthenticate);  // Every set has it.
@@ -49,6 +50,8 @@ struct UserCredential {
   std::string user_name;  // In lower case.
   const UserRole* role = nullptr;
   std::string password;  // Not empty.
+
+  friend bool operator==(const UserCredential&, const UserCredential&) = default;
 };
 
 // Returns null for a wrong name or password, in a time that does not depend on which bytes of

@@ -173,13 +173,16 @@ Admission route_disputed_request(const AdmissionState& state,
              : refuse_routing("CLUSTERDOWN The owner of a slot is unknown after a forced recovery");
 }
 
-std::optional<Slot> find_migrating_slot(const Keyspace& keyspace) {
+// A client that followed a redirect would empty the target shard instead.
+Admission admit_flush(const AdmissionState& state, const RequestProgress& progress) {
   for (size_t index = 0; index < kSlotCount; ++index) {
-    if (keyspace.get_slot_status(make_slot(index)).state == SlotState::kMigrating) {
-      return make_slot(index);
+    if (state.keyspace.get_slot_status(make_slot(index)).state == SlotState::kMigrating) {
+      const Admission admission = route_migrating_slot(state, make_slot(index), progress);
+      return admission.refusal ? refuse_routing(format_text("CLUSTERDOWN Slot {} is moving", index))
+                               : admission;
     }
   }
-  return std::nullopt;
+  return {};
 }
 
 Admission admit_write(const AdmissionState& state, const AdmissionRequirements& requirements) {
@@ -271,7 +274,9 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
     return defer_to_primary(state, requirements, progress);
   }
   if (requirements.writes_all_slots && !migrating_slot) [[unlikely]] {
-    migrating_slot = find_migrating_slot(state.keyspace);
+    if (Admission admission = admit_flush(state, progress); !admission.is_granted()) {
+      return admission;
+    }
   }
   if (migrating_slot && (requirements.is_write || requirements.is_transaction)) [[unlikely]] {
     return route_migrating_slot(state, *migrating_slot, progress);

@@ -260,9 +260,10 @@ ExecutionResult Executor::execute_watch(const Request& request, Attempt& attempt
     return refuse_before_admission(request, attempt, *error);
   }
   Unit unit{request, {.keys = request.keys, .allows_replica_reads = session.allows_replica_reads}};
-  const ExecutionResult result = execute_unit(unit, attempt);
+  ExecutionResult result = execute_unit(unit, attempt);
   if (result.wait_reason == WaitReason::kNone && !result.is_refused) {
-    session.transaction.watch_keys(get_reader(), request.keys, queued_bytes_);
+    result.watch_generation =
+        session.transaction.watch_keys(get_reader(), request.keys, queued_bytes_);
   }
   return result;
 }

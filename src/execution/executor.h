@@ -36,7 +36,8 @@ struct ExecutionResult {
   WaitReason wait_reason = WaitReason::kNone;
   ReplyKind reply_kind = ReplyKind::kLocal;
   bool is_refused = false;
-  std::optional<Slot> slot;  // Of the first key, for a later redirect.
+  std::optional<Slot> slot;       // Of the first key, for a later redirect.
+  uint32_t watch_generation = 0;  // Of an accepted WATCH.
 };
 
 // One attempt to run one request.

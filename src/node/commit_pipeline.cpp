@@ -137,6 +137,7 @@ void CommitPipeline::replace_replies(const Batch& batch, const AdmissionState& s
     } else if (reply.kind == ReplyKind::kRead ||
                (reply.kind == ReplyKind::kWrite && has_changed_nothing)) {
       ++statistics_.redirect_count;
+      reply.connection->session.transaction.withdraw_watch(reply.watch_generation);
       clients_.redirect_reply(*reply.connection, reply.size,
                               redirect_to_primary(state, reply.slot).message);
     } else {

@@ -35,6 +35,7 @@ class CommitPipeline : public PeerSender {
     reply.size = static_cast<uint32_t>(size);
     reply.slot = result.slot;
     reply.kind = result.reply_kind;
+    reply.watch_generation = result.watch_generation;
     open_batch_.has_writes |= result.reply_kind >= ReplyKind::kWrite;
   }
   // Outputs `push` after the connection's held replies, of which there must be one.
@@ -80,6 +81,7 @@ class CommitPipeline : public PeerSender {
     uint32_t size;
     std::optional<Slot> slot;
     ReplyKind kind;
+    uint32_t watch_generation = 0;
   };
 
   struct HeldMessage {

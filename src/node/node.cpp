@@ -514,6 +514,7 @@ void Node::replace_credentials(const NodeSettings& settings) {
       list_revoked_users(components_->settings.credentials, settings.credentials);
   components_->settings.credentials = settings.credentials;
   components_->settings.cluster_secret = settings.cluster_secret;
+  components_->links.verify_users();
   std::vector<ClientId> revoked_ids;
   for (const ClientSummary& client : components_->list_clients()) {
     const Session& session = *client.session;

@@ -44,6 +44,8 @@ enum class FrameKind : uint8_t {
   kIdentity,    // From a proxy, as its first frame: a LinkIdentity.
   kView,        // From a proxy: the ProxyView of the following kData frames.
   kDepartures,  // From a node: a vector of all SlotDepartures of its shard.
+  // From a node, after a kUser and after a change: `value` is one if `user_index` may read.
+  kUserAccess,
 };
 
 struct FrameHeader {

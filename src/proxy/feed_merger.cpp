@@ -200,6 +200,11 @@ bool FeedMerger::cover_entries(ShardId shard_id, LogPosition position, bool can_
 }
 
 void FeedMerger::deliver_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batch) {
+  const auto& shards = links_.get_routes().get_shards();
+  if (const auto shard = shards.find(batch.origin.shard_id); shard != shards.end()) {
+    ReadPosition& position = shard->second->announced_position;
+    position = std::max(position, batch.read_position);
+  }
   size_t expiry_count = 0;
   visit_notifications(batch.effects, [&](const Effect& effect, std::string_view /*encoded*/) {
     if (is_message_effect(effect)) {

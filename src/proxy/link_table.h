@@ -29,6 +29,13 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   bool has_route_changed() const { return has_route_changed_; }
   // The map has proved outdated, so another node is asked for it.
   void distrust_subscription() { is_subscription_distrusted_ = true; }
+  // Whether any node has said that this credential of the settings may not read.
+  bool denies_reads(size_t credential_index) const {
+    return std::ranges::any_of(
+        links_, [&](const auto& entry) { return entry.second.denies_reads(credential_index); });
+  }
+  // Returns whether that has become true for a credential since the last call.
+  bool take_user_denial() { return std::exchange(has_denied_user_, false); }
   // Connects, pings and removes links.
   void maintain_links();
   // Sends the output that is due.
@@ -40,6 +47,7 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   std::shared_ptr<HostLink> get_host_link(const Endpoint& endpoint) override;
   void handle_usability_change(NodeLink& link) override;
   void handle_departure_change() override;
+  void handle_denied_user() override { has_denied_user_ = true; }
   Status handle_map_update(const MapUpdate& update) override;
 
   NodeLink& get_link(const Endpoint& endpoint);
@@ -61,6 +69,7 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   MonotonicTime next_flush_time_ = MonotonicTime::max();
   NodeLink* subscribed_link_ = nullptr;
   bool has_route_changed_ = false;
+  bool has_denied_user_ = false;
   bool is_subscription_distrusted_ = false;
   MonotonicTime next_removal_time_;
   MonotonicTime subscription_time_;

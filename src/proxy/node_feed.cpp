@@ -15,10 +15,12 @@ void NodeFeed::update_filter(NodeLink& link, const CountingFilter& filter) {
   if (stream_ == nullptr && link.is_usable() && now_ >= retry_time_) {
     stream_ = &link.open_stream(*this);
   }
-  const bool is_position_due =
-      (std::exchange(needs_position_, false) || is_overtaken()) && now_ - request_time_ >= kMinPositionRequestInterval;
+  const bool is_position_due = (std::exchange(needs_position_, false) || is_overtaken()) &&
+                               now_ - request_time_ >= kMinPositionRequestInterval;
   if (stream_ != nullptr && !awaits_reply_ &&
-      (sent_version_ != filter.get_version() || is_position_due)) {
+      (sent_version_ != filter.get_version() || is_position_due ||
+       retired_user_count_ != settings_.retired_user_count)) {
+    retired_user_count_ = settings_.retired_user_count;
     awaits_reply_ = true;
     request_time_ = now_;
     sent_version_ = filter.get_version();

@@ -77,6 +77,8 @@ class NodeFeed final : private StreamReceiver {
   bool& has_input_;
   LinkStream* stream_ = nullptr;
   size_t credential_index_ = 0;  // It advances until the node permits the command.
+  size_t retired_user_count_ =
+      0;  // At the last request. A node closes the feed of a removed password.
   MonotonicTime retry_time_;
   uint64_t sent_version_ = 0;
   uint64_t confirmed_version_ = 0;

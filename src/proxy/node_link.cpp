@@ -337,6 +337,15 @@ Status NodeLink::handle_frame(const Frame& frame) {
   if (frame.header.kind == FrameKind::kMap) [[unlikely]] {
     return handle_map_frame(frame.payload);
   }
+  if (frame.header.kind == FrameKind::kUserAccess) [[unlikely]] {
+    if (const size_t user_index = frame.header.user_index; frame.header.value != 0) {
+      denied_user_indexes_.erase(user_index);
+    } else {
+      denied_user_indexes_.insert(user_index);
+      environment_.observer.handle_denied_user();
+    }
+    return {};
+  }
   if (frame.header.kind == FrameKind::kDepartures) [[unlikely]] {
     return handle_departures(frame.payload);
   }
@@ -472,6 +481,7 @@ void NodeLink::disconnect(std::string_view reason) {
   closed_streams_.clear();
   loaded_scripts_.clear();
   view_version_ = {};
+  denied_user_indexes_.clear();
   departures_.clear();
   channel_ = {};
   handshake_input_ = {};

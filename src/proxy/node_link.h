@@ -65,6 +65,8 @@ class LinkObserver {
   virtual void handle_usability_change(NodeLink& link) = 0;
   // The result of get_departures has changed.
   virtual void handle_departure_change() = 0;
+  // The result of denies_reads has become true.
+  virtual void handle_denied_user() = 0;
   // An error closes the link.
   virtual Status handle_map_update(const MapUpdate& update) = 0;
 
@@ -132,6 +134,11 @@ class NodeLink {
   void set_subscribed(bool is_subscribed);
   // Must follow each change of the credentials.
   void send_users();
+  // Whether the node has said that this credential of the settings may not read.
+  bool denies_reads(size_t credential_index) const {
+    return denied_user_indexes_.contains(environment_.settings.retired_user_count +
+                                         credential_index);
+  }
   // Takes the time from a request to its reply.
   void record_latency(Duration sample) {
     latency_ = std::min(sample, latency_ + latency_ / 16 + 1us);
@@ -218,6 +225,7 @@ class NodeLink {
   size_t missing_reply_count_ = 0;  // Of the handshake.
   RetryBackoff backoff_{10ms, 500ms};
   std::string logged_reason_;
+  boost::unordered_flat_set<size_t> denied_user_indexes_;
   boost::unordered_flat_set<uint64_t> loaded_scripts_;
 };
 

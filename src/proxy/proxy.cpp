@@ -81,6 +81,9 @@ void Proxy::run_iteration() {
   if (links_.take_route_change() || now_ >= maintenance_time_) {
     run_maintenance();
   }
+  if (links_.take_user_denial()) [[unlikely]] {
+    close_denied_subscribers();
+  }
   run_ready_clients();
   feeds_.update_if_due();
   links_.flush_links();  // The nodes work while the replies are sent.
@@ -161,12 +164,25 @@ void Proxy::run_ready_clients() {
   }
 }
 
+void Proxy::close_denied_subscribers() {
+  for (const auto& [id, client] : clients_) {
+    const Session& session = client->get_connection().session;
+    if (session.subscriber != nullptr && links_.denies_reads(session.credential_index)) {
+      connections_.abort_connection(id);
+    }
+  }
+}
+
 Status Proxy::replace_credentials(std::vector<UserCredential> credentials) {
   std::vector<UserCredential>& present = settings_.common.credentials;
-  if (present.empty() || credentials.empty() ||
-      settings_.retired_user_count + present.size() + credentials.size() > kMaxLinkUserCount) {
-    return make_error("a restart is needed to have no users, or to load over {} passwords in all",
-                      kMaxLinkUserCount);
+  if (credentials == present) {
+    return {};
+  }
+  if (present.empty() || credentials.empty()) {
+    return make_error("a restart is needed to switch between having users and having none");
+  }
+  if (credentials.size() > kMaxLinkUserCount) {
+    return make_error("{} passwords exceed the limit of {}", credentials.size(), kMaxLinkUserCount);
   }
   for (const auto& [id, client] : clients_) {
     Session& session = client->get_connection().session;
@@ -181,8 +197,13 @@ Status Proxy::replace_credentials(std::vector<UserCredential> credentials) {
     }
   }
   settings_.retired_user_count += std::exchange(present, std::move(credentials)).size();
+  const bool are_indexes_exhausted =
+      settings_.retired_user_count + present.size() > kMaxLinkUserCount;
+  if (are_indexes_exhausted) {
+    settings_.retired_user_count = 0;
+  }
   for (auto& [endpoint, link] : links_.get_links()) {
-    link.send_users();
+    are_indexes_exhausted ? link.disconnect("it has no unused user index") : link.send_users();
   }
   return {};
 }

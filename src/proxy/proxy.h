@@ -77,6 +77,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   void check_streams();
   void check_ended_clients();
   void run_ready_clients();
+  void close_denied_subscribers();
 
   ProxySettings settings_;
   ClientIo& sockets_;

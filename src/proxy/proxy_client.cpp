@@ -93,6 +93,13 @@ bool ProxyClient::run_request(const Request& request, size_t request_bytes, Repl
     reject_command(request, make_denial_error(session, *request.command), reply);
     return true;
   }
+  // No node sees these commands.
+  if (request.command->flags.is_pubsub && !request.command->is_publication() &&
+      proxy_.links.denies_reads(session.credential_index)) [[unlikely]] {
+    reject_command(request, Error{"NOPERM A node does not let this user read with this password"},
+                   reply);
+    return true;
+  }
   if (session.is_in_subscribed_mode() && !request.command->flags.allows_subscribed_mode)
       [[unlikely]] {
     reject_command(request, make_subscribed_mode_error(*request.command), reply);

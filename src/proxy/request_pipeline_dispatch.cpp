@@ -188,11 +188,14 @@ void RequestPipeline::record_write(const RequestRoute& route, ShardState& state)
 void RequestPipeline::send_request(PendingRequest& request, ShardStream& stream) {
   ShardState& state = shards_[stream.shard.index];
   const Session& session = connection_.session;
-  const FrameHeader header{.user_index = static_cast<uint16_t>(session.credential_index),
-                           .is_resp3 = session.resp_version == RespVersion::kResp3,
-                           .allows_replica_reads = session.allows_replica_reads,
-                           .is_in_lockstep = connection_.lockstep.is_in_lockstep(),
-                           .value = std::max(state.position, stream.shard.min_position).value};
+  const FrameHeader header{
+      .user_index = static_cast<uint16_t>(session.credential_index),
+      .is_resp3 = session.resp_version == RespVersion::kResp3,
+      .allows_replica_reads = session.allows_replica_reads,
+      .is_in_lockstep = connection_.lockstep.is_in_lockstep(),
+      .value = std::max({state.position, stream.shard.min_position,
+                         session.has_subscribed ? stream.shard.announced_position : ReadPosition{}})
+                   .value};
   proxy_.routes.send_view(stream.shard, stream.link);
   request.skipped_reply_count = request.preceding_reply_count;
   if (!request.script_digests.empty()) {

@@ -74,6 +74,14 @@ void ProxyMachine::release_links(const Machine* excluded) {
   }
 }
 
+void ProxyMachine::set_link_reading(const Machine& machine, bool is_enabled) {
+  for (const auto& [id, socket] : process_->links) {
+    if (&socket->get_server() == &machine) {
+      socket->set_client_reading(is_enabled);
+    }
+  }
+}
+
 ClientId ProxyMachine::accept_socket(std::shared_ptr<Socket> socket) {
   if (!is_running()) {
     return {};

@@ -22,6 +22,8 @@ class ProxyMachine final : public SocketServer, ClientIo, LinkIo, ProcessMonitor
   void kill_process();
   // Resets the link to `machine`, whose process continues.
   void reset_link(const Machine& machine);
+  // While disabled, the bytes from `machine` do not arrive.
+  void set_link_reading(const Machine& machine, bool is_enabled);
   // Delays all bytes of the present link to `machine`, and loses its close. Later links work.
   void hold_link(const Machine& machine);
   // Delivers the held sends 5 ms apart, which advances the simulation.

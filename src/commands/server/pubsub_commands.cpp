@@ -55,6 +55,7 @@ void execute_subscribe(ConnectionContext& context, ReplyWriter& reply) {
   Session& session = context.session;
   if (session.subscriber == nullptr) {
     session.subscriber = std::make_unique<Subscriber>(table, session.id);
+    session.has_subscribed = true;
   }
   for (const std::string_view name : names) {
     session.subscriber->add_subscription(kKind, name);

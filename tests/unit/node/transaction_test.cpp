@@ -78,6 +78,16 @@ TEST_F(TransactionTest, ReplacedShardNoLongerServesItsSlots) {
   EXPECT_THAT(client.run_command({"KEYS", "*"}), StartsWith("-CLUSTERDOWN "));
 }
 
+TEST_F(TransactionTest, WatchThatADeposedPrimaryRefusesIsNotRegistered) {
+  client.run_command({"READONLY"});
+  network.isolate_machine(primary);
+  ASSERT_THAT(client.run_command({"WATCH", key}), StartsWith("-CLUSTERDOWN"));
+  network.restore_all_links();
+  ASSERT_EQ(cluster.connect_to(wait_for_new_primary()).run_command({"SET", key, "sold"}), "OK");
+  world.run_for(2s);
+  EXPECT_EQ(client.run_transaction({{"GET", key}}), "[sold]");
+}
+
 class MigratingSlotTest : public ShardTest {
  protected:
   void SetUp() override {
@@ -98,7 +108,7 @@ TEST_F(MigratingSlotTest, ServesOnlySingleReads) {
   EXPECT_EQ(client.run_command({"GET", key}), "a");
   EXPECT_EQ(client.run_command({"SET", other_key, "b"}), "OK");
   EXPECT_EQ(client.run_transaction({{"GET", other_key}, {"GET", key}}), ask_error);
-  EXPECT_EQ(client.run_command({"FLUSHALL"}), ask_error);
+  EXPECT_EQ(client.run_command({"FLUSHALL"}), "-CLUSTERDOWN Slot 1 is moving");
   EXPECT_EQ(target_client.run_command({"GET", key}), format_moved(1, primary));
 }
 

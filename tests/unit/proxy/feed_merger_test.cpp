@@ -66,7 +66,8 @@ TEST_F(FeedMergerTest, StalledLinkToThePrimaryKeepsTheOrder) {
   publish_logged_message("sold");
   world.run_for(300ms);
   proxy.set_link_reading(primary, true);
-  EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, seats, held]", "[message, seats, sold]"));
+  EXPECT_THAT(subscriber.take_texts(),
+              ElementsAre("[message, seats, held]", "[message, seats, sold]"));
 }
 
 TEST_F(FeedMergerTest, UnloggedMessageOfAnUnreachablePrimaryIsNotDeliveredLate) {
@@ -77,6 +78,33 @@ TEST_F(FeedMergerTest, UnloggedMessageOfAnUnreachablePrimaryIsNotDeliveredLate) 
   proxy.set_link_reading(primary, true);
   client.run_command({"PUBLISH", "seats", "refunded"});
   EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, seats, refunded]"));
+}
+
+TEST_F(FeedMergerTest, ReplicaReadSeesTheChangeThatAMessageHasAnnounced) {
+  Machine& reader = find_reader();
+  subscriber.send_request("UNSUBSCRIBE\r\nREADONLY\r\nSUBSCRIBE seats");
+  subscriber.take_texts();
+  network.cut_link(primary, reader);
+  publish_logged_message("sold");
+  ASSERT_EQ(subscriber.take_texts(5ms), logged_texts);
+  subscriber.send_request("UNSUBSCRIBE\r\nGET " + key);
+  EXPECT_THAT(subscriber.take_texts(2s), ElementsAre("[unsubscribe, seats, 0]", "sold"));
+}
+
+TEST_F(FeedMergerTest, SnapshotClosesOnlyTheSubscribersOfItsReplica) {
+  RecordingSubscriber replica_subscriber(world, replica, "SUBSCRIBE seats");
+  network.cut_link(primary, replica);
+  publish_logged_message("held");
+  for (size_t byte_count = 0; byte_count < 2 * NodeSettings().replication.max_backlog_bytes;
+       byte_count += kMiB) {
+    client.run_command({"SET", other_key, std::string(kMiB, 'x')});
+  }
+  network.restore_all_links();
+  world.run_for(2s);
+  publish_logged_message("sold");
+  EXPECT_THAT(replica_subscriber.take_texts(), ElementsAre());
+  EXPECT_FALSE(replica_subscriber.get_socket().is_open());
+  EXPECT_EQ(subscriber.take_texts(), logged_texts);
 }
 
 }  // namespace

@@ -1,0 +1,62 @@
+// The users on whose behalf a proxy sends requests.
+
+#include <algorithm>
+
+#include "clients/link_server.h"
+#include "util/serialization.h"
+
+namespace slotkv {
+
+bool LinkServer::add_user(Link& link, std::string_view encoded_user) {
+  constexpr size_t kMaxUserNameBytes = 256;
+  constexpr size_t kMaxCredentialBytes = 4 * kMiB;
+  const std::optional<LinkUser> user = decode_value<LinkUser>(encoded_user);
+  link.credential_bytes += encoded_user.size();
+  if (!user || link.users.size() == kMaxLinkUserCount ||
+      link.credential_bytes > kMaxCredentialBytes) {
+    return false;
+  }
+  link.users.push_back(
+      {sanitize_text(user->user_name, kMaxUserNameBytes), verify_user(*user), *user});
+  send_user_access(link, link.users.size() - 1);
+  return true;
+}
+
+PermissionSet LinkServer::verify_user(const LinkUser& user) const {
+  if (const UserCredential* credential =
+          find_credential(settings_.credentials, user.user_name, user.password)) {
+    return credential->role->permissions;
+  }
+  const auto role = std::ranges::find(get_user_roles(), user.role_name, &UserRole::name);
+  return settings_.credentials.empty() && role != get_user_roles().end() ? role->permissions
+                                                                         : PermissionSet{};
+}
+
+void LinkServer::verify_users() {
+  for (const auto& [socket_id, link] : links_by_socket_) {
+    for (size_t index = 0; index < link->users.size(); ++index) {
+      User& user = link->users[index];
+      const PermissionSet permissions = verify_user(user.credential);
+      if (std::exchange(user.permissions, permissions) == permissions) {
+        continue;
+      }
+      send_user_access(*link, index);
+      for (const Stream& stream : link->streams) {
+        if (stream.connection != nullptr && stream.user_index == index) {
+          clients_.abort_connection(stream.connection->session.id);
+        }
+      }
+    }
+  }
+}
+
+void LinkServer::send_user_access(Link& link, size_t user_index) {
+  if (link.identity.is_valid()) {
+    send_frame(link,
+               {.kind = FrameKind::kUserAccess,
+                .user_index = static_cast<uint16_t>(user_index),
+                .value = link.users[user_index].permissions.contains(Permission::kRead) ? 1U : 0U});
+  }
+}
+
+}  // namespace slotkv
