@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <set>
 #include <unordered_set>
 
 #include "transfer/control_records.h"
@@ -22,10 +23,14 @@ constexpr size_t kMinPageCapacityBytes = 128 * kFingerprintBytes;
 // The memory of a control record besides its name and value.
 constexpr size_t kRecordOverheadBytes = 128;
 // The *excess* of a page is what its name costs beyond its fingerprints. A full page has none, so
-// the pages take at most 16 bytes for each fingerprint, plus their excess. Commits store their
-// exact slots up to the first limit of the total excess, and compaction restores the second.
-constexpr size_t kMaxExactExcessBytes = 256 * kKiB;
-constexpr size_t kMaxExcessBytes = 2 * kMiB;
+// the pages take at most 16 bytes for each fingerprint, plus their excess.
+struct ExcessLimits {
+  size_t max_exact_bytes;  // Up to this total, a commit stores its slots.
+  size_t max_bytes;        // Compaction restores this total.
+};
+constexpr size_t kMaxShortNameBytes = 128;
+constexpr ExcessLimits kShortNameLimits{4 * kMiB, 8 * kMiB};  // Allows a page for each slot.
+constexpr ExcessLimits kLongNameLimits{256 * kKiB, 2 * kMiB};
 // Half of the limit of a control record's value.
 constexpr size_t kMaxHandoffBytes = 32 * kMiB;
 
@@ -33,17 +38,20 @@ size_t compute_excess_bytes(std::string_view name, std::string_view page) {
   return subtract_saturating(name.size() + kRecordOverheadBytes, page.size());
 }
 
-// Stops counting at `max_bytes`.
-size_t sum_excess_bytes(const Keyspace& keyspace, size_t max_bytes) {
+const ExcessLimits& get_excess_limits(std::string_view name) {
+  return name.rfind('/') <= kMaxShortNameBytes ? kShortNameLimits : kLongNameLimits;
+}
+
+// Covers the pages to which `limits` applies.
+size_t sum_excess_bytes(const Keyspace& keyspace, const ExcessLimits& limits) {
   size_t excess_bytes = 0;
   for (const auto& [name, page] : find_records_with_prefix(keyspace, kPagePrefix)) {
-    excess_bytes += compute_excess_bytes(name, page);
-    if (excess_bytes >= max_bytes) {
-      break;
-    }
+    excess_bytes += &get_excess_limits(name) == &limits ? compute_excess_bytes(name, page) : 0;
   }
   return excess_bytes;
 }
+
+SlotSet make_full_slot_set() { return {{{make_slot(0), make_slot(kSlotCount - 1)}}}; }
 
 SlotSet list_owned_slots(const Keyspace& keyspace) {
   return filter_all_slots(
@@ -54,6 +62,14 @@ std::string make_fingerprint(std::string_view id) {
   ByteBuffer bytes;
   append_fixed(bytes, uint64_t{XXH3_64bits(id.data(), id.size())});
   return std::string(bytes.get_view());
+}
+
+// Stored beside a fingerprint that has lost its slots.
+std::string make_unscoped_marker(std::string fingerprint) {
+  for (char& byte : fingerprint) {
+    byte = static_cast<char>(~byte);
+  }
+  return fingerprint;
 }
 
 std::string format_page_prefix(const SlotSet& slots) {
@@ -116,21 +132,40 @@ void append_fingerprints(Keyspace& keyspace, const SlotSet& slots, std::string_v
   }
 }
 
+void store_unscoped_fingerprints(Keyspace& keyspace, std::string_view fingerprints) {
+  if (fingerprints.empty()) {
+    return;
+  }
+  const std::vector<std::string> candidates = split_page(fingerprints);
+  std::set<std::string_view> missing_fingerprints(candidates.begin(), candidates.end());
+  for (const auto& [name, page] :
+       find_records_with_prefix(keyspace, format_page_prefix(make_full_slot_set()))) {
+    for (const std::string& fingerprint : split_page(page)) {
+      missing_fingerprints.erase(fingerprint);
+    }
+  }
+  std::string bytes;
+  for (const std::string_view fingerprint : missing_fingerprints) {
+    bytes.append(fingerprint).append(make_unscoped_marker(std::string(fingerprint)));
+  }
+  append_fingerprints(keyspace, make_full_slot_set(), bytes);
+}
+
 void store_fingerprints(Keyspace& keyspace, std::span<const EndedImport* const> jobs) {
   const SlotSet owned_slots = list_owned_slots(keyspace);
-  std::string shard_fingerprints;
+  std::string unscoped_fingerprints;
   for (const EndedImport* job : jobs) {
     if (!owned_slots.overlaps(job->slots)) {
       continue;
     }
-    if (shard_fingerprints.empty() &&
-        sum_excess_bytes(keyspace, kMaxExactExcessBytes) < kMaxExactExcessBytes) {
+    const ExcessLimits& limits = get_excess_limits(format_page_prefix(job->slots));
+    if (sum_excess_bytes(keyspace, limits) < limits.max_exact_bytes) {
       append_fingerprints(keyspace, job->slots, make_fingerprint(job->id));
     } else {
-      shard_fingerprints += make_fingerprint(job->id);
+      unscoped_fingerprints += make_fingerprint(job->id);
     }
   }
-  append_fingerprints(keyspace, owned_slots, shard_fingerprints);
+  store_unscoped_fingerprints(keyspace, unscoped_fingerprints);
 }
 
 }  // namespace
@@ -161,12 +196,26 @@ void restore_import_fingerprints(Keyspace& keyspace, std::span<const EndedImport
 Status check_import_not_committed(const Keyspace& keyspace, std::string_view id,
                                   const SlotSet& slots) {
   const std::string fingerprint = make_fingerprint(id);
+  const std::string full_prefix = format_page_prefix(make_full_slot_set());
+  bool has_full_slot_set = false;
+  bool is_committed = false;
   for (const auto& [name, page] : find_records_with_prefix(keyspace, kPagePrefix)) {
     if (contains_fingerprint(page, fingerprint) && slots.overlaps(parse_page_slots(name))) {
-      return make_error("import '{}' is already committed", sanitize_text(id));
+      (name.starts_with(full_prefix) ? has_full_slot_set : is_committed) = true;
     }
   }
-  return {};
+  if (!is_committed && !has_full_slot_set) {
+    return {};
+  }
+  const auto has_marker = [marker = make_unscoped_marker(fingerprint)](const auto& record) {
+    return contains_fingerprint(record.second, marker);
+  };
+  if (!is_committed &&
+      std::ranges::any_of(find_records_with_prefix(keyspace, full_prefix), has_marker)) {
+    return make_error("import ID '{}' was used for slots that are no longer recorded",
+                      sanitize_text(id));
+  }
+  return make_error("import '{}' is already committed", sanitize_text(id));
 }
 
 size_t count_import_fingerprints(const Keyspace& keyspace) {
@@ -181,28 +230,29 @@ void delete_import_fingerprints(Keyspace& keyspace) {
   delete_records_with_prefix(keyspace, kPagePrefix);
 }
 
-void compact_import_fingerprints(Keyspace& keyspace, size_t max_bytes) {
-  if (sum_excess_bytes(keyspace, kMaxExcessBytes) < kMaxExcessBytes) {
-    return;
-  }
-  // Two or more pages leave at most one partly filled, so repeated calls terminate.
+bool compact_import_fingerprints(Keyspace& keyspace, size_t max_bytes) {
   std::vector<std::string> names;
   std::string fingerprints;
-  size_t name_bytes = 0;
-  for (const auto& [name, page] : find_records_with_prefix(keyspace, kPagePrefix)) {
-    if (name_bytes >= max_bytes && names.size() >= 2) {
-      break;
+  size_t freed_bytes = 0;
+  for (const ExcessLimits* limits : {&kLongNameLimits, &kShortNameLimits}) {
+    if (sum_excess_bytes(keyspace, *limits) < limits->max_bytes) {
+      continue;
     }
-    if (compute_excess_bytes(name, page) > 0) {
-      names.push_back(name);
-      name_bytes += name.size();
-      fingerprints += page;
+    for (const auto& [name, page] : find_records_with_prefix(keyspace, kPagePrefix)) {
+      const size_t excess_bytes = compute_excess_bytes(name, page);
+      if (freed_bytes < max_bytes && excess_bytes > 0 && &get_excess_limits(name) == limits &&
+          !name.starts_with(format_page_prefix(make_full_slot_set()))) {
+        names.emplace_back(name);
+        freed_bytes += excess_bytes + page.size();
+        fingerprints += page;
+      }
     }
   }
   for (const std::string& name : names) {
     keyspace.delete_record(name);
   }
-  append_fingerprints(keyspace, list_owned_slots(keyspace), fingerprints);
+  store_unscoped_fingerprints(keyspace, fingerprints);
+  return !names.empty();
 }
 
 Status check_fingerprints_fit_handoff(const Keyspace& keyspace) {

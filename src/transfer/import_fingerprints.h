@@ -5,7 +5,7 @@
 // however the slots are divided by then. A collision can only refuse a new ID.
 //
 // The slot sets, unlike the hashes, can be large. Beyond a fixed amount of them, a fingerprint is
-// stored for all slots that the shard owns, for which the history refuses that ID anyway.
+// *unscoped*: it is stored once, for all slots, and refuses its ID with another error.
 
 #include <span>
 
@@ -22,8 +22,9 @@ Status check_import_not_committed(const Keyspace& keyspace, std::string_view id,
 size_t count_import_fingerprints(const Keyspace& keyspace);
 void delete_import_fingerprints(Keyspace& keyspace);
 // Handoffs and earlier releases can leave slot sets beyond their limit. Replaces about `max_bytes`
-// of them by the owned slots. Changes nothing once they are within the limit.
-void compact_import_fingerprints(Keyspace& keyspace, size_t max_bytes);
+// of them by unscoped fingerprints. Returns false, without a change, once they are within the
+// limit.
+bool compact_import_fingerprints(Keyspace& keyspace, size_t max_bytes);
 // Fails, without an error code, if the fingerprints may not fit in the record of a handoff.
 Status check_fingerprints_fit_handoff(const Keyspace& keyspace);
 

@@ -385,6 +385,7 @@ void MigrationTarget::activate_slots(const IncomingMigration& job) {
                                           MergePolicy::kReplaceLiveKeys, environment.shard_time);
   }
   store_slot_records(context_.keyspace, get_session(job).slot_records);
+  context_.needs_fingerprint_compaction = true;
   if (environment.format_version >= kFormatVersion3) {
     merge_import_origins(context_.keyspace, get_session(job).slot_records.import_origins);
   }

@@ -55,6 +55,7 @@ struct TransferContext {
   RateLimiter import_limiter;
   RateLimiter migration_limiter;
   MonotonicTime next_wakeup = MonotonicTime::max();
+  bool needs_fingerprint_compaction = false;
 };
 
 }  // namespace slotkv

@@ -130,8 +130,11 @@ void TransferManager::advance_jobs() {
   if (std::exchange(restored_term_, context.environment.primary_term) !=
       context.environment.primary_term) {
     context.jobs.restore_listed_fingerprints();  // Earlier releases can leave some missing.
+    context.needs_fingerprint_compaction = true;
   }
-  compact_import_fingerprints(context.keyspace, context.config.max_bytes_per_iteration);
+  context.needs_fingerprint_compaction =
+      context.needs_fingerprint_compaction &&
+      compact_import_fingerprints(context.keyspace, context.config.max_bytes_per_iteration);
   if (context.keyspace.get_open_effects().empty()) {
     source.send_chunks();
   } else {

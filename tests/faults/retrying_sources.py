@@ -30,7 +30,14 @@ class RetryingSources:
         self.refusal_count = 0
         self._node = node
         self._slots = slots
-        self._begin_command = ["IMPORT", "BEGIN", JOB_ID, "SLOTSRANGE", slots[0], slots[-1]]
+        self._begin_command: list[str | int] = [
+            "IMPORT",
+            "BEGIN",
+            JOB_ID,
+            "SLOTSRANGE",
+            slots[0],
+            slots[-1],
+        ]
         self._sources = [Source(index) for index in range(source_count)]
         node.execute(*self._begin_command)
 

@@ -153,15 +153,20 @@ class ScatteredImportTest : public ImportRetryTest {
     cluster.run_step();
   }
 
+  static std::string format_unscoped_refusal(std::string_view id) {
+    return format_text("ERR import ID '{}' was used for slots that are no longer recorded", id);
+  }
+
   void expect_refusals_after_migration(size_t count) {
     ASSERT_EQ(TestCluster::start_migration(shard, make_slots(0, 0), other), "OK");
     ASSERT_TRUE(cluster.run_until_idle());
     ASSERT_EQ(other.get_slot_state(0), SlotState::kStable);
     for (size_t index = 0; index < count; ++index) {
-      ASSERT_EQ(cluster.run_import(other, format_text("job{}", index), make_slots(0, 0)),
-                format_text("ERR import 'job{}' is already committed", index));
+      const std::string id = format_text("job{}", index);
+      ASSERT_THAT(cluster.run_import(other, id, make_slots(0, 0)),
+                  testing::AnyOf(format_text("ERR import '{}' is already committed", id),
+                                 format_unscoped_refusal(id)));
     }
-    EXPECT_EQ(cluster.run_import(other, "job0", make_slots(4, 5)), "OK");
     EXPECT_LT(measure_page_bytes(shard), kMaxPageBytes);
     EXPECT_LT(measure_page_bytes(other), kMaxPageBytes);
   }
@@ -179,6 +184,33 @@ TEST_F(ScatteredImportTest, SlotSetsOfCommitsAreBoundedAndEveryIdIsStillRefused)
   shard.get_imports().forget_old_imports();
   EXPECT_LT(measure_page_bytes(shard), 512 * kKiB);
   expect_refusals_after_migration(kJobCount);
+  EXPECT_EQ(cluster.run_import(other, "job0", make_slots(4, 5)), "OK");
+  EXPECT_EQ(cluster.run_import(other, "job299", make_slots(4, 5)),
+            format_unscoped_refusal("job299"));
+}
+
+TEST_F(ScatteredImportTest, IdsOfShortSlotSetsFollowOnlyTheirSlots) {
+  for (size_t index = 0; index < 2000; ++index) {
+    ASSERT_EQ(cluster.run_import(shard, format_text("job{}", index), make_job_slots(index, 1)),
+              "OK");
+  }
+  ASSERT_EQ(TestCluster::start_migration(shard, make_slots(1, 1), other), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(cluster.run_import(other, "job1999", make_slots(1, 1)), "OK");
+}
+
+TEST_F(ScatteredImportTest, CompactedPagesThatReturnAddNoFingerprints) {
+  std::vector<ImportFingerprintPage> pages(200);
+  for (size_t index = 0; index < pages.size(); ++index) {
+    pages[index] = {make_job_slots(index, 4000), format_text("{:08}", index)};
+  }
+  for (int handoff_count = 0; handoff_count < 10; ++handoff_count) {
+    merge_import_fingerprints(shard.get_keyspace(), pages);
+    while (compact_import_fingerprints(shard.get_keyspace(), 256 * kKiB)) {
+    }
+    cluster.run_step();
+  }
+  EXPECT_LE(count_import_fingerprints(shard.get_keyspace()), 2 * pages.size());
 }
 
 TEST_F(ScatteredImportTest, ShardWithMoreSlotSetsThanFitInOneRecordMigrates) {
