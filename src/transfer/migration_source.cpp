@@ -18,6 +18,8 @@ constexpr size_t kWindowBytesPerBacklogByte = 8;
 // A target delays its acknowledgements while one of its members lags.
 constexpr Duration kTargetStallTimeout = 2s;
 constexpr unsigned kMaxFreezeTimeoutDoublings = 6;
+// A manual job stops the writes of its slot for at most this long under one primary.
+constexpr Duration kManualHandoffTimeout = 30s;
 
 // A small debt is left to the paced copy, so that ordinary writes do not widen its window.
 size_t count_unpaced_bytes(const SlotStream& stream) {
@@ -216,7 +218,9 @@ MigrationSource::Session& MigrationSource::get_session(const OutgoingMigration& 
 }
 
 MigrationSource::Session& MigrationSource::replace_session(const OutgoingMigration& job) {
-  return sessions_[job.number] = Session{.last_contact_time = context_.environment.now};
+  return sessions_[job.number] =
+             Session{.last_contact_time = context_.environment.now,
+                     .freeze_deadline = context_.environment.now + kManualHandoffTimeout};
 }
 
 void MigrationSource::set_state(const OutgoingMigration& job, SourceState state) {
@@ -382,6 +386,11 @@ void MigrationSource::run_undecided_timers(const OutgoingMigration& job) {
   if (!awaits_operator && context_.poll_deadline(session.last_contact_time + timeout)) {
     return decide_job(job, MigrationOutcome::kFailed,
                       format_text("the target shard did not respond for {} ms", timeout / 1ms));
+  }
+  if (job.state == SourceState::kPrepared && context_.poll_deadline(session.freeze_deadline)) {
+    return decide_job(job, MigrationOutcome::kFailed,
+                      format_text("CLUSTER SETSLOT NODE did not follow within {} ms",
+                                  kManualHandoffTimeout / 1ms));
   }
   if (job.state == SourceState::kFrozen && context_.poll_deadline(session.freeze_deadline)) {
     resume_writes(job, session);

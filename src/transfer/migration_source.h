@@ -62,7 +62,7 @@ class MigrationSource {
     ChunkWindow window;
     // Once this many chunks are acknowledged, the target is at most one round trip behind.
     std::optional<uint64_t> catch_up_chunk_count;
-    MonotonicTime freeze_deadline;
+    MonotonicTime freeze_deadline;  // Ends kFrozen or kPrepared.
     unsigned freeze_timeout_count = 0;
   };
 

@@ -3,6 +3,7 @@
 import itertools
 import json
 import random
+import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -290,3 +291,27 @@ def test_node_keeps_one_stream_with_a_bounded_backlog(start_cluster):
     with shard.get_replicas()[0].connect() as client:
         replies = client.execute_pipeline([["BACKUP", "BEGIN"], ["BACKUP", "READ"]])
         assert get_error_code(replies[1]) == "ERR"
+
+
+def test_backup_releases_its_streams_while_another_has_the_first_shard(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    first, second = sorted(
+        (shard.wait_for_primary() for shard in cluster.shards),
+        key=lambda node: node.execute("CLUSTER", "MYSHARDID"),
+    )
+    with ThreadPoolExecutor() as executor:
+        with first.connect() as first_client, second.connect() as second_client:
+            first_client.execute("BACKUP", "BEGIN", "FOLLOW")
+            backup = executor.submit(run_backup, cluster, tmp_path)
+
+            def has_backup_yielded() -> bool:
+                first_client.execute("BACKUP", "READ")
+                return (
+                    re.search(r"errorstat_ERR:count=(?!1\b)", first.execute("INFO", "errorstats"))
+                    is not None
+                    and second_client.try_execute("BACKUP", "BEGIN") == "OK"
+                )
+
+            wait_until(has_backup_yielded, "the backup releases the second shard")
+        backup.result()
+    assert (tmp_path / "manifest.json").exists()

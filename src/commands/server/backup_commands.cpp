@@ -23,7 +23,7 @@ void execute_backup_begin(ServerContext& context, ReplyWriter& reply) {
   context.session.backup.reset();
   if (const std::shared_ptr<BackupStream> other_backup = node.backup.lock()) {
     if (node.now.monotonic < other_backup->get_last_read_time() + kBackupIdleTimeout) {
-      return reply.write_error("ERR another connection is reading a backup of this node");
+      return reply.write_error(kBackupBusyError);
     }
     other_backup->cancel_stream({"it was idle, and another backup has replaced it"});
   }

@@ -464,6 +464,19 @@ TEST_P(ManualMigrationTest, StaysInEachStateAcrossTimeoutsAndFailovers) {
   EXPECT_TRUE(cluster.run_until_idle());
 }
 
+TEST_P(ManualMigrationTest, AbandonedJobRollsBackAndResumesWrites) {
+  fill_slot(0, 10);
+  ASSERT_EQ(set_importing(), "OK");
+  ASSERT_EQ(set_migrating(), "OK");
+  cluster.run_for(1s);
+  commanded.fail_over();
+  cluster.run_for(31s);
+  EXPECT_EQ(source.get_slot_state(0), SlotState::kStable);
+  EXPECT_FALSE(target.get_transfers().find_move(kSlot));
+  EXPECT_THAT(set_owner(commanded), HasSubstr("Slot 0 is not migrating"));
+  EXPECT_EQ(count_keys(source), 10);
+}
+
 TEST_P(ManualMigrationTest, StableRollsBackBothSidesBeforeItAnswers) {
   fill_slot(0, 10);
   for (const bool is_copied : {false, true}) {

@@ -1,10 +1,14 @@
 // Copies the shards a few at a time, follows the writes of those that are copied, and then cuts all
 // streams at one instant. A failed stream is copied again while the others continue.
+//
+// A node serves one backup. Of several, the one that has the first shard's stream proceeds, and the
+// others release their streams.
 
 #include "cli/backup/cluster_cut.h"
 #include "cli/console.h"
 #include "cli/subcommands/subcommands.h"
 #include "cli/task_group.h"
+#include "commands/backup_stream.h"
 #include "util/retry_backoff.h"
 #include "wal/posix_file_system.h"
 
@@ -82,15 +86,30 @@ class BackupWriter {
       }
       if (progress.status) {
         record_progress(histories_[shard_id], progress);
+        awaits_other_backup_ &= progress.spooled_bytes == 0 && !progress.has_caught_up;
         ++position;
       } else if (progress.has_spool_error) {
         return progress.status;
       } else {
+        awaits_other_backup_ =
+            shard_id == *required_shard_ids_.begin() &&
+            progress.status.get_error().message.find(kBackupBusyError) != std::string::npos;
         record_copy_failure(shard_id, progress.status.get_error());
+        if (awaits_other_backup_) {
+          release_streams();
+          break;
+        }
         position = copies_.erase(position);
       }
     }
     return {};
+  }
+
+  void release_streams() {
+    copies_.clear();
+    for (auto& [shard_id, history] : histories_) {
+      history.step_count = 0;
+    }
   }
 
   // A stream that outgrows its shard, or that repeats an earlier attempt, makes no progress.
@@ -143,6 +162,7 @@ class BackupWriter {
         copies_, [](const auto& copy) { return !copy.second.get_progress().has_caught_up; });
     for (const ShardId shard_id : required_shard_ids_) {
       if (running_count < options_.parallel_shard_count && !copies_.contains(shard_id) &&
+          (!awaits_other_backup_ || shard_id == *required_shard_ids_.begin()) &&
           read_monotonic_clock() >= histories_[shard_id].backoff.get_retry_time()) {
         const ShardRecord& shard = *cluster_.get_map().find_shard(shard_id);
         copies_.try_emplace(shard_id, cluster_.get_connections().get_options(),
@@ -230,6 +250,7 @@ class BackupWriter {
   std::set<ShardId> required_shard_ids_;  // Includes those of `copies_`.
   std::map<ShardId, ShardHistory> histories_;
   ShardCopies copies_;
+  bool awaits_other_backup_ = false;
 
   Milliseconds pause_ = std::min(kInitialPause, Milliseconds(options_.max_pause_ms));
   size_t remaining_attempt_count_ = kInitialPauseAttemptCount;
