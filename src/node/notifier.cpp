@@ -10,6 +10,7 @@ namespace {
 // A new primary forwards the messages that its predecessor may not have, unless they are older.
 constexpr Duration kMaxInheritedMessageAge = 10s;
 constexpr size_t kMinMassExpiryEntryBytes = 4 * kKiB;
+constexpr size_t kMaxDeferredBytes = 32 * kMiB;
 
 }  // namespace
 
@@ -49,8 +50,10 @@ void Notifier::deliver_committed_entry(const LogEntry& entry, Term own_term) {
   // Nodes that a forced recovery has discarded can form a quorum, and commit expiries, after a
   // restart.
   if (node_.is_membership_check_pending) {
+    defer_entry(entry, own_term);
     return close_feeds();
   }
+  deliver_deferred_entries();
   const ReplicatedLog& log = node_.log;
   const Member* primary = log.find_primary();
   const bool is_own_entry = entry.get_position().term == own_term;
@@ -78,6 +81,35 @@ void Notifier::deliver_committed_entry(const LogEntry& entry, Term own_term) {
     last_position_ = entry.get_position();
     forwarder.forward_messages(forwarded_messages.get_view(), origin, /*includes_own_shard=*/false);
     next_wakeup_ = node_.now.monotonic;
+  }
+}
+
+void Notifier::defer_entry(const LogEntry& entry, Term own_term) {
+  constexpr size_t kEntryOverheadBytes = 256;
+  if (subscriptions_.count_subscribers() == 0) {
+    return;
+  }
+  deferred_entries_.emplace_back(entry, own_term);
+  deferred_bytes_ += entry.get_payload().size() + kEntryOverheadBytes;
+  if (deferred_bytes_ > kMaxDeferredBytes) {
+    deferred_entries_.clear();
+    deferred_bytes_ = 0;
+    dispatcher_.close_subscribers();
+  }
+}
+
+void Notifier::deliver_deferred_entries() {
+  if (deferred_entries_.empty() || node_.is_membership_check_pending) {
+    return;
+  }
+  deferred_bytes_ = 0;
+  // The check also ends when the node learns that it was discarded.
+  const bool is_member = is_message_recipient(node_.cluster_map, node_.log.get_shard_id(),
+                                              node_.log.get_node_id(), node_.settings.address);
+  for (const auto& [entry, own_term] : std::exchange(deferred_entries_, {})) {
+    if (is_member) {
+      deliver_committed_entry(entry, own_term);
+    }
   }
 }
 
@@ -170,6 +202,7 @@ void Notifier::update_consumption() {
 
 void Notifier::flush_output() {
   const MonotonicTime now = node_.now.monotonic;
+  deliver_deferred_entries();
   if (!unforwarded_messages_.empty() || !feed_messages_.empty()) {
     flush_immediate_messages();
   }
@@ -200,6 +233,10 @@ void Notifier::end_lost_subscriptions() {
   const ClusterMap& map = node_.cluster_map;
   const ReplicatedLog& log = node_.log;
   std::vector<Slot> slots = subscriptions_.take_new_slots();
+  for (const Slot slot : slots) {
+    subscription_epochs_[slot] =
+        std::max(map.get_assignment(slot).epoch, keyspace_.get_slot_status(slot).epoch);
+  }
   if (std::exchange(map_version_, map.get_version()) != map.get_version()) {
     is_removed_ =
         !is_message_recipient(map, log.get_shard_id(), log.get_node_id(), node_.settings.address);
@@ -209,8 +246,10 @@ void Notifier::end_lost_subscriptions() {
   }
   for (const Slot slot : slots) {
     const SlotAssignment assignment = map.get_assignment(slot);
-    if (assignment.owner != log.get_shard_id() &&
-        assignment.epoch >= keyspace_.get_slot_status(slot).epoch) {
+    // A slot that has left and returned has only a higher epoch.
+    if (assignment.epoch > subscription_epochs_[slot] ||
+        (assignment.owner != log.get_shard_id() &&
+         assignment.epoch >= keyspace_.get_slot_status(slot).epoch)) {
       dispatcher_.end_slot_subscriptions(slot);
     }
   }

@@ -30,7 +30,7 @@ class Notifier {
   void flush_if_due() {
     if (node_.now.monotonic >= next_wakeup_ ||
         node_.settings.keyspace_event_flags != event_flags_ || subscriptions_.has_clients() ||
-        had_subscribers_ || has_events_) [[unlikely]] {
+        had_subscribers_ || has_events_ || !deferred_entries_.empty()) [[unlikely]] {
       flush_output();
     }
   }
@@ -46,6 +46,9 @@ class Notifier {
   void deliver_notification(const Effect& effect, bool is_for_feeds);
   void flush_immediate_messages();
   void flush_feeds(const MessageOrigin& origin);
+  // Keeps `entry` until the membership is confirmed, or else closes those who would miss it.
+  void defer_entry(const LogEntry& entry, Term own_term);
+  void deliver_deferred_entries();
   void end_lost_subscriptions();
   void update_consumption();
 
@@ -60,6 +63,9 @@ class Notifier {
   ByteBuffer unforwarded_messages_;  // The immediate ones of this batch.
   ByteBuffer feed_messages_;   // Those that pass the filter of any feed, since the last FeedBatch.
   LogPosition last_position_;  // Of the last entry that this node has forwarded.
+  std::vector<std::pair<LogEntry, Term>> deferred_entries_;
+  size_t deferred_bytes_ = 0;
+  std::map<Slot, SlotEpoch> subscription_epochs_;  // When the slot got its first shard channel.
 
   // The inputs and results of the last flush_output.
   MonotonicTime next_wakeup_ = MonotonicTime::max();

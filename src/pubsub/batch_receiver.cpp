@@ -5,16 +5,16 @@
 namespace slotkv {
 namespace {
 
-constexpr Duration kSourceLifetime = 10min;
+// Several runs of each node of the largest cluster. A limit on the age would trust the clock.
+constexpr size_t kMaxSourceCount = 16'384;
 
 }  // namespace
 
 bool BatchReceiver::accept_batch(const Endpoint& peer, uint64_t run_id, const MessageBatch& batch,
                                  MonotonicTime now) {
-  if (!sources_.contains(run_id)) {
-    std::erase_if(sources_, [now](const auto& entry) {
-      return entry.second.receive_time + kSourceLifetime < now;
-    });
+  if (sources_.size() >= kMaxSourceCount && !sources_.contains(run_id)) {
+    sources_.erase(std::ranges::min_element(
+        sources_, {}, [](const auto& entry) { return entry.second.receive_time; }));
   }
   Source& source = sources_[run_id];
   source.receive_time = now;

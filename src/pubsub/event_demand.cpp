@@ -13,6 +13,13 @@ void EventDemand::handle_disconnect(MonotonicTime now) {
   announcement_time_ = std::min(announcement_time_, now + kRetryInterval);
 }
 
+bool EventDemand::is_member(const Endpoint& peer) const {
+  const ShardRecord* shard = map_.find_shard(environment_.shard_id);
+  return shard != nullptr && std::ranges::any_of(shard->nodes, [&](const NodeRecord& node) {
+           return node.address.get_peer_endpoint() == peer;
+         });
+}
+
 MonotonicTime EventDemand::flush_output(EventRequest local_request) {
   const MonotonicTime now = environment_.now;
   if (std::exchange(announced_request_, local_request) != local_request ||
@@ -28,12 +35,17 @@ MonotonicTime EventDemand::flush_output(EventRequest local_request) {
     }
   }
   MonotonicTime wakeup = local_request.classes != 0 ? announcement_time_ : MonotonicTime::max();
-  std::erase_if(requests_, [now](const auto& entry) { return entry.second.lease_end <= now; });
+  // A silent member may be paused or cut off, and will still apply the log.
+  std::erase_if(requests_, [&](const auto& entry) {
+    return entry.second.lease_end <= now && !is_member(entry.first);
+  });
   shard_request_ = local_request;
   for (const auto& [peer, lease] : requests_) {
     shard_request_.classes |= lease.request.classes;
-    shard_request_.consumption = std::max(shard_request_.consumption, lease.request.consumption);
-    wakeup = std::min(wakeup, lease.lease_end);
+    if (lease.lease_end > now) {
+      shard_request_.consumption = std::max(shard_request_.consumption, lease.request.consumption);
+      wakeup = std::min(wakeup, lease.lease_end);
+    }
   }
   return wakeup;
 }

@@ -7,7 +7,8 @@
 namespace slotkv {
 
 // Only the primary knows which command made a change. So each member that publishes keyspace events
-// tells the others its classes, and the primary logs the union.
+// tells the others its classes, and the primary logs the union. They stay in force until that
+// member withdraws them or leaves the shard.
 class EventDemand {
  public:
   EventDemand(const ClusterMap& map, const PubSubEnvironment& environment, PubSubSender& sender)
@@ -28,6 +29,8 @@ class EventDemand {
     EventRequest request;
     MonotonicTime lease_end;
   };
+
+  bool is_member(const Endpoint& peer) const;
 
   const ClusterMap& map_;
   const PubSubEnvironment& environment_;

@@ -106,6 +106,9 @@ class KeyWriter : public KeyReader {
 
   // Returns whether the key was live.
   bool delete_key(const SlotKey& key);
+  // Records `expired` if it deletes the key, and returns the entry that is left. A handler must
+  // call this before it suppresses events, or records some without a change.
+  const Entry* delete_expired_key(const SlotKey& key);
   // The key must be live.
   void set_deadline(const SlotKey& key, UnixTime deadline);
   // Replaces `destination` with the value and deadline of the live, distinct key `source`.
@@ -178,8 +181,6 @@ class KeyWriter : public KeyReader {
   template <typename Function>
   void run_removal(const Function& remove);
   void execute_removal(const SlotKey& key, Effect&& effect);
-  // Returns the live entry of `key`, or null.
-  const Entry* delete_expired_key(const SlotKey& key);
   void delete_stored_key(const SlotKey& key, bool is_rebuilt);
   void copy_large_collection(const Entry& source, const SlotKey& destination);
   // Precedes the replacement of a field. Returns whether it is stored but expired.

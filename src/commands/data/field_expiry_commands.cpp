@@ -248,6 +248,7 @@ void execute_hsetex(WriteContext& context, ReplyWriter& reply) {
   } else if (!has_passed) {
     writer.set_hash_fields(key, request.fields, *deadline);
   } else if (entry == nullptr) {
+    writer.delete_expired_key(key);
     writer.record_event(KeyEvent::kNew, key);  // Valkey creates the key and deletes it again.
   }
   for (size_t index = 0; has_passed && index < request.fields.size(); index += 2) {

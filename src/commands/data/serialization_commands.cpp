@@ -74,6 +74,7 @@ void execute_restore(WriteContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(const UnixTime deadline,
                          parse_restore_deadline(context, options.time_format), reply);
   if (has_deadline_passed(context, deadline)) {
+    context.writer.delete_expired_key(key);
     delete_key_with_event(context.writer, key);
     // Only restoring the value validates it.
     const KeyWriter::EventSuppression suppression(context.writer);

@@ -335,6 +335,83 @@ TEST_F(PubSubTest, NodesThatAForcedRecoveryHasDiscardedAnnounceNoExpiry) {
   EXPECT_NE(Cluster::find_primary({.machines = {&replica, &other_replica}}), nullptr);
 }
 
+TEST_F(PubSubTest, PausedMemberKeepsItsEventClasses) {
+  RecordingSubscriber subscriber = subscribe_to_expiries(replica);
+  client.run_command({"SET", key, "cart", "EX", "12"});
+  replica.pause_process(13s);
+  EXPECT_THAT(subscriber.take_texts(15s), ElementsAre(format_expiry(key)));
+}
+
+TEST_F(PubSubTest, ShardSubscriberIsUnsubscribedIfTheSlotHasLeftAndReturned) {
+  RecordingSubscriber subscriber(world, replica, "SSUBSCRIBE " + key);
+  replica.pause_process(900ms);
+  migrate_slot_of_key();
+  world.run_for(100ms);
+  ASSERT_EQ(cluster.connect_to(foreign_primary)
+                .run_command({"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "1", "1", "NODE",
+                              format_node_id(primary)}),
+            "OK");
+  EXPECT_THAT(subscriber.take_texts(2s), ElementsAre(format_text("[sunsubscribe, {}, 0]", key)));
+  RecordingSubscriber new_subscriber(world, replica, "SSUBSCRIBE " + key);
+  EXPECT_THAT(new_subscriber.take_texts(2s), IsEmpty());
+}
+
+TEST_F(PubSubTest, WriteWithAPastDeadlineAnnouncesTheExpiryOfTheOldKeyFirst) {
+  ASSERT_EQ(client.run_command({"CONFIG", "SET", "notify-keyspace-events", "Exh"}), "OK");
+  RecordingSubscriber subscriber(world, primary, "PSUBSCRIBE *");
+  client.run_command({"SET", other_key, "value"});
+  for (const std::string script :
+       {"redis.call('RESTORE', KEYS[1], 1, redis.call('DUMP', KEYS[2]), 'ABSTTL')",
+        "redis.call('HSETEX', KEYS[1], 'PXAT', 1, 'FIELDS', 1, 'seat', 'A1')"}) {
+    // In most rounds the write precedes the periodic deletion.
+    for (int round = 0; round < 10; ++round) {
+      client.run_command({"SET", key, "cart", "PX", "1"});
+      world.run_for(2ms);
+      ASSERT_EQ(client.run_command({"EVAL", script + " return 1", "2", key, other_key}), "1");
+      const std::vector<std::string> texts = subscriber.take_texts(51ms);
+      ASSERT_FALSE(texts.empty()) << script;
+      ASSERT_EQ(texts.front(), format_text("[pmessage, *, __keyevent@0__:expired, {}]", key));
+    }
+  }
+}
+
+TEST_F(PubSubTest, RestartedNodeAnnouncesExpiriesOnceItsMembershipIsConfirmed) {
+  client.run_command({"SET", key, "cart", "EX", "5"});
+  world.run_for(100ms);
+  for (Machine* machine : shard.machines) {
+    machine->kill_process();
+  }
+  primary.start_process();
+  replica.start_process();
+  world.run_for(2s);
+  RecordingSubscriber subscriber = subscribe_to_expiries(replica);
+  EXPECT_THAT(subscriber.take_texts(5s), IsEmpty());
+  other_replica.start_process();
+  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre(format_expiry(key)));
+}
+
+TEST_F(PubSubTest, RepeatedBatchIsDiscardedAfterAClockStep) {
+  RecordingSubscriber subscriber(world, foreign_replica, "SUBSCRIBE news");
+  const auto batch = std::make_shared<std::string>();
+  network.set_message_filter(
+      [batch](const Endpoint& /*recipient*/, PeerChannel channel, std::string& message) {
+        if (channel == PeerChannel::kPubSub && message.find("first") != std::string::npos) {
+          *batch = message;
+        }
+        return true;
+      });
+  client.run_command({"PUBLISH", "news", "first"});
+  ASSERT_THAT(subscriber.take_texts(), SizeIs(1));
+  foreign_replica.advance_monotonic_clock(1h);
+  replica_client.run_command({"PUBLISH", "news", "second"});
+  ASSERT_THAT(subscriber.take_texts(), SizeIs(1));
+  foreign_replica.post_input([&](Node& node) {
+    node.handle_peer_message(primary.get_services().settings.address.get_peer_endpoint(),
+                             PeerChannel::kPubSub, *batch);
+  });
+  EXPECT_THAT(subscriber.take_texts(), IsEmpty());
+}
+
 class Version1PubSubTest : public PubSubTest {
  protected:
   Version1PubSubTest() : PubSubTest({.replication = {.initial_format_version = kFormatVersion1}}) {}
