@@ -95,6 +95,7 @@ struct ClientConnection {
   size_t forwarded_bytes = 0;      // In a proxy: the unanswered requests and their replies so far.
   ByteCharge input_charge;
   ByteCharge output_charge;
+  ByteCharge unauthenticated_charge;
   ByteCharge source_charge;
   ByteCharge source_count_charge;   // One while it is an import source.
   ByteCharge drained_count_charge;  // One while it is an import source that has hung up.
@@ -107,6 +108,7 @@ struct ClientConnection {
 
   bool is_import_source = false;     // See ImportFlowController.
   bool is_preferred_source = false;  // Continues to read while the other sources are paused.
+  bool may_start_request = false;    // Is read once although the other sources are paused.
   bool is_reading = true;
   bool is_socket_full = false;
   bool is_slow_reader = false;        // Its socket stayed full for long the last time.

@@ -14,6 +14,9 @@ bool ClientMemoryLimiter::should_read(const ClientConnection& connection) {
   if (has_input_pressure()) {
     start_pressure_timer();
   }
+  if (!connection.session.is_authenticated()) [[unlikely]] {
+    return !connection.has_backlog();
+  }
   if (connection.input.size() < kSmallBufferBytes) {
     return true;
   }

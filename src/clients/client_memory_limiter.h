@@ -32,6 +32,14 @@ class ClientMemoryLimiter {
     charge_output(connection);
     connection.input_charge.set_bytes(input_bytes_,
                                       connection.is_import_source ? 0 : connection.input.size());
+    connection.unauthenticated_charge.set_bytes(
+        unauthenticated_bytes_,
+        connection.session.is_authenticated() ? 0 : connection.input.size());
+  }
+  // Whether `connection` must be closed, so that unauthenticated clients cause no input pressure.
+  bool exceeds_unauthenticated_share(const ClientConnection& connection) const {
+    return connection.unauthenticated_charge.get_bytes() > kKiB &&
+           unauthenticated_bytes_ > limits_.max_input_bytes / 8;
   }
 
   // Returns the size of the largest reply that `connection` may produce now, possibly zero.
@@ -47,8 +55,9 @@ class ClientMemoryLimiter {
   // A push cannot wait as a reply does, so a connection that does not admit one must be closed.
   bool admits_push(const ClientConnection& connection, size_t byte_count) const {
     const size_t queued_bytes = connection.output_charge.get_bytes();
-    return queued_bytes + byte_count <=
-               std::min(kSmallBufferBytes, limits_.max_subscriber_output_bytes) ||
+    const bool is_small = queued_bytes + byte_count <=
+                          std::min(kSmallBufferBytes, limits_.max_subscriber_output_bytes);
+    return (is_small && (!connection.is_socket_full || byte_count <= get_free_output_bytes())) ||
            admits_large_push(connection, byte_count);
   }
   // Whether `byte_count` more bytes of input would cause no input pressure.
@@ -84,6 +93,7 @@ class ClientMemoryLimiter {
   MonotonicTime now_;
 
   size_t input_bytes_ = 0;
+  size_t unauthenticated_bytes_ = 0;  // Part of `input_bytes_`.
   size_t output_bytes_ = 0;
 
   // Under input pressure, the one connection that may continue to receive a large request.

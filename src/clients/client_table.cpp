@@ -302,6 +302,11 @@ void ClientTable::update_connection(ClientConnection& connection,
     unauthenticated_.update_connection(connection, now_);
   }
   update_buffers(connection);
+  if (memory_.exceeds_unauthenticated_share(connection)) [[unlikely]] {
+    connection.input = {};
+    update_buffers(connection);
+    return evict_unauthenticated(connection);
+  }
 
   if (!connection.is_closed && (connection.is_aborted || is_finished(connection))) {
     connection.is_closed = true;
@@ -366,12 +371,15 @@ void ClientTable::send_output_parts(ClientConnection& connection) {
 void ClientTable::update_buffers(ClientConnection& connection) {
   memory_.update_charges(connection);
   import_flow_.update_charge(connection);
-  for (ByteBuffer* buffer : {&connection.input, &connection.held_replies, &connection.output}) {
-    if (buffer->capacity() * connections_.size() > kRetainedBufferBytes &&
-        std::max(buffer->size(), buffer == &connection.input ? estimate_request_bytes(connection)
-                                                             : 0) < buffer->capacity() / 4) {
-      buffer->shrink_to_fit();
-    }
+  release_capacity(connection.input, estimate_request_bytes(connection));
+  release_capacity(connection.held_replies);
+  release_capacity(connection.output);
+}
+
+void ClientTable::release_capacity(ByteBuffer& buffer, size_t expected_bytes) const {
+  if (buffer.capacity() * connections_.size() > kRetainedBufferBytes &&
+      std::max(buffer.size(), expected_bytes) < buffer.capacity() / 4) {
+    buffer.shrink_to_fit();
   }
 }
 

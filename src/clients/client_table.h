@@ -81,8 +81,9 @@ class ClientTable final : private ConnectionControl {
   }
   void finish_push(ClientConnection& connection) {
     // One batch can multiply its input by the number of subscribers.
-    if (connection.output.size() >= kEarlySendBytes) [[unlikely]] {
+    if (connection.output.size() >= kEarlySendBytes || memory_.has_output_pressure()) [[unlikely]] {
       send_output(connection);
+      release_capacity(connection.output);
     }
     memory_.charge_output(connection);
     schedule_update(connection);
@@ -114,6 +115,7 @@ class ClientTable final : private ConnectionControl {
   void send_output(ClientConnection& connection);
   void send_output_parts(ClientConnection& connection);
   void update_buffers(ClientConnection& connection);
+  void release_capacity(ByteBuffer& buffer, size_t expected_bytes = 0) const;
   void evict_unauthenticated(ClientConnection& connection);
   void evict_connection(ClientConnection& connection, std::string_view buffer_kind,
                         std::string_view error) override;

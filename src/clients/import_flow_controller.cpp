@@ -72,6 +72,7 @@ Error ImportFlowController::describe_full_buffers() const {
 void ImportFlowController::record_input(ClientConnection& source, size_t byte_count) {
   quota_bytes_ -= static_cast<int64_t>(byte_count);
   has_used_quota_ = true;
+  source.may_start_request = false;
   if ((quota_bytes_ <= 0 || !throttled_.empty()) && !source.throttle_hook.is_linked()) {
     // The other sources cannot be read before a preferred one has completed its request.
     throttled_.insert(source.is_preferred_source ? throttled_.begin() : throttled_.end(), source);
@@ -87,7 +88,8 @@ bool ImportFlowController::allows_reading(const ClientConnection& connection) co
   }
   const bool has_small_backlog =
       connection.has_backlog() && connection.input.size() < kSmallBufferBytes;
-  return !has_small_backlog && (!next_selection_time_ || connection.is_preferred_source);
+  return !has_small_backlog &&
+         (!next_selection_time_ || connection.is_preferred_source || connection.may_start_request);
 }
 
 MonotonicTime ImportFlowController::compute_grant_time(const ImportLoad& load) const {
@@ -159,7 +161,7 @@ void ImportFlowController::select_sources() {
       control_.evict_connection(*source, "import", describe_full_buffers().message);
     } else if (!has_active_source && !source->has_backlog() &&
                (!has_preferred_source || former_ids.contains(source->session.id) ||
-                buffer_bytes_ <= get_admission_limit())) {
+                buffer_bytes_ <= get_selection_limit())) {
       has_preferred_source = source->is_preferred_source = true;
       source->throttle_hook.unlink();
       has_active_source =
@@ -167,28 +169,49 @@ void ImportFlowController::select_sources() {
     }
   }
   if (has_pressure()) {
+    resume_starved_sources();
     next_selection_time_ = now_ + kPressureCheckInterval;
   } else {
     end_pressure();
   }
 }
 
+// A source without a partial request is never preferred, and its job would time out.
+void ImportFlowController::resume_starved_sources() {
+  if (now_ < next_starvation_check_time_ || buffer_bytes_ > get_selection_limit()) {
+    return;
+  }
+  next_starvation_check_time_ = now_ + kPressureCheckInterval;
+  size_t expected_bytes = buffer_bytes_;
+  for (ClientConnection* source : list_paused_sources()) {
+    if (source->input.empty() && expected_bytes <= get_selection_limit() &&
+        now_ - source->last_input_time >= kClientStallTimeout) {
+      source->may_start_request = true;
+      expected_bytes += kSmallBufferBytes;
+    }
+  }
+}
+
 // If all paused sources resumed at once, their next reads together could exceed the limit.
 void ImportFlowController::end_pressure() {
   next_selection_time_.reset();
-  std::vector<ClientConnection*> paused_sources;
+  for (ClientConnection* source : list_paused_sources()) {
+    throttled_.push_back(*source);
+  }
+}
+
+std::vector<ClientConnection*> ImportFlowController::list_paused_sources() const {
+  std::vector<ClientConnection*> sources;
   for (const auto& [id, connection] : connections_) {
     if (connection->is_import_source && !connection->is_reading &&
         !connection->throttle_hook.is_linked()) {
-      paused_sources.push_back(connection.get());
+      sources.push_back(connection.get());
     }
   }
-  std::ranges::sort(paused_sources, {}, [](const ClientConnection* source) {
+  std::ranges::sort(sources, {}, [](const ClientConnection* source) {
     return std::pair(source->last_input_time, source->session.id);
   });
-  for (ClientConnection* source : paused_sources) {
-    throttled_.push_back(*source);
-  }
+  return sources;
 }
 
 }  // namespace slotkv

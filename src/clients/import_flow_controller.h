@@ -84,7 +84,12 @@ class ImportFlowController {
   bool has_pressure() const { return buffer_bytes_ >= max_buffer_bytes_ / 2; }
   // The last quarter of the buffers is left to the requests that are nearly complete.
   size_t get_admission_limit() const { return max_buffer_bytes_ - max_buffer_bytes_ / 4; }
+  // Beyond this, no further source is read beside the preferred ones.
+  size_t get_selection_limit() const { return max_buffer_bytes_ - max_buffer_bytes_ / 8; }
+  void resume_starved_sources();
   void end_pressure();
+  // The longest paused is first. Omits those that wait for the quota.
+  std::vector<ClientConnection*> list_paused_sources() const;
   Error describe_full_buffers() const;
   // Returns the maximum if only a commit can allow the next grant.
   MonotonicTime compute_grant_time(const ImportLoad& load) const;
@@ -107,6 +112,7 @@ class ImportFlowController {
   size_t buffer_bytes_ = 0;
   size_t max_buffer_bytes_ = kMinBufferLimitBytes;
   MonotonicTime next_release_time_;
+  MonotonicTime next_starvation_check_time_;
   std::optional<MonotonicTime> next_selection_time_;  // Present while only preferred sources read.
 };
 

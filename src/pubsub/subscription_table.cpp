@@ -65,6 +65,15 @@ SubscriptionTable::SubscriptionTable(uint64_t hash_seed) {
   }
 }
 
+size_t SubscriptionTable::compute_subscription_bytes(SubscriptionKind kind, std::string_view name) {
+  constexpr size_t kOverheadBytes = 288;
+  constexpr size_t kPrefixOverheadBytes = 112;
+  return kOverheadBytes + name.size() +
+         (kind == SubscriptionKind::kPattern
+              ? kPrefixOverheadBytes + get_pattern_prefix(name).size()
+              : 0);
+}
+
 size_t SubscriptionTable::count_receivers(const PublishedMessage& message) const {
   size_t receiver_count = 0;
   visit_matching_topics(message,
@@ -100,7 +109,7 @@ Topic& SubscriptionTable::acquire_topic(SubscriptionKind kind, std::string_view 
     const std::string_view key = topic->name;
     position = topics.emplace(key, std::move(topic)).first;
   }
-  memory_bytes_ += kSubscriptionOverheadBytes + name.size();
+  memory_bytes_ += compute_subscription_bytes(kind, name);
   ++position->second->subscriber_count;
   return *position->second;
 }
@@ -109,7 +118,7 @@ void SubscriptionTable::release_topic(SubscriptionKind kind, std::string_view na
   TopicMap& topics = topics_[static_cast<size_t>(kind)];
   const auto position = topics.find(name);
   Topic& topic = *position->second;
-  memory_bytes_ -= kSubscriptionOverheadBytes + name.size();
+  memory_bytes_ -= compute_subscription_bytes(kind, name);
   if (--topic.subscriber_count > 0) {
     return;
   }

@@ -69,8 +69,8 @@ struct UnconfirmedClient {
 // The subscriptions of all connections of a process. It must outlive its Subscribers.
 class SubscriptionTable {
  public:
-  // Bounds the memory of one subscription and its topic, apart from the name.
-  static constexpr size_t kSubscriptionOverheadBytes = 288;
+  // Bounds the memory of one subscription and its topic.
+  static size_t compute_subscription_bytes(SubscriptionKind kind, std::string_view name);
 
   explicit SubscriptionTable(uint64_t hash_seed);
 

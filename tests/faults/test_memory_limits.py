@@ -143,3 +143,29 @@ def test_memory_of_deleted_hash_fields_serves_other_sizes(start_shard, choose_si
     memory = client.get_info("memory")
     assert memory["used_memory_dataset"] >= memory["maxmemory_dataset"]
     assert measure_peak_rss_bytes(shard) < max_memory_mib * MIB + OVERHEAD_BYTES
+
+
+def test_pattern_subscriptions_stay_within_their_limit(start_shard):
+    shard, client = start_shard(64)
+    primary = shard.wait_for_primary()
+    initial_bytes = read_peak_rss_bytes(primary)
+    for first_index in itertools.count(step=2000):
+        commands = [["PSUBSCRIBE", f"seat-map:{first_index + index:012}*"] for index in range(2000)]
+        if not isinstance(client.execute_pipeline(commands)[-1], list):
+            break
+    assert first_index > 100_000
+    assert read_peak_rss_bytes(primary) - initial_bytes < (128 + 24) * MIB
+
+
+@pytest.mark.parametrize("message_bytes", [45_000, 60_000])
+def test_message_to_many_subscribers_stays_within_the_output_limit(
+    start_cluster, cleanup, message_bytes
+):
+    primary = start_cluster(1, {"max-output-memory": "4mb"}).shards[0].wait_for_primary()
+    subscribers = [cleanup.enter_context(primary.connect()) for _ in range(900)]
+    for subscriber in subscribers:
+        subscriber.execute("SUBSCRIBE", "seat-map")
+    initial_bytes = read_peak_rss_bytes(primary)
+    primary.execute("PUBLISH", "seat-map", "x" * message_bytes)
+    assert all(len(subscriber.read_reply()[2]) == message_bytes for subscriber in subscribers)
+    assert read_peak_rss_bytes(primary) - initial_bytes < 20 * MIB

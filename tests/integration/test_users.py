@@ -233,6 +233,21 @@ def test_unauthenticated_client_cannot_fill_buffers(connect_as):
     wait_until(lambda: "evicted_clients:1" in admin.execute("INFO").split(), "it is disconnected")
 
 
+def test_unauthenticated_clients_cause_no_input_pressure(connect_as):
+    admin = connect_as("ops")
+    admin.execute("CONFIG", "SET", "auth-timeout-ms", 600_000, "max-input-memory", "4mb")
+    for _ in range(200):
+        connect_as().socket.sendall(b"*2\r\n$4\r\nAUTH\r\n$16000\r\n" + b"x" * 15_000)
+
+    def count_clients() -> int:
+        return len(admin.execute("CLIENT", "LIST").splitlines())
+
+    # An eighth of the limit holds 34 of these requests.
+    assert connect_as("shop").execute("PING") == "PONG"
+    wait_until(lambda: count_clients() < 40, "the unauthenticated clients are closed")
+    assert len(admin.execute("ECHO", "x" * 1_500_000)) == 1_500_000
+
+
 def test_no_output_contains_a_secret(start_cluster, users_path, reserve_ports):
     settings = {"users-file": users_path, "metrics-port": reserve_ports(3)[0]}
     cluster = start_cluster(1, settings | {"slowlog-log-slower-than": 0}, password=DEFAULT_PASSWORD)

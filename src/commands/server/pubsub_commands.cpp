@@ -34,8 +34,10 @@ Status check_new_subscriptions(ConnectionContext& context, SubscriptionKind kind
   for (const std::string_view name : kind == kPattern ? names : Arguments()) {
     SLOTKV_RETURN_IF_ERROR(parse_pattern(name));
   }
-  const size_t byte_count = context.clients.get_subscriptions().get_memory_bytes() +
-                            sum_sizes(names, SubscriptionTable::kSubscriptionOverheadBytes);
+  size_t byte_count = context.clients.get_subscriptions().get_memory_bytes();
+  for (const std::string_view name : names) {
+    byte_count += SubscriptionTable::compute_subscription_bytes(kind, name);
+  }
   if (byte_count > context.settings.clients.max_subscription_bytes) {
     return make_error("OOM subscriptions need {} bytes, which exceeds max-subscription-memory={}",
                       byte_count, context.settings.clients.max_subscription_bytes);

@@ -238,5 +238,25 @@ TEST_F(SourceLimitTest, StalledOrOversizedRequestClosesItsSource) {
   }
 }
 
+TEST_F(SourceLimitTest, CommitIsReadBesideStalledSourcesThatReconnect) {
+  BlockingClient healthy_source = cluster.connect_to(primary);
+  ASSERT_EQ(healthy_source.run_command({"IMPORT", "BEGIN", "healthy", "SLOTSRANGE", "10", "19"}),
+            "OK");
+  ASSERT_EQ(
+      cluster.connect_to(primary).run_command({"IMPORT", "BEGIN", "job", "SLOTSRANGE", "0", "9"}),
+      "OK");
+  ByteBuffer request;
+  client::append_command(request, Command{"IMPORT", "APPLY", "job", "source", "1", "SET", key,
+                                          std::string(100 * kKiB, 'v')});
+  for (int index = 0; index < 2000; ++index) {
+    cluster.connect_to(primary).send_bytes(request.get_view().substr(0, 30 * kKiB), 1);
+    world.run_for(5ms);
+    if (index == 300) {
+      healthy_source.send_command({"IMPORT", "COMMIT", "healthy", "0"});
+    }
+  }
+  EXPECT_THAT(client.run_command({"IMPORT", "STATUS", "healthy"}), testing::HasSubstr("committed"));
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
