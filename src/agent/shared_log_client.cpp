@@ -195,7 +195,7 @@ void SharedLogClient::start_directory_write(WriteLog write) {
            entry.get_position().index >= write.entries.front().get_position().index;
   });
   write.entries.insert(write.entries.begin(), unflushed_entries_.begin(), unflushed_entries_.end());
-  directory_write_ = {unflushed_entries_.size(), unreleased_bytes_, get_usable_stream_id()};
+  directory_write_ = {unflushed_entries_.size(), unreleased_bytes_, get_usable_stream_id(), now_};
   if (directory_write_->stream_id != stored_stream_id_) {
     write.shared_stream_id = directory_write_->stream_id;
   }

@@ -26,6 +26,10 @@ class SharedLogClient final : public DiskQueue {
   bool is_write_shared() const override {
     return request_ && request_state_ == RequestState::kShared;
   }
+  Duration get_flush_duration() const override {
+    const bool is_request = request_ && request_state_ == RequestState::kInDirectory;
+    return directory_write_ && !is_request ? now_ - directory_write_->start_time : Duration{};
+  }
 
   // Takes the directory's completions, and returns those of the node's requests. The result is
   // valid until the next call.
@@ -52,6 +56,7 @@ class SharedLogClient final : public DiskQueue {
     size_t entry_count = 0;   // Of unflushed_entries_.
     size_t stream_bytes = 0;  // Of unreleased_bytes_.
     SharedStreamId stream_id;
+    MonotonicTime start_time;
   };
 
   bool send_record(const StreamRecord& record);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/auxv.h>
 
 #include <algorithm>
 #include <csignal>
@@ -77,8 +78,19 @@ int get_restart_notice_signal() { return SIGRTMIN; }
 
 std::string get_sibling_program(std::string_view name) {
   std::error_code error;
-  const fs::path own_program = fs::read_symlink("/proc/self/exe", error);
-  return format_text("{}/{}", own_program.parent_path().native(), name);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  fs::path program = fs::absolute(reinterpret_cast<const char*>(::getauxval(AT_EXECFN)), error);
+  const fs::path installed_program = fs::canonical(program, error);
+  if (error) {
+    return fs::read_symlink("/proc/self/exe", error).parent_path() / name;
+  }
+  // A link to this program alone has no sibling, or one of another installation.
+  while (fs::is_symlink(program, error) &&
+         !fs::equivalent(program.parent_path() / name, installed_program.parent_path() / name,
+                         error)) {
+    program = program.parent_path() / fs::read_symlink(program, error);
+  }
+  return program.parent_path() / name;
 }
 
 std::vector<std::string> make_server_command(const LocalNode& node) {

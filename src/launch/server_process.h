@@ -14,7 +14,8 @@ namespace slotkv {
 // real-time signal, so that those of several nodes are queued.
 int get_restart_notice_signal();
 
-// Returns the path of the program `name` in the directory of the running program.
+// Returns the path of the program `name` beside the path by which this process was started. It
+// keeps the symbolic links in that path, which an upgrade may change.
 std::string get_sibling_program(std::string_view name);
 // The command line of a node, by which find_server recognizes its process.
 std::vector<std::string> make_server_command(const LocalNode& node);

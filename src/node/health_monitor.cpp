@@ -74,7 +74,7 @@ void HealthMonitor::collect_lagging_replicas(std::vector<HealthProblem>& problem
 
 std::vector<HealthProblem> HealthMonitor::list_problems() const {
   std::vector<HealthProblem> problems;
-  log_.get_disk_health().collect_problems(problems);
+  log_.collect_disk_problems(problems);
   collect_clock_problems(problems);
   if (log_.get_serving_role() == ServingRole::kPrimary) {
     collect_lagging_replicas(problems);

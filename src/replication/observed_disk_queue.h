@@ -13,6 +13,9 @@ class ObservedDiskQueue final : public DiskQueue {
   void submit_request(DiskRequest request) override;
   bool is_write_shared() const override { return disk_.is_write_shared(); }
   void record_completion(const DiskCompletion& completion);
+  void collect_problems(std::vector<HealthProblem>& problems) const {
+    monitor_.collect_problems(problems, disk_.get_flush_duration());
+  }
 
  private:
   DiskQueue& disk_;

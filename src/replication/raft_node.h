@@ -69,6 +69,7 @@ class RaftNode {
 
   const ReplicationConfig& get_config() const { return config_; }
   ObserverClock& get_clock() { return clock_; }
+  const ObservedDiskQueue& get_disk() const { return disk_; }
   const DiskHealthMonitor& get_disk_health() const { return disk_health_; }
   HealthExchange& get_health() { return health_; }
   LocalLog& get_log() { return log_; }

@@ -137,9 +137,11 @@ const DurationHistogram& ReplicatedLog::get_sync_durations() const {
   return node_->get_log().get_writer().get_write_durations();
 }
 
-const DiskHealthMonitor& ReplicatedLog::get_disk_health() const { return node_->get_disk_health(); }
+void ReplicatedLog::collect_disk_problems(std::vector<HealthProblem>& problems) const {
+  node_->get_disk().collect_problems(problems);
+}
 
-bool ReplicatedLog::is_disk_healthy() const { return get_disk_health().is_healthy(); }
+bool ReplicatedLog::is_disk_healthy() const { return node_->get_disk_health().is_healthy(); }
 
 bool ReplicatedLog::has_proposal_capacity() const {
   const LocalLog& log = node_->get_log();

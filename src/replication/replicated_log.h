@@ -18,7 +18,7 @@
 
 namespace slotkv {
 
-class DiskHealthMonitor;
+struct HealthProblem;
 class RaftNode;
 struct HealthPolicy;
 struct LoopDelays;
@@ -198,7 +198,7 @@ class ReplicatedLog : public StoredStateLoader {
   uint64_t get_memory_bytes() const;  // Of the entries that are kept in memory.
   // The times from submitting a log write to receiving its successful completion.
   const DurationHistogram& get_sync_durations() const;
-  const DiskHealthMonitor& get_disk_health() const;
+  void collect_disk_problems(std::vector<HealthProblem>& problems) const;
   // Also while the member is down, which takes precedence in MemberProgress::health.
   bool is_member_slow(NodeId id) const;
   const PrimaryMoveCounts& get_primary_move_counts() const;

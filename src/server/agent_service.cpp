@@ -69,8 +69,7 @@ Result<std::unique_ptr<AgentService>> AgentService::open_service(const NodeSetti
   std::unique_ptr<AgentService> service(
       new AgentService(settings, node_count, std::move(resources)));
   SLOTKV_RETURN_IF_ERROR(service->agents_.start_listening());
-  SLOTKV_RETURN_IF_ERROR(service->poller_.add_descriptor(
-      service->listener_, {EventSource::kAgentSocket}, EPOLLIN | EPOLLET));
+  SLOTKV_RETURN_IF_ERROR(service->listener_.start_listening());
   SLOTKV_RETURN_IF_ERROR(
       service->poller_.add_descriptor(service->event_, {EventSource::kWakeup}, EPOLLIN | EPOLLET));
   SLOTKV_RETURN_IF_ERROR(
@@ -89,7 +88,7 @@ AgentService::AgentService(const NodeSettings& settings, size_t node_count, Reso
       poller_(std::move(resources.poller)),
       file_system_(std::move(resources.file_system)),
       marker_store_(std::move(resources.marker_store)),
-      listener_(std::move(resources.listener)),
+      listener_(poller_, EventSource::kAgentSocket, std::move(resources.listener)),
       event_(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)),
       timer_(::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC)),
       host_memory_file_(std::move(resources.host_memory_file)),
@@ -114,8 +113,9 @@ void AgentService::run_until_stopped(const std::stop_token& stop_token) {
 }
 
 void AgentService::run_iteration() {
-  const MonotonicTime wakeup = std::min({agent_.prepare_to_sleep(), agents_.get_next_wakeup(),
-                                         sample_time_ + 2 * kLoadSampleInterval});
+  const MonotonicTime wakeup =
+      std::min({agent_.prepare_to_sleep(), agents_.get_next_wakeup(), listener_.get_next_wakeup(),
+                sample_time_ + 2 * kLoadSampleInterval});
   if (wakeup > now_) {
     set_timer(wakeup);
   }
@@ -123,6 +123,7 @@ void AgentService::run_iteration() {
       poller_.wait_for_events(wakeup > now_ ? Duration::max() : Duration{},
                               agent_.awaits_bundles() ? PollScope::kAll : PollScope::kUrgent);
   now_ = read_monotonic_clock();
+  listener_.run_timers(now_);
   agents_.handle_events(events, now_, *this);
   for (const PollEvent& event : events) {
     if (event.token.source == EventSource::kAgentSocket) [[unlikely]] {
@@ -153,13 +154,12 @@ void AgentService::set_timer(MonotonicTime time) {
 }
 
 void AgentService::accept_nodes() {
-  while (FileDescriptor socket{
-      ::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
-    if (poller_.add_descriptor(socket, {EventSource::kAgentSocket, ++last_connection_id_},
+  listener_.accept_connections(now_, [this](AcceptedSocket accepted) {
+    if (poller_.add_descriptor(accepted.socket, {EventSource::kAgentSocket, ++last_connection_id_},
                                EPOLLIN)) {
-      connections_[last_connection_id_].socket = std::move(socket);
+      connections_[last_connection_id_].socket = std::move(accepted.socket);
     }
-  }
+  });
 }
 
 void AgentService::handle_node_socket(uint64_t connection_id) {

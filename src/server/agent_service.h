@@ -7,6 +7,7 @@
 #include "runtime/agent/agent_socket.h"
 #include "runtime/agent/posix_shared_log.h"
 #include "runtime/cpu_control.h"
+#include "runtime/network/listener.h"
 #include "runtime/shared_memory.h"
 #include "server/relay_listener.h"
 #include "server/server_resources.h"
@@ -63,7 +64,7 @@ class AgentService final : private NodeSignals, private PeerReceiver {
   Poller poller_;
   std::unique_ptr<FileSystem> file_system_;  // Holds the directory's lock.
   std::unique_ptr<MarkerStore> marker_store_;
-  FileDescriptor listener_;
+  Listener listener_;
   FileDescriptor event_;  // Of the nodes and the disk. Edge-triggered, like the timer.
   FileDescriptor timer_;
   FileDescriptor host_memory_file_;

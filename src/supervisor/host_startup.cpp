@@ -32,6 +32,12 @@ class HostLauncher {
     return is_managing_nodes() ? plan_nodes() : load_existing_nodes();
   }
 
+  Status check_settings() {
+    SLOTKV_RETURN_IF_ERROR(load_nodes());
+    SLOTKV_RETURN_IF_ERROR(load_tls_contexts(nodes_.front().settings));
+    return {};
+  }
+
   Result<StartedHost> start_host() {
     SLOTKV_RETURN_IF_ERROR(load_nodes());
     if (const std::vector<ServerProcess> others = find_agents(directory_);
@@ -48,7 +54,7 @@ class HostLauncher {
     SLOTKV_RETURN_IF_ERROR(forked_nodes.fork_nodes(select_nodes_to_start()));
     SLOTKV_ASSIGN_OR_RETURN(host.service, open_service(settings));
     if (is_managing_nodes()) {
-      SLOTKV_RETURN_IF_ERROR(prepare_nodes());
+      SLOTKV_RETURN_IF_ERROR(prepare_nodes(has_predecessor(host.files)));
     }
     ProcessIdsByPort process_ids = forked_nodes.get_process_ids();
     SLOTKV_RETURN_IF_ERROR(write_started_nodes(host.files, process_ids));
@@ -155,9 +161,19 @@ class HostLauncher {
     return AgentService::open_service(settings, nodes_.size());
   }
 
-  Status prepare_nodes() const {
+  // Whether this process has restarted itself, or succeeds an agent whose nodes still run.
+  bool has_predecessor(const LocalAgent& files) const {
+    const std::optional<ServerProcess> agent = ServerProcess::find_agent(files);
+    return (agent && agent->get_id() == ::getpid()) ||
+           !std::ranges::all_of(nodes_, &PlannedNode::is_starting);
+  }
+
+  // If `is_resuming`, a node whose port is busy is left to the supervisor, which retries.
+  Status prepare_nodes(bool is_resuming) const {
     for (const PlannedNode& node : nodes_) {
-      SLOTKV_RETURN_IF_ERROR(node.is_starting ? check_ports_free(node.settings) : Status());
+      if (node.is_starting && !is_resuming) {
+        SLOTKV_RETURN_IF_ERROR(check_ports_free(node.settings));
+      }
     }
     for (const PlannedNode& node : nodes_) {
       const std::string path = node.files.get_config_path();
@@ -177,7 +193,7 @@ class HostLauncher {
 }  // namespace
 
 Status check_host_settings(const AgentOptions& options) {
-  return HostLauncher(options).load_nodes();
+  return HostLauncher(options).check_settings();
 }
 
 Result<StartedHost> start_host(const AgentOptions& options) {

@@ -312,14 +312,24 @@ class PosixFileSystem final : public FileSystem {
   std::filesystem::path path_;
 };
 
-}  // namespace
-
-Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& path) {
-  SLOTKV_RETURN_IF_ERROR(create_directories_durably(path));
+Result<FileDescriptor> open_data_directory(const std::string& path) {
   FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory) {
     return make_path_error("open data directory", path);
   }
+  return directory;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FileSystem>> open_posix_file_system_unlocked(const std::string& path) {
+  SLOTKV_ASSIGN_OR_RETURN(FileDescriptor directory, open_data_directory(path));
+  return {std::make_unique<PosixFileSystem>(std::move(directory), path)};
+}
+
+Result<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& path) {
+  SLOTKV_RETURN_IF_ERROR(create_directories_durably(path));
+  SLOTKV_ASSIGN_OR_RETURN(FileDescriptor directory, open_data_directory(path));
   if (::flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
     return errno == EWOULDBLOCK ? make_error("data directory {} is locked by another process", path)
                                 : make_path_error("lock data directory", path);

@@ -117,6 +117,21 @@ def test_killed_node_recovers_its_stream_and_harms_no_neighbor(cluster, load, ch
     load.finish()
 
 
+def test_killed_node_recovers_its_stream_beside_a_paused_agent(cluster, load):
+    node = cluster.shards[0].wait_for_primary()
+    wait_until_sharing([node])
+    node.kill()
+    node.agent.pause()
+
+    node.start()
+
+    cluster.wait_until_replicated()
+    assert "recovering because" not in node.read_log()
+    node.agent.resume()
+    wait_until_sharing([node])
+    load.finish()
+
+
 def test_paused_replica_neither_pins_the_shared_log_nor_loses_its_stream(
     start_fault_cluster, start_load, choose_size
 ):

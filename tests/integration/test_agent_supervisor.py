@@ -1,6 +1,7 @@
 """`slotkv-agent` as the command that starts, restarts and stops the nodes of a machine."""
 
 import os
+import resource
 import shutil
 import signal
 import socket
@@ -313,3 +314,84 @@ def test_cluster_restart_applies_the_configuration_and_forks_the_nodes_again(hos
     for process_id in host.list_process_ids():
         assert Path(f"/proc/{process_id}/exe").resolve().name == "slotkv-agent"
     stop_agent(agent)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGUSR2])
+def test_new_agent_keeps_running_beside_a_busy_port(host, signal_number):
+    agent = host.start_agent()
+    process_id = host.list_process_ids()[0]
+    agent.send_signal(signal.SIGSTOP)
+    os.waitpid(agent.pid, os.WUNTRACED)
+    os.kill(process_id, signal.SIGKILL)
+    address = ("127.0.0.1", host.nodes[0].port)
+
+    with wait_until(lambda: socket.create_server(address), "the port is free"):
+        agent.send_signal(signal.SIGCONT)
+        agent.send_signal(signal_number)
+        if signal_number == signal.SIGKILL:
+            agent.wait()
+            host.start_agent()
+        host.wait_for_log("is running: pid=", 2)
+        kill_and_wait_for_restart(host.nodes[1])
+
+    wait_for_process_id(host.nodes[0])
+
+
+def test_agent_does_not_restart_with_an_invalid_certificate(host, tmp_path):
+    settings = create_certificate(tmp_path, "old")
+    agent = host.start_agent(*(f"--{name}={path}" for name, path in settings.items()))
+    Path(settings["tls-cert-file"]).write_text("invalid")
+
+    agent.send_signal(signal.SIGUSR2)
+
+    host.wait_for_log("not restarting")
+
+
+def test_cluster_restart_follows_the_link_of_the_installation(host, tmp_path):
+    old_directory, link = tmp_path / "old", tmp_path / "current"
+    old_directory.mkdir()
+    for name in ("slotkv-agent", "slotkv-server"):
+        shutil.copy(get_program(name), old_directory)
+    link.symlink_to(old_directory)
+    agent = host.spawn(link / "slotkv-agent", *host.flags)
+    run_program("slotkv", "cluster", "create", *(node.address for node in host.nodes))
+    agent.send_signal(signal.SIGUSR2)
+    host.wait_for_log("is running: pid=", 2)
+    link.unlink()
+    link.symlink_to(get_program("slotkv-agent").parent)
+
+    seed = host.nodes[0].address
+    run_program("slotkv", "cluster", "restart", "--seed", seed, "--client-timeout", 0)
+    kill_and_wait_for_restart(host.nodes[0])
+
+    for process_id in [agent.pid, *host.list_process_ids()]:
+        assert Path(f"/proc/{process_id}/exe").resolve().parent == link.resolve()
+
+
+def test_link_to_only_the_agent_finds_the_server(host, tmp_path):
+    link = tmp_path / "slotkv-agent"
+    link.symlink_to(get_program("slotkv-agent"))
+    host.spawn(link, *host.flags)
+
+    process_id = kill_and_wait_for_restart(host.nodes[0])
+
+    assert Path(f"/proc/{process_id}/exe").samefile(get_program("slotkv-server"))
+
+
+def test_agent_accepts_a_waiting_connection_once_it_has_descriptors_again(host):
+    agent = host.start_agent()
+    for node in host.nodes:
+        node.wait_until_attached()
+    limits = resource.prlimit(agent.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(agent.pid, resource.RLIMIT_NOFILE, (4, limits[1]))
+    directory = os.open(host.directory / "agent", os.O_PATH)
+
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as connection:
+        connection.connect(f"/proc/self/fd/{directory}/agent.sock")
+        os.close(directory)
+        connection.send(b"invalid")
+        host.wait_for_log("cannot accept connections")
+        resource.prlimit(agent.pid, resource.RLIMIT_NOFILE, limits)
+
+        connection.settimeout(30)
+        assert connection.recv(1) == b""

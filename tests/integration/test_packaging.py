@@ -85,3 +85,9 @@ def test_systemd_verifies_the_unit(tmp_path, unit_name):
     result = verify_unit(unit)
     assert (result.returncode, result.stderr) == (0, "")
     assert "Unknown key" in verify_unit(unit.replace("RestartSec", "RestartSeconds")).stderr
+
+
+@pytest.mark.parametrize("unit_name", [*UNIT_NAMES, "slotkv-proxy.service"])
+def test_unit_has_no_start_limit(unit_name):
+    unit = (REPOSITORY_ROOT / "packaging" / unit_name).read_text()
+    assert "StartLimitIntervalSec=0" in unit.partition("[Service]")[0].splitlines()

@@ -71,6 +71,18 @@ TEST_F(SharedLogClientTest, AppendsNothingUntilItsDirectoryNamesTheStream) {
   expect_restart({"1", "2", "3", "4"}, DiskTrust::kVerified);
 }
 
+TEST_F(SharedLogClientTest, ReportsAStalledFlushWhileSharedWritesSucceed) {
+  node.is_disk_stalled = true;
+  run_for(2100ms);
+
+  EXPECT_TRUE(write_shared_entry(node, 3));
+  EXPECT_GE(node.client->get_log().get_flush_duration(), 1s);
+
+  node.is_disk_stalled = false;
+  run_for(10ms);
+  EXPECT_EQ(node.client->get_log().get_flush_duration(), Duration{});
+}
+
 TEST_F(SharedLogClientTest, ReleasesNothingWhileTheFlushStallsOrFails) {
   node.is_disk_stalled = true;
   run_for(1100ms);
