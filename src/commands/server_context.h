@@ -18,6 +18,7 @@ namespace slotkv {
 class ClusterMap;
 class Keyspace;
 class PubSubRouter;
+class PeerSender;
 class ReplicatedLog;
 class TransferManager;
 class WorkLimiter;
@@ -69,6 +70,7 @@ struct NodeServices {
   TransferManager& transfers;
   ScriptEngine& scripts;
   PubSubRouter& pubsub;
+  const PeerSender& peers;
   NodeControl& control;
   ClockReading now;
   bool is_membership_check_pending = false;

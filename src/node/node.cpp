@@ -46,8 +46,8 @@ struct Node::Components final : NodeControl {
         transfers(settings.transfer, keyspace, cluster_map, pipeline, io.peers, random()),
         pubsub(cluster_map, io.peers, clients.get_subscriptions().get_filter(), statistics.pubsub,
                statistics.run_id),
-        services{settings,  statistics, keyspace, log,   cluster_map,
-                 transfers, scripts,    pubsub,   *this, now} {
+        services{settings, statistics, keyspace, log,   cluster_map, transfers,
+                 scripts,  pubsub,     io.peers, *this, now} {
     keyspace.set_max_memory_bytes(settings.memory.max_memory_bytes);
     clients.get_import_flow().set_max_socket_count(io.clients.get_max_connection_count());
     services.process = io.process_control;
@@ -275,7 +275,7 @@ void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
         components_->membership_check.handle_message(sender, decoded->body);
         components_->handoff_verifier.handle_message(sender, decoded->body);
         components_->spare.handle_message(sender, decoded->body);
-        components_->repairer.handle_message(decoded->body);
+        components_->repairer.handle_message(sender, decoded->body);
         components_->locator.handle_message(sender, decoded->body);
       }
       return;

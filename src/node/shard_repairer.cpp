@@ -23,7 +23,8 @@ std::string format_node(const NodeRecord& node) {
 
 }  // namespace
 
-void ShardRepairer::handle_message(const GossipMessage::Body& body) {
+void ShardRepairer::handle_message(const Endpoint& sender, const GossipMessage::Body& body) {
+  prober_.handle_answer(sender, log_.get_running_time());
   if (const auto* reply = std::get_if<GossipMessage::SpareReply>(&body)) {
     map_.merge_spare(reply->record);
     silent_spare_ids_.erase(reply->record.id);
@@ -148,17 +149,22 @@ Status ShardRepairer::claim_spare(const ShardRecord& shard,
 }
 
 Status ShardRepairer::replace_voter(const ShardRecord& shard, const NodeRecord& voter) {
-  if (const HostCounts hosts = count_down_hosts(map_);
+  SLOTKV_ASSIGN_OR_RETURN(
+      const std::vector<const SpareRecord*> spares,
+      rank_spares(map_, {shard, voter.id, keyspace_.get_memory_usage().served_bytes,
+                         log_.get_shard_memory_limits().get_serving_bytes()}));
+  const MonotonicTime now = log_.get_running_time();
+  if (const HostCounts hosts = count_down_hosts(map_, prober_.list_answering_hosts(shard, now));
       hosts.exceeds_limit(settings_.max_down_percent)) {
+    prober_.send_probes(shard, now);
+    if (!prober_.is_complete(now)) {
+      return {};
+    }
     return make_error(
         "{} of {} hosts are down, which exceeds repair-max-down-percent={} and suggests a "
         "partition",
         hosts.down_count, hosts.host_count, settings_.max_down_percent);
   }
-  SLOTKV_ASSIGN_OR_RETURN(
-      const std::vector<const SpareRecord*> spares,
-      rank_spares(map_, {shard, voter.id, keyspace_.get_memory_usage().served_bytes,
-                         log_.get_shard_memory_limits().get_serving_bytes()}));
   const auto granting = std::ranges::find(spares, granting_spare_id_, &SpareRecord::id);
   if (granting == spares.end()) {
     return claim_spare(shard, spares);

@@ -8,6 +8,7 @@
 #include "metrics/health_problem.h"
 #include "metrics/node_statistics.h"
 #include "node/copy_throttle.h"
+#include "node/host_prober.h"
 #include "replication/replicated_log.h"
 #include "storage/keyspace.h"
 #include "topology/cluster_map.h"
@@ -33,7 +34,7 @@ class ShardRepairer {
         map_(map),
         peers_(peers) {}
 
-  void handle_message(const GossipMessage::Body& body);
+  void handle_message(const Endpoint& sender, const GossipMessage::Body& body);
   // Runs between the log's timers and its flush_output. The heartbeats' wake-ups suffice for it.
   void run_timers(bool is_confirmed_primary);
   // Reports a repair that is due and cannot start.
@@ -77,6 +78,7 @@ class ShardRepairer {
   SpareId granting_spare_id_;  // Of a reply since the last run.
   std::set<SpareId> silent_spare_ids_;
   size_t retry_count_ = 0;
+  HostProber prober_{map_, peers_};
   CopyThrottle throttle_;
   uint64_t sampled_commit_count_ = 0;
   Duration sampled_commit_time_{};

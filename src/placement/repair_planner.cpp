@@ -84,11 +84,11 @@ uint64_t compute_host_priority(const NodeRecord& spare, std::span<const NodeReco
 
 }  // namespace
 
-HostCounts count_down_hosts(const ClusterMap& map) {
+HostCounts count_down_hosts(const ClusterMap& map, const HostNames& answering_hosts) {
   HostCounts counts;
   for (const auto& [name, host] : summarize_hosts(map)) {
     ++counts.host_count;
-    counts.down_count += host.is_down() ? 1 : 0;
+    counts.down_count += host.is_down() || !answering_hosts.contains(name) ? 1 : 0;
   }
   return counts;
 }

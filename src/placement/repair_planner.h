@@ -3,6 +3,7 @@
 // The decisions of an automatic repair, as pure functions of the cluster map. Primaries with equal
 // maps agree on them without a coordinator (journal/automatic-repair.md).
 
+#include <set>
 #include <vector>
 
 #include "topology/cluster_map.h"
@@ -19,7 +20,10 @@ struct HostCounts {
   }
 };
 
-HostCounts count_down_hosts(const ClusterMap& map);
+using HostNames = std::set<std::string_view>;
+
+// A host is down if most of its nodes are, or if it is not among `answering_hosts`.
+HostCounts count_down_hosts(const ClusterMap& map, const HostNames& answering_hosts);
 
 struct RepairRequest {
   const ShardRecord& shard;

@@ -222,3 +222,23 @@ def test_backup_of_the_release_restores(old_cluster, old_version, cluster, tmp_p
 
     assert cluster.execute("HGETALL", "cart") == ["seat", "A12"]
     assert cluster.execute("PEXPIRETIME", "hold") == 4102444800000
+
+
+def test_backup_succeeds_through_an_upgraded_seed(old_cluster, old_version, cluster, tmp_path):
+    keys = [make_key(0), make_key(16383)]
+    for key in keys:
+        old_cluster.execute("SET", key, "sold")
+    shard = old_cluster.shards[0]
+    for node in shard.nodes:
+        upgrade_node(shard, node)
+    wait_for_shard_version(shard)
+    # Version 1 cannot encode the record of a draining node.
+    shard.get_replicas()[0].execute("CLUSTER", "DRAIN")
+    seed = shard.wait_for_primary()
+    wait_until(lambda: len(min(seed.execute("CLUSTER", "SLOTS"))) == 4, "the map has the drain")
+    program = find_release_directory(old_version) / "slotkv"
+
+    run_program(program, "backup", "--seed", seed.address, "--dir", tmp_path, "--timeout", 30)
+
+    run_program("slotkv", "import", "--from", tmp_path, "--to", cluster.get_seed().address)
+    assert [cluster.execute("GET", key) for key in keys] == ["sold", "sold"]

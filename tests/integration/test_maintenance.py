@@ -96,6 +96,18 @@ def test_interrupted_restart_restarts_each_node_once(start_cluster, host_count):
     assert cluster.execute("GET", "key") == "value"
 
 
+def test_restart_after_an_interrupted_restart_of_one_host_covers_the_others(start_cluster):
+    cluster = start_cluster(1, SETTINGS, host_count=3)
+    restarted_node, *other_nodes = cluster.nodes
+    old_run_ids = list_run_ids(other_nodes)
+    # This is the state of a node that has restarted after the command was killed.
+    restarted_node.execute("CLUSTER", "DRAIN", "RESTART")
+
+    run_restart(cluster)
+
+    assert set(list_run_ids(other_nodes)).isdisjoint(old_run_ids)
+
+
 def test_restart_stops_no_node_whose_settings_are_invalid(start_cluster):
     cluster = start_cluster(1, SETTINGS)
     node = cluster.nodes[1]

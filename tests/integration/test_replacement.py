@@ -1,5 +1,7 @@
 """A replacement that the primary drives from its log, and the memory limits of absent members."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from harness import Shard, assert_shard_contents, get_error_code, wait_until
@@ -59,6 +61,26 @@ def test_replace_node_supersedes_a_replacement_whose_new_node_died(start_cluster
 
     run_operation(cluster, "replace-node", "--old", old_node.address, "--new", new_node.address)
 
+    assert get_member_addresses(cluster) == {primary.address, kept_node.address, new_node.address}
+
+
+def test_waiting_replace_node_does_not_undo_a_later_change(start_cluster):
+    cluster = start_cluster(1, fault_injection=True)
+    primary = cluster.shards[0].wait_for_primary()
+    old_node, kept_node = cluster.shards[0].get_replicas()
+    stalled_node, new_node = cluster.start_spare_nodes(2)
+    stalled_node.set_disk_fault("disk_stalled")
+    arguments = [cluster, "replace-node", "--timeout", 30, "--old", old_node.address, "--new"]
+
+    with ThreadPoolExecutor() as executor:
+        first_run = executor.submit(run_operation, *arguments, stalled_node.address, check=False)
+        wait_until(
+            lambda: stalled_node.address in primary.execute("CLUSTER", "NODES"), "it commits"
+        )
+        run_operation(*arguments, new_node.address)
+        stalled_node.clear_disk_fault("disk_stalled")
+
+    assert "superseded or canceled" in first_run.result().stderr
     assert get_member_addresses(cluster) == {primary.address, kept_node.address, new_node.address}
 
 

@@ -109,14 +109,28 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_members(node.log.list_member_progress(), reply);
 }
 
-// CLUSTER GETMAP
+// CLUSTER GETMAP [max-version]
+// While a peer has format version 1, a caller that names no version may be the CLI of that release.
 void execute_getmap(ServerContext& context, ReplyWriter& reply) {
-  reply.write_bulk_string(context.node.cluster_map.encode_map());
+  const NodeServices& node = context.node;
+  const auto has_version_1 = [&](const NodeRecord& member) {
+    return node.peers.find_peer_version(member.address.get_peer_endpoint()) == kFormatVersion1;
+  };
+  int64_t max_version = kLatestFormatVersion;
+  if (context.arguments.size() > 2) {
+    max_version = std::min(max_version, parse_int64(context.arguments[2]).value_or(0));
+  } else if (std::ranges::any_of(node.cluster_map.list_members(), has_version_1)) {
+    max_version = kFormatVersion1;
+  }
+  if (context.arguments.size() > 3 || max_version < kFormatVersion1) {
+    return reply.write_error("ERR the only argument, max-version, must be a positive integer");
+  }
+  reply.write_bulk_string(node.cluster_map.encode_map(static_cast<FormatVersion>(max_version)));
 }
 
 // clang-format off
 constexpr auto kCommands = std::to_array<CommandSpec>({
-    {"cluster|getmap", 2, execute_getmap, {}, {},
+    {"cluster|getmap", -2, execute_getmap, {}, {},
      "Returns this node's cluster map in binary form."},
     {"cluster|nodestate", 2, execute_nodestate, {}, {},
      "Returns this node's identity, role, log position, slots and members."},

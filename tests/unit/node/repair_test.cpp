@@ -212,6 +212,21 @@ TEST_F(RepairTest, PausesWhileManyHostsAreDown) {
   EXPECT_TRUE(wait_until_voter(spare, shard));
 }
 
+TEST_F(RepairTest, CountsTheDownHostsOfAShardWithoutAPrimary) {
+  primary.get_services().settings.repair.max_down_percent = RepairSettings{}.max_down_percent;
+  Machine* foreign_replica =
+      foreign_shard.machines[foreign_shard.machines[0] == &foreign_primary ? 1 : 0];
+  for (Machine* machine : {&replica, &foreign_primary, foreign_replica}) {
+    machine->kill_process();
+  }
+  EXPECT_FALSE(wait_until_voter(spare, shard));
+  EXPECT_THAT(describe_problems(primary), HasSubstr("3 of 6 hosts are down"));
+
+  foreign_primary.start_process();
+  foreign_replica->start_process();
+  EXPECT_TRUE(wait_until_voter(spare, shard));
+}
+
 TEST_F(RepairTest, CanBeTurnedOff) {
   ASSERT_EQ(client.run_command({"CONFIG", "SET", "auto-repair", "no"}), "OK");
   replica.lose_power();

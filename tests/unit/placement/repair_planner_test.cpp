@@ -79,7 +79,7 @@ TEST_F(RepairPlannerTest, ShardsOfADeadHostMoveToOneHostThatHoldsThemAll) {
 }
 
 TEST_F(RepairPlannerTest, OneDownHostNeverPausesRepairs) {
-  const HostCounts hosts = count_down_hosts(map);
+  const HostCounts hosts = count_down_hosts(map, {"a1", "b1", "c1"});
   EXPECT_EQ(hosts.host_count, 3);
   EXPECT_EQ(hosts.down_count, 1);
   EXPECT_FALSE(hosts.exceeds_limit(0));

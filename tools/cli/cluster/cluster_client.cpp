@@ -18,18 +18,24 @@ Result<NodeState> to_node_state(const Result<client::Reply>& reply) {
 }
 
 // A node closes the connections that it has accepted while loading. So does one that differs in
-// whether it uses TLS, which is why that counts only if `was_starting`.
-bool is_startup_error(const Error& error, bool was_starting) {
+// whether it uses TLS, which is why that does not count twice in a row.
+bool is_startup_error(const Error& error, const Result<NodeState>& previous_state) {
   return error.code == ErrorCode::kUnavailable ||
-         (was_starting && error.code == ErrorCode::kConnectionClosed);
+         (error.code == ErrorCode::kConnectionClosed &&
+          (previous_state || previous_state.get_error().code != error.code));
 }
 
 }  // namespace
 
 Status ClusterClient::fetch_map(const Endpoint& source) {
-  SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
-                          connections_.run_command(source, {"CLUSTER", "GETMAP"}));
-  if (const Status status = map_.merge_encoded(reply.text); !status) {
+  Result<client::Reply> reply =
+      connections_.run_command(source, {"CLUSTER", "GETMAP", std::to_string(kLatestFormatVersion)});
+  if (!reply &&
+      reply.get_error().code == ErrorCode::kOther) {  // Before version 3, it has no argument.
+    reply = connections_.run_command(source, {"CLUSTER", "GETMAP"});
+  }
+  SLOTKV_RETURN_IF_ERROR(reply);
+  if (const Status status = map_.merge_encoded(reply->text); !status) {
     return make_error("{}: {}", format_endpoint(source), status.get_error().message);
   }
   if (!map_.get_cluster_id()) {
@@ -97,14 +103,14 @@ std::vector<Result<NodeState>> ClusterClient::fetch_node_states(
 }
 
 Result<std::vector<NodeState>> ClusterClient::wait_for_nodes(std::span<const Endpoint> endpoints) {
-  std::vector<Result<NodeState>> states;
-  bool was_starting = false;
+  std::vector<Result<NodeState>> states(endpoints.size(), NodeState{});
   SLOTKV_RETURN_IF_ERROR(retry_until_success(timeout_, [&]() -> Status {
-    states = fetch_node_states(endpoints);
+    const auto previous_states = std::exchange(states, fetch_node_states(endpoints));
     const auto failed = std::ranges::find_if(states, [](const auto& state) { return !state; });
-    was_starting = timeout_ > Duration{} && failed != states.end() &&
-                   is_startup_error(failed->get_error(), was_starting);
-    return was_starting ? failed->get_error() : Status();
+    const bool is_starting =
+        timeout_ > Duration{} && failed != states.end() &&
+        is_startup_error(failed->get_error(), previous_states[failed - states.begin()]);
+    return is_starting ? failed->get_error() : Status();
   }));
   std::vector<NodeState> nodes;
   for (Result<NodeState>& state : states) {

@@ -22,6 +22,13 @@ struct Replacement {
   bool reuses_address() const { return old_member && old_member->address == new_node.address; }
 };
 
+// A command must not undo what another has changed since its own request.
+struct ReplacementProgress {
+  std::optional<uint64_t> request_term;  // In which a primary last accepted the new node.
+  bool has_seen_new_member = false;
+  Status conflict;  // Ends the command.
+};
+
 size_t count_voters(const ClusterMap& map, ShardId shard_id) {
   const ShardRecord* shard = map.find_shard(shard_id);
   return shard == nullptr ? 0 : std::ranges::count_if(shard->nodes, &NodeRecord::is_voter);
@@ -137,13 +144,17 @@ Status request_single_change(ClusterClient& cluster, const Replacement& plan,
 }
 
 Status request_replacement(ClusterClient& cluster, const Replacement& plan,
-                           const NodeState& primary, NodeId new_id) {
+                           const NodeState& primary, NodeId new_id,
+                           std::optional<uint64_t>& request_term) {
   const NodeAddress& address = plan.new_node.address;
-  SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(
-      plan.shard_id,
-      append_address({"CLUSTER", "REPLACEMEMBER", format_identifier(plan.old_member->id),
-                      format_identifier(new_id)},
-                     address)));
+  if (request_term != primary.term) {
+    SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(
+        plan.shard_id,
+        append_address({"CLUSTER", "REPLACEMEMBER", format_identifier(plan.old_member->id),
+                        format_identifier(new_id)},
+                       address)));
+    request_term = primary.term;
+  }
   const MemberState* progress = primary.find_member(address.get_client_endpoint());
   return make_error(
       "the primary finishes the replacement once {} has caught up: match_index={} commit_index={}",
@@ -152,8 +163,9 @@ Status request_replacement(ClusterClient& cluster, const Replacement& plan,
 }
 
 // Succeeds once the map, which holds committed changes only, shows the result. A failover may
-// discard a request, so every attempt repeats it.
-Status advance_replacement(ClusterClient& cluster, const Replacement& plan) {
+// discard a request, so it is repeated.
+Status advance_replacement(ClusterClient& cluster, const Replacement& plan,
+                           ReplacementProgress& progress) {
   SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
   SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(plan.shard_id));
   if (plan.new_node.format_version < primary.shard_format_version) {
@@ -164,18 +176,33 @@ Status advance_replacement(ClusterClient& cluster, const Replacement& plan) {
   const ShardRecord shard = *cluster.get_map().find_shard(plan.shard_id);
   const NodeId old_id = plan.old_member && !plan.reuses_address() ? plan.old_member->id : NodeId{};
   const NodeRecord* new_member = nullptr;
+  const NodeRecord* other_learner = nullptr;
   for (const NodeRecord& node : shard.nodes) {
     if (node.address == plan.new_node.address) {
       new_member = &node;
-    } else if (!node.is_voter && node.id != old_id) {  // Left from an abandoned replacement.
-      return request_change(cluster, plan.shard_id,
-                            {"CLUSTER", "REMOVEMEMBER", format_identifier(node.id)});
+    } else if (!node.is_voter && node.id != old_id) {
+      other_learner = &node;
     }
   }
   const bool has_old_member = shard.find_node(old_id) != nullptr;
+  const bool is_complete =
+      !has_old_member && count_voters(cluster.get_map(), plan.shard_id) >= kNodesPerShard;
+  if (new_member == nullptr && (is_complete || progress.has_seen_new_member ||
+                                (progress.request_term && other_learner != nullptr))) {
+    return progress.conflict = make_error(
+               "another change of shard {} has superseded or canceled the addition of {}",
+               abbreviate_id(plan.shard_id), format_address(plan.new_node.address));
+  }
+  progress.has_seen_new_member = new_member != nullptr;
+  const bool is_surplus = is_complete && !new_member->is_voter;
+  if (const NodeRecord* learner = is_surplus ? new_member : other_learner) {
+    return request_change(cluster, plan.shard_id,
+                          {"CLUSTER", "REMOVEMEMBER", format_identifier(learner->id)});
+  }
   if (has_old_member && primary.shard_format_version >= kFormatVersion2) {
     return request_replacement(cluster, plan, primary,
-                               new_member != nullptr ? new_member->id : plan.new_node.id);
+                               new_member != nullptr ? new_member->id : plan.new_node.id,
+                               progress.request_term);
   }
   if (has_old_member || new_member == nullptr || !new_member->is_voter) {
     return request_single_change(cluster, plan, primary, new_member);
@@ -194,8 +221,10 @@ Status run_replace_node(ClusterClient& cluster, const ReplaceNodeOptions& option
   SLOTKV_ASSIGN_OR_RETURN(const Replacement plan, plan_replacement(cluster, options));
   const std::string new_address = format_address(plan.new_node.address);
   print_line("Copying shard {} to {}.", abbreviate_id(plan.shard_id), new_address);
-  SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(),
-                                             [&] { return advance_replacement(cluster, plan); }));
+  ReplacementProgress progress;
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(
+      cluster.get_timeout(), [&] { return advance_replacement(cluster, plan, progress); },
+      [&] { return progress.conflict; }));
   print_line("{} is one of the {} voters of shard {}.", new_address,
              count_voters(cluster.get_map(), plan.shard_id), abbreviate_id(plan.shard_id));
   if (plan.old_member && !plan.reuses_address()) {

@@ -14,15 +14,16 @@ namespace {
 using NodeList = std::vector<NodeRecord>;
 
 // A process without a mark that is older than the oldest mark was missed by an interrupted marking.
+// Without marks, nothing shows whether the interrupted run covered more than the host that it
+// drained.
 NodeList select_remaining_nodes(const NodeList& nodes, std::span<const ProcessState> states) {
   const std::optional<Duration> restart_age =
       std::ranges::max(states, {}, &ProcessState::restart_mark_age).restart_mark_age;
-  if (!restart_age) {
-    return std::ranges::any_of(states, &ProcessState::is_drained_for_restart) ? NodeList() : nodes;
-  }
   NodeList remaining_nodes;
   for (size_t index = 0; index < nodes.size(); ++index) {
-    if (states[index].restart_mark_age || states[index].uptime >= *restart_age) {
+    const ProcessState& state = states[index];
+    if (restart_age ? state.restart_mark_age || state.uptime >= *restart_age
+                    : !state.is_drained_for_restart) {
       remaining_nodes.push_back(nodes[index]);
     }
   }
