@@ -24,7 +24,7 @@ struct Replacement {
 
 // A command must not undo what another has changed since its own request.
 struct ReplacementProgress {
-  std::optional<uint64_t> request_term;  // In which a primary last accepted the new node.
+  std::optional<NodeState> asked_primary;  // Its state before it accepted the last request.
   bool has_seen_new_member = false;
   Status conflict;  // Ends the command.
 };
@@ -145,15 +145,15 @@ Status request_single_change(ClusterClient& cluster, const Replacement& plan,
 
 Status request_replacement(ClusterClient& cluster, const Replacement& plan,
                            const NodeState& primary, NodeId new_id,
-                           std::optional<uint64_t>& request_term) {
+                           std::optional<NodeState>& asked_primary) {
   const NodeAddress& address = plan.new_node.address;
-  if (request_term != primary.term) {
+  if (!asked_primary || asked_primary->term != primary.term) {
     SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(
         plan.shard_id,
         append_address({"CLUSTER", "REPLACEMEMBER", format_identifier(plan.old_member->id),
                         format_identifier(new_id)},
                        address)));
-    request_term = primary.term;
+    asked_primary = primary;
   }
   const MemberState* progress = primary.find_member(address.get_client_endpoint());
   return make_error(
@@ -187,8 +187,11 @@ Status advance_replacement(ClusterClient& cluster, const Replacement& plan,
   const bool has_old_member = shard.find_node(old_id) != nullptr;
   const bool is_complete =
       !has_old_member && count_voters(cluster.get_map(), plan.shard_id) >= kNodesPerShard;
-  if (new_member == nullptr && (is_complete || progress.has_seen_new_member ||
-                                (progress.request_term && other_learner != nullptr))) {
+  // A lagging map can still gain the learner that this command's request has superseded.
+  const bool has_later_learner =
+      other_learner != nullptr && progress.asked_primary &&
+      progress.asked_primary->find_member(other_learner->address.get_client_endpoint()) == nullptr;
+  if (new_member == nullptr && (is_complete || progress.has_seen_new_member || has_later_learner)) {
     return progress.conflict = make_error(
                "another change of shard {} has superseded or canceled the addition of {}",
                abbreviate_id(plan.shard_id), format_address(plan.new_node.address));
@@ -202,7 +205,7 @@ Status advance_replacement(ClusterClient& cluster, const Replacement& plan,
   if (has_old_member && primary.shard_format_version >= kFormatVersion2) {
     return request_replacement(cluster, plan, primary,
                                new_member != nullptr ? new_member->id : plan.new_node.id,
-                               progress.request_term);
+                               progress.asked_primary);
   }
   if (has_old_member || new_member == nullptr || !new_member->is_voter) {
     return request_single_change(cluster, plan, primary, new_member);
