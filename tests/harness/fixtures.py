@@ -146,3 +146,22 @@ def start_import(
         return run
 
     return start
+
+
+@pytest.fixture
+def cutover_path(tmp_path: Path) -> Path:
+    return tmp_path / "cutover"
+
+
+@pytest.fixture
+def start_following(
+    start_import: Callable[..., ImportRun], cutover_path: Path
+) -> Callable[..., ImportRun]:
+    """Starts `slotkv import --follow`, and returns once it waits for `cutover_path`."""
+
+    def start(cluster: Cluster, source: ReferenceServer, *flags: object) -> ImportRun:
+        run = start_import(cluster, source.url, "--follow", "--cutover-file", cutover_path, *flags)
+        run.wait_for_output("Following the source")
+        return run
+
+    return start

@@ -19,21 +19,6 @@ def cluster(start_cluster):
     return start_cluster(1)
 
 
-@pytest.fixture
-def cutover_path(tmp_path):
-    return tmp_path / "cutover"
-
-
-@pytest.fixture
-def start_following(start_import, cutover_path):
-    def start(cluster, source, *flags):
-        run = start_import(cluster, source.url, "--follow", "--cutover-file", cutover_path, *flags)
-        run.wait_for_output("Following the source")
-        return run
-
-    return start
-
-
 def start_replicated_source(start_reference, is_cluster):
     flags = CLUSTER_FLAGS if is_cluster else []
     primary, replica = (start_reference("valkey", *flags) for _ in range(2))

@@ -53,13 +53,11 @@ def create_hashes(source):
 
 @pytest.mark.parametrize("is_in_snapshot", [True, False], ids=["snapshot", "stream"])
 def test_followed_hashes_arrive_as_on_the_source(
-    cluster, source, start_import, tmp_path, is_in_snapshot
+    cluster, source, start_following, cutover_path, is_in_snapshot
 ):
     if is_in_snapshot:
         create_hashes(source)
-    cutover_path = tmp_path / "cutover"
-    run = start_import(cluster, source.url, "--follow", "--cutover-file", cutover_path)
-    run.wait_for_output("Following the source")
+    run = start_following(cluster, source)
     if not is_in_snapshot:
         create_hashes(source)
     run_scripts(source, SCRIPTS)
@@ -71,10 +69,10 @@ def test_followed_hashes_arrive_as_on_the_source(
 
 
 @pytest.mark.parametrize("source", ["valkey"], indirect=True)
-def test_renamed_hash_with_only_expired_fields_is_fetched(cluster, source, start_import, tmp_path):
-    cutover_path = tmp_path / "cutover"
-    run = start_import(cluster, source.url, "--follow", "--cutover-file", cutover_path)
-    run.wait_for_output("Following the source")
+def test_renamed_hash_with_only_expired_fields_is_fetched(
+    cluster, source, start_following, cutover_path
+):
+    run = start_following(cluster, source)
     create_hashes(source)
     run_scripts(source, ["HDEL @ f g; RENAME @ #; HSET # h 2"])
 

@@ -72,11 +72,9 @@ def test_slots_whose_keys_were_deleted_are_neither_skipped_nor_revived(cluster, 
     assert read_cluster_contents(cluster) == read_contents(source)
 
 
-def test_flush_during_a_run_fails_it(cluster, source, start_import, tmp_path):
+def test_flush_during_a_run_fails_it(cluster, source, start_following, cutover_path):
     run_import(cluster, source.url, "--follow", "--slots", "0-1")
-    cutover_path = tmp_path / "cutover"
-    run = start_import(cluster, source.url, "--follow", "--cutover-file", cutover_path)
-    run.wait_for_output("Following the source")
+    run = start_following(cluster, source)
 
     cluster.shards[0].wait_for_primary().execute("FLUSHALL")
     cutover_path.touch()

@@ -22,21 +22,6 @@ from harness.reference_servers import REFERENCE_NAMES, form_reference_cluster
 from harness.transfers import wait_until_transfers_released
 
 
-@pytest.fixture
-def cutover_path(tmp_path):
-    return tmp_path / "cutover"
-
-
-@pytest.fixture
-def start_following(start_import, cutover_path):
-    def start(cluster, source, *flags):
-        run = start_import(cluster, source.url, "--follow", "--cutover-file", cutover_path, *flags)
-        run.wait_for_output("Following the source")
-        return run
-
-    return start
-
-
 class CheckoutWriter(threading.Thread):
     """Runs numbered transactions in one slot until the server is fenced or killed."""
 
