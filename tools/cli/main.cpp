@@ -106,7 +106,7 @@ class CommandLine {
                                    const std::function<Status(Duration)>& action) {
     CLI::App& command = add_command(parent, name, help);
     client::add_credential_flags(command, credential_options_);
-    command.add_option("--timeout", timeout_seconds_, "Longest wait for one step")
+    command.add_option("--timeout", timeout_seconds_, "Longest wait without progress")
         ->check(CLI::Range(int64_t{0}, kMaxSeconds).description(""))
         ->type_name("SECONDS")
         ->default_str(std::to_string(default_timeout / 1s));
