@@ -64,5 +64,25 @@ TEST(SharedLogTest, AbsorbsAStreamDespiteACrashAtAnyStep) {
   }
 }
 
+TEST(SharedLogTest, HeaderThatIsTornAtAnyByteIsNotCorruption) {
+  constexpr uint64_t kLogId = 7;
+  const auto encode_batch = [](uint64_t sequence) {
+    ByteBuffer batch;
+    encode_shared_batch(kLogId, sequence, {}, kMinSharedBlockBytes, batch);
+    return std::string(batch.get_view());
+  };
+  const auto load_log_id = [](const std::string& contents) {
+    TestDisk disk(1);
+    disk.file_system.set_contents(format_shared_log_name(0), contents);
+    return load_shared_log(disk.file_system, disk.marker_store)->log_id;
+  };
+  for (size_t written_bytes = 0; written_bytes < 32; ++written_bytes) {
+    std::string contents = encode_batch(1) + encode_batch(2).substr(0, written_bytes);
+    contents.resize(2 * kMinSharedBlockBytes, 'x');
+    EXPECT_EQ(load_log_id(contents), kLogId) << written_bytes;
+    EXPECT_EQ(load_log_id(contents + encode_batch(3)), 0) << written_bytes;
+  }
+}
+
 }  // namespace
 }  // namespace slotkv
