@@ -5,7 +5,8 @@
 **Cause.** An evicted client gets an error only if it has no output charge, and a request that had just been forwarded was
 not charged yet.
 
-**Fix.** A request, a cluster operation and a broadcast are charged when they start. Such a client is closed without a reply.
+**Fix.** An eviction first updates the charge, which includes a running cluster operation or broadcast.
+Such a client is closed without a reply.
 No cost.
 
-**Test.** `WriteThatGetsAnErrorIsNotApplied` in `tests/unit/proxy/memory_limit_test.cpp`.
+**Test.** `WriteThatGetsAnErrorWasNotForwarded` in `tests/unit/proxy/memory_limit_test.cpp`.

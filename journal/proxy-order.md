@@ -20,6 +20,21 @@ of the proxy's sends showed the two destinations.
   flight. So the order is promised for declared keys, and a proxied transaction in the simulator declares its journal key.
 - **Serialize for a while after each change of the map.** It has no safe duration, and slots move throughout an on-sale.
 
+## One invariant
+
+The checks above depend on the map, and testers [reordered writes](bug-proxy-reordering-in-migration.md) in 60 of 60 migrations. No map
+can prevent that, because a slot can move after the later request has run. One shard at a time for each connection would end
+pipelining. So a request is never sent where a later one has run, and gets `TRYAGAIN`. That also orders undeclared keys.
+
+To avoid those errors, a primary announces its migrations, and requests for the target wait behind those for a departing slot.
+One connection sent 5,000 transactions per second, in open loop, over 60 slots of three shards with agents. Five of the slots moved 100
+times in each of three alternating runs. The client was in Python and the machine was shared, so latencies show only large changes.
+
+| Proxy | Failed transactions in 300 handoffs | p50, ms | p99, ms |
+|---|---|---|---|
+| 0.2.0, which reorders | 0 of 107,950 | 3.0 to 3.3 | 9.5 to 18.4 |
+| With the invariant and announcements | 0 of 113,975 | 2.8 to 3.5 | 11.3 to 21.7 |
+
 ## Measuring the stall
 
 With the applications' retry delay of 20 ms, the slowest purchase took 19 to 63 ms longer than the server's outage. A write

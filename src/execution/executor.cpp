@@ -50,6 +50,10 @@ Error make_denial_error(const Session& session, const CommandSpec& command) {
                                     : Error{"NOAUTH Authentication required."};
 }
 
+Error make_reply_limit_error(size_t max_reply_bytes) {
+  return make_error("ERR the reply exceeds the limit of {} bytes", max_reply_bytes);
+}
+
 Error make_forbidden_in_transaction_error(const CommandSpec& command) {
   return make_error("ERR Command '{}' not allowed inside a transaction", command.name);
 }
@@ -343,8 +347,7 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   if (reply.has_overflowed()) [[unlikely]] {
     outcome = attempt.max_reply_bytes < get_max_reply_bytes()
                   ? Admission{WaitReason::kOutput}
-                  : Admission{.refusal = make_error("ERR the reply exceeds the limit of {} bytes",
-                                                    attempt.max_reply_bytes)};
+                  : Admission{.refusal = make_reply_limit_error(attempt.max_reply_bytes)};
   } else if (may_write && exceeds_data_limit(admission_state_, *writer_) && outcome.is_granted()) {
     outcome = refuse_for_memory();
   } else if (keyspace_.is_stream_backlogged() && outcome.is_granted() && !reply.has_error() &&

@@ -53,6 +53,7 @@ struct Attempt {
 
 // Returns NOPERM or NOAUTH.
 Error make_denial_error(const Session& session, const CommandSpec& command);
+Error make_reply_limit_error(size_t max_reply_bytes);
 Error make_forbidden_in_transaction_error(const CommandSpec& command);
 Error make_subscribed_mode_error(const CommandSpec& command);
 // Answers a request that can neither run nor be queued, and fails or ends an open transaction.

@@ -154,10 +154,7 @@ void LinkTable::remove_unlisted_links() {
 void LinkTable::select_subscription() {
   const auto is_member = [this](const NodeLink* link) {
     const auto entry = routes_.get_shards().find(link->get_shard_id());
-    return entry != routes_.get_shards().end() &&
-           std::ranges::any_of(entry->second->record.nodes, [&](const NodeRecord& node) {
-             return node.is_up() && node.address.get_client_endpoint() == link->get_endpoint();
-           });
+    return entry != routes_.get_shards().end() && entry->second->is_member_up(*link);
   };
   const bool is_distrusted = std::exchange(is_subscription_distrusted_, false);
   if (subscribed_link_ != nullptr && subscribed_link_->get_silence() < 1s &&

@@ -38,7 +38,7 @@ struct RequestRoute {
   bool reads_keys = false;
   bool has_script = false;
   bool allows_replica = false;
-  bool is_expensive = false;  // A late reply does not show that the node is slow.
+  bool is_expensive = false;  // It can occupy a node until the execution timeout.
 
   void add_slot(Slot added) {
     if (!slot) {
@@ -68,7 +68,8 @@ struct RequestRoute {
                  (runs_script && !command.flags.is_read_only_script);
     reads_keys |= !request.keys.empty() || command.flags.is_keyspace_wide;
     has_script |= runs_script;
-    is_expensive |= runs_script || (command.flags.reads_all_keys && !command.flags.is_fast);
+    is_expensive |= !runs_script && !command.flags.is_fast && !command.flags.is_size_bounded &&
+                    (command.flags.reads_all_keys || request.keys.size() > 1);
   }
 };
 

@@ -19,9 +19,15 @@ bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
   connection_.parser.release_arguments();
   bool is_unblocked = true;
   for (bool has_more_input = true; is_unblocked && has_more_input && !session.is_closing;) {
-    ReplyWriter reply(scratch, session.resp_version);
+    const size_t max_reply_bytes = proxy_.settings.common.clients.max_output_bytes / 2;
+    ReplyWriter reply(scratch, session.resp_version, max_reply_bytes);
     is_unblocked =
         operation_ ? advance_operation(reply) : run_next_request(requests, reply, has_more_input);
+    if (reply.has_overflowed()) [[unlikely]] {
+      scratch.clear();
+      ReplyWriter(scratch, session.resp_version)
+          .write_error(make_reply_limit_error(max_reply_bytes));
+    }
     if (!scratch.empty()) {
       pipeline_.append_output(scratch.get_view());
       scratch.clear();

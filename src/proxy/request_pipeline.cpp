@@ -26,12 +26,31 @@ constexpr std::string_view kUnknownOutcomeReply =
 // seconds in case it learns their outcome.
 bool is_held_by_isolated_node(const ShardStream& stream, const PendingRequest& request,
                               MonotonicTime now) {
-  const auto is_in_sync = [&](const NodeRecord& node) {
-    return node.is_up() && node.address.get_client_endpoint() == stream.link.get_endpoint();
-  };
   return stream.was_primary && stream.is_reading() && !request.has_partial_reply &&
          now - std::max(request.send_time, stream.last_progress_time) >= kMaxPrimarySilence &&
-         std::ranges::none_of(stream.shard.record.nodes, is_in_sync);
+         !stream.shard.is_member_up(stream.link);
+}
+
+bool has_expensive_request(const ShardStream& stream) {
+  for (const PendingRequest* request = stream.find_first_request(); request != nullptr;
+       request = request->next_in_stream) {
+    if (request->route.is_expensive || request->input_bytes > kSmallBufferBytes) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// A replica that its primary still hears may be busy with these very requests. They would then
+// occupy the next member too, and two busy members commit nothing.
+Duration get_max_silence(const ShardStream& stream, const ProxySettings& settings) {
+  if (stream.was_primary) {
+    return kMaxPrimarySilence;
+  }
+  const PendingRequest* first = stream.find_first_request();
+  const bool may_be_busy = first != nullptr && stream.shard.is_member_up(stream.link) &&
+                           (first->is_hedged || has_expensive_request(stream));
+  return kMaxReplicaSilence + (may_be_busy ? settings.common.execution_timeout : Duration{});
 }
 
 }  // namespace
@@ -72,7 +91,6 @@ void RequestPipeline::submit_request(std::unique_ptr<PendingRequest> request) {
   last_request_ = &added;
   ++request_count_;
   connection_.forwarded_bytes += sizeof(PendingRequest);
-  proxy_.clients.charge_output(connection_);  // A client without a charge may be told of an error.
   added.number = ++last_request_number_;
   added.first_map_version = proxy_.routes.get_version();
   added.input_offset = std::max(added.input_offset, released_offset_);
@@ -413,7 +431,8 @@ void RequestPipeline::check_stream(ShardStream& stream) {
   if (&stream.link == stream.shard.primary) {
     return;
   }
-  if (stream.link.get_silence() >= (stream.was_primary ? kMaxPrimarySilence : kMaxReplicaSilence) ||
+  const Duration silence = stream.link.get_silence();
+  if ((silence >= kMaxPrimarySilence && silence >= get_max_silence(stream, proxy_.settings)) ||
       (first != nullptr && is_held_by_isolated_node(stream, *first, proxy_.now))) {
     return abandon_stream(stream, /*is_clean=*/false);
   }
@@ -432,11 +451,11 @@ void RequestPipeline::check_stream(ShardStream& stream) {
 
 bool RequestPipeline::should_hedge(const ShardStream& stream, const PendingRequest& request) const {
   const Duration delay = proxy_.settings.hedge_delay;
-  if (stream.was_primary || delay == Duration{} || request.is_hedged ||
-      request.route.is_expensive || request.has_partial_reply || !request.reply.empty() ||
-      !stream.is_reading() ||
+  if (stream.was_primary || delay == Duration{} || request.is_hedged || request.route.has_script ||
+      request.has_partial_reply || !request.reply.empty() || !stream.is_reading() ||
       proxy_.now - std::max(request.send_time, stream.last_progress_time) <
           delay + stream.link.get_expected_latency() ||
+      has_expensive_request(stream) ||
       !RoutingTable::avoid_replica(stream.shard, stream.link, proxy_.now)) {
     return false;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <functional>
 #include <map>
@@ -36,6 +37,12 @@ struct ShardLinks {
 
   bool is_removed = false;
   ShardRecord record;
+
+  bool is_member_up(const NodeLink& link) const {
+    return std::ranges::any_of(record.nodes, [&](const NodeRecord& node) {
+      return node.is_up() && node.address.get_client_endpoint() == link.get_endpoint();
+    });
+  }
 };
 
 // A proxy's copy of the cluster map, in the form that routing needs.

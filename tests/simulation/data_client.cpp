@@ -137,10 +137,6 @@ void DataClient::send_operation(Operation& operation, const Connection& connecti
   std::vector<Command> commands = group.is_table_driven
                                       ? wrap_table_commands(random_, group, operation.commands)
                                       : convert_to_scripts(random_, operation.commands);
-  // A proxy orders a request on the shard of its declared keys, and the checker on the journal's.
-  if (proxy_ != nullptr && commands.size() > 1) {
-    commands.front() = operation.commands.front();
-  }
   static_cast<Invocation&>(operation) = send_request(
       connection, std::move(commands),
       [this, &operation, machine = connection.machine](const Reply* reply) {

@@ -37,7 +37,9 @@ void ProxyMachine::kill_process() {
     socket->close_from_server();
   }
   for (const auto& [id, socket] : process->links) {
-    socket->close_socket();
+    if (!held_links_.contains(id)) {
+      socket->close_socket();
+    }
   }
 }
 

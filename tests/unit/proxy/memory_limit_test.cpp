@@ -5,37 +5,50 @@ namespace {
 
 class ProxyMemoryTest : public ProxyTest {
  protected:
-  static constexpr size_t kLimitBytes = 4 * kMiB;
+  static constexpr size_t kMaxInputBytes = kMiB;
 
   ProxyMemoryTest() : ProxyTest(make_settings()) {}
 
   static ProxySettings make_settings() {
     ProxySettings settings;
-    settings.common.clients.max_input_bytes = kLimitBytes;
-    settings.common.clients.max_output_bytes = kLimitBytes;
+    settings.common.clients.max_input_bytes = kMaxInputBytes;
+    settings.common.clients.max_output_bytes = 4 * kMiB;
     return settings;
   }
 
   std::vector<BlockingClient> applications;
 };
 
-TEST_F(ProxyMemoryTest, WriteThatGetsAnErrorIsNotApplied) {
-  const std::string value(60'000, 'x');
-  for (int index = 0; index < 300; ++index) {
-    applications.emplace_back(proxy.connect())
-        .send_command({"SET", key + std::to_string(index), value + std::string(index, 'x')});
-    world.run_for(5us);
+// Each write takes the input over the limit. Some are complete just before their eviction.
+TEST_F(ProxyMemoryTest, WriteThatGetsAnErrorWasNotForwarded) {
+  const std::string partial_request = "*2\r\n$4\r\nECHO\r\n$2000\r\n" + std::string(1000, 'x');
+  while (proxy.get_services().clients.get_totals().buffer_bytes + 4 * kKiB < kMaxInputBytes) {
+    applications.emplace_back(proxy.connect()).send_bytes(partial_request, 1);
+    world.run_for(1ms);
   }
   int failure_count = 0;
-  for (int index = 0; BlockingClient & connection : applications) {
-    const std::string name = key + std::to_string(index++);
-    const std::string reply = connection.receive_text();
+  for (int index = 0; index < 300; ++index) {
+    const std::string name = key + std::to_string(index);
+    const uint64_t old_count = get_statistics().primary_request_count;
+    BlockingClient writer = proxy.connect();
+    writer.send_bytes(format_text("SET {} {}", name, std::string(20'000, 'x')), 1);
+    world.run_for(world.draw_duration(100us, 400us));
+    writer.send_bytes("\r\n", 0);
+    const std::string reply = writer.receive_text();
+    world.run_for(10ms);
     failure_count += reply != "OK" ? 1 : 0;
     if (reply.starts_with("-ERR")) {
-      ASSERT_EQ(client.run_command({"EXISTS", name}), "0") << reply;
+      ASSERT_EQ(get_statistics().primary_request_count, old_count) << reply;
     }
   }
   EXPECT_GT(failure_count, 0);
+}
+
+TEST_F(ProxyMemoryTest, OwnReplyHasTheLimitOfANode) {
+  Command command = {"COMMAND", "INFO"};
+  command.resize(1000, "cluster");
+  EXPECT_THAT(application.run_command(command).substr(0, 80), StartsWith("-ERR the reply exceeds"));
+  EXPECT_EQ(application.run_command({"PING"}), "PONG");
 }
 
 TEST_F(ProxyMemoryTest, ConcurrentListingsCollectOneAtATime) {

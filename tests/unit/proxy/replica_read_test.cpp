@@ -96,5 +96,24 @@ TEST_F(ProxyReplicaReadTest, ReadsItsOwnWriteAfterAMigrationHasJoinedTwoSlots) {
   EXPECT_EQ(application.run_command({"GET", key}), "sold");
 }
 
+TEST_F(ProxyReplicaReadTest, ExpensiveReadStaysOnAReplicaThatItsPrimaryHears) {
+  proxy.hold_link(reader);
+  application.send_command({"GET", key});
+  application.send_command({"SINTERCARD", "2", other_key, other_key});
+  world.run_for(5s);
+  EXPECT_FALSE(application.has_reply());
+  world.run_for(1s);
+  EXPECT_TRUE(application.has_reply());
+  EXPECT_EQ(application.receive_text(), "0");
+  EXPECT_EQ(application.receive_text(), "0");
+}
+
+TEST_F(ProxyReplicaReadTest, ExpensiveReadLeavesAPausedReplica) {
+  reader.pause_process(10s);
+  const Duration start_time = world.get_elapsed();
+  EXPECT_EQ(application.run_command({"KEYS", "*"}), "[" + key + "]");
+  EXPECT_LT(world.get_elapsed() - start_time, 600ms);
+}
+
 }  // namespace
 }  // namespace slotkv::simulation

@@ -29,12 +29,14 @@ TEST_F(ProxyOrderTest, AbandonedWriteDoesNotRunInALaterTerm) {
 
 TEST_F(ProxyOrderTest, WriteIsRefusedIfItsSlotHasLeftAndReturned) {
   proxy.hold_link(primary);
-  application.send_command({"INCR", key});
-  migrate_slot(1);
-  migrate_slot(1);
+  application.send_command({"SET", key, "held"});
+  world.run_for(5ms);
   proxy.kill_process();
+  migrate_slot(1);
+  ASSERT_EQ(cluster.connect_to(foreign_primary).run_command({"SET", key, "sold"}), "OK");
+  migrate_slot(1);
   proxy.release_links();
-  EXPECT_EQ(client.run_command({"GET", key}), "nil");
+  EXPECT_EQ(client.run_command({"GET", key}), "sold");
 }
 
 TEST_F(ProxyOrderTest, ReadAfterAnUnknownWriteGoesToThePrimaryOnce) {
