@@ -94,7 +94,7 @@ def test_each_role_is_denied_exactly_its_commands(primary, connect_as):
     keyed |= select_by_flag("pubsub")
 
     assert denied["ops"] == list_denied_commands(connect_as("default"), commands) == set()
-    assert denied["shop"] == select_by_flag("admin") | {"flushall", "flushdb"}
+    assert denied["shop"] == select_by_flag("admin") | {"flushall", "flushdb", "cluster|emptyslots"}
     assert denied["reports"] == denied["shop"] | select_by_flag("write") | {"publish", "spublish"}
     assert denied["exporter"] == (denied["shop"] | keyed) - INSPECTING_COMMANDS
     unauthenticated = list_denied_commands(connect_as(), commands, "NOAUTH")
