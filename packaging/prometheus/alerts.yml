@@ -140,6 +140,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A replica of {{ $labels.instance }} lags by over 5 s. Run slotkv cluster check."
+      - alert: SlotkvRepairBlocked
+        expr: slotkv_health_problems{kind="repair"} > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot replace a dead member. Run slotkv cluster check."
       - alert: SlotkvTransferStalled
         expr: slotkv_health_problems{kind="transfer"} > 0
         for: 1m

@@ -340,7 +340,15 @@ tests:
         values: "1x20"
       - series: 'slotkv_health_problems{instance="b",kind="transfer"}'
         values: "0x19 1"
+      - series: 'slotkv_health_problems{instance="b",kind="repair"}'
+        values: "1x20"
     alert_rule_test:
+      - alertname: SlotkvRepairBlocked
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b, kind: repair}
+            exp_annotations:
+              summary: b cannot replace a dead member. Run slotkv cluster check.
       - alertname: SlotkvTransferStalled
         eval_time: 20m
         exp_alerts:
