@@ -41,7 +41,8 @@ void PubSubClient::connect_subscribers() {
     connections_[machine.get_index()] =
         connect_subscriber(machine, cluster_.get_shard_of(machine).id);
   }
-  if (!proxy_connection_) {
+  if (!proxy_connection_ || !proxy_connection_->socket->is_open()) {
+    has_lost_proxy_connection_ = proxy_connection_.has_value();
     proxy_connection_ = connect_subscriber(proxy_, {});
     proxy_connection_->socket->send_bytes(format_text("SSUBSCRIBE {}\r\n", make_name("channel")), 0,
                                           {});

@@ -236,6 +236,10 @@ class Scenario {
         pubsub_client_->check_deliveries(scheduler_->count_faults() > 0 ||
                                          features_.contains(Feature::kReplaceNode) ||
                                          features_.contains(Feature::kUpgrade));
+        if (pubsub_client_->has_lost_proxy_connection() &&
+            features_.contains(Feature::kSingleFault)) {
+          world_.report_violation("a single fault has closed the proxy's subscriber");
+        }
       }
     } else {
       world_.report_violation("the cluster does not recover: " + status.get_error().message);

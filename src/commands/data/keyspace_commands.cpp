@@ -5,8 +5,8 @@
 
 #include "commands/data/family_support.h"
 #include "commands/data/scan_options.h"
-#include "util/slot_set.h"
 #include "transfer/import_origins.h"
+#include "util/slot_set.h"
 
 namespace slotkv {
 namespace {
