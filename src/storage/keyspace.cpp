@@ -148,9 +148,11 @@ void Keyspace::suppress_staged_expiries(const SlotSet& slots, UnixTime now) {
   if (!records_events(kExpiredEvents)) {
     return;
   }
-  constexpr size_t kKeysPerStep = 4096;
-  while (reclaim_expired_keys(now, kKeysPerStep) &&
-         open_effects_.size() < kMaxUnitEffectBytes / 2) {
+  constexpr size_t kKeysPerStep = 512;
+  while (reclaim_expired_keys(now, kKeysPerStep)) {
+    if (open_effects_.size() >= kMaxUnitEffectBytes / 2) {
+      return;
+    }
   }
   for (const Slot slot : slots.list_slots()) {
     import_times_[slot] = now;

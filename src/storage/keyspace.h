@@ -141,6 +141,7 @@ class Keyspace {
   void record_notification(const Effect& effect);
   // Precedes the publication of an import into `slots`. Its keys that are expired at `now` were
   // never visible, so their deletion is not announced. That of the served keys is announced first.
+  // If those do not fit in the open batch, nothing is suppressed.
   void suppress_staged_expiries(const SlotSet& slots, UnixTime now);
   // Returns whether a notification was recorded or applied since the last call.
   bool take_notification_flag() { return std::exchange(state_.has_new_notifications, false); }

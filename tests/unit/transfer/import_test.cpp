@@ -194,6 +194,30 @@ TEST_P(ImportConflictTest, ExpiredImportedKeyReplacesNoLiveKey) {
   EXPECT_EQ(shard.get_keyspace().compute_digest(), shard.get_replica_keyspace().compute_digest());
 }
 
+TEST_F(ImportTest, PublicationSuppressesNoExpiryOfABacklogThatExceedsItsEntry) {
+  constexpr size_t kKeyCount = 5000;
+  Keyspace keyspace(/*hash_seed=*/1);
+  keyspace.set_slot_status(make_slot(0), {SlotState::kStable});
+  keyspace.set_event_classes(kExpiredEvents);
+  KeyWriter writer(keyspace, make_unix_time(1));
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    const std::string name = make_key(0, format_text("{:020000}", index));
+    writer.set_string(keyspace.get_hasher().make_key(name), "cart", make_unix_time(2));
+  }
+  keyspace.seal_batch();
+
+  keyspace.suppress_staged_expiries(make_slots(0, 0), make_unix_time(3));
+  while (keyspace.reclaim_expired_keys(make_unix_time(3), kKeyCount)) {
+  }
+
+  size_t event_count = 0;
+  Effect effect;
+  for (ByteReader reader(keyspace.get_open_effects()); decode_effect(reader, effect);) {
+    event_count += effect.kind == EffectKind::kKeyEvent ? 1 : 0;
+  }
+  EXPECT_EQ(event_count, kKeyCount);
+}
+
 TEST_F(ImportTest, TruncatesConflictSamplesAndCountsNoReplacedKey) {
   const std::string key = make_key(0, std::string(1000, 'k'));
   shard.set_string(key, "live");
