@@ -43,7 +43,7 @@ bool SharedLogClient::send_record(const StreamRecord& record) {
 bool SharedLogClient::try_shared_write(const WriteLog& write) {
   if (!channel_.is_sharing || !stream_id_ || stored_stream_id_ != stream_id_ ||
       attachment_number_ != channel_.attachment_number || flush_backoff_.has_failed() ||
-      write.hard_state || write.entries.empty() || !last_position_ ||
+      write.hard_state || write.requires_sync || write.entries.empty() || !last_position_ ||
       write.entries.front().get_position().index != last_position_->index + 1) {
     return false;
   }

@@ -68,6 +68,24 @@ Status KeyspaceStateMachine::apply_entry(const LogEntry& entry) {
   return {};
 }
 
+// Other shards act on slot states, control records and memberships, so no power loss may undo them.
+bool KeyspaceStateMachine::requires_sync(const LogEntry& entry) const {
+  if (durability_ == Durability::kFsync) {
+    return false;
+  }
+  if (entry.get_header().type == LogEntryType::kMembership) {
+    return true;
+  }
+  ByteReader reader(entry.get_payload());
+  for (Effect effect; !reader.is_at_end() && decode_effect(reader, effect);) {
+    if (effect.kind == EffectKind::kSetSlotStatus || effect.kind == EffectKind::kSetRecord ||
+        effect.kind == EffectKind::kDeleteRecord) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void KeyspaceStateMachine::roll_back_proposals() {
   keyspace_.roll_back_batches();
   notifying_proposals_.clear();

@@ -5,6 +5,7 @@
 #include "node/commit_pipeline.h"
 #include "replication/state_machine.h"
 #include "storage/keyspace.h"
+#include "wal/disk_request.h"
 
 namespace slotkv {
 
@@ -16,15 +17,16 @@ uint64_t derive_hash_seed(std::string_view cluster_secret, ShardId shard_id);
 class KeyspaceStateMachine : public StateMachine {
  public:
   // `get_hash_seed` is called before the first change of an empty keyspace.
-  KeyspaceStateMachine(const ReplicationConfig& config, Keyspace& keyspace,
+  KeyspaceStateMachine(const ReplicationConfig& config, Durability durability, Keyspace& keyspace,
                        CommitPipeline& pipeline, std::function<uint64_t()> get_hash_seed)
-      : config_(config),
+      : config_(config), durability_(durability),
         keyspace_(keyspace),
         pipeline_(pipeline),
         get_hash_seed_(std::move(get_hash_seed)) {}
 
   void confirm_proposal(const LogEntry& entry) override;
   Status apply_entry(const LogEntry& entry) override;
+  bool requires_sync(const LogEntry& entry) const override;
   void roll_back_proposals() override;
   uint64_t get_state_bytes() const override;
   std::unique_ptr<SnapshotSource> open_snapshot(FormatVersion format_version) override;
@@ -57,6 +59,7 @@ class KeyspaceStateMachine : public StateMachine {
   void advance_position(LogPosition position);
 
   const ReplicationConfig& config_;
+  Durability durability_;
   Keyspace& keyspace_;
   CommitPipeline& pipeline_;
   std::function<uint64_t()> get_hash_seed_;

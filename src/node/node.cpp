@@ -182,7 +182,7 @@ struct Node::Components final : NodeControl {
   ClientTable& clients = links.get_clients();
   CommitPipeline pipeline;
   KeyspaceStateMachine state_machine{
-      settings.replication, keyspace, pipeline,
+      settings.replication, settings.durability, keyspace, pipeline,
       [this] { return derive_hash_seed(settings.cluster_secret, log.get_shard_id()); }};
   ReplicatedLog log;
   Gossip gossip;
@@ -274,8 +274,8 @@ void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
               sender, message, components_->services.now.monotonic)) {
         components_->membership_check.handle_message(sender, decoded->body);
         components_->handoff_verifier.handle_message(sender, decoded->body);
-        components_->spare.handle_message(sender, decoded->body);
         components_->repairer.handle_message(sender, decoded->body);
+        components_->spare.handle_message(sender, decoded->body, components_->services.now.wall);
         components_->locator.handle_message(sender, decoded->body);
       }
       return;

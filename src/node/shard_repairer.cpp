@@ -124,9 +124,10 @@ void ShardRepairer::remove_used_spares(const ShardRecord& shard) {
 }
 
 void ShardRepairer::send_claim(const ShardRecord& shard, const SpareRecord& spare) {
+  const std::optional<UnixTime> shard_time = log_.get_format_version() >= kFormatVersion3 ? std::optional(log_.get_shard_time()) : std::nullopt;
   peers_.send_message(spare.node.address.get_peer_endpoint(), PeerChannel::kGossip,
                       encode_value(GossipMessage{map_.get_cluster_id(),
-                                                 GossipMessage::SpareClaim{spare.id, shard}}));
+                                                 GossipMessage::SpareClaim{spare.id, shard, shard_time}}));
 }
 
 Status ShardRepairer::claim_spare(const ShardRecord& shard,
@@ -139,7 +140,7 @@ Status ShardRepairer::claim_spare(const ShardRecord& shard,
       spares, [&](const SpareRecord* record) { return !silent_spare_ids_.contains(record->id); });
   if (spare == spares.end()) {
     send_claim(shard, *spares[retry_count_++ % spares.size()]);
-    return make_error("no eligible spare answers");
+    return make_error("no eligible spare answers; check their processes, versions and clocks");
   }
   if (pending_claim_.spare_id != (*spare)->id) {
     pending_claim_ = {(*spare)->id, now + kClaimReplyTimeout};

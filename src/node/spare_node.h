@@ -27,7 +27,7 @@ class SpareNode {
   // Makes this node a spare of the cluster of `encoded_map`. Idempotent.
   Status join_cluster(std::string_view encoded_map);
   bool is_spare() const { return record_.has_value(); }
-  void handle_message(const Endpoint& sender, const GossipMessage::Body& body);
+  void handle_message(const Endpoint& sender, const GossipMessage::Body& body, UnixTime wall_time);
   // Runs before the log's timers. The gossip's wake-ups suffice for it.
   void run_timers();
 

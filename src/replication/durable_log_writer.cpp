@@ -96,6 +96,7 @@ void DurableLogWriter::submit_write(MonotonicTime now) {
   write.entries.reserve(last_index - durable_index_);
   for (LogIndex index = durable_index_ + 1; index <= last_index; ++index) {
     write.entries.push_back(entries_.get_entry(index));
+    write.requires_sync = write.requires_sync || state_machine_.requires_sync(write.entries.back());
     inflight_->last_index = index;
   }
   disk_.submit_request(std::move(write));

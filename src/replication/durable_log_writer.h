@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "replication/memory_log.h"
+#include "replication/state_machine.h"
 #include "util/duration_histogram.h"
 #include "util/retry_backoff.h"
 #include "wal/disk_request.h"
@@ -13,7 +14,7 @@ namespace slotkv {
 // group commit. A failed request is repeated until it succeeds.
 class DurableLogWriter {
  public:
-  DurableLogWriter(const MemoryLog& entries, DiskQueue& disk) : entries_(entries), disk_(disk) {}
+  DurableLogWriter(const MemoryLog& entries, const StateMachine& state_machine, DiskQueue& disk) : entries_(entries), state_machine_(state_machine), disk_(disk) {}
 
   const HardState& get_hard_state() const { return hard_state_; }
   // The next write includes the caller's changes.
@@ -76,6 +77,7 @@ class DurableLogWriter {
   void complete_write(const InflightRequest& write, const Status& status, MonotonicTime now);
 
   const MemoryLog& entries_;
+  const StateMachine& state_machine_;
   DiskQueue& disk_;
   HardState hard_state_;
   uint64_t hard_state_version_ = 0;

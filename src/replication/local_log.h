@@ -19,7 +19,7 @@ namespace slotkv {
 class LocalLog {
  public:
   LocalLog(StateMachine& state_machine, DiskQueue& disk)
-      : state_machine_(state_machine), writer_(entries_, disk) {}
+      : state_machine_(state_machine), writer_(entries_, state_machine, disk) {}
 
   const MemoryLog& get_entries() const { return entries_; }
   DurableLogWriter& get_writer() { return writer_; }

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxContacts = 4 * kMaxShardMembers;
 // A report expires after this many election timeouts, so a dead node's log stops being the floor.
 constexpr int kReportLifetimeTimeouts = 4;
+constexpr Duration kMaxFetchTimeout = 5s;
 
 bool has_report(std::span<const RecoveryReport> reports, NodeId id) {
   return std::ranges::find(reports, id, &RecoveryReport::node_id) != reports.end();
@@ -347,6 +348,7 @@ bool LogRecovery::handle_fetch_reply(const FetchReply& reply, std::span<LogEntry
   }
   if (std::exchange(fetched_, end) != end) {
     fetch_time_ = clock_.get_time();
+    fetch_timeout_ /= 4;
   }
   return true;
 }
@@ -369,7 +371,9 @@ void LogRecovery::send_fetch_request() {
         log_.get_entries().contains(fetched_) ? fetched_ : log_.get_commit();
     messenger_.send_message(
         source->peer, FetchRequest{log_.get_last(), fetched, log_.get_commit(), log_.has_state()});
-    fetch_time_ = clock_.get_time() + config_.heartbeat_interval;
+    fetch_timeout_ = std::max(std::min(2 * fetch_timeout_, kMaxFetchTimeout), config_.heartbeat_interval);
+    // Without a state the request only starts a snapshot, whose sender has its own backoff.
+    fetch_time_ = clock_.get_time() + (log_.has_state() ? fetch_timeout_ : config_.heartbeat_interval);
   }
 }
 

@@ -100,6 +100,7 @@ class LogRecovery {
   std::string status_;
   MonotonicTime probe_time_;
   MonotonicTime fetch_time_;
+  Duration fetch_timeout_{};  // Each request doubles it, and each useful reply quarters it.
   LogPosition fetched_;
   std::optional<MonotonicTime> force_time_;  // When missing and damaged voters stop counting.
   NodeId forcing_id_;

@@ -35,6 +35,9 @@ class StateMachine {
   virtual void confirm_proposal(const LogEntry& entry) = 0;
   virtual Status apply_entry(const LogEntry& entry) = 0;
 
+  // Whether writing `entry` needs WriteLog::requires_sync.
+  virtual bool requires_sync(const LogEntry& /*entry*/) const { return false; }
+
   // The node has stopped being the primary. Undoes every unconfirmed proposal.
   virtual void roll_back_proposals() = 0;
 

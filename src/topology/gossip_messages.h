@@ -57,6 +57,9 @@ struct GossipMessage {
   struct SpareClaim {
     SpareId spare_id;
     ShardRecord shard;
+    static constexpr size_t kVersion2FieldCount = 2;
+    // Set by a shard of version 3, so that a spare that could not read its log drops the claim.
+    std::optional<UnixTime> shard_time;
   };
   // The spare's durable record. It grants the claim of the shard that it names.
   struct SpareReply {

@@ -209,6 +209,9 @@ Status DataDirectory::run_request(const WriteLog& request) {
   if (!request.entries.empty()) {
     SLOTKV_RETURN_IF_ERROR(writer_->append_batch(request.entries, request.is_background));
   }
+  if (request.requires_sync) {
+    SLOTKV_RETURN_IF_ERROR(writer_->sync_log());
+  }
   if (request.shared_stream_id) {
     DirectoryState state = state_store_.get_state();
     state.shared_stream_id = *request.shared_stream_id;

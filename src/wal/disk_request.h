@@ -70,6 +70,8 @@ struct WriteLog {
   std::optional<SharedStreamId> shared_stream_id;
   // No commit waits for this write, and it is no reason to prewrite a segment.
   bool is_background = false;
+  // With Durability::kReplicated: the whole log must be synced before the write completes.
+  bool requires_sync = false;
 };
 
 // Starts a checkpoint file, discarding an unfinished one.

@@ -60,6 +60,20 @@ Status SegmentWriter::append_batch(std::span<const LogEntry> entries, bool is_ba
   return {};
 }
 
+void SegmentWriter::set_layout(LogLayout layout) {
+  layout_ = std::move(layout);
+  while (unsynced_segments_.size() >= layout_.extents.size()) {
+    unsynced_segments_.pop_front();
+  }
+}
+
+Status SegmentWriter::sync_log() {
+  for (; !unsynced_segments_.empty(); unsynced_segments_.pop_front()) {
+    SLOTKV_RETURN_IF_ERROR(unsynced_segments_.front().file->sync_data());
+  }
+  return sync_segment();
+}
+
 uint64_t SegmentWriter::count_foreground_batches() const {
   return layout_.end.batch_count - layout_.extents.back().start.batch_count -
          background_batch_count_;
@@ -82,6 +96,9 @@ bool SegmentWriter::take_maintenance_request() {
 // Without a spare segment, the present one grows beyond its capacity.
 void SegmentWriter::switch_to_spare_segment() {
   if (std::optional<OpenSegment> spare = pool_.take_spare_segment()) {
+    if (durability_ == Durability::kReplicated) {
+ unsynced_segments_.push_back(std::move(segment_));
+}
     segment_ = *std::move(spare);
     layout_.end = layout_.end.move_to_segment(segment_.number);
     layout_.extents.push_back({.start = layout_.end});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <span>
 #include <vector>
 
@@ -19,7 +20,7 @@ class SegmentWriter {
 
   const LogLayout& get_layout() const { return layout_; }
   // Replaces the layout with one that ends at the same offset, but starts later.
-  void set_layout(LogLayout layout) { layout_ = std::move(layout); }
+  void set_layout(LogLayout layout);
 
   // Excludes the entries from `first_index` on, so that the next batch has to replace them.
   void invalidate_suffix(LogIndex first_index);
@@ -27,6 +28,7 @@ class SegmentWriter {
   Status append_batch(std::span<const LogEntry> entries, bool is_background);
   // Syncs the last segment only.
   Status sync_segment() { return segment_.file->sync_data(); }
+  Status sync_log();
 
   // Returns true once for each half segment that has been written.
   bool take_maintenance_request();
@@ -42,6 +44,7 @@ class SegmentWriter {
   Durability durability_;
   uint64_t run_id_;
   OpenSegment segment_;
+  std::deque<OpenSegment> unsynced_segments_;  // Those of the log that precede `segment_`.
   LogLayout layout_;
   uint64_t synced_batch_count_;
   uint64_t maintenance_offset_;

@@ -5,9 +5,10 @@
 
 namespace slotkv::simulation {
 
-// A move counts as a loss of data, because no peer could find a node that has also lost its disk.
+// A node that has moved loses no data until it serves, because no peer could find it.
 void FaultInjector::change_address(Machine& machine) {
-  if (machine.is_serving() && claim_data_loss(machine)) {
+  if (machine.is_serving() && !forced_recoveries_.contains(cluster_.get_shard_of(machine).id)) {
+    last_data_losses_.try_emplace(cluster_.get_shard_of(machine).id);
     durability_ == Durability::kFsync ? machine.lose_power() : machine.kill_process();
     schedule_restart(machine, draw_outage());
     machine.change_address();

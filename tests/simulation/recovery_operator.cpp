@@ -36,19 +36,27 @@ void RecoveryOperator::assist_node(Machine& machine) {
   }
   const bool has_log = log.get_last_position().index != LogIndex{};
   const bool has_lost_data = data_losses_.contains(shard.id);
-  const bool may_be_outdated = has_lost_data && has_reason("may be former members");
-  const auto follower = std::ranges::find_if(shard.machines, [](const Machine* peer) {
-    return peer->is_running() && peer->get_services().log.find_primary() != nullptr;
+  std::vector<Machine*> members = shard.machines;
+  std::erase_if(members, [&](const Machine* peer) {
+    return !peer->is_running() || newest.find_member(peer->get_services().log.get_node_id()) == nullptr;
   });
-  if (may_be_outdated && follower != shard.machines.end()) {
-    send_admin_command(*follower, command);
-  } else if (has_log && (may_be_outdated || (has_reason("only one voter has a log") &&
-                                             newest.count_voters() < Cluster::kFounderCount))) {
+  if (members.empty()) {
+    return;
+  }
+  const auto is_recovering = [](const Machine* peer) {
+    return peer->is_running() && peer->get_services().log.describe_unavailability().starts_with("recovering");
+  };
+  if (has_lost_data && has_reason("may be former members")) {
+    send_admin_command(std::ranges::max(members, {}, [](const Machine* peer) {
+      const ReplicatedLog& peer_log = peer->get_services().log;
+      return std::pair(peer_log.find_primary() != nullptr, peer_log.get_last_position());
+    }), command);
+  } else if (has_log && has_reason("only one voter has a log") && newest.count_voters() < Cluster::kFounderCount) {
     send_admin_command(&machine, command);
-  } else if (has_lost_data && has_reason("at the former addresses")) {
-    send_admin_command(
-        &machine, {"CONFIG", "SET", "rejoin-seed",
-                   format_text("{}:7000@{}", machine.get_name(), machine.get_address().peer_port)});
+  } else if (has_lost_data && has_reason("`rejoin-seed`") && std::ranges::count_if(shard.machines, is_recovering) > 1) {
+    const Machine& seed = *members.front();
+    send_admin_command(&machine, {"CONFIG", "SET", "rejoin-seed",
+                                  format_text("{}:7000@{}", seed.get_name(), seed.get_address().peer_port)});
   }
 }
 

@@ -108,6 +108,24 @@ TEST_F(RepairTest, ReplacedNodeThatReturnsSaysSoAndDisturbsNothing) {
   }
 }
 
+TEST_F(RepairTest, SpareWithAWrongClockGrantsNoClaim) {
+  spare.set_wall_clock_error(1h);
+  replica.lose_power();
+  EXPECT_FALSE(wait_until_voter(spare, shard));
+
+  spare.set_wall_clock_error({});
+  EXPECT_TRUE(wait_until_voter(spare, shard));
+}
+
+TEST_F(RepairTest, SpareOfAnEarlierVersionGrantsNoClaim) {
+  spare.kill_process();
+  spare.set_format_version(kFormatVersion2);
+  spare.start_process();
+  replica.lose_power();
+  world.run_for(10s);
+  EXPECT_EQ(primary.get_services().statistics.repairs.started_count, 0);
+}
+
 TEST_F(RepairTest, FlappingMemberIsNotReplaced) {
   for (int count = 0; count < 5; ++count) {
     network.isolate_machine(replica);

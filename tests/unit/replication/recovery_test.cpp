@@ -493,6 +493,21 @@ TEST_F(RecoveryTest, RebootOfTheWholeShardCopiesTheLogWithoutALeader) {
   EXPECT_EQ(other_replica.get_state().get_clear_count(), 0);
 }
 
+TEST_F(RecoveryTest, UnansweredFetchIsRepeatedWithBackoff) {
+  commit_without_other_replica(3);
+  int reply_count = 0;
+  shard.set_message_filter([&](const auto&, const auto&, const auto& message, auto) {
+    reply_count += has_message_body<FetchReply>(message) ? 1 : 0;
+    return !has_message_body<FetchReply>(message) && !has_message_body<VoteReply>(message);
+  });
+  std::ranges::for_each(shard.get_nodes(), reboot_node);
+  shard.run_for(5s);
+  EXPECT_THAT(reply_count, testing::AllOf(testing::Gt(1), testing::Lt(10)));
+
+  shard.set_message_filter({});
+  EXPECT_TRUE(wait_until_converged());
+}
+
 TEST_F(RecoveryTest, RebootOfTheWholeShardSendsSnapshotsWithoutALeader) {
   const Registers committed = commit_without_other_replica(100);
   reboot_node(primary);
