@@ -19,7 +19,8 @@ class KeyspaceStateMachine : public StateMachine {
   // `get_hash_seed` is called before the first change of an empty keyspace.
   KeyspaceStateMachine(const ReplicationConfig& config, Durability durability, Keyspace& keyspace,
                        CommitPipeline& pipeline, std::function<uint64_t()> get_hash_seed)
-      : config_(config), durability_(durability),
+      : config_(config),
+        durability_(durability),
         keyspace_(keyspace),
         pipeline_(pipeline),
         get_hash_seed_(std::move(get_hash_seed)) {}

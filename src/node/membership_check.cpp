@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "topology/witness_count.h"
 #include "util/log.h"
 #include "util/serialization.h"
 
 namespace slotkv {
 namespace {
 
-constexpr size_t kMaxWitnessShardCount = 2;
+constexpr size_t kMinQueriedShardCount = 2;
 // After the initial queries the check logs a warning, slows down, and asks each shard in turn.
 constexpr uint64_t kInitialQueryCount = 50;
 constexpr Duration kInitialQueryInterval = 20ms;
@@ -31,14 +32,18 @@ std::string make_substitutes_record_name(ShardId shard_id) {
 void MembershipCheck::set_shard_fence(ShardId shard_id, bool is_fenced) {
   if (is_fenced) {
     keyspace_.set_record(make_fence_record_name(shard_id), "");
-  } else if (is_shard_fenced(shard_id)) {
+    return;
+  }
+  if (is_shard_fenced(shard_id)) {
     keyspace_.delete_record(make_fence_record_name(shard_id));
-    // An abandoned substitute that was confirmed would remove the shard that has returned.
-    const ClusterMap substitutes =
-        map_.is_shard_removed(shard_id) ? ClusterMap{} : read_substitutes(shard_id);
+  }
+  // An abandoned substitute that was confirmed would remove the shard that has returned.
+  if (const ClusterMap substitutes = read_substitutes(shard_id);
+      !substitutes.get_shards().empty() && !map_.is_shard_removed(shard_id)) {
     for (const auto& [substitute_id, substitute] : substitutes.get_shards()) {
       keyspace_.set_record(make_fence_record_name(substitute_id), format_identifier(shard_id));
     }
+    keyspace_.delete_record(make_substitutes_record_name(shard_id));
   }
 }
 
@@ -191,16 +196,25 @@ std::vector<Member> MembershipCheck::list_silent_members() const {
   return members;
 }
 
+// A substitute's founders cannot wait for the other lost shards.
+size_t MembershipCheck::count_required_witnesses() const {
+  const auto is_witness = [this](const auto& entry) { return is_witness_shard(entry.first); };
+  return log_.is_founding_process()
+             ? 1
+             : compute_witness_count(std::ranges::count_if(map_.get_shards(), is_witness));
+}
+
 bool MembershipCheck::has_witness_majority() const {
   const auto has_attested = [&](const NodeRecord& node) {
     return node.is_voter && attesting_ids_.contains(node.id);
   };
-  return std::ranges::any_of(map_.get_shards(), [&](const auto& entry) {
+  const size_t witness_count = std::ranges::count_if(map_.get_shards(), [&](const auto& entry) {
     const std::vector<NodeRecord>& nodes = entry.second.nodes;
     return 2 * std::ranges::count_if(nodes, has_attested) >
                std::ranges::count_if(nodes, &NodeRecord::is_voter) &&
            is_witness_shard(entry.first);
   });
+  return witness_count >= count_required_witnesses();
 }
 
 // Only `recreate` founds a shard with slots of a later epoch.
@@ -233,14 +247,17 @@ std::string MembershipCheck::describe_missing_answers() const {
       "and none has, run `slotkv shard recover`",
       stage_ == Stage::kAskingMembers && !silent_members.empty()
           ? format_endpoint(silent_members.front().address.get_client_endpoint())
-          : "a majority of another shard");
+          : format_text("a majority of another shard (required_shard_count={})",
+                        count_required_witnesses()));
 }
 
 void MembershipCheck::select_next_witnesses() {
   const std::map<ShardId, ShardRecord>& shards = map_.get_shards();
   const ShardId own_id = log_.get_shard_id();
   witnesses_.clear();
-  size_t remaining_count = std::min(shards.size() - shards.count(own_id), kMaxWitnessShardCount);
+  const size_t queried_count =
+      stage_ == Stage::kAskingMembers ? kMinQueriedShardCount : count_required_witnesses() + 1;
+  size_t remaining_count = std::min(shards.size() - shards.count(own_id), queried_count);
   while (remaining_count > 0) {
     const auto next = shards.upper_bound(last_witness_shard_id_);
     const ShardRecord& shard = (next == shards.end() ? shards.begin() : next)->second;
@@ -248,7 +265,9 @@ void MembershipCheck::select_next_witnesses() {
     if (shard.id != own_id) {
       --remaining_count;
       for (const NodeRecord& node : shard.nodes) {
-        witnesses_.push_back(node.address.get_peer_endpoint());
+        if (!attesting_ids_.contains(node.id)) {
+          witnesses_.push_back(node.address.get_peer_endpoint());
+        }
       }
     }
   }

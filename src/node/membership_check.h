@@ -16,8 +16,8 @@ namespace slotkv {
 // No repair discards a running member, so either of these is proof (models/discard.pml):
 //
 //   - A member whose own process has such proof lists this node.
-//   - Every other member lists it, which excludes `slotkv shard recover`, and a majority of one
-//     other shard, if there is any, has not fenced its shard, which excludes `recreate`.
+//   - Every other member lists it, which excludes `slotkv shard recover`, and enough other
+//     shards have not fenced its shard, which excludes `recreate` (topology/witness_count.h).
 //
 // The founders of a substitute need it too, because their `recreate` may have been abandoned.
 //
@@ -69,6 +69,7 @@ class MembershipCheck {
   void record_reply(const GossipMessage::MembershipReply& reply);
   void record_version1_reply(const Endpoint& sender);
   std::vector<Member> list_silent_members() const;
+  size_t count_required_witnesses() const;
   bool has_witness_majority() const;
   bool is_substitute() const;
   void advance_stage();

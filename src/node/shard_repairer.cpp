@@ -124,10 +124,13 @@ void ShardRepairer::remove_used_spares(const ShardRecord& shard) {
 }
 
 void ShardRepairer::send_claim(const ShardRecord& shard, const SpareRecord& spare) {
-  const std::optional<UnixTime> shard_time = log_.get_format_version() >= kFormatVersion3 ? std::optional(log_.get_shard_time()) : std::nullopt;
-  peers_.send_message(spare.node.address.get_peer_endpoint(), PeerChannel::kGossip,
-                      encode_value(GossipMessage{map_.get_cluster_id(),
-                                                 GossipMessage::SpareClaim{spare.id, shard, shard_time}}));
+  const std::optional<UnixTime> shard_time = log_.get_format_version() >= kFormatVersion3
+                                                 ? std::optional(log_.get_shard_time())
+                                                 : std::nullopt;
+  peers_.send_message(
+      spare.node.address.get_peer_endpoint(), PeerChannel::kGossip,
+      encode_value(GossipMessage{map_.get_cluster_id(),
+                                 GossipMessage::SpareClaim{spare.id, shard, shard_time}}));
 }
 
 Status ShardRepairer::claim_spare(const ShardRecord& shard,

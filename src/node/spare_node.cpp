@@ -52,14 +52,16 @@ void SpareNode::store_state() {
   next_map_store_time_ = log_.get_running_time() + kMapStoreInterval;
 }
 
-void SpareNode::handle_message(const Endpoint& sender, const GossipMessage::Body& body, UnixTime wall_time) {
+void SpareNode::handle_message(const Endpoint& sender, const GossipMessage::Body& body,
+                               UnixTime wall_time) {
   const auto* claim = std::get_if<GossipMessage::SpareClaim>(&body);
   if (claim == nullptr || !record_ || claim->spare_id != record_->id) {
     return;
   }
   // The shard tolerates only one member with a wrong clock.
   const UnixTime shard_time = claim->shard_time.value_or(wall_time);
-  if (!record_->claimant_id && (shard_time < wall_time - kMaxClockDifference || shard_time > wall_time + kMaxClockDifference)) {
+  if (!record_->claimant_id && (shard_time < wall_time - kMaxClockDifference ||
+                                shard_time > wall_time + kMaxClockDifference)) {
     return;
   }
   map_.merge_shard(claim->shard);

@@ -14,7 +14,8 @@ namespace slotkv {
 // group commit. A failed request is repeated until it succeeds.
 class DurableLogWriter {
  public:
-  DurableLogWriter(const MemoryLog& entries, const StateMachine& state_machine, DiskQueue& disk) : entries_(entries), state_machine_(state_machine), disk_(disk) {}
+  DurableLogWriter(const MemoryLog& entries, const StateMachine& state_machine, DiskQueue& disk)
+      : entries_(entries), state_machine_(state_machine), disk_(disk) {}
 
   const HardState& get_hard_state() const { return hard_state_; }
   // The next write includes the caller's changes.

@@ -371,9 +371,11 @@ void LogRecovery::send_fetch_request() {
         log_.get_entries().contains(fetched_) ? fetched_ : log_.get_commit();
     messenger_.send_message(
         source->peer, FetchRequest{log_.get_last(), fetched, log_.get_commit(), log_.has_state()});
-    fetch_timeout_ = std::max(std::min(2 * fetch_timeout_, kMaxFetchTimeout), config_.heartbeat_interval);
+    fetch_timeout_ =
+        std::max(std::min(2 * fetch_timeout_, kMaxFetchTimeout), config_.heartbeat_interval);
     // Without a state the request only starts a snapshot, whose sender has its own backoff.
-    fetch_time_ = clock_.get_time() + (log_.has_state() ? fetch_timeout_ : config_.heartbeat_interval);
+    fetch_time_ =
+        clock_.get_time() + (log_.has_state() ? fetch_timeout_ : config_.heartbeat_interval);
   }
 }
 

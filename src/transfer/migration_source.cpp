@@ -37,6 +37,19 @@ KeyCounters sum_slot_counters(const Keyspace& keyspace, const SlotSet& slots) {
   return total;
 }
 
+// A handoff would give the outdated keys a later epoch than those of the slot's present owner.
+Status check_slots_undisputed(const TransferContext& context, const OutgoingMigration& job) {
+  for (const Slot slot : job.slots.list_slots()) {
+    // The job may repeat its own lost handoff.
+    if (const SlotAssignment assignment = context.cluster_map.get_assignment(slot);
+        assignment.epoch > context.keyspace.get_slot_status(slot).epoch &&
+        assignment != SlotAssignment{job.epoch, job.peer_shard_id}) {
+      return make_error("the owner of slot {} is unknown after a forced recovery", slot.value);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status MigrationSource::check_can_migrate(const SlotSet& slots, size_t new_job_count) const {
@@ -121,6 +134,9 @@ void MigrationSource::allow_handoff(const OutgoingMigration& job) {
 }
 
 void MigrationSource::hand_off_slots(const OutgoingMigration& job) {
+  if (const Status status = check_slots_undisputed(context_, job); !status) {
+    return decide_job(job, MigrationOutcome::kFailed, status.get_error().message);
+  }
   if (const Status status = check_fingerprints_fit_handoff(context_.keyspace); !status) {
     return decide_job(job, MigrationOutcome::kFailed, status.get_error().message);
   }

@@ -97,8 +97,8 @@ bool SegmentWriter::take_maintenance_request() {
 void SegmentWriter::switch_to_spare_segment() {
   if (std::optional<OpenSegment> spare = pool_.take_spare_segment()) {
     if (durability_ == Durability::kReplicated) {
- unsynced_segments_.push_back(std::move(segment_));
-}
+      unsynced_segments_.push_back(std::move(segment_));
+    }
     segment_ = *std::move(spare);
     layout_.end = layout_.end.move_to_segment(segment_.number);
     layout_.extents.push_back({.start = layout_.end});

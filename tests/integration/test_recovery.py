@@ -233,3 +233,17 @@ def test_shard_with_two_empty_disks_waits_for_the_operator(shard):
     run_program("slotkv", "shard", "recover", "--fenced", "--node", survivor.address)
 
     assert_shard_contents(shard, {"seat": "sold"})
+
+
+@pytest.mark.xfail(strict=True, reason="a node keeps writing to its deleted files")
+def test_check_reports_a_deleted_data_directory(shard):
+    replica = shard.get_replicas()[0]
+    shutil.rmtree(replica.data_directory)
+
+    def is_reported():
+        shard.wait_for_primary().execute("INCR", "counter")
+        return run_program(
+            "slotkv", "cluster", "check", "--seed", replica.address, check=False
+        ).returncode
+
+    wait_until(is_reported, "the check fails", 5)

@@ -221,8 +221,11 @@ def test_recreate_replaces_two_lost_shards_in_turn(start_cluster):
     for shard in lost_shards:
         kill_nodes(shard.nodes)
 
-    for shard_id in shard_ids:
-        run_recreate(kept.nodes[0], shard_id, cluster.start_spare_nodes(3))
+    first_nodes = cluster.start_spare_nodes(3)
+    refusal = run_recreate(kept.nodes[0], shard_ids[0], first_nodes, check=False)
+    assert "if it is lost too" in refusal.stderr
+    run_recreate(kept.nodes[0], shard_ids[1], cluster.start_spare_nodes(3))
+    run_recreate(kept.nodes[0], shard_ids[0], first_nodes)
 
     assert_healthy(cluster)
     assert cluster.execute("SET", KEY, "new") == "OK"

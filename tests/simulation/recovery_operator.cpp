@@ -38,25 +38,33 @@ void RecoveryOperator::assist_node(Machine& machine) {
   const bool has_lost_data = data_losses_.contains(shard.id);
   std::vector<Machine*> members = shard.machines;
   std::erase_if(members, [&](const Machine* peer) {
-    return !peer->is_running() || newest.find_member(peer->get_services().log.get_node_id()) == nullptr;
+    return !peer->is_running() ||
+           newest.find_member(peer->get_services().log.get_node_id()) == nullptr;
   });
   if (members.empty()) {
     return;
   }
   const auto is_recovering = [](const Machine* peer) {
-    return peer->is_running() && peer->get_services().log.describe_unavailability().starts_with("recovering");
+    return peer->is_running() &&
+           peer->get_services().log.describe_unavailability().starts_with("recovering");
   };
   if (has_lost_data && has_reason("may be former members")) {
-    send_admin_command(std::ranges::max(members, {}, [](const Machine* peer) {
-      const ReplicatedLog& peer_log = peer->get_services().log;
-      return std::pair(peer_log.find_primary() != nullptr, peer_log.get_last_position());
-    }), command);
-  } else if (has_log && has_reason("only one voter has a log") && newest.count_voters() < Cluster::kFounderCount) {
+    send_admin_command(std::ranges::max(members, {},
+                                        [](const Machine* peer) {
+                                          const ReplicatedLog& peer_log = peer->get_services().log;
+                                          return std::pair(peer_log.find_primary() != nullptr,
+                                                           peer_log.get_last_position());
+                                        }),
+                       command);
+  } else if (has_log && has_reason("only one voter has a log") &&
+             newest.count_voters() < Cluster::kFounderCount) {
     send_admin_command(&machine, command);
-  } else if (has_lost_data && has_reason("`rejoin-seed`") && std::ranges::count_if(shard.machines, is_recovering) > 1) {
+  } else if (has_lost_data && has_reason("`rejoin-seed`") &&
+             std::ranges::count_if(shard.machines, is_recovering) > 1) {
     const Machine& seed = *members.front();
-    send_admin_command(&machine, {"CONFIG", "SET", "rejoin-seed",
-                                  format_text("{}:7000@{}", seed.get_name(), seed.get_address().peer_port)});
+    send_admin_command(&machine,
+                       {"CONFIG", "SET", "rejoin-seed",
+                        format_text("{}:7000@{}", seed.get_name(), seed.get_address().peer_port)});
   }
 }
 

@@ -66,6 +66,22 @@ TEST(DiscardedNodeTest, EmptiedSurvivorConfirmsNoDiscardedNode) {
               StartsWith("-CLUSTERDOWN"));
 }
 
+TEST(DiscardedNodeTest, ShardThatMissedTheFenceIsNoSufficientWitness) {
+  Cluster cluster({.shard_count = 3});
+  const std::vector<Machine*> discarded =
+      cluster.list_members(*cluster.get_shards()[0].machines[0]);
+  ASSERT_EQ(
+      cluster.connect_to(*cluster.get_shards()[2].machines[0])
+          .run_command({"CLUSTER", "FENCESHARD", format_identifier(cluster.get_shards()[0].id)}),
+      "OK");
+  cluster.get_world().run_for(1s);
+
+  restart_processes(discarded);
+
+  EXPECT_THAT(run_write(cluster, elect_primary(cluster.get_world(), discarded)),
+              StartsWith("-CLUSTERDOWN"));
+}
+
 class MembershipCheckTest : public ShardTest {
  protected:
   void cut_off_from_shard(const Machine& outsider) {

@@ -383,6 +383,15 @@ TEST_F(MigrationTest, RemovalOfTargetConfirmsHandoff) {
   EXPECT_EQ(get_latest_migration(source).state, "success");
 }
 
+TEST_F(MigrationTest, SlotWithALaterOwnerInTheMapIsNotHandedOff) {
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  cluster.get_cluster_map().merge_assignment({Slot{0}, Slot{0}}, {{2}, ShardId{999}});
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(get_latest_migration(source).message,
+            "the owner of slot 0 is unknown after a forced recovery");
+  EXPECT_EQ(target.get_slot_state(0), SlotState::kAbsent);
+}
+
 // The source is removed after a handoff that the prepared target has not heard of.
 class RemovedSourceTest : public MigrationTest {
  protected:

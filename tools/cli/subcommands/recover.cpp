@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "cli/cluster/health.h"
 #include "cli/cluster/member_survey.h"
@@ -63,19 +64,26 @@ Result<client::Command> plan_recovery(ClusterClient& cluster, const NodeState& n
 }
 
 // The new shard of an interrupted `recreate` would otherwise remove this one once it is confirmed.
-// A shard without a primary confirms nobody, and must not block the recovery.
+// A shard without a primary must not block the recovery, because it may need one too.
 void cancel_recreation(ClusterClient& cluster, ShardId shard_id) {
-  for (const auto& [id, state] : fetch_snapshot(cluster).states) {
-    if (!state || state->role != NodeRole::kPrimary || !state->is_serving() ||
-        state->shard_id == shard_id || state->shard_format_version < kFormatVersion3) {
-      continue;
+  const ClusterSnapshot snapshot = fetch_snapshot(cluster);
+  std::set<ShardId> informed_ids{shard_id};
+  for (const auto& [id, state] : snapshot.states) {
+    if (state && state->role == NodeRole::kPrimary && state->is_serving() &&
+        state->shard_id != shard_id &&
+        (state->shard_format_version < kFormatVersion3 ||
+         cluster.get_connections().run_command(
+             state->address.get_client_endpoint(),
+             {"CLUSTER", "UNFENCESHARD", format_identifier(shard_id)}))) {
+      informed_ids.insert(state->shard_id);
     }
-    if (const Result<client::Reply> reply = cluster.get_connections().run_command(
-            state->address.get_client_endpoint(),
-            {"CLUSTER", "UNFENCESHARD", format_identifier(shard_id)});
-        !reply) {
-      print_warning("cannot lift a fence on {}: {}", format_address(state->address),
-                    reply.get_error().message);
+  }
+  for (const auto& [id, shard] : snapshot.map.get_shards()) {
+    if (!informed_ids.contains(id)) {
+      print_warning(
+          "shard {} has no serving primary. If a 'slotkv shard recreate' of shard {} was "
+          "interrupted, stop its new nodes and empty their data directories",
+          abbreviate_id(id), abbreviate_id(shard_id));
     }
   }
 }
@@ -95,8 +103,8 @@ Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fen
   cluster.fetch_all_maps();
   SLOTKV_ASSIGN_OR_RETURN(const client::Command command,
                           plan_recovery(cluster, initial_state, is_fenced));
-  SLOTKV_RETURN_IF_ERROR(cluster.get_connections().run_command(endpoint, command));
   cancel_recreation(cluster, initial_state.shard_id);
+  SLOTKV_RETURN_IF_ERROR(cluster.get_connections().run_command(endpoint, command));
   SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
     SLOTKV_ASSIGN_OR_RETURN(const NodeState state, cluster.fetch_node_state(endpoint));
     if (!state.is_serving() || !state.has_primary) {

@@ -14,6 +14,7 @@
 #include "cli/console.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
+#include "topology/witness_count.h"
 
 namespace slotkv::cli {
 namespace {
@@ -212,13 +213,34 @@ ClusterMap substitute_shard(ClusterMap map, ShardId lost_id, const ShardRecord& 
   return map;
 }
 
+// A shard that is only stopped may own slots that the map assigns to the lost one. So it counts as
+// lost only once an operator has tried to recreate it too.
+Status check_other_losses_accepted(ClusterClient& cluster, const ShardPartition& partition,
+                                   ShardId lost_id, const ShardRecord& new_shard) {
+  for (const ShardId id : partition.other_lost_ids) {
+    SLOTKV_ASSIGN_OR_RETURN(const ClusterMap substitutes,
+                            register_substitute(cluster, partition.witness_ids, id, nullptr));
+    if (substitutes.get_shards().empty()) {
+      SLOTKV_RETURN_IF_ERROR(
+          register_substitute(cluster, partition.witness_ids, lost_id, &new_shard));
+      return make_error(
+          "no member of shard {} answers either. Start it, or if it is lost too, run 'slotkv shard "
+          "recreate' for it. Then repeat this command",
+          abbreviate_id(id));
+    }
+  }
+  return {};
+}
+
 Result<ShardId> create_substitute(ClusterClient& cluster, ShardId lost_id,
-                                  std::span<const ShardId> witness_ids,
+                                  const ShardPartition& partition,
                                   const std::vector<NodeState>& nodes,
                                   const SlotSet& reserved_slots) {
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeRecord> records, make_node_records(nodes));
   Random random = make_id_generator();
   const ShardRecord new_shard = plan_shards(records, random).front();
+  SLOTKV_RETURN_IF_ERROR(check_other_losses_accepted(cluster, partition, lost_id, new_shard));
+  const std::span<const ShardId> witness_ids = partition.witness_ids;
   // No fence is left behind if a shard has no primary from the start.
   SLOTKV_RETURN_IF_ERROR(fetch_maps_of_witnesses(cluster, witness_ids));
   SLOTKV_ASSIGN_OR_RETURN(const ClusterMap earlier_substitutes,
@@ -279,8 +301,8 @@ Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
   const ShardPartition partition = partition_shards(cluster, lost_id, missing_members);
   if (!is_removed) {
     SLOTKV_RETURN_IF_ERROR(check_fenced(missing_members, is_fenced));
-    SLOTKV_ASSIGN_OR_RETURN(
-        new_id, create_substitute(cluster, lost_id, partition.witness_ids, nodes, reserved_slots));
+    SLOTKV_ASSIGN_OR_RETURN(new_id,
+                            create_substitute(cluster, lost_id, partition, nodes, reserved_slots));
   }
   SLOTKV_RETURN_IF_ERROR(wait_until_shard_healthy(cluster, new_id));
   const ClusterMap map = cluster.get_map();
@@ -292,6 +314,13 @@ Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
     SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&] {
       return check_tombstone_committed(cluster, entry.first, lost_id);
     }));
+  }
+  if (const size_t lost_count = partition.other_lost_ids.size();
+      lost_count >= compute_witness_count(lost_count + partition.witness_ids.size())) {
+    print_warning(
+        "the {} shards that do not answer could confirm shard {}: empty its data directories "
+        "before any of their nodes starts",
+        lost_count, abbreviate_id(lost_id));
   }
   print_line("Shard {} has replaced shard {}, whose data directories must never be started again.",
              abbreviate_id(new_id), abbreviate_id(lost_id));
