@@ -289,6 +289,8 @@ void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
 void Node::handle_peer_progress(const Endpoint& sender, PeerChannel channel) {
   if (channel == PeerChannel::kReplication) {
     components_->log.handle_peer_progress(sender);
+  } else if (channel == PeerChannel::kSnapshot) {
+    components_->log.handle_snapshot_progress(sender);
   } else if (channel == PeerChannel::kTransfer) {
     components_->transfers.handle_partial_message(sender);
   }

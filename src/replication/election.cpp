@@ -46,11 +46,13 @@ bool RaftElection::is_eligible() const {
 
 void RaftElection::start_campaign(bool is_pre_vote) {
   const int multiplier = std::clamp(election_count_, 1, kMaxTimeoutMultiplier);
+  // A vote needs a sync on each node, and may wait behind another.
+  const Duration sync_time = election_count_ > 1 ? 2 * disk_health_.get_sync_delay() : Duration{};
   const Duration max_interval = config_.heartbeat_interval;
   campaign_ =
       Campaign{.id = messenger_.allocate_exchange_id(),
                .is_pre_vote = is_pre_vote,
-               .deadline = draw_deadline(get_timeout() * multiplier),
+               .deadline = draw_deadline(get_timeout() * multiplier + sync_time),
                .request_backoff = {std::min(kFirstRetryInterval, max_interval), max_interval},
                .granted_ids = {log_.get_node_id()}};
 }

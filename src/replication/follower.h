@@ -45,6 +45,8 @@ class RaftFollower {
   bool is_current() const;
   // The same for every leader and by both local clocks. Otherwise a read needs a barrier.
   bool is_lag_proven() const;
+  // A former leader's time may have stood still, so it serves no read until it follows another.
+  void reset_lag() { lag_ = {}; }
   // Entries from another node may have replaced those that matched the leader's.
   void reset_match() { session_.match_index = session_.reported_index = {}; }
 

@@ -121,7 +121,11 @@ bool RaftLeader::is_behind_quorum() const {
 }
 
 bool RaftLeader::has_backlogged_member() const {
-  return std::ranges::any_of(streams_, [](const AppendStream& stream) {
+  return std::ranges::any_of(streams_, [this](const AppendStream& stream) {
+    // After another voter's failure, every commit would wait until this one has caught up.
+    if (stream.is_lagging() && log_.get_committed_membership().has_voter(get_member_id(stream))) {
+      return true;
+    }
     const std::optional<AppendReply>& reply = stream.get_last_reply();
     return reply && reply->is_stream_backlogged && reply->is_disk_healthy && stream.is_serving();
   });
@@ -193,6 +197,9 @@ QuorumRound RaftLeader::request_round() {
 }
 
 void RaftLeader::update_confirmed_round() {
+  if (shard_clock_.is_pause_suspected()) [[unlikely]] {
+    return;
+  }
   const QuorumRound round = compute_quorum_value(log_, [&](NodeId id) {
     return id == log_.get_node_id() ? status_.last_round : get_stream(id).get_acknowledged_round();
   });
@@ -205,7 +212,7 @@ void RaftLeader::advance_commit() {
     return id == log_.get_node_id() ? durable_index : get_stream(id).get_match_index();
   });
   const LogIndex index = std::min(durable_index, quorum_index);
-  if (index >= first_index_) {
+  if (index >= first_index_ && !shard_clock_.is_pause_suspected()) {
     log_.commit_through(index);
   }
 }
@@ -245,6 +252,10 @@ void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply
 }
 
 void RaftLeader::record_clock_sample(const ReplicationHeader& header, const AppendReply& reply) {
+  if (status_.is_established) {
+    // A running member's shard time counts this node's pause too, but no step of its wall clock.
+    shard_clock_.record_wall_time(header.sender_id, std::min(reply.wall_time, reply.shard_time));
+  }
   if (!reply.send_time) {
     if (shard_clock_.is_sample_overdue(header.sender_id, reply.wall_time)) [[unlikely]] {
       heartbeat_time_ = clock_.get_time();

@@ -1,6 +1,7 @@
 #include "replication/local_log.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "util/log.h"
 
@@ -152,6 +153,17 @@ void LocalLog::truncate_after(LogIndex index) {
 }
 
 void LocalLog::trim_entries(LogIndex trim_index, size_t max_bytes) {
+  const LogIndex base = entries_.get_base().index;
+  if (const LogIndex last = get_last().index;
+      entries_.get_memory_bytes() > max_bytes && base < last) [[unlikely]] {
+    // An entry that is larger than all others together includes the log's middle byte.
+    const size_t half_bytes = entries_.count_bytes(base, last) / 2;
+    const auto indexes = std::views::iota(base.value, last.value);
+    const LogIndex previous{*std::ranges::partition_point(indexes, [&](uint64_t index) {
+      return entries_.count_bytes(base, LogIndex{index + 1}) <= half_bytes;
+    })};
+    max_bytes += entries_.count_bytes(previous, previous + 1);
+  }
   const LogIndex limit = std::min(
       {commit_.index, writer_.get_durable_index(), entries_.get_base().index + kMaxTrimmedEntries});
   while (entries_.get_base().index < limit &&

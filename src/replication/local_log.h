@@ -68,7 +68,7 @@ class LocalLog {
   // if this log lacks `previous`, if a committed entry conflicts, or if there is no state.
   bool merge_entries(LogPosition previous, std::span<LogEntry> entries);
   // Frees a bounded number of entries that are committed and durable: those through `trim_index`,
-  // and later ones while the log occupies more than `max_bytes`.
+  // and later ones while the log occupies more than `max_bytes` besides its middle entry.
   void trim_entries(LogIndex trim_index, size_t max_bytes);
 
   void handle_write_completion(const Status& status, MonotonicTime now);

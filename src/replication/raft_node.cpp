@@ -271,6 +271,7 @@ void RaftNode::step_down(std::string_view reason) {
   const bool was_established = leader_->is_established();
   last_round_ = leader_->get_status().last_round;
   leader_.reset();
+  follower_.reset_lag();
   if (was_established) {
     log_.roll_back_proposals();
   }
@@ -342,6 +343,9 @@ void RaftNode::run_recovery() {
 }
 
 void RaftNode::run_leader() {
+  if (shard_clock_.has_missed_pause()) [[unlikely]] {
+    return step_down("its clocks have missed a pause");
+  }
   if (leader_->is_heartbeat_due()) {
     if (!leader_->has_active_quorum()) {
       step_down("no quorum acknowledges it");

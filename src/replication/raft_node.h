@@ -35,6 +35,9 @@ class RaftNode {
   void handle_message(const Endpoint& sender, ReplicationMessage& message);
   void handle_peer_disconnect(const Endpoint& peer);
   void handle_peer_progress(const Endpoint& peer);
+  void handle_snapshot_progress(const Endpoint& peer) {
+    snapshot_receiver_.handle_partial_chunk(peer);
+  }
   void handle_peer_busy(const Endpoint& peer);
   void handle_disk_completion(const DiskCompletion& completion);
   void run_timers();

@@ -161,6 +161,7 @@ void RaftNode::handle_body(const Delivery& delivery, const VoteRequest& request)
   }
   if (AppendStream* stream = find_stream(delivery)) {
     stream->request_heartbeat();
+    shard_clock_.record_pre_vote(header.sender_id);
   }
   // A leader that campaigns from its own term has stepped down.
   const ShardPeer* leader = follower_.find_leader();

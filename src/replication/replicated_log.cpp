@@ -109,6 +109,10 @@ void ReplicatedLog::handle_peer_disconnect(const Endpoint& peer) {
 
 void ReplicatedLog::handle_peer_busy(const Endpoint& peer) { node_->handle_peer_busy(peer); }
 
+void ReplicatedLog::handle_snapshot_progress(const Endpoint& peer) {
+  node_->handle_snapshot_progress(peer);
+}
+
 void ReplicatedLog::handle_peer_progress(const Endpoint& peer) {
   node_->handle_peer_progress(peer);
 }

@@ -63,6 +63,7 @@ class ReplicatedLog : public StoredStateLoader {
   void handle_peer_disconnect(const Endpoint& peer);
   // Part of a message has arrived on the replication link from `peer`.
   void handle_peer_progress(const Endpoint& peer);
+  void handle_snapshot_progress(const Endpoint& peer);  // The same for the snapshot channel.
   // `peer` is alive, but its event loop is late. This postpones timeouts and confirms nothing.
   void handle_peer_busy(const Endpoint& peer);
   void handle_disk_completion(const DiskCompletion& completion);

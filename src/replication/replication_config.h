@@ -13,7 +13,7 @@ namespace slotkv {
 struct ReplicationConfig {
   Duration heartbeat_interval = 50ms;
   // Lower bound of the silence that starts an election. Slow round trips raise it.
-  Duration election_timeout = 180ms;
+  Duration election_timeout = 300ms;
   // A replica stops serving reads after this long without contact with a primary.
   Duration replica_read_timeout = 5s;
   // A disk is unhealthy while a log write takes this long.

@@ -48,7 +48,10 @@ void ShardClock::set_reading(ClockReading now) {
   } else if (!witnesses_) {
     time_ += elapsed;
   }
-  is_confirmed_ = is_confirmed_ && now.monotonic - confirmation_time_ <= 2 * max_heartbeat_gap_;
+  const Duration extrapolation = now.monotonic - confirmation_reading_.monotonic;
+  is_confirmed_ = is_confirmed_ && extrapolation <= 2 * max_heartbeat_gap_ &&
+                  (now.wall - confirmation_reading_.wall <= extrapolation + kMaxWallDisagreement ||
+                   get_health().is_wall_faulty);
   if (excess_ > Duration{}) [[unlikely]] {
     excess_ -= std::min(excess_, divide_interval(reading_.monotonic, now.monotonic, kSlewDivisor));
   }
@@ -155,6 +158,31 @@ void ShardClock::end_leading() {
   first_step_sample_.reset();
   excess_ = {};
   is_confirmed_ = is_disputed_ = false;
+  pause_detector_ = {};
+  pause_state_ = PauseState::kNone;
+}
+
+void ShardClock::record_wall_time(NodeId member_id, UnixTime wall_time) {
+  const Duration local_time = reading_.monotonic.time_since_epoch();
+  if (pause_detector_.record_reply(member_id, wall_time.time_since_epoch() - local_time,
+                                   estimate_.value_or(time_) - local_time) > 2 * max_heartbeat_gap_)
+      [[unlikely]] {
+    suspect_pause();
+  }
+}
+
+void ShardClock::record_pre_vote(NodeId member_id) {
+  if (pause_detector_.record_pre_vote(member_id)) {
+    suspect_pause();
+  }
+}
+
+void ShardClock::suspect_pause() {
+  if (pause_state_ == PauseState::kNone) {
+    pause_state_ = PauseState::kSuspected;
+    is_synchronized_ = is_confirmed_ = false;
+    gap_end_time_ = reading_.monotonic;
+  }
 }
 
 void ShardClock::record_sample(const ClockSample& sample) {
@@ -256,8 +284,12 @@ std::optional<Duration> ShardClock::select_time(const ClockEvidence& evidence,
 }
 
 void ShardClock::confirm_time(Duration time) {
+  if (pause_state_ == PauseState::kSuspected) {
+    const bool was_behind = time - estimate_.value_or(time) > 2 * max_heartbeat_gap_;
+    pause_state_ = was_behind ? PauseState::kMissed : PauseState::kNone;
+  }
   estimate_ = time;
-  confirmation_time_ = reading_.monotonic;
+  confirmation_reading_ = reading_;
   time_ = std::max(time_, time);
   const Duration excess = time_ - time;
   excess_ = excess - excess_ > kMaxStandstill ? excess : std::min(excess_, excess);

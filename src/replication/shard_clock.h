@@ -4,6 +4,7 @@
 
 #include "replication/clock_rate_monitor.h"
 #include "replication/clock_witnesses.h"
+#include "replication/missed_pause_detector.h"
 #include "replication/replication_types.h"
 
 namespace slotkv {
@@ -58,6 +59,13 @@ class ShardClock {
   bool is_disputed() const { return is_disputed_; }
   bool is_too_slow_to_lead() const { return rate_.is_too_slow_to_lead(); }
   void record_sample(const ClockSample& sample);
+  // Each begins a gap if the member's message suggests a pause that no local clock has counted.
+  void record_wall_time(NodeId member_id, UnixTime wall_time);
+  void record_pre_vote(NodeId member_id);
+  // Requests may have run at an outdated time, so the leader must acknowledge none.
+  bool is_pause_suspected() const { return pause_state_ != PauseState::kNone; }
+  // The samples have confirmed that suspicion. It lasts until the end of the term.
+  bool has_missed_pause() const { return pause_state_ == PauseState::kMissed; }
   // Whether a member's `wall_time` shows that the local heartbeat timer is late.
   bool is_sample_overdue(NodeId member_id, UnixTime wall_time) const;
   // For a sole voter, which takes the earlier of its own two clocks.
@@ -65,6 +73,9 @@ class ShardClock {
   std::optional<ClockEcho> make_echo(NodeId member_id, uint64_t origin_id) const;
 
  private:
+  enum class PauseState : uint8_t { kNone, kSuspected, kMissed };
+
+  void suspect_pause();
   // `last` has the same member's previous sample, if any.
   bool is_sample_useful(const ClockSample& sample, const ClockWitnesses::Member* last) const;
   bool verify_round_trip(const ClockSample& sample);
@@ -95,9 +106,11 @@ class ShardClock {
   std::optional<MonotonicTime> first_delayed_sample_time_;
   // How far `time_` is ahead of `estimate_` because it cannot go backward. Shrinks gradually.
   Duration excess_{};
-  MonotonicTime confirmation_time_;
+  ClockReading confirmation_reading_;
   bool is_confirmed_ = false;
   bool is_disputed_ = false;
+  MissedPauseDetector pause_detector_;
+  PauseState pause_state_ = PauseState::kNone;
 };
 
 }  // namespace slotkv

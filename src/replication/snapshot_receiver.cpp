@@ -62,6 +62,14 @@ void SnapshotReceiver::handle_chunk(const ShardPeer& sender, const SnapshotChunk
   }
 }
 
+void SnapshotReceiver::handle_partial_chunk(const Endpoint& sender) {
+  if (is_receiving() && sender == transfer_.sender.endpoint &&
+      clock_.get_time() - transfer_.last_chunk_time >= config_.heartbeat_interval) {
+    transfer_.last_chunk_time = clock_.get_time();
+    transfer_.needs_reply = true;
+  }
+}
+
 void SnapshotReceiver::consume_buffered_chunks() {
   while (output_.get_phase() == CheckpointOutput::Phase::kWriting) {
     auto next = transfer_.buffered_chunks.extract(output_.get_appended_count());

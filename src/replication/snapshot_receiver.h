@@ -30,6 +30,8 @@ class SnapshotReceiver {
   bool is_receiving() const { return transfer_.outcome == SnapshotOutcome::kInProgress; }
 
   void handle_chunk(const ShardPeer& sender, const SnapshotChunk& chunk, std::string_view data);
+  // Part of a chunk has arrived from `sender`.
+  void handle_partial_chunk(const Endpoint& sender);
   // Installs the snapshot once its checkpoint is active, or abandons a failed transfer.
   void run_timers();
   void flush_output();

@@ -9,6 +9,7 @@ namespace {
 constexpr int kMaxSilentTimeouts = 10;
 // Keeps chunks with huge elements within the limit of the link's send queue.
 constexpr size_t kMaxSnapshotWindowBytes = 32 * kMiB;
+constexpr size_t kMinAnnouncedChunkBytes = 64 * kKiB;
 
 // A recipient that has the base can continue from the log. If its commit position is beyond the
 // base and it still cannot, it has no state, or a forced recovery has abandoned its history.
@@ -64,8 +65,9 @@ void SnapshotSender::handle_reply(const SnapshotReply& reply) {
     unacknowledged_bytes_ -= unacknowledged_.front().size();
     unacknowledged_.pop_front();
     ++acknowledged_count_;
-    retransmit_time_ = clock_.get_time() + config_.get_response_timeout();
   }
+  // The recipient also replies while a large chunk is arriving.
+  retransmit_time_ = clock_.get_time() + config_.get_response_timeout();
 }
 
 void SnapshotSender::fail_transfer(std::string_view reason) {
@@ -106,6 +108,13 @@ void SnapshotSender::send_chunk(size_t offset) {
                       .sequence = acknowledged_count_ + offset,
                       .acknowledged_count = acknowledged_count_};
   if (offset < unacknowledged_.size()) {
+    if (chunk.sequence == 0 && unacknowledged_[offset].size() >= kMinAnnouncedChunkBytes) {
+      // The recipient reports progress only for a transfer that it knows. A sequence beyond every
+      // window begins the transfer and is not stored.
+      SnapshotChunk announcement = chunk;
+      announcement.sequence = UINT64_MAX;
+      messenger_.send_message(recipient_, announcement);
+    }
     messenger_.send_message(recipient_, chunk, unacknowledged_[offset].get_view());
   } else {
     chunk.metadata = reader_.get_metadata();

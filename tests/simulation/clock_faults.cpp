@@ -83,7 +83,9 @@ Machine& FaultInjector::begin_clock_fault(Machine& candidate) {
       is_single_fault_
           ? candidate
           : *faulty_clocks_.emplace(cluster_.get_shard_of(candidate).id, member).first->second;
-  correct_clocks(machine);
+  if (is_single_fault_ || random_.draw_boolean(0.5)) {
+    correct_clocks(machine);
+  }
   const Duration outage = draw_outage();
   if (random_.draw_boolean(0.3)) {
     schedule_before_end(world_.draw_duration({}, outage), [this, &machine] {

@@ -118,7 +118,7 @@ class FaultInjector final : public Actor {
   void freeze_clocks(Machine& machine);
   void slow_both_clocks(Machine& machine);
   void change_clock_rates(Machine& machine, ClockRates rates);
-  // Returns the machine of the same shard as `candidate` whose clocks may be wrong, and ends its
+  // Returns the machine of the same shard as `candidate` whose clocks may be wrong, and may end its
   // last clock fault. Schedules the end of the fault and, at random, a failover to that machine.
   Machine& begin_clock_fault(Machine& candidate);
 

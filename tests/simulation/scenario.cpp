@@ -121,19 +121,10 @@ void store_slot_group(Cluster& cluster, const KeyGroup& group) {
 ClockTolerance select_clock_tolerance(const FeatureSet& features) {
   using enum Feature;
   ClockTolerance tolerance;
+  // A primary with two very slow clocks takes samples too rarely, until it transfers leadership.
+  tolerance.behind += features.contains(kSlowBothClocks) ? 450ms : 0ms;
   if (features.contains(kSingleFault)) {
-    // A primary with two very slow clocks takes samples too rarely, until it transfers leadership.
-    tolerance.behind += features.contains(kSlowBothClocks) ? 450ms : 0ms;
     return tolerance;
-  }
-  if (features.contains(kSlowBothClocks)) {
-    // While only two nodes run, the shard takes the earlier time, so that no key expires early.
-    tolerance.behind += kFaultPhase;
-  }
-  if (features.contains(kSkewWallClock) || features.contains(kSlewClocks) ||
-      features.contains(kFreezeClocks)) {
-    // Two restarted nodes take the earlier of their wall clocks if those differ by less than this.
-    tolerance.behind += 500ms;
   }
   if (features.contains(kSlewClocks) && features.contains(kDelayLinks)) {
     // A sample bounds a clock only to within its round trip.

@@ -18,6 +18,8 @@ constexpr size_t kMaxReceiveBytes = kMiB;
 constexpr size_t kMaxMovedBytes = 64 * kKiB;
 // Smaller messages are collected, so that they share a system call.
 constexpr size_t kMinUncopiedBytes = 64 * kKiB;
+// A larger message is copied in pieces of this size, with a send after each.
+constexpr size_t kMaxCopyBytes = 2 * kMiB;
 
 }  // namespace
 
@@ -55,7 +57,7 @@ bool PeerLink::send_message(std::span<const std::string_view> parts) {
   const std::lock_guard lock(*mutex_);
   ByteBuffer& output = session_.get_output();
   const size_t message_bytes = count_part_bytes(parts);
-  if (message_bytes < kMinUncopiedBytes || is_socket_full_) {
+  if (message_bytes < kMinUncopiedBytes || (is_socket_full_ && message_bytes <= kMaxCopyBytes)) {
     return enqueue_frame(output, parts);
   }
   if (!begin_frame(output, message_bytes)) {
@@ -63,7 +65,7 @@ bool PeerLink::send_message(std::span<const std::string_view> parts) {
   }
   std::vector<std::string_view> unsent_parts = {output.get_view()};
   unsent_parts.insert(unsent_parts.end(), parts.begin(), parts.end());
-  size_t sent_bytes = stream_.try_send_parts(unsent_parts);
+  size_t sent_bytes = is_socket_full_ ? 0 : stream_.try_send_parts(unsent_parts);
   const auto take_sent_bytes = [&sent_bytes](size_t max_bytes) {
     const size_t byte_count = std::min(sent_bytes, max_bytes);
     sent_bytes -= byte_count;
@@ -71,8 +73,15 @@ bool PeerLink::send_message(std::span<const std::string_view> parts) {
   };
   output.consume_front(take_sent_bytes(output.size()));
   output.prepare_append(message_bytes - sent_bytes);
-  for (const std::string_view part : parts) {
-    output.append(part.substr(take_sent_bytes(part.size())));
+  for (std::string_view part : parts) {
+    part.remove_prefix(take_sent_bytes(part.size()));
+    // The lock excludes the watchdog's busy signals, so only these bytes show that the node runs.
+    for (; part.size() > kMaxCopyBytes; part.remove_prefix(kMaxCopyBytes)) {
+      output.append(part.substr(0, kMaxCopyBytes));
+      is_socket_full_ = false;
+      std::ignore = send_output_locked();  // The next poll reports a broken link.
+    }
+    output.append(part);
   }
   return true;
 }

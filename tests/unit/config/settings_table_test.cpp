@@ -29,7 +29,7 @@ TEST(SettingsTableTest, EverySettingAcceptsItsOwnValueAndRevealsNoSecret) {
 TEST(SettingsTableTest, HeartbeatIntervalRaisesOnlyADefaultElectionTimeout) {
   NodeSettings settings;
   assign_and_format(settings, "heartbeat-interval-ms", "200");
-  EXPECT_EQ(settings.replication.election_timeout, 630ms);
+  EXPECT_EQ(settings.replication.election_timeout, 750ms);
   assign_and_format(settings, "election-timeout-ms", "500");
   assign_and_format(settings, "heartbeat-interval-ms", "100");
   EXPECT_EQ(settings.replication.election_timeout, 500ms);

@@ -48,7 +48,7 @@ TEST_F(ReplicaExpiryTest, RestartedReplicaDoesNotTrustTheTimeOfADelayedHeartbeat
   BlockingClient reader = cluster.connect_to(replica);
   ASSERT_EQ(reader.run_command({"READONLY"}), "OK");
   EXPECT_EQ(reader.run_command({"GET", other_key}), format_moved(2, primary));
-  EXPECT_THAT(reader.run_command({"GET", key}), StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(reader.run_command({"GET", key}), format_moved(1, primary));
 }
 
 TEST_F(ReplicaExpiryTest, DistantRestartedReplicaNeedsBarriersOnlyNearADeadline) {

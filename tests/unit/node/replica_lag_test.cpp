@@ -38,7 +38,7 @@ TEST_F(ReplicaLagTest, HeartbeatThatWaitedThroughAPauseProvesNothing) {
   network.isolate_machine(replica);
   ASSERT_EQ(client.run_command({"SET", key, "sold"}), "OK");
   world.run_for(20s);
-  EXPECT_THAT(replica_client.run_command({"GET", key}), StartsWith("-CLUSTERDOWN"));
+  EXPECT_EQ(replica_client.run_command({"GET", key}), format_moved(1, primary));
 }
 
 TEST_F(ReplicaLagTest, ReplicaBehindAGrowingQueueServesExactlyWithinItsBound) {

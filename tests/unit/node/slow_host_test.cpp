@@ -101,12 +101,8 @@ TEST_P(SlownessTest, UniformSlownessMovesNothing) {
   for (size_t host = 0; host < kHostCount; ++host) {
     slow_down_host(host, slowness, 60s);
   }
-  run_writes(1s);
-  // The first stall of both its links cannot be told from a silent primary.
-  const uint64_t election_count = slowness == Slowness::kLoss ? count_elections() : 0;
-  configure_cluster("balance-primaries", election_count > 0 ? "no" : "yes");
-  run_writes(64s);
-  expect_no_action(election_count);
+  run_writes(65s);
+  expect_no_action();
 }
 
 TEST_F(SlowHostTest, SlowReplicaLeavesTheMapAndRefusesAFailoverButServesItsReaders) {

@@ -274,6 +274,55 @@ TEST_F(ClockErrorTest, OutdatedVerdictOnTheWitnessDoesNotConfirmAJump) {
   expect_wait_until_restart(other_replica);
 }
 
+// The replicas cannot elect a successor while the primary is paused with both clocks stopped.
+class MissedPauseTest : public ClockErrorTest {
+ protected:
+  void pause_primary(bool delivers_pre_votes) {
+    shard.run_for(1s);
+    shard.set_message_filter([=, this](const TestNode& sender, const TestNode& recipient,
+                                       const ReplicationMessage& message, std::string_view) {
+      return &sender == &primary || !has_message_body<VoteRequest>(message) ||
+             (delivers_pre_votes && &recipient == &primary);
+    });
+    primary.set_clock_rates(0, 0);
+    primary.pause_process(800ms);
+    shard.run_for(799ms);
+    primary.set_clock_rates(1, 1);
+    shard.run_for(1ms);
+    primary.run_iteration();
+  }
+};
+
+TEST_F(MissedPauseTest, QueuedPreVoteStopsRequests) {
+  pause_primary(/*delivers_pre_votes=*/true);
+  EXPECT_EQ(primary.propose_write(), LogPosition{});
+  EXPECT_LE(measure_max_error_ms(5s), kMaxErrorMs);
+}
+
+TEST_F(MissedPauseTest, WriteThatPrecedesEveryMessageIsNotAcknowledged) {
+  pause_primary(/*delivers_pre_votes=*/false);
+  const LogIndex index = primary.propose_write().index;
+  ASSERT_TRUE(shard.run_until([&] { return !primary.has_role(ServingRole::kPrimary); }));
+  EXPECT_LT(primary.get_log().get_commit_index(), index);
+  EXPECT_LE(measure_max_error_ms(5s), kMaxErrorMs);
+}
+
+TEST_F(ClockErrorTest, DeposedPrimaryServesNoReadAtItsStoppedTime) {
+  shard.run_for(1s);
+  make_primary(replica);
+  shard.isolate_node(replica);
+  ASSERT_TRUE(shard.run_until([&] { return !replica.has_role(ServingRole::kPrimary); }));
+  EXPECT_TRUE(replica.has_role(ServingRole::kUnavailable));
+}
+
+TEST_F(ClockErrorTest, SlowMonotonicClockDoesNotProlongAConfirmation) {
+  shard.run_for(1s);
+  primary.set_clock_rates(0.5, 1);
+  shard.isolate_node(primary);
+  shard.isolate_node(replica);
+  EXPECT_LE(measure_max_error_ms(1s, /*may_wait=*/true), kMaxErrorMs);
+}
+
 TEST_F(ClockErrorTest, RepairedClockIsNoLongerReported) {
   replica.set_clock_rates(1.083, 1);
   replica.set_wall_clock_offset(-1h);

@@ -28,7 +28,7 @@ TEST(FailoverTest, ResetLinkElectsInOneTermWithoutATimeout) {
 }
 
 TEST(FailoverTest, SilenceElectsInOneTermAfterOneTimeout) {
-  check_failover(&TestNode::lose_power, 220ms);
+  check_failover(&TestNode::lose_power, 360ms);
 }
 
 TEST_F(ElectionTest, ReplicaWithTheNewestLogRetriesIfItSeesTheResetFirst) {
@@ -95,7 +95,7 @@ TEST_F(ElectionTest, TimeoutExtensionOfAnyOneMemberToleratesALongerSilence) {
   }
   shard.run_for(5s);
   primary.pause_process(1000ms);
-  shard.run_for(220ms);
+  shard.run_for(360ms);
   EXPECT_THAT(shard.find_primary(), testing::AnyOf(&replica, &other_replica));
 }
 
@@ -190,6 +190,19 @@ TEST_F(ElectionTest, SlowDisksAndLinksStillElect) {
   const Term term = successor.get_log().get_term();
   shard.commit_writes(10);
   EXPECT_EQ(successor.get_log().get_term(), term);
+}
+
+TEST_F(ElectionTest, ElectionsFinishHoweverSlowEachSyncIs) {
+  for (const Duration latency : {900ms, 900ms, 900ms, 1500ms, 2500ms}) {
+    TestNode& old_primary = shard.wait_for_primary();
+    shard.get_options().disk_latency = latency;
+    old_primary.kill_process();
+    EXPECT_TRUE(shard.run_until([&] { return shard.find_primary() != nullptr; }, 8 * latency))
+        << "latency_ms=" << latency / 1ms;
+    shard.get_options().disk_latency = 1ms;
+    old_primary.start_process();
+    ASSERT_TRUE(wait_until_converged());
+  }
 }
 
 TEST_F(ElectionTest, LeadershipTransferCommitsEveryProposalFirst) {
@@ -369,6 +382,17 @@ class SmallWindowTest : public ShardFixture {
  protected:
   SmallWindowTest() : ShardFixture({.max_inflight_bytes = kKiB}) {}
 };
+
+TEST_F(SmallWindowTest, LaggingVoterCountsAsBackloggedUntilItCatchesUp) {
+  replica.stall_disk(500ms);
+  for (int count = 0; count < 4; ++count) {
+    primary.propose_write(kKiB);
+    shard.run_for(10ms);
+  }
+  EXPECT_TRUE(primary.get_log().has_backlogged_member());
+  shard.run_for(600ms);
+  EXPECT_FALSE(primary.get_log().has_backlogged_member());
+}
 
 TEST_F(SmallWindowTest, PrimaryStaysWhileTheOnlyReplicaCatchesUp) {
   other_replica.set_disk_latency(50ms);

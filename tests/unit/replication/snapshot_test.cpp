@@ -95,6 +95,38 @@ TEST_F(SnapshotTest, ReplicaBeyondTheBacklogGetsOneSnapshotUnderLoad) {
   EXPECT_EQ(replica.get_state().get_clear_count(), 1);
 }
 
+TEST_F(SnapshotTest, ChunkThatArrivesSlowlyIsNeitherRepeatedNorAbandoned) {
+  run_until_replica_discards_state();
+  size_t chunk_count = 0;
+  shard.set_message_filter(
+      [&](const TestNode&, const TestNode&, const ReplicationMessage& message, std::string_view) {
+        chunk_count += has_message_body<SnapshotChunk>(message) ? 1 : 0;
+        return !has_message_body<SnapshotChunk>(message);
+      });
+  for (int step = 0; step < 200; ++step) {
+    shard.run_for(100ms);
+    replica.run_iteration([&](ReplicatedLog& log) {
+      log.handle_snapshot_progress(primary.get_address().get_peer_endpoint());
+    });
+  }
+  EXPECT_LE(chunk_count, kSnapshotWindowChunks + 1);
+  shard.set_message_filter({});
+  EXPECT_TRUE(wait_until_converged());
+  EXPECT_EQ(replica.get_state().get_clear_count(), 1);
+}
+
+TEST_F(SnapshotTest, OneEntryBeyondTheBacklogLimitCausesNoSnapshot) {
+  shard.isolate_node(replica);
+  shard.commit_writes(1);
+  primary.propose_write(2 * make_small_config().max_backlog_bytes);
+  shard.run_for(100ms);
+  primary.kill_process();
+  shard.heal_links();
+  shard.wait_for_primary();
+  shard.commit_writes(1);
+  EXPECT_EQ(replica.get_state().get_clear_count(), 0);
+}
+
 TEST_F(SnapshotTest, PrimaryKnowsOfBackloggedReplicaWhileItResponds) {
   EXPECT_FALSE(primary.get_log().has_backlogged_member());
   replica.run_iteration([](ReplicatedLog& log) { log.set_stream_backlogged(true); });

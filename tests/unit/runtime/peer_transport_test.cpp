@@ -37,6 +37,9 @@ struct TestPeer final : PeerReceiver {
     last_source = {sender, channel};
     messages.emplace_back(message);
   }
+  void handle_peer_progress(const Endpoint& /*sender*/, PeerChannel /*channel*/) override {
+    ++progress_count;
+  }
   void handle_peer_busy(const Endpoint& sender) override { busy_peers.push_back(sender); }
   void handle_peer_disconnect(const Endpoint& peer, PeerChannel /*channel*/) override {
     disconnects.push_back(peer);
@@ -57,6 +60,7 @@ struct TestPeer final : PeerReceiver {
   std::vector<std::string> messages;
   std::vector<Endpoint> disconnects;
   std::vector<Endpoint> busy_peers;
+  size_t progress_count = 0;
 };
 
 // The sockets are real, but the transports' clock advances only when a test changes `now`.
@@ -127,6 +131,22 @@ TEST_F(PeerTransportTest, KeepsOrderWhenSocketAcceptsPartOfLargeMessage) {
     ASSERT_TRUE(deliver_message(first, second, expected.emplace_back(std::to_string(part_count))));
   }
   EXPECT_TRUE(second.messages == expected);
+}
+
+TEST_F(PeerTransportTest, KeepsSendingWhileItCopiesALargeMessage) {
+  ASSERT_TRUE(deliver_message(first, second, "connected"));
+  const std::string message(16 * kMiB, 'x');
+  const auto count_reads = [&] {
+    for (int iteration = 0; iteration < 1000; ++iteration) {
+      second.run_iteration(now);
+    }
+    return std::exchange(second.progress_count, 0);
+  };
+  first.send_to(second, message);
+  first.transport.flush_messages();  // The socket is now full.
+  count_reads();
+  first.send_to(second, message);
+  EXPECT_GT(count_reads(), 0);
 }
 
 TEST_F(PeerTransportTest, DeliversBusySignalAsNoMessage) {
