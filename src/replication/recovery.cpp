@@ -105,6 +105,9 @@ void LogRecovery::request_forced_completion(ForcedRecovery request) {
       add_contact({member.id, member.address.get_peer_endpoint()});
     }
   }
+  for (Contact& contact : contacts_) {
+    contact.forced_incarnation = {};
+  }
   force_request_ = std::move(request);
   update_floor();
 }
@@ -382,9 +385,13 @@ void LogRecovery::send_fetch_request() {
 void LogRecovery::flush_output(bool has_leader) {
   for (Contact& contact : contacts_) {
     if (std::exchange(contact.needs_probe, false)) {
+      if (is_forced_locally_ && !contact.forced_incarnation && contact.report) {
+        contact.forced_incarnation = contact.peer.incarnation;
+      }
+      const bool is_forced = contact.forced_incarnation && contact.is_member &&
+                             contact.forced_incarnation == contact.peer.incarnation;
       // An empty node stores the identity under which a forced probe addresses it.
-      messenger_.send_message(contact.peer,
-                              ProbeRequest{is_forced_locally_ && contact.is_member, clean_stop_});
+      messenger_.send_message(contact.peer, ProbeRequest{is_forced, clean_stop_});
     }
   }
   if (floor_ && !has_leader && clock_.get_time() >= fetch_time_ &&

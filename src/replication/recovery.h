@@ -64,6 +64,8 @@ class LogRecovery {
     bool is_member = false;
     std::optional<RecoveryReport> report;
     MonotonicTime report_time;
+    // The process to which the force applies. A later one may have lost promises made since.
+    IncarnationId forced_incarnation;
   };
 
   Contact& find_or_add_contact(const ShardPeer& peer);

@@ -631,6 +631,20 @@ TEST_F(RecoveryTest, ForcedRecoveryMakesNoOtherNodeSkipTheNamedOne) {
   EXPECT_EQ(replica.get_state().get_registers(), committed);
 }
 
+TEST_F(RecoveryTest, ForcedRecoveryDoesNotExtendToALaterProcess) {
+  reboot_node(primary);
+  restart_with_empty_disk(replica);
+  shard.run_for(1s);
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::force_recovery, ForcedRecovery{}), "OK");
+  primary.stall_disk(5s);
+  shard.run_for(500ms);
+  ASSERT_TRUE(replica.get_log().is_forcing_recovery());
+
+  reboot_node(replica);
+  shard.run_for(2s);
+  EXPECT_FALSE(replica.get_log().is_forcing_recovery());
+}
+
 TEST_F(RecoveryTest, NodeWithAnAbandonedHistoryIsOverwritten) {
   for (const int lost_write_count : {2, 60}) {
     ASSERT_EQ(send_request(primary, &ReplicatedLog::transfer_leadership, primary.get_id()), "OK");
