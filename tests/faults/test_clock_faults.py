@@ -1,6 +1,5 @@
-"""No fault of one node's clocks moves the shard time or stops the shard."""
+"""No fault of one node's clocks moves the shard time, or stops a shard whose members all run."""
 
-import contextlib
 import time
 
 import pytest
@@ -100,8 +99,11 @@ def test_two_members_whose_clocks_disagree_wait_for_the_third(start_fault_cluste
     clocks.inject_faults(**FAULTS[fault])
 
     def is_waiting():
-        with contextlib.suppress(ReplyError):
+        try:
             hold.check_deadline(node, 0.03)
+        except ReplyError as error:
+            if error.code not in ("CLUSTERDOWN", "MOVED"):
+                raise
         return "wall clocks of two members agree" in node.read_log() + other_node.read_log()
 
     wait_until(is_waiting, "the shard waits for the third member")
@@ -126,3 +128,26 @@ def test_clock_fault_of_a_replica_spreads_through_neither_failover_nor_migration
     hold.check_deadline(node, 1)
     migrate_slots(source, target, range(HOLD_SLOT, HOLD_SLOT + 1))
     hold.check_deadline(target.wait_for_primary(), 0.3)
+
+
+@pytest.mark.xfail(reason="replicas that were paused too reveal the primary's pause too late")
+def test_checkout_fails_after_a_pause_of_all_members_that_the_primary_missed(start_fault_cluster):
+    shard = start_fault_cluster(shard_count=1).shards[0]
+    primary, clocks = control_replica_clocks(shard)
+    make_primary(shard, primary)
+    client = primary.connect()
+    client.execute("SET", HOLD_KEY, "cart", "PX", 200)
+    for node in shard.nodes:
+        node.pause()
+    clocks.inject_faults(**FAULTS["both_frozen"])
+    time.sleep(1.5)
+
+    client.send_commands(
+        [["MULTI"], ["ASSERT", HOLD_KEY, "EQ", "cart"], ["DEL", HOLD_KEY], ["EXEC"]]
+    )
+    clocks.inject_faults(wall=ClockFault(), monotonic=ClockFault())
+    for node in shard.nodes:
+        node.resume()
+
+    replies = [client.read_reply() for _ in range(4)]
+    assert isinstance(replies[-1], ReplyError), replies

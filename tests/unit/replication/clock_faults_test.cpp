@@ -73,12 +73,13 @@ class ClockErrorTest : public ShardFixture {
 
   // For a fault that two members cannot attribute. `stopped_node` is the third.
   void expect_wait_until_restart(TestNode& stopped_node) {
-    shard.get_checker().set_checks_replica_time(
-        false);  // No primary corrects a replica's estimate.
+    // No primary corrects a replica's estimate meanwhile.
+    shard.get_checker().set_checks_replica_time(false);
     EXPECT_LE(measure_max_error_ms(45s, /*may_wait=*/true), kMaxErrorMs);
     EXPECT_THAT(shard.describe_nodes(), testing::HasSubstr("the wall clocks of two members agree"));
     stopped_node.start_process();
     shard.wait_for_primary();
+    shard.get_checker().set_checks_replica_time(true);
     EXPECT_LE(measure_max_error_ms(5s), kMaxErrorMs);
   }
 
@@ -291,6 +292,13 @@ class MissedPauseTest : public ClockErrorTest {
     shard.run_for(1ms);
     primary.run_iteration();
   }
+
+  void expect_unacknowledged_write() {
+    const LogIndex index = primary.propose_write().index;
+    ASSERT_TRUE(shard.run_until([&] { return !primary.has_role(ServingRole::kPrimary); }));
+    EXPECT_LT(primary.get_log().get_commit_index(), index);
+    EXPECT_LE(measure_max_error_ms(5s), kMaxErrorMs);
+  }
 };
 
 TEST_F(MissedPauseTest, QueuedPreVoteStopsRequests) {
@@ -301,10 +309,7 @@ TEST_F(MissedPauseTest, QueuedPreVoteStopsRequests) {
 
 TEST_F(MissedPauseTest, WriteThatPrecedesEveryMessageIsNotAcknowledged) {
   pause_primary(/*delivers_pre_votes=*/false);
-  const LogIndex index = primary.propose_write().index;
-  ASSERT_TRUE(shard.run_until([&] { return !primary.has_role(ServingRole::kPrimary); }));
-  EXPECT_LT(primary.get_log().get_commit_index(), index);
-  EXPECT_LE(measure_max_error_ms(5s), kMaxErrorMs);
+  expect_unacknowledged_write();
 }
 
 TEST_F(ClockErrorTest, DeposedPrimaryServesNoReadAtItsStoppedTime) {
