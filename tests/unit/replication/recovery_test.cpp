@@ -641,8 +641,7 @@ TEST_F(RecoveryTest, ForcedRecoveryDoesNotExtendToALaterProcess) {
   ASSERT_TRUE(replica.get_log().is_forcing_recovery());
 
   reboot_node(replica);
-  shard.run_for(2s);
-  EXPECT_FALSE(replica.get_log().is_forcing_recovery());
+  EXPECT_FALSE(shard.run_until([&] { return replica.get_log().is_forcing_recovery(); }, 2s));
 }
 
 TEST_F(RecoveryTest, NodeWithAnAbandonedHistoryIsOverwritten) {
