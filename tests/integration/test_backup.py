@@ -227,7 +227,12 @@ def test_backup_times_out_and_names_the_cause(start_cluster, tmp_path):
 def test_backup_copies_a_shard_again_if_it_fails_over_before_the_cut(
     cluster, load_backup, tmp_path
 ):
-    failing, delayed = (shard.wait_for_primary() for shard in cluster.shards)
+    # A backup copies nothing while another has the shard with the lowest ID.
+    shards = sorted(
+        cluster.shards, key=lambda shard: shard.wait_for_primary().execute("CLUSTER", "MYSHARDID")
+    )
+    failing, delayed = (shard.wait_for_primary() for shard in shards)
+    key = make_key(0 if shards[0] is cluster.shards[0] else 16383)
     with ThreadPoolExecutor() as executor:
         with delayed.connect() as client:
             client.execute("BACKUP", "BEGIN", "FOLLOW")
@@ -237,11 +242,11 @@ def test_backup_copies_a_shard_again_if_it_fails_over_before_the_cut(
                     lambda: "cmdstat_backup|read" in failing.get_info(), "the shard is copied"
                 )
                 failing.kill()
-                cluster.shards[0].wait_for_primary()
-                cluster.execute("SET", make_key(0), "value")
+                shards[0].wait_for_primary()
+                cluster.execute("SET", key, "value")
         future.result()
 
-    assert load_backup(tmp_path) == {make_key(0): ("string", "value", -1)}
+    assert load_backup(tmp_path) == {key: ("string", "value", -1)}
 
 
 def test_backup_needs_less_memory_than_its_largest_slot(start_cluster, tmp_path):

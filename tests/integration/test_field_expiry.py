@@ -106,9 +106,12 @@ def test_deadlines_survive_migration_restart_snapshot_and_backup(
     target.wait_until_replicated()
     for node in target.nodes:
         node.terminate()
-    target.nodes[2].wipe_disk()
     for node in target.nodes:
         node.start()
+    target.wait_until_replicated()
+    target.nodes[2].terminate()
+    target.nodes[2].wipe_disk()
+    target.nodes[2].start()
     target.wait_until_replicated()
     assert_equal_contents(read_cluster_contents(cluster), expected)
 

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import (
+    ReplyError,
     assert_shard_contents,
     convert_to_dict,
     get_error_code,
@@ -97,7 +98,7 @@ def test_migrating_slot_serves_single_reads_and_redirects_everything_else(cluste
     assert client.try_execute("SET", KEY, "sold") == ask
     assert client.execute_transaction(["GET", KEY]) == ask
     assert client.execute_transaction(["INCR", stable_key], ["DEL", KEY]) == ask
-    assert client.try_execute("FLUSHALL") == ask
+    assert client.try_execute("FLUSHALL") == ReplyError("CLUSTERDOWN Slot 0 is moving")
     assert client.execute_transaction(["INCR", stable_key], ["DBSIZE"]) == [1, 2]
     assert_shard_contents(source, {KEY: "held", stable_key: "1"})
     assert source.get_replicas()[0].connect(readonly=True).execute_transaction(["GET", KEY]) == ask

@@ -121,8 +121,9 @@ def test_script_waits_for_a_migrating_slot_and_then_runs_once(cluster):
     set_slot_migrating(source, target, 1)
 
     with primary.connect() as client:
-        for call in (["GET", SECOND_KEY], ["INCR", SECOND_KEY], ["FLUSHALL"]):
+        for call in (["GET", SECOND_KEY], ["INCR", SECOND_KEY]):
             assert client.try_execute(*script, *call) == redirect
+        assert client.try_execute(*script, "FLUSHALL") == ReplyError("CLUSTERDOWN Slot 1 is moving")
         client.execute("CONFIG", "SET", "slot-move-timeout-ms", 30_000)
         client.send_commands([[*script, "INCR", SECOND_KEY]])
         wait_until(lambda: primary.get_info("clients")["blocked_clients"], "the script waits")
