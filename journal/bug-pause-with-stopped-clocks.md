@@ -13,6 +13,9 @@ Only a round trip before each request could prevent that, which was not built.
 
 Replicas that were themselves paused or restarted do not reveal the pause until their next clock sample.
 
+The first version watched the earlier of a reply's wall clock and shard time. That also gained when a new follower's shard time
+caught up, so each election ended with a needless wait, which two tests of `ReplyReleaseTest` noticed. Now both must gain.
+
 **Cost.** Requests wait for a round trip after a member's first pre-vote.
 
 **Tests.** `MissedPauseTest`.

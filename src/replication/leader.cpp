@@ -253,8 +253,7 @@ void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply
 
 void RaftLeader::record_clock_sample(const ReplicationHeader& header, const AppendReply& reply) {
   if (status_.is_established) {
-    // A running member's shard time counts this node's pause too, but no step of its wall clock.
-    shard_clock_.record_wall_time(header.sender_id, std::min(reply.wall_time, reply.shard_time));
+    shard_clock_.record_member_times(header.sender_id, reply.wall_time, reply.shard_time);
   }
   if (!reply.send_time) {
     if (shard_clock_.is_sample_overdue(header.sender_id, reply.wall_time)) [[unlikely]] {

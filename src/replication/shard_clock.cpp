@@ -162,11 +162,13 @@ void ShardClock::end_leading() {
   pause_state_ = PauseState::kNone;
 }
 
-void ShardClock::record_wall_time(NodeId member_id, UnixTime wall_time) {
+void ShardClock::record_member_times(NodeId member_id, UnixTime wall_time, UnixTime shard_time) {
   const Duration local_time = reading_.monotonic.time_since_epoch();
-  if (pause_detector_.record_reply(member_id, wall_time.time_since_epoch() - local_time,
-                                   estimate_.value_or(time_) - local_time) > 2 * max_heartbeat_gap_)
-      [[unlikely]] {
+  const Duration increase = pause_detector_.record_reply(
+      member_id,
+      {wall_time.time_since_epoch() - local_time, shard_time.time_since_epoch() - local_time},
+      estimate_.value_or(time_) - local_time);
+  if (increase > 2 * max_heartbeat_gap_) [[unlikely]] {
     suspect_pause();
   }
 }

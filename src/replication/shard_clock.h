@@ -60,7 +60,7 @@ class ShardClock {
   bool is_too_slow_to_lead() const { return rate_.is_too_slow_to_lead(); }
   void record_sample(const ClockSample& sample);
   // Each begins a gap if the member's message suggests a pause that no local clock has counted.
-  void record_wall_time(NodeId member_id, UnixTime wall_time);
+  void record_member_times(NodeId member_id, UnixTime wall_time, UnixTime shard_time);
   void record_pre_vote(NodeId member_id);
   // Requests may have run at an outdated time, so the leader must acknowledge none.
   bool is_pause_suspected() const { return pause_state_ != PauseState::kNone; }
