@@ -61,7 +61,12 @@ void RecoveryOperator::assist_node(Machine& machine) {
     send_admin_command(&machine, command);
   } else if (has_lost_data && has_reason("`rejoin-seed`") &&
              std::ranges::count_if(shard.machines, is_recovering) > 1) {
-    const Machine& seed = *members.front();
+    // All shards get the same seed, as the manual demands: they may have lost each other too.
+    const Machine& seed = *std::ranges::find_if(cluster_.get_machines(), [&](const Machine& peer) {
+      return &peer == members.front() ||
+             (peer.is_running() && peer.get_services().log.get_shard_id() &&
+              !peer.get_services().log.find_removal_record());
+    });
     send_admin_command(&machine,
                        {"CONFIG", "SET", "rejoin-seed",
                         format_text("{}:7000@{}", seed.get_name(), seed.get_address().peer_port)});
