@@ -1,11 +1,18 @@
 #include "clients/message_dispatcher.h"
 
 #include "pubsub/subscription_replies.h"
+#include "util/log.h"
 
 namespace slotkv {
 namespace {
 
 constexpr Duration kMaxConfirmationDelay = 1s;
+// Matching is charged as the bytes of the channel and kEvaluationWorkBytes for each pattern. The
+// first patterns of a message are exempt, because their cost is linear in the input.
+constexpr size_t kUnchargedPatternCount = 64;
+constexpr size_t kEvaluationWorkBytes = 32;
+constexpr size_t kMaxSliceWorkBytes = 8 * kMiB;
+constexpr size_t kMaxQueuedMessageBytes = 32 * kMiB;
 
 // By SubscriptionKind.
 constexpr auto kMessageHeaders = std::to_array<std::string_view>(
@@ -14,8 +21,40 @@ constexpr auto kMessageHeaders = std::to_array<std::string_view>(
 }  // namespace
 
 void MessageDispatcher::deliver_message(const PublishedMessage& message) {
-  clients_.get_subscriptions().visit_matching_topics(
+  if (queued_messages_.empty() && slice_work_bytes_ < kMaxSliceWorkBytes) [[likely]] {
+    return deliver_to_topics(message);
+  }
+  if (queued_messages_.size() > kMaxQueuedMessageBytes &&
+      !std::exchange(has_slice_overflowed_, true)) {
+    log_warning("closing all pattern subscribers: queued_bytes={} of unmatched messages exceeds {}",
+                queued_messages_.size(), kMaxQueuedMessageBytes);
+    close_subscribers(/*requires_pattern=*/true);
+  }
+  encode_effect(make_message_effect(message), queued_messages_);
+}
+
+void MessageDispatcher::begin_slice() {
+  slice_work_bytes_ = 0;
+  has_slice_overflowed_ = false;
+  if (queued_messages_.empty()) [[likely]] {
+    return;
+  }
+  ByteReader reader(queued_messages_.get_view());
+  for (Effect effect; !reader.is_at_end() && slice_work_bytes_ < kMaxSliceWorkBytes;) {
+    SLOTKV_CHECK(decode_effect(reader, effect));
+    deliver_to_topics(get_effect_message(effect));
+  }
+  queued_messages_.consume_front(queued_messages_.size() - reader.get_remaining().size());
+  if (queued_messages_.empty()) {
+    queued_messages_ = {};
+  }
+}
+
+void MessageDispatcher::deliver_to_topics(const PublishedMessage& message) {
+  const size_t pattern_count = clients_.get_subscriptions().visit_matching_topics(
       message, [&](const Topic& topic) { deliver_to_topic(topic, message); });
+  slice_work_bytes_ += (pattern_count - std::min(pattern_count, kUnchargedPatternCount)) *
+                       (kEvaluationWorkBytes + message.channel.size());
   if (push_.capacity() > kMiB) {
     push_ = {};
   }
@@ -64,12 +103,14 @@ void MessageDispatcher::end_slot_subscriptions(Slot slot) {
   }
 }
 
-void MessageDispatcher::close_subscribers() {
+void MessageDispatcher::close_subscribers(bool requires_pattern) {
   if (clients_.get_subscriptions().count_subscribers() == 0) {
     return;
   }
   for (const ClientSummary& client : clients_.list_clients()) {
-    if (client.session->subscriber != nullptr) {
+    const auto& subscriber = client.session->subscriber;
+    if (subscriber != nullptr &&
+        (!requires_pattern || subscriber->count_subscriptions(SubscriptionKind::kPattern) > 0)) {
       clients_.abort_connection(client.session->id);
     }
   }
@@ -121,9 +162,9 @@ ExpiryConsumption MessageDispatcher::measure_expiry_consumption(bool includes_fe
                             }
                           }
                         });
-  return min_output_bytes == SIZE_MAX       ? ExpiryConsumption::kNoSubscriber
-         : min_output_bytes > kBacklogBytes ? ExpiryConsumption::kBehind
-                                            : ExpiryConsumption::kCurrent;
+  return min_output_bytes == SIZE_MAX ? ExpiryConsumption::kNoSubscriber
+         : min_output_bytes > kBacklogBytes || has_queued_messages() ? ExpiryConsumption::kBehind
+                                                                     : ExpiryConsumption::kCurrent;
 }
 
 }  // namespace slotkv

@@ -206,6 +206,7 @@ void Notifier::flush_output() {
   if (!unforwarded_messages_.empty() || !feed_messages_.empty()) {
     flush_immediate_messages();
   }
+  dispatcher_.begin_slice();
   end_lost_subscriptions();
   if (consumption_ == ExpiryConsumption::kBehind) {
     update_consumption();

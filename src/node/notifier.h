@@ -28,13 +28,15 @@ class Notifier {
 
   // Runs before and after the requests of each batch.
   void flush_if_due() {
-    if (node_.now.monotonic >= next_wakeup_ ||
+    if (node_.now.monotonic >= get_next_wakeup() ||
         node_.settings.keyspace_event_flags != event_flags_ || subscriptions_.has_clients() ||
         had_subscribers_ || has_events_ || !deferred_entries_.empty()) [[unlikely]] {
       flush_output();
     }
   }
-  MonotonicTime get_next_wakeup() const { return next_wakeup_; }
+  MonotonicTime get_next_wakeup() const {
+    return dispatcher_.has_queued_messages() ? node_.now.monotonic : next_wakeup_;
+  }
 
   bool are_expiry_subscribers_behind() {
     return node_.pubsub.get_shard_consumption() == ExpiryConsumption::kBehind;

@@ -21,6 +21,7 @@ constexpr Duration kFeedTimerInterval = 4ms;
 }  // namespace
 
 void FeedMerger::update_feeds() {
+  dispatcher_.begin_slice();
   const uint64_t change_count = subscriptions_.get_filter().get_change_count();
   if (has_input_ || now_ >= next_wakeup_ || change_count != change_count_) {
     change_count_ = change_count;

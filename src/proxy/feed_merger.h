@@ -30,11 +30,15 @@ class FeedMerger {
   void handle_route_change() { has_input_ = true; }
   // Runs after the requests of each iteration.
   void update_if_due() {
-    if (subscriptions_.has_clients() || !feeds_.empty()) [[unlikely]] {
+    if (subscriptions_.has_clients() || !feeds_.empty() || dispatcher_.has_queued_messages())
+        [[unlikely]] {
       update_feeds();
     }
   }
   MonotonicTime get_next_wakeup() const {
+    if (dispatcher_.has_queued_messages()) {
+      return now_;
+    }
     return feeds_.empty() ? MonotonicTime::max() : next_wakeup_;
   }
 

@@ -59,7 +59,7 @@ std::vector<std::string_view> Subscriber::list_names(SubscriptionKind kind) cons
   return list_keys(subscriptions_[static_cast<size_t>(kind)]);
 }
 
-SubscriptionTable::SubscriptionTable(uint64_t hash_seed) {
+SubscriptionTable::SubscriptionTable(uint64_t hash_seed) : patterns_(hash_seed) {
   for (TopicMap& topics : topics_) {
     topics = TopicMap(0, NameHash{KeyHasher(hash_seed)});
   }
@@ -67,7 +67,7 @@ SubscriptionTable::SubscriptionTable(uint64_t hash_seed) {
 
 size_t SubscriptionTable::compute_subscription_bytes(SubscriptionKind kind, std::string_view name) {
   constexpr size_t kOverheadBytes = 288;
-  constexpr size_t kPrefixOverheadBytes = 112;
+  constexpr size_t kPrefixOverheadBytes = 144;
   return kOverheadBytes + name.size() +
          (kind == SubscriptionKind::kPattern
               ? kPrefixOverheadBytes + get_pattern_prefix(name).size()
@@ -97,7 +97,7 @@ Topic& SubscriptionTable::acquire_topic(SubscriptionKind kind, std::string_view 
   if (position == topics.end()) {
     auto topic = std::make_unique<Topic>(kind, name);
     if (kind == SubscriptionKind::kPattern) {
-      patterns_by_prefix_[std::string(get_pattern_prefix(name))].push_back(*topic);
+      patterns_.add_pattern(name, *topic);
     } else if (kind == SubscriptionKind::kShardChannel) {
       const auto [group, is_new] = shard_channels_by_slot_.try_emplace(compute_slot(name));
       group->second.push_back(*topic);
@@ -122,10 +122,10 @@ void SubscriptionTable::release_topic(SubscriptionKind kind, std::string_view na
   if (--topic.subscriber_count > 0) {
     return;
   }
-  topic.unlink();
   if (kind == SubscriptionKind::kPattern) {
-    erase_group_if_empty(patterns_by_prefix_, get_pattern_prefix(name));
+    patterns_.remove_pattern(name, topic);
   } else if (kind == SubscriptionKind::kShardChannel) {
+    topic.unlink();
     erase_group_if_empty(shard_channels_by_slot_, compute_slot(name));
   }
   filter_.remove_name(kind, name);

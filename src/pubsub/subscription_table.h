@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "pubsub/channel_filter.h"
+#include "pubsub/pattern_index.h"
 #include "util/auto_unlink_list.h"
 #include "util/glob.h"
 #include "util/identifiers.h"
@@ -21,9 +22,9 @@ struct Subscription : AutoUnlinkHook {
   ClientId client_id;
 };
 
-// A channel, pattern or shard channel that has subscribers. Its hook links a pattern to those with
-// the same prefix, and a shard channel to those of its slot.
-struct Topic : AutoUnlinkHook {
+// A channel, pattern or shard channel that has subscribers. Its hook links a pattern to its group
+// in the index, and a shard channel to those of its slot.
+struct Topic : PatternIndexHook {
   Topic(SubscriptionKind topic_kind, std::string_view topic_name)
       : kind(topic_kind), name(topic_name) {}
 
@@ -74,25 +75,30 @@ class SubscriptionTable {
 
   explicit SubscriptionTable(uint64_t hash_seed);
 
-  // Calls `visitor`, which must not change the table, with each topic that receives `message`. A
-  // pattern is evaluated only if the channel starts with its prefix.
+  // Calls `visitor`, which must not change the table, with each topic that receives `message`.
+  // Returns the number of patterns that it has evaluated.
   template <typename Visitor>
-  void visit_matching_topics(const PublishedMessage& message, const Visitor& visitor) const {
+  size_t visit_matching_topics(const PublishedMessage& message, const Visitor& visitor) const {
     using enum SubscriptionKind;
     if (const Topic* topic =
             find_topic(message.is_sharded ? kShardChannel : kChannel, message.channel)) {
       visitor(*topic);
     }
-    const uint64_t prefix_sizes = message.is_sharded ? 0 : filter_.get_filter().prefix_sizes;
-    visit_prefixes(message.channel, prefix_sizes, [&](std::string_view prefix) {
-      if (const auto group = patterns_by_prefix_.find(prefix); group != patterns_by_prefix_.end()) {
-        for (const Topic& topic : group->second) {
-          if (topic.pattern.matches(message.channel)) {
-            visitor(topic);
-          }
+    const uint64_t prefix_sizes = filter_.get_filter().prefix_sizes;
+    if (message.is_sharded || prefix_sizes == 0) {
+      return 0;
+    }
+    size_t evaluated_count = 0;
+    for (const PatternIndex::Group* group : patterns_.find_groups(message.channel, prefix_sizes)) {
+      evaluated_count += group->pattern_count;
+      for (const PatternIndexHook& hook : group->patterns) {
+        const auto& topic = static_cast<const Topic&>(hook);
+        if (topic.pattern.matches(message.channel)) {
+          visitor(topic);
         }
       }
-    });
+    }
+    return evaluated_count;
   }
   size_t count_receivers(const PublishedMessage& message) const;
 
@@ -131,7 +137,7 @@ class SubscriptionTable {
   void release_topic(SubscriptionKind kind, std::string_view name);
 
   std::array<TopicMap, kSubscriptionKindCount> topics_;
-  std::map<std::string, AutoUnlinkList<Topic>, std::less<>> patterns_by_prefix_;
+  PatternIndex patterns_;
   std::map<Slot, AutoUnlinkList<Topic>> shard_channels_by_slot_;
   CountingFilter filter_;
   std::vector<Slot> new_slots_;

@@ -6,6 +6,8 @@
 namespace slotkv {
 namespace {
 
+constexpr std::string_view kSpecialBytes = "*?[\\";
+
 // Matches `byte` against the character class whose body starts at `index`, and advances `index`
 // past the class. An unterminated class ends with the pattern.
 bool consume_class(std::string_view pattern, size_t& index, char byte) {
@@ -145,8 +147,19 @@ std::optional<bool> GlobPattern::match_by_backtracking(std::string_view subject)
   return pattern.find_first_not_of('*', pattern_index) == std::string_view::npos;
 }
 
+std::string_view consume_pattern_literal(std::string_view& pattern) {
+  size_t index = 0;
+  while (index < pattern.size() && kSpecialBytes.find(pattern[index]) != std::string_view::npos) {
+    consume_token(pattern, index, '\0');
+  }
+  pattern.remove_prefix(index);
+  const std::string_view literal = pattern.substr(0, pattern.find_first_of(kSpecialBytes));
+  pattern.remove_prefix(literal.size());
+  return literal;
+}
+
 std::optional<Slot> find_pattern_slot(std::string_view pattern) {
-  const std::string_view prefix = pattern.substr(0, pattern.find_first_of("*?[\\"));
+  const std::string_view prefix = pattern.substr(0, pattern.find_first_of(kSpecialBytes));
   const size_t tag_begin = prefix.find('{');
   const size_t tag_end = prefix.find('}', tag_begin);
   if (tag_end == std::string_view::npos || tag_end == tag_begin + 1) {

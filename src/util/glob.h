@@ -35,6 +35,10 @@ inline bool matches_glob(std::string_view pattern, std::string_view text) {
   return GlobPattern(pattern).matches(text);
 }
 
+// Returns the next run of unescaped literal bytes, which every match contains, and removes it and
+// the tokens before it from `pattern`. The result is empty if no run remains.
+std::string_view consume_pattern_literal(std::string_view& pattern);
+
 // Returns the slot of all keys that match `pattern`, if it has a hash tag before any wildcard.
 std::optional<Slot> find_pattern_slot(std::string_view pattern);
 

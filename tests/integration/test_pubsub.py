@@ -228,3 +228,52 @@ def test_upgraded_nodes_exchange_messages_in_a_mixed_cluster(start_cluster, subs
     mixed_shard.wait_until_replicated()
     with pytest.raises(ReplyError, match="finish the upgrade first"):
         upgraded_replica.execute("PUBLISH", "news", "b")
+
+
+def subscribe_to_unindexed_patterns(subscriber: Client) -> None:
+    """Subscribes to patterns without a literal, all of which each message must evaluate."""
+    patterns = [f"*[#{index}][#]" for index in range(20_000)]
+    subscriber.execute("PSUBSCRIBE", *patterns)
+    for _ in patterns[1:]:
+        subscriber.read_reply()
+
+
+def test_writes_commit_while_the_events_of_an_entry_are_matched(start_cluster, subscribe):
+    cluster = start_cluster(1, {"notify-keyspace-events": "K$"})
+    subscribers = [subscribe(node, "SUBSCRIBE", "__keyspace@0__:last") for node in cluster.nodes]
+    pattern_subscribers = [subscribe(node, "PING") for node in cluster.nodes]
+    for subscriber in pattern_subscribers:
+        subscribe_to_unindexed_patterns(subscriber)
+    with cluster.shards[0].wait_for_primary().connect() as client:
+        assert client.execute("MSET", *range(100_000)) == "OK"
+        assert client.execute("SET", "last", 1) == "OK"
+    for subscriber, pattern_subscriber in zip(subscribers, pattern_subscribers, strict=True):
+        assert not read_until_pong(subscriber)
+        pattern_subscriber.close()
+        assert read_payloads(subscriber, 1) == ["set"]
+
+
+def test_overflow_of_forwarded_messages_closes_only_pattern_subscribers(start_cluster, subscribe):
+    sender, receiver = (shard.wait_for_primary() for shard in start_cluster(2).shards)
+    subscriber = subscribe(receiver, "SUBSCRIBE", "news")
+    pattern_subscriber = subscribe(receiver, "PING")
+    subscribe_to_unindexed_patterns(pattern_subscriber)
+    payloads = list(map(str, range(50_000)))
+    with sender.connect() as client, receiver.connect() as observer:
+        execute_in_batches(client, [["PUBLISH", "news", payload] for payload in payloads])
+
+        def publish_and_check_patterns() -> bool:
+            client.execute("PUBLISH", "other", "x" * 2**21)
+            return observer.execute("PUBSUB", "NUMPAT") == 0
+
+        wait_until(publish_and_check_patterns, "the pattern subscriber is closed")
+    assert read_payloads(subscriber, len(payloads)) == payloads
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one message is never interrupted")
+def test_one_message_with_a_long_channel_obeys_the_execution_timeout(start_cluster, subscribe):
+    primary = start_cluster(1, {"execution-timeout-ms": 100}).shards[0].wait_for_primary()
+    subscribe_to_unindexed_patterns(subscribe(primary, "PING"))
+    start_time = time.monotonic()
+    primary.execute("PUBLISH", "x" * 5000, "message")
+    assert time.monotonic() - start_time < 0.3

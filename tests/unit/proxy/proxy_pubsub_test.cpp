@@ -62,6 +62,36 @@ TEST_F(ProxyPubSubTest, ShardSubscriberMissesNothingWhileItsSlotMoves) {
   EXPECT_EQ(subscriber.take_texts(), expected_texts);
 }
 
+// No fragment distinguishes these patterns, so each message evaluates all of them.
+std::string make_unindexed_subscription() {
+  std::string request = "PSUBSCRIBE";
+  for (int index = 0; index < 1000; ++index) {
+    request += format_text(" [{}]", index);
+  }
+  return request;
+}
+
+TEST_F(ProxyPubSubTest, MessagesThatTakeManySlicesArriveInOrder) {
+  const std::string request = make_unindexed_subscription() + " n*";
+  std::array subscribers{RecordingSubscriber(world, primary, request),
+                         RecordingSubscriber(world, replica, request),
+                         RecordingSubscriber(world, foreign_primary, request),
+                         RecordingSubscriber(world, proxy, request)};
+  for (RecordingSubscriber& subscriber : subscribers) {
+    subscriber.take_texts(100ms);
+  }
+  std::vector<std::string> expected_texts;
+  client.run_command({"MULTI"});
+  for (int index = 1; index <= 2000; ++index) {
+    ASSERT_EQ(client.run_command({"PUBLISH", "news", std::to_string(index)}), "QUEUED");
+    expected_texts.push_back(format_text("[pmessage, n*, news, {}]", index));
+  }
+  client.run_command({"EXEC"});
+  for (RecordingSubscriber& subscriber : subscribers) {
+    EXPECT_EQ(subscriber.take_texts(1s), expected_texts);
+  }
+}
+
 class ProxyExpiryTest : public ProxyTest,
                         public testing::WithParamInterface<void (Machine::*)()> {};
 INSTANTIATE_TEST_SUITE_P(Faults, ProxyExpiryTest,

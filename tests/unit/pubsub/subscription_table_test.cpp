@@ -50,6 +50,40 @@ TEST(SubscriptionTableTest, MatchesAsALinearScanAndItsFilterHasNoFalseNegatives)
   }
 }
 
+TEST(SubscriptionTableTest, ManyPatternsOfOnePrefixMatchAsALinearScan) {
+  Random random(1);
+  const auto draw_text = [&](std::string_view alphabet) {
+    std::string text(random.draw_below(14), ' ');
+    std::ranges::generate(text, [&] { return alphabet[random.draw_below(alphabet.size())]; });
+    return text;
+  };
+  SubscriptionTable table(/*hash_seed=*/1);
+  Subscriber subscriber(table, ClientId{1});
+  for (int step = 0; step < 5000; ++step) {
+    subscriber.add_subscription(kPattern, "*" + draw_text("aaaabbb\xff**?[]^-\\"));
+    const std::vector<std::string_view> patterns = subscriber.list_names(kPattern);
+    const std::string channel = draw_text("aaaaaabbbb\xff*]\\");
+    ASSERT_EQ(
+        table.count_receivers({.channel = channel}),
+        std::ranges::count_if(patterns, [&](auto name) { return matches_glob(name, channel); }))
+        << channel;
+    if (patterns.size() > 300) {
+      subscriber.remove_subscription(kPattern, patterns[random.draw_below(patterns.size())]);
+    }
+  }
+}
+
+TEST(SubscriptionTableTest, EvaluatesFewOfThePatternsThatDifferAfterAWildcard) {
+  SubscriptionTable table(/*hash_seed=*/1);
+  Subscriber subscriber(table, ClientId{1});
+  for (int index = 0; index < 20'000; ++index) {
+    subscriber.add_subscription(kPattern, "__keyspace@*__:cart:" + std::to_string(index) + ":*");
+  }
+  const PublishedMessage message{.channel = "__keyspace@0__:cart:12345:total"};
+  EXPECT_EQ(table.count_receivers(message), 1);
+  EXPECT_LT(table.visit_matching_topics(message, [](const Topic&) {}), 32);
+}
+
 TEST(SubscriptionTableTest, ResubscribingKeepsTheFilterAndLeavingEmptiesItAfterADelay) {
   SubscriptionTable table(/*hash_seed=*/1);
   CountingFilter& filter = table.get_filter();
