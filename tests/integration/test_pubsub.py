@@ -9,6 +9,7 @@ from harness import (
     Client,
     ReplyError,
     get_error_code,
+    has_reply,
     make_key,
     make_strings,
     wait_until,
@@ -275,5 +276,27 @@ def test_one_message_with_a_long_channel_obeys_the_execution_timeout(start_clust
     primary = start_cluster(1, {"execution-timeout-ms": 100}).shards[0].wait_for_primary()
     subscribe_to_unindexed_patterns(subscribe(primary, "PING"))
     start_time = time.monotonic()
-    primary.execute("PUBLISH", "x" * 5000, "message")
+    with primary.connect() as client:
+        client.execute("PUBLISH", "x" * 5000, "message")
     assert time.monotonic() - start_time < 0.3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="messages of two shards are unordered"
+)
+def test_messages_of_a_proxy_connection_keep_their_order_across_a_migration(
+    start_cluster, start_proxy, subscribe
+):
+    cluster = start_cluster(2, fault_injection=True)
+    source, target = cluster.shards
+    replica = source.get_replicas()[0]
+    subscriber = subscribe(replica, "SUBSCRIBE", "orders")
+    script = "redis.call('SET', KEYS[1], ARGV[1]) redis.call('PUBLISH', 'orders', ARGV[1])"
+    with start_proxy(cluster).connect() as client:
+        cluster.network.cut_links([source.wait_for_primary()], [replica])
+        client.execute("EVAL", script, 1, make_key(0, "order"), "held")
+        migrate_slots(source, target, range(1))
+        client.execute("EVAL", script, 1, make_key(0, "order"), "sold")
+    has_reply(subscriber, timeout=5)
+    cluster.network.heal_links()
+    assert read_payloads(subscriber, 2) == ["held", "sold"]

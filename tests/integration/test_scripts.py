@@ -1,5 +1,8 @@
 """Scripts are atomic, admitted like transactions, sandboxed and limited."""
 
+import contextlib
+import time
+
 import pytest
 
 from harness import (
@@ -329,3 +332,21 @@ def test_unknown_command_of_a_script_is_named(shard):
         for call, name in ((["NOSUCH", "key"], "NOSUCH"), (["CLUSTER", "NO"], "CLUSTER NO")):
             reply = client.try_execute("EVAL", CALL_ARGUMENTS, 0, *call)
             assert f"Unknown command called from script: '{name}'" in str(reply)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table rehash is not interrupted")
+def test_rehash_of_colliding_numeric_keys_obeys_the_time_limit(start_cluster):
+    # Lua hashes a number as the sum of its 32-bit halves, modulo the node count minus 1, so these
+    # keys collide only at 131,072 nodes.
+    script = """
+        local entries = {}
+        for high = 0, 2 do
+          for low = 1, 22000 do entries[2^52 + high * 2^32 + low * 131071 - high] = 1 end
+        end
+    """
+    cluster = start_cluster(1, {"script-timeout-ms": 500, "election-timeout-ms": 1500})
+    primary = cluster.shards[0].wait_for_primary()
+    start_time = time.monotonic()
+    with primary.connect(timeout=120) as client, contextlib.suppress(ReplyError):
+        client.execute("EVAL_RO", script, 0)
+    assert time.monotonic() - start_time < 1
