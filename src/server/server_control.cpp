@@ -54,7 +54,9 @@ Status ServerControl::erase_data() const {
 }
 
 Status ServerControl::load_requests() {
-  if (const Result<std::string> name = read_text_file(get_file_path(kDrainFileName))) {
+  // A power loss can keep the file's name without its text.
+  if (const Result<std::string> name = read_text_file(get_file_path(kDrainFileName));
+      name && !name->empty()) {
     drain_reason_ = *name == get_drain_reason_name(DrainReason::kRestart) ? DrainReason::kRestart
                                                                           : DrainReason::kOperator;
   }

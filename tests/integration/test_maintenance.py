@@ -53,6 +53,17 @@ def test_drain_outlasts_a_restart_and_excludes_a_second_host(start_cluster):
     assert get_host_values(cluster, "primary_count") == [1, 1, 1]
 
 
+def test_drain_whose_text_a_power_loss_has_dropped_is_ended(start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    node = cluster.nodes[1]
+    node.execute("CLUSTER", "DRAIN", "RESTART")
+    (node.data_directory / "drain-reason").write_text("")
+    node.restart()
+    assert_healthy(cluster)
+    assert get_host_values(cluster, "state") == ["ok", "ok", "ok"]
+    run_restart(cluster)
+
+
 def test_nothing_stops_beside_a_dead_member(start_cluster):
     cluster = start_cluster(1, SETTINGS)
     primary, replica, dead_replica = cluster.nodes
