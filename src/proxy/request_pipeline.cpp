@@ -307,6 +307,10 @@ void RequestPipeline::finish_stream_input(ShardStream& stream, ReadPosition posi
 }
 
 bool RequestPipeline::should_read(const ShardStream& stream) const {
+  // An operation bounds its own replies, and other clients' operations may be queued behind it.
+  if (stream.is_internal) {
+    return true;
+  }
   const size_t max_bytes = proxy_.clients.get_memory_limiter().has_output_pressure()
                                ? kSmallBufferBytes
                                : kMaxReplyBytes;

@@ -70,5 +70,23 @@ TEST_F(ProxyMemoryTest, ConcurrentListingsCollectOneAtATime) {
   }
 }
 
+TEST_F(ProxyTest, ClientThatDoesNotReadItsListingsBlocksNoOther) {
+  for (size_t index = 0; index < 1000; ++index) {
+    client.send_command({"SET", key + std::string(1000, 'x') + std::to_string(index), "1"});
+  }
+  world.run_for(200ms);
+  application.get_socket().set_client_reading(false);
+  for (int index = 0; index < 20; ++index) {
+    application.send_command({"KEYS", "*"});
+  }
+  world.run_for(1s);
+  EXPECT_EQ(other_application.run_command({"KEYS", "absent"}), "[]");
+  EXPECT_LT(proxy.get_services().clients.get_totals().buffer_bytes, 10 * kMiB);
+  application.get_socket().set_client_reading(true);
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_EQ(application.receive_reply().elements.size(), 1000);
+  }
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
