@@ -16,8 +16,12 @@ slotkv_import_archives(jemalloc_archive jemalloc_pic)
 slotkv_import_archives(openssl_archives ssl crypto)
 # The C++ build of Lua raises errors as exceptions. The C build's longjmp would skip destructors.
 slotkv_import_archives(lua_archives lua5.1-cjson lua5.1-bitop lua5.1-c++)
-# ScriptLimiter charges the time of interning strings through this wrapper.
-target_link_options(lua_archives INTERFACE LINKER:--wrap=lua_pushlstring)
+# ScriptLimiter limits the time of interning strings and rehashing tables through these wrappers.
+target_link_options(
+  lua_archives INTERFACE LINKER:--wrap=lua_pushlstring
+  LINKER:--wrap=_Z8luaH_setP9lua_StateP5TablePK10lua_TValue
+  LINKER:--wrap=_Z11luaH_setnumP9lua_StateP5Tablei
+  LINKER:--wrap=_Z11luaH_setstrP9lua_StateP5TableP7TString)
 find_path(LUA_INCLUDE_DIRECTORY lua-cjson.h PATH_SUFFIXES lua5.1 REQUIRED)
 target_include_directories(lua_archives SYSTEM INTERFACE ${LUA_INCLUDE_DIRECTORY})
 

@@ -1,13 +1,29 @@
 #include "scripting/script_limiter.h"
 
 #include <bit>
+#include <cmath>
 #include <cstdlib>
+#include <memory>
 #include <new>
 
 namespace slotkv {
 namespace {
 
 uintptr_t get_stack_address() { return reinterpret_cast<uintptr_t>(__builtin_frame_address(0)); }
+
+// Returns the result of `insert_key`, which may rehash `table`.
+template <typename Insertion>
+LuaValue* limit_insertion(lua_State* lua, const LuaTable& table, Insertion insert_key) {
+  constexpr uint8_t kMinLog2NodeCount = 9;  // Fewer keys take under a millisecond.
+  if (table.log2_node_count < kMinLog2NodeCount) [[likely]] {
+    return insert_key();
+  }
+  const auto clear_table = [](ScriptLimiter* limiter) { limiter->set_growing_table(nullptr); };
+  const std::unique_ptr<ScriptLimiter, decltype(clear_table)> limiter(
+      &ScriptLimiter::get_instance(lua));
+  limiter->set_growing_table(&table);
+  return insert_key();
+}
 
 }  // namespace
 
@@ -126,6 +142,8 @@ bool ScriptLimiter::admit_growth(size_t old_size, size_t new_size) {
     if (heap_bytes_ + (new_size - old_size) > max_heap_bytes_ || new_size > max_object_bytes_)
         [[unlikely]] {
       abort_reason_ = AbortReason::kMemory;
+    } else if (growing_table_ != nullptr && is_rehash_too_slow(new_size)) [[unlikely]] {
+      abort_reason_ = AbortReason::kTimeout;
     } else if (new_size > largest_object_bytes_) [[unlikely]] {
       largest_object_bytes_ = std::bit_ceil(new_size);
       set_running_thread(running_thread_);
@@ -138,6 +156,20 @@ bool ScriptLimiter::admit_growth(size_t old_size, size_t new_size) {
     }
   }
   return abort_reason_ == AbortReason::kNone || !parser_input_.empty();
+}
+
+bool ScriptLimiter::is_rehash_too_slow(size_t allocated_bytes) const {
+  // One comparison takes 1.5 to 3 ns if the nodes of its chain are adjacent.
+  constexpr uint64_t kCollisionsPerMicrosecond = 250;
+  // The only other allocation, of the array part, is a power of two.
+  if (allocated_bytes % sizeof(LuaTableNode) != 0) {
+    return false;
+  }
+  const uint64_t collision_count =
+      count_key_collisions(*growing_table_, allocated_bytes / sizeof(LuaTableNode));
+  return control_->read_batch_duration() +
+             1us * static_cast<int64_t>(collision_count / kCollisionsPerMicrosecond) >
+         deadline_;
 }
 
 void ScriptLimiter::count_block(size_t byte_count, int increment) {
@@ -164,5 +196,42 @@ extern "C" [[gnu::used]] void __wrap_lua_pushlstring(lua_State* lua, const char*
                                                      size_t byte_count) {
   slotkv::ScriptLimiter::get_instance(lua).charge_interning(lua, byte_count);
   __real_lua_pushlstring(lua, bytes, byte_count);
+}
+
+// Likewise for luaH_set, luaH_setnum and luaH_setstr, through which Lua inserts every key.
+extern "C" {
+using slotkv::LuaTable;
+using slotkv::LuaValue;
+
+LuaValue* __real__Z8luaH_setP9lua_StateP5TablePK10lua_TValue(lua_State*, LuaTable*,
+                                                             const LuaValue*);
+LuaValue* __real__Z11luaH_setnumP9lua_StateP5Tablei(lua_State*, LuaTable*, int);
+LuaValue* __real__Z11luaH_setstrP9lua_StateP5TableP7TString(lua_State*, LuaTable*, void*);
+
+[[gnu::used]] LuaValue* __wrap__Z8luaH_setP9lua_StateP5TablePK10lua_TValue(lua_State* lua,
+                                                                           LuaTable* table,
+                                                                           const LuaValue* key) {
+  const auto insert_key = [&] {
+    return __real__Z8luaH_setP9lua_StateP5TablePK10lua_TValue(lua, table, key);
+  };
+  // Such a key raises an error, whose handler may run Lua code.
+  const bool is_invalid =
+      key->type == LUA_TNIL || (key->type == LUA_TNUMBER && std::isnan(key->number));
+  return is_invalid ? insert_key() : slotkv::limit_insertion(lua, *table, insert_key);
+}
+
+[[gnu::used]] LuaValue* __wrap__Z11luaH_setnumP9lua_StateP5Tablei(lua_State* lua, LuaTable* table,
+                                                                  int key) {
+  return slotkv::limit_insertion(
+      lua, *table, [&] { return __real__Z11luaH_setnumP9lua_StateP5Tablei(lua, table, key); });
+}
+
+[[gnu::used]] LuaValue* __wrap__Z11luaH_setstrP9lua_StateP5TableP7TString(lua_State* lua,
+                                                                          LuaTable* table,
+                                                                          void* key) {
+  return slotkv::limit_insertion(lua, *table, [&] {
+    return __real__Z11luaH_setstrP9lua_StateP5TableP7TString(lua, table, key);
+  });
+}
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp)

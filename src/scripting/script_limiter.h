@@ -5,6 +5,7 @@
 #include <span>
 
 #include "commands/server_context.h"
+#include "scripting/table_rehash.h"
 
 namespace slotkv {
 
@@ -61,6 +62,10 @@ class ScriptLimiter {
   void charge_interning(lua_State* lua, size_t byte_count);
   [[noreturn]] void abort_script(lua_State* lua, AbortReason reason);
 
+  // While a key is inserted into `table`, the allocation of its new nodes aborts the script if the
+  // rehash would end after the deadline. No Lua code may run until it is null again.
+  void set_growing_table(const LuaTable* table) { growing_table_ = table; }
+
   // Call whenever control passes to another coroutine.
   void set_running_thread(lua_State* thread);
 
@@ -76,6 +81,7 @@ class ScriptLimiter {
   static void* reallocate_block(void* instance, void* block, size_t old_size, size_t new_size);
   static void handle_count_hook(lua_State* lua, lua_Debug* event);
   bool admit_growth(size_t old_size, size_t new_size);
+  bool is_rehash_too_slow(size_t allocated_bytes) const;
   void count_block(size_t byte_count, int increment);
   void poll_clock();
 
@@ -92,6 +98,7 @@ class ScriptLimiter {
   std::array<int, 64> block_counts_{};
   uintptr_t stack_start_ = 0;
   std::span<char> parser_input_;
+  const LuaTable* growing_table_ = nullptr;
   AbortReason abort_reason_ = AbortReason::kNone;
 };
 

@@ -334,7 +334,6 @@ def test_unknown_command_of_a_script_is_named(shard):
             assert f"Unknown command called from script: '{name}'" in str(reply)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table rehash is not interrupted")
 def test_rehash_of_colliding_numeric_keys_obeys_the_time_limit(start_cluster):
     # Lua hashes a number as the sum of its 32-bit halves, modulo the node count minus 1, so these
     # keys collide only at 131,072 nodes.
