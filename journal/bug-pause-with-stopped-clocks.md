@@ -8,14 +8,24 @@ clocks stopped. A checkout then succeeded 10 s after its hold's deadline.
 **Fix.** A pre-vote, or a reply whose wall clock has gained 250 ms, makes the primary suspect a pause. It runs and
 acknowledges nothing until a round trip has confirmed the time, and steps down if that time was behind.
 
-A write that arrives before any such message still runs. It gets `UNKNOWN`, and commits if the same node wins the election.
-Only a round trip before each request could prevent that, which was not built.
+**Second find.** With all members paused, the checkout still succeeded, for three reasons:
 
-Replicas that were themselves paused or restarted do not reveal the pause until their next clock sample.
+| Cause | Fix |
+|---|---|
+| The sign was the earlier of a member's wall clock and its shard time, which omits that member's own pause | The wall clock alone |
+| A read index request carried no clock, so a replica's barrier returned the time of the pause | It carries the wall clock |
+| The primary stepped down, but released the reply when its successor committed the entry | The reply is `UNKNOWN` |
 
-The first version watched the earlier of a reply's wall clock and shard time. That also gained when a new follower's shard time
-caught up, so each election ended with a needless wait, which two tests of `ReplyReleaseTest` noticed. Now both must gain.
+**Still open.** A write that arrives before any sign runs at the old time and is replicated, so it can take effect. No client has
+seen the key expire by then, so no seat is sold twice. Neither the primary nor a replica can tell this write from one that ran just
+before the pause, so only these two designs exclude it. Both were worked out, and neither was built:
 
-**Cost.** Requests wait for a round trip after a member's first pre-vote.
+- A round trip between the receipt of each write and its execution. Every write pays that.
+- A replica rejects entries whose time is 250 ms behind its own, until the primary has checked its time, and the primary
+  truncates its log if it has missed a pause. Every slow command on either node makes entries that late, and a busy replica
+  would reject every other window. That ordinary case would pay for a rare one.
 
-**Tests.** `MissedPauseTest`.
+**Cost.** Requests wait for a round trip after a member's first pre-vote, and after a forward step of its wall clock.
+
+**Tests.** `MissedPauseTest`, `test_checkout_fails_after_a_pause_of_all_members_that_the_primary_missed`, and for the open part
+`test_checkout_after_a_missed_pause_has_no_effect`, which is expected to fail.

@@ -60,7 +60,8 @@ class CommitPipeline : public PeerSender {
   // Reports every committed entry, in index order.
   void handle_committed_entry(LogPosition position);
   void handle_deposition();
-  // Reports that a snapshot replaces entries, which handle_committed_entry will therefore not see.
+  // Makes every pending outcome unknown, as when a snapshot replaces entries, which
+  // handle_committed_entry will therefore not see.
   void handle_skipped_entries();
 
   // Releases or replaces the output of the oldest batches, as far as their outcome is known.

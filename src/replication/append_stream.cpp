@@ -261,7 +261,8 @@ void AppendStream::send_request(bool should_campaign) {
       .is_established = leader_.is_established,
       .should_campaign = should_campaign,
       .clock_echo = needs_heartbeat_ ? shard_clock_.make_echo(peer_.id, peer_.incarnation.value)
-                                     : std::nullopt};
+                                     : std::nullopt,
+      .is_time_disputed = shard_clock_.is_disputed()};
   if (has_entries) {
     auto& state = std::get<ReplicateState>(progress_);
     const size_t window_bytes =

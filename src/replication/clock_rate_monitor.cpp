@@ -17,7 +17,8 @@ constexpr int kFaultyScore = 3;
 }  // namespace
 
 void ClockRateMonitor::record_sample(const Sample& sample, bool has_majority) {
-  if (window_start_) {
+  // A window from a very uncertain start would last for too long.
+  if (window_start_ && window_start_->uncertainty <= kWindowDuration) {
     const std::chrono::duration<double> elapsed = sample.shard_time - window_start_->shard_time;
     const Duration uncertainty = std::max(sample.uncertainty, window_start_->uncertainty);
     if (elapsed < kWindowDuration || uncertainty > kMaxRateUncertainty * elapsed) {

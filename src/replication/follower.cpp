@@ -72,6 +72,9 @@ void RaftFollower::handle_append(const Endpoint& sender, const AppendRequest& re
         request.shard_time, knows_incarnation ? find_clock_echo(request, message) : std::nullopt);
     track_lag(request, message.version, knows_incarnation);
   }
+  if (request.is_time_disputed) [[unlikely]] {
+    shard_clock_.follow_dispute();
+  }
   shard_clock_.advance_to(log_.get_state_time());
   if (knows_incarnation) {
     entry_barriers_.record_grant(request.barrier, {session_.term, request.barrier_index});
@@ -118,8 +121,8 @@ void RaftFollower::request_read_index(bool is_serving) {
     session_.is_read_index_available = false;
   } else if (read_index_barriers_.needs_message()) {
     session_.read_index_request_time = clock_.get_time();
-    messenger_.send_message(session_.leader,
-                            ReadIndexRequest{read_index_barriers_.report_barrier()});
+    messenger_.send_message(session_.leader, ReadIndexRequest{read_index_barriers_.report_barrier(),
+                                                              clock_.get_reading().wall});
   }
   if (!session_.is_read_index_available) {
     entry_barriers_.request_barrier(barrier);

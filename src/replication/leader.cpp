@@ -252,9 +252,7 @@ void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply
 }
 
 void RaftLeader::record_clock_sample(const ReplicationHeader& header, const AppendReply& reply) {
-  if (status_.is_established) {
-    shard_clock_.record_member_times(header.sender_id, reply.wall_time, reply.shard_time);
-  }
+  shard_clock_.record_wall_time(header.sender_id, reply.wall_time);
   if (!reply.send_time) {
     if (shard_clock_.is_sample_overdue(header.sender_id, reply.wall_time)) [[unlikely]] {
       heartbeat_time_ = clock_.get_time();
@@ -287,10 +285,13 @@ void RaftLeader::handle_read_index_request(const ShardPeer& sender,
   if (stream == nullptr || !status_.is_established || !has_quorum(log_, is_in_term)) {
     return;
   }
+  if (request.wall_time) {
+    shard_clock_.record_wall_time(sender.id, *request.wall_time);
+  }
   if (!shard_clock_.is_confirmed()) [[unlikely]] {
     std::erase_if(deferred_read_indexes_,
                   [&](const auto& deferred) { return deferred.first.id == sender.id; });
-    deferred_read_indexes_.emplace_back(sender, request);
+    deferred_read_indexes_.emplace_back(sender, ReadIndexRequest{request.barrier});
     return;
   }
   const LogPosition commit = log_.get_commit();
@@ -476,6 +477,11 @@ void RaftLeader::confirm_shard_time() {
     return;
   }
   if (std::exchange(clock_wait_start_time_, std::nullopt) && is_serving()) {
+    for (AppendStream& stream : streams_) {
+      if (const std::optional<AppendReply>& reply = stream.get_last_reply()) {
+        stream.grant_barrier(reply->barrier);
+      }
+    }
     append_empty_entry();  // Its commit wakes the waiting requests.
   }
   for (const auto& [sender, request] : std::exchange(deferred_read_indexes_, {})) {

@@ -76,6 +76,7 @@ class LocalLog {
   // Commits through a peer's commit position if this log contains it.
   void adopt_commit(LogPosition position);
   void roll_back_proposals();
+  void discard_replies() { state_machine_.discard_replies(); }
   bool has_proposals() const { return !proposals_.empty(); }
 
   // False from the start of a snapshot transfer until one is installed. The log and the commit

@@ -52,6 +52,8 @@ bool AppendReply::is_valid() const {
                                            clock_report->monotonic_time));
 }
 
+bool ReadIndexRequest::is_valid() const { return are_times_valid(wall_time.value_or(UnixTime{})); }
+
 bool ReadIndexReply::is_valid() const { return are_times_valid(shard_time); }
 
 bool SnapshotChunk::is_valid() const {

@@ -40,6 +40,8 @@ struct AppendRequest {
   bool should_campaign = false;     // The leader transfers leadership to the recipient.
   static constexpr size_t kVersion1FieldCount = 13;
   std::optional<ClockEcho> clock_echo;  // In heartbeats only.
+  static constexpr size_t kVersion2FieldCount = 14;
+  bool is_time_disputed = false;  // See ShardClock::is_disputed.
 
   bool is_valid() const;
 };
@@ -75,6 +77,10 @@ struct AppendReply {
 // then knows that no later term had begun when `barrier` was requested. Any other stays silent.
 struct ReadIndexRequest {
   BarrierId barrier;
+  static constexpr size_t kVersion2FieldCount = 1;
+  std::optional<UnixTime> wall_time;  // Reveals a pause that the leader's clocks have missed.
+
+  bool is_valid() const;
 };
 
 struct ReadIndexReply {

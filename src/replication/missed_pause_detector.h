@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <map>
 #include <utility>
 
@@ -12,19 +11,11 @@ namespace slotkv {
 // such a pause in the members' messages. Each sign is reported once, because it costs a round trip.
 class MissedPauseDetector {
  public:
-  // A member's wall clock and shard time, each minus the local monotonic clock.
-  struct Offsets {
-    Duration wall{};
-    Duration shard{};
-  };
-
-  // Returns the increase of both `offsets` since that member's last reply, or else over
-  // `initial_offset`. One alone increases when a wall clock is stepped or a shard time catches up.
-  Duration record_reply(NodeId member_id, Offsets offsets, Duration initial_offset) {
-    Member& member =
-        members_.try_emplace(member_id, Member{{initial_offset, initial_offset}}).first->second;
-    const Offsets last = std::exchange(member, {offsets}).offsets;
-    return std::min(offsets.wall - last.wall, offsets.shard - last.shard);
+  // `offset` is the member's wall clock minus the local monotonic clock. Returns its increase since
+  // that member's last reply, or else over `initial_offset`.
+  Duration record_reply(NodeId member_id, Duration offset, Duration initial_offset) {
+    Member& member = members_.try_emplace(member_id, Member{initial_offset}).first->second;
+    return offset - std::exchange(member, {offset}).offset;
   }
   // Returns whether it is the first pre-vote since a reply of that member.
   bool record_pre_vote(NodeId member_id) {
@@ -34,7 +25,7 @@ class MissedPauseDetector {
 
  private:
   struct Member {
-    Offsets offsets;
+    Duration offset{};
     bool has_sent_pre_vote = false;
   };
 

@@ -270,6 +270,10 @@ void RaftNode::step_down(std::string_view reason) {
   log_warning("no longer the primary of term {}: {}", log_.get_term().value, reason);
   const bool was_established = leader_->is_established();
   last_round_ = leader_->get_status().last_round;
+  if (shard_clock_.has_missed_pause() ||
+      (shard_clock_.is_pause_suspected() && shard_clock_.is_disputed())) {
+    log_.discard_replies();  // A successor may commit their entries.
+  }
   leader_.reset();
   follower_.reset_lag();
   if (was_established) {

@@ -79,7 +79,7 @@ ClockHealth ShardClock::get_health() const {
 }
 
 std::optional<UnixTime> ShardClock::compute_upper_bound() const {
-  if (!echo_ || !is_tracking_time()) {
+  if (!echo_ || !is_tracking_time() || is_disputed_) {
     return std::nullopt;
   }
   const Duration elapsed = std::max<Duration>(reading_.monotonic - echo_->reading.monotonic,
@@ -117,6 +117,17 @@ void ShardClock::follow_leader(UnixTime reported_time, const std::optional<Clock
   }
 }
 
+void ShardClock::follow_dispute() {
+  begin_gap();
+  is_disputed_ = true;
+  time_ = lower_bound_.time_since_epoch();
+}
+
+void ShardClock::begin_gap() {
+  is_synchronized_ = is_confirmed_ = false;
+  gap_end_time_ = reading_.monotonic;
+}
+
 std::optional<ClockEcho> ShardClock::derive_echo(UnixTime reported_time) {
   if (estimate_ && !is_plausible(estimate_, TimeInterval::from_reading(reported_time))) {
     // Reports that waited, during a pause or on a cut link, arrive together.
@@ -135,6 +146,8 @@ void ShardClock::adopt_echo(const ClockEcho& echo) {
   if (age < Duration{} || (echo_ && echo.reading.monotonic < echo_->reading.monotonic)) {
     return;
   }
+  // Only a confirmed time yields a new echo.
+  is_disputed_ = is_disputed_ && echo_ && echo.reading.monotonic == echo_->reading.monotonic;
   echo_ = echo;
   is_synchronized_ = echo.reading.monotonic >= gap_end_time_;
   const TimeInterval bounds =
@@ -145,6 +158,7 @@ void ShardClock::adopt_echo(const ClockEcho& echo) {
 
 void ShardClock::begin_leading() {
   witnesses_.emplace(max_heartbeat_gap_);
+  is_disputed_ = false;
   time_ = lower_bound_.time_since_epoch();
 }
 
@@ -154,21 +168,21 @@ void ShardClock::end_leading() {
     echo_ = ClockEcho{reading_, lower_bound_};
   }
   witnesses_.reset();
-  first_delayed_sample_time_.reset();
+  first_delayed_sample_times_.clear();
+  late_echoes_ = {};
   first_step_sample_.reset();
   excess_ = {};
-  is_confirmed_ = is_disputed_ = false;
+  is_confirmed_ = was_confirmed_in_term_ = is_disputed_ = false;
   pause_detector_ = {};
   pause_state_ = PauseState::kNone;
 }
 
-void ShardClock::record_member_times(NodeId member_id, UnixTime wall_time, UnixTime shard_time) {
+void ShardClock::record_wall_time(NodeId member_id, UnixTime wall_time) {
   const Duration local_time = reading_.monotonic.time_since_epoch();
-  const Duration increase = pause_detector_.record_reply(
-      member_id,
-      {wall_time.time_since_epoch() - local_time, shard_time.time_since_epoch() - local_time},
-      estimate_.value_or(time_) - local_time);
-  if (increase > 2 * max_heartbeat_gap_) [[unlikely]] {
+  const Duration gain = pause_detector_.record_reply(
+      member_id, wall_time.time_since_epoch() - local_time, estimate_.value_or(time_) - local_time);
+  // No request has run before the first confirmation of a term.
+  if (gain > 2 * max_heartbeat_gap_ && was_confirmed_in_term_) [[unlikely]] {
     suspect_pause();
   }
 }
@@ -182,13 +196,18 @@ void ShardClock::record_pre_vote(NodeId member_id) {
 void ShardClock::suspect_pause() {
   if (pause_state_ == PauseState::kNone) {
     pause_state_ = PauseState::kSuspected;
-    is_synchronized_ = is_confirmed_ = false;
-    gap_end_time_ = reading_.monotonic;
+    begin_gap();
   }
 }
 
 void ShardClock::record_sample(const ClockSample& sample) {
-  if (!witnesses_ || !is_sample_useful(sample, witnesses_->find_member(sample.member_id)) ||
+  if (!witnesses_) {
+    return;
+  }
+  if (!is_confirmed_ || sample.request_time < gap_end_time_) [[unlikely]] {
+    late_echoes_.defer_sample(sample);
+  }
+  if (!is_sample_useful(sample, witnesses_->find_member(sample.member_id)) ||
       !verify_round_trip(sample)) {
     return;
   }
@@ -231,16 +250,15 @@ bool ShardClock::is_sample_useful(const ClockSample& sample,
 }
 
 // The bounds of a delayed sample are wide enough to confirm a wrong count. So an unconfirmed leader
-// takes one only if a further round trip is slow too.
+// takes one only if a further round trip to the same member is slow too.
 bool ShardClock::verify_round_trip(const ClockSample& sample) {
-  if (!is_confirmed_ && sample.get_round_trip() > kOrdinarySkew) {
-    first_delayed_sample_time_ = first_delayed_sample_time_.value_or(sample.receive_time);
-    if (sample.request_time < *first_delayed_sample_time_) {
-      return false;
-    }
+  if (is_confirmed_ || sample.get_round_trip() <= kOrdinarySkew) {
+    first_delayed_sample_times_.erase(sample.member_id);
+    return true;
   }
-  first_delayed_sample_time_.reset();
-  return true;
+  return sample.request_time >=
+         first_delayed_sample_times_.try_emplace(sample.member_id, sample.receive_time)
+             .first->second;
 }
 
 // Two members outvote both local clocks only if they are ahead at the same time. The older of two
@@ -295,8 +313,10 @@ void ShardClock::confirm_time(Duration time) {
   time_ = std::max(time_, time);
   const Duration excess = time_ - time;
   excess_ = excess - excess_ > kMaxStandstill ? excess : std::min(excess_, excess);
-  is_synchronized_ = is_confirmed_ = true;
+  is_synchronized_ = is_confirmed_ = was_confirmed_in_term_ = true;
   is_disputed_ = false;
+  first_delayed_sample_times_.clear();
+  late_echoes_.answer_samples(get_time());
 }
 
 void ShardClock::confirm_locally() {
@@ -316,8 +336,10 @@ bool ShardClock::is_sample_overdue(NodeId member_id, UnixTime wall_time) const {
 
 std::optional<ClockEcho> ShardClock::make_echo(NodeId member_id, uint64_t origin_id) const {
   const ClockWitnesses::Member* member = witnesses_ ? witnesses_->find_member(member_id) : nullptr;
-  if (member == nullptr || member->sample.origin_id != origin_id || !member->receive_shard_time) {
-    return std::nullopt;
+  const std::optional<ClockEcho> late_echo = late_echoes_.find_echo(member_id, origin_id);
+  if (member == nullptr || member->sample.origin_id != origin_id || !member->receive_shard_time ||
+      (late_echo && late_echo->reading.monotonic > member->sample.report.monotonic_time)) {
+    return late_echo;
   }
   const ClockSample& sample = member->sample;
   return ClockEcho{.reading = {sample.report.monotonic_time, sample.wall_time},

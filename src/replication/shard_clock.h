@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "replication/clock_rate_monitor.h"
 #include "replication/clock_witnesses.h"
+#include "replication/late_echo_table.h"
 #include "replication/missed_pause_detector.h"
 #include "replication/replication_types.h"
 
@@ -45,6 +47,9 @@ class ShardClock {
   ClockReport make_report() const;
   // Takes the time that an established leader reported, and its echo for this process, if any.
   void follow_leader(UnixTime reported_time, const std::optional<ClockEcho>& echo);
+  // The leader gives no echo while it disputes the time, and the local clocks may be the wrong
+  // ones. Until the next echo, the time follows the leader's reports and has no upper bound.
+  void follow_dispute();
   // Stands in for the echo of a version 1 leader, which only says that its reports were punctual.
   std::optional<ClockEcho> derive_echo(UnixTime reported_time);
 
@@ -55,12 +60,12 @@ class ShardClock {
   // False at the start of a term, after a gap, and after two heartbeats without a sample. The time
   // then stands still until a sample confirms it.
   bool is_confirmed() const { return is_confirmed_; }
-  // Whether the samples since then have not sufficed.
+  // Whether the samples since then have not sufficed. See also follow_dispute.
   bool is_disputed() const { return is_disputed_; }
   bool is_too_slow_to_lead() const { return rate_.is_too_slow_to_lead(); }
   void record_sample(const ClockSample& sample);
   // Each begins a gap if the member's message suggests a pause that no local clock has counted.
-  void record_member_times(NodeId member_id, UnixTime wall_time, UnixTime shard_time);
+  void record_wall_time(NodeId member_id, UnixTime wall_time);
   void record_pre_vote(NodeId member_id);
   // Requests may have run at an outdated time, so the leader must acknowledge none.
   bool is_pause_suspected() const { return pause_state_ != PauseState::kNone; }
@@ -86,6 +91,7 @@ class ShardClock {
   void adopt_echo(const ClockEcho& echo);
   // A very fast clock shows a gap at every reading, so only reports keep `time_` current.
   bool is_tracking_time() const { return is_synchronized_ || rate_.is_faulty(); }
+  void begin_gap();
 
   const Duration max_heartbeat_gap_;
   ClockReading reading_;
@@ -103,11 +109,14 @@ class ShardClock {
 
   std::optional<ClockWitnesses> witnesses_;       // Present while this node leads.
   std::optional<ClockSample> first_step_sample_;  // The first one that called for a forward step.
-  std::optional<MonotonicTime> first_delayed_sample_time_;
+  // Each member's first delayed sample since its last prompt one, while the time is unconfirmed.
+  std::map<NodeId, MonotonicTime> first_delayed_sample_times_;
+  LateEchoTable late_echoes_;
   // How far `time_` is ahead of `estimate_` because it cannot go backward. Shrinks gradually.
   Duration excess_{};
   ClockReading confirmation_reading_;
   bool is_confirmed_ = false;
+  bool was_confirmed_in_term_ = false;
   bool is_disputed_ = false;
   MissedPauseDetector pause_detector_;
   PauseState pause_state_ = PauseState::kNone;

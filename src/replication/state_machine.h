@@ -38,6 +38,8 @@ class StateMachine {
   // Whether writing `entry` needs WriteLog::requires_sync.
   virtual bool requires_sync(const LogEntry& /*entry*/) const { return false; }
 
+  // The unconfirmed proposals may have run at an outdated time, so no client may get their replies.
+  virtual void discard_replies() {}
   // The node has stopped being the primary. Undoes every unconfirmed proposal.
   virtual void roll_back_proposals() = 0;
 

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from checker.resp import ReplyError
-from harness import wait_until
+from harness import Shard, wait_until
 from harness.clocks import ClockFault, NodeClocks
 from harness.transfers import migrate_slots
 
@@ -130,9 +130,8 @@ def test_clock_fault_of_a_replica_spreads_through_neither_failover_nor_migration
     hold.check_deadline(target.wait_for_primary(), 0.3)
 
 
-@pytest.mark.xfail(reason="replicas that were paused too reveal the primary's pause too late")
-def test_checkout_fails_after_a_pause_of_all_members_that_the_primary_missed(start_fault_cluster):
-    shard = start_fault_cluster(shard_count=1).shards[0]
+def run_checkout_after_missed_pause(shard: Shard) -> object:
+    """Pauses all members and the primary's clocks past a deadline. Returns the EXEC reply."""
     primary, clocks = control_replica_clocks(shard)
     make_primary(shard, primary)
     client = primary.connect()
@@ -143,11 +142,25 @@ def test_checkout_fails_after_a_pause_of_all_members_that_the_primary_missed(sta
     time.sleep(1.5)
 
     client.send_commands(
-        [["MULTI"], ["ASSERT", HOLD_KEY, "EQ", "cart"], ["DEL", HOLD_KEY], ["EXEC"]]
+        [["MULTI"], ["ASSERT", HOLD_KEY, "EQ", "cart"], ["SET", "{b}:sold", 1], ["EXEC"]]
     )
     clocks.inject_faults(wall=ClockFault(), monotonic=ClockFault())
     for node in shard.nodes:
         node.resume()
+    return [client.read_reply() for _ in range(4)][-1]
 
-    replies = [client.read_reply() for _ in range(4)]
-    assert isinstance(replies[-1], ReplyError), replies
+
+def test_checkout_fails_after_a_pause_of_all_members_that_the_primary_missed(start_fault_cluster):
+    shard = start_fault_cluster(shard_count=1).shards[0]
+
+    assert isinstance(run_checkout_after_missed_pause(shard), ReplyError)
+
+
+@pytest.mark.xfail(reason="a write that precedes every sign of the pause runs at the old time")
+def test_checkout_after_a_missed_pause_has_no_effect(start_fault_cluster):
+    shard = start_fault_cluster(shard_count=1).shards[0]
+
+    run_checkout_after_missed_pause(shard)
+
+    shard.wait_until_replicated()
+    assert shard.wait_for_primary().execute("EXISTS", "{b}:sold") == 0

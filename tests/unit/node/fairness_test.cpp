@@ -79,6 +79,21 @@ TEST_F(FairnessTest, WriteRunsBetweenLocalRequestsThatInterruptTheShardClock) {
   EXPECT_TRUE(wait_for_other_clients());
 }
 
+// The nearer replica confirms the time, so each reply of the farther one arrives after a new gap.
+TEST_F(FairnessTest, FartherReplicaServesWhileSlowRequestsInterruptTheShardClock) {
+  ASSERT_EQ(client.run_command({"SET", key, "sold"}), "OK");
+  ASSERT_EQ(replica_client.run_command({"READONLY"}), "OK");
+  network.set_extra_delay(replica, {.output = 50ms, .input = 50ms});
+  world.run_for(200ms);
+  primary.set_request_duration(40ms);
+  start_clients(1, "SCRIPT LOAD " + std::string(2000, 'x'), 200);
+  for (int count = 0; count < 100; ++count) {
+    world.run_for(100ms);
+    ASSERT_EQ(replica_client.run_command({"GET", key}), "sold") << "count=" << count;
+  }
+  EXPECT_EQ(finished_count, 0);
+}
+
 // After each script, all requests wait until a replica confirms the shard time.
 TEST_F(FairnessTest, PipelineCatchesUpBetweenRequestsThatInterruptTheShardClock) {
   ASSERT_EQ(client.run_command({"CONFIG", "SET", "script-timeout-ms", "1000"}), "OK");

@@ -132,8 +132,8 @@ TEST_F(ReplicaExpiryTest, KeyspaceCommandsDependOnNoReplicaClock) {
   const UnixTime deadline = primary.get_services().log.get_state_time() + 2s;
   replica.set_wall_clock_error(1h);
   replica.advance_monotonic_clock(3s);
+  world.run_for(300ms);  // The primary checks that it has missed no pause, which takes an entry.
   const LogIndex last_index = primary.get_services().log.get_last_position().index;
-  world.run_for(300ms);
   ASSERT_EQ(replica_client.run_command({"DBSIZE"}), "1");
   replica.advance_monotonic_clock(3s);
   for (int count = 0; count < 5; ++count) {

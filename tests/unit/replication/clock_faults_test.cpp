@@ -73,13 +73,10 @@ class ClockErrorTest : public ShardFixture {
 
   // For a fault that two members cannot attribute. `stopped_node` is the third.
   void expect_wait_until_restart(TestNode& stopped_node) {
-    // No primary corrects a replica's estimate meanwhile.
-    shard.get_checker().set_checks_replica_time(false);
     EXPECT_LE(measure_max_error_ms(45s, /*may_wait=*/true), kMaxErrorMs);
     EXPECT_THAT(shard.describe_nodes(), testing::HasSubstr("the wall clocks of two members agree"));
     stopped_node.start_process();
     shard.wait_for_primary();
-    shard.get_checker().set_checks_replica_time(true);
     EXPECT_LE(measure_max_error_ms(5s), kMaxErrorMs);
   }
 
@@ -90,6 +87,20 @@ class ClockErrorTest : public ShardFixture {
         send_request(shard.wait_for_primary(), &ReplicatedLog::transfer_leadership, node.get_id()),
         "OK");
     ASSERT_TRUE(shard.run_until([&] { return shard.find_primary() == &node; }));
+  }
+
+  // `delay` is one way.
+  void delay_links(const TestNode& node, Duration delay) {
+    shard.set_message_filter([&node, delay, this](const TestNode& sender, const TestNode& recipient,
+                                                  const ReplicationMessage& /*message*/,
+                                                  std::string_view bytes) {
+      const bool is_delayed = &sender == &node || &recipient == &node;
+      if (is_delayed) {
+        shard.get_node(recipient.get_index())
+            .enqueue_message(shard.get_time() + delay, sender, std::string(bytes));
+      }
+      return !is_delayed;
+    });
   }
 
  private:
@@ -177,6 +188,43 @@ TEST_F(ClockErrorTest, SlewedPrimaryOfADistantShardStaysAccurate) {
     primary.set_clock_rates(rate, rate);
     EXPECT_LE(measure_max_error_ms(15s), kMaxErrorMs) << "rate=" << rate;
   }
+}
+
+// After a power loss no count can refute a wall clock, so the leader needs both other members.
+TEST_F(ClockErrorTest, DistantMemberOutvotesAWrongWallClockAfterAPowerLoss) {
+  const std::array members{&primary, &replica, &other_replica};
+  for (const Milliseconds delay : {30ms, 60ms, 150ms}) {
+    for (TestNode* distant_node : members) {
+      delay_links(*distant_node, delay);
+      for (TestNode* faulty_node : members) {
+        for (const Milliseconds offset : {-3s, 3s}) {
+          SCOPED_TRACE(format_text("delay_ms={} distant_index={} faulty_index={} offset_ms={}",
+                                   delay.count(), distant_node->get_index(),
+                                   faulty_node->get_index(), offset.count()));
+          std::ranges::for_each(members, &TestNode::lose_power);
+          shard.run_for(1min);
+          faulty_node->set_wall_clock_offset(offset);
+          std::ranges::for_each(members, &TestNode::start_process);
+          ASSERT_TRUE(shard.run_until([&] { return shard.find_primary() != nullptr; }))
+              << shard.describe_nodes();
+          EXPECT_LE(measure_max_error_ms(2s), kMaxErrorMs + delay.count());
+          faulty_node->set_wall_clock_offset({});
+        }
+      }
+    }
+  }
+}
+
+TEST_F(ClockErrorTest, BarrierCompletesAlthoughEachRoundTripOfTheReplicaIncludesAGap) {
+  delay_links(replica, 10ms);
+  shard.run_for(1s);
+  const BarrierId barrier = replica.request_barrier(BarrierKind::kLogEntry);
+  for (int gap_count = 0; gap_count < 6; ++gap_count) {
+    primary.pause_process(130ms);
+    shard.run_for(131ms);
+    ASSERT_TRUE(shard.run_until([&] { return primary.get_log().is_time_confirmed(); }));
+  }
+  EXPECT_GE(replica.get_log().get_completed_barrier(BarrierKind::kLogEntry), barrier);
 }
 
 TEST_F(ClockErrorTest, FastPrimaryWithoutWitnessesStopsItsTime) {
@@ -293,6 +341,18 @@ class MissedPauseTest : public ClockErrorTest {
     primary.run_iteration();
   }
 
+  // Only the primary's clocks stop.
+  void pause_all_members() {
+    shard.run_for(1025ms);
+    primary.set_clock_rates(0, 0);
+    for (TestNode* node : {&primary, &replica, &other_replica}) {
+      node->pause_process(800ms);
+    }
+    shard.run_for(799ms);
+    primary.set_clock_rates(1, 1);
+    shard.run_for(1ms);
+  }
+
   void expect_unacknowledged_write() {
     const LogIndex index = primary.propose_write().index;
     ASSERT_TRUE(shard.run_until([&] { return !primary.has_role(ServingRole::kPrimary); }));
@@ -310,6 +370,35 @@ TEST_F(MissedPauseTest, QueuedPreVoteStopsRequests) {
 TEST_F(MissedPauseTest, WriteThatPrecedesEveryMessageIsNotAcknowledged) {
   pause_primary(/*delivers_pre_votes=*/false);
   expect_unacknowledged_write();
+}
+
+TEST_F(MissedPauseTest, PausedReplicasRevealThePauseBeforeAWriteIsAcknowledged) {
+  pause_all_members();
+  expect_unacknowledged_write();
+}
+
+TEST_F(MissedPauseTest, PausedReplicasConfirmNoReadAtTheTimeOfThePause) {
+  pause_all_members();
+  const QuorumRound round = primary.request_read();
+  shard.run_until([&] {
+    return primary.get_log().get_confirmed_round() >= round ||
+           !primary.has_role(ServingRole::kPrimary);
+  });
+  EXPECT_FALSE(primary.has_role(ServingRole::kPrimary));
+}
+
+TEST_F(MissedPauseTest, ReadIndexOfAPausedReplicaDoesNotReturnTheTimeOfThePause) {
+  const auto complete_barrier = [&] {
+    const BarrierId barrier = replica.request_barrier(BarrierKind::kReadIndex);
+    return shard.run_until([&] {
+      return replica.get_log().get_completed_barrier(BarrierKind::kReadIndex) >= barrier;
+    });
+  };
+  ASSERT_TRUE(complete_barrier());
+  pause_all_members();
+  const UnixTime request_time = shard.get_wall_time();
+  ASSERT_TRUE(complete_barrier());
+  EXPECT_GE(replica.get_log().get_reported_primary_time(), request_time - 100ms);
 }
 
 TEST_F(ClockErrorTest, DeposedPrimaryServesNoReadAtItsStoppedTime) {

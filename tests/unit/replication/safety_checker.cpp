@@ -91,9 +91,7 @@ void SafetyChecker::check_node(size_t node_index, const ReplicatedLog& log,
   require_condition(index <= get_commit_index() &&
                         state.get_committed_registers() == history_[index.value].registers,
                     "a node served a state that is not a committed prefix");
-  require_condition(log.get_shard_time() <= true_time + 100ms ||
-                        (role == ServingRole::kReplica && !checks_replica_time_),
-                    "the shard clock is ahead");
+  require_condition(log.get_shard_time() <= true_time + 100ms, "the shard clock is ahead");
   require_condition(!log.is_time_confirmed() || log.get_shard_time() >= true_time - 1s,
                     "the shard clock is behind");
 }

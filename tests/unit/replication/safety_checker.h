@@ -18,8 +18,6 @@ class SafetyChecker {
   // The highest index that any node has committed.
   LogIndex get_commit_index() const { return {history_.size() - 1}; }
 
-  // A primary's time is always checked.
-  void set_checks_replica_time(bool is_checked) { checks_replica_time_ = is_checked; }
   void record_commit(const LogEntry& entry);
   // Accepts that a forced recovery may lose the entries after `index`.
   void abandon_history_after(LogIndex index) {
@@ -66,7 +64,6 @@ class SafetyChecker {
   void check_requests(ProcessRecord& process, const ReplicatedLog& log);
 
   std::string violation_;
-  bool checks_replica_time_ = true;
   std::vector<CommittedEntry> history_{1};  // By index.
   std::map<Term, NodeId> leaders_;
   std::map<Term, LogIndex> last_appended_;
