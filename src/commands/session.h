@@ -42,6 +42,7 @@ struct Session {
   uint64_t awaited_filter_version = 0;
   MonotonicTime connect_time;
   MonotonicTime last_request_time;
+  UnixTime reported_time;  // The last shard time that TIME has returned.
   TransactionQueue transaction;
   std::optional<ReplicationWait> replication_wait;
   std::shared_ptr<BackupStream> backup;

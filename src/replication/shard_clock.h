@@ -40,7 +40,7 @@ class ShardClock {
   // For a follower.
 
   // The latest time that a leader is known to have reached. It depends on no local clock.
-  UnixTime get_lower_bound() const { return lower_bound_; }
+  UnixTime get_lower_bound() const { return witnesses_ ? get_time() : lower_bound_; }
   // A time that no leader has passed, provided that either local clock runs at 80% of the true rate
   // or more, or that the leader's messages arrive as punctually as before.
   std::optional<UnixTime> compute_upper_bound() const;

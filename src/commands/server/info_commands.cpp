@@ -317,12 +317,21 @@ void execute_info(ServerContext& context, ReplyWriter& reply) {
   reply.write_verbatim_text(info.get_text());
 }
 
-// TIME. A serving node reports the shard clock, which is the one that deadlines are compared with.
+// A replica's estimate can be corrected backward, so it is at least the connection's last result.
+UnixTime select_reported_time(const NodeServices& node, Session& session) {
+  const ServingRole role = node.log.get_serving_role();
+  if (role == ServingRole::kPrimary) {
+    return session.reported_time = node.log.get_shard_time();
+  }
+  const UnixTime time = role == ServingRole::kReplica ? node.log.get_shard_time()
+                                                      : node.log.get_reported_primary_time();
+  session.reported_time = std::max(session.reported_time, time);
+  return session.reported_time > UnixTime{} ? session.reported_time : node.now.wall;
+}
+
+// TIME. A member reports the shard clock, which is the one that deadlines are compared with.
 void execute_time(ServerContext& context, ReplyWriter& reply) {
-  const ServingRole role = context.node.log.get_serving_role();
-  const bool is_serving = role == ServingRole::kPrimary || role == ServingRole::kReplica;
-  const Duration time =
-      (is_serving ? context.node.log.get_shard_time() : context.node.now.wall).time_since_epoch();
+  const Duration time = select_reported_time(context.node, context.session).time_since_epoch();
   reply.write_array_header(2);
   reply.write_bulk_unsigned(time / 1s);
   reply.write_bulk_unsigned((time % 1s).count());

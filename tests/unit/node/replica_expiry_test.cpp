@@ -162,6 +162,30 @@ TEST_F(ReplicaExpiryTest, LongHoldNeedsNoBarrierWhateverTheReplicaClocksShow) {
   EXPECT_EQ(replica.get_services().statistics.barrier_wait_count, 0);
 }
 
+TEST_F(ReplicaExpiryTest, TimeNeverGoesBackwardOnOneConnection) {
+  Duration last_time{};
+  const auto check_time_for = [&](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 5ms, world.run_for(5ms)) {
+      replica_client.send_command({"TIME"});
+      const Reply reply = replica_client.receive_reply();
+      const Duration time = std::chrono::seconds(std::stoll(reply.elements.at(0).text)) +
+                            Duration(std::stoll(reply.elements.at(1).text));
+      ASSERT_GE(time.count(), std::exchange(last_time, time).count());
+    }
+  };
+  replica.set_clock_rates({2, 2});
+  check_time_for(2s);
+  replica.set_clock_rates({});
+  replica.set_wall_clock_error(1h);
+  network.isolate_machine(replica);
+  check_time_for(6s);
+  ASSERT_FALSE(replica.is_serving());
+  network.restore_all_links();
+  check_time_for(2s);
+  EXPECT_NEAR((last_time - World::to_wall_time(world.get_elapsed()).time_since_epoch()) / 1ms, 0,
+              20);
+}
+
 using PrimaryExpiryTest = ReplicaExpiryTest;
 
 TEST_F(PrimaryExpiryTest, RequestAtTheInstantOfAClockJumpSeesTheHold) {
