@@ -1,6 +1,6 @@
 # Client libraries resend a watched transaction without its WATCH
 
-Fixed for redirects. **Open** for a lost connection and for a slot map that changes by other means.
+**Open.** The fault is in the libraries.
 
 **Found by** independent testers (models). Alice watches and reads a seat, and Bob buys it. Alice's connection is lost, or gets a
 redirect. Her library sends `MULTI` to `EXEC` on another connection, and she overwrites Bob.
@@ -8,18 +8,14 @@ redirect. Her library sends `MULTI` to `EXEC` on another connection, and she ove
 **Cause.** The libraries retry a request without the state of its connection. ioredis and node-redis do so after `MOVED` or `ASK` at
 `EXEC`. They and redis-py also do so after a redirect of the read between `WATCH` and `MULTI`, which the new test showed.
 
-**Fix.** A connection is not told to go elsewhere before it is told that its watch is over (`RedirectForm`). This covers `MOVED`, `ASK`,
-`CLUSTERDOWN` and `READONLY`, also those that replace a deposed primary's held replies.
+## The attempt, which was undone
 
-- `EXEC` returns null if this node cannot commit with the watched keys. The application starts again, and its `WATCH` is redirected.
-- Null alone did not suffice. A former primary accepts `WATCH` after `READONLY`, so each attempt would return null there. The next
-  `WATCH` of that connection therefore needs the primary.
-- If the watched keys are served and another key is not, null would repeat forever. The reply is the redirect inside `EXECABORT`.
-- Any other request gets that error too, once. Later ones are redirected, because ioredis applications start again without `UNWATCH`.
+Commit e83d192 gave a connection with a watch a null `EXEC`, or the redirect inside `EXECABORT`, instead of the redirect itself. With it,
+redis-py, ioredis and node-redis passed 16 races with a migration or failover, of which 11 had failed. It was reverted:
 
-**Cost.** A watched transaction is still refused whole, but the redirect itself comes with the next `WATCH`, or inside an error. A read
-that meets a migration or failover under a watch fails once, also if the watch was merely left over, and also with go-redis, whose
-`Watch` would have repeated the whole function. Transactions without `WATCH` are unchanged.
+- The customer's promise is that such a transaction is refused *with a redirect*.
+- Programs that follow the released manual, and go-redis, which is correct, got a new error for a read after `WATCH`.
+- It protected only a client that has no other traffic. A busy one learns of the new owner from another request, as below.
 
 ## What no server can fix
 
@@ -35,6 +31,4 @@ a client that intends an unconditional transaction, which it must apply. No iden
 
 `ASSERT` and scripts carry their condition in the resent bytes. docs/clients.md says so.
 
-**Tests.** `tests/clients/test_resent_transaction.py` runs redis-py, ioredis and node-redis through a migration and a failover. Without
-the fix, 11 of its 16 races failed, and one client never reached the new primary. Its lost connection is expected to fail.
-`tests/unit/node/transaction_test.cpp` has `WatchedExec*` and `ReplicaRedirectsTheWatchAfterAWatchedWrite`.
+**Test.** `tests/clients/test_resent_transaction.py`, which is expected to fail.

@@ -199,23 +199,20 @@ void ClientTable::release_replies(ClientConnection& connection, size_t byte_coun
 }
 
 void ClientTable::replace_reply(ClientConnection& connection, size_t byte_count,
-                                std::string_view error, RedirectForm form) {
+                                std::string_view error) {
+  statistics_.errors.record_error(error);
   connection.held_replies.consume_front(byte_count);
   const size_t offset = connection.output.size();
-  write_redirect(error, form, connection.session,
-                 ReplyWriter(connection.output, connection.session.resp_version));
-  if (form != RedirectForm::kNull) {
-    statistics_.errors.record_error(connection.output.get_view().substr(offset + 1));
-  }
+  ReplyWriter(connection.output, connection.session.resp_version).write_error(error);
   connection.shared_values.replace_range(offset, byte_count, connection.output.size() - offset);
   connection.has_released_replies = true;
   schedule_update(connection);
 }
 
 void ClientTable::redirect_reply(ClientConnection& connection, size_t byte_count,
-                                 std::string_view error, RedirectForm form) {
+                                 std::string_view error) {
   const size_t offset = connection.output.size();
-  replace_reply(connection, byte_count, error, form);
+  replace_reply(connection, byte_count, error);
   if (connection.session.is_proxied) {
     connection.output.data()[offset] = kRefusalMarker;
     connection.session.is_closing = true;

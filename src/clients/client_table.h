@@ -6,7 +6,6 @@
 #include "clients/authentication_deadlines.h"
 #include "clients/client_memory_limiter.h"
 #include "clients/import_flow_controller.h"
-#include "commands/redirect_form.h"
 #include "commands/server_context.h"
 #include "util/client_io.h"
 
@@ -93,11 +92,9 @@ class ClientTable final : private ConnectionControl {
   // Moves the oldest `byte_count` bytes of held replies to the output.
   void release_replies(ClientConnection& connection, size_t byte_count);
   // Outputs an error in place of the oldest held reply, which has `byte_count` bytes.
-  void replace_reply(ClientConnection& connection, size_t byte_count, std::string_view error,
-                     RedirectForm form = RedirectForm::kPlain);
+  void replace_reply(ClientConnection& connection, size_t byte_count, std::string_view error);
   // The same for a request that has changed nothing and may be sent to another node.
-  void redirect_reply(ClientConnection& connection, size_t byte_count, std::string_view error,
-                      RedirectForm form);
+  void redirect_reply(ClientConnection& connection, size_t byte_count, std::string_view error);
 
   // Sends output, applies backpressure and closes finished connections. Returns the IDs of the
   // import sources that it closed.

@@ -83,7 +83,6 @@ uint32_t TransactionQueue::watch_keys(KeyReader& reader, std::span<const SlotKey
     }
   }
   ++watch_request_count_;
-  has_reported_abort_ = false;
   return watch_generation_;
 }
 
@@ -96,15 +95,6 @@ void TransactionQueue::withdraw_watch(uint32_t generation) {
 bool TransactionQueue::has_changed_watch(KeyReader& reader) const {
   return std::ranges::any_of(watches_,
                              [&](const KeyWatch& watch) { return watch.has_changed(reader); });
-}
-
-std::vector<SlotKey> TransactionQueue::list_watched_keys() const {
-  std::vector<SlotKey> keys;
-  keys.reserve(watches_.size());
-  for (const KeyWatch& watch : watches_) {
-    keys.push_back(watch.get_slot_key());
-  }
-  return keys;
 }
 
 void TransactionQueue::clear_watches() {

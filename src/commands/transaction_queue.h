@@ -2,7 +2,6 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cstddef>
-#include <vector>
 
 #include "commands/request_list.h"
 #include "storage/key_watch.h"
@@ -42,17 +41,7 @@ class TransactionQueue {
   // A WATCH has been refused after all. The watches end if that holds for all of `generation`.
   void withdraw_watch(uint32_t generation);
   bool has_changed_watch(KeyReader& reader) const;
-  std::vector<SlotKey> list_watched_keys() const;
   void clear_watches();
-
-  // The client got another RedirectForm than kPlain, so its slot map may still be outdated.
-  void record_withheld_redirect() { has_reported_abort_ = needs_primary_for_watch_ = true; }
-  // Whether that has happened since the last accepted WATCH.
-  bool has_reported_abort() const { return has_reported_abort_; }
-  // Whether it has happened since the last answered WATCH. A replica then redirects the next one
-  // despite READONLY. Otherwise each attempt of a transaction that writes would fail there.
-  bool needs_primary_for_watch() const { return needs_primary_for_watch_; }
-  void record_watch_reply() { needs_primary_for_watch_ = false; }
 
   // Leaves MULTI and clears the watches.
   void reset();
@@ -64,8 +53,6 @@ class TransactionQueue {
 
   bool is_open_ = false;
   bool has_failed_ = false;
-  bool has_reported_abort_ = false;
-  bool needs_primary_for_watch_ = false;
   size_t request_count_ = 0;
   ByteBuffer encoded_requests_;
   ByteCharge request_charge_;

@@ -263,18 +263,9 @@ ExecutionResult Executor::execute_watch(const Request& request, Attempt& attempt
   if (const std::optional<Error> error = check_queue_limit(session, watch_bytes)) {
     return refuse_before_admission(request, attempt, *error);
   }
-  const bool needs_primary = session.transaction.needs_primary_for_watch();
-  Unit unit{request,
-            {.keys = request.keys,
-             .allows_replica_reads = session.allows_replica_reads && !needs_primary}};
+  Unit unit{request, {.keys = request.keys, .allows_replica_reads = session.allows_replica_reads}};
   ExecutionResult result = execute_unit(unit, attempt);
-  if (result.wait_reason != WaitReason::kNone) {
-    return result;
-  }
-  if (needs_primary) {
-    session.transaction.record_watch_reply();
-  }
-  if (!result.is_refused) {
+  if (result.wait_reason == WaitReason::kNone && !result.is_refused) {
     result.watch_generation =
         session.transaction.watch_keys(get_reader(), request.keys, queued_bytes_);
   }
@@ -400,7 +391,6 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
     result.reply_kind = !has_written                  ? ReplyKind::kRead
                         : attempt.progress.retry_term ? ReplyKind::kMultiBatchWrite
                                                       : ReplyKind::kWrite;
-    result.redirect_form = select_redirect_form(attempt.session, unit.requirements.is_exec);
     admission_state_.has_proposal_capacity &=
         effect_bytes < node_.settings.replication.max_uncommitted_bytes;
   }
@@ -419,29 +409,15 @@ ExecutionResult Executor::defer_or_refuse(const Admission& admission, const Unit
   }
   ++get_statistics(*unit.request.command).rejected_count;
   const size_t reply_offset = attempt.output.size();
-  const bool is_redirect =
-      refusal.code == ErrorCode::kRedirect || refusal.code == ErrorCode::kUnavailable;
-  const RedirectForm later_form = select_redirect_form(attempt.session, unit.requirements.is_exec);
-  RedirectForm form = is_redirect ? later_form : RedirectForm::kPlain;
-  if (form != RedirectForm::kPlain && can_commit_with_watches(attempt.session)) {
-    // Another key is the cause. After null, the client would repeat the transaction here forever.
-    form = unit.requirements.is_exec ? RedirectForm::kAbortError : RedirectForm::kPlain;
-  }
-  write_redirect(refusal.message, form, attempt.session, make_reply_writer(attempt));
-  if (attempt.session.is_proxied && (is_redirect || unit.needs_script_source)) {
+  make_reply_writer(attempt).write_error(refusal);
+  if (attempt.session.is_proxied &&
+      (refusal.code == ErrorCode::kRedirect || refusal.code == ErrorCode::kUnavailable ||
+       unit.needs_script_source)) {
     mark_refusal(attempt, reply_offset, unit.requirements.keys);
   }
   return {.reply_kind = writer_ ? ReplyKind::kRead : ReplyKind::kLocal,
           .is_refused = true,
-          .redirect_form = later_form,
           .slot = get_first_slot(unit.requirements.keys)};
-}
-
-bool Executor::can_commit_with_watches(const Session& session) const {
-  const std::vector<SlotKey> keys = session.transaction.list_watched_keys();
-  return admit_request(admission_state_, {.keys = keys, .is_transaction = true, .is_exec = true},
-                       {})
-      .is_granted();
 }
 
 void Executor::run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply) {

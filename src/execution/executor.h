@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "commands/command_context.h"
-#include "commands/redirect_form.h"
 #include "commands/request_list.h"
 #include "commands/server_context.h"
 #include "execution/admission.h"
@@ -37,9 +36,8 @@ struct ExecutionResult {
   WaitReason wait_reason = WaitReason::kNone;
   ReplyKind reply_kind = ReplyKind::kLocal;
   bool is_refused = false;
-  RedirectForm redirect_form = RedirectForm::kPlain;  // Of a later redirect.
-  std::optional<Slot> slot;                           // Of the first key, for a later redirect.
-  uint32_t watch_generation = 0;                      // Of an accepted WATCH.
+  std::optional<Slot> slot;       // Of the first key, for a later redirect.
+  uint32_t watch_generation = 0;  // Of an accepted WATCH.
 };
 
 // One attempt to run one request.
@@ -120,7 +118,6 @@ class Executor {
   ExecutionResult execute_transaction(const Request& request, Attempt& attempt);
   ExecutionResult execute_unit(Unit& unit, Attempt& attempt);
   ExecutionResult defer_or_refuse(const Admission& admission, const Unit& unit, Attempt& attempt);
-  bool can_commit_with_watches(const Session& session) const;
 
   void run_transaction(Unit& unit, Attempt& attempt, ReplyWriter& reply);
   size_t get_available_queue_bytes(const Session& session) const;

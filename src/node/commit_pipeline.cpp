@@ -137,14 +137,9 @@ void CommitPipeline::replace_replies(const Batch& batch, const AdmissionState& s
     } else if (reply.kind == ReplyKind::kRead ||
                (reply.kind == ReplyKind::kWrite && has_changed_nothing)) {
       ++statistics_.redirect_count;
-      Session& session = reply.connection->session;
-      session.transaction.withdraw_watch(reply.watch_generation);
-      // The watches may have been withdrawn, or their abort reported, since the request ran.
-      const RedirectForm form = reply.redirect_form == RedirectForm::kAbortError
-                                    ? select_redirect_form(session, /*is_exec=*/false)
-                                    : reply.redirect_form;
+      reply.connection->session.transaction.withdraw_watch(reply.watch_generation);
       clients_.redirect_reply(*reply.connection, reply.size,
-                              redirect_to_primary(state, reply.slot).message, form);
+                              redirect_to_primary(state, reply.slot).message);
     } else {
       ++statistics_.unknown_outcome_count;
       clients_.replace_reply(*reply.connection, reply.size, kUnknownOutcomeError);

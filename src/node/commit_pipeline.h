@@ -35,7 +35,6 @@ class CommitPipeline : public PeerSender {
     reply.size = static_cast<uint32_t>(size);
     reply.slot = result.slot;
     reply.kind = result.reply_kind;
-    reply.redirect_form = result.redirect_form;
     reply.watch_generation = result.watch_generation;
     open_batch_.has_writes |= result.reply_kind >= ReplyKind::kWrite;
   }
@@ -83,7 +82,6 @@ class CommitPipeline : public PeerSender {
     uint32_t size;
     std::optional<Slot> slot;
     ReplyKind kind;
-    RedirectForm redirect_form = RedirectForm::kPlain;
     uint32_t watch_generation = 0;
   };
 

@@ -14,16 +14,11 @@ constexpr size_t kMaxPendingRequests = 12;
 bool is_expected_error(const Reply& reply, const FeatureSet& features) {
   constexpr std::array<std::string_view, 5> kCodes{"MOVED", "ASK", "CROSSSLOT", "CLUSTERDOWN",
                                                    "UNKNOWN"};
-  // The form that a redirect takes on a connection with a watch.
-  constexpr std::string_view kAbortPrefix = "EXECABORT Transaction discarded because of: ";
-  const std::string_view cause =
-      std::string_view(reply.text)
-          .substr(reply.text.starts_with(kAbortPrefix) ? kAbortPrefix.size() : 0);
   return reply.has_error_code("ASSERTFAILED") ||
          (features.contains(Feature::kLowMemory) && reply.text.find("OOM ") != std::string::npos) ||
          (reply.has_error_code("TRYAGAIN") && features.contains(Feature::kProxy)) ||
          (reply.has_error_code("NOREPLICAS") && features.contains(Feature::kForcedRecovery)) ||
-         std::ranges::count(kCodes, client::get_error_code(cause)) > 0 ||
+         std::ranges::count(kCodes, client::get_error_code(reply.text)) > 0 ||
          (reply.text.starts_with("EXECABORT Transaction rolled back") &&
           reply.text.find("ASSERTFAILED") != std::string::npos);
 }

@@ -88,55 +88,6 @@ TEST_F(TransactionTest, WatchThatADeposedPrimaryRefusesIsNotRegistered) {
   EXPECT_EQ(client.run_transaction({{"GET", key}}), "[sold]");
 }
 
-constexpr std::string_view kAbortPrefix = "-EXECABORT Transaction discarded because of: ";
-
-TEST_F(TransactionTest, WatchedExecOnADeposedPrimaryReturnsNull) {
-  BlockingClient reader = cluster.connect_to(primary);
-  ASSERT_EQ(reader.run_command({"WATCH", other_key}), "OK");
-  ASSERT_EQ(client.run_command({"WATCH", key}), "OK");
-  ASSERT_EQ(client.run_command({"MULTI"}), "OK");
-  ASSERT_EQ(client.run_command({"SET", key, "alice"}), "QUEUED");
-  network.isolate_machine(primary);
-  reader.send_command({"GET", other_key});
-  client.send_command({"EXEC"});
-  Machine& successor = wait_for_new_primary();
-  ASSERT_EQ(cluster.connect_to(successor).run_command({"SET", key, "bob"}), "OK");
-  network.restore_all_links();
-
-  EXPECT_EQ(client.receive_text(), "nil");
-  EXPECT_EQ(reader.receive_text(),
-            std::string(kAbortPrefix) + format_moved(2, successor).substr(1));
-  EXPECT_EQ(client.run_command({"WATCH", key}), format_moved(1, successor));
-  EXPECT_EQ(reader.run_command({"WATCH", other_key}), format_moved(2, successor));
-}
-
-TEST_F(TransactionTest, WatchedExecWithoutAQuorumReturnsNull) {
-  ASSERT_EQ(client.run_command({"WATCH", key}), "OK");
-  network.isolate_machine(primary);
-  world.run_for(5s);
-  EXPECT_EQ(client.run_transaction({{"SET", key, "alice"}}), "nil");
-  EXPECT_THAT(client.run_command({"WATCH", key}), StartsWith("-CLUSTERDOWN"));
-}
-
-TEST_F(TransactionTest, ReplicaRedirectsTheWatchAfterAWatchedWrite) {
-  ASSERT_EQ(replica_client.run_command({"READONLY"}), "OK");
-  ASSERT_EQ(replica_client.run_command({"WATCH", key}), "OK");
-  EXPECT_EQ(replica_client.run_transaction({{"SET", key, "alice"}}), "nil");
-  EXPECT_EQ(replica_client.run_command({"WATCH", key}), format_moved(1, primary));
-
-  EXPECT_EQ(replica_client.run_command({"WATCH", key}), "OK");
-  EXPECT_EQ(replica_client.run_transaction({{"GET", key}}), "[nil]");
-}
-
-TEST_F(TransactionTest, WatchedExecWithAForeignKeyGetsAnErrorThatNamesTheOwner) {
-  const std::string moved_error = format_moved(kForeignSlot, foreign_primary);
-  ASSERT_EQ(client.run_command({"WATCH", key}), "OK");
-  EXPECT_EQ(client.run_command({"GET", make_key(kForeignSlot)}), moved_error);
-  EXPECT_EQ(client.run_transaction({{"SET", key, "a"}, {"SET", make_key(kForeignSlot), "a"}}),
-            std::string(kAbortPrefix) + moved_error.substr(1));
-  EXPECT_EQ(client.run_command({"GET", key}), "nil");
-}
-
 class MigratingSlotTest : public ShardTest {
  protected:
   void SetUp() override {
@@ -159,12 +110,6 @@ TEST_F(MigratingSlotTest, ServesOnlySingleReads) {
   EXPECT_EQ(client.run_transaction({{"GET", other_key}, {"GET", key}}), ask_error);
   EXPECT_EQ(client.run_command({"FLUSHALL"}), "-CLUSTERDOWN Slot 1 is moving");
   EXPECT_EQ(target_client.run_command({"GET", key}), format_moved(1, primary));
-}
-
-TEST_F(MigratingSlotTest, WatchedExecReturnsNull) {
-  ASSERT_EQ(client.run_command({"WATCH", key}), "OK");
-  EXPECT_EQ(client.run_transaction({{"SET", key, "b"}}), "nil");
-  EXPECT_EQ(client.run_command({"GET", key}), "a");
 }
 
 TEST_F(MigratingSlotTest, PipelinedWritesShareOneTimeout) {
