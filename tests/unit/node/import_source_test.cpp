@@ -113,12 +113,15 @@ TEST_F(ImportSourceTest, SourceThatEndsItsOutputIsStillAnswered) {
 
 // Under memory pressure sources are read one at a time, so only a hangup shows that they have left.
 TEST_F(ImportSourceTest, PausedSourcesThatHangUpAreClosed) {
-  std::vector<BlockingClient> sources = send_partial_requests(90, /*starts_with_begin=*/true);
+  std::vector<BlockingClient> sources = send_partial_requests(100, /*starts_with_begin=*/true);
   for (BlockingClient& source : sources) {
     source.get_socket().end_output();
   }
   world.run_for(2ms);
   EXPECT_LE(primary.get_services().transfers.get_import_gauges().import_sources, 64);
+  EXPECT_TRUE(std::ranges::any_of(sources, [](BlockingClient& source) {
+    return source.receive_text().starts_with("-IMPORTFULL 64 sources that have ended their input");
+  }));
 }
 
 }  // namespace
