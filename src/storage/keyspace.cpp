@@ -71,17 +71,17 @@ void Keyspace::publish_staged_slot(StagingId staging_id, Slot slot, MergePolicy 
 }
 
 bool Keyspace::delete_expired_replacements(StagingId staging_id, const SlotSet& slots, UnixTime now,
-                                           size_t max_effect_bytes) {
+                                           size_t max_effect_bytes, StagingId base_id) {
   for (const Slot slot : slots.list_slots()) {
     const EntryTable* staged_table = state_.tables.find_table({slot, staging_id});
-    if (staged_table == nullptr || get_slot_counters(slot).key_count == 0) {
+    if (staged_table == nullptr || get_slot_counters(slot, base_id).key_count == 0) {
       continue;
     }
     std::vector<const Entry*> expired_entries;
     staged_table->collect_expired_entries(now, expired_entries);
     for (const Entry* staged : expired_entries) {
       const SlotKey key = get_hasher().make_key(staged->get_key());
-      if (const Entry* served = state_.tables.find_entry({}, key);
+      if (const Entry* served = state_.tables.find_entry(base_id, key);
           served == nullptr || served->is_expired(now)) {
         continue;
       }

@@ -112,9 +112,10 @@ class Keyspace {
   void publish_staged_slot(StagingId staging_id, Slot slot, MergePolicy policy, UnixTime now,
                            MergeConflicts* conflicts = nullptr);
   // Deletes the staged keys of `slots` that are expired at `now` and have the name of a live served
-  // key. Returns false if it has stopped because the open batch exceeds `max_effect_bytes`.
+  // key, or of a live key of a nonzero `base_id`. Returns false if it has stopped because the open
+  // batch exceeds `max_effect_bytes`.
   bool delete_expired_replacements(StagingId staging_id, const SlotSet& slots, UnixTime now,
-                                   size_t max_effect_bytes = SIZE_MAX);
+                                   size_t max_effect_bytes = SIZE_MAX, StagingId base_id = {});
   void drop_staging(StagingId staging_id);
   void set_record(std::string_view name, std::string_view value);
   void delete_record(std::string_view name);

@@ -19,9 +19,10 @@ Status add_full_code(Status status) {
   return status;
 }
 
-Status check_name(std::string_view kind, std::string_view name) {
-  if (name.empty() || name.size() > kMaxImportNameBytes) {
-    return make_error("ERR the {} must have 1 to {} bytes, but has {}", kind, kMaxImportNameBytes,
+Status check_name(std::string_view kind, std::string_view name,
+                  size_t max_bytes = kMaxImportNameBytes) {
+  if (name.empty() || name.size() > max_bytes) {
+    return make_error("ERR the {} must have 1 to {} bytes, but has {}", kind, max_bytes,
                       name.size());
   }
   return {};
@@ -36,7 +37,7 @@ Status check_origin(const ImportOrigin& origin, FormatVersion format_version) {
     return make_error("ERR the origin value must have at most {} bytes, but has {}",
                       kMaxOriginValueBytes, origin.value.size());
   }
-  return check_name("origin name", origin.name);
+  return check_name("origin name", origin.name, kMaxOriginNameBytes);
 }
 
 Status check_keys(const ImportJob& job, std::span<const SlotKey> keys) {
@@ -288,6 +289,7 @@ Status ImportJobs::abort_import(std::string_view id) {
 void ImportJobs::forget_old_imports() {
   delete_import_fingerprints(context_.keyspace);
   context_.jobs.restore_listed_fingerprints();
+  delete_unnamed_import_origin(context_.keyspace);
 }
 
 Result<ImportSummary> ImportJobs::describe_import(std::string_view id) const {

@@ -1,5 +1,7 @@
 #include "transfer/import_origins.h"
 
+#include <set>
+
 #include "storage/key_writer.h"
 #include "util/serialization.h"
 #include "util/slot_filter.h"
@@ -12,40 +14,93 @@ void erase_slots(SlotOrigin& entry, const SlotSet& slots) {
   entry.populated_slots.erase_set(slots);
 }
 
-void insert_slots(SlotOrigin& entry, const SlotOrigin& other) {
-  entry.slots.insert_set(other.slots);
-  entry.populated_slots.insert_set(other.populated_slots);
+SlotOrigin select_slots(const SlotOrigin& entry, const SlotSet& slots) {
+  return {entry.origin, intersect_slots(entry.slots, slots),
+          intersect_slots(entry.populated_slots, slots), entry.is_uncertain};
+}
+
+SlotOrigin make_uncertain(const SlotOrigin& entry) {
+  return {{entry.origin.name, entry.origin.sequence}, entry.slots, {}, /*is_uncertain=*/true};
+}
+
+std::vector<std::string_view> split_aliases(std::string_view name) {
+  std::vector<std::string_view> aliases;
+  while (!name.empty()) {
+    const std::string_view alias = name.substr(0, name.find(' '));
+    name.remove_prefix(std::min(name.size(), alias.size() + 1));
+    if (!alias.empty()) {
+      aliases.push_back(alias);
+    }
+  }
+  return aliases;
 }
 
 void insert_origin(std::vector<SlotOrigin>& entries, const SlotOrigin& entry) {
-  const auto position = std::ranges::find(entries, entry.origin, &SlotOrigin::origin);
+  const auto position = std::ranges::find_if(entries, [&](const SlotOrigin& other) {
+    return other.origin == entry.origin && other.is_uncertain == entry.is_uncertain;
+  });
   if (position == entries.end()) {
     entries.push_back(entry);
   } else {
-    insert_slots(*position, entry);
+    position->slots.insert_set(entry.slots);
+    position->populated_slots.insert_set(entry.populated_slots);
   }
 }
 
-void evict_oldest_origins(std::vector<SlotOrigin>& entries) {
-  size_t remaining_bytes = encode_value(entries).size();
-  SlotOrigin evicted;
-  auto position = entries.begin();
-  while (position != entries.end() &&
-         remaining_bytes + encode_value(evicted).size() > kMaxOriginRecordBytes) {
-    remaining_bytes -= encode_value(*position).size();
-    insert_slots(evicted, *position++);
+void limit_certain_origins(std::vector<SlotOrigin>& entries) {
+  size_t byte_count = 0;
+  for (SlotOrigin& entry : entries | std::views::reverse) {
+    byte_count += entry.is_uncertain ? 0 : encode_value(entry).size();
+    if (byte_count > kMaxOriginClassBytes) {
+      entry = make_uncertain(entry);
+    }
   }
-  if (position != entries.begin()) {
-    entries.insert(entries.erase(entries.begin(), position), std::move(evicted));
+}
+
+void limit_uncertain_origins(std::vector<SlotOrigin>& entries) {
+  const auto is_mergeable = [](const SlotOrigin& entry) {
+    return entry.is_uncertain && !entry.origin.name.empty();
+  };
+  size_t remaining_bytes = 0;
+  for (const SlotOrigin& entry : entries) {
+    remaining_bytes += is_mergeable(entry) ? encode_value(entry).size() : 0;
+  }
+  if (remaining_bytes <= kMaxOriginClassBytes) {
+    return;
+  }
+  SlotOrigin merged{.is_uncertain = true};
+  std::set<std::string_view> aliases;
+  // The margin lets later commits pass without another merge.
+  constexpr size_t kMaxRemainingBytes = (kMaxOriginClassBytes - kMaxMergedOriginNameBytes) / 2;
+  for (SlotOrigin& entry : entries) {
+    if (is_mergeable(entry) && remaining_bytes > kMaxRemainingBytes) {
+      remaining_bytes -= encode_value(entry).size();
+      for (const std::string_view alias : split_aliases(entry.origin.name)) {
+        if (aliases.insert(alias).second) {
+          merged.origin.name.append(aliases.size() > 1 ? " " : "").append(alias);
+        }
+      }
+      merged.origin.sequence = std::max(merged.origin.sequence, entry.origin.sequence);
+      merged.slots.insert_set(std::exchange(entry.slots, {}));
+    }
+  }
+  if (merged.origin.name.size() > kMaxMergedOriginNameBytes) {
+    merged.origin = {};
+    insert_origin(entries, merged);
+  } else {
+    entries.insert(entries.begin(), std::move(merged));
   }
 }
 
 void write_import_origins(Keyspace& keyspace, std::vector<SlotOrigin> entries) {
-  std::erase_if(entries, [](const SlotOrigin& entry) { return entry.slots.is_empty(); });
+  const auto has_no_slots = [](const SlotOrigin& entry) { return entry.slots.is_empty(); };
+  std::erase_if(entries, has_no_slots);
   if (entries.empty()) {
     return keyspace.delete_record(kKeyOriginsRecordName);
   }
-  evict_oldest_origins(entries);
+  limit_certain_origins(entries);
+  limit_uncertain_origins(entries);
+  std::erase_if(entries, has_no_slots);
   keyspace.set_record(kKeyOriginsRecordName, encode_value(entries));
 }
 
@@ -56,20 +111,27 @@ std::vector<SlotOrigin> read_import_origins(const Keyspace& keyspace) {
   if (record == keyspace.get_records().end()) {
     return {};
   }
-  const SlotSet all_slots{{kAllSlots}};
   return decode_value<std::vector<SlotOrigin>>(record->second)
-      .value_or(std::vector<SlotOrigin>{{{}, all_slots, all_slots}});
+      .value_or(std::vector<SlotOrigin>{{.slots = {{kAllSlots}}, .is_uncertain = true}});
 }
 
-Status check_import_not_superseded(const Keyspace& keyspace, const ImportJob& job) {
-  if (!job.origin) {
+Status check_import_not_superseded(const Keyspace& keyspace,
+                                   const std::optional<ImportOrigin>& origin,
+                                   const SlotSet& slots) {
+  if (!origin) {
     return {};
   }
+  std::vector<std::string_view> aliases = split_aliases(origin->name);
+  std::ranges::sort(aliases);
+  const auto is_shared = [&](std::string_view alias) {
+    return std::ranges::binary_search(aliases, alias);
+  };
   for (const SlotOrigin& entry : read_import_origins(keyspace)) {
-    if (entry.origin.name == job.origin->name && entry.origin.sequence >= job.origin->sequence &&
-        entry.slots.overlaps(job.slots)) {
+    if (entry.origin.sequence >= origin->sequence &&
+        std::ranges::any_of(split_aliases(entry.origin.name), is_shared) &&
+        entry.slots.overlaps(slots)) {
       return make_error("another run has finished slots {} with origin sequence {}",
-                        sanitize_text(format_slot_set(intersect_slots(entry.slots, job.slots))),
+                        sanitize_text(format_slot_set(intersect_slots(entry.slots, slots))),
                         entry.origin.sequence);
     }
   }
@@ -80,27 +142,40 @@ void add_import_origin(Keyspace& keyspace, const ImportJob& job) {
   if (!job.origin) {
     return;
   }
+  const SlotSet populated_slots = filter_slots(job.slots, [&](Slot slot) {
+    return keyspace.get_slot_counters(slot, get_staging_id(job.number)).key_count > 0;
+  });
   std::vector<SlotOrigin> entries = read_import_origins(keyspace);
+  std::vector<SlotOrigin> overwritten_entries;
   for (SlotOrigin& entry : entries) {
     if (entry.origin.name == job.origin->name) {
       erase_slots(entry, job.slots);
+    } else if (job.policy == MergePolicy::kReplaceLiveKeys &&
+               entry.populated_slots.overlaps(populated_slots)) {
+      overwritten_entries.push_back(make_uncertain(select_slots(entry, job.slots)));
+      erase_slots(entry, job.slots);
     }
   }
-  const auto has_staged_keys = [&](Slot slot) {
-    return keyspace.get_slot_counters(slot, get_staging_id(job.number)).key_count > 0;
-  };
-  insert_origin(entries, {*job.origin, job.slots, filter_slots(job.slots, has_staged_keys)});
+  for (const SlotOrigin& entry : overwritten_entries) {
+    insert_origin(entries, entry);
+  }
+  insert_origin(entries, {*job.origin, job.slots, populated_slots});
   write_import_origins(keyspace, std::move(entries));
+}
+
+void delete_unnamed_import_origin(Keyspace& keyspace) {
+  std::vector<SlotOrigin> entries = read_import_origins(keyspace);
+  if (std::erase_if(entries, [](const auto& entry) { return entry.origin.name.empty(); }) > 0) {
+    write_import_origins(keyspace, std::move(entries));
+  }
 }
 
 std::vector<SlotOrigin> extract_import_origins(Keyspace& keyspace, const SlotSet& slots) {
   std::vector<SlotOrigin> entries = read_import_origins(keyspace);
-  SlotSet other_slots{{kAllSlots}};
-  other_slots.erase_set(slots);
   std::vector<SlotOrigin> extracted_entries;
   for (SlotOrigin& entry : entries) {
     if (entry.slots.overlaps(slots)) {
-      erase_slots(extracted_entries.emplace_back(entry), other_slots);
+      extracted_entries.push_back(select_slots(entry, slots));
       erase_slots(entry, slots);
     }
   }

@@ -34,6 +34,24 @@ void write_source_sequence(Keyspace& keyspace, JobNumber number, std::string_vie
   keyspace.set_record(make_source_record_name(number, source_name), encode_value(sequence));
 }
 
+StepProgress advance_replacement_deletions(TransferContext& context, const ImportJob& job,
+                                           const IncomingMigration* pull) {
+  if (job.policy != MergePolicy::kReplaceLiveKeys ||
+      get_staged_bytes(context.keyspace, job.number) <= kMaxUnitEffectBytes / 2) {
+    return StepProgress::kDone;
+  }
+  const auto delete_keys = [&](StagingId base_id) {
+    return context.keyspace.delete_expired_replacements(get_staging_id(job.number), job.slots,
+                                                        context.environment.shard_time,
+                                                        kMaxUnitEffectBytes / 16, base_id);
+  };
+  if (delete_keys({}) && (pull == nullptr || delete_keys(get_staging_id(pull->number)))) {
+    return StepProgress::kDone;
+  }
+  context.request_wakeup(context.environment.now);
+  return StepProgress::kPending;
+}
+
 void publish_import(TransferContext& context, const ImportJob& job) {
   Keyspace& keyspace = context.keyspace;
   const StagingId staging_id = get_staging_id(job.number);

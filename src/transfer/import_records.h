@@ -12,6 +12,11 @@ uint64_t read_source_sequence(const Keyspace& keyspace, JobNumber number,
 void write_source_sequence(Keyspace& keyspace, JobNumber number, std::string_view source_name,
                            uint64_t sequence);
 
+// The deletions that precede the publication of a large job may not fit in one log entry. Performs
+// a part of them, and requests a wakeup if more remain. `pull` holds the keys of arriving slots.
+StepProgress advance_replacement_deletions(TransferContext& context, const ImportJob& job,
+                                           const IncomingMigration* pull = nullptr);
+
 // The two ways in which an import ends. Both erase `job`.
 
 // Merges the staged keys into the job's slots, all of which must be stable or reserved.

@@ -49,17 +49,13 @@ void ImportSupervisor::advance_commit(const ImportJob& job) {
       !status) {
     return roll_back_job(job, status.get_error().message);
   }
-  if (const Status status = check_import_not_superseded(context_.keyspace, job); !status) {
+  if (const Status status = check_import_not_superseded(context_.keyspace, job.origin, job.slots);
+      !status) {
     return roll_back_job(job, status.get_error().message);
   }
   if (foreign_slots.is_empty()) {
-    // The deletions that precede the publication of a large job may not fit in one log entry.
-    if (job.policy == MergePolicy::kReplaceLiveKeys &&
-        get_staged_bytes(context_.keyspace, job.number) > kMaxUnitEffectBytes / 2 &&
-        !context_.keyspace.delete_expired_replacements(get_staging_id(job.number), job.slots,
-                                                       context_.environment.shard_time,
-                                                       kMaxUnitEffectBytes / 16)) {
-      return context_.request_wakeup(context_.environment.now);
+    if (advance_replacement_deletions(context_, job) == StepProgress::kPending) {
+      return;
     }
     publish_import(context_, job);
     return context_.request_wakeup(context_.environment.now);  // Another import may have waited.

@@ -37,7 +37,7 @@ struct ImportFingerprintPage {
 
 // What a loader says about the data of an import. See import_origins.h.
 struct ImportOrigin {
-  std::string name;       // Equal for the runs of one import.
+  std::string name;       // Aliases, separated by spaces. The runs of one import share one.
   uint64_t sequence = 0;  // Orders those runs.
   std::string value;
 
@@ -48,6 +48,9 @@ struct SlotOrigin {
   ImportOrigin origin;
   SlotSet slots;
   SlotSet populated_slots;  // Those of `slots` for which the import had keys.
+  // If set, the slots may or may not have the import's data. `populated_slots` and the origin's
+  // value are then empty.
+  bool is_uncertain = false;
 };
 
 // The control records that belong to slots, and change their owner with them.

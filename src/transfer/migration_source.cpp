@@ -551,9 +551,13 @@ void MigrationSource::handle_message(const TransferSender&,
 
 Status MigrationSource::check_pull_request(const PullRequest& request) const {
   SLOTKV_RETURN_IF_ERROR(check_whole_groups(request.slots));
-  return request.is_manual
-             ? check_not_reserved(request.slots)
-             : check_import_not_committed(context_.keyspace, request.import_id, request.slots);
+  if (request.is_manual) {
+    return check_not_reserved(request.slots);
+  }
+  // Both still hold at the handoff, since no import publishes slots that are migrating.
+  SLOTKV_RETURN_IF_ERROR(
+      check_import_not_committed(context_.keyspace, request.import_id, request.slots));
+  return check_import_not_superseded(context_.keyspace, request.import_origin, request.slots);
 }
 
 void MigrationSource::handle_message(const TransferSender& sender, const PullRequest& request) {

@@ -28,8 +28,15 @@ MigrationProgress make_progress(const TransferContext& context, const IncomingMi
 }
 
 PullRequest make_pull_request(const TransferContext& context, const IncomingMigration& job) {
-  return {job.id, job.slots, job.is_manual,
-          job.import_number ? context.jobs.imports.find_by_number(*job.import_number)->id : ""};
+  PullRequest request{job.id, job.slots, job.is_manual};
+  if (job.import_number) {
+    const ImportJob& import_job = *context.jobs.imports.find_by_number(*job.import_number);
+    request.import_id = import_job.id;
+    if (import_job.origin) {
+      request.import_origin = {import_job.origin->name, import_job.origin->sequence};
+    }
+  }
+  return request;
 }
 
 void store_slot_records(Keyspace& keyspace, const SlotRecords& records) {
@@ -378,6 +385,11 @@ void MigrationTarget::resolve_job_without_source(const IncomingMigration& job) {
 }
 
 void MigrationTarget::activate_slots(const IncomingMigration& job) {
+  if (job.import_number && advance_replacement_deletions(
+                               context_, *context_.jobs.imports.find_by_number(*job.import_number),
+                               &job) == StepProgress::kPending) {
+    return;
+  }
   const TransferEnvironment& environment = context_.environment;
   for (const Slot slot : job.slots.list_slots()) {
     context_.keyspace.set_slot_status(slot, {SlotState::kStable, job.epoch, environment.shard_id});

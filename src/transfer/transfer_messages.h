@@ -92,11 +92,13 @@ struct DecisionConfirmation {
 // Target to source. Asks for an offer, for IMPORT COMMIT or SETSLOT IMPORTING.
 struct PullRequest {
   static constexpr size_t kVersion1FieldCount = 3;
+  static constexpr size_t kVersion2FieldCount = 4;
 
   MigrationId request_id;
   SlotSet slots;
   bool is_manual = false;
-  std::string import_id;  // Empty for a manual request.
+  std::string import_id;                      // Empty for a manual request.
+  std::optional<ImportOrigin> import_origin;  // Without its value.
 
   bool is_valid() const { return request_id && !slots.is_empty(); }
 };

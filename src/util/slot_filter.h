@@ -22,7 +22,11 @@ SlotSet filter_all_slots(const std::predicate<Slot> auto& predicate) {
 }
 
 inline SlotSet intersect_slots(const SlotSet& first, const SlotSet& second) {
-  return filter_slots(first, [&](Slot slot) { return second.contains(slot); });
+  SlotSet difference = first;
+  difference.erase_set(second);
+  SlotSet intersection = first;
+  intersection.erase_set(difference);
+  return intersection;
 }
 
 }  // namespace slotkv

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "util/slot_filter.h"
-
 namespace slotkv {
 namespace {
 
@@ -34,7 +32,21 @@ void SlotSet::insert_set(const SlotSet& other) {
 }
 
 void SlotSet::erase_set(const SlotSet& other) {
-  *this = filter_slots(*this, [&](Slot slot) { return !other.contains(slot); });
+  std::vector<SlotRange> kept_ranges;
+  for (const SlotRange range : ranges) {
+    size_t first_index = range.first.value;
+    for (auto erased = std::ranges::lower_bound(other.ranges, range.first, {}, &SlotRange::last);
+         erased != other.ranges.end() && erased->first <= range.last; ++erased) {
+      if (erased->first.value > first_index) {
+        kept_ranges.push_back({make_slot(first_index), make_slot(erased->first.value - 1)});
+      }
+      first_index = erased->last.value + size_t{1};
+    }
+    if (first_index <= range.last.value) {
+      kept_ranges.push_back({make_slot(first_index), range.last});
+    }
+  }
+  ranges = std::move(kept_ranges);
 }
 
 bool SlotSet::is_valid() const {

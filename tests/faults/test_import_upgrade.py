@@ -1,5 +1,7 @@
 """An import that began before or during an upgrade resumes, and is never applied twice."""
 
+import signal
+
 import pytest
 
 from faults.test_upgrade import upgrade_node, wait_for_shard_version
@@ -36,3 +38,19 @@ def test_import_of_format_version_2_resumes_after_the_upgrade(
     assert read_cluster_contents(cluster) == expected
     shard.wait_for_primary().execute("FLUSHALL")
     assert "uncertain whether slots 0-8191 " in run_failing_import(cluster, source.url, *flags)
+
+
+def test_overlapping_runs_publish_once_in_format_version_2(
+    start_cluster, start_reference, start_stopped_import
+):
+    cluster = start_cluster(1, program_directory=find_release_directory(2), host_count=0)
+    source = start_reference("valkey")
+    source.execute("SET", "sold", 10)
+    run = start_stopped_import(cluster, source, "--replace")
+    run_import(cluster, source.url, "--replace", "--scan")
+    cluster.execute("INCR", "sold")
+
+    run.process.send_signal(signal.SIGCONT)
+
+    assert "another run of this import" in run.wait_for_exit(1)
+    assert cluster.execute("GET", "sold") == "11"

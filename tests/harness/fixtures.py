@@ -1,6 +1,7 @@
 """The pytest plugin: fixtures, options, and server logs in failure reports."""
 
 import resource
+import signal
 from collections.abc import Callable, Generator, Iterator, Mapping
 from contextlib import ExitStack
 from pathlib import Path
@@ -143,6 +144,23 @@ def start_import(
     def start(cluster: Cluster, source: object, *flags: object) -> ImportRun:
         run = ImportRun(tmp_path_factory.mktemp("import") / "output", cluster, source, *flags)
         cleanup.callback(run.kill)
+        return run
+
+    return start
+
+
+@pytest.fixture
+def start_stopped_import(start_import: Callable[..., ImportRun]) -> Callable[..., ImportRun]:
+    """Starts an import, and stops it once it has read the target's state but no key."""
+
+    def start(cluster: Cluster, source: ReferenceServer, *flags: object) -> ImportRun:
+        wait_until(lambda: "rdb_bgsave_in_progress:0" in source.execute("INFO"), "no child remains")
+        source.execute("CONFIG", "SET", "rdb-key-save-delay", 30_000_000)
+        run = start_import(cluster, source.url, *flags)
+        wait_until(lambda: "rdb_bgsave_in_progress:1" in source.execute("INFO"), "the source forks")
+        run.process.send_signal(signal.SIGSTOP)
+        source.execute("CONFIG", "SET", "rdb-key-save-delay", 0)
+        source.execute("CLIENT", "KILL", "TYPE", "replica")
         return run
 
     return start

@@ -208,7 +208,7 @@ def test_restore_recreates_slot_groups(start_cluster, cleanup, tmp_path):
     for name in ("taken", "partial"):
         assert f"slot group '{name}' is not restored" in result.stderr
 
-    restore_backup("--to-shard", seed)
+    restore_backup("--to-shard", seed, "--restart")
     assert list_groups() == groups | {"taken": "21"}
 
 

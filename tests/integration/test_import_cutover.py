@@ -29,6 +29,15 @@ def start_replicated_source(start_reference, is_cluster):
     return primary, replica
 
 
+def promote_replica(primary, replica):
+    replica.execute("REPLICAOF", "NO", "ONE")
+    replica.execute("INCR", KEY)
+    wait_until(
+        lambda: f"port={replica.port}," not in primary.execute("INFO", "replication"),
+        "the former primary no longer lists the replica",
+    )
+
+
 def start_cluster_with_empty_primary(start_reference, name):
     owner, empty = (start_reference(name, *CLUSTER_FLAGS) for _ in range(2))
     form_reference_cluster([owner])
@@ -57,6 +66,49 @@ def test_failover_that_the_primary_has_missed_fails_the_cutover(
 
     assert "the source has failed over" in run.wait_for_exit(1)
     assert read_cluster_contents(cluster) == {}
+
+
+@pytest.mark.parametrize("is_killed", [False, True], ids=["failed_run", "killed_run"])
+def test_repeated_run_verifies_the_replicas_of_an_earlier_one(
+    cluster, start_reference, start_following, cutover_path, is_killed
+):
+    primary, replica = start_replicated_source(start_reference, is_cluster=False)
+    run = start_following(cluster, primary)
+    wait_until(lambda: replica.execute("GET", KEY) == "10", "the replica has the key")
+    promote_replica(primary, replica)
+    if is_killed:
+        run.kill()
+    else:
+        cutover_path.touch()
+        run.wait_for_exit(1)
+
+    assert "the source has failed over" in run_failing_import(cluster, primary.url, "--follow")
+
+    assert read_cluster_contents(cluster) == {}
+    run_import(cluster, replica.url, "--follow")
+    assert cluster.execute("GET", KEY) == "11"
+
+
+def test_repeated_run_accepts_a_disconnected_replica_of_an_earlier_one(
+    cluster, start_reference, start_following
+):
+    primary, replica = start_replicated_source(start_reference, is_cluster=False)
+    start_following(cluster, primary).kill()
+    replica.execute("CONFIG", "SET", "masterauth", "wrong", "masteruser", "unknown")
+    primary.execute("CLIENT", "KILL", "TYPE", "replica")
+
+    run_import(cluster, primary.url, "--follow")
+
+    assert replica.execute("CONFIG", "GET", "min-replicas-to-write")[1] == "1000000000"
+
+
+@pytest.mark.xfail(strict=True, reason="a standalone primary keeps no address of a former replica")
+def test_failover_before_the_first_run_fails_it(cluster, start_reference):
+    primary, replica = start_replicated_source(start_reference, is_cluster=False)
+    wait_until(lambda: replica.execute("GET", KEY) == "10", "the replica has the key")
+    promote_replica(primary, replica)
+
+    run_failing_import(cluster, primary.url, "--follow")
 
 
 @pytest.mark.parametrize("is_cluster", [False, True], ids=["standalone", "cluster"])

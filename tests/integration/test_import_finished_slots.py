@@ -1,14 +1,17 @@
 """A repeated `slotkv import` skips exactly the slots that still have the data of an earlier run."""
 
+import os
 import shutil
 import signal
+import subprocess
 
 import pytest
 
-from harness import make_key, run_program, wait_until
+from harness import encode_command, make_key, run_program, wait_until
 from harness.datasets import read_cluster_contents, read_contents
 from harness.imports import run_failing_import, run_import
 from harness.operations import run_operation
+from harness.programs import get_program
 from harness.reference_servers import form_reference_cluster
 from harness.transfers import migrate_slots
 
@@ -160,3 +163,155 @@ def test_slower_run_does_not_publish_what_another_has_finished(cluster, source, 
 
     assert "another run has finished slots" in run.wait_for_exit(1)
     assert cluster.execute("MGET", HOLD_KEY, COUNTER_KEY) == [None, "11"]
+
+
+def assert_run_is_superseded(cluster, run):
+    run.process.send_signal(signal.SIGCONT)
+    assert "another run has finished slots" in run.wait_for_exit(1)
+    assert cluster.execute("MGET", HOLD_KEY, COUNTER_KEY) == [None, "11"]
+
+
+def test_later_run_does_not_publish_what_an_overlapping_one_has_finished(
+    cluster, source, start_stopped_import
+):
+    earlier_run = start_stopped_import(cluster, source, "--replace", "--slots", 16383)
+    run_import(cluster, source.url, "--replace", "--scan", "--slots", 0)
+    later_run = start_stopped_import(cluster, source, "--replace")
+    earlier_run.process.send_signal(signal.SIGCONT)
+    earlier_run.wait_for_exit()
+    sell_seat(cluster)
+
+    assert_run_is_superseded(cluster, later_run)
+
+
+def test_overlapping_runs_agree_although_the_source_has_another_node(
+    cluster, start_reference, start_stopped_import
+):
+    servers = [start_reference("valkey", "--cluster-enabled", "yes") for _ in range(2)]
+    source, replica = servers
+    form_reference_cluster([source])
+    source.execute("MSET", HOLD_KEY, "cart", COUNTER_KEY, 10)
+    run = start_stopped_import(cluster, source, "--replace")
+    replica.replicate_from(source)
+    run_import(cluster, source.url, "--replace", "--scan")
+    sell_seat(cluster)
+
+    assert_run_is_superseded(cluster, run)
+
+
+def test_slower_run_does_not_pull_what_another_has_finished(cluster, source, start_stopped_import):
+    destination, owner = cluster.shards
+    flags = ["--replace", "--slots", 16383, "--to-shard", destination.nodes[0].address]
+    run = start_stopped_import(cluster, source, *flags)
+    run_import(cluster, source.url, *flags, "--scan")
+    migrate_slots(destination, owner, range(16383, 16384))
+    sell_seat(cluster)
+
+    assert_run_is_superseded(cluster, run)
+
+
+def test_other_destination_makes_no_new_import(cluster, source):
+    run_import(cluster, source.url, "--replace")
+    sell_seat(cluster)
+    flags = ["--replace", "--to-shard", cluster.shards[0].nodes[0].address]
+
+    assert "nothing was copied" in run_failing_import(cluster, source.url, *flags)
+
+    assert cluster.execute("MGET", HOLD_KEY, COUNTER_KEY) == [None, "11"]
+
+
+def import_from_pipe(cluster, content, *flags):
+    command = [get_program("slotkv"), "import", "--to", cluster.get_seed().address]
+    return subprocess.run(
+        [*command, "--from", "/dev/stdin", *flags], input=content, capture_output=True, check=False
+    )
+
+
+@pytest.mark.parametrize("flags", [[], ["--replace"]], ids=["keep", "replace"])
+def test_import_from_a_pipe_resumes_and_is_not_repeated(cluster, source, flags):
+    path = source.save_snapshot()
+    content = path.read_bytes()
+    assert import_from_pipe(cluster, content, *flags, "--slots", "16383").returncode == 0
+    sell_seat(cluster)
+
+    assert import_from_pipe(cluster, content, *flags).returncode == 0
+
+    assert b"has finished all" in import_from_pipe(cluster, content, *flags).stderr
+    assert "has finished all" in run_failing_import(cluster, path, *flags)
+    assert cluster.execute("MGET", HOLD_KEY, COUNTER_KEY) == [None, "11"]
+    assert cluster.execute("GET", make_key(0)) == "1"
+
+
+def test_only_replace_needs_restart_for_other_content_in_a_pipe(cluster, source):
+    contents = []
+    for index in range(2):
+        source.execute("SET", f"added:{index}", 1)
+        contents.append(source.save_snapshot().read_bytes())
+    for content in contents:
+        assert import_from_pipe(cluster, content).returncode == 0
+    assert import_from_pipe(cluster, contents[0], "--replace").returncode == 0
+    sell_seat(cluster)
+
+    assert b"nothing was copied" in import_from_pipe(cluster, contents[1], "--replace").stderr
+
+    assert cluster.execute("MGET", HOLD_KEY, COUNTER_KEY) == [None, "11"]
+
+
+@pytest.mark.parametrize("change", ["touched", "copied", "appended"])
+def test_changed_log_is_no_new_source(cluster, tmp_path, change):
+    path = tmp_path / "source.aof"
+    path.write_bytes(encode_command(["MSET", HOLD_KEY, "cart", COUNTER_KEY, 10]))
+    run_import(cluster, path, "--replace")
+    sell_seat(cluster)
+
+    if change == "touched":
+        os.utime(path, (1, 1))
+    elif change == "copied":
+        path = shutil.copy(path, tmp_path / "copy.aof")
+    else:
+        path.write_bytes(path.read_bytes() + encode_command(["SET", "added", 1]))
+
+    assert_repeat_copies_nothing(cluster, path)
+
+
+@pytest.mark.parametrize("is_renamed", [False, True], ids=["same_path", "same_replication_id"])
+def test_later_snapshot_is_no_new_source(cluster, source, start_reference, tmp_path, is_renamed):
+    if is_renamed:  # Only a server with a replication backlog saves its replication ID.
+        start_reference("valkey").replicate_from(source)
+    run_import(cluster, wait_until(source.save_snapshot, "no child remains"), "--replace")
+    sell_seat(cluster)
+
+    source.execute("SET", "added", 1)
+    path = source.save_snapshot()
+
+    assert_repeat_copies_nothing(cluster, shutil.copy(path, tmp_path) if is_renamed else path)
+
+
+def test_slots_that_another_import_has_replaced_are_not_skipped(cluster, tmp_path):
+    first_path, second_path = tmp_path / "first.aof", tmp_path / "second.aof"
+    for path in (first_path, second_path):
+        path.write_bytes(encode_command(["MSET", make_key(0), path.stem, HOLD_KEY, path.stem]))
+    run_import(cluster, first_path, "--replace", "--slots", 0)
+    run_import(cluster, second_path, "--replace")
+
+    assert "uncertain whether slots 0 " in run_failing_import(cluster, first_path, "--replace")
+
+    run_import(cluster, first_path, "--replace", "--restart")
+    assert [cluster.execute("GET", key) for key in (make_key(0), HOLD_KEY)] == ["first"] * 2
+    assert "has finished all" in run_failing_import(cluster, first_path, "--replace")
+
+
+def test_many_sources_are_imported_and_none_twice(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    paths = [tmp_path / f"{index}.aof" for index in range(40)]
+    for index, path in enumerate(paths):
+        # About 4,000 ranges of populated slots give an origin of 16 KiB.
+        commands = [["SET", f"{index}:{number}", 1] for number in range(10_000)]
+        path.write_bytes(b"".join(map(encode_command, commands)))
+        run_import(cluster, path)
+    assert cluster.execute("DEL", "0:0") == 1
+
+    for path in (paths[0], paths[-1]):
+        assert "nothing was copied" in run_failing_import(cluster, path)
+
+    assert cluster.shards[0].wait_for_primary().execute("DBSIZE") == 10_000 * len(paths) - 1

@@ -159,12 +159,13 @@ void execute_import_origins(ServerContext& context, ReplyWriter& reply) {
   reply.write_bulk_string("origins");
   reply.write_array_header(entries.size());
   for (const SlotOrigin& entry : entries) {
-    reply.write_map_header(5);
+    reply.write_map_header(6);
     write_field(reply, "name", entry.origin.name);
     write_field(reply, "sequence", entry.origin.sequence);
     write_field(reply, "value", entry.origin.value);
     write_field(reply, "slots", format_slot_set(entry.slots));
     write_field(reply, "populated_slots", format_slot_set(entry.populated_slots));
+    write_field(reply, "state", entry.is_uncertain ? "uncertain" : "certain");
   }
 }
 

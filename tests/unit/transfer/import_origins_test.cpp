@@ -12,13 +12,14 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-// Returns "name sequence slots populated_slots" for each origin.
+// Returns "name sequence slots populated_slots" for each origin, with "?" as the last field of an
+// uncertain one.
 std::vector<std::string> describe_origins(const Keyspace& keyspace) {
   std::vector<std::string> lines;
   for (const SlotOrigin& entry : read_import_origins(keyspace)) {
     lines.push_back(format_text("{} {} {} {}", entry.origin.name, entry.origin.sequence,
                                 format_slot_set(entry.slots),
-                                format_slot_set(entry.populated_slots)));
+                                entry.is_uncertain ? "?" : format_slot_set(entry.populated_slots)));
   }
   return lines;
 }
@@ -26,11 +27,11 @@ std::vector<std::string> describe_origins(const Keyspace& keyspace) {
 class ImportOriginsTest : public testing::Test {
  protected:
   // Imports one key into the first of `slots`.
-  std::string run_import(TestShard& target, const SlotSet& slots, const ImportOrigin& origin) {
+  std::string run_import(TestShard& target, const SlotSet& slots, const ImportOrigin& origin,
+                         MergePolicy policy = MergePolicy::kKeepLiveKeys) {
     const std::string id = format_text("job{}", job_count++);
     const ClientId client_id{1};
-    EXPECT_TRUE(
-        target.get_imports().begin_import(client_id, id, slots, MergePolicy::kReplaceLiveKeys));
+    EXPECT_TRUE(target.get_imports().begin_import(client_id, id, slots, policy));
     EXPECT_TRUE(target.apply_append(client_id, id, 1,
                                     make_key(slots.ranges.front().first.value, "imported"), id));
     return cluster.run_waiting_command(
@@ -86,7 +87,34 @@ TEST_F(ImportOriginsTest, OriginsAreDeletedWithAllKeys) {
   EXPECT_THAT(describe_origins(shard.get_replica_keyspace()), IsEmpty());
 }
 
-TEST_F(ImportOriginsTest, EvictedOriginsLeaveTheirSlotsUnderAnEmptyName) {
+TEST_F(ImportOriginsTest, OneSharedAliasSupersedesARun) {
+  ASSERT_EQ(run_import(shard, make_slots(0, 0), {"b c", 1}), "OK");
+
+  EXPECT_THAT(run_import(shard, make_slots(0, 0), {"a c", 1}), HasSubstr("another run"));
+  EXPECT_EQ(run_import(shard, make_slots(0, 0), {"a bc", 1}), "OK");
+}
+
+TEST_F(ImportOriginsTest, SupersededRunPullsNothing) {
+  ASSERT_EQ(run_import(shard, make_slots(1, 1), {"tour", 1}), "OK");
+
+  EXPECT_THAT(run_import(other, make_slots(0, 1), {"tour", 1}),
+              HasSubstr("another run has finished slots 1 "));
+  EXPECT_EQ(shard.get_slot_state(1), SlotState::kStable);
+  EXPECT_EQ(run_import(other, make_slots(0, 1), {"tour", 2}), "OK");
+}
+
+TEST_F(ImportOriginsTest, ReplaceMakesOnlyOriginsWithKeysInItsSlotsUncertain) {
+  ASSERT_EQ(run_import(shard, make_slots(0, 3), {"first", 1}), "OK");
+  ASSERT_EQ(run_import(shard, make_slots(1, 3), {"second", 1}), "OK");
+
+  ASSERT_EQ(run_import(shard, make_slots(0, 1), {"third", 1}, MergePolicy::kReplaceLiveKeys), "OK");
+
+  EXPECT_THAT(describe_origins(shard.get_keyspace()),
+              ElementsAre("first 1 2-3 ", "second 1 1-3 1", "first 1 0-1 ?", "third 1 0-1 0"));
+  EXPECT_THAT(run_import(shard, make_slots(0, 0), {"first", 1}), HasSubstr("another run"));
+}
+
+TEST_F(ImportOriginsTest, OldestOriginsBecomeUncertain) {
   const std::string value(kMaxOriginValueBytes, 'v');
   for (size_t index = 0; index < 5; ++index) {
     const SlotSet slots = make_slots(index % 4, index % 4);
@@ -94,9 +122,37 @@ TEST_F(ImportOriginsTest, EvictedOriginsLeaveTheirSlotsUnderAnEmptyName) {
   }
 
   EXPECT_THAT(describe_origins(shard.get_keyspace()),
-              ElementsAre(" 0 0-1 0-1", "2 1 2 2", "3 1 3 3", "4 1 0 0"));
+              ElementsAre("0 1 0 ?", "1 1 1 ?", "2 1 2 2", "3 1 3 3", "4 1 0 0"));
   EXPECT_THAT(run_import(shard, make_slots(0, 0), {"large", 1, value + "v"}),
               HasSubstr("at most 65536 bytes"));
+}
+
+TEST_F(ImportOriginsTest, BoundedRecordLosesAnAliasOnlyToTheEmptyName) {
+  const auto make_alias = [](size_t index) { return format_text("{:01000}", index); };
+  const auto has_empty_name = [&] {
+    return std::ranges::any_of(read_import_origins(shard.get_keyspace()),
+                               [](const SlotOrigin& entry) { return entry.origin.name.empty(); });
+  };
+  size_t origin_count = 0;
+  // Merging removes the repeated alias, so the first merges keep all names.
+  for (; origin_count < 1000 && !has_empty_name(); ++origin_count) {
+    if (origin_count > 0) {
+      ASSERT_THAT(run_import(shard, make_slots(0, 0), {make_alias(0), 1}),
+                  HasSubstr("another run"));
+    }
+    const std::string name = make_alias(origin_count) + ' ' + std::string(2000, 'a');
+    ASSERT_EQ(run_import(shard, make_slots(0, 0), {name, origin_count + 1}), "OK");
+    ASSERT_LE(shard.get_keyspace().get_records().find(kKeyOriginsRecordName)->second.size(),
+              2 * kMaxOriginClassBytes + kKiB);
+  }
+  EXPECT_GT(origin_count, (kMaxOriginClassBytes / 3 + kMaxMergedOriginNameBytes) / 1024);
+  ASSERT_TRUE(has_empty_name());
+
+  shard.get_imports().forget_old_imports();
+
+  EXPECT_FALSE(has_empty_name());
+  EXPECT_THAT(run_import(shard, make_slots(0, 0), {make_alias(origin_count - 1), 1}),
+              HasSubstr("another run"));
 }
 
 TEST_F(ImportOriginsTest, OriginNeedsFormatVersion3) {

@@ -194,6 +194,37 @@ TEST_P(ImportConflictTest, ExpiredImportedKeyReplacesNoLiveKey) {
   EXPECT_EQ(shard.get_keyspace().compute_digest(), shard.get_replica_keyspace().compute_digest());
 }
 
+TEST_F(ImportTest, PullDeletesExpiredReplacementsInSeveralEntries) {
+  constexpr size_t kKeyCount = 2400;  // Their names exceed half of kMaxUnitEffectBytes.
+  for (TestShard* member : {&shard, &other}) {
+    member->memory_limits = {.max_memory_bytes = 4 * kGiB, .import_budget_bytes = kGiB};
+  }
+  cluster.run_step();
+  const auto make_name = [](size_t index) { return make_key(4, format_text("{:060000}", index)); };
+  ASSERT_EQ(begin_import("job", 4, 4, MergePolicy::kReplaceLiveKeys), "OK");
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    const std::string name = make_name(index);
+    other.set_string(name, "live");
+    const SlotKey key = shard.get_keyspace().get_hasher().make_key(name);
+    const auto write_hold = [&](KeyWriter& writer, UnixTime now, Random&) {
+      writer.set_string(key, "imported", now + 1ms);
+      return Status{};
+    };
+    ASSERT_TRUE(shard.get_imports().apply_command(
+        kClient, {"job", "source", index + 1, {&key, 1}, write_hold}));
+    cluster.run_step();
+  }
+
+  ASSERT_EQ(commit_import("job", kKeyCount), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+
+  EXPECT_LT(shard.max_batch_bytes, kMaxUnitEffectBytes / 2);
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    ASSERT_EQ(shard.find_string(make_name(index)), "live");
+  }
+  EXPECT_EQ(shard.get_keyspace().compute_digest(), shard.get_replica_keyspace().compute_digest());
+}
+
 TEST_F(ImportTest, PublicationSuppressesNoExpiryOfABacklogThatExceedsItsEntry) {
   constexpr size_t kKeyCount = 5000;
   Keyspace keyspace(/*hash_seed=*/1);

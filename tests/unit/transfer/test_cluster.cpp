@@ -157,6 +157,7 @@ void TestShard::begin_batch() {
 
 void TestShard::seal_batch() {
   open_batch_.effects = get_keyspace().get_open_effects();
+  max_batch_bytes = std::max(max_batch_bytes, open_batch_.effects.size());
   if (!open_batch_.effects.empty() || !open_batch_.held_packets.empty() ||
       !open_batch_.callbacks.empty()) {
     get_keyspace().seal_batch();

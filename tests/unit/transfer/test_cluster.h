@@ -75,6 +75,7 @@ class TestShard : private PeerSender {
   FormatVersion format_version = kLatestFormatVersion;
   HostSharing host;
   uint64_t requests_per_iteration = 0;
+  size_t max_batch_bytes = 0;  // Of the effects of any batch so far.
 
  private:
   struct Member {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "util/random.h"
+#include "util/slot_filter.h"
 
 namespace slotkv {
 namespace {
@@ -55,6 +56,23 @@ TEST(SlotSetTest, AgreesWithSetOfSlots) {
     for (size_t index = 0; index < 110; ++index) {
       ASSERT_EQ(slots.contains(make_slot(index)), expected.contains(make_slot(index)));
     }
+  }
+}
+
+TEST(SlotSetTest, DifferenceAndIntersectionAgreeWithFilters) {
+  Random random(1);
+  const auto draw_slots = [&] {
+    return filter_slots(*parse_slot_set("0-15,16368-16383"),
+                        [&](Slot) { return random.draw_below(3) > 0; });
+  };
+  for (int index = 0; index < 1000; ++index) {
+    const SlotSet first = draw_slots();
+    const SlotSet second = draw_slots();
+    SlotSet difference = first;
+    difference.erase_set(second);
+    ASSERT_EQ(difference, filter_slots(first, [&](Slot slot) { return !second.contains(slot); }));
+    ASSERT_EQ(intersect_slots(first, second),
+              filter_slots(first, [&](Slot slot) { return second.contains(slot); }));
   }
 }
 

@@ -23,11 +23,12 @@ Status Cutover::verify_source() {
   return members_.verify_topology();
 }
 
-void Cutover::observe_source() {
+Status Cutover::observe_source() {
   if (read_monotonic_clock() >= next_discovery_time_) {
-    members_.discover_replicas();
+    SLOTKV_RETURN_IF_ERROR(members_.discover_replicas());
     next_discovery_time_ = read_monotonic_clock() + kDiscoveryInterval;
   }
+  return {};
 }
 
 Status Cutover::pause_and_drain() {

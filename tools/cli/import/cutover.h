@@ -25,7 +25,7 @@ class Cutover {
   // Reports before the copy what would fail the cut-over.
   Status verify_source();
   // Runs periodically until pause_and_drain.
-  void observe_source();
+  Status observe_source();
   Status pause_and_drain();
   // Confirms, after the last commit, that the pause has held throughout.
   Status finish_cutover();

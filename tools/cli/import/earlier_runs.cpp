@@ -25,12 +25,19 @@ class SlotClassifier {
     classify_by_origins();
     classify_by_jobs();
     for (const StoredOrigin& origin : history_.origins) {
+      const OriginMatch match = identity_.match_origin(origin.name);
       if (origin.name.empty()) {
-        add_uncertain_slots(origin.slots, "their shard has evicted its oldest origins");
-      } else if (identity_.match_origin(origin.value) == OriginMatch::kPossible) {
         add_uncertain_slots(origin.slots,
-                            "its source had this address or replication ID, and may have restarted "
-                            "or failed over since");
+                            "their shard no longer records its oldest imports (if none of those "
+                            "will be repeated, run IMPORT FORGET on each primary)");
+      } else if (match == OriginMatch::kCertain) {
+        add_uncertain_slots(origin.slots,
+                            "another import has replaced keys in them since, or later imports have "
+                            "displaced its details");
+      } else if (match == OriginMatch::kPossible) {
+        add_uncertain_slots(origin.slots,
+                            "its source had this address, path or replication ID, but has "
+                            "restarted, failed over or changed since, or --to-shard differs");
       }
     }
     return std::move(runs_);
@@ -39,7 +46,7 @@ class SlotClassifier {
  private:
   void classify_by_origins() {
     for (const StoredOrigin& origin : history_.origins) {
-      if (identity_.match_origin(origin.value) != OriginMatch::kCertain) {
+      if (origin.is_uncertain || identity_.match_origin(origin.name) != OriginMatch::kCertain) {
         continue;
       }
       const SlotSet& slots = origin.populated_slots;
@@ -128,7 +135,7 @@ SlotSet find_slots_with_imported_keys(const ImportHistory& history, const Cluste
   }
   SlotSet imported_slots;
   for (const StoredOrigin& origin : history.origins) {
-    imported_slots.insert_set(origin.populated_slots);
+    imported_slots.insert_set(origin.is_uncertain ? origin.slots : origin.populated_slots);
   }
   for (const ListedJob& job : history.jobs) {
     const bool is_running = job.state == "open" || job.state == "committing";

@@ -242,4 +242,29 @@ Status spool_file_sources(ImportContext& context, std::span<FileSource> sources)
   return merger.check_migrating_slots(sources.size());
 }
 
+SourceIdentity identify_file_sources(std::span<const FileSource> sources, bool replaces_keys) {
+  SourceIdentity identity;
+  for (const FileSource& source : sources) {
+    for (const SourceFile& file : source.files) {
+      identity.job_name += file.compute_content_digest();
+      identity.former_job_name += file.get_identity();
+    }
+    // A running server saves other content, with the same keys, to the same path. Unrelated pipes
+    // also share a path, so that is a hint only where a repetition would overwrite keys.
+    const SourceFile& file = source.files.front();
+    std::error_code error;
+    const auto canonical_path = std::filesystem::canonical(source.path, error);
+    if (!file.is_pipe()) {
+      identity.hints.push_back("path " + (error ? source.path : canonical_path).string());
+    } else if (replaces_keys) {
+      identity.hints.push_back("path " + source.path.string());
+    }
+    if (std::string id = file.read_auxiliary_fields()["repl-id"]; !id.empty()) {
+      identity.hints.push_back(std::move(id));
+    }
+  }
+  identity.names = {identity.job_name};
+  return identity;
+}
+
 }  // namespace slotkv::cli

@@ -19,6 +19,8 @@ Status fetch_listed_jobs(ClusterClient& cluster, ShardId shard_id, ImportHistory
       history.jobs.push_back({shard_id, id, *parsed_id, state, slots,
                               static_cast<uint64_t>(job.get_field("key_count").integer),
                               job.get_field("source_count").integer > 0});
+    } else {
+      history.other_job_ids.push_back(id);
     }
   }
   history.may_have_evicted_jobs |= committed_count >= kMaxEndedJobCount;
@@ -82,6 +84,15 @@ Result<ImportHistory> fetch_import_history(ClusterClient& cluster, const SlotSet
   return history;
 }
 
+Result<ImportHistory> fetch_job_history(ClusterClient& cluster) {
+  SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
+  ImportHistory history;
+  for (const auto& [shard_id, shard] : cluster.get_map().get_shards()) {
+    SLOTKV_RETURN_IF_ERROR(fetch_listed_jobs(cluster, shard_id, history));
+  }
+  return history;
+}
+
 Status fetch_origins(ClusterClient& cluster, ShardId shard_id, SlotSet& unread_slots,
                      std::vector<StoredOrigin>& origins) {
   SLOTKV_ASSIGN_OR_RETURN(const auto reply,
@@ -90,12 +101,14 @@ Status fetch_origins(ClusterClient& cluster, ShardId shard_id, SlotSet& unread_s
   const SlotSet read_slots = intersect_slots(owned_slots, unread_slots);
   for (const client::Reply& element : reply.get_field("origins").elements) {
     const StoredOrigin run{element.get_field("name").text, element.get_field("sequence").integer,
-                           element.get_field("value").text};
+                           element.get_field("value").text,
+                           element.get_field("state").text != "certain"};
     SLOTKV_ASSIGN_OR_RETURN(const SlotSet slots, parse_slot_field(element, "slots"));
     SLOTKV_ASSIGN_OR_RETURN(const SlotSet populated_slots,
                             parse_slot_field(element, "populated_slots"));
     const auto position = std::ranges::find_if(origins, [&](const StoredOrigin& other) {
-      return other.name == run.name && other.sequence == run.sequence && other.value == run.value;
+      return other.name == run.name && other.sequence == run.sequence && other.value == run.value &&
+             other.is_uncertain == run.is_uncertain;
     });
     StoredOrigin& origin = position == origins.end() ? origins.emplace_back(run) : *position;
     origin.slots.insert_set(intersect_slots(slots, read_slots));

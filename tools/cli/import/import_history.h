@@ -7,11 +7,12 @@
 
 namespace slotkv::cli {
 
-// An element of IMPORT ORIGINS. An empty name stands for evicted origins.
+// An element of IMPORT ORIGINS. An empty name stands for any import.
 struct StoredOrigin {
   std::string name;
   int64_t sequence = 0;
   std::string value;
+  bool is_uncertain = false;
   SlotSet slots;
   SlotSet populated_slots;
 };
@@ -37,7 +38,8 @@ struct ImportHistory {
 
   std::vector<StoredOrigin> origins;  // One for each run, with the slots of all shards.
   std::vector<ListedJob> jobs;
-  std::map<Slot, uint64_t> key_counts;  // Lacks the slots that are moving.
+  std::vector<std::string> other_job_ids;  // Those that parse_job_id does not accept.
+  std::map<Slot, uint64_t> key_counts;     // Lacks the slots that are moving.
   SlotSet reserved_slots;
   bool can_store_origins = true;
   bool may_have_evicted_jobs = false;
@@ -45,6 +47,9 @@ struct ImportHistory {
 
 // Fails if a primary does not answer, or if one of `slots` is between two owners.
 Result<ImportHistory> fetch_import_history(ClusterClient& cluster, const SlotSet& slots);
+
+// Fills only the fields of the jobs.
+Result<ImportHistory> fetch_job_history(ClusterClient& cluster);
 
 // Adds the origins of the slots of `unread_slots` that the shard owns, and erases those slots from
 // `unread_slots`. The shard must have format version 3.

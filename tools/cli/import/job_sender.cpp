@@ -94,8 +94,8 @@ Status JobSender::commit_job(const ReplicationOffsets& drained_offsets) {
   client::Command command{"IMPORT", "COMMIT", id_, std::to_string(command_count_)};
   if (const RunIdentity& identity = target_.get_identity(); identity.stores_origins) {
     command.insert(command.end(),
-                   {"ORIGIN", identity.origin_name, std::to_string(identity.origin_sequence),
-                    identity.make_origin_value(drained_offsets)});
+                   {"ORIGIN", identity.make_origin_name(), std::to_string(identity.origin_sequence),
+                    format_drained_offsets(drained_offsets)});
   }
   SLOTKV_RETURN_IF_ERROR(run_control_command(command));
   ++context_.counters.published_job_count;

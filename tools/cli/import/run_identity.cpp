@@ -22,11 +22,6 @@ std::string make_random_id() {
   return format_text("{:08x}{:08x}", random(), random());
 }
 
-std::string compute_source_digest(std::string_view name, std::string_view options) {
-  const std::string text = format_text("{} {}", name, options);
-  return format_text("{:016x}", XXH3_64bits(text.data(), text.size()));
-}
-
 // Adds to `offsets` if `text` contains "@<replication ID>@<offset>".
 void parse_drained_offset(const std::string& text, ReplicationOffsets& offsets) {
   std::istringstream fields(text);
@@ -41,6 +36,11 @@ void parse_drained_offset(const std::string& text, ReplicationOffsets& offsets) 
 
 }  // namespace
 
+std::string compute_source_digest(std::string_view name, std::string_view options) {
+  const std::string text = format_text("{} {}", name, options);
+  return format_text("{:016x}", XXH3_64bits(text.data(), text.size()));
+}
+
 std::optional<ParsedJobId> parse_job_id(const std::string& id) {
   constexpr size_t kRunIdOffset = kJobIdPrefix.size() + kHexadecimalIdLength + 1;
   if (!id.starts_with(kJobIdPrefix) || id.size() < kRunIdOffset) {
@@ -54,6 +54,14 @@ std::optional<ParsedJobId> parse_job_id(const std::string& id) {
   return job;
 }
 
+std::string format_drained_offsets(const ReplicationOffsets& offsets) {
+  std::string text;
+  for (const auto& [replication_id, offset] : offsets) {
+    text += format_text("{}@{}@{}", text.empty() ? "" : " ", replication_id, offset);
+  }
+  return text;
+}
+
 ReplicationOffsets parse_drained_offsets(const std::string& origin_value) {
   ReplicationOffsets offsets;
   std::istringstream words(origin_value);
@@ -63,24 +71,30 @@ ReplicationOffsets parse_drained_offsets(const std::string& origin_value) {
   return offsets;
 }
 
-RunIdentity::RunIdentity(const SourceIdentity& source, std::string_view options)
-    : run_id_(make_random_id()), job_digest_(compute_source_digest(source.job_name, options)) {
+RunIdentity::RunIdentity(const SourceIdentity& source, uint64_t destination_id,
+                         std::string_view options)
+    : run_id_(make_random_id()) {
+  const std::string all_options = format_text("{} {}", destination_id, options);
+  job_digest_ = compute_source_digest(source.job_name, all_options);
+  if (!source.former_job_name.empty()) {
+    former_job_digest_ = compute_source_digest(source.former_job_name, all_options);
+  }
   for (const std::string& name : source.names) {
-    name_digests_.insert(compute_source_digest(name, options));
+    name_digests_.insert(compute_source_digest(name, all_options));
   }
   for (const std::string& hint : source.hints) {
     hint_digests_.insert(compute_source_digest(hint, options));
   }
-  origin_name = std::string(kJobIdPrefix) + *name_digests_.begin();
 }
 
 bool RunIdentity::is_same_import(const ParsedJobId& job) const {
-  return job.digest == job_digest_ || name_digests_.contains(job.digest);
+  return job.digest == job_digest_ || job.digest == former_job_digest_ ||
+         name_digests_.contains(job.digest);
 }
 
-OriginMatch RunIdentity::match_origin(const std::string& origin_value) const {
+OriginMatch RunIdentity::match_origin(const std::string& origin_name) const {
   OriginMatch match = OriginMatch::kNone;
-  std::istringstream words(origin_value);
+  std::istringstream words(origin_name);
   for (std::string word; words >> word;) {
     if (name_digests_.contains(word)) {
       return OriginMatch::kCertain;
@@ -103,19 +117,15 @@ std::string RunIdentity::format_job_id(std::string_view annotation) const {
                      annotation, generation);
 }
 
-std::string RunIdentity::make_origin_value(const ReplicationOffsets& drained_offsets) const {
-  std::string value;
-  for (const std::string& digest : name_digests_ | std::views::take(kMaxStoredNameCount)) {
-    value += digest + ' ';
+std::string RunIdentity::make_origin_name() const {
+  std::string name;
+  for (const std::set<std::string>* digests : {&name_digests_, &hint_digests_}) {
+    for (const std::string& digest : *digests | std::views::take(kMaxStoredNameCount)) {
+      name += digest + ' ';
+    }
   }
-  for (const std::string& digest : hint_digests_) {
-    value += digest + ' ';
-  }
-  for (const auto& [replication_id, offset] : drained_offsets) {
-    value += format_text("@{}@{} ", replication_id, offset);
-  }
-  value.pop_back();
-  return value;
+  name.pop_back();
+  return name;
 }
 
 }  // namespace slotkv::cli

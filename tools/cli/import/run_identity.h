@@ -17,8 +17,10 @@ struct ParsedJobId {
   ReplicationOffsets drained_offsets;
 };
 
+std::string compute_source_digest(std::string_view name, std::string_view options);
 // Returns nothing for the job of another loader.
 std::optional<ParsedJobId> parse_job_id(const std::string& id);
+std::string format_drained_offsets(const ReplicationOffsets& offsets);
 ReplicationOffsets parse_drained_offsets(const std::string& origin_value);
 
 enum class OriginMatch : uint8_t { kNone, kPossible, kCertain };
@@ -27,20 +29,23 @@ enum class OriginMatch : uint8_t { kNone, kPossible, kCertain };
 // source and options.
 class RunIdentity {
  public:
-  RunIdentity(const SourceIdentity& source, std::string_view options);
+  // A run with another `destination_id` is a possible match.
+  RunIdentity(const SourceIdentity& source, uint64_t destination_id, std::string_view options);
 
   bool is_same_import(const ParsedJobId& job) const;
-  OriginMatch match_origin(const std::string& origin_value) const;
+  OriginMatch match_origin(const std::string& origin_name) const;
 
   std::string make_job_id() const;
   // The ID of an empty job that records where this run has drained a source shard.
   std::string make_offset_job_id(std::string_view replication_id, int64_t offset) const;
-  std::string make_origin_value(const ReplicationOffsets& drained_offsets) const;
+  // Its aliases are digests of the source's names and hints.
+  std::string make_origin_name() const;
   const std::string& get_run_id() const { return run_id_; }
 
   // The target's state determines these before the first job.
   bool stores_origins = false;  // Needs format version 3 on every shard.
-  std::string origin_name;
+  // The slots' owner refuses a commit unless this exceeds the sequence of each matching origin. So
+  // only --restart raises it.
   int64_t origin_sequence = 1;
   int64_t generation = 0;  // Orders the runs that store no origin.
 
@@ -49,6 +54,7 @@ class RunIdentity {
 
   std::string run_id_;
   std::string job_digest_;
+  std::string former_job_digest_;
   std::set<std::string> name_digests_;
   std::set<std::string> hint_digests_;
 };

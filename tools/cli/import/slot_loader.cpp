@@ -88,6 +88,7 @@ Status SlotLoader::run_job(JobSender& job, const JobPlan& plan) {
     SLOTKV_RETURN_IF_ERROR(record_drained_offsets(plan));
   }
   SLOTKV_RETURN_IF_ERROR(job.stage_commands());
+  SLOTKV_RETURN_IF_ERROR(target_.check_no_overlapping_run(plan.slots));
   if (cutover_ == nullptr) {
     return job.commit_job(/*drained_offsets=*/{});
   }

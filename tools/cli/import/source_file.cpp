@@ -103,25 +103,12 @@ Result<SourceFile> SourceFile::open_file(const std::filesystem::path& path) {
       return make_system_error("read " + path.string());
     }
   }
-  SLOTKV_RETURN_IF_ERROR(file.identify_content());
+  XXH3_64bits_reset(file.digest_state_.get());
   return file;
 }
 
-// A snapshot ends with the opcode 0xFF and a checksum, which is zero if the source computes none.
-Status SourceFile::identify_content() {
-  content_identity_ = identity_;
-  std::string trailer(1 + sizeof(uint64_t), '\0');
-  if (!starts_with_snapshot() || get_size() < trailer.size()) {
-    return {};
-  }
-  const auto offset = static_cast<off_t>(get_size() - trailer.size());
-  if (::pread(file_.get(), trailer.data(), trailer.size(), offset) < 0) {
-    return make_system_error("read " + path_.string());
-  }
-  if (trailer.front() == '\xff' && trailer.find_first_not_of('\0', 1) != std::string::npos) {
-    content_identity_ = format_text("{} {} {};", get_size(), first_bytes_, trailer);
-  }
-  return {};
+std::string SourceFile::compute_content_digest() const {
+  return format_text("{} {:016x};", digested_bytes_, XXH3_64bits_digest(digest_state_.get()));
 }
 
 Status SourceFile::add_path(Status status) const {
@@ -158,6 +145,14 @@ Result<std::string_view> SourceFile::read_block(ImportContext& context, ByteBuff
   }
   buffer.commit_append(byte_count);
   offset_ += byte_count;
+  // Each pass starts within the bytes that have been read.
+  if (const uint64_t new_bytes = subtract_saturating(offset_, digested_bytes_); new_bytes > 0) {
+    XXH3_64bits_update(digest_state_.get(), block + byte_count - new_bytes, new_bytes);
+    digested_bytes_ = offset_;
+  }
+  if (is_pipe()) {
+    first_bytes_.append(block, std::min<size_t>(byte_count, kInspectedBytes - first_bytes_.size()));
+  }
   context.counters.read_bytes += byte_count;
   return std::string_view(block, byte_count);
 }

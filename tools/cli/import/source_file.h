@@ -1,5 +1,7 @@
 #pragma once
 
+#include <xxhash.h>
+
 #include "cli/import/import_context.h"
 #include "commands/command_table.h"
 #include "rdb/rdb_reader.h"
@@ -17,13 +19,14 @@ class SourceFile {
   uint64_t get_size() const { return size_.value_or(0); }
   // Changes if the file is replaced or modified.
   const std::string& get_identity() const { return identity_; }
-  // Also equal for the copies of a snapshot that ends with a checksum.
-  const std::string& get_content_identity() const { return content_identity_; }
+  // A digest of the bytes that have been read.
+  std::string compute_content_digest() const;
+  bool is_pipe() const { return !size_; }
   // Prefixes an error with the path.
   Status add_path(Status status) const;
 
   bool starts_with_snapshot() const { return size_ != 0 && !starts_with_commands(); }
-  // Both inspect the first bytes, and find nothing in a pipe.
+  // Both inspect the first bytes, and find nothing in a pipe until it has been read.
   bool starts_with_commands() const;
   std::map<std::string, std::string> read_auxiliary_fields() const;
 
@@ -37,7 +40,6 @@ class SourceFile {
   void limit_size(uint64_t size) { size_ = size; }
 
  private:
-  Status identify_content();
   // Returns nothing at the end. The block is valid until `buffer` changes.
   Result<std::string_view> read_block(ImportContext& context, ByteBuffer& buffer);
 
@@ -45,9 +47,10 @@ class SourceFile {
   FileDescriptor file_;
   std::optional<uint64_t> size_;  // A pipe has none, and can be read only once.
   std::string identity_;
-  std::string content_identity_;
   std::string first_bytes_;
   uint64_t offset_ = 0;
+  std::unique_ptr<XXH3_state_t> digest_state_ = std::make_unique<XXH3_state_t>();
+  uint64_t digested_bytes_ = 0;
 };
 
 }  // namespace slotkv::cli

@@ -29,8 +29,11 @@ std::vector<Result<Value>> run_on_endpoints(const std::vector<Endpoint>& endpoin
 }  // namespace
 
 SourceMembers::SourceMembers(const ImportContext& context, const SourceTopology& topology,
-                             client::ConnectionOptions options)
-    : context_(context), options_(std::move(options)), is_cluster_(!topology.nodes.empty()) {
+                             client::ConnectionOptions options, TargetCluster& target)
+    : context_(context),
+      options_(std::move(options)),
+      is_cluster_(!topology.nodes.empty()),
+      replica_records_(context, target, topology) {
   options_.reply_timeout = kMemberReplyTimeout;
   for (const SourceShard& shard : topology.shards) {
     const bool is_followed = shard.slots.overlaps(context.options.slots);
@@ -39,6 +42,12 @@ SourceMembers::SourceMembers(const ImportContext& context, const SourceTopology&
     follows_all_shards_ &= is_followed;
     if (is_followed) {
       followed_shards_.push_back(shard);
+    }
+  }
+  if (!is_cluster_) {
+    for (const Endpoint& endpoint : replica_records_.list_replicas()) {
+      members_.try_emplace(endpoint, Member{.upstream = topology.shards.front().endpoint,
+                                            .is_former_replica = true});
     }
   }
 }
@@ -75,6 +84,13 @@ Result<SourceMembers::Inspection> SourceMembers::inspect_member(const Endpoint& 
 Status SourceMembers::verify_member(const Endpoint& endpoint,
                                     const Result<Inspection>& inspection) {
   Member& member = members_[endpoint];
+  // The source's address may have moved to a promoted replica.
+  if (member.is_former_replica && inspection &&
+      client::find_info_field(inspection->topology.info, "run_id") ==
+          client::find_info_field(primary_info_, "run_id")) {
+    member.is_ignored = true;
+    return {};
+  }
   const Status identity =
       inspection ? check_membership(member, inspection->topology) : inspection.get_error();
   if (!identity) {
@@ -99,8 +115,7 @@ Status SourceMembers::verify_member(const Endpoint& endpoint,
   } else if (member.is_followed) {
     primary_info_ = topology.info;
   }
-  add_connected_replicas(endpoint, topology.info);
-  return {};
+  return add_connected_replicas(endpoint, topology.info);
 }
 
 // A cluster node may not have heard of the others yet. A promoted replica remembers the replication
@@ -156,21 +171,29 @@ void SourceMembers::add_cluster_nodes(const std::vector<SourceClusterNode>& node
 }
 
 // In a cluster, CLUSTER NODES lists a new replica only after gossip.
-void SourceMembers::add_connected_replicas(const Endpoint& upstream, std::string_view info) {
+Status SourceMembers::add_connected_replicas(const Endpoint& upstream, std::string_view info) {
   for (const Endpoint& endpoint : parse_connected_replicas(info)) {
-    members_.try_emplace(endpoint, Member{.upstream = upstream});
+    const auto [position, is_new] = members_.try_emplace(endpoint, Member{.upstream = upstream});
+    Member& member = position->second;
+    const bool has_reconnected = std::exchange(member.is_former_replica, false);
+    if (has_reconnected) {
+      member = {.upstream = upstream};
+    }
+    if (!is_cluster_ && (is_new || has_reconnected)) {
+      SLOTKV_RETURN_IF_ERROR(replica_records_.record_replica(endpoint));
+    }
   }
+  return {};
 }
 
-void SourceMembers::discover_replicas() {
+Status SourceMembers::discover_replicas() {
   if (is_cluster_) {
-    return;
+    return {};
   }
   SourceNode primary(followed_shards_.front().endpoint, options_);
   // The follower of the stream reports a primary that has failed.
-  if (const auto info = primary.run_checked_command({"INFO", "replication"})) {
-    add_connected_replicas(primary.get_endpoint(), info->text);
-  }
+  const auto info = primary.run_checked_command({"INFO", "replication"});
+  return info ? add_connected_replicas(primary.get_endpoint(), info->text) : Status{};
 }
 
 Status SourceMembers::fence_members() {
@@ -202,6 +225,12 @@ Status SourceMembers::report_member_failure(const Endpoint& endpoint, std::strin
                                           sanitize_text(format_endpoint(endpoint)), cause.message);
   if (members_.at(endpoint).is_followed) {
     return Error{message};
+  }
+  if (!is_cluster_) {
+    return context_.report_incomplete(
+        message +
+        ", which this or an earlier run has seen as a replica, and which accepts writes if it is "
+        "promoted. Make it replicate the source, or confirm that it has accepted none and stop it");
   }
   return context_.report_incomplete(
       message +

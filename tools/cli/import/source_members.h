@@ -4,25 +4,25 @@
 #include <set>
 
 #include "cli/import/import_context.h"
-#include "cli/import/source_node.h"
+#include "cli/import/replica_records.h"
 
 namespace slotkv::cli {
 
 // All servers of a followed source: the nodes of its cluster, or the direct and chained replicas of
 // a standalone server. A primary that is cut off does not know that it has been replaced, so each
-// of them has to confirm the topology. A member stays one when it is no longer listed. Not
-// thread-safe.
+// of them has to confirm the topology. A member stays one when it is no longer listed, also for a
+// later run. Not thread-safe.
 class SourceMembers {
  public:
   // `topology` is that of the start of the import.
   SourceMembers(const ImportContext& context, const SourceTopology& topology,
-                client::ConnectionOptions options);
+                client::ConnectionOptions options, TargetCluster& target);
 
   // Finds new members. Fails if one reports another owner of a followed slot, a migration, or its
   // own promotion. Also fails if one cannot be asked, unless the options allow that.
   Status verify_topology();
   // Adds the present replicas of a standalone server, which lists none after its promotion.
-  void discover_replicas();
+  Status discover_replicas();
   // Fences the verified members that own the followed slots or can come to own them.
   Status fence_members();
 
@@ -31,8 +31,9 @@ class SourceMembers {
     std::string id;     // In a cluster, if known.
     Endpoint upstream;  // The node that listed it as a connected replica.
     bool is_followed = false;
-    bool is_ignored = false;        // It could not be asked, and the options allow that.
-    bool hides_migrations = false;  // The same, for its atomic migrations only.
+    bool is_former_replica = false;  // Only an earlier run has seen it connected.
+    bool is_ignored = false;         // It could not be asked, and the options allow that.
+    bool hides_migrations = false;   // The same, for its atomic migrations only.
     bool needs_fence = false;
     std::string fence_warning;  // Already printed.
   };
@@ -49,13 +50,14 @@ class SourceMembers {
   bool has_left_primary(std::string_view info) const;
   bool is_followed_primary(std::string_view id) const;
   void add_cluster_nodes(const std::vector<SourceClusterNode>& nodes);
-  void add_connected_replicas(const Endpoint& upstream, std::string_view info);
+  Status add_connected_replicas(const Endpoint& upstream, std::string_view info);
   Status report_member_failure(const Endpoint& endpoint, std::string_view action,
                                const Error& cause) const;
 
   const ImportContext& context_;
   client::ConnectionOptions options_;
   bool is_cluster_;
+  ReplicaRecords replica_records_;
   bool follows_all_shards_ = true;
   std::vector<SourceShard> followed_shards_;
   std::map<Endpoint, Member> members_;

@@ -9,7 +9,7 @@ SlotSet find_slots_with_origin(const std::vector<StoredOrigin>& origins,
                                const RunIdentity& identity) {
   SlotSet slots;
   for (const StoredOrigin& origin : origins) {
-    if (identity.match_origin(origin.value) == OriginMatch::kCertain) {
+    if (identity.match_origin(origin.name) == OriginMatch::kCertain) {
       slots.insert_set(origin.slots);
     }
   }
@@ -18,13 +18,21 @@ SlotSet find_slots_with_origin(const std::vector<StoredOrigin>& origins,
 
 }  // namespace
 
-Result<EarlierRuns> TargetCluster::resolve_earlier_runs(const SlotSet& slots, bool is_restart) {
+Result<EarlierRuns> TargetCluster::resolve_earlier_runs(const SlotSet& slots, bool is_restart,
+                                                        const TaskGroup& tasks) {
   const std::scoped_lock lock(mutex_);
   ImportHistory history;
-  SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster_.get_timeout(), [&]() -> Status {
-    SLOTKV_ASSIGN_OR_RETURN(history, fetch_import_history(cluster_, slots));
-    return is_read_only_ ? Status{} : end_running_jobs(history, slots);
-  }));
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(
+      cluster_.get_timeout(),
+      [&]() -> Status {
+        SLOTKV_ASSIGN_OR_RETURN(history, fetch_import_history(cluster_, slots));
+        return is_read_only_ ? Status{} : end_running_jobs(history, slots);
+      },
+      [&] { return tasks.check_cancellation(); }));
+  other_job_ids_ = std::move(history.other_job_ids);
+  for (const ListedJob& job : history.jobs) {
+    earlier_job_ids_.insert(job.id);
+  }
   complete_identity(history, is_restart);
   const EarlierRuns runs =
       is_restart ? EarlierRuns{} : find_earlier_runs(history, cluster_.get_map(), identity_, slots);
@@ -54,15 +62,11 @@ Status TargetCluster::end_running_jobs(const ImportHistory& history, const SlotS
   return {};
 }
 
-// A run that commits a slot after this call has at least this run's sequence, so the shard refuses
-// to publish that slot again.
 void TargetCluster::complete_identity(const ImportHistory& history, bool is_restart) {
   identity_.stores_origins = history.can_store_origins;
   for (const StoredOrigin& origin : history.origins) {
-    if (identity_.match_origin(origin.value) == OriginMatch::kCertain &&
-        origin.sequence >= identity_.origin_sequence) {
-      identity_.origin_name = origin.name;
-      identity_.origin_sequence = origin.sequence + 1;
+    if (is_restart && identity_.match_origin(origin.name) != OriginMatch::kNone) {
+      identity_.origin_sequence = std::max(identity_.origin_sequence, origin.sequence + 1);
     }
   }
   for (const ListedJob& job : history.jobs) {
@@ -81,6 +85,26 @@ Result<SlotSet> TargetCluster::fetch_slots_with_imported_keys(const SlotSet& slo
     return {};
   }));
   return find_slots_with_imported_keys(history, cluster_.get_map(), identity_, slots);
+}
+
+Status TargetCluster::check_no_overlapping_run(const SlotSet& slots) {
+  if (identity_.stores_origins) {
+    return {};
+  }
+  const std::scoped_lock lock(mutex_);
+  ImportHistory history;
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster_.get_timeout(), [&]() -> Status {
+    SLOTKV_ASSIGN_OR_RETURN(history, fetch_job_history(cluster_));
+    return {};
+  }));
+  for (const ListedJob& job : history.jobs) {
+    if (identity_.is_same_import(job.parsed_id) && job.parsed_id.run_id != identity_.get_run_id() &&
+        job.state != "aborted" && job.slots.overlaps(slots) && !earlier_job_ids_.contains(job.id)) {
+      return make_error("another run of this import has the {} job {}", job.state,
+                        sanitize_text(job.id));
+    }
+  }
+  return {};
 }
 
 Status TargetCluster::verify_origins() {

@@ -16,15 +16,22 @@ class TargetCluster {
       : cluster_(cluster), identity_(std::move(identity)), is_read_only_(is_read_only) {}
 
   // Aborts the jobs on `slots` that earlier runs have left open, and waits for those that are
-  // committing. Precedes all other calls. Finds no runs if `is_restart`.
-  Result<EarlierRuns> resolve_earlier_runs(const SlotSet& slots, bool is_restart);
+  // committing, unless `tasks` is cancelled. Precedes all other calls. Finds no runs if
+  // `is_restart`.
+  Result<EarlierRuns> resolve_earlier_runs(const SlotSet& slots, bool is_restart,
+                                           const TaskGroup& tasks);
   // See the function in earlier_runs.h.
   Result<SlotSet> fetch_slots_with_imported_keys(const SlotSet& slots);
+  // Without origins, the shards accept the commits of two overlapping runs. So this precedes each
+  // commit, while its job is open, and fails if another run has since begun a job on `slots`.
+  Status check_no_overlapping_run(const SlotSet& slots);
   // Fails if the present owner of a slot that this run has published or skipped has lost its
   // origin.
   Status verify_origins();
 
   const RunIdentity& get_identity() const { return identity_; }
+  // As resolve_earlier_runs has read them.
+  const std::vector<std::string>& get_other_job_ids() const { return other_job_ids_; }
 
   // Refreshes the map, and partitions `slots` by owner.
   Result<std::map<ShardId, SlotSet>> group_by_owner(const SlotSet& slots);
@@ -41,6 +48,8 @@ class TargetCluster {
   ClusterClient& cluster_;
   RunIdentity identity_;
   bool is_read_only_;
+  std::vector<std::string> other_job_ids_;
+  std::set<std::string> earlier_job_ids_;  // Those that resolve_earlier_runs has seen.
   SlotSet origin_slots_;  // Those that have an origin of this import once the run has succeeded.
 };
 

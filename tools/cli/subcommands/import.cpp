@@ -29,22 +29,20 @@ class Importer {
       SLOTKV_ASSIGN_OR_RETURN(destination_id_,
                               select_shard(cluster_, options_.target_shard_selector));
     }
-    SLOTKV_ASSIGN_OR_RETURN(const SourceIdentity source_identity, discover_source());
-    SLOTKV_RETURN_IF_ERROR(skip_finished_slots(source_identity));
-    create_readers();
-    if (options_.follows_source) {
-      cutover_.emplace(options_, readers_, SourceMembers(context_, topology_, source_options_),
-                       finished_);
-      SLOTKV_RETURN_IF_ERROR(cutover_->verify_source());
-      SLOTKV_RETURN_IF_ERROR(check_no_earlier_copy());
-      warn_of_unselected_fenced_slots();
+    const bool reads_files = std::ranges::none_of(options_.sources, is_url);
+    SLOTKV_RETURN_IF_ERROR(reads_files ? open_files() : discover_servers());
+    if (!reads_files) {
+      SLOTKV_RETURN_IF_ERROR(plan_import(topology_.identity));
     }
-    SLOTKV_RETURN_IF_ERROR(find_moving_groups());
-    SLOTKV_RETURN_IF_ERROR(inspect_target());
     SLOTKV_RETURN_IF_ERROR(context_.spool.open_file(options_.spool_directory));
 
     client::install_stop_signal_handler();
     const Status status = spool_source();
+    if (reads_files && status) {
+      SLOTKV_RETURN_IF_ERROR(context_.tasks.join_tasks());
+      SLOTKV_RETURN_IF_ERROR(
+          plan_import(identify_file_sources(file_sources_, options_.replaces_keys)));
+    }
     if (options_.is_dry_run) {
       context_.tasks.report_status(status);
       SLOTKV_RETURN_IF_ERROR(context_.tasks.join_tasks());
@@ -66,25 +64,36 @@ class Importer {
   }
 
  private:
-  Result<SourceIdentity> discover_source() {
-    if (std::ranges::none_of(options_.sources, is_url)) {
-      if (options_.follows_source || options_.uses_scan) {
-        return Error{"--follow and --scan need a server: --from redis://HOST:PORT"};
-      }
-      SLOTKV_ASSIGN_OR_RETURN(SourceListing listing, open_file_sources(context_));
-      file_sources_ = std::move(listing.sources);
-      SLOTKV_RETURN_IF_ERROR(select_backup_groups(listing.slot_groups));
-      SourceIdentity identity{.names = {""}};
-      for (const FileSource& source : file_sources_) {
-        for (const SourceFile& file : source.files) {
-          identity.job_name += file.get_identity();
-          identity.names.front() += file.get_content_identity();
-          file_bytes_ += file.get_size();
-          ++file_count_;
-        }
-      }
-      return identity;
+  Status plan_import(const SourceIdentity& source_identity) {
+    SLOTKV_RETURN_IF_ERROR(skip_finished_slots(source_identity));
+    create_readers();
+    if (options_.follows_source) {
+      cutover_.emplace(options_, readers_,
+                       SourceMembers(context_, topology_, source_options_, *target_), finished_);
+      SLOTKV_RETURN_IF_ERROR(cutover_->verify_source());
+      SLOTKV_RETURN_IF_ERROR(check_no_earlier_copy());
+      warn_of_unselected_fenced_slots();
     }
+    SLOTKV_RETURN_IF_ERROR(find_moving_groups());
+    return inspect_target();
+  }
+
+  Status open_files() {
+    if (options_.follows_source || options_.uses_scan) {
+      return Error{"--follow and --scan need a server: --from redis://HOST:PORT"};
+    }
+    SLOTKV_ASSIGN_OR_RETURN(SourceListing listing, open_file_sources(context_));
+    file_sources_ = std::move(listing.sources);
+    for (const FileSource& source : file_sources_) {
+      for (const SourceFile& file : source.files) {
+        file_bytes_ += file.get_size();
+        ++file_count_;
+      }
+    }
+    return select_backup_groups(listing.slot_groups);
+  }
+
+  Status discover_servers() {
     if (options_.sources.size() > 1) {
       return Error{"--from takes either one URL or any number of files"};
     }
@@ -101,7 +110,7 @@ class Importer {
       return make_error("no node of the source owns slots {}. Select the others with --slots",
                         sanitize_text(format_slot_set(unowned_slots)));
     }
-    return topology_.identity;
+    return {};
   }
 
   // As with keys, the target's own groups win.
@@ -157,15 +166,18 @@ class Importer {
     // hide the slots that were published before.
     const RunIdentity identity(
         options_.follows_source ? SourceIdentity{.names = {""}} : source_identity,
-        format_text("{} {} {}", destination_id_.value, options_.follows_source,
-                    options_.replaces_keys));
+        destination_id_.value,
+        format_text("{} {}", options_.follows_source, options_.replaces_keys));
     target_.emplace(cluster_, identity, options_.is_dry_run);
-    SLOTKV_ASSIGN_OR_RETURN(
-        const EarlierRuns runs,
-        target_->resolve_earlier_runs(options_.slots, options_.repeats_finished_slots));
+    SLOTKV_ASSIGN_OR_RETURN(const EarlierRuns runs,
+                            target_->resolve_earlier_runs(
+                                options_.slots, options_.repeats_finished_slots, context_.tasks));
     finished_ = runs.finished;
     for (const FinishedSlots& finished : finished_) {
       context_.slots.erase_set(finished.slots);
+      for (const Slot slot : finished.slots.list_slots()) {
+        context_.spool.clear_slot(slot);  // Files have been spooled by now.
+      }
     }
     if (!runs.uncertain_slots.is_empty()) {
       return describe_uncertain_slots(runs);
@@ -360,7 +372,7 @@ class Importer {
     }
     print_line("Following the source. Create {} to cut over", options_.cutover_file);
     SLOTKV_RETURN_IF_ERROR(context_.tasks.wait_until([this] {
-      cutover_->observe_source();
+      context_.tasks.report_status(cutover_->observe_source());
       std::error_code ignored;
       return std::filesystem::exists(options_.cutover_file, ignored);
     }));

@@ -1,0 +1,17 @@
+# A repeated cut-over missed the failover that had stopped the first
+
+**Found by** an independent tester (a model). The second run fenced the former primary, and exited 0 without the new one's writes.
+
+**Cause.** A standalone server does not list a promoted replica, and only the failed process had known it.
+
+**Fix.** A run stores each replica that it sees in the target, before it relies on it. A later run from the same address or `run_id`
+verifies and fences those too. The record is the ID of an aborted job, since a commit would publish reserved slots.
+
+**Cost.** A replica that was retired after an earlier run needs `--allow-incomplete`. The record is lost after 1,000 further aborted jobs
+of its shard, or with that shard.
+
+**Open.** A replica that was promoted before any run is not found. The former primary keeps no address. Its `sync_full` counter shows that
+it has had a replica, but also counts each dry run, each `--rdb` backup and each restart of a replica, so a refusal on that basis would
+fail most imports. Its state is the same as after a replica's retirement.
+
+**Tests.** `test_repeated_run_verifies_the_replicas_of_an_earlier_one`. `test_failover_before_the_first_run_fails_it` is expected to fail.
