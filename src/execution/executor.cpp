@@ -9,8 +9,9 @@
 namespace slotkv {
 namespace {
 
-// A transaction of up to this size is queued even when others have exhausted the node-wide limit.
-constexpr size_t kGuaranteedQueueBytes = 16 * kKiB;
+// This fraction of the node-wide queue limit is reserved for transactions of up to this size.
+constexpr size_t kQueueReserveDivisor = 8;
+constexpr size_t kMaxSmallQueueBytes = 16 * kKiB;
 
 // While a stream is behind, a write of this size is rolled back and waits, even if its connection
 // is new or one of a large pool, and so has not been recognized as a heavy writer.
@@ -195,9 +196,12 @@ ExecutionResult Executor::refuse_before_admission(const Request& request, Attemp
 }
 
 size_t Executor::get_available_queue_bytes(const Session& session) const {
-  return std::max(
-      subtract_saturating(node_.settings.clients.max_queued_transaction_bytes, queued_bytes_),
-      subtract_saturating(kGuaranteedQueueBytes, session.transaction.get_memory_bytes()));
+  const size_t max_bytes = node_.settings.clients.max_queued_transaction_bytes;
+  const size_t free_bytes = subtract_saturating(max_bytes, queued_bytes_);
+  const size_t small_bytes =
+      subtract_saturating(kMaxSmallQueueBytes, session.transaction.get_memory_bytes());
+  return std::max(subtract_saturating(free_bytes, max_bytes / kQueueReserveDivisor),
+                  std::min(free_bytes, small_bytes));
 }
 
 std::optional<Error> Executor::check_queue_limit(const Session& session, size_t added_bytes) const {
@@ -205,8 +209,10 @@ std::optional<Error> Executor::check_queue_limit(const Session& session, size_t 
     return std::nullopt;
   }
   return make_error(
-      "OOM queued transactions and watched keys need {} bytes, which exceeds the limit of {} bytes",
-      queued_bytes_ + added_bytes, node_.settings.clients.max_queued_transaction_bytes);
+      "OOM queued transactions and watched keys need {} bytes. The limit is {} bytes, and its last "
+      "eighth is for transactions of up to {} bytes",
+      queued_bytes_ + added_bytes, node_.settings.clients.max_queued_transaction_bytes,
+      kMaxSmallQueueBytes);
 }
 
 ExecutionResult Executor::queue_request(const Request& request, Attempt& attempt) {
@@ -383,7 +389,8 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
   if (unit.needs_script_source) [[unlikely]] {
     mark_refusal(attempt, reply_offset, {});
   }
-  ExecutionResult result{.slot = get_first_slot(unit.requirements.keys)};
+  ExecutionResult result{.has_computed_error_code = unit.has_computed_error_code,
+                         .slot = get_first_slot(unit.requirements.keys)};
   if (writer_ && (unit.requirements.uses_replicated_state() || unit.reads_replicated_state)) {
     const size_t effect_bytes = keyspace_.get_savepoint().effect_bytes;
     const bool has_written =

@@ -36,8 +36,9 @@ struct ExecutionResult {
   WaitReason wait_reason = WaitReason::kNone;
   ReplyKind reply_kind = ReplyKind::kLocal;
   bool is_refused = false;
-  std::optional<Slot> slot;       // Of the first key, for a later redirect.
-  uint32_t watch_generation = 0;  // Of an accepted WATCH.
+  bool has_computed_error_code = false;  // By a script, so it may be a stored value.
+  std::optional<Slot> slot;              // Of the first key, for a later redirect.
+  uint32_t watch_generation = 0;         // Of an accepted WATCH.
 };
 
 // One attempt to run one request.
@@ -103,6 +104,7 @@ class Executor {
     Admission outcome;  // Unless it is granted at the end, the unit is rolled back.
     std::optional<Duration> script_start_time;
     bool needs_script_source = false;  // The proxy may have the script that this node lacks.
+    bool has_computed_error_code = false;
   };
   class ScriptCommandRunner;
   struct UndeclaredKey {

@@ -107,6 +107,11 @@ void Executor::run_script(const Request& request, Unit& unit, Attempt& attempt,
                                attempt.session.transaction.count_watches() == 0 &&
                                status.get_error().message.starts_with("NOSCRIPT");
   }
+  if (const std::string_view text = attempt.output.get_view().substr(reply_offset);
+      text.starts_with('-') && !context.source.empty()) {
+    const std::string_view code = ErrorStatistics::extract_code(text.substr(1));
+    unit.has_computed_error_code = context.source.find(code) == std::string_view::npos;
+  }
 }
 
 }  // namespace slotkv

@@ -19,17 +19,20 @@ void CommandStatistics::record_timed_call(Duration duration, MonotonicTime now, 
   sample_weight = skip_count + 1;
 }
 
-void ErrorStatistics::record_error(std::string_view message) {
-  constexpr size_t kMaxCodeBytes = 32;
+std::string_view ErrorStatistics::extract_code(std::string_view message) {
+  message = message.substr(0, kMaxCodeBytes + 1);
+  return message.substr(0, message.find_first_of(" \r"));
+}
+
+void ErrorStatistics::record_error(std::string_view message, bool may_add_code) {
   constexpr size_t kMaxCodeCount = 128;
-  std::string_view code = message.substr(0, kMaxCodeBytes + 1);
-  code = code.substr(0, code.find_first_of(" \r"));
+  const std::string_view code = extract_code(message);
   if (const auto entry = counts_.find(code); entry != counts_.end()) {
     ++entry->second;
     return;
   }
   const bool is_valid =
-      !code.empty() && code.size() <= kMaxCodeBytes &&
+      may_add_code && !code.empty() && code.size() <= kMaxCodeBytes &&
       code.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ_") == std::string_view::npos;
   ++counts_[std::string(is_valid && counts_.size() < kMaxCodeCount ? code : "OTHER")];
 }

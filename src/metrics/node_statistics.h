@@ -36,15 +36,20 @@ class ErrorStatistics {
  public:
   using Counts = std::map<std::string, uint64_t, std::less<>>;
 
-  void record_error(std::string_view message);
+  // Returns the first word, or enough of it to show that it is too long for a code.
+  static std::string_view extract_code(std::string_view message);
+  // Without `may_add_code`, an unknown code counts as OTHER, because every user can read the codes.
+  void record_error(std::string_view message, bool may_add_code = true);
   uint64_t count_errors() const;
   const Counts& get_counts() const { return counts_; }
 
  private:
+  static constexpr size_t kMaxCodeBytes = 32;
+
   // Prometheus sees no increase in the first sample of a series, so these start at zero.
-  Counts counts_ = {{"ASK", 0},     {"CLUSTERDOWN", 0}, {"ERR", 0},    {"IMPORTFULL", 0},
-                    {"MOVED", 0},   {"NOAUTH", 0},      {"NOPERM", 0}, {"OOM", 0},
-                    {"UNKNOWN", 0}, {"WRONGPASS", 0}};
+  Counts counts_ = {{"ASK", 0},     {"CLUSTERDOWN", 0}, {"ERR", 0},       {"IMPORTFULL", 0},
+                    {"MOVED", 0},   {"NOAUTH", 0},      {"NOPERM", 0},    {"OOM", 0},
+                    {"UNKNOWN", 0}, {"WRONGPASS", 0},   {"WRONGTYPE", 0}, {"ASSERTFAILED", 0}};
 };
 
 struct CallCountSample {

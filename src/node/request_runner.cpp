@@ -268,7 +268,8 @@ ExecutionResult RequestRunner::attempt_request(ClientConnection& connection, con
   const std::string_view output = attempt.output.get_view();
   const bool is_error = output.size() > reply_offset && output[reply_offset] == '-';
   if (is_error) [[unlikely]] {
-    node_.statistics.errors.record_error(output.substr(reply_offset + 1));
+    node_.statistics.errors.record_error(output.substr(reply_offset + 1),
+                                         !result.has_computed_error_code);
   }
   if (!shared_values_.empty()) [[unlikely]] {
     connection.shared_values.append_values(shared_values_,

@@ -9,20 +9,6 @@ constexpr Duration kIdleMaintenanceInterval = 50ms;
 constexpr Duration kMaxWaitAfterEndOfInput = 10s;
 constexpr Duration kShutdownTimeout = 2s;
 
-// Returns the index of `previous`, or else of another password of its user and role.
-std::optional<size_t> find_successor(std::span<const UserCredential> credentials,
-                                     const UserCredential& previous) {
-  std::optional<size_t> successor;
-  for (size_t index = 0; index < credentials.size(); ++index) {
-    const UserCredential& credential = credentials[index];
-    if (credential.user_name == previous.user_name && credential.role == previous.role &&
-        (!successor || credential.password == previous.password)) {
-      successor = index;
-    }
-  }
-  return successor;
-}
-
 }  // namespace
 
 Proxy::Proxy(ProxySettings settings, const ProxyIo& io, MonotonicTime now, uint64_t random_seed)
@@ -189,10 +175,10 @@ Status Proxy::replace_credentials(std::vector<UserCredential> credentials) {
     if (!session.is_authenticated()) {
       continue;
     }
-    const std::optional<size_t> index =
-        find_successor(credentials, present[session.credential_index]);
-    session.credential_index = index.value_or(0);
-    if (!index) {
+    const auto credential = std::ranges::find(credentials, present[session.credential_index]);
+    const bool is_removed = credential == credentials.end();
+    session.credential_index = is_removed ? 0 : credential - credentials.begin();
+    if (is_removed) {
       connections_.abort_connection(id);
     }
   }

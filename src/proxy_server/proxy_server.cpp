@@ -12,6 +12,7 @@
 #include "runtime/time_slice.h"
 #include "server/server_tls.h"
 #include "server/users_file.h"
+#include "util/text_file.h"
 
 namespace slotkv {
 namespace {
@@ -62,6 +63,9 @@ Result<ProxyTlsContexts> load_proxy_tls(const ProxyOptions& options) {
 }
 
 Status reload_proxy_tls(const ProxyOptions& options, const ProxyTlsContexts& contexts) {
+  const TlsFiles& files = options.settings.common.tls;
+  SLOTKV_RETURN_IF_ERROR(
+      check_reloadable_files({files.certificate_file, files.key_file, files.ca_file}));
   SLOTKV_ASSIGN_OR_RETURN(const ProxyTlsContexts loaded, load_proxy_tls(options));
   for (const auto member : {&ProxyTlsContexts::clients, &ProxyTlsContexts::links}) {
     if ((contexts.*member).is_enabled()) {
@@ -91,14 +95,19 @@ class ProxyLoop final : private ProcessMonitor {
   void request_user_reload() { is_reload_requested_ = true; }
 
  private:
+  Status replace_users(const NodeSettings& settings) {
+    SLOTKV_RETURN_IF_ERROR(check_reloadable_files({settings.password_file, settings.users_file}));
+    SLOTKV_ASSIGN_OR_RETURN(std::vector<UserCredential> credentials,
+                            read_user_credentials(settings.password_file, settings.users_file));
+    return proxy_.replace_credentials(std::move(credentials));
+  }
+
   void reload_users() {
     const NodeSettings& settings = proxy_.get_services().settings.common;
     if (settings.password_file.empty() && settings.users_file.empty()) {
       return;
     }
-    auto credentials = read_user_credentials(settings.password_file, settings.users_file);
-    const Status status =
-        credentials ? proxy_.replace_credentials(*std::move(credentials)) : credentials.get_error();
+    const Status status = replace_users(settings);
     status ? log_info("reloaded the users")
            : log_error("keeping the previous users: {}", status.get_error().message);
   }

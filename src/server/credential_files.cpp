@@ -17,6 +17,11 @@ Result<std::string> read_cluster_secret(const std::string& path) {
   return secret;
 }
 
+std::string get_accepted_secret_path(const NodeSettings& settings) {
+  const std::string& secret_path = settings.cluster_secret_file;
+  return secret_path.empty() ? "" : secret_path + std::string(kAcceptedSecretSuffix);
+}
+
 }  // namespace
 
 Status load_credential_files(NodeSettings& settings) {
@@ -24,11 +29,18 @@ Status load_credential_files(NodeSettings& settings) {
   SLOTKV_ASSIGN_OR_RETURN(settings.credentials,
                           load_user_credentials(settings.password_file, settings.users_file));
   SLOTKV_ASSIGN_OR_RETURN(settings.cluster_secret, read_cluster_secret(secret_path));
-  const std::string accepted_path = secret_path + std::string(kAcceptedSecretSuffix);
+  const std::string accepted_path = get_accepted_secret_path(settings);
   const bool has_accepted_secret = !secret_path.empty() && !is_absent(accepted_path);
   SLOTKV_ASSIGN_OR_RETURN(settings.accepted_secret,
                           read_cluster_secret(has_accepted_secret ? accepted_path : ""));
   return {};
+}
+
+Status reload_credential_files(NodeSettings& settings) {
+  SLOTKV_RETURN_IF_ERROR(
+      check_reloadable_files({settings.password_file, settings.users_file,
+                              settings.cluster_secret_file, get_accepted_secret_path(settings)}));
+  return load_credential_files(settings);
 }
 
 void log_credential_reload(const Status& status) {

@@ -104,7 +104,7 @@ Status ServerControl::request_restart(bool should_erase_data) {
 
 Status ServerControl::reload_credentials() {
   NodeSettings settings = settings_;
-  Status status = load_credential_files(settings);
+  Status status = reload_credential_files(settings);
   if (status) {
     node_->replace_credentials(settings);
     peers_->replace_secrets(settings.cluster_secret, settings.accepted_secret);

@@ -2,11 +2,15 @@
 
 #include "runtime/process.h"
 #include "util/log.h"
+#include "util/text_file.h"
 
 namespace slotkv {
 namespace {
 
 Status replace_certificates(const NodeSettings& settings, const ServerTlsContexts& contexts) {
+  const TlsFiles& files = settings.tls;
+  SLOTKV_RETURN_IF_ERROR(
+      check_reloadable_files({files.certificate_file, files.key_file, files.ca_file}));
   const Result<ServerTlsContexts> loaded = load_tls_contexts(settings);
   SLOTKV_RETURN_IF_ERROR(loaded);
   contexts.clients.replace_configuration(loaded->clients);

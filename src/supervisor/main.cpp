@@ -89,7 +89,7 @@ void reload_files(StartedHost& host) {
     reload_certificates(host.settings, host.service->get_tls_contexts());
   }
   NodeSettings settings = host.settings;
-  const Status status = load_credential_files(settings);
+  const Status status = reload_credential_files(settings);
   if (status) {
     host.service->replace_secrets(settings);
   }

@@ -35,6 +35,15 @@ Result<std::string> read_text_file(const std::string& path) {
   return text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text;
 }
 
+Status check_reloadable_files(std::initializer_list<std::string> paths) {
+  for (const std::string& path : paths) {
+    if (struct stat status = {}; ::stat(path.c_str(), &status) == 0 && !S_ISREG(status.st_mode)) {
+      return make_error("{} is not a regular file", path);
+    }
+  }
+  return {};
+}
+
 Status replace_text_file(const std::string& path, std::string_view text) {
   const std::string temporary_path = path + ".tmp";
   for (const std::string& replaced_path : {path, temporary_path}) {

@@ -9,6 +9,10 @@ namespace slotkv {
 // Reads a UTF-8 file of at most 1 MiB, and drops its byte order mark.
 Result<std::string> read_text_file(const std::string& path);
 
+// Fails if one of `paths` exists and is not a regular file. Opening a FIFO can block for ever, and
+// a pipe that was read at startup is now empty.
+Status check_reloadable_files(std::initializer_list<std::string> paths);
+
 // Atomically creates or replaces a regular file. Fails if `path` names any other kind of file.
 Status replace_text_file(const std::string& path, std::string_view text);
 

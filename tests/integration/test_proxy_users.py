@@ -1,5 +1,6 @@
 """The nodes decide what a proxy's users may do, also after either side has reloaded its files."""
 
+import os
 import signal
 
 import pytest
@@ -73,14 +74,19 @@ def test_user_whom_the_nodes_lack_cannot_subscribe(connect_user):
         assert get_error_code(client.try_execute(command, "orders")) == "NOPERM"
 
 
-def test_subscriber_outlasts_the_replacement_of_its_password(
+def test_replacing_a_password_closes_only_its_own_connections(
     connect_user, reload_nodes, reload_proxy
 ):
-    subscriber = connect_user("shop", "one")
+    former = connect_user("shop", "one")
+    former.execute("SUBSCRIBE", "orders")  # The proxy's feeds start with this password.
+    reload_nodes(USERS + "shop = application replacement\n")
+    reload_proxy(USERS + "shop = application replacement\n")
+    subscriber = connect_user("shop", "replacement")
     subscriber.execute("SUBSCRIBE", "orders")
 
-    reload_nodes(USERS + "shop = application replacement\n")
     reload_proxy(USERS.replace("one", "replacement"))
+    with pytest.raises(ConnectionError):
+        former.execute("PING")
     reload_nodes(USERS.replace("one", "replacement"))
 
     connect_user("shop", "replacement").execute("PUBLISH", "orders", "paid")
@@ -98,3 +104,19 @@ def test_reloads_are_not_limited(connect_user, reload_proxy):
     with pytest.raises(ConnectionError):
         reports.execute("GET", "seat")
     assert shop.execute("SET", "seat", "sold") == "OK"
+
+
+def test_reload_refuses_a_fifo(cluster, proxy, connect_user, tmp_path):
+    for name in "node-users", "proxy-users":
+        (tmp_path / name).unlink()
+        os.mkfifo(tmp_path / name)
+
+    for process in proxy, cluster.nodes[0].agent:
+        process.send_signal(signal.SIGHUP)
+
+    processes = [proxy, cluster.nodes[0]]
+    wait_until(
+        lambda: all("users is not a regular file" in process.read_log() for process in processes),
+        "both refuse to reload",
+    )
+    assert connect_user("shop", "one").execute("SET", "seat", "sold") == "OK"

@@ -296,3 +296,23 @@ def test_monitor_sees_no_values(connect_as):
     assert "v4lue" not in output
     assert "['MSET', 'a', '(redacted)', 'b', '(redacted)']" in output
     assert str(commands[0]) in str(admin.execute("SLOWLOG", "GET", -1))
+
+
+def test_monitor_sees_no_value_that_a_script_returns_as_its_error(connect_as):
+    shop, monitor = connect_as("shop"), connect_as("exporter")
+    shop.execute("SET", "voucher", "HIDDEN")
+    for script in (
+        "return redis.error_reply(redis.call('GET', KEYS[1]) .. ' is invalid')",
+        "error({err = redis.call('GET', KEYS[1])})",
+        "return redis.error_reply('SOLDOUT no seat is free')",
+        "return redis.call('LLEN', KEYS[1])",
+    ):
+        shop.try_execute("EVAL", script, 1, "voucher")
+
+    counts = monitor.get_info("errorstats")
+    assert "errorstat_HIDDEN" not in counts
+    assert [counts[f"errorstat_{code}"] for code in ("OTHER", "SOLDOUT", "WRONGTYPE")] == [
+        "count=2",
+        "count=1",
+        "count=1",
+    ]

@@ -50,6 +50,7 @@ Status execute_eval(ScriptContext& context, ReplyWriter& reply) {
   }
   const ScriptCall call{*script, parameters.first(key_count), parameters.subspan(key_count),
                         kAccess == ScriptAccess::kReadOnly || script->has_no_writes_flag};
+  context.source = script->source;
   return context.node.scripts.run_script(call, context, reply);
 }
 

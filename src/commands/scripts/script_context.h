@@ -26,6 +26,7 @@ struct ScriptContext {
   // The batch duration at which the request's first script began. All scripts of a transaction
   // share one timeout.
   Duration start_time;
+  std::string_view source;  // Of the script that has run.
 };
 
 }  // namespace slotkv

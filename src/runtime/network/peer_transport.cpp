@@ -1,6 +1,7 @@
 #include "runtime/network/peer_transport.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace slotkv {
 namespace {
@@ -47,7 +48,7 @@ void PeerTransport::handle_events(std::span<const PollEvent> events, MonotonicTi
   }
   if (now >= timer_time_) {
     timer_time_ = now + kSweepInterval;
-    close_withdrawn_link();
+    close_withdrawn_links();
     run_link_timers();
     run_route_timers();
   }
@@ -361,17 +362,25 @@ void PeerTransport::adopt_new_secrets() {
   schedule_timers(withdrawal_time_);
 }
 
-void PeerTransport::close_withdrawn_link() {
+void PeerTransport::close_withdrawn_links() {
+  constexpr size_t kClosedLinkDivisor = 4;
   if (now_ >= withdrawal_time_) {
-    const auto entry = std::ranges::find_if(links_, [](const auto& candidate) {
-      return candidate.second.link.get_handshake().is_secret_withdrawn();
+    std::vector<LinkEntry*> entries;
+    for (auto& [id, entry] : links_) {
+      if (entry.link.get_handshake().is_secret_withdrawn()) {
+        entries.push_back(&entry);
+      }
+    }
+    withdrawal_time_ = entries.empty() ? MonotonicTime::max() : now_ + kWithdrawalInterval;
+    std::ranges::partition(entries, [](const LinkEntry* entry) {
+      return entry->link.get_handshake().get_channel() != PeerChannel::kReplication;
     });
-    withdrawal_time_ = entry == links_.end() ? MonotonicTime::max() : now_ + kWithdrawalInterval;
-    if (entry != links_.end()) {
+    const size_t count = std::max<size_t>(entries.size() / kClosedLinkDivisor, 1);
+    for (LinkEntry* entry : entries | std::views::take(count)) {
       const Error reason{"its cluster secret was withdrawn"};
-      log_info("closing the link to {}: {}", format_endpoint(entry->second.remote_address),
+      log_info("closing the link to {}: {}", format_endpoint(entry->remote_address),
                reason.message);
-      fail_link(entry->second, reason);
+      fail_link(*entry, reason);
     }
   }
   schedule_timers(withdrawal_time_);

@@ -46,8 +46,8 @@ class PeerTransport final : public PeerSender {
   // thread may call it. It is the only source of empty messages on that
   // channel.
   void send_busy_signals();
-  // Replaces those of PeerCredentials. Links of other secrets are then closed one by one, so that
-  // no shard loses two at once. Any thread may call it.
+  // Replaces those of PeerCredentials. Links of other secrets are then closed a quarter at a time,
+  // and those for replication last, so that no shard loses two at once. Any thread may call it.
   void replace_secrets(std::string cluster_secret, std::string accepted_secret);
   MonotonicTime get_next_wakeup() const;
 
@@ -103,7 +103,7 @@ class PeerTransport final : public PeerSender {
   void schedule_timers(MonotonicTime time) { timer_time_ = std::min(timer_time_, time); }
   void run_busy_timer(LinkEntry& entry);
   void adopt_new_secrets();
-  void close_withdrawn_link();
+  void close_withdrawn_links();
   void run_link_timers();
   void run_route_timers();
 

@@ -141,6 +141,25 @@ TEST_F(ClientLimitsTest, OversizedTransactionIsRefusedAndFreed) {
   EXPECT_EQ(client.run_command({"EXISTS", key}), "0");
 }
 
+TEST_F(ClientLimitsTest, SmallTransactionsHaveAReserveWithinTheQueueLimit) {
+  ASSERT_EQ(client.run_command({"MULTI"}), "OK");
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_EQ(client.run_command({"SET", key, std::string(295 * kKiB, 'v')}), "QUEUED");
+  }
+  EXPECT_THAT(cluster.connect_to(primary).run_transaction({{"SET", key, std::string(20'000, 'v')}}),
+              StartsWith("-OOM "));
+  std::vector<BlockingClient> others;
+  size_t queued_count = 0;
+  for (int count = 0; count < 20; ++count) {
+    BlockingClient& other = others.emplace_back(cluster.connect_to(primary));
+    ASSERT_EQ(other.run_command({"MULTI"}), "OK");
+    queued_count +=
+        other.run_command({"SET", key, std::string(15 * kKiB, 'v')}) == "QUEUED" ? 1 : 0;
+  }
+  EXPECT_EQ(queued_count, 9);
+  EXPECT_LE(get_buffer_bytes(), kLimitBytes);
+}
+
 TEST_F(ClientLimitsTest, MaxMemoryRefusesOnlyGrowth) {
   size_t key_count = 0;
   while (key_count < 100 && client.run_command({"SET", make_key(key_count), large_value}) == "OK") {

@@ -250,6 +250,26 @@ TEST_F(PeerTransportTest, DeliversNothingToPeerWithOtherSecret) {
   EXPECT_THAT(foreign_peer.messages, IsEmpty());
 }
 
+TEST_F(PeerTransportTest, ClosesAQuarterOfTheLinksOfAWithdrawnSecretAtATime) {
+  const std::array<TestPeer*, 4> recipients = {&second, &add_peer(), &add_peer(), &add_peer()};
+  for (TestPeer* recipient : recipients) {
+    for (const PeerChannel channel : {kChannel, PeerChannel::kGossip, PeerChannel::kPubSub}) {
+      first.transport.send_message(recipient->endpoint, channel, "message");
+    }
+    ASSERT_TRUE(run_until([&] { return recipient->messages.size() == 3; }));
+  }
+  first.transport.replace_secrets("new secret", "");
+  first.run_iteration(now);
+  for (const size_t link_count : {9, 7, 6, 5, 4}) {
+    now += 2s;
+    first.run_iteration(now);
+    EXPECT_EQ(first.transport.count_links(), link_count);
+  }
+  for (const TestPeer* recipient : recipients) {
+    EXPECT_TRUE(deliver_message(first, *recipient, "the replication link is closed last"));
+  }
+}
+
 TEST_F(PeerTransportTest, SilentConnectionsTimeOutAndDoNotExcludePeers) {
   std::vector<FileDescriptor> sockets(40);
   for (FileDescriptor& socket : sockets) {
