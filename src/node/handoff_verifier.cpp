@@ -17,16 +17,6 @@ bool has_earlier_ownership(const SlotStatus& status, SlotAssignment assignment) 
   return status.state != SlotState::kAbsent && status.epoch < assignment.epoch;
 }
 
-// `slot` must follow all slots of `ranges`.
-void append_assignment(std::vector<AssignedRange>& ranges, Slot slot, SlotAssignment assignment) {
-  if (!ranges.empty() && ranges.back().assignment == assignment &&
-      ranges.back().slots.last.value + 1 == slot.value) {
-    ranges.back().slots.last = slot;
-  } else {
-    ranges.push_back({{slot, slot}, assignment});
-  }
-}
-
 }  // namespace
 
 void HandoffVerifier::handle_message(const Endpoint& sender, const GossipMessage::Body& body) {

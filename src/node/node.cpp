@@ -5,6 +5,7 @@
 #include "clients/link_server.h"
 #include "commands/backup_stream.h"
 #include "node/background_jobs.h"
+#include "node/handoff_survey.h"
 #include "node/handoff_verifier.h"
 #include "node/health_monitor.h"
 #include "node/keyspace_state_machine.h"
@@ -141,6 +142,8 @@ struct Node::Components final : NodeControl {
       services.disputed_slots = handoff_verifier.get_disputed_slots();
       wait_queue.handle_slot_change();
     }
+    handoff_survey.run_timers(services.now.monotonic, is_confirmed_primary(),
+                              !services.disputed_slots.is_empty());
   }
   bool is_confirmed_primary() const {
     return log.get_serving_role() == ServingRole::kPrimary && !services.is_membership_check_pending;
@@ -193,6 +196,7 @@ struct Node::Components final : NodeControl {
   TopologyPublisher topology{advisor, statistics,  settings.profile, keyspace,
                              log,     cluster_map, membership_check};
   HandoffVerifier handoff_verifier{keyspace, log, cluster_map, transfers, pipeline};
+  HandoffSurvey handoff_survey{keyspace, log, cluster_map, transfers, pipeline};
   SpareNode spare{settings, log, cluster_map, peers, statistics.run_id};
   ShardRepairer repairer{settings.repair, statistics, keyspace, log, cluster_map, peers};
   MemberLocator locator{settings, log, cluster_map, peers};
@@ -274,6 +278,7 @@ void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
               sender, message, components_->services.now.monotonic)) {
         components_->membership_check.handle_message(sender, decoded->body);
         components_->handoff_verifier.handle_message(sender, decoded->body);
+        components_->handoff_survey.handle_message(sender, decoded->body);
         components_->repairer.handle_message(sender, decoded->body);
         components_->spare.handle_message(sender, decoded->body, components_->services.now.wall);
         components_->locator.handle_message(sender, decoded->body);
@@ -417,6 +422,7 @@ void Node::begin_batch() {
        .primary_term = is_primary ? log.get_term().value : 0,
        .has_proposal_capacity = can_run_transfers,
        .has_lagging_member = log.has_lagging_member(),
+       .may_have_lost_handoffs = !components.handoff_survey.is_complete(),
        .memory_limits = log.get_shard_memory_limits(),
        .source_buffer_bytes = components.clients.get_import_flow().get_buffer_bytes(),
        .client_request_count = components.request_runner.count_client_requests(),
@@ -487,15 +493,15 @@ MonotonicTime Node::get_next_wakeup() const {
       components.log.are_proposals_paused()
           ? std::max(components.get_backup_pause_end(), components.services.now.monotonic)
           : MonotonicTime::max();
-  return std::min({pause_end, components.log.get_next_wakeup(), components.gossip.get_next_wakeup(),
-                   components.membership_check.get_next_wakeup(),
-                   components.handoff_verifier.get_next_wakeup(),
-                   components.notifier.get_next_wakeup(),
-                   components.log.compute_wakeup(components.transfers.get_next_wakeup()),
-                   components.clients.get_next_wakeup(), components.wait_queue.get_next_wakeup(),
-                   components.pipeline.get_next_wakeup(), components.reclaimer.get_next_wakeup(),
-                   is_exit_prepared_ ? MonotonicTime::max()
-                                     : shutdown_deadline_.value_or(MonotonicTime::max())});
+  return std::min(
+      {pause_end, components.log.get_next_wakeup(), components.gossip.get_next_wakeup(),
+       components.membership_check.get_next_wakeup(), components.handoff_verifier.get_next_wakeup(),
+       components.handoff_survey.get_next_wakeup(), components.notifier.get_next_wakeup(),
+       components.log.compute_wakeup(components.transfers.get_next_wakeup()),
+       components.clients.get_next_wakeup(), components.wait_queue.get_next_wakeup(),
+       components.pipeline.get_next_wakeup(), components.reclaimer.get_next_wakeup(),
+       is_exit_prepared_ ? MonotonicTime::max()
+                         : shutdown_deadline_.value_or(MonotonicTime::max())});
 }
 
 SleepReasons Node::get_sleep_reasons() const {

@@ -84,9 +84,22 @@ struct GossipMessage {
     std::vector<AssignedRange> activated_assignments;
     std::vector<AssignedRange> unknown_assignments;  // The sender is not prepared for them either.
   };
+  // From a recovered shard's primary to every other shard (node/handoff_survey.h). A node of
+  // version 1 or 2 drops both messages.
+  struct AssignmentQuery {
+    ShardId shard_id;
+    uint64_t term = 0;
+  };
+  struct AssignmentReply {
+    ShardId sender_id;
+    uint64_t query_term = 0;
+    std::vector<AssignedRange> assignments;  // All that the sender's log has committed.
+    std::vector<ShardId> known_shard_ids;
+  };
   using Body = std::variant<MapDelta, RootDigest, BucketDigests, BucketContents, ClockReport,
                             MembershipQuery, MembershipReply, SpareClaim, SpareReply, LocationQuery,
-                            MemberLocation, OwnershipQuery, OwnershipReply>;
+                            MemberLocation, OwnershipQuery, OwnershipReply, AssignmentQuery,
+                            AssignmentReply>;
 
   ClusterId cluster_id;
   Body body;

@@ -15,4 +15,13 @@ const NodeRecord& ShardRecord::get_primary() const {
   return *primary;
 }
 
+void append_assignment(std::vector<AssignedRange>& ranges, Slot slot, SlotAssignment assignment) {
+  if (!ranges.empty() && ranges.back().assignment == assignment &&
+      ranges.back().slots.last.value + 1 == slot.value) {
+    ranges.back().slots.last = slot;
+  } else {
+    ranges.push_back({{slot, slot}, assignment});
+  }
+}
+
 }  // namespace slotkv

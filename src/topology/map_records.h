@@ -82,6 +82,9 @@ struct AssignedRange {
   friend bool operator==(const AssignedRange&, const AssignedRange&) = default;
 };
 
+// `slot` must follow all slots of `ranges`.
+void append_assignment(std::vector<AssignedRange>& ranges, Slot slot, SlotAssignment assignment);
+
 // Any subset of a map's records.
 struct MapDelta {
   std::vector<ShardRecord> shards;

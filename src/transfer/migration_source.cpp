@@ -47,6 +47,11 @@ Status check_slots_undisputed(const TransferContext& context, const OutgoingMigr
       return make_error("the owner of slot {} is unknown after a forced recovery", slot.value);
     }
   }
+  if (context.environment.may_have_lost_handoffs) {
+    return Error{
+        "a forced recovery may have lost a handoff: retry once every other shard has a primary "
+        "that this shard reaches"};
+  }
   return {};
 }
 

@@ -4,7 +4,14 @@ import pytest
 
 from harness import Shard, make_key, run_program, wait_until
 from harness.operations import assert_healthy, get_node_state
-from harness.transfers import set_slot_migrating, wait_until_transfers_released
+from harness.transfers import (
+    get_migration_states,
+    migrate_slots,
+    set_slot_migrating,
+    start_migration,
+    wait_for_migrations,
+    wait_until_transfers_released,
+)
 
 SLOT = 16383
 KEY = make_key(SLOT)
@@ -50,6 +57,12 @@ def find_mapped_owner(node):
     """Returns the port of the primary to which the map of `node` assigns SLOT, or None."""
     ranges = node.execute("CLUSTER", "SLOTS")
     return next((owner[1] for _, last, owner, *_ in ranges if last == SLOT), None)
+
+
+def wait_until_maps_agree(nodes):
+    wait_until(
+        lambda: len({get_node_state(node)["map_digest"] for node in nodes}) == 1, "the maps agree"
+    )
 
 
 def commit_unheard_handoff(source, target):
@@ -153,14 +166,48 @@ def test_recovered_shard_keeps_a_slot_that_its_target_never_took(start_cluster, 
         Shard([primary, replica]).wait_for_primary()
         cluster.network.heal_links()
         wait_for_reason(primary, "was removed")
-    nodes = [*target.nodes, *third.nodes, survivor, new_node]
-    wait_until(
-        lambda: len({get_node_state(node)["map_digest"] for node in nodes}) == 1, "the maps agree"
-    )
+    wait_until_maps_agree([*target.nodes, *third.nodes, survivor, new_node])
 
     assert cluster.execute("GET", KEY) == "sold"
     if not informed_nodes:
         assert "keeping slots" not in survivor.read_log() + new_node.read_log()
+
+
+def recover_without_handoff(cluster):
+    """Returns the last shard, which has lost its handoff of SLOT to the cut-off first shard."""
+    target, third, source = cluster.shards
+    [new_node] = cluster.start_spare_nodes(1)
+    primary, (replica, survivor) = source.wait_for_primary(), source.get_replicas()
+    survivor.kill()
+    cluster.network.isolate_nodes(*third.nodes)
+    migrate_slots(Shard([primary, replica]), target, [SLOT])
+    assert target.wait_for_primary().execute("SET", KEY, "sold") == "OK"
+    kill_nodes([primary, replica])
+    cluster.network.isolate_nodes(*target.nodes)
+    cluster.network.heal_links_among([*third.nodes, survivor, new_node])
+    survivor.start()
+    run_recover(survivor, "--fenced")
+    run_replace_node(survivor, "--shard", survivor.address, "--new", new_node.address)
+    return Shard([survivor, new_node])
+
+
+def test_recovered_shard_migrates_nothing_until_every_shard_has_answered(start_cluster):
+    cluster = start_cluster(3, fault_injection=True, host_count=9)
+    target, third, _ = cluster.shards
+    recovered = recover_without_handoff(cluster)
+
+    start_migration(recovered, third, [SLOT])
+    wait_for_migrations(recovered, third)
+    cluster.network.heal_links()
+    wait_until_maps_agree([*target.nodes, *third.nodes, *recovered.nodes])
+
+    assert cluster.execute("GET", KEY) == "sold"
+    assert get_migration_states(recovered) == ["failed"]
+    wait_until(
+        lambda: any("migrations may finish" in node.read_log() for node in recovered.nodes),
+        "every shard has answered",
+    )
+    migrate_slots(recovered, third, [SLOT - 1])
 
 
 def lose_shard_and_interrupt_recreate(cluster):

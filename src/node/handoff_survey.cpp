@@ -1,0 +1,129 @@
+#include "node/handoff_survey.h"
+
+#include <algorithm>
+
+#include "util/log.h"
+#include "util/serialization.h"
+
+namespace slotkv {
+namespace {
+
+// The value is the latest recovery epoch whose survey is complete.
+constexpr std::string_view kRecordName = "topology/surveyed-epoch";
+constexpr Duration kQueryInterval = 250ms;
+constexpr uint64_t kWarningQueryCount = 20;
+
+}  // namespace
+
+bool HandoffSurvey::is_complete() const {
+  const RecoveryEpoch epoch = log_.get_recovery_epoch();
+  if (epoch == RecoveryEpoch{}) [[likely]] {
+    return true;
+  }
+  const auto record = keyspace_.get_records().find(kRecordName);
+  return record != keyspace_.get_records().end() && record->second == std::to_string(epoch.value);
+}
+
+void HandoffSurvey::handle_message(const Endpoint& sender, const GossipMessage::Body& body) {
+  if (const auto* query = std::get_if<GossipMessage::AssignmentQuery>(&body)) {
+    queries_.emplace_back(sender, *query);
+  } else if (const auto* reply = std::get_if<GossipMessage::AssignmentReply>(&body)) {
+    record_reply(*reply);
+  }
+}
+
+// A shard that only the sender knows may be a target too, so the reply counts once gossip has
+// delivered that shard's record.
+void HandoffSurvey::record_reply(const GossipMessage::AssignmentReply& reply) {
+  for (const auto& [slots, assignment] : reply.assignments) {
+    map_.merge_assignment(slots, assignment);
+  }
+  const auto is_known = [this](ShardId id) {
+    return map_.find_shard(id) != nullptr || map_.is_shard_removed(id);
+  };
+  if (reply.query_term == query_term_ && std::ranges::all_of(reply.known_shard_ids, is_known)) {
+    answered_ids_.insert(reply.sender_id);
+  }
+}
+
+// A shard with a prepared slot sends no answer, because a lost decision can still activate it.
+void HandoffSurvey::answer_query(const Endpoint& sender,
+                                 const GossipMessage::AssignmentQuery& query) {
+  GossipMessage::AssignmentReply reply{.sender_id = log_.get_shard_id(), .query_term = query.term};
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    const Slot slot = make_slot(index);
+    if (const std::optional<SlotMove> move = transfers_.find_move(slot);
+        move && move->phase == MovePhase::kPrepared && move->peer_shard_id == query.shard_id) {
+      return;
+    }
+    if (const SlotStatus& status = keyspace_.get_slot_status(slot); status.owner) {
+      append_assignment(reply.assignments, slot, {status.epoch, status.owner});
+    }
+  }
+  for (const auto& [id, shard] : map_.get_shards()) {
+    reply.known_shard_ids.push_back(id);
+  }
+  confirmed_peers_.send_message(
+      sender, PeerChannel::kGossip,
+      encode_value(GossipMessage{map_.get_cluster_id(), std::move(reply)}));
+}
+
+// Omits a shard whose primary is too old to answer.
+std::vector<const ShardRecord*> HandoffSurvey::list_silent_shards() const {
+  std::vector<const ShardRecord*> shards;
+  for (const auto& [id, shard] : map_.get_shards()) {
+    const std::optional<FormatVersion> version =
+        confirmed_peers_.find_peer_version(shard.get_primary().address.get_peer_endpoint());
+    if (id != log_.get_shard_id() && !answered_ids_.contains(id) &&
+        version.value_or(kFormatVersion3) >= kFormatVersion3) {
+      shards.push_back(&shard);
+    }
+  }
+  return shards;
+}
+
+void HandoffSurvey::run_timers(MonotonicTime now, bool is_confirmed_primary,
+                               bool has_disputed_slots) {
+  for (const auto& [sender, query] : std::exchange(queries_, {})) {
+    if (is_confirmed_primary) {
+      answer_query(sender, query);
+    }
+  }
+  if (!is_confirmed_primary || is_complete()) [[likely]] {
+    next_query_time_ = MonotonicTime::max();
+    return;
+  }
+  if (std::exchange(query_term_, log_.get_term().value) != log_.get_term().value ||
+      next_query_time_ == MonotonicTime::max()) {
+    answered_ids_.clear();
+    query_count_ = 0;
+    next_query_time_ = now;
+  }
+  if (now < next_query_time_) {
+    return;
+  }
+  next_query_time_ = now + kQueryInterval;
+  const std::vector<const ShardRecord*> silent_shards = list_silent_shards();
+  if (silent_shards.empty()) {
+    // A dispute is only in memory, so a later primary would have to find it again.
+    if (!has_disputed_slots) {
+      log_info("every other shard has answered since the forced recovery: migrations may finish");
+      keyspace_.set_record(kRecordName, std::to_string(log_.get_recovery_epoch().value));
+    }
+    return;
+  }
+  if (++query_count_ == kWarningQueryCount) {
+    log_warning("no slot can migrate until shard {} has answered whether it took a lost handoff",
+                format_identifier(silent_shards.front()->id));
+  }
+  const std::string message = encode_value(GossipMessage{
+      map_.get_cluster_id(), GossipMessage::AssignmentQuery{log_.get_shard_id(), query_term_}});
+  for (const ShardRecord* shard : silent_shards) {
+    for (const NodeRecord& node : shard->nodes) {
+      confirmed_peers_.send_message(node.address.get_peer_endpoint(), PeerChannel::kGossip,
+                                    message);
+    }
+  }
+}
+
+}  // namespace slotkv

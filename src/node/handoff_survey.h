@@ -1,0 +1,57 @@
+#pragma once
+
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "replication/replicated_log.h"
+#include "storage/keyspace.h"
+#include "topology/cluster_map.h"
+#include "topology/gossip_messages.h"
+#include "transfer/transfer_manager.h"
+
+namespace slotkv {
+
+// Finds the handoffs that a forced recovery has lost (journal/bug-migration-before-gossip.md).
+//
+// Any slot may have gone to any shard, and gossip gives no proof that none has. So once in each
+// recovery epoch, the primary merges the committed assignments of every other shard into the
+// cluster map, where HandoffVerifier finds the lost ones. Until then the shard hands off no slot.
+class HandoffSurvey {
+ public:
+  // `confirmed_peers` holds each message until its batch is committed.
+  HandoffSurvey(Keyspace& keyspace, const ReplicatedLog& log, ClusterMap& map,
+                const TransferManager& transfers, PeerSender& confirmed_peers)
+      : keyspace_(keyspace),
+        log_(log),
+        map_(map),
+        transfers_(transfers),
+        confirmed_peers_(confirmed_peers) {}
+
+  // Takes each message of PeerChannel::kGossip after Gossip has merged it.
+  void handle_message(const Endpoint& sender, const GossipMessage::Body& body);
+  // Follows HandoffVerifier::run_timers. On a confirmed primary it may add to the open batch.
+  void run_timers(MonotonicTime now, bool is_confirmed_primary, bool has_disputed_slots);
+  MonotonicTime get_next_wakeup() const { return next_query_time_; }
+  // Whether the log has every handoff of the earlier recovery epochs.
+  bool is_complete() const;
+
+ private:
+  void answer_query(const Endpoint& sender, const GossipMessage::AssignmentQuery& query);
+  void record_reply(const GossipMessage::AssignmentReply& reply);
+  std::vector<const ShardRecord*> list_silent_shards() const;
+
+  Keyspace& keyspace_;
+  const ReplicatedLog& log_;
+  ClusterMap& map_;
+  const TransferManager& transfers_;
+  PeerSender& confirmed_peers_;
+
+  std::vector<std::pair<Endpoint, GossipMessage::AssignmentQuery>> queries_;
+  std::set<ShardId> answered_ids_;
+  uint64_t query_term_ = 0;  // Of `answered_ids_` and `query_count_`.
+  uint64_t query_count_ = 0;
+  MonotonicTime next_query_time_ = MonotonicTime::max();
+};
+
+}  // namespace slotkv
