@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "topology/witness_count.h"
+#include "transfer/transfer_environment.h"
 #include "util/log.h"
 #include "util/serialization.h"
 
@@ -15,6 +16,7 @@ constexpr uint64_t kInitialQueryCount = 50;
 constexpr Duration kInitialQueryInterval = 20ms;
 constexpr Duration kQueryInterval = 100ms;
 
+constexpr Duration kSubstituteReplyLifetime = 2s;
 constexpr Duration kAbandonedSubstituteDelay = 3s;
 // The value is empty, or for an abandoned substitute the ID of the shard that it was to replace.
 constexpr std::string_view kFenceRecordPrefix = "topology/fenced/";
@@ -25,6 +27,14 @@ std::string make_fence_record_name(ShardId shard_id) {
 
 std::string make_substitutes_record_name(ShardId shard_id) {
   return "topology/substitutes/" + format_identifier(shard_id);
+}
+
+bool has_majority(const ShardRecord& shard, const std::set<NodeId>& node_ids) {
+  const auto is_counted = [&](const NodeRecord& node) {
+    return node.is_voter && node_ids.contains(node.id);
+  };
+  return 2 * std::ranges::count_if(shard.nodes, is_counted) >
+         std::ranges::count_if(shard.nodes, &NodeRecord::is_voter);
 }
 
 }  // namespace
@@ -139,24 +149,55 @@ bool MembershipCheck::has_current_state() const {
   return role == ServingRole::kPrimary || role == ServingRole::kReplica;
 }
 
-bool MembershipCheck::can_attest(const GossipMessage::MembershipQuery& query) const {
+// A retired shard gets no fence. A node of an earlier recovery epoch has to catch up first: if it
+// is a survivor with an old disk, it still lists the discarded nodes.
+bool MembershipCheck::can_witness(const GossipMessage::MembershipQuery& query) const {
+  const ShardRecord* shard = map_.find_shard(query.shard_id);
+  return is_witness_shard(query.shard_id) &&
+         !keyspace_.get_records().contains(kRetiredRecordName) &&
+         (shard == nullptr || get_recovery_epoch(shard->term) <= get_recovery_epoch(query.term));
+}
+
+void MembershipCheck::answer_query(const Endpoint& sender,
+                                   const GossipMessage::MembershipQuery& query) {
   if (!is_in_live_shard() || map_.is_member_discarded(query.shard_id, query.node_id, query.term)) {
-    return false;
+    return;
   }
-  if (query.shard_id != log_.get_shard_id()) {
-    return stage_ != Stage::kAskingMembers && has_current_state() &&
-           is_witness_shard(query.shard_id);
+  const auto send_reply = [&](GossipMessage::Body body) {
+    peers_.send_message(sender, PeerChannel::kGossip,
+                        encode_value(GossipMessage{map_.get_cluster_id(), std::move(body)}));
+  };
+  if (query.shard_id == log_.get_shard_id()) {
+    if (!log_.is_forcing_recovery() &&
+        std::ranges::count(log_.list_members(), query.node_id, &Member::id) > 0) {
+      send_reply(GossipMessage::MembershipReply{query.nonce, log_.get_node_id(), is_confirmed()});
+    }
+  } else if (can_witness(query)) {
+    if (stage_ != Stage::kAskingMembers && has_current_state()) {
+      send_reply(GossipMessage::MembershipReply{query.nonce, log_.get_node_id()});
+    } else if (log_.has_intact_state()) {
+      send_reply(GossipMessage::ProvisionalMembershipReply{query.nonce, log_.get_node_id()});
+    }
   }
-  return !log_.is_forcing_recovery() &&
-         std::ranges::count(log_.list_members(), query.node_id, &Member::id) > 0;
 }
 
 void MembershipCheck::record_reply(const GossipMessage::MembershipReply& reply) {
   if (reply.nonce == nonce_) {
     attesting_ids_.insert(reply.sender_id);
+    answering_ids_.insert(reply.sender_id);
     if (reply.is_confirmed_member) {
       confirm_membership();
     }
+  }
+}
+
+// A witness that has answered may abandon the substitute while another is still unreachable.
+void MembershipCheck::expire_replies(MonotonicTime now) {
+  if (now >= reply_expiry_time_) {
+    reply_expiry_time_ = now + kSubstituteReplyLifetime;
+    ++nonce_;
+    attesting_ids_.clear();
+    answering_ids_.clear();
   }
 }
 
@@ -173,15 +214,14 @@ void MembershipCheck::record_version1_reply(const Endpoint& sender) {
 
 void MembershipCheck::handle_message(const Endpoint& sender, const GossipMessage::Body& body) {
   if (const auto* query = std::get_if<GossipMessage::MembershipQuery>(&body)) {
-    if (can_attest(*query)) {
-      const GossipMessage::MembershipReply reply{
-          query->nonce, log_.get_node_id(),
-          query->shard_id == log_.get_shard_id() && stage_ == Stage::kConfirmed};
-      peers_.send_message(sender, PeerChannel::kGossip,
-                          encode_value(GossipMessage{map_.get_cluster_id(), reply}));
-    }
+    answer_query(sender, *query);
   } else if (const auto* reply = std::get_if<GossipMessage::MembershipReply>(&body)) {
     record_reply(*reply);
+  } else if (const auto* provisional =
+                 std::get_if<GossipMessage::ProvisionalMembershipReply>(&body)) {
+    if (provisional->nonce == nonce_ && !is_new_substitute()) {
+      answering_ids_.insert(provisional->sender_id);
+    }
   } else if (is_pending() && std::holds_alternative<GossipMessage::BucketContents>(body) &&
              peers_.find_peer_version(sender) == kFormatVersion1) {
     record_version1_reply(sender);
@@ -196,45 +236,64 @@ std::vector<Member> MembershipCheck::list_silent_members() const {
   return members;
 }
 
-// A substitute's founders cannot wait for the other lost shards.
+// A shard whose founding was interrupted may never answer, and has served no `recreate`.
+std::vector<const ShardRecord*> MembershipCheck::list_other_shards() const {
+  const std::set<ShardId> planned_ids = map_.list_planned_additions();
+  std::vector<const ShardRecord*> shards;
+  for (const auto& [id, shard] : map_.get_shards()) {
+    if (id != log_.get_shard_id() && !stored_map_.is_shard_removed(id) &&
+        !planned_ids.contains(id)) {
+      shards.push_back(&shard);
+    }
+  }
+  return shards;
+}
+
+// The first stored map of a substitute omits the other lost shards.
+std::vector<const ShardRecord*> MembershipCheck::list_witness_shards() const {
+  const bool needs_stored_record = is_new_substitute();
+  std::vector<const ShardRecord*> shards = list_other_shards();
+  std::erase_if(shards, [&](const ShardRecord* shard) {
+    return is_shard_fenced(shard->id) ||
+           (needs_stored_record && stored_map_.find_shard(shard->id) == nullptr);
+  });
+  return shards;
+}
+
 size_t MembershipCheck::count_required_witnesses() const {
-  const auto is_witness = [this](const auto& entry) { return is_witness_shard(entry.first); };
-  return log_.is_founding_process()
-             ? 1
-             : compute_witness_count(std::ranges::count_if(map_.get_shards(), is_witness));
+  const size_t shard_count = list_witness_shards().size();
+  return is_new_substitute() ? std::max<size_t>(shard_count, 1)
+                             : compute_witness_count(shard_count);
 }
 
 bool MembershipCheck::has_witness_majority() const {
-  const auto has_attested = [&](const NodeRecord& node) {
-    return node.is_voter && attesting_ids_.contains(node.id);
+  const std::vector<const ShardRecord*> shards = list_witness_shards();
+  const auto count_majorities = [&](const std::set<NodeId>& node_ids) -> size_t {
+    return std::ranges::count_if(
+        shards, [&](const ShardRecord* shard) { return has_majority(*shard, node_ids); });
   };
-  const size_t witness_count = std::ranges::count_if(map_.get_shards(), [&](const auto& entry) {
-    const std::vector<NodeRecord>& nodes = entry.second.nodes;
-    return 2 * std::ranges::count_if(nodes, has_attested) >
-               std::ranges::count_if(nodes, &NodeRecord::is_voter) &&
-           is_witness_shard(entry.first);
-  });
-  return witness_count >= count_required_witnesses();
+  return count_majorities(attesting_ids_) > 0 &&
+         count_majorities(answering_ids_) >= count_required_witnesses();
 }
 
-// Only `recreate` founds a shard with slots of a later epoch.
-bool MembershipCheck::is_substitute() const {
-  return std::ranges::any_of(stored_map_.get_assigned_ranges(), [&](const AssignedRange& range) {
-    return range.assignment.owner == log_.get_shard_id() &&
-           range.assignment.epoch > kInitialSlotEpoch;
-  });
+// Only `recreate` founds a shard with slots of a later epoch, and only a confirmed primary replaces
+// the planned record in the stored map.
+bool MembershipCheck::is_new_substitute() const {
+  const ShardRecord* shard = stored_map_.find_shard(log_.get_shard_id());
+  return shard != nullptr && shard->term == 0 &&
+         std::ranges::any_of(stored_map_.get_assigned_ranges(), [&](const AssignedRange& range) {
+           return range.assignment.owner == shard->id && range.assignment.epoch > kInitialSlotEpoch;
+         });
 }
 
 void MembershipCheck::advance_stage() {
   if (stage_ == Stage::kAskingMembers && has_current_state() && list_silent_members().empty()) {
     stage_ = Stage::kAskingOtherShards;
   }
-  const bool is_only_shard = std::ranges::all_of(map_.get_shards(), [&](const auto& entry) {
-    return entry.first == log_.get_shard_id() || stored_map_.is_shard_removed(entry.first);
-  });
   const bool has_proof = stage_ == Stage::kAskingOtherShards && !map_.get_shards().empty() &&
-                         (is_only_shard || has_witness_majority());
-  if (has_proof || (log_.is_founding_process() && !is_substitute()) || log_.is_forcing_recovery()) {
+                         (list_other_shards().empty() || has_witness_majority());
+  if (has_proof || (log_.is_founding_process() && !is_new_substitute()) ||
+      log_.is_forcing_recovery()) {
     confirm_membership();
   }
 }
@@ -299,6 +358,9 @@ void MembershipCheck::send_queries() {
 void MembershipCheck::run_timers(MonotonicTime now) {
   if (!is_pending()) [[likely]] {
     return;
+  }
+  if (is_new_substitute()) {
+    expire_replies(now);
   }
   advance_stage();
   if (!is_pending() || !map_.get_cluster_id() || now < next_query_time_) {

@@ -19,7 +19,11 @@ namespace slotkv {
 //   - Every other member lists it, which excludes `slotkv shard recover`, and enough other
 //     shards have not fenced its shard, which excludes `recreate` (topology/witness_count.h).
 //
-// The founders of a substitute need it too, because their `recreate` may have been abandoned.
+// One of those shards must have a current state. The others may answer provisionally from their
+// disks, so that a shard that waits after a power loss stops no other.
+//
+// A substitute that has never served needs fresh answers from all shards that its `recreate` has
+// fenced. So any one of them can abandon it.
 //
 // The log of a discarded node can hold handoffs and removals that the cluster has never heard of.
 // So those of the stored map enter the cluster map only with the proof.
@@ -65,13 +69,17 @@ class MembershipCheck {
   ClusterMap read_substitutes(ShardId shard_id) const;
   // Whether the membership and the stored map include all that the shard has committed.
   bool has_current_state() const;
-  bool can_attest(const GossipMessage::MembershipQuery& query) const;
+  void answer_query(const Endpoint& sender, const GossipMessage::MembershipQuery& query);
+  bool can_witness(const GossipMessage::MembershipQuery& query) const;
   void record_reply(const GossipMessage::MembershipReply& reply);
   void record_version1_reply(const Endpoint& sender);
+  void expire_replies(MonotonicTime now);
   std::vector<Member> list_silent_members() const;
+  std::vector<const ShardRecord*> list_other_shards() const;
+  std::vector<const ShardRecord*> list_witness_shards() const;
   size_t count_required_witnesses() const;
   bool has_witness_majority() const;
-  bool is_substitute() const;
+  bool is_new_substitute() const;
   void advance_stage();
   void select_next_witnesses();
   void send_queries();
@@ -85,6 +93,8 @@ class MembershipCheck {
   Stage stage_ = Stage::kAskingMembers;
   ClusterMap stored_map_;  // Empty once the node is confirmed.
   std::set<NodeId> attesting_ids_;
+  std::set<NodeId> answering_ids_;  // Also includes those with a provisional reply.
+  MonotonicTime reply_expiry_time_;
   std::vector<Endpoint> witnesses_;  // The nodes of the other shards that are being asked.
   ShardId last_witness_shard_id_;
   uint64_t query_count_ = 0;

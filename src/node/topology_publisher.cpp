@@ -212,8 +212,13 @@ void TopologyPublisher::publish_retirement() {
 
 // MembershipCheck relies on the shards and tombstones in the stored map, so they are not delayed.
 bool TopologyPublisher::has_unstored_shard() const {
+  const auto has_published = [this](ShardId id) {
+    const ShardRecord* shard = cluster_map_.find_shard(id);
+    return shard != nullptr && shard->term != 0;
+  };
   return cluster_map_.get_shards().size() != stored_map_.shard_count ||
-         cluster_map_.get_removed_shard_ids().size() != stored_map_.tombstone_count;
+         cluster_map_.get_removed_shard_ids().size() != stored_map_.tombstone_count ||
+         std::ranges::any_of(stored_map_.planned_ids, has_published);
 }
 
 void TopologyPublisher::store_map(MonotonicTime now) {
@@ -226,9 +231,13 @@ void TopologyPublisher::store_map(MonotonicTime now) {
     return;
   }
   const std::string encoded_map = cluster_map_.encode_map(log_.get_format_version());
-  stored_map_ = {cluster_map_.get_version(),       cluster_map_.get_membership_version(),
-                 cluster_map_.get_shards().size(), cluster_map_.get_removed_shard_ids().size(),
-                 std::ssize(encoded_map),          now};
+  stored_map_ = {cluster_map_.get_version(),
+                 cluster_map_.get_membership_version(),
+                 cluster_map_.get_shards().size(),
+                 cluster_map_.get_removed_shard_ids().size(),
+                 std::ssize(encoded_map),
+                 now,
+                 cluster_map_.list_planned_additions()};
   keyspace_.set_record(kMapRecordName, encoded_map);
 }
 

@@ -48,6 +48,7 @@ class TopologyPublisher {
     size_t tombstone_count = 0;
     int64_t byte_count = 0;
     MonotonicTime time = MonotonicTime::min();
+    std::set<ShardId> planned_ids;
   };
 
   bool has_shard_retired() const;

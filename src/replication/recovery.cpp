@@ -67,12 +67,12 @@ bool LogRecovery::has_reached_floor() const {
          log_.get_entries().get_position(writer.get_durable_index()) >= *floor_;
 }
 
-void LogRecovery::record_completion() {
+void LogRecovery::record_completion(bool has_leader) {
   log_info("recovery is complete: term={} last_index={}", log_.get_term().value,
            log_.get_last().index.value);
   log_.get_writer().modify_hard_state().lifecycle = ActiveMember{};
   is_completion_recorded_ = true;
-  if (is_forced_locally_) {
+  if (is_forced_locally_ && force_request_ && force_request_->is_fenced && !has_leader) {
     remove_silent_members();
   }
 }
@@ -154,6 +154,11 @@ void LogRecovery::handle_probe_reply(const ShardPeer& sender, Term term, const P
   contact.report = RecoveryReport{sender.id, term, reply};
   contact.report_time = clock_.get_time();
   has_new_report_ = true;
+  // A member that answers is running, whatever the operator has asserted.
+  if (force_request_ && contact.is_member &&
+      std::ranges::count(force_request_->running_ids, sender.id) == 0) {
+    force_request_->running_ids.push_back(sender.id);
+  }
 }
 
 std::vector<RecoveryReport> LogRecovery::collect_reports() const {
@@ -255,6 +260,9 @@ void LogRecovery::update_floor() {
   }
   if (force_request_) {
     if (const Status status = check_force_request(reports, possible); !status) {
+      if (is_forced_locally_) {
+        floor_.reset();  // A completion would discard a member that may be running.
+      }
       return set_status(status.get_error().message);
     }
     if (!is_forced_locally_ && !is_removed_) {
@@ -306,8 +314,12 @@ void LogRecovery::run_timers(bool has_leader) {
   if (!floor_ || !has_leader) {
     run_probes(is_probe_due);
   }
+  // The reports that decide which members are silent must satisfy the request too.
+  if (is_forced_locally_ && !has_leader && has_reached_floor()) {
+    update_floor();
+  }
   if (has_reached_floor()) {
-    record_completion();
+    record_completion(has_leader);
   }
 }
 

@@ -81,7 +81,7 @@ class LogRecovery {
   void set_status(std::string status);
   void send_fetch_request();
   bool has_reached_floor() const;
-  void record_completion();
+  void record_completion(bool has_leader);
   void run_probes(bool is_probe_due);
   void remove_silent_members();
   void reset_moved_contacts();

@@ -79,6 +79,21 @@ const ShardRecord* ClusterMap::find_shard_of_node(NodeId id) const {
   return nullptr;
 }
 
+std::set<ShardId> ClusterMap::list_planned_additions() const {
+  std::set<ShardId> ids;
+  for (const auto& [id, shard] : shards_) {
+    if (shard.term == 0) {
+      ids.insert(id);
+    }
+  }
+  for (const AssignedRange& run : runs_) {
+    if (run.assignment.epoch == kInitialSlotEpoch) {
+      ids.erase(run.assignment.owner);
+    }
+  }
+  return ids;
+}
+
 bool ClusterMap::is_member_drained(ShardId shard_id, NodeId node_id) const {
   const ShardRecord* shard = find_shard(shard_id);
   const NodeRecord* node = shard != nullptr ? shard->find_node(node_id) : nullptr;

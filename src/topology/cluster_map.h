@@ -55,6 +55,9 @@ class ClusterMap {
   const ShardRecord* find_shard_of_node(NodeId id) const;  // Linear in the node count.
   std::vector<NodeRecord> list_members() const;
 
+  // The shards that were added to the cluster and have not published a record yet.
+  std::set<ShardId> list_planned_additions() const;
+
   const std::set<ShardId>& get_removed_shard_ids() const { return removed_shard_ids_; }
   bool is_shard_removed(ShardId id) const { return removed_shard_ids_.contains(id); }
   // Whether the shard is removed, or a primary after `term` has published it without the node.

@@ -26,19 +26,22 @@ def run_restart(cluster: Cluster, *arguments: object) -> subprocess.CompletedPro
             node.attach_successor()
 
 
-def interrupt_operation(
-    cluster: Cluster, name: str, *arguments: object, condition: Callable[[], object]
-) -> None:
-    """Starts an operation, and sends it SIGKILL as soon as `condition` holds."""
-    seed = cluster.get_seed().address
-    command = [get_program("slotkv"), "cluster", *name.split(), "--seed", seed, *arguments]
-    with subprocess.Popen(list(map(str, command))) as process:
+def interrupt_command(*arguments: object, condition: Callable[[], object]) -> None:
+    """Starts `slotkv`, and sends it SIGKILL as soon as `condition` holds."""
+    with subprocess.Popen(list(map(str, [get_program("slotkv"), *arguments]))) as process:
         try:
             while process.poll() is None and not condition():
                 pass
         finally:
             process.kill()
-    assert process.returncode <= 0, f"{name} exited with status {process.returncode}"
+    assert process.returncode <= 0, f"{arguments} exited with status {process.returncode}"
+
+
+def interrupt_operation(
+    cluster: Cluster, name: str, *arguments: object, condition: Callable[[], object]
+) -> None:
+    seed = cluster.get_seed().address
+    interrupt_command("cluster", *name.split(), "--seed", seed, *arguments, condition=condition)
 
 
 def assert_healthy(cluster: Cluster) -> None:

@@ -4,8 +4,14 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from harness import ReplyError, make_key, run_program
-from harness.operations import get_node_state, get_shard_values, get_status, run_operation
+from harness import ReplyError, make_key, run_program, wait_until
+from harness.operations import (
+    get_node_state,
+    get_shard_values,
+    get_status,
+    interrupt_command,
+    run_operation,
+)
 
 
 def create_cluster(nodes, *arguments, check=True):
@@ -65,6 +71,57 @@ def test_create_finishes_an_interrupted_creation_after_nodes_restart(start_clust
     create_cluster(nodes)
     assert int(get_status(cluster)["cluster_id"][:16], 16) == 7
     assert get_shard_values(cluster, "key_count") == [1, 0]
+
+
+def lose_power_while_founding(cluster, new_nodes, *arguments, condition):
+    """Reboots all nodes while only the founder among `new_nodes` has a log."""
+    cluster.network.cut_links(new_nodes, new_nodes)
+    addresses = [node.address for node in new_nodes]
+    interrupt_command("cluster", *arguments, *addresses, condition=condition)
+    founder = wait_until(
+        lambda: next((node for node in new_nodes if get_node_state(node)["commit_index"]), None),
+        "the founder's first entries are durable",
+    )
+    for node in cluster.nodes:
+        node.kill()
+        node.discard_marker()
+    cluster.network.heal_links()
+    for node in cluster.nodes:
+        node.start()
+    wait_until(lambda: "lost data" in get_node_state(founder)["reason"], "the founder waits")
+
+
+def test_create_finishes_a_founding_that_a_power_loss_has_interrupted(start_cluster):
+    cluster = start_cluster(0, fault_injection=True)
+    nodes = cluster.start_spare_nodes(3)
+    lose_power_while_founding(
+        cluster,
+        nodes,
+        "create",
+        condition=lambda: any(get_node_state(node)["commit_index"] for node in nodes),
+    )
+
+    create_cluster(nodes)
+
+    assert [len(members) for members in get_shard_values(cluster, "nodes")] == [3]
+
+
+def test_power_loss_during_add_shard_stops_no_other_shard(start_cluster):
+    cluster = start_cluster(1, fault_injection=True)
+    primary = cluster.shards[0].wait_for_primary()
+    new_nodes = cluster.start_spare_nodes(3)
+
+    def has_stored_new_shard():
+        is_mapped = new_nodes[0].address in primary.execute("CLUSTER", "NODES")
+        return is_mapped and cluster.execute("SET", "seat", "sold")
+
+    lose_power_while_founding(
+        cluster, new_nodes, "add-shard", "--seed", primary.address, condition=has_stored_new_shard
+    )
+
+    assert cluster.execute("GET", "seat") == "sold"
+    run_operation(cluster, "add-shard", *(node.address for node in new_nodes))
+    assert [len(members) for members in get_shard_values(cluster, "nodes")] == [3, 3]
 
 
 def test_create_refuses_unsuitable_nodes_and_changes_nothing(start_cluster):

@@ -3,7 +3,7 @@
 import pytest
 
 from harness import Shard, make_key, run_program, wait_until
-from harness.operations import assert_healthy, get_node_state
+from harness.operations import assert_healthy, get_node_state, interrupt_command
 from harness.transfers import (
     get_migration_states,
     migrate_slots,
@@ -23,12 +23,15 @@ def run_recover(node, *arguments, check=True):
     )
 
 
-def run_recreate(seed, shard_id, new_nodes, *arguments, check=True):
-    return run_program(
-        *("slotkv", "shard", "recreate", "--seed", seed.address, "--shard", shard_id),
-        *("--accept-data-loss", "--fenced", *arguments, *(node.address for node in new_nodes)),
-        check=check,
+def make_recreate_arguments(seed, shard_id, new_nodes):
+    return (
+        *("shard", "recreate", "--seed", seed.address, "--shard", shard_id),
+        *("--accept-data-loss", "--fenced", *(node.address for node in new_nodes)),
     )
+
+
+def run_recreate(seed, shard_id, new_nodes, check=True):
+    return run_program("slotkv", *make_recreate_arguments(seed, shard_id, new_nodes), check=check)
 
 
 def run_replace_node(seed, *arguments):
@@ -217,8 +220,12 @@ def lose_shard_and_interrupt_recreate(cluster):
     kill_nodes(cluster.shards[1].nodes)
     cluster.network.isolate_nodes(*first_nodes)
     seed = cluster.shards[0].nodes[0]
-    assert run_recreate(seed, shard_id, first_nodes, "--timeout", 3, check=False).returncode == 1
-    Shard(first_nodes).wait_for_primary()
+    interrupt_command(
+        *make_recreate_arguments(seed, shard_id, first_nodes),
+        condition=lambda: all("to confirm" in get_node_state(n)["reason"] for n in first_nodes),
+    )
+    for node in first_nodes:
+        wait_for_reason(node, "to confirm")
     return shard_id, first_nodes
 
 
@@ -259,6 +266,22 @@ def test_abandoned_recreate_leaves_the_shard_that_has_returned(start_cluster, sh
     wait_for_reason(first_nodes[0], "was removed")
     assert cluster.execute("GET", KEY) == "sold"
     assert_healthy(cluster)
+
+
+def test_shard_that_missed_the_abandonment_does_not_confirm_the_substitute(start_cluster):
+    cluster = start_cluster(3, fault_injection=True, host_count=9)
+    informed, returned, uninformed = cluster.shards
+    key = make_key(returned.get_slots()[0])
+    cluster.execute("SET", key, "sold")
+    shard_id, first_nodes = lose_shard_and_interrupt_recreate(cluster)
+    start_nodes(returned.nodes)
+    informed.wait_for_primary().execute("CLUSTER", "UNFENCESHARD", shard_id)
+    returned.wait_for_primary().execute("CLUSTER", "RECOVER")
+
+    cluster.network.heal_links_among([*uninformed.nodes, *first_nodes])
+
+    wait_for_reason(first_nodes[0], "was removed")
+    assert cluster.execute("GET", key) == "sold"
 
 
 def test_recreate_replaces_two_lost_shards_in_turn(start_cluster):

@@ -82,6 +82,147 @@ TEST(DiscardedNodeTest, ShardThatMissedTheFenceIsNoSufficientWitness) {
               StartsWith("-CLUSTERDOWN"));
 }
 
+// Cuts the power of every running machine, and starts all but `dead_machines` again.
+void cycle_power(Cluster& cluster, const std::vector<Machine*>& dead_machines) {
+  std::vector<Machine*> machines;
+  for (Machine& machine : cluster.get_machines()) {
+    if (machine.is_running()) {
+      machine.lose_power();
+      machines.push_back(&machine);
+    }
+  }
+  for (Machine* machine : machines) {
+    if (std::ranges::count(dead_machines, machine) == 0) {
+      machine->start_process();
+    }
+  }
+}
+
+bool wait_until_confirmed(World& world, std::span<const Shard> shards, Duration timeout) {
+  const auto is_confirmed = [](const Shard& shard) {
+    const Machine* primary = Cluster::find_primary(shard);
+    return primary != nullptr && !primary->get_services().is_membership_check_pending;
+  };
+  return world.run_until([&] { return std::ranges::all_of(shards, is_confirmed); }, timeout, 50ms);
+}
+
+void fence_first_shard(Cluster& cluster, const Shard& witness) {
+  const std::string id = format_identifier(cluster.get_shards()[0].id);
+  BlockingClient client = cluster.connect_to(*witness.machines[0]);
+  ASSERT_EQ(client.run_command({"CLUSTER", "FENCESHARD", id}), "OK");
+  // As in `recreate`, a later entry stores that the fence is committed.
+  ASSERT_EQ(client.run_command({"SET", get_hash_tag(witness.pinned_slot), "value"}), "OK");
+  cluster.get_world().run_for(1s);
+}
+
+TEST(DiscardedNodeTest, WaitingShardWithTheFenceIsNoWitness) {
+  Cluster cluster({.shard_count = 3});
+  const std::span<const Shard> shards = cluster.get_shards();
+  fence_first_shard(cluster, shards[2]);
+
+  cycle_power(cluster, {shards[2].machines[0]});
+
+  EXPECT_FALSE(wait_until_confirmed(cluster.get_world(), shards.first(1), 20s));
+}
+
+// A retired shard gets no fence, and the stored map of a discarded one may still list it.
+TEST(DiscardedNodeTest, RetiredShardsAreNoWitnesses) {
+  Cluster cluster({.shard_count = 4});
+  World& world = cluster.get_world();
+  const std::span<const Shard> shards = cluster.get_shards();
+  const std::string target_id =
+      format_identifier(shards[3].machines[0]->get_services().log.get_node_id());
+  std::ranges::for_each(shards[0].machines, &Machine::kill_process);
+  for (const size_t shard_index : {1, 2}) {
+    const SlotRange slots = cluster.get_initial_slots(shard_index);
+    BlockingClient client = cluster.connect_to(*shards[shard_index].machines[0]);
+    ASSERT_EQ(client.run_command({"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE",
+                                  std::to_string(slots.first.value),
+                                  std::to_string(slots.last.value), "NODE", target_id}),
+              "OK");
+    world.run_for(2s);
+    ASSERT_EQ(client.run_command({"CLUSTER", "RETIRESHARD"}), "OK");
+    world.run_for(1s);
+  }
+  fence_first_shard(cluster, shards[3]);
+  std::ranges::for_each(shards[3].machines, &Machine::kill_process);
+
+  for (const Shard& shard : shards.first(3)) {
+    restart_processes({shard.machines.begin(), shard.machines.begin() + Cluster::kFounderCount});
+  }
+
+  EXPECT_FALSE(wait_until_confirmed(world, shards.first(1), 20s));
+}
+
+TEST(DiscardedNodeTest, SurvivorWithADiskFromBeforeTheRecoveryGetsNoWitness) {
+  Cluster cluster({.shard_count = 2});
+  World& world = cluster.get_world();
+  const std::vector<Machine*> machines = cluster.list_members(*cluster.get_shards()[0].machines[0]);
+  Machine& survivor = *machines[0];
+  const MemoryFileSystem old_disk = survivor.get_disk();
+  machines[1]->kill_process();
+  machines[2]->kill_process();
+  world.run_for(2s);
+  ASSERT_EQ(cluster.connect_to(survivor).run_command({"CLUSTER", "RECOVER"}), "OK");
+  elect_primary(world, {&survivor}).lose_power();
+  survivor.get_disk() = old_disk;
+  const auto set_foreign_links = [&](const std::vector<Machine*>& cut_machines) {
+    cluster.get_network().restore_all_links();
+    for (const Machine* machine : cut_machines) {
+      for (const Machine* foreign : cluster.get_shards()[1].machines) {
+        cluster.get_network().cut_link(*machine, *foreign);
+        cluster.get_network().cut_link(*foreign, *machine);
+      }
+    }
+  };
+  set_foreign_links(machines);
+  restart_processes(machines);
+  elect_primary(world, machines);
+
+  set_foreign_links({machines[1], machines[2]});
+
+  EXPECT_FALSE(
+      world.run_until([&] { return !survivor.get_services().is_membership_check_pending; }, 5s));
+}
+
+class PowerLossTest : public testing::TestWithParam<size_t> {
+ protected:
+  void SetUp() override { cluster.get_world().run_for(1s); }  // Every founder syncs its log.
+
+  Cluster cluster{{.shard_count = GetParam()}};
+  const std::span<const Shard> shards = cluster.get_shards();
+};
+
+TEST_P(PowerLossTest, EveryShardServesAgain) {
+  cycle_power(cluster, {});
+  EXPECT_TRUE(wait_until_confirmed(cluster.get_world(), shards, 2s));
+}
+
+TEST_P(PowerLossTest, DeadMachineStopsOnlyItsOwnShard) {
+  cycle_power(cluster, {shards[0].machines[0]});
+  EXPECT_TRUE(wait_until_confirmed(cluster.get_world(), shards.subspan(1), 2s));
+}
+
+TEST_P(PowerLossTest, LostDiskStopsOnlyItsOwnShard) {
+  Machine& emptied = *shards[0].machines[0];
+  cycle_power(cluster, {&emptied});
+  emptied.get_disk() = MemoryFileSystem(/*random_seed=*/1);
+  emptied.start_process();
+  EXPECT_TRUE(wait_until_confirmed(cluster.get_world(), shards.subspan(1), 2s));
+}
+
+TEST_P(PowerLossTest, MinorityOfSilentShardsStopsNoOther) {
+  const size_t silent_count = (shards.size() - 2) / 2;
+  std::vector<Machine*> dead_machines;
+  for (const Shard& shard : shards.first(silent_count)) {
+    std::ranges::copy(shard.machines, std::back_inserter(dead_machines));
+  }
+  cycle_power(cluster, dead_machines);
+  EXPECT_TRUE(wait_until_confirmed(cluster.get_world(), shards.subspan(silent_count), 4s));
+}
+
+INSTANTIATE_TEST_SUITE_P(ShardCounts, PowerLossTest, testing::Values(3, 4, 40));
+
 class MembershipCheckTest : public ShardTest {
  protected:
   void cut_off_from_shard(const Machine& outsider) {

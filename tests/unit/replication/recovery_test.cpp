@@ -644,6 +644,70 @@ TEST_F(RecoveryTest, ForcedRecoveryDoesNotExtendToALaterProcess) {
   EXPECT_FALSE(shard.run_until([&] { return replica.get_log().is_forcing_recovery(); }, 2s));
 }
 
+// `other_replica` is dead, and the rebooted `replica` waits for it.
+class StalledForcedRecoveryTest : public RecoveryTest {
+ protected:
+  StalledForcedRecoveryTest() {
+    other_replica.kill_process();
+    reboot_node(replica);
+    shard.run_for(3s);
+  }
+
+  // `replica` loses contact with `primary` between its floor and its completion.
+  void expect_no_discard_after_partition(const ForcedRecovery& request) {
+    replica.stall_disk(6s);
+    ASSERT_EQ(send_request(replica, &ReplicatedLog::force_recovery, request), "OK");
+    shard.run_for(2s);
+    ASSERT_THAT(replica.get_log().describe_unavailability(), HasSubstr("copying the log"));
+    shard.isolate_node(replica);
+    shard.run_for(10s);
+    ASSERT_EQ(replica.get_log().get_committed_membership().count_voters(), 3);
+
+    shard.heal_links();
+    EXPECT_TRUE(wait_until_converged());
+  }
+};
+
+TEST_F(StalledForcedRecoveryTest, UnfencedRecoveryDiscardsNobody) {
+  expect_no_discard_after_partition({.is_fenced = false});
+}
+
+TEST_F(StalledForcedRecoveryTest, NamedMemberIsNotDiscarded) {
+  expect_no_discard_after_partition({.running_ids = {primary.get_id()}});
+}
+
+TEST_F(StalledForcedRecoveryTest, MemberThatHasAnsweredIsNotDiscarded) {
+  expect_no_discard_after_partition({});
+}
+
+// The rebooted `replica` has a floor, and its disk delays the completion until five seconds later.
+class StalledRecoveryTest : public RecoveryTest {
+ protected:
+  void SetUp() override {
+    reboot_node(replica);
+    replica.stall_disk(5s);
+    shard.run_for(1s);
+    ASSERT_THAT(replica.get_log().describe_unavailability(), HasSubstr("copying the log"));
+  }
+};
+
+TEST_F(StalledRecoveryTest, EarlierFloorDoesNotShortenTheWaitOfAForcedRecovery) {
+  shard.isolate_node(replica);
+  shard.run_for(3900ms);
+  ASSERT_EQ(send_request(replica, &ReplicatedLog::force_recovery, ForcedRecovery{}), "OK");
+  shard.run_for(300ms);
+
+  shard.heal_links();
+  shard.run_for(5s);
+  EXPECT_EQ(replica.get_log().get_committed_membership().count_voters(), 3);
+}
+
+TEST_F(StalledRecoveryTest, RemovedNodeDropsItsFloor) {
+  ASSERT_EQ(send_request(primary, &ReplicatedLog::remove_member, replica.get_id()), "OK");
+  shard.run_for(10s);
+  EXPECT_THAT(replica.get_log().describe_unavailability(), HasSubstr("includes this node"));
+}
+
 TEST_F(RecoveryTest, NodeWithAnAbandonedHistoryIsOverwritten) {
   for (const int lost_write_count : {2, 60}) {
     ASSERT_EQ(send_request(primary, &ReplicatedLog::transfer_leadership, primary.get_id()), "OK");

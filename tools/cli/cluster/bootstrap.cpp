@@ -119,6 +119,38 @@ Status bootstrap_shards(ClusterClient& cluster, ClusterMap map, std::span<const 
   return {};
 }
 
+Status resume_foundings(ClusterClient& cluster, std::span<const NodeState> nodes) {
+  const auto is_recovering = [](const NodeState& node) {
+    return node.cluster_id && !node.has_primary && node.reason.starts_with("recovering");
+  };
+  if (std::ranges::none_of(nodes, is_recovering)) {
+    return {};
+  }
+  cluster.fetch_all_maps();
+  std::map<ShardId, SlotSet> slots_by_owner = cluster.get_map().group_slots_by_owner();
+  for (const NodeState& node : nodes) {
+    const ShardRecord* shard = cluster.get_map().find_shard(node.shard_id);
+    // The slots of a substitute stay out of the map until other shards have confirmed it.
+    if (!is_recovering(node) || shard == nullptr || shard->term != 0 ||
+        shard->primary_id != node.id || node.owned_slots != slots_by_owner[shard->id]) {
+      continue;
+    }
+    client::Command command{"CLUSTER", "RECOVER"};
+    for (const NodeRecord& member : shard->nodes) {
+      command.push_back(format_identifier(member.id));
+    }
+    const Endpoint endpoint = node.address.get_client_endpoint();
+    if (const auto reply = cluster.get_connections().run_command(endpoint, command); !reply) {
+      // The shard may have elected a primary meanwhile.
+      SLOTKV_ASSIGN_OR_RETURN(const NodeState state, cluster.fetch_node_state(endpoint));
+      if (!state.has_primary) {
+        return reply.get_error();
+      }
+    }
+  }
+  return {};
+}
+
 Result<ClusterMap> fetch_or_plan_map(ClusterClient& cluster, std::span<const Endpoint> endpoints,
                                      std::span<const NodeState> nodes, PlacementPolicy policy) {
   if (!std::ranges::all_of(nodes, is_unconfigured)) {

@@ -30,6 +30,10 @@ Random make_id_generator();
 Status bootstrap_shards(ClusterClient& cluster, ClusterMap map, std::span<const NodeState> nodes,
                         const SlotSet& reserved_slots);
 
+// Recovers each shard among `nodes` whose founding a power loss has interrupted. Such a shard
+// cannot tell its empty disks from lost ones. No member is discarded.
+Status resume_foundings(ClusterClient& cluster, std::span<const NodeState> nodes);
+
 // Returns the map of the cluster to which some of `nodes` belong, or else that of a new cluster.
 Result<ClusterMap> fetch_or_plan_map(ClusterClient& cluster, std::span<const Endpoint> endpoints,
                                      std::span<const NodeState> nodes, PlacementPolicy policy);

@@ -16,13 +16,16 @@ bool has_member(const ShardRecord& shard, const NodeState& node) {
 
 // The seed may not have heard of a shard that an interrupted run has just created.
 Status fetch_maps_of_members(ClusterClient& cluster, const std::vector<NodeState>& nodes) {
+  std::map<ShardId, std::vector<Endpoint>> endpoints_by_shard;
   for (const NodeState& node : nodes) {
     const bool is_foreign =
         node.cluster_id && node.cluster_id != cluster.get_map().get_cluster_id();
     if (node.shard_id && !is_foreign) {
-      const Endpoint endpoint = node.address.get_client_endpoint();
-      SLOTKV_RETURN_IF_ERROR(wait_for_map(cluster, {&endpoint, 1}));
+      endpoints_by_shard[node.shard_id].push_back(node.address.get_client_endpoint());
     }
+  }
+  for (const auto& [id, endpoints] : endpoints_by_shard) {
+    SLOTKV_RETURN_IF_ERROR(wait_for_map(cluster, endpoints));
   }
   return {};
 }
@@ -81,6 +84,7 @@ Status run_add_shard(ClusterClient& cluster, const std::vector<Endpoint>& endpoi
   SLOTKV_RETURN_IF_ERROR(find_added_shards(cluster.get_map(), nodes));
   SLOTKV_ASSIGN_OR_RETURN(const ClusterMap map, extend_map(cluster.get_map(), nodes, policy));
   SLOTKV_RETURN_IF_ERROR(bootstrap_shards(cluster, map, nodes, /*reserved_slots=*/{}));
+  SLOTKV_RETURN_IF_ERROR(resume_foundings(cluster, nodes));
   const std::vector<ShardId> shard_ids = *find_added_shards(map, nodes);
   for (const ShardId id : shard_ids) {
     SLOTKV_RETURN_IF_ERROR(wait_until_shard_healthy(cluster, id));

@@ -213,6 +213,16 @@ ClusterMap substitute_shard(ClusterMap map, ShardId lost_id, const ShardRecord& 
   return map;
 }
 
+// The new shard needs an answer from every shard of its first map.
+ClusterMap omit_shards(const ClusterMap& map, const std::set<ShardId>& ids) {
+  MapDelta records = map.export_buckets(MapBucketSet().set());
+  std::erase_if(records.shards, [&](const ShardRecord& shard) { return ids.contains(shard.id); });
+  ClusterMap remaining_map;
+  remaining_map.set_cluster_id(map.get_cluster_id());
+  remaining_map.merge_delta(records);
+  return remaining_map;
+}
+
 // A shard that is only stopped may own slots that the map assigns to the lost one. So it counts as
 // lost only once an operator has tried to recreate it too.
 Status check_other_losses_accepted(ClusterClient& cluster, const ShardPartition& partition,
@@ -250,10 +260,11 @@ Result<ShardId> create_substitute(ClusterClient& cluster, ShardId lost_id,
   // A member that has started meanwhile may have been confirmed before the last fence.
   SLOTKV_RETURN_IF_ERROR(check_shard_lost(cluster, lost_id));
   SLOTKV_RETURN_IF_ERROR(check_substitutes_stopped(cluster, earlier_substitutes));
-  SLOTKV_RETURN_IF_ERROR(bootstrap_shards(
-      cluster,
-      substitute_shard(cluster.get_map(), lost_id, new_shard, earlier_substitutes, served_slots),
-      nodes, reserved_slots));
+  SLOTKV_RETURN_IF_ERROR(
+      bootstrap_shards(cluster,
+                       substitute_shard(omit_shards(cluster.get_map(), partition.other_lost_ids),
+                                        lost_id, new_shard, earlier_substitutes, served_slots),
+                       nodes, reserved_slots));
   return new_shard.id;
 }
 
