@@ -115,6 +115,11 @@ std::vector<SlotOrigin> read_import_origins(const Keyspace& keyspace) {
       .value_or(std::vector<SlotOrigin>{{.slots = {{kAllSlots}}, .is_uncertain = true}});
 }
 
+bool has_import_origin(const Keyspace& keyspace, const SlotSet& slots) {
+  return std::ranges::any_of(read_import_origins(keyspace),
+                             [&](const SlotOrigin& entry) { return entry.slots.overlaps(slots); });
+}
+
 Status check_import_not_superseded(const Keyspace& keyspace,
                                    const std::optional<ImportOrigin>& origin,
                                    const SlotSet& slots) {
@@ -183,6 +188,17 @@ std::vector<SlotOrigin> extract_import_origins(Keyspace& keyspace, const SlotSet
     write_import_origins(keyspace, std::move(entries));
   }
   return extracted_entries;
+}
+
+void derive_import_origin(const EndedImport& job, const SlotSet& slots,
+                          std::vector<SlotOrigin>& entries) {
+  if (job.is_committed && job.published.key_count > 0 && job.id.starts_with(kCliJobIdPrefix) &&
+      job.id.find('-', kCliJobIdPrefix.size()) == kCliJobIdPrefix.size() + kCliAliasBytes &&
+      job.id.find(kCliOriginAnnotation) == std::string::npos && job.slots.overlaps(slots)) {
+    insert_origin(entries, {.origin = {job.id.substr(kCliJobIdPrefix.size(), kCliAliasBytes)},
+                            .slots = intersect_slots(job.slots, slots),
+                            .is_uncertain = true});
+  }
 }
 
 void merge_import_origins(Keyspace& keyspace, const std::vector<SlotOrigin>& arriving_origins) {

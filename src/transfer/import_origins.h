@@ -17,8 +17,15 @@ inline constexpr size_t kMaxOriginClassBytes = 256 * kKiB;
 // A longer merged name is replaced by the empty one, which stands for any alias.
 inline constexpr size_t kMaxMergedOriginNameBytes = 192 * kKiB;
 
+// The ID of a job of `slotkv import` starts with the prefix and an alias of that many bytes. It
+// contains the annotation if its commit has an origin.
+inline constexpr std::string_view kCliJobIdPrefix = "import-";
+inline constexpr size_t kCliAliasBytes = 16;
+inline constexpr std::string_view kCliOriginAnnotation = "+origin";
+
 // Oldest first.
 std::vector<SlotOrigin> read_import_origins(const Keyspace& keyspace);
+bool has_import_origin(const Keyspace& keyspace, const SlotSet& slots);
 // Fails if one of `slots` has an origin with an alias of `origin`, and at least its sequence.
 Status check_import_not_superseded(const Keyspace& keyspace,
                                    const std::optional<ImportOrigin>& origin, const SlotSet& slots);
@@ -29,6 +36,10 @@ void delete_unnamed_import_origin(Keyspace& keyspace);
 
 // The source's and the target's part of a handoff.
 std::vector<SlotOrigin> extract_import_origins(Keyspace& keyspace, const SlotSet& slots);
+// The job history stays with its shard. If that is the only record of a commit of `slotkv import`,
+// as before format version 3, this adds an uncertain origin for its share of `slots` to `entries`.
+void derive_import_origin(const EndedImport& job, const SlotSet& slots,
+                          std::vector<SlotOrigin>& entries);
 void merge_import_origins(Keyspace& keyspace, const std::vector<SlotOrigin>& arriving_origins);
 
 }  // namespace slotkv

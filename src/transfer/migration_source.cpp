@@ -162,6 +162,11 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
                       extract_import_fingerprints(context_.keyspace, job.slots),
                       extract_import_origins(context_.keyspace, job.slots)};
     }
+    if (context_.environment.format_version >= kFormatVersion3) {
+      for (const EndedImport& import_job : context_.jobs.ended_imports.get_records()) {
+        derive_import_origin(import_job, job.slots, slot_records.import_origins);
+      }
+    }
   } else {
     change_slot_states(job.slots, SlotState::kMigrating, SlotState::kStable);
   }
@@ -499,6 +504,12 @@ Status MigrationSource::check_target(const OutgoingMigration& job,
           "slot group '{}' cannot move to a shard of format version {}: finish the upgrade first",
           groups.front().name, target.format_version);
     }
+  }
+  if (target.format_version < kFormatVersion3 && has_import_origin(context_.keyspace, job.slots)) {
+    return make_error(
+        "imported slots cannot move to a shard of format version {}, which would lose their "
+        "origins: finish the upgrade first",
+        target.format_version);
   }
   return context_.check_clock_skew(target);
 }

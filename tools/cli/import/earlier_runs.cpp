@@ -31,9 +31,10 @@ class SlotClassifier {
                             "their shard no longer records its oldest imports (if none of those "
                             "will be repeated, run IMPORT FORGET on each primary)");
       } else if (match == OriginMatch::kCertain) {
-        add_uncertain_slots(origin.slots,
-                            "another import has replaced keys in them since, or later imports have "
-                            "displaced its details");
+        add_uncertain_slots(
+            origin.slots,
+            "another import has replaced keys in them since, or the target no longer "
+            "has its details");
       } else if (match == OriginMatch::kPossible) {
         add_uncertain_slots(origin.slots,
                             "its source had this address, path or replication ID, but has "

@@ -6,14 +6,13 @@
 #include <ranges>
 #include <sstream>
 
+#include "transfer/import_origins.h"
 #include "util/text.h"
 
 namespace slotkv::cli {
 namespace {
 
-constexpr std::string_view kJobIdPrefix = "import-";
-constexpr std::string_view kOriginAnnotation = "+origin";
-constexpr size_t kHexadecimalIdLength = 16;
+constexpr size_t kHexadecimalIdLength = kCliAliasBytes;
 // One that the source still has is enough to recognize it.
 constexpr size_t kMaxStoredNameCount = 64;
 
@@ -42,14 +41,14 @@ std::string compute_source_digest(std::string_view name, std::string_view option
 }
 
 std::optional<ParsedJobId> parse_job_id(const std::string& id) {
-  constexpr size_t kRunIdOffset = kJobIdPrefix.size() + kHexadecimalIdLength + 1;
-  if (!id.starts_with(kJobIdPrefix) || id.size() < kRunIdOffset) {
+  constexpr size_t kRunIdOffset = kCliJobIdPrefix.size() + kHexadecimalIdLength + 1;
+  if (!id.starts_with(kCliJobIdPrefix) || id.size() < kRunIdOffset) {
     return std::nullopt;
   }
-  ParsedJobId job{.digest = id.substr(kJobIdPrefix.size(), kHexadecimalIdLength),
+  ParsedJobId job{.digest = id.substr(kCliJobIdPrefix.size(), kHexadecimalIdLength),
                   .run_id = id.substr(kRunIdOffset, kHexadecimalIdLength),
                   .generation = parse_int64(id.substr(id.rfind('-') + 1)).value_or(0),
-                  .stores_origin = id.find(kOriginAnnotation) != std::string::npos};
+                  .stores_origin = id.find(kCliOriginAnnotation) != std::string::npos};
   parse_drained_offset(id, job.drained_offsets);
   return job;
 }
@@ -99,13 +98,15 @@ OriginMatch RunIdentity::match_origin(const std::string& origin_name) const {
     if (name_digests_.contains(word)) {
       return OriginMatch::kCertain;
     }
-    match = hint_digests_.contains(word) ? OriginMatch::kPossible : match;
+    if (hint_digests_.contains(word) || word == former_job_digest_) {
+      match = OriginMatch::kPossible;
+    }
   }
   return match;
 }
 
 std::string RunIdentity::make_job_id() const {
-  return format_job_id(stores_origins ? kOriginAnnotation : "");
+  return format_job_id(stores_origins ? kCliOriginAnnotation : "");
 }
 
 std::string RunIdentity::make_offset_job_id(std::string_view replication_id, int64_t offset) const {
@@ -113,7 +114,7 @@ std::string RunIdentity::make_offset_job_id(std::string_view replication_id, int
 }
 
 std::string RunIdentity::format_job_id(std::string_view annotation) const {
-  return format_text("{}{}-{}{}{}-{}", kJobIdPrefix, job_digest_, run_id_, make_random_id(),
+  return format_text("{}{}-{}{}{}-{}", kCliJobIdPrefix, job_digest_, run_id_, make_random_id(),
                      annotation, generation);
 }
 
