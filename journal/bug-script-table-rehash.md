@@ -8,7 +8,12 @@ quadratic. It neither allocates nor runs an instruction in that loop, so `Script
 
 **Fix.** Lua allocates the new nodes before it changes the old ones, so a refusal there is safe. Linker wrappers around its three
 insertion functions tell `ScriptLimiter` which table grows. The limiter counts the pairs of keys that will collide, and ends the script
-with the error of the time limit if they do not fit into the remaining time at 4 ns each. That covers strings and objects as keys too.
+with the error of the time limit if they do not fit into the remaining time at 1 ns each. That covers strings and objects as keys too. A comparison
+takes 1.5 to 3 ns, so an admitted rehash can still exceed the limit by a small factor, but no script is ended that could finish.
+
+**A mistake in the first version.** It also counted the integer keys that the rehash moves to the array part, which all seemed to collide
+in the few remaining nodes. Another tester (a model) got a false timeout by filling a table from its last index.
+`PredictsTheCollisionsOfRandomTables` now compares every prediction with the library's result.
 
 **Cost.** One more pass over a table of at least 512 nodes at each rehash, and a dependency on the private layout of Lua 5.1's tables,
 which a test compares with the library's own chains.

@@ -159,8 +159,8 @@ bool ScriptLimiter::admit_growth(size_t old_size, size_t new_size) {
 }
 
 bool ScriptLimiter::is_rehash_too_slow(size_t allocated_bytes) const {
-  // One comparison takes 1.5 to 3 ns if the nodes of its chain are adjacent.
-  constexpr uint64_t kCollisionsPerMicrosecond = 250;
+  // An upper bound, so that no script is ended that could finish. We measured 300 to 700.
+  constexpr uint64_t kCollisionsPerMicrosecond = 1000;
   // The only other allocation, of the array part, is a power of two.
   if (allocated_bytes % sizeof(LuaTableNode) != 0) {
     return false;

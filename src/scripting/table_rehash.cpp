@@ -1,6 +1,7 @@
 #include "scripting/table_rehash.h"
 
 #include <bit>
+#include <cmath>
 #include <lua.hpp>
 #include <span>
 #include <vector>
@@ -25,10 +26,18 @@ uint32_t compute_node_index(const LuaValue& key, uint32_t max_index) {
   if (key.type == LUA_TBOOLEAN) {
     return 0;  // There are only two.
   }
+  if (key.type == LUA_TNUMBER && key.number == 0) {
+    return 0;  // Also with a negative sign.
+  }
   const uint64_t bits = key.type == LUA_TNUMBER
                             ? std::bit_cast<uint64_t>(key.number)
                             : static_cast<uint32_t>(reinterpret_cast<uintptr_t>(key.pointer));
   return static_cast<uint32_t>(bits + (bits >> 32)) % (max_index | 1);
+}
+
+bool is_array_index(const LuaValue& key, int array_size) {
+  return key.type == LUA_TNUMBER && key.number >= 1 && key.number <= array_size &&
+         key.number == std::floor(key.number);
 }
 
 }  // namespace
@@ -37,7 +46,7 @@ uint64_t count_key_collisions(const LuaTable& table, size_t node_count) {
   std::vector<uint32_t> chain_lengths(node_count);
   uint64_t collision_count = 0;
   for (const LuaTableNode& node : std::span(table.nodes, size_t{1} << table.log2_node_count)) {
-    if (node.value.type != LUA_TNIL) {
+    if (node.value.type != LUA_TNIL && !is_array_index(node.key, table.array_size)) {
       collision_count += chain_lengths[compute_node_index(node.key, node_count - 1)]++;
     }
   }

@@ -32,10 +32,14 @@ struct LuaTable {
   const LuaTable* metatable;
   const LuaValue* array;
   const LuaTableNode* nodes;
+  const LuaTableNode* last_free_node;
+  const void* next_gray_object;
+  int array_size;
 };
 
 // Returns how many pairs of the hashed keys of `table` collide among `node_count` nodes, which is a
-// power of two. The keys of the array part are too dense for long chains.
+// power of two. Call it when Lua allocates those nodes, by which time the array part has grown. It
+// omits the keys that leave a shrinking array part, which are too dense for long chains.
 uint64_t count_key_collisions(const LuaTable& table, size_t node_count);
 
 }  // namespace slotkv

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "util/random.h"
+
 extern "C" {
 #include <lua-cjson.h>
 }
@@ -99,25 +101,84 @@ TEST(ScriptLimiterTest, AdmitsTheRehashesOfOrdinaryKeys) {
   }
 }
 
-TEST(ScriptLimiterTest, CountsTheCollisionsOfTheLibrarysChains) {
-  ScriptLimiter limiter;
-  lua_State* lua = limiter.create_state();
-  ASSERT_FALSE(luaL_dostring(lua, R"(
-      local entries = {}
-      for index = 1, 1000 do
-        entries[index * 1e9 + 0.1], entries['k' .. index], entries[{}] = 1, 1, 1
-      end
-      return entries)"));
-  const auto& table = *static_cast<const LuaTable*>(lua_topointer(lua, -1));
-  ASSERT_EQ(table.log2_node_count, 12);
-  uint64_t successor_count = 0;
-  for (const LuaTableNode& node : std::span(table.nodes, 4096)) {
-    for (const LuaTableNode* successor = node.next; successor; successor = successor->next) {
-      ++successor_count;
+TEST(ScriptLimiterTest, AdmitsARehashThatMovesKeysToTheArrayPart) {
+  EXPECT_EQ(
+      run_with_remaining_time(
+          "local seats = {count = 0} for i = 0, 19999 do seats[i * 7919 % 20000 + 1] = 1 end", 5ms),
+      AbortReason::kNone);
+}
+
+uint64_t count_chained_pairs(const LuaTable& table) {
+  uint64_t pair_count = 0;
+  for (const LuaTableNode& node : std::span(table.nodes, size_t{1} << table.log2_node_count)) {
+    for (const LuaTableNode* other = node.next; other != nullptr; other = other->next) {
+      ++pair_count;
     }
   }
-  EXPECT_GT(successor_count, 0);
-  EXPECT_EQ(count_key_collisions(table, 4096), successor_count);
+  return pair_count;
+}
+
+uint64_t measure_longest_chain(const LuaTable& table) {
+  uint64_t max_length = 0;
+  for (const LuaTableNode& node : std::span(table.nodes, size_t{1} << table.log2_node_count)) {
+    uint64_t length = 0;
+    for (const LuaTableNode* other = &node; other != nullptr; other = other->next) {
+      max_length = std::max(max_length, ++length);
+    }
+  }
+  return max_length;
+}
+
+// Compares each prediction with the chains that the library then builds.
+TEST(ScriptLimiterTest, PredictsTheCollisionsOfRandomTables) {
+  static lua_Alloc reallocate_block = nullptr;
+  static const LuaTable* table = nullptr;
+  static std::optional<uint64_t> predicted_count;
+  ScriptLimiter limiter;
+  lua_State* lua = limiter.create_state();
+  reallocate_block = lua_getallocf(lua, nullptr);
+  const auto predict_collisions = [](void* owner, void* block, size_t old_size, size_t new_size) {
+    if (table != nullptr && new_size > 0 && new_size % sizeof(LuaTableNode) == 0) {
+      predicted_count = count_key_collisions(*table, new_size / sizeof(LuaTableNode));
+    }
+    return reallocate_block(owner, block, old_size, new_size);
+  };
+  lua_setallocf(lua, predict_collisions, &limiter);
+  Random random(1);
+  size_t exact_count = 0;
+  for (int round = 0; round < 300; ++round) {
+    lua_settop(lua, 0);
+    lua_newtable(lua);
+    const auto& entries = *static_cast<const LuaTable*>(lua_topointer(lua, 1));
+    const uint64_t key_range = 1 + random.draw_below(20'000);
+    const double stride = std::array{1.0, 1.0, 1.0, -1.0, 0.25, 3.0, 4095.0, 1e9}[round % 8];
+    const uint64_t integer_weight = 1 + random.draw_below(100);
+    for (uint64_t step = 0; step < key_range; ++step) {
+      const uint64_t index = round % 3 == 0 ? key_range - step : random.draw_below(key_range);
+      if (const uint64_t kind = random.draw_below(2 + integer_weight); kind == 0) {
+        lua_pushstring(lua, format_text("seat:{}", index).c_str());
+      } else if (kind == 1) {
+        lua_newtable(lua);
+      } else {
+        lua_pushnumber(lua, stride * static_cast<double>(index));
+      }
+      random.draw_boolean(round % 5 == 0 ? 0.4 : 0) ? lua_pushnil(lua) : lua_pushboolean(lua, 1);
+      const int old_array_size = entries.array_size;
+      table = &entries;
+      lua_rawset(lua, 1);
+      table = nullptr;
+      if (const std::optional<uint64_t> count = std::exchange(predicted_count, std::nullopt)) {
+        // The prediction omits the new key, and those that leave the array part.
+        const uint64_t pair_count = count_chained_pairs(entries);
+        ASSERT_LE(*count, pair_count) << "round=" << round << " step=" << step;
+        if (entries.array_size >= old_array_size) {
+          ASSERT_LT(pair_count - *count, measure_longest_chain(entries)) << "round=" << round;
+        }
+        exact_count += *count > 0 && *count == pair_count ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(exact_count, 1000);
   lua_close(lua);
 }
 
