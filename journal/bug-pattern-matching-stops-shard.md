@@ -21,10 +21,13 @@ is what slows the publishers.
 **Cost.** A pattern is charged 32 bytes more. Beyond 32 MiB of queued messages, all pattern subscribers of the process are closed.
 Other subscribers are only delayed, but a `sunsubscribe` overtakes the queue.
 
-**Still open.** One message is indivisible, also when `PUBLISH` counts its receivers. A channel name of a megabyte and thousands of
-patterns without distinct literals still block a node for seconds. The pushes to the subscribers of one topic are not sliced either.
+**A long channel.** At first one message was indivisible, so a key of 65,000 bytes and 20,000 such patterns blocked a node for over 10 s.
+The table now keeps the remaining patterns of such a message between slices. `PUBLISH` must count its receivers at once, so it is refused
+beyond 32 MiB of matching, unless its channel has at most 256 bytes. The pushes to the subscribers of one topic are not sliced.
+
+**The size of a slice.** With 8 MiB, no iteration on an overloaded core was short, and a write waited for over 30 s. It is now 1 MiB.
 
 **Tests.** `test_writes_commit_while_the_events_of_an_entry_are_matched`,
 `test_overflow_of_forwarded_messages_closes_only_pattern_subscribers`, `MessagesThatTakeManySlicesArriveInOrder`,
 `ManyPatternsOfOnePrefixMatchAsALinearScan` and `EvaluatesFewOfThePatternsThatDifferAfterAWildcard`.
-`test_one_message_with_a_long_channel_obeys_the_execution_timeout` is expected to fail.
+For long channels, `test_node_serves_while_one_long_channel_is_matched` and `test_publish_is_refused_if_matching_its_channel_would_block`.

@@ -38,6 +38,8 @@ class LinkServer final : public ClientIo {
 
   // Must follow each change of the credentials.
   void verify_users();
+  // Whether the link on that connection has a user with any permission.
+  bool has_verified_user(ClientId id) const;
 
   void set_relay(SegmentRelay& relay) { relay_ = &relay; }
   void receive_segment(ClientId relay_connection_id, const Segment& segment);

@@ -1,6 +1,7 @@
 // The users on whose behalf a proxy sends requests.
 
 #include <algorithm>
+#include <set>
 
 #include "clients/link_server.h"
 #include "util/serialization.h"
@@ -34,20 +35,39 @@ PermissionSet LinkServer::verify_user(const LinkUser& user) const {
 
 void LinkServer::verify_users() {
   for (const auto& [socket_id, link] : links_by_socket_) {
+    std::set<size_t> changed_indexes;
     for (size_t index = 0; index < link->users.size(); ++index) {
       User& user = link->users[index];
       const PermissionSet permissions = verify_user(user.credential);
-      if (std::exchange(user.permissions, permissions) == permissions) {
+      if (std::exchange(user.permissions, permissions) != permissions) {
+        send_user_access(*link, index);
+        changed_indexes.insert(index);
+      }
+    }
+    const auto reader = std::ranges::find_if(
+        link->users, [](const User& user) { return user.permissions.contains(Permission::kRead); });
+    for (Stream& stream : link->streams) {
+      if (stream.connection == nullptr) {
         continue;
       }
-      send_user_access(*link, index);
-      for (const Stream& stream : link->streams) {
-        if (stream.connection != nullptr && stream.user_index == index) {
-          clients_.abort_connection(stream.connection->session.id);
-        }
+      Session& session = stream.connection->session;
+      // A feed serves the subscribers of all users, so it lasts while any of them may read.
+      if (session.is_feed && reader != link->users.end()) {
+        stream.user_index = static_cast<uint16_t>(reader - link->users.begin());
+        session.user_name = reader->name;
+        session.permissions = reader->permissions;
+      } else if (session.is_feed || changed_indexes.contains(stream.user_index)) {
+        clients_.abort_connection(session.id);
       }
     }
   }
+}
+
+bool LinkServer::has_verified_user(ClientId id) const {
+  const auto link = links_by_socket_.find(id);
+  return link != links_by_socket_.end() &&
+         std::ranges::any_of(link->second->users,
+                             [](const User& user) { return user.permissions != PermissionSet{}; });
 }
 
 void LinkServer::send_user_access(Link& link, size_t user_index) {

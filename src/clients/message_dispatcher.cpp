@@ -7,11 +7,8 @@ namespace slotkv {
 namespace {
 
 constexpr Duration kMaxConfirmationDelay = 1s;
-// Matching is charged as the bytes of the channel and kEvaluationWorkBytes for each pattern. The
-// first patterns of a message are exempt, because their cost is linear in the input.
-constexpr size_t kUnchargedPatternCount = 64;
-constexpr size_t kEvaluationWorkBytes = 32;
-constexpr size_t kMaxSliceWorkBytes = 8 * kMiB;
+// About a millisecond. Only short iterations confirm the shard time, which writes may await.
+constexpr size_t kMaxSliceWorkBytes = kMiB;
 constexpr size_t kMaxQueuedMessageBytes = 32 * kMiB;
 
 // By SubscriptionKind.
@@ -21,7 +18,8 @@ constexpr auto kMessageHeaders = std::to_array<std::string_view>(
 }  // namespace
 
 void MessageDispatcher::deliver_message(const PublishedMessage& message) {
-  if (queued_messages_.empty() && slice_work_bytes_ < kMaxSliceWorkBytes) [[likely]] {
+  if (queued_messages_.empty() && slice_work_bytes_ < kMaxSliceWorkBytes &&
+      !needs_several_slices(message)) [[likely]] {
     return deliver_to_topics(message);
   }
   if (queued_messages_.size() > kMaxQueuedMessageBytes &&
@@ -39,22 +37,54 @@ void MessageDispatcher::begin_slice() {
   if (queued_messages_.empty()) [[likely]] {
     return;
   }
-  ByteReader reader(queued_messages_.get_view());
-  for (Effect effect; !reader.is_at_end() && slice_work_bytes_ < kMaxSliceWorkBytes;) {
+  std::string_view effects = queued_messages_.get_view();
+  for (Effect effect; !effects.empty() && slice_work_bytes_ < kMaxSliceWorkBytes;) {
+    ByteReader reader(effects);
     SLOTKV_CHECK(decode_effect(reader, effect));
-    deliver_to_topics(get_effect_message(effect));
+    if (deliver_queued_message(get_effect_message(effect))) {
+      effects = reader.get_remaining();
+    }
   }
-  queued_messages_.consume_front(queued_messages_.size() - reader.get_remaining().size());
+  queued_messages_.consume_front(queued_messages_.size() - effects.size());
   if (queued_messages_.empty()) {
     queued_messages_ = {};
   }
 }
 
+bool MessageDispatcher::needs_several_slices(const PublishedMessage& message) const {
+  return clients_.get_subscriptions().predict_matching_bytes(message) > kMaxSliceWorkBytes;
+}
+
+bool MessageDispatcher::deliver_queued_message(const PublishedMessage& message) {
+  SubscriptionTable& subscriptions = clients_.get_subscriptions();
+  if (!is_message_started_) {
+    if (!needs_several_slices(message)) {
+      deliver_to_topics(message);
+      return true;
+    }
+    is_message_started_ = true;
+    if (const Topic* topic =
+            subscriptions.find_topic(SubscriptionKind::kChannel, message.channel)) {
+      deliver_to_topic(*topic, message);
+    }
+    subscriptions.collect_candidate_patterns(message.channel);
+  }
+  while (is_message_started_ && slice_work_bytes_ < kMaxSliceWorkBytes) {
+    const Topic* topic = subscriptions.take_candidate_pattern();
+    is_message_started_ = topic != nullptr;
+    if (topic != nullptr && topic->pattern.matches(message.channel)) {
+      deliver_to_topic(*topic, message);
+    }
+    slice_work_bytes_ += SubscriptionTable::kEvaluationBytes + message.channel.size();
+  }
+  push_ = {};
+  return !is_message_started_;
+}
+
 void MessageDispatcher::deliver_to_topics(const PublishedMessage& message) {
   const size_t pattern_count = clients_.get_subscriptions().visit_matching_topics(
       message, [&](const Topic& topic) { deliver_to_topic(topic, message); });
-  slice_work_bytes_ += (pattern_count - std::min(pattern_count, kUnchargedPatternCount)) *
-                       (kEvaluationWorkBytes + message.channel.size());
+  slice_work_bytes_ += SubscriptionTable::compute_matching_bytes(pattern_count, message.channel);
   if (push_.capacity() > kMiB) {
     push_ = {};
   }
@@ -117,7 +147,7 @@ void MessageDispatcher::close_subscribers(bool requires_pattern) {
 }
 
 MonotonicTime MessageDispatcher::confirm_subscriptions(uint64_t confirmed_version,
-                                                       MonotonicTime now) {
+                                                       MonotonicTime now, bool can_time_out) {
   MonotonicTime next_deadline = MonotonicTime::max();
   std::erase_if(
       clients_.get_subscriptions().get_unconfirmed_clients(), [&](const UnconfirmedClient& client) {
@@ -125,7 +155,8 @@ MonotonicTime MessageDispatcher::confirm_subscriptions(uint64_t confirmed_versio
         if (connection == nullptr) {
           return true;
         }
-        const MonotonicTime deadline = client.subscribe_time + kMaxConfirmationDelay;
+        const MonotonicTime deadline =
+            can_time_out ? client.subscribe_time + kMaxConfirmationDelay : MonotonicTime::max();
         if (connection->session.awaited_filter_version > confirmed_version && now < deadline) {
           next_deadline = std::min(next_deadline, deadline);
           return false;

@@ -32,10 +32,14 @@ class MessageDispatcher {
   void close_subscribers(bool requires_pattern = false);
   // Resumes the connections whose subscriptions the publishers know of, because they have
   // `confirmed_version` of the filter. Returns the time at which the next of the others times out.
-  MonotonicTime confirm_subscriptions(uint64_t confirmed_version, MonotonicTime now);
+  MonotonicTime confirm_subscriptions(uint64_t confirmed_version, MonotonicTime now,
+                                      bool can_time_out = true);
   ExpiryConsumption measure_expiry_consumption(bool includes_feeds = false);
 
  private:
+  bool needs_several_slices(const PublishedMessage& message) const;
+  // Returns false if the next slice must continue with `message`.
+  bool deliver_queued_message(const PublishedMessage& message);
   void deliver_to_topics(const PublishedMessage& message);
   void deliver_to_topic(const Topic& topic, const PublishedMessage& message);
 
@@ -44,6 +48,7 @@ class MessageDispatcher {
   PushHolder hold_push_;
   ByteBuffer queued_messages_;  // Encoded as effects.
   size_t slice_work_bytes_ = 0;
+  bool is_message_started_ = false;  // The table holds the first one's remaining patterns.
   bool has_slice_overflowed_ = false;
   ByteBuffer push_;  // Kept for its capacity.
 };

@@ -76,6 +76,7 @@ struct NodeServices {
   bool is_membership_check_pending = false;
   SlotSet disputed_slots;         // See HandoffVerifier.
   LogPosition notified_position;  // The messages of all later entries have yet to be delivered.
+  uint64_t unlogged_publication_count = 0;           // See FeedReply.
   std::array<CachedReply, 2> cluster_slots_replies;  // RESP2 and RESP3.
   SlowLog slow_log;
   std::weak_ptr<BackupStream> backup;              // Owned by the session that reads it.

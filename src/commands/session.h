@@ -51,6 +51,7 @@ struct Session {
   std::string remote_address;
   std::string user_name;
   bool has_subscribed = false;  // At any time.
+  bool is_feed = false;         // It has sent PUBSUB FEED.
   size_t credential_index = 0;  // In the settings.
   std::string name;
   std::string library_name;

@@ -69,6 +69,10 @@ Admission Executor::admit_message(const PublishedMessage& message, bool is_logge
     return {.refusal = Error{"ERR publishing needs format version 2 on every member of the shard: "
                              "finish the upgrade first"}};
   }
+  if (const Status status = node_.control.get_subscriptions().check_matching_cost(message);
+      !status) {
+    return {.refusal = status.get_error()};
+  }
   const size_t unit_bytes = keyspace_.get_open_effects().size() - unit.savepoint.effect_bytes +
                             immediate_notifications_.size();
   if (unit_bytes + message.channel.size() + message.payload.size() > kMaxUnitEffectBytes) {
@@ -81,9 +85,10 @@ Admission Executor::admit_message(const PublishedMessage& message, bool is_logge
     }
   }
   // A transaction, such as a checkout, never waits for the subscribers of another node.
-  const bool must_wait =
-      (message.is_replica_copy && !admission_state_.has_proposal_capacity) ||
-      (!unit.requirements.is_transaction && node_.pubsub.get_forwarder().is_congested());
+  const bool must_wait = (message.is_replica_copy && !admission_state_.has_proposal_capacity) ||
+                         (!unit.requirements.is_transaction &&
+                          (node_.pubsub.get_forwarder().is_congested() ||
+                           node_.control.get_subscriptions().may_reach_congested_feed(message)));
   return {must_wait ? WaitReason::kLog : WaitReason::kNone};
 }
 

@@ -438,7 +438,7 @@ void Node::deliver_notifications() {
   KeyspaceStateMachine& state_machine = components_->state_machine;
   Notifier& notifier = components_->notifier;
   if (state_machine.take_skip_flag()) [[unlikely]] {
-    notifier.close_feeds();
+    notifier.restart_feeds();
   }
   if (state_machine.take_snapshot_flag()) [[unlikely]] {
     notifier.close_subscribers();
@@ -526,9 +526,11 @@ void Node::replace_credentials(const NodeSettings& settings) {
   std::vector<ClientId> revoked_ids;
   for (const ClientSummary& client : components_->list_clients()) {
     const Session& session = *client.session;
-    // A proxy's link has authenticated all of its users.
-    if (session.is_link ? !revoked_names.empty()
-                        : session.is_authenticated() && revoked_names.contains(session.user_name)) {
+    // A proxy's link serves all of its users, and verify_users has closed the revoked ones'
+    // streams.
+    if (session.is_link
+            ? !revoked_names.empty() && !components_->links.has_verified_user(session.id)
+            : session.is_authenticated() && revoked_names.contains(session.user_name)) {
       revoked_ids.push_back(session.id);
     }
   }

@@ -10,6 +10,7 @@ namespace {
 // A new primary forwards the messages that its predecessor may not have, unless they are older.
 constexpr Duration kMaxInheritedMessageAge = 10s;
 constexpr size_t kMinMassExpiryEntryBytes = 4 * kKiB;
+constexpr uint64_t kEntriesPerConsumptionReport = 16;
 constexpr size_t kMaxDeferredBytes = 32 * kMiB;
 
 }  // namespace
@@ -51,7 +52,7 @@ void Notifier::deliver_committed_entry(const LogEntry& entry, Term own_term) {
   // restart.
   if (node_.is_membership_check_pending) {
     defer_entry(entry, own_term);
-    return close_feeds();
+    return restart_feeds();
   }
   deliver_deferred_entries();
   const ReplicatedLog& log = node_.log;
@@ -65,7 +66,7 @@ void Notifier::deliver_committed_entry(const LogEntry& entry, Term own_term) {
   visit_notifications(entry.get_payload(), [&](const Effect& effect, std::string_view encoded) {
     const bool is_copy = is_message_effect(effect) && get_effect_message(effect).is_replica_copy;
     if (!is_copy || !is_own_entry) {
-      deliver_notification(effect, /*is_for_feeds=*/!is_copy);
+      deliver_notification(effect, /*is_for_feeds=*/!is_copy && !are_feeds_restarting_);
     }
     if (effect.kind == EffectKind::kMessage && !is_copy && (is_own_entry || is_inherited)) {
       forwarder.follow_recipients(get_effect_message(effect));
@@ -114,6 +115,7 @@ void Notifier::deliver_deferred_entries() {
 }
 
 void Notifier::deliver_immediate(std::string_view effects) {
+  ++node_.unlogged_publication_count;
   visit_notifications(effects, [this](const Effect& effect, std::string_view encoded) {
     deliver_notification(effect, /*is_for_feeds=*/true);
     if (is_message_effect(effect)) {
@@ -156,16 +158,32 @@ void Notifier::flush_feeds(const MessageOrigin& origin) {
       buffer.append(encoded);
     }
     const std::string batch = encode_value(FeedBatch{origin, buffer.get_view()});
-    buffer.clear();
-    ReplyWriter(buffer, RespVersion::kResp2).write_bulk_string(batch);
-    dispatcher_.write_push(connection, buffer.get_view());
+    buffer = {};
+    write_feed_batch(connection, batch);
   }
 }
 
-void Notifier::close_feeds() {
-  for (const auto& [client_id, filter] : std::exchange(subscriptions_.get_feeds(), {})) {
-    clients_.abort_connection(client_id);
+void Notifier::write_feed_batch(ClientConnection& connection, std::string_view encoded_batch) {
+  ByteBuffer push;
+  ReplyWriter(push, RespVersion::kResp2).write_bulk_string(encoded_batch);
+  dispatcher_.write_push(connection, push.get_view());
+}
+
+void Notifier::update_congested_feeds() {
+  const size_t max_bytes = std::min<size_t>(MessageForwarder::kCongestionBytes,
+                                            node_.settings.clients.max_subscriber_output_bytes / 2);
+  std::vector<ClientId> congested_ids;
+  for (const auto& [client_id, filter] : subscriptions_.get_feeds()) {
+    const ClientConnection& connection = clients_.get_connection(client_id);
+    if (connection.output_charge.get_bytes() > max_bytes &&
+        node_.now.monotonic - connection.last_send_time < MessageForwarder::kProgressTimeout) {
+      congested_ids.push_back(client_id);
+    }
   }
+  if (!std::ranges::includes(congested_ids, subscriptions_.get_congested_feeds())) {
+    wait_queue_.handle_progress();
+  }
+  subscriptions_.get_congested_feeds() = std::move(congested_ids);
 }
 
 void Notifier::handle_peer_message(const Endpoint& sender, std::string_view message) {
@@ -200,25 +218,57 @@ void Notifier::update_consumption() {
   has_router_input_ |= std::exchange(consumption_, consumption) != consumption;
 }
 
+bool Notifier::are_expiry_subscribers_behind() {
+  expiry_window_.record_deletions(node_.statistics.expired_key_count,
+                                  node_.log.get_last_position().index);
+  const EventRequest request = node_.pubsub.get_shard_request();
+  // The primary notices that a feed is behind only when it delivers events.
+  expiry_window_.record_consumption(request.consumption == ExpiryConsumption::kCurrent
+                                        ? request.consumed_index
+                                        : node_.notified_position.index);
+  return request.consumption == ExpiryConsumption::kBehind ||
+         ((request.classes & kExpiredEvents) != 0 && expiry_window_.is_full());
+}
+
 void Notifier::flush_output() {
   const MonotonicTime now = node_.now.monotonic;
+  if (std::exchange(are_feeds_restarting_, false)) {
+    for (const auto& [client_id, filter] : subscriptions_.get_feeds()) {
+      write_feed_batch(
+          clients_.get_connection(client_id),
+          encode_value(FeedBatch{{node_.log.get_shard_id(), node_.notified_position}}));
+    }
+  }
   deliver_deferred_entries();
   if (!unforwarded_messages_.empty() || !feed_messages_.empty()) {
     flush_immediate_messages();
   }
+  update_congested_feeds();
   dispatcher_.begin_slice();
   end_lost_subscriptions();
-  if (consumption_ == ExpiryConsumption::kBehind) {
+  const uint64_t change_count = subscriptions_.get_filter().get_change_count();
+  const bool has_changed =
+      change_count != change_count_ || node_.settings.keyspace_event_flags != event_flags_;
+  change_count_ = change_count;
+  event_flags_ = node_.settings.keyspace_event_flags;
+  const bool is_report_due =
+      node_.notified_position.index.value - consumed_index_.value >= kEntriesPerConsumptionReport;
+  if (has_changed || is_report_due || consumption_ == ExpiryConsumption::kBehind) {
     update_consumption();
   }
-  const uint64_t change_count = subscriptions_.get_filter().get_change_count();
+  if (is_report_due) {
+    consumed_index_ = node_.notified_position.index;
+    has_router_input_ |= consumption_ == ExpiryConsumption::kCurrent;
+  }
   if (std::exchange(has_router_input_, false) || now >= node_.pubsub.get_next_wakeup() ||
-      change_count != change_count_ || node_.settings.keyspace_event_flags != event_flags_) {
-    change_count_ = change_count;
-    event_flags_ = node_.settings.keyspace_event_flags;
-    get_router().flush_output(
-        {static_cast<KeyEventFlags>(get_published_classes(event_flags_) & ~kMissEvents),
-         consumption_});
+      has_changed) {
+    EventRequest request{
+        static_cast<KeyEventFlags>(get_published_classes(event_flags_) & ~kMissEvents),
+        consumption_};
+    if (consumption_ == ExpiryConsumption::kCurrent) {
+      request.consumed_index = consumed_index_;
+    }
+    get_router().flush_output(request);
   }
   const KeyEventFlags classes = node_.pubsub.get_shard_event_classes();
   keyspace_.set_event_classes(node_.log.get_format_version() >= kFormatVersion2 ? classes : 0);

@@ -5,6 +5,7 @@
 #include "clients/message_dispatcher.h"
 #include "clients/wait_queue.h"
 #include "node/commit_pipeline.h"
+#include "pubsub/expiry_window.h"
 #include "pubsub/pubsub_router.h"
 
 namespace slotkv {
@@ -20,8 +21,11 @@ class Notifier {
   void deliver_committed_entry(const LogEntry& entry, Term own_term);
   // Takes the notifications of a request that has succeeded.
   void deliver_immediate(std::string_view effects);
-  // For when the notifications of an entry are lost. Each proxy then opens a new feed.
-  void close_feeds();
+  // For when the notifications of an entry are lost. The next flush tells the proxies.
+  void restart_feeds() {
+    are_feeds_restarting_ = true;
+    next_wakeup_ = node_.now.monotonic;
+  }
   void close_subscribers() { dispatcher_.close_subscribers(); }
   void handle_peer_message(const Endpoint& sender, std::string_view message);
   void handle_peer_disconnect(const Endpoint& peer);
@@ -30,7 +34,8 @@ class Notifier {
   void flush_if_due() {
     if (node_.now.monotonic >= get_next_wakeup() ||
         node_.settings.keyspace_event_flags != event_flags_ || subscriptions_.has_clients() ||
-        had_subscribers_ || has_events_ || !deferred_entries_.empty()) [[unlikely]] {
+        had_subscribers_ || has_events_ || !deferred_entries_.empty() ||
+        !subscriptions_.get_congested_feeds().empty()) [[unlikely]] {
       flush_output();
     }
   }
@@ -38,9 +43,8 @@ class Notifier {
     return dispatcher_.has_queued_messages() ? node_.now.monotonic : next_wakeup_;
   }
 
-  bool are_expiry_subscribers_behind() {
-    return node_.pubsub.get_shard_consumption() == ExpiryConsumption::kBehind;
-  }
+  // Precedes each step of the deletion of expired keys.
+  bool are_expiry_subscribers_behind();
 
  private:
   void flush_output();
@@ -48,6 +52,8 @@ class Notifier {
   void deliver_notification(const Effect& effect, bool is_for_feeds);
   void flush_immediate_messages();
   void flush_feeds(const MessageOrigin& origin);
+  void write_feed_batch(ClientConnection& connection, std::string_view encoded_batch);
+  void update_congested_feeds();
   // Keeps `entry` until the membership is confirmed, or else closes those who would miss it.
   void defer_entry(const LogEntry& entry, Term own_term);
   void deliver_deferred_entries();
@@ -68,6 +74,7 @@ class Notifier {
   std::vector<std::pair<LogEntry, Term>> deferred_entries_;
   size_t deferred_bytes_ = 0;
   std::map<Slot, SlotEpoch> subscription_epochs_;  // When the slot got its first shard channel.
+  ExpiryWindow expiry_window_;
 
   // The inputs and results of the last flush_output.
   MonotonicTime next_wakeup_ = MonotonicTime::max();
@@ -75,6 +82,8 @@ class Notifier {
   uint64_t change_count_ = 0;
   uint64_t map_version_ = 0;
   ExpiryConsumption consumption_ = ExpiryConsumption::kNoSubscriber;
+  LogIndex consumed_index_;
+  bool are_feeds_restarting_ = false;
   bool has_router_input_ = false;
   bool had_subscribers_ = false;
   bool has_events_ = false;

@@ -9,13 +9,16 @@ namespace {
 // When a replica's batch has waited this long for a silent primary, that is asked for its position.
 constexpr Duration kMaxPrimaryFeedSilence = 50ms;
 constexpr Duration kPrimaryFeedTimeout = 1s;
-// For the other members to send the entries before the start of a feed.
+// For the other members to send any of the entries before the start of a feed.
 constexpr Duration kFeedGapTimeout = 2s;
 constexpr size_t kMaxQueuedFeedBytes = 8 * kMiB;
 // A batch of this size is part of a mass expiry, whose rate the node adapts to its feeds.
 constexpr size_t kMinExpiryBurstCount = 256;
-// One window in this time is more than the node's lowest rate, so the node never closes the feed.
-constexpr Duration kMaxFeedPause = 50ms;
+// A node sends at least one such batch in 20 ms, normally of 512 events. The proxy pauses for a
+// little less, and makes up for late iterations, so that the node does not close the feed.
+constexpr Duration kPausePerExpiry = 35us;
+constexpr Duration kMaxPausePerBatch = 18ms;
+constexpr Duration kMaxPauseCredit = 100ms;
 constexpr Duration kFeedTimerInterval = 4ms;
 
 }  // namespace
@@ -26,6 +29,13 @@ void FeedMerger::update_feeds() {
   if (has_input_ || now_ >= next_wakeup_ || change_count != change_count_) {
     change_count_ = change_count;
     next_wakeup_ = subscriptions_.get_filter().shrink_filter_if_due(now_);
+    for (auto& [endpoint, feed] : feeds_) {
+      if (feed.take_loss_flag()) [[unlikely]] {
+        log_warning("closing all subscribers: {} has closed its feed, and messages may be lost",
+                    format_endpoint(endpoint));
+        close_subscribers();
+      }
+    }
     for (const bool is_primary_pass : {true, false}) {
       for (auto& [endpoint, feed] : feeds_) {
         const NodeFeed::QueuedBatch* batch = feed.find_first_batch();
@@ -40,16 +50,44 @@ void FeedMerger::update_feeds() {
   }
   const size_t unconfirmed_count = subscriptions_.get_unconfirmed_clients().size();
   next_wakeup_ =
-      std::min(next_wakeup_, dispatcher_.confirm_subscriptions(confirmed_version_, now_));
+      std::min(next_wakeup_, dispatcher_.confirm_subscriptions(
+                                 confirmed_version_, now_, /*can_time_out=*/!has_backlogged_feed_));
   const size_t subscriber_count = subscriptions_.count_subscribers();
-  has_confirmed_subscriber_ =
-      subscriber_count > 0 && (has_confirmed_subscriber_ ||
-                               subscriptions_.get_unconfirmed_clients().size() < unconfirmed_count);
+  if (subscriber_count == 0) {
+    has_confirmed_subscriber_ = false;
+  } else if (subscriptions_.get_unconfirmed_clients().size() < unconfirmed_count &&
+             !std::exchange(has_confirmed_subscriber_, true)) {
+    require_shards();
+  }
+}
+
+void FeedMerger::close_subscribers() {
+  dispatcher_.close_subscribers();
+  has_confirmed_subscriber_ = false;
+}
+
+// A shard that has never had a slot has no logged messages, so its feeds may start anywhere.
+void FeedMerger::require_shards() {
+  for (const auto& [shard_id, shard] : links_.get_routes().get_shards()) {
+    if (shard->gain_version == 0 || shard->is_removed || shard_progress_[shard_id].is_required) {
+      continue;
+    }
+    const auto has_feed = [&](const NodeRecord& node) {
+      const auto feed = feeds_.find(node.address.get_client_endpoint());
+      return feed != feeds_.end() && feed->second.get_confirmed_version() != 0;
+    };
+    if (has_confirmed_subscriber_) {
+      shard_progress_[shard_id].is_required = true;
+    } else if (std::ranges::none_of(shard->record.nodes, has_feed)) {
+      confirmed_version_ = 0;
+    }
+  }
 }
 
 void FeedMerger::update_filters() {
   const CountingFilter& filter = subscriptions_.get_filter();
   auto& links = links_.get_links();
+  has_backlogged_feed_ = false;
   if (filter.get_filter().is_empty()) {
     shard_progress_.clear();
     return feeds_.clear();
@@ -66,17 +104,19 @@ void FeedMerger::update_filters() {
     const bool is_awaited = feed.get_confirmed_version() != filter.get_version() &&
                             link.is_ready() && link.get_silence() < kFilterConfirmationTimeout;
     if (is_awaited) {
+      has_backlogged_feed_ |=
+          feed.get_confirmed_version() != 0 &&
+          (!feed.is_reading() || now_ - feed.get_last_batch_time() < kFilterConfirmationTimeout);
       confirmed_version_ = std::min(confirmed_version_, feed.get_confirmed_version());
     }
-    if (!feed.is_reading() &&
-        (now_ - feed.get_last_batch_time() >= kMaxFeedPause ||
-         dispatcher_.measure_expiry_consumption() != ExpiryConsumption::kBehind)) {
+    if (!feed.is_reading() && !is_delivery_paused(feed.get_last_origin().shard_id)) {
       feed.set_reading(true);
     }
     if (is_awaited || !feed.is_reading() || feed.find_first_batch() != nullptr) {
       next_wakeup_ = std::min(next_wakeup_, now_ + kFeedTimerInterval);
     }
   }
+  require_shards();
   for (auto& [endpoint, feed] : feeds_) {
     if (feed.get_confirmed_version() < confirmed_version_) {
       feed.mark_incomplete();
@@ -94,6 +134,11 @@ NodeFeed* FeedMerger::find_primary_feed(ShardId shard_id) {
   return feed != feeds_.end() ? &feed->second : nullptr;
 }
 
+bool FeedMerger::is_delivery_paused(ShardId shard_id) {
+  return now_ < shard_progress_[shard_id].pause_end &&
+         dispatcher_.measure_expiry_consumption() == ExpiryConsumption::kBehind;
+}
+
 void FeedMerger::deliver_batches(NodeFeed& feed) {
   while (const NodeFeed::QueuedBatch* batch = feed.find_first_batch()) {
     const MessageOrigin& origin = batch->origin;
@@ -102,9 +147,17 @@ void FeedMerger::deliver_batches(NodeFeed& feed) {
       feed.pop_batch();
       continue;
     }
+    if (is_delivery_paused(origin.shard_id)) [[unlikely]] {
+      if (feed.is_reading() && find_primary_feed(origin.shard_id) == &feed) {
+        feed.set_reading(false);
+      }
+      if (!feed.is_reading() || feed.get_queued_bytes() < kMaxQueuedFeedBytes) {
+        return;
+      }
+    }
     switch (origin.is_logged ? admit_logged_batch(feed, *batch) : BatchAction::kDeliver) {
       case BatchAction::kDeliver:
-        deliver_batch(feed, *batch);
+        deliver_batch(*batch);
         feed.pop_batch();
         break;
       case BatchAction::kDiscard:
@@ -128,13 +181,16 @@ FeedMerger::BatchAction FeedMerger::admit_logged_batch(NodeFeed& feed,
       action != BatchAction::kDeliver) {
     return action;
   }
-  const bool can_wait =
-      now_ - batch.receive_time < kFeedGapTimeout && feed.get_queued_bytes() < kMaxQueuedFeedBytes;
-  if (!cover_entries(shard_id, std::min(feed.get_start_position(), position), can_wait)) {
-    return BatchAction::kWait;
-  }
   ShardProgress& progress = shard_progress_[shard_id];
-  progress.covered_position = std::max(progress.covered_position, position);
+  // The primary's batches cannot be discarded, because its unlogged ones would overtake them.
+  const bool is_full = feed.get_queued_bytes() >= kMaxQueuedFeedBytes;
+  const bool can_wait = now_ - progress.gap_time.value_or(now_) < kFeedGapTimeout &&
+                        (!is_full || primary_feed != &feed);
+  if (!cover_entries(shard_id, std::min(feed.get_start_position(), position), can_wait)) {
+    progress.gap_time = progress.gap_time.value_or(now_);
+    return is_full ? BatchAction::kDiscard : BatchAction::kWait;
+  }
+  progress.advance_covered_position(position);
   if (has_messages) {
     progress.delivered_position = position;
   }
@@ -169,11 +225,12 @@ FeedMerger::BatchAction FeedMerger::admit_replica_batch(const NodeFeed& feed,
 }
 
 bool FeedMerger::cover_entries(ShardId shard_id, LogPosition position, bool can_wait) {
-  LogPosition& covered_position = shard_progress_[shard_id].covered_position;
+  const LogPosition covered_position = shard_progress_[shard_id].covered_position;
   if (position <= covered_position) [[likely]] {
     return true;
   }
-  bool is_covered = !has_confirmed_subscriber_ || covered_position == LogPosition{};
+  bool is_covered = !has_confirmed_subscriber_ ||
+                    (covered_position == LogPosition{} && !shard_progress_[shard_id].is_required);
   bool has_source = false;
   for (auto& [endpoint, feed] : feeds_) {
     if (!is_covered && feed.get_last_origin().shard_id == shard_id &&
@@ -193,19 +250,13 @@ bool FeedMerger::cover_entries(ShardId shard_id, LogPosition position, bool can_
         "closing all subscribers: no member of shard {} has sent the messages of its entries {} to "
         "{}",
         format_identifier(shard_id), covered_position.index.value + 1, position.index.value);
-    dispatcher_.close_subscribers();
-    has_confirmed_subscriber_ = false;
+    close_subscribers();
   }
-  covered_position = position;
+  shard_progress_[shard_id].advance_covered_position(position);
   return true;
 }
 
-void FeedMerger::deliver_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batch) {
-  const auto& shards = links_.get_routes().get_shards();
-  if (const auto shard = shards.find(batch.origin.shard_id); shard != shards.end()) {
-    ReadPosition& position = shard->second->announced_position;
-    position = std::max(position, batch.read_position);
-  }
+void FeedMerger::deliver_batch(const NodeFeed::QueuedBatch& batch) {
   size_t expiry_count = 0;
   visit_notifications(batch.effects, [&](const Effect& effect, std::string_view /*encoded*/) {
     if (is_message_effect(effect)) {
@@ -216,7 +267,9 @@ void FeedMerger::deliver_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batc
   });
   if (expiry_count >= kMinExpiryBurstCount &&
       dispatcher_.measure_expiry_consumption() == ExpiryConsumption::kBehind) {
-    feed.set_reading(false);
+    MonotonicTime& pause_end = shard_progress_[batch.origin.shard_id].pause_end;
+    pause_end = std::max(pause_end, now_ - kMaxPauseCredit) +
+                std::min(kMaxPausePerBatch, kPausePerExpiry * static_cast<int64_t>(expiry_count));
   }
 }
 

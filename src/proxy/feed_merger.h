@@ -46,12 +46,27 @@ class FeedMerger {
   struct ShardProgress {
     LogPosition delivered_position;  // Of the last message.
     LogPosition
-        covered_position;  // No undelivered message precedes it. Zero before the first feed.
+        covered_position;      // No undelivered message precedes it. Zero before the first feed.
+    bool is_required = false;  // A confirmed subscriber has been entitled to its messages.
+    MonotonicTime pause_end;   // Until then, batches wait for the subscribers of `expired`.
+    std::optional<MonotonicTime>
+        gap_time;  // Since when a batch waits for covered_position to move.
+
+    void advance_covered_position(LogPosition position) {
+      if (position > covered_position) {
+        covered_position = position;
+        gap_time.reset();
+      }
+    }
   };
   enum class BatchAction : uint8_t { kDeliver, kWait, kDiscard };
 
   void update_feeds();
   void update_filters();
+  // Delays the first confirmation until each shard has a feed, and afterwards sets is_required.
+  void require_shards();
+  void close_subscribers();
+  bool is_delivery_paused(ShardId shard_id);
   void deliver_batches(NodeFeed& feed);
   BatchAction admit_logged_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batch);
   BatchAction admit_replica_batch(const NodeFeed& feed, const NodeFeed::QueuedBatch& batch,
@@ -59,7 +74,7 @@ class FeedMerger {
   // Advances the shard's covered position to `position`, unless other feeds need more time for
   // that.
   bool cover_entries(ShardId shard_id, LogPosition position, bool can_wait);
-  void deliver_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batch);
+  void deliver_batch(const NodeFeed::QueuedBatch& batch);
   NodeFeed* find_primary_feed(ShardId shard_id);
 
   const ProxySettings& settings_;
@@ -72,6 +87,8 @@ class FeedMerger {
   MonotonicTime next_wakeup_;
   uint64_t change_count_ = 0;
   uint64_t confirmed_version_ = 0;
+  bool has_backlogged_feed_ =
+      false;  // A node's reply to the filter follows batches that still arrive.
   bool has_confirmed_subscriber_ = false;
   std::map<ShardId, ShardProgress> shard_progress_;
   std::map<Endpoint, NodeFeed> feeds_;

@@ -18,13 +18,15 @@ void NodeFeed::update_filter(NodeLink& link, const CountingFilter& filter) {
   const bool is_position_due = (std::exchange(needs_position_, false) || is_overtaken()) &&
                                now_ - request_time_ >= kMinPositionRequestInterval;
   if (stream_ != nullptr && !awaits_reply_ &&
-      (sent_version_ != filter.get_version() || is_position_due ||
-       retired_user_count_ != settings_.retired_user_count)) {
-    retired_user_count_ = settings_.retired_user_count;
+      (sent_version_ != filter.get_version() || is_position_due)) {
     awaits_reply_ = true;
     request_time_ = now_;
     sent_version_ = filter.get_version();
-    credential_index_ %= std::max<size_t>(settings_.common.credentials.size(), 1);
+    credential_index_ %= count_credentials();
+    for (size_t count = 0; count < count_credentials() && link.denies_reads(credential_index_);
+         ++count) {
+      credential_index_ = (credential_index_ + 1) % count_credentials();
+    }
     link.send_data(*stream_, {.user_index = static_cast<uint16_t>(credential_index_)},
                    encode_command({"PUBSUB", "FEED", encode_value(filter.get_filter())}));
   }
@@ -48,31 +50,34 @@ void NodeFeed::discard_batch() {
 }
 
 void NodeFeed::handle_stream_data(LinkStream& /*stream*/, std::string_view bytes,
-                                  ReadPosition position) {
+                                  ReadPosition /*position*/) {
   has_input_ = true;
   input_.append(bytes);
-  Result<size_t> frame_bytes = receive_frame(input_.get_view(), position);
-  for (; frame_bytes && *frame_bytes > 0;
-       frame_bytes = receive_frame(input_.get_view(), position)) {
+  Result<size_t> frame_bytes = receive_frame(input_.get_view());
+  for (; frame_bytes && *frame_bytes > 0; frame_bytes = receive_frame(input_.get_view())) {
     input_.consume_front(*frame_bytes);
   }
   if (!frame_bytes) {
     close_feed();
-    credential_index_ =
-        (credential_index_ + 1) % std::max<size_t>(settings_.common.credentials.size(), 1);
-    retry_time_ = credential_index_ == 0 ? retry_time_ : now_;
   } else if (input_.empty() && input_.capacity() > 2 * kStreamWindowBytes) {
     input_ = {};
   }
 }
 
-Result<size_t> NodeFeed::receive_frame(std::string_view input, ReadPosition position) {
+Result<size_t> NodeFeed::receive_frame(std::string_view input) {
   const size_t line_bytes = input.find("\r\n");
   if (line_bytes == std::string_view::npos) {
     return 0;
   }
   if (input.front() == '+') {
     receive_reply(input.substr(1, line_bytes - 1));
+    return line_bytes + 2;
+  }
+  // The node continues with the previous filter while the next credential is tried.
+  if (input.front() == '-' && ++refusal_count_ < count_credentials()) {
+    ++credential_index_;
+    awaits_reply_ = false;
+    sent_version_ = 0;
     return line_bytes + 2;
   }
   const std::optional<int64_t> size = parse_int64(input.substr(1, line_bytes - 1));
@@ -89,30 +94,41 @@ Result<size_t> NodeFeed::receive_frame(std::string_view input, ReadPosition posi
   if (!batch) {
     return Error{"the batch is malformed"};
   }
-  if (batch->origin.is_logged || !is_overtaken()) {
-    queue_batch(*batch, position);
+  if (batch->is_restart()) {
+    if (start_position_ != kNoStartPosition) {
+      start_position_ = batch->origin.position;
+    }
+    queue_batch({{batch->origin.shard_id, batch->origin.position, /*is_logged=*/true}});
+  } else if (batch->origin.is_logged || !is_overtaken()) {
+    queue_batch(*batch);
   }
   return frame_bytes;
 }
 
 void NodeFeed::receive_reply(std::string_view reply) {
   awaits_reply_ = false;
+  refusal_count_ = 0;
+  // A node of format version 2 reports nothing.
+  const std::optional<FeedReply> fields = parse_feed_reply(reply);
+  const auto [origin, unlogged_count] = fields.value_or(FeedReply{});
+  const bool is_same_link =
+      std::exchange(link_id_, stream_->link.get_id()) == stream_->link.get_id();
+  const bool has_published = std::exchange(unlogged_count_, unlogged_count) != unlogged_count;
+  has_lost_messages_ |= confirmed_version_ == 0 && is_same_link && (has_published || !fields);
   const bool has_new_filter = std::exchange(confirmed_version_, sent_version_) != sent_version_;
-  // A node of format version 2 names no position.
-  const MessageOrigin origin = parse_feed_reply(reply).value_or(MessageOrigin{});
   if (has_new_filter) {
     start_position_ = std::min(start_position_, origin.position);
   }
   if (origin.shard_id) {
-    queue_batch({.origin = origin}, {});
+    queue_batch({.origin = origin});
   }
 }
 
-void NodeFeed::queue_batch(const FeedBatch& batch, ReadPosition position) {
+void NodeFeed::queue_batch(const FeedBatch& batch) {
   if (batch.origin.is_logged) {
     last_origin_ = batch.origin;
   }
-  batches_.push_back({batch.origin, std::string(batch.effects), now_, start_position_, position});
+  batches_.push_back({batch.origin, std::string(batch.effects), now_, start_position_});
   queued_bytes_ += sizeof(QueuedBatch) + batch.effects.size();
 }
 
@@ -121,6 +137,7 @@ void NodeFeed::handle_stream_closed(bool /*is_clean*/) {
   stream_ = nullptr;
   sent_version_ = confirmed_version_ = 0;
   awaits_reply_ = false;
+  refusal_count_ = 0;
   start_position_ = kNoStartPosition;
   overtaken_position_ = {};
   retry_time_ = now_ + kFeedRetryDelay;

@@ -18,7 +18,6 @@ class NodeFeed final : private StreamReceiver {
     std::string effects;  // Empty if the batch only reports the node's position.
     MonotonicTime receive_time;
     LogPosition start_position;  // The feed has no gap between it and this batch.
-    ReadPosition read_position;  // Covers the changes that the messages announce.
   };
 
   // `has_input` is set whenever something arrives.
@@ -40,6 +39,9 @@ class NodeFeed final : private StreamReceiver {
   Duration get_reply_delay() const {
     return awaits_reply_ ? now_ - std::max(request_time_, last_batch_time_) : Duration{};
   }
+  // Whether, since the last call, it has learned that the node closed the feed on a working link,
+  // and may have published unlogged messages without it.
+  bool take_loss_flag() { return std::exchange(has_lost_messages_, false); }
   // The latest logged batch or reply.
   const MessageOrigin& get_last_origin() const { return last_origin_; }
   // The queued and future batches have the messages of all entries after it.
@@ -66,10 +68,13 @@ class NodeFeed final : private StreamReceiver {
                           ReadPosition position) override;
   void handle_stream_closed(bool is_clean) override;
   // Returns the size of the reply or batch at the start of `input`, or zero if it is incomplete.
-  Result<size_t> receive_frame(std::string_view input, ReadPosition position);
+  Result<size_t> receive_frame(std::string_view input);
   void receive_reply(std::string_view reply);
-  void queue_batch(const FeedBatch& batch, ReadPosition position);
+  void queue_batch(const FeedBatch& batch);
   bool is_overtaken() const { return last_origin_.position < overtaken_position_; }
+  size_t count_credentials() const {
+    return std::max<size_t>(settings_.common.credentials.size(), 1);
+  }
   void close_feed();
 
   const ProxySettings& settings_;
@@ -77,8 +82,11 @@ class NodeFeed final : private StreamReceiver {
   bool& has_input_;
   LinkStream* stream_ = nullptr;
   size_t credential_index_ = 0;  // It advances until the node permits the command.
-  size_t retired_user_count_ =
-      0;  // At the last request. A node closes the feed of a removed password.
+  size_t refusal_count_ = 0;     // Since the last reply.
+  // Of the last reply.
+  LinkId link_id_;
+  uint64_t unlogged_count_ = 0;
+  bool has_lost_messages_ = false;
   MonotonicTime retry_time_;
   uint64_t sent_version_ = 0;
   uint64_t confirmed_version_ = 0;

@@ -25,7 +25,7 @@ OperationRunner::OperationRunner(const Request& request, const Session& session,
       pipeline_(pipeline),
       operation_(create_cluster_operation(request, proxy, pipeline)) {
   route_.add_request(request);
-  route_.allows_replica = session.allows_replica_reads && route_.reads_keys && !route_.may_write;
+  route_.allows_replica = uses_replicas(session) && route_.reads_keys && !route_.may_write;
   if (operation_->has_large_replies()) {
     queue_position_ =
         proxy.collecting_client_ids.insert(proxy.collecting_client_ids.end(), session.id);

@@ -35,6 +35,7 @@ struct RequestRoute {
   std::optional<Slot> slot;       // Absent if any shard will do.
   std::vector<Slot> other_slots;  // Of further keys.
   bool may_write = false;
+  bool may_publish = false;
   bool reads_keys = false;
   bool has_script = false;
   bool allows_replica = false;
@@ -66,6 +67,7 @@ struct RequestRoute {
     const bool runs_script = command.is_script() && !command.is_subcommand();
     may_write |= command.is_write() || command.is_publication() ||
                  (runs_script && !command.flags.is_read_only_script);
+    may_publish |= command.is_publication();
     reads_keys |= !request.keys.empty() || command.flags.is_keyspace_wide;
     has_script |= runs_script;
     is_expensive |= !runs_script && !command.flags.is_fast && !command.flags.is_size_bounded &&

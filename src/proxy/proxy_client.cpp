@@ -149,7 +149,7 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
       pipeline_.charge_operation_bytes(request_bytes);
       break;
     case CommandPolicy::kPublish:
-      run_publish(request, request_bytes);
+      run_publish(request, request_bytes, reply);
       break;
     case CommandPolicy::kConfigSet:
       return pipeline_.is_empty() && run_config_set(request, reply);
@@ -185,10 +185,15 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
   return true;
 }
 
-void ProxyClient::run_publish(const Request& request, size_t request_bytes) {
+void ProxyClient::run_publish(const Request& request, size_t request_bytes, ReplyWriter& reply) {
+  const SubscriptionTable& subscriptions = proxy_.clients.get_subscriptions();
+  const PublishedMessage message{.channel = request.arguments[1],
+                                 .is_sharded = !request.keys.empty()};
+  if (const Status status = subscriptions.check_matching_cost(message); !status) {
+    return reply.write_error(status.get_error());
+  }
   std::unique_ptr<PendingRequest> pending = create_request(request, request_bytes);
-  pending->receiver_count = proxy_.clients.get_subscriptions().count_receivers(
-      {.channel = request.arguments[1], .is_sharded = !request.keys.empty()});
+  pending->receiver_count = subscriptions.count_receivers(message);
   forward_request(std::move(pending));
 }
 
@@ -320,6 +325,9 @@ void ProxyClient::add_command(const Request& request, PendingRequest& pending) {
       policy == CommandPolicy::kForwardScript) {
     proxy_.scripts.record_request(request, connection_.session.credential_index,
                                   pending.script_digests);
+    pending.route.may_publish |=
+        !request.command->is_subcommand() && !request.command->flags.is_read_only_script &&
+        proxy_.scripts.may_publish(request, connection_.session.credential_index);
   } else if (policy == CommandPolicy::kForwardToSlot) {
     pending.route.add_slot(parse_slot(request.arguments[2]).value_or(Slot{}));
   }
@@ -334,8 +342,8 @@ void ProxyClient::attach_watch(PendingRequest& pending) {
 
 void ProxyClient::forward_request(std::unique_ptr<PendingRequest> pending) {
   RequestRoute& route = pending->route;
-  route.allows_replica = connection_.session.allows_replica_reads && route.reads_keys &&
-                         !route.may_write && !pending->watch;
+  route.allows_replica =
+      uses_replicas(connection_.session) && route.reads_keys && !route.may_write && !pending->watch;
   pipeline_.submit_request(std::move(pending));
 }
 

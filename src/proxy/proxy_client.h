@@ -36,7 +36,7 @@ class ProxyClient {
   void reject_command(const Request& request, const Error& error, ReplyWriter& reply);
   void queue_command(const Request& request, size_t request_bytes, ReplyWriter& reply);
   void run_exec(size_t request_bytes, ReplyWriter& reply);
-  void run_publish(const Request& request, size_t request_bytes);
+  void run_publish(const Request& request, size_t request_bytes, ReplyWriter& reply);
   // Leaves MULTI, and makes the node forget the watched keys.
   void reset_transaction();
 

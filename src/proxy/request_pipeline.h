@@ -7,6 +7,11 @@
 
 namespace slotkv {
 
+// A message can announce a change on any shard, which only that shard's primary is sure to have.
+inline bool uses_replicas(const Session& session) {
+  return session.allows_replica_reads && !session.has_subscribed;
+}
+
 // One client's unanswered requests. It sends each to a node, retries those that are refused, and
 // outputs the replies in order.
 //
@@ -76,6 +81,8 @@ class RequestPipeline {
   bool dispatch_to_shard(PendingRequest& request, ShardLinks& shard);
   bool wait_for_route(PendingRequest& request, ShardLinks* shard);
   bool finish_without_watch(PendingRequest& request, const ShardStream* stream);
+  bool is_shard_usable(const ShardLinks& shard);
+  ShardLinks* select_message_shard();
   Slot select_home_slot();
   NodeLink* select_link(const PendingRequest& request, const ShardLinks& shard,
                         const ShardStream* stream) const;
@@ -128,7 +135,8 @@ class RequestPipeline {
   std::unique_ptr<std::bitset<kSlotCount>> written_slots_;
   bool has_paused_stream_ = false;
   bool is_registered_as_waiting_ = false;
-  Slot home_slot_;  // For requests without keys.
+  Slot home_slot_;                       // For requests without keys.
+  ShardLinks* message_shard_ = nullptr;  // For those of them that publish.
   // A write has had to wait for a read on a replica, so reads stay on the primary for a while.
   MonotonicTime prefers_primary_until_;
   std::vector<ShardState> shards_;  // By ShardLinks::index.

@@ -35,8 +35,11 @@ bool RequestPipeline::dispatch_request(PendingRequest& request) {
   if (!routes.is_complete()) [[unlikely]] {
     return wait_for_route(request, nullptr);
   }
-  if (request.receiver_count && !request.route.slot && write_shard_ != nullptr) [[unlikely]] {
-    return dispatch_to_shard(request, *write_shard_);
+  if (request.route.may_publish && !request.route.slot && !request.route.has_script &&
+      !request.route.reads_keys) [[unlikely]] {
+    if (ShardLinks* shard = select_message_shard()) {
+      return dispatch_to_shard(request, *shard);
+    }
   }
   const Slot slot = request.route.slot ? *request.route.slot : select_home_slot();
   if (ShardLinks* shard = routes.find_owner(slot)) [[likely]] {
@@ -52,11 +55,11 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
   });
   request.is_exclusive |= is_split || (request.route.has_script && !request.route.slot);
   if (has_exclusive_conflict(request) || may_overtake_watch(request, shard) ||
-      (request.receiver_count && may_message_overtake_write(shard))) [[unlikely]] {
+      (request.route.may_publish && may_message_overtake_write(shard))) [[unlikely]] {
     return false;
   }
   if (is_reserved(shard)) [[unlikely]] {
-    return !request.receiver_count && (!request.watch || request.ends_watch);  // It is held.
+    return !request.route.may_publish && (!request.watch || request.ends_watch);  // It is held.
   }
   if (const PendingRequest* later = find_overtaking_request(request, shard)) [[unlikely]] {
     if (later->stream != nullptr) {  // The node may yet refuse it.
@@ -150,14 +153,28 @@ bool RequestPipeline::finish_without_watch(PendingRequest& request, const ShardS
   return true;
 }
 
+bool RequestPipeline::is_shard_usable(const ShardLinks& shard) {
+  return get_state(shard).get_stream(/*is_internal=*/false) ||
+         (shard.primary != nullptr && shard.primary->serves_shard(shard.id));
+}
+
+// The messages of different shards have no order, so it stays the same also when slots move.
+ShardLinks* RequestPipeline::select_message_shard() {
+  if (message_shard_ == nullptr || message_shard_->is_removed ||
+      !is_shard_usable(*message_shard_)) {
+    message_shard_ = write_shard_ != nullptr && !write_shard_->is_removed
+                         ? write_shard_
+                         : proxy_.routes.find_owner(select_home_slot());
+  }
+  return message_shard_;
+}
+
 // It stays the same while it works, so that a client's requests without keys keep their order.
 Slot RequestPipeline::select_home_slot() {
   constexpr int kMaxDrawCount = 32;
   for (int draw_count = 0; draw_count < kMaxDrawCount; ++draw_count) {
     const ShardLinks* shard = proxy_.routes.find_owner(home_slot_);
-    if (shard != nullptr &&
-        (get_state(*shard).get_stream(/*is_internal=*/false) ||
-         (shard->primary != nullptr && shard->primary->serves_shard(shard->id)))) {
+    if (shard != nullptr && is_shard_usable(*shard)) {
       break;
     }
     home_slot_ = make_slot(proxy_.random.draw_below(kSlotCount));
@@ -188,14 +205,11 @@ void RequestPipeline::record_write(const RequestRoute& route, ShardState& state)
 void RequestPipeline::send_request(PendingRequest& request, ShardStream& stream) {
   ShardState& state = shards_[stream.shard.index];
   const Session& session = connection_.session;
-  const FrameHeader header{
-      .user_index = static_cast<uint16_t>(session.credential_index),
-      .is_resp3 = session.resp_version == RespVersion::kResp3,
-      .allows_replica_reads = session.allows_replica_reads,
-      .is_in_lockstep = connection_.lockstep.is_in_lockstep(),
-      .value = std::max({state.position, stream.shard.min_position,
-                         session.has_subscribed ? stream.shard.announced_position : ReadPosition{}})
-                   .value};
+  const FrameHeader header{.user_index = static_cast<uint16_t>(session.credential_index),
+                           .is_resp3 = session.resp_version == RespVersion::kResp3,
+                           .allows_replica_reads = uses_replicas(session),
+                           .is_in_lockstep = connection_.lockstep.is_in_lockstep(),
+                           .value = std::max(state.position, stream.shard.min_position).value};
   proxy_.routes.send_view(stream.shard, stream.link);
   request.skipped_reply_count = request.preceding_reply_count;
   if (!request.script_digests.empty()) {

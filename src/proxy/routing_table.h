@@ -33,7 +33,6 @@ struct ShardLinks {
   // A position that was current after the last gain. A replica behind it may still have a slot from
   // before that slot left the shard and returned.
   ReadPosition min_position = kUnknownReadPosition;
-  ReadPosition announced_position;  // Covers the messages that subscribers have received.
 
   bool is_removed = false;
   ShardRecord record;

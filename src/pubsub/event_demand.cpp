@@ -43,7 +43,9 @@ MonotonicTime EventDemand::flush_output(EventRequest local_request) {
   for (const auto& [peer, lease] : requests_) {
     shard_request_.classes |= lease.request.classes;
     if (lease.lease_end > now) {
-      shard_request_.consumption = std::max(shard_request_.consumption, lease.request.consumption);
+      std::tie(shard_request_.consumption, shard_request_.consumed_index) =
+          std::max(std::pair(shard_request_.consumption, shard_request_.consumed_index),
+                   std::pair(lease.request.consumption, lease.request.consumed_index));
       wakeup = std::min(wakeup, lease.lease_end);
     }
   }

@@ -14,11 +14,19 @@ namespace slotkv {
 struct FeedBatch {
   MessageOrigin origin;
   std::string_view effects;
+
+  // The node has skipped entries, and continues after `origin.position`.
+  bool is_restart() const { return effects.empty(); }
 };
 
 // The reply to each PUBSUB FEED names a log position. The connection's batches of entries up to it
-// precede the reply. Those of all later entries follow, or else the node closes the connection.
-std::string format_feed_reply(ShardId shard_id, LogPosition position);
-std::optional<MessageOrigin> parse_feed_reply(std::string_view reply);
+// precede the reply. Those of all later entries follow, until a batch restarts the feed.
+struct FeedReply {
+  MessageOrigin origin;
+  uint64_t unlogged_count = 0;  // Of the requests that have published without the log.
+};
+
+std::string format_feed_reply(const FeedReply& reply);
+std::optional<FeedReply> parse_feed_reply(std::string_view reply);
 
 }  // namespace slotkv

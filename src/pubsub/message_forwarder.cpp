@@ -10,9 +10,6 @@ namespace {
 // Filters are followed for this long after the last message.
 constexpr Duration kIdleTimeout = 60s;
 constexpr Duration kBacklogTimeout = 5s;
-// Publishers wait while a peer is this far behind, unless it has made no progress for the timeout.
-constexpr uint64_t kCongestionBytes = 4 * kMiB;
-constexpr Duration kProgressTimeout = 250ms;
 
 }  // namespace
 

@@ -36,6 +36,10 @@ class MessageForwarder {
   // Limits on the bytes that peers have not acknowledged. Messages beyond them are dropped.
   static constexpr uint64_t kMaxPeerBytes = 32 * kMiB;
   static constexpr uint64_t kMaxTotalBytes = 256 * kMiB;
+  // Publishers wait while a peer or feed is this far behind, unless it has made no progress for the
+  // timeout.
+  static constexpr uint64_t kCongestionBytes = 4 * kMiB;
+  static constexpr Duration kProgressTimeout = 250ms;
   // A recipient acknowledges whenever it has received this much.
   static constexpr uint64_t kAcknowledgementBytes = 64 * kKiB;
 

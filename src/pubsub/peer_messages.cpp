@@ -7,7 +7,8 @@ namespace slotkv {
 void PubSubSender::send_message(const Endpoint& recipient, PubSubPeerMessage::Body body) {
   peers_.send_message(
       recipient, PeerChannel::kPubSub,
-      encode_value(PubSubPeerMessage{map_.get_cluster_id(), run_id_, std::move(body)}));
+      encode_value(PubSubPeerMessage{map_.get_cluster_id(), run_id_, std::move(body)},
+                   peers_.find_peer_version(recipient).value_or(kFormatVersion2)));
 }
 
 }  // namespace slotkv

@@ -60,6 +60,10 @@ struct EventRequest {
   KeyEventFlags classes = 0;
   ExpiryConsumption consumption = ExpiryConsumption::kNoSubscriber;
 
+  static constexpr size_t kVersion2FieldCount = 2;
+  // With kCurrent, the member had delivered the log through this index.
+  LogIndex consumed_index{UINT64_MAX};
+
   bool is_valid() const { return consumption <= ExpiryConsumption::kCurrent; }
   friend bool operator==(EventRequest, EventRequest) = default;
 };

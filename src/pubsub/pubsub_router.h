@@ -20,9 +20,7 @@ class PubSubRouter {
   KeyEventFlags get_shard_event_classes() const {
     return event_demand_.get_shard_request().classes;
   }
-  ExpiryConsumption get_shard_consumption() const {
-    return event_demand_.get_shard_request().consumption;
-  }
+  EventRequest get_shard_request() const { return event_demand_.get_shard_request(); }
 
   // Returns the effects of the messages for this node's subscribers, which point into `message`.
   // Drops a malformed or foreign message.

@@ -81,6 +81,60 @@ size_t SubscriptionTable::count_receivers(const PublishedMessage& message) const
   return receiver_count;
 }
 
+size_t SubscriptionTable::compute_matching_bytes(size_t pattern_count, std::string_view channel) {
+  constexpr size_t kUnchargedPatternCount = 64;
+  return (pattern_count - std::min(pattern_count, kUnchargedPatternCount)) *
+         (kEvaluationBytes + channel.size());
+}
+
+size_t SubscriptionTable::predict_matching_bytes(const PublishedMessage& message) const {
+  constexpr size_t kMaxShortChannelBytes = 256;
+  const uint64_t prefix_sizes = filter_.get_filter().prefix_sizes;
+  if (message.channel.size() <= kMaxShortChannelBytes || message.is_sharded || prefix_sizes == 0) {
+    return 0;
+  }
+  size_t pattern_count = 0;
+  for (const PatternIndex::Group* group : patterns_.find_groups(message.channel, prefix_sizes)) {
+    pattern_count += group->pattern_count;
+  }
+  return compute_matching_bytes(pattern_count, message.channel);
+}
+
+Status SubscriptionTable::check_matching_cost(const PublishedMessage& message) const {
+  constexpr size_t kMaxMatchingBytes = 32 * kMiB;
+  if (const size_t byte_count = predict_matching_bytes(message); byte_count > kMaxMatchingBytes) {
+    return make_error(
+        "ERR matching channel_bytes={} against the subscribed patterns would scan {} bytes, which "
+        "exceeds the limit of {}",
+        message.channel.size(), byte_count, kMaxMatchingBytes);
+  }
+  return {};
+}
+
+void SubscriptionTable::collect_candidate_patterns(std::string_view channel) {
+  candidate_patterns_.clear();
+  for (const PatternIndex::Group* group :
+       patterns_.find_groups(channel, filter_.get_filter().prefix_sizes)) {
+    for (const PatternIndexHook& hook : group->patterns) {
+      const auto& topic = static_cast<const Topic&>(hook);
+      topic.candidate_index = static_cast<uint32_t>(candidate_patterns_.size());
+      candidate_patterns_.push_back(&topic);
+    }
+  }
+}
+
+const Topic* SubscriptionTable::take_candidate_pattern() {
+  while (!candidate_patterns_.empty()) {
+    const Topic* topic = candidate_patterns_.back();
+    candidate_patterns_.pop_back();
+    if (topic != nullptr) {
+      return topic;
+    }
+  }
+  candidate_patterns_.shrink_to_fit();
+  return nullptr;
+}
+
 const Topic* SubscriptionTable::find_topic(SubscriptionKind kind, std::string_view name) const {
   const TopicMap& topics = topics_[static_cast<size_t>(kind)];
   const auto position = topics.empty() ? topics.end() : topics.find(name);
@@ -124,6 +178,10 @@ void SubscriptionTable::release_topic(SubscriptionKind kind, std::string_view na
   }
   if (kind == SubscriptionKind::kPattern) {
     patterns_.remove_pattern(name, topic);
+    if (topic.candidate_index < candidate_patterns_.size() &&
+        candidate_patterns_[topic.candidate_index] == &topic) {
+      candidate_patterns_[topic.candidate_index] = nullptr;
+    }
   } else if (kind == SubscriptionKind::kShardChannel) {
     topic.unlink();
     erase_group_if_empty(shard_channels_by_slot_, compute_slot(name));

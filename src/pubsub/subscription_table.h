@@ -12,6 +12,7 @@
 #include "util/auto_unlink_list.h"
 #include "util/glob.h"
 #include "util/identifiers.h"
+#include "util/result.h"
 
 namespace slotkv {
 
@@ -29,6 +30,7 @@ struct Topic : PatternIndexHook {
       : kind(topic_kind), name(topic_name) {}
 
   SubscriptionKind kind;
+  mutable uint32_t candidate_index = 0;  // Its last one among the table's candidate patterns.
   std::string name;
   GlobPattern pattern{name};
   AutoUnlinkList<Subscription> subscriptions;
@@ -73,6 +75,8 @@ class SubscriptionTable {
   // Bounds the memory of one subscription and its topic.
   static size_t compute_subscription_bytes(SubscriptionKind kind, std::string_view name);
 
+  static constexpr size_t kEvaluationBytes = 32;  // The charge for a pattern, besides the channel.
+
   explicit SubscriptionTable(uint64_t hash_seed);
 
   // Calls `visitor`, which must not change the table, with each topic that receives `message`.
@@ -102,6 +106,18 @@ class SubscriptionTable {
   }
   size_t count_receivers(const PublishedMessage& message) const;
 
+  // Matching is charged by bytes. The first patterns of a message are exempt, because their cost is
+  // linear in the input.
+  static size_t compute_matching_bytes(size_t pattern_count, std::string_view channel);
+  // Predicts that charge for a long channel, and returns zero for another.
+  size_t predict_matching_bytes(const PublishedMessage& message) const;
+  // Fails if count_receivers would block the process.
+  Status check_matching_cost(const PublishedMessage& message) const;
+  // For matching in several steps: stores the patterns that may match `channel`.
+  void collect_candidate_patterns(std::string_view channel);
+  // Removes and returns one of those that still exist, or returns null.
+  const Topic* take_candidate_pattern();
+
   const Topic* find_topic(SubscriptionKind kind, std::string_view name) const;
   size_t count_topics(SubscriptionKind kind) const {
     return topics_[static_cast<size_t>(kind)].size();
@@ -120,6 +136,14 @@ class SubscriptionTable {
   std::vector<UnconfirmedClient>& get_unconfirmed_clients() { return unconfirmed_clients_; }
   // The filters of the connections that have sent PUBSUB FEED.
   std::map<ClientId, ChannelFilter>& get_feeds() { return feeds_; }
+  // Those of them for which publishers wait, in ascending order.
+  std::vector<ClientId>& get_congested_feeds() { return congested_feeds_; }
+  bool may_reach_congested_feed(const PublishedMessage& message) const {
+    return std::ranges::any_of(congested_feeds_, [&](ClientId id) {
+      const auto feed = feeds_.find(id);
+      return feed != feeds_.end() && feed->second.may_match(message);
+    });
+  }
 
  private:
   friend class Subscriber;
@@ -138,11 +162,13 @@ class SubscriptionTable {
 
   std::array<TopicMap, kSubscriptionKindCount> topics_;
   PatternIndex patterns_;
+  std::vector<const Topic*> candidate_patterns_;  // Null for one that was released.
   std::map<Slot, AutoUnlinkList<Topic>> shard_channels_by_slot_;
   CountingFilter filter_;
   std::vector<Slot> new_slots_;
   std::vector<UnconfirmedClient> unconfirmed_clients_;
   std::map<ClientId, ChannelFilter> feeds_;
+  std::vector<ClientId> congested_feeds_;
   size_t subscriber_count_ = 0;
   size_t memory_bytes_ = 0;
 };

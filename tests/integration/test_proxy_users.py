@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from harness import Client, get_error_code, wait_until
+from harness.subscribers import read_payloads
 
 USERS = "shop = application one\nreports = read-only two\n"
 
@@ -91,6 +92,28 @@ def test_replacing_a_password_closes_only_its_own_connections(
 
     connect_user("shop", "replacement").execute("PUBLISH", "orders", "paid")
     assert subscriber.read_reply() == ["message", "orders", "paid"]
+
+
+@pytest.mark.parametrize("reloads_proxy_first", [False, True])
+def test_removal_of_a_user_costs_other_subscribers_no_message(
+    connect_user, reload_nodes, reload_proxy, reloads_proxy_first
+):
+    users = USERS + "extra = application four\n"
+    reload_nodes(users)
+    reload_proxy(users)
+    subscriber, publisher = connect_user("reports", "two"), connect_user("extra", "four")
+    subscriber.execute("SUBSCRIBE", "orders")
+
+    users = users.replace("shop = application one\n", "")
+    if reloads_proxy_first:
+        reload_proxy("unknown = read-only five\n" + users)
+    reload_nodes(users)
+
+    for index in range(20):
+        publisher.execute("PUBLISH", "orders", "unlogged")
+        publisher.execute("EVAL", "redis.call('PUBLISH', 'orders', 'logged')", 0)
+        assert read_payloads(subscriber, 2) == ["unlogged", "logged"]
+        subscriber.execute("SUBSCRIBE", f"channel:{index}")
 
 
 def test_reloads_are_not_limited(connect_user, reload_proxy):

@@ -271,14 +271,29 @@ def test_overflow_of_forwarded_messages_closes_only_pattern_subscribers(start_cl
     assert read_payloads(subscriber, len(payloads)) == payloads
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one message is never interrupted")
-def test_one_message_with_a_long_channel_obeys_the_execution_timeout(start_cluster, subscribe):
-    primary = start_cluster(1, {"execution-timeout-ms": 100}).shards[0].wait_for_primary()
-    subscribe_to_unindexed_patterns(subscribe(primary, "PING"))
-    start_time = time.monotonic()
-    with primary.connect() as client:
-        client.execute("PUBLISH", "x" * 5000, "message")
-    assert time.monotonic() - start_time < 0.3
+def test_publish_is_refused_if_matching_its_channel_would_block(
+    start_cluster, start_proxy, subscribe
+):
+    cluster = start_cluster(1)
+    for server in start_proxy(cluster), cluster.shards[0].wait_for_primary():
+        subscribe_to_unindexed_patterns(subscribe(server, "PING"))
+        with server.connect() as client, pytest.raises(ReplyError, match="channel_bytes=5000"):
+            client.execute("PUBLISH", "x" * 5000, "message")
+
+
+def test_node_serves_while_one_long_channel_is_matched(start_cluster, subscribe):
+    primary = start_cluster(1, {"notify-keyspace-events": "K$"}).shards[0].wait_for_primary()
+    pattern_subscriber = subscribe(primary, "PING")
+    subscribe_to_unindexed_patterns(pattern_subscriber)
+    subscriber = subscribe(primary, "PSUBSCRIBE", "*[x]")
+    later_subscriber = subscribe(primary, "SUBSCRIBE", "__keyspace@0__:x")
+    keys = ["x" * 65_000, "x"]
+    for key in keys:
+        assert primary.execute("SET", key, 1) == "OK"
+    assert not read_until_pong(later_subscriber)
+    pattern_subscriber.close()
+    channels = [subscriber.read_reply()[2] for _ in keys]
+    assert channels == [f"__keyspace@0__:{key}" for key in keys]
 
 
 @pytest.mark.xfail(

@@ -130,8 +130,10 @@ void execute_feed(ServerContext& context, ReplyWriter& reply) {
     return reply.write_error("ERR the channel filter is malformed");
   }
   context.node.control.get_subscriptions().get_feeds()[context.session.id] = *std::move(filter);
+  context.session.is_feed = true;
   reply.write_simple_string(
-      format_feed_reply(context.node.log.get_shard_id(), context.node.notified_position));
+      format_feed_reply({{context.node.log.get_shard_id(), context.node.notified_position},
+                         context.node.unlogged_publication_count}));
 }
 
 constexpr KeyPositions kOneChannel{.first = 1, .last = 1};

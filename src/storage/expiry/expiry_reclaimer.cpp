@@ -33,7 +33,7 @@ uint64_t ExpiryReclaimer::reclaim_keys(MonotonicTime now, UnixTime shard_time, b
     next_wakeup_ = next_step_time_ =
         now + (is_throttled ? kThrottledBacklogInterval : kBacklogInterval);
   } else if (keyspace_.records_events(kExpiredEvents)) {
-    next_step_time_ = now + kNotificationInterval;
+    next_step_time_ = now + (is_throttled ? kThrottledBacklogInterval : kNotificationInterval);
     next_wakeup_ = keyspace_.may_expire_keys_by(shard_time + kIdleInterval) ? next_step_time_
                                                                             : now + kIdleInterval;
   } else {

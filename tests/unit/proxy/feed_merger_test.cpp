@@ -107,5 +107,73 @@ TEST_F(FeedMergerTest, SnapshotClosesOnlyTheSubscribersOfItsReplica) {
   EXPECT_EQ(subscriber.take_texts(), logged_texts);
 }
 
+TEST_F(FeedMergerTest, PublishersWaitForASlowFeed) {
+  constexpr size_t kMessageCount = 48;
+  for (size_t count = 0; count < kMessageCount; ++count) {
+    client.send_command({"PUBLISH", "seats", std::string(kMiB, 'x')});
+  }
+  for (int count = 0; count < 5; ++count) {
+    proxy.set_link_reading(primary, false);
+    world.run_for(100ms);
+    proxy.set_link_reading(primary, true);
+    world.run_for(2ms);
+  }
+  EXPECT_EQ(subscriber.take_texts(1s).size(), kMessageCount);
+}
+
+TEST_F(FeedMergerTest, SubscriberIsClosedIfAnOverflowingFeedHasLostUnloggedMessages) {
+  ASSERT_EQ(client.run_command({"CONFIG", "SET", "max-subscriber-output", "1mb"}), "OK");
+  proxy.set_link_reading(primary, false);
+  for (int count = 0; count < 4; ++count) {
+    ASSERT_EQ(client.run_command({"PUBLISH", "seats", std::string(600 * kKiB, 'x')}), "0");
+  }
+  proxy.set_link_reading(primary, true);
+  EXPECT_LT(subscriber.take_texts(1s).size(), 4);
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+}
+
+TEST_F(FeedMergerTest, SubscriptionIsConfirmedOnlyAfterTheBacklogOfAFeed) {
+  const Command command{"PUBLISH", "seats", std::string(64 * kKiB, 'x')};
+  RecordingSubscriber new_subscriber(world, proxy, "PING");
+  proxy.set_link_reading(primary, false);
+  client.run_transaction(std::vector(100, command));
+  new_subscriber.send_request("SUBSCRIBE news");
+  for (int count = 0; count < 100 && new_subscriber.count_texts() == 0; ++count) {
+    proxy.set_link_reading(primary, true);
+    world.run_for(300us);
+    proxy.set_link_reading(primary, false);
+    world.run_for(200ms);
+  }
+  ASSERT_THAT(new_subscriber.take_texts(), ElementsAre("[subscribe, news, 1]"));
+  client.run_command({"PUBLISH", "news", "a"});
+  proxy.set_link_reading(primary, true);
+  EXPECT_THAT(new_subscriber.take_texts(1s), ElementsAre("[message, news, a]"));
+}
+
+using FirstSubscriberTest = ProxyTest;
+
+TEST_F(FirstSubscriberTest, IsClosedIfAShardWasUnreachableAtItsConfirmation) {
+  for (const Machine* machine : shard.machines) {
+    proxy.hold_link(*machine);
+  }
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE seats");
+  client.run_transaction({{"SET", key, "held"}, {"PUBLISH", "seats", "held"}});
+  for (const Machine* machine : shard.machines) {
+    proxy.reset_link(*machine);
+  }
+  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre());
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+}
+
+TEST_F(FirstSubscriberTest, AwaitsTheLinksThatAreConnecting) {
+  for (const Machine* machine : shard.machines) {
+    proxy.reset_link(*machine);
+  }
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE seats");
+  client.run_transaction({{"SET", key, "held"}, {"PUBLISH", "seats", "held"}});
+  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre("[message, seats, held]"));
+  EXPECT_TRUE(subscriber.get_socket().is_open());
+}
+
 }  // namespace
 }  // namespace slotkv::simulation

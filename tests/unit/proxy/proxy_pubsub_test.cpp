@@ -50,6 +50,67 @@ TEST_F(ProxyPubSubTest, MessageFollowsThePipelinedWritesBeforeIt) {
   EXPECT_THAT(subscriber.take_texts(150ms), ElementsAre("[message, news, a]"));
 }
 
+TEST_F(ProxyPubSubTest, MessageOfAScriptOrTransactionFollowsAWriteOnAnotherShard) {
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE news");
+  const std::string script = "return redis.call('Publish', 'news', 'a')";
+  const std::string digest =
+      cluster.connect_to(foreign_primary).run_command({"SCRIPT", "LOAD", script});
+  for (const std::vector<Command>& commands : std::vector<std::vector<Command>>{
+           {{"EVALSHA", digest, "1", foreign_key}},
+           {{"EVALSHA", digest, "1", foreign_key}},
+           {{"EVAL", script, "1", foreign_key}},
+           {{"EVAL", "return redis.call(ARGV[1], 'news', 'a')", "1", foreign_key, "PUBLISH"}},
+           {{"MULTI"}, {"SET", foreign_key, "a"}, {"PUBLISH", "news", "a"}, {"EXEC"}}}) {
+    replica.stall_disk(200ms);
+    other_replica.stall_disk(200ms);
+    application.send_command({"SET", key, "a"});
+    for (const Command& command : commands) {
+      application.send_command(command);
+    }
+    EXPECT_THAT(subscriber.take_texts(150ms), ElementsAre());
+    EXPECT_THAT(subscriber.take_texts(500ms), ElementsAre("[message, news, a]"));
+  }
+}
+
+TEST_F(ProxyPubSubTest, ScriptWithoutMessagesWaitsForNoOtherShard) {
+  const std::string digest =
+      cluster.connect_to(foreign_primary)
+          .run_command({"SCRIPT", "LOAD", "return redis.call('INCR', KEYS[1])"});
+  ASSERT_EQ(application.run_command({"EVALSHA", digest, "1", foreign_key}), "1");
+  replica.stall_disk(200ms);
+  other_replica.stall_disk(200ms);
+  application.send_command({"SET", key, "a"});
+  application.send_command({"EVALSHA", digest, "1", foreign_key});
+  world.run_for(50ms);
+  EXPECT_EQ(other_application.run_command({"GET", foreign_key}), "2");
+}
+
+TEST_F(ProxyPubSubTest, ReadSeesTheChangeThatAMessageOfAnotherShardHasAnnounced) {
+  Machine& reader = find_reader();
+  RecordingSubscriber subscriber(world, proxy, "READONLY\r\nSUBSCRIBE news");
+  subscriber.take_texts();
+  network.cut_link(primary, reader);
+  client.run_command({"SET", key, "sold"});
+  cluster.connect_to(foreign_primary).run_command({"PUBLISH", "news", key});
+  ASSERT_EQ(subscriber.take_texts(5ms).size(), 1);
+  subscriber.send_request("UNSUBSCRIBE\r\nGET " + key);
+  EXPECT_THAT(subscriber.take_texts(2s), ElementsAre("[unsubscribe, news, 0]", "sold"));
+}
+
+TEST_F(ProxyPubSubTest, MessagesKeepTheirOrderBetweenWritesToSeveralShards) {
+  RecordingSubscriber subscriber(world, replica, "SUBSCRIBE news");
+  replica.pause_process(300ms);
+  std::vector<std::string> expected_texts;
+  for (int index = 0; index < 10; ++index) {
+    application.send_command({"SET", index % 2 == 0 ? key : foreign_key, "a"});
+    application.send_command({"PUBLISH", "news", std::to_string(index)});
+    ASSERT_EQ(application.receive_text(), "OK");
+    ASSERT_EQ(application.receive_text(), "0");
+    expected_texts.push_back(format_text("[message, news, {}]", index));
+  }
+  EXPECT_EQ(subscriber.take_texts(1s), expected_texts);
+}
+
 TEST_F(ProxyPubSubTest, ShardSubscriberMissesNothingWhileItsSlotMoves) {
   RecordingSubscriber subscriber(world, proxy, "SSUBSCRIBE " + key);
   start_migration(1);

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "commands/command_table.h"
+#include "commands/scripts/script_cache.h"
+#include "proxy/link_table.h"
+#include "proxy/resp_text.h"
+
+namespace slotkv {
+
+// Decides whether a script may publish, by the word "publish" in its source or as an argument.
+class ScriptClassifier final : private StreamReceiver {
+ public:
+  explicit ScriptClassifier(LinkTable& links) : links_(links) {}
+
+  // Takes EVAL or EVALSHA. If `cache` lacks the source, it returns true until a node has sent that.
+  bool may_publish(const Request& request, ScriptCache& cache, size_t credential_index);
+
+ private:
+  void store_result(std::string digest, std::string_view source);
+  void request_source(const Request& request, size_t credential_index);
+
+  void handle_stream_data(LinkStream& stream, std::string_view bytes,
+                          ReadPosition position) override;
+  void handle_stream_closed(bool /*is_clean*/) override { source_request_.reset(); }
+
+  struct SourceRequest {
+    std::string digest;
+    std::string reply;
+    ReplyScanner scanner;
+  };
+
+  LinkTable& links_;
+  std::map<std::string, bool, std::less<>> results_;  // By digest.
+  std::optional<SourceRequest> source_request_;
+};
+
+}  // namespace slotkv
