@@ -83,12 +83,7 @@ Status replace_text_file(const fs::path& path, const std::string& text) {
   if (fs::create_directories(path.parent_path(), error); error) {
     return make_error("cannot create {}: {}", path.parent_path().native(), error.message());
   }
-  const std::string temporary_path = path.native() + ".tmp";
-  if (!(std::ofstream(temporary_path) << text << std::flush) ||
-      std::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return make_system_error(format_text("cannot write {}", path.native()));
-  }
-  return {};
+  return replace_text_file(path.native(), text, /*should_sync=*/true);
 }
 
 }  // namespace slotkv

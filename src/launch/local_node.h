@@ -55,7 +55,7 @@ Result<std::vector<LocalNode>> list_local_nodes(const std::filesystem::path& clu
 bool is_absent(const std::filesystem::path& path);
 // Returns the canonical path of --dir, which need not exist.
 Result<std::filesystem::path> resolve_directory(const std::filesystem::path& path);
-// Creates the parent directory and replaces the file atomically, unless it already holds `text`.
+// Creates the parent directory and replaces the file with a synced one, unless it holds `text`.
 Status replace_text_file(const std::filesystem::path& path, const std::string& text);
 
 }  // namespace slotkv

@@ -111,7 +111,9 @@ ProcessUsage read_process_usage() {
 }
 
 Status write_pid_file(const std::string& path) {
-  if (const Status status = replace_text_file(path, format_text("{}\n", ::getpid())); !status) {
+  if (const Status status =
+          replace_text_file(path, format_text("{}\n", ::getpid()), /*should_sync=*/false);
+      !status) {
     return make_error("pid-file: {}", status.get_error().message);
   }
   return {};

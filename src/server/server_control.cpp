@@ -73,7 +73,8 @@ Status ServerControl::attach_event_loop(Poller& poller, Node& node, PeerTranspor
 Status ServerControl::store_drain_reason(DrainReason reason) {
   const std::string path = get_file_path(kDrainFileName);
   if (reason != DrainReason::kNone) {
-    SLOTKV_RETURN_IF_ERROR(replace_text_file(path, get_drain_reason_name(reason)));
+    SLOTKV_RETURN_IF_ERROR(
+        replace_text_file(path, get_drain_reason_name(reason), /*should_sync=*/false));
   } else if (::unlink(path.c_str()) != 0 && errno != ENOENT) {
     return make_system_error("cannot delete " + path);
   }
@@ -94,7 +95,8 @@ bool ServerControl::notify_supervising_agent() const {
 Status ServerControl::request_restart(bool should_erase_data) {
   SLOTKV_RETURN_IF_ERROR(check_own_command());
   if (should_erase_data) {
-    SLOTKV_RETURN_IF_ERROR(replace_text_file(get_file_path(kEraseFileName), std::string_view()));
+    SLOTKV_RETURN_IF_ERROR(
+        replace_text_file(get_file_path(kEraseFileName), {}, /*should_sync=*/false));
   }
   is_restart_requested_ = true;
   is_agent_notified_ = !should_erase_data && notify_supervising_agent();

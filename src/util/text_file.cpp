@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <array>
 #include <fstream>
@@ -44,7 +45,7 @@ Status check_reloadable_files(std::initializer_list<std::string> paths) {
   return {};
 }
 
-Status replace_text_file(const std::string& path, std::string_view text) {
+Status replace_text_file(const std::string& path, std::string_view text, bool should_sync) {
   const std::string temporary_path = path + ".tmp";
   for (const std::string& replaced_path : {path, temporary_path}) {
     struct stat status = {};
@@ -53,6 +54,8 @@ Status replace_text_file(const std::string& path, std::string_view text) {
     }
   }
   if (!(std::ofstream(temporary_path) << text << std::flush) ||
+      (should_sync &&
+       ::fsync(FileDescriptor(::open(temporary_path.c_str(), O_RDONLY | O_CLOEXEC)).get()) != 0) ||
       ::rename(temporary_path.c_str(), path.c_str()) != 0) {
     return make_system_error("cannot write " + path);
   }

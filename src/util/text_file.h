@@ -14,7 +14,8 @@ Result<std::string> read_text_file(const std::string& path);
 Status check_reloadable_files(std::initializer_list<std::string> paths);
 
 // Atomically creates or replaces a regular file. Fails if `path` names any other kind of file.
-Status replace_text_file(const std::string& path, std::string_view text);
+// Without `should_sync`, a power loss can leave the file empty.
+Status replace_text_file(const std::string& path, std::string_view text, bool should_sync);
 
 // Reads a password or other secret, without trailing line breaks. An empty `path` gives an empty
 // secret, and an empty file is an error.
