@@ -1,18 +1,28 @@
-# A migration reorders the messages of one proxy connection (open)
+# A migration reordered the messages of one proxy connection
 
 **Found by** an independent tester (a model). A proxy connection publishes `held` in a transaction, its slot migrates, and it
 publishes `sold`. A subscriber on a replica of the source that is cut off from its shard for 0.3 s gets `sold` first, 15 of 15 times.
+The simulator also showed it for shard channels on a proxy.
 
-**Cause.** `held` reaches the replica through the source's log, and `sold` is forwarded by the target's primary. Nothing relates
+**Cause.** `held` reaches the replica through the source's log, and `sold` is forwarded by the target's primary. Nothing related
 the two streams. Nodes of third shards and proxies also receive them over different links.
 
-**Options.** These were analysed, and none was built, for lack of time.
+**Fix.** The decision of a handoff carries the source's log position and the source's own dependencies, and the target stores them in a
+control record. Its batches of messages start with them, as an effect that older recipients skip. `MessageSequencer` on a node, and `FeedMerger`
+on a proxy, hold such a batch and those behind it until the source's stream has passed that position. They ask the source for its position if
+it sends nothing. After a timeout they deliver, and close their subscribers only if an overtaken message does arrive.
 
-| Option | Result of the analysis |
+| Rejected | Why |
 |---|---|
-| The handoff waits until all recipients have the source's messages | One stalled node would keep the slot frozen. With a timeout, the bug remains |
+| The handoff, or the publisher's proxy, waits until all recipients have the source's messages | One stalled node would block writes. With a timeout, the bug remains |
 | A replica holds forwarded messages while its map is ahead of its log | The message can arrive before the map. Third shards and proxies gain nothing |
 | The proxy publishes all messages of a connection through one node | A message would no longer commit with its transaction |
-| Each batch of the target names the source's log position at the handoff, and a recipient holds it until it has the source's messages through that position | This should work. It needs the position in the target's replicated state, a new field in `MessageBatch` and `FeedBatch`, progress reports from the source to recipients whose filter passed nothing, and a bound on the wait, after which late messages are dropped or subscribers closed |
+| Never hold, and close the subscribers when a message is late | Any short pause during a rebalance would close them |
+| Wait for the source's present position | Two shards that exchange slots would wait for each other |
 
-**Test.** `test_messages_of_a_proxy_connection_keep_their_order_across_a_migration` is expected to fail.
+**Cost.** For a minute after a handoff, each batch is about 60 bytes larger, and 30 more for each further source. If a recipient cannot reach the
+source's primary, all messages of the target are up to 2 s late, once for each handoff. On a cut-off replica of the source that is 10 s.
+
+**Limit.** A recipient that is still behind the source when the target first publishes, over a minute after the handoff, gets no dependency.
+
+**Tests.** `tests/unit/proxy/handoff_order_test.cpp` and `test_messages_of_a_proxy_connection_keep_their_order_across_a_migration`.

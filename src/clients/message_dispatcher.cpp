@@ -134,7 +134,7 @@ void MessageDispatcher::end_slot_subscriptions(Slot slot) {
 }
 
 void MessageDispatcher::close_subscribers(bool requires_pattern) {
-  if (clients_.get_subscriptions().count_subscribers() == 0) {
+  if (!has_subscribers()) {
     return;
   }
   for (const ClientSummary& client : clients_.list_clients()) {

@@ -23,6 +23,7 @@ class MessageDispatcher {
   // Starts a slice, and delivers queued messages in it. Call in each iteration that has subscribers
   // or queued messages.
   void begin_slice();
+  bool has_subscribers() const { return clients_.get_subscriptions().count_subscribers() > 0; }
   bool has_queued_messages() const { return !queued_messages_.empty(); }
   // Closes the connection instead if its output would exceed a limit.
   void write_push(ClientConnection& connection, std::string_view push);

@@ -13,6 +13,15 @@ constexpr size_t kMinMassExpiryEntryBytes = 4 * kKiB;
 constexpr uint64_t kEntriesPerConsumptionReport = 16;
 constexpr size_t kMaxDeferredBytes = 32 * kMiB;
 
+bool has_cluster_wide_message(std::string_view effects) {
+  bool has_message = false;
+  visit_notifications(effects, [&](const Effect& effect, std::string_view /*encoded*/) {
+    has_message |=
+        effect.kind == EffectKind::kMessage && !get_effect_message(effect).is_replica_copy;
+  });
+  return has_message;
+}
+
 }  // namespace
 
 Notifier::Notifier(NodeServices& node, Keyspace& keyspace, ClientTable& clients,
@@ -25,8 +34,11 @@ Notifier::Notifier(NodeServices& node, Keyspace& keyspace, ClientTable& clients,
                   std::bind_front(&CommitPipeline::hold_push, &pipeline)) {}
 
 PubSubRouter& Notifier::get_router() {
+  const bool has_forwarded = node_.log.get_serving_role() == ServingRole::kPrimary &&
+                             !node_.is_membership_check_pending && deferred_entries_.empty();
   node_.pubsub.set_environment(
-      {node_.now.monotonic, node_.log.get_node_id(), node_.log.get_shard_id()});
+      {node_.now.monotonic, node_.log.get_node_id(), node_.log.get_shard_id(),
+       has_forwarded ? std::optional(node_.notified_position) : std::nullopt});
   return node_.pubsub;
 }
 
@@ -37,7 +49,7 @@ void Notifier::deliver_notification(const Effect& effect, bool is_for_feeds) {
   }
   visit_effect_messages(effect, node_.settings.keyspace_event_flags, channel_buffer_,
                         [&](const PublishedMessage& message) {
-                          dispatcher_.deliver_message(message);
+                          sequencer_.deliver_message(message);
                           const auto may_match = [&](const auto& feed) {
                             return feed.second.may_match(message);
                           };
@@ -62,7 +74,16 @@ void Notifier::deliver_committed_entry(const LogEntry& entry, Term own_term) {
       primary != nullptr && primary->id == log.get_node_id() &&
       entry.get_header().shard_time + kMaxInheritedMessageAge > log.get_shard_time();
   MessageForwarder& forwarder = get_router().get_forwarder();
+  const MessageOrigin origin{log.get_shard_id(), entry.get_position(), /*is_logged=*/true};
+  const UnixTime time = entry.get_header().shard_time;
+  MessageDependencies dependencies = list_dependencies(origin.position.index, time);
+  if (!dependencies.empty() && !has_cluster_wide_message(entry.get_payload())) {
+    dependencies.clear();  // A node gets no other notifications from two shards.
+  }
   ByteBuffer forwarded_messages;
+  forwarded_messages.append(encode_dependency_effect(dependencies));
+  const size_t dependency_bytes = forwarded_messages.size();
+  sequencer_.begin_batch(origin, std::move(dependencies));
   visit_notifications(entry.get_payload(), [&](const Effect& effect, std::string_view encoded) {
     const bool is_copy = is_message_effect(effect) && get_effect_message(effect).is_replica_copy;
     if (!is_copy || !is_own_entry) {
@@ -73,12 +94,11 @@ void Notifier::deliver_committed_entry(const LogEntry& entry, Term own_term) {
       forwarded_messages.append(encoded);
     }
   });
-  const MessageOrigin origin{log.get_shard_id(), entry.get_position(), /*is_logged=*/true};
-  flush_feeds(origin);
+  flush_feeds(origin, time);
   if (entry.get_payload().size() >= kMinMassExpiryEntryBytes) {
     update_consumption();
   }
-  if (!forwarded_messages.empty()) {
+  if (forwarded_messages.size() > dependency_bytes) {
     last_position_ = entry.get_position();
     forwarder.forward_messages(forwarded_messages.get_view(), origin, /*includes_own_shard=*/false);
     next_wakeup_ = node_.now.monotonic;
@@ -116,6 +136,7 @@ void Notifier::deliver_deferred_entries() {
 
 void Notifier::deliver_immediate(std::string_view effects) {
   ++node_.unlogged_publication_count;
+  sequencer_.begin_batch({node_.log.get_shard_id()}, {});
   visit_notifications(effects, [this](const Effect& effect, std::string_view encoded) {
     deliver_notification(effect, /*is_for_feeds=*/true);
     if (is_message_effect(effect)) {
@@ -127,7 +148,7 @@ void Notifier::deliver_immediate(std::string_view effects) {
 
 void Notifier::flush_immediate_messages() {
   const MessageOrigin origin{node_.log.get_shard_id(), last_position_};
-  flush_feeds(origin);
+  flush_feeds({origin.shard_id, node_.notified_position}, node_.log.get_shard_time());
   if (!unforwarded_messages_.empty()) {
     get_router().get_forwarder().forward_messages(
         std::exchange(unforwarded_messages_, {}).get_view(), origin,
@@ -135,9 +156,19 @@ void Notifier::flush_immediate_messages() {
   }
 }
 
+MessageDependencies Notifier::list_dependencies(LogIndex index, UnixTime time) const {
+  return select_dependencies(read_dependencies(keyspace_.get_records()), index.value, time);
+}
+
 // Only one feed's batch exists at a time, and only once the output limits have admitted it.
-void Notifier::flush_feeds(const MessageOrigin& origin) {
+void Notifier::flush_feeds(const MessageOrigin& origin, UnixTime time) {
+  if (feed_messages_.empty()) {
+    return;
+  }
   const ByteBuffer messages = std::exchange(feed_messages_, {});
+  // A primary serves a slot before its activation commits.
+  const std::string dependency_effect = encode_dependency_effect(
+      list_dependencies(origin.is_logged ? origin.position.index : LogIndex{UINT64_MAX}, time));
   std::vector<std::string_view> matches;
   for (const auto& [client_id, filter] : subscriptions_.get_feeds()) {
     matches.clear();
@@ -154,6 +185,7 @@ void Notifier::flush_feeds(const MessageOrigin& origin) {
       continue;
     }
     ByteBuffer buffer;
+    buffer.append(dependency_effect);
     for (const std::string_view encoded : matches) {
       buffer.append(encoded);
     }
@@ -189,12 +221,19 @@ void Notifier::update_congested_feeds() {
 void Notifier::handle_peer_message(const Endpoint& sender, std::string_view message) {
   PubSubRouter& router = get_router();
   const bool was_congested = router.get_forwarder().is_congested();
-  const std::string_view effects = router.handle_message(sender, message);
-  visit_notifications(effects, [this](const Effect& effect, std::string_view /*encoded*/) {
-    if (is_message_effect(effect)) {
-      dispatcher_.deliver_message(get_effect_message(effect));
-    }
-  });
+  const MessageBatch batch = router.handle_message(sender, message).value_or(MessageBatch{});
+  const std::string_view effects = batch.effects;
+  if (!effects.empty() && dispatcher_.has_subscribers()) {
+    sequencer_.begin_batch(batch.origin, decode_dependency_effect(effects));
+    visit_notifications(effects, [this](const Effect& effect, std::string_view /*encoded*/) {
+      if (is_message_effect(effect)) {
+        sequencer_.deliver_message(get_effect_message(effect));
+      }
+    });
+  }
+  if (batch.origin.is_logged) {
+    sequencer_.record_progress(batch.origin.shard_id, batch.origin.position);
+  }
   if (was_congested && !router.get_forwarder().is_congested()) {
     wait_queue_.handle_progress();
   }
@@ -245,6 +284,13 @@ void Notifier::flush_output() {
   }
   update_congested_feeds();
   dispatcher_.begin_slice();
+  const ShardId shard_id = node_.log.get_shard_id();
+  if (deferred_entries_.empty()) {
+    sequencer_.record_progress(shard_id, node_.notified_position);
+  }
+  const MonotonicTime release_time = sequencer_.has_held_batches()
+                                         ? sequencer_.release_batches(get_router(), shard_id)
+                                         : MonotonicTime::max();
   end_lost_subscriptions();
   const uint64_t change_count = subscriptions_.get_filter().get_change_count();
   const bool has_changed =
@@ -274,9 +320,9 @@ void Notifier::flush_output() {
   keyspace_.set_event_classes(node_.log.get_format_version() >= kFormatVersion2 ? classes : 0);
   has_events_ = classes != 0;
   had_subscribers_ = subscriptions_.count_subscribers() > 0;
-  next_wakeup_ =
-      std::min(node_.pubsub.get_next_wakeup(),
-               dispatcher_.confirm_subscriptions(node_.pubsub.get_confirmed_filter_version(), now));
+  next_wakeup_ = std::min(
+      {release_time, node_.pubsub.get_next_wakeup(),
+       dispatcher_.confirm_subscriptions(node_.pubsub.get_confirmed_filter_version(), now)});
 }
 
 // The map holds only committed facts, and also reaches a replica that has lost its primary.

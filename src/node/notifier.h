@@ -5,6 +5,7 @@
 #include "clients/message_dispatcher.h"
 #include "clients/wait_queue.h"
 #include "node/commit_pipeline.h"
+#include "node/message_sequencer.h"
 #include "pubsub/expiry_window.h"
 #include "pubsub/pubsub_router.h"
 
@@ -34,8 +35,8 @@ class Notifier {
   void flush_if_due() {
     if (node_.now.monotonic >= get_next_wakeup() ||
         node_.settings.keyspace_event_flags != event_flags_ || subscriptions_.has_clients() ||
-        had_subscribers_ || has_events_ || !deferred_entries_.empty() ||
-        !subscriptions_.get_congested_feeds().empty()) [[unlikely]] {
+        had_subscribers_ || sequencer_.has_held_batches() || has_events_ ||
+        !deferred_entries_.empty() || !subscriptions_.get_congested_feeds().empty()) [[unlikely]] {
       flush_output();
     }
   }
@@ -51,7 +52,8 @@ class Notifier {
   PubSubRouter& get_router();
   void deliver_notification(const Effect& effect, bool is_for_feeds);
   void flush_immediate_messages();
-  void flush_feeds(const MessageOrigin& origin);
+  MessageDependencies list_dependencies(LogIndex index, UnixTime time) const;
+  void flush_feeds(const MessageOrigin& origin, UnixTime time);
   void write_feed_batch(ClientConnection& connection, std::string_view encoded_batch);
   void update_congested_feeds();
   // Keeps `entry` until the membership is confirmed, or else closes those who would miss it.
@@ -66,6 +68,7 @@ class Notifier {
   WaitQueue& wait_queue_;
   SubscriptionTable& subscriptions_ = clients_.get_subscriptions();
   MessageDispatcher dispatcher_;
+  MessageSequencer sequencer_{node_.cluster_map, node_.now.monotonic, dispatcher_};
 
   std::string channel_buffer_;
   ByteBuffer unforwarded_messages_;  // The immediate ones of this batch.

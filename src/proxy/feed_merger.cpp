@@ -1,5 +1,8 @@
 #include "proxy/feed_merger.h"
 
+#include <ranges>
+
+#include "pubsub/batch_dependencies.h"
 #include "pubsub/filter_advertiser.h"
 #include "util/log.h"
 
@@ -155,6 +158,9 @@ void FeedMerger::deliver_batches(NodeFeed& feed) {
         return;
       }
     }
+    if (awaits_dependencies(feed, *batch)) [[unlikely]] {
+      return;
+    }
     switch (origin.is_logged ? admit_logged_batch(feed, *batch) : BatchAction::kDeliver) {
       case BatchAction::kDeliver:
         deliver_batch(*batch);
@@ -167,6 +173,47 @@ void FeedMerger::deliver_batches(NodeFeed& feed) {
         return;
     }
   }
+}
+
+bool FeedMerger::awaits_dependencies(const NodeFeed& feed, const NodeFeed::QueuedBatch& batch) {
+  const Duration delay = now_ - batch.receive_time;
+  if (delay >= kDependencyTimeout || feed.get_queued_bytes() >= kMaxQueuedFeedBytes) {
+    return false;
+  }
+  return std::ranges::count_if(decode_dependency_effect(batch.effects),
+                               [&](const MessageDependency& dependency) {
+                                 return awaits_dependency(dependency, delay);
+                               }) > 0;
+}
+
+bool FeedMerger::awaits_dependency(const MessageDependency& dependency, Duration delay) {
+  const LogPosition position = get_source_position(dependency);
+  const ShardProgress& progress = shard_progress_[dependency.source_id];
+  const auto& shards = links_.get_routes().get_shards();
+  const auto shard = shards.find(dependency.source_id);
+  if (position <= progress.overtaken_position ||
+      (shard != shards.end() && shard->second->is_removed)) {
+    return false;
+  }
+  const auto is_source = [&](const NodeFeed& feed) {
+    return feed.get_last_origin().shard_id == dependency.source_id;
+  };
+  const bool has_entries =
+      position <= progress.covered_position ||
+      std::ranges::any_of(std::views::values(feeds_), [&](const NodeFeed& feed) {
+        return is_source(feed) && feed.get_start_position() <= progress.covered_position &&
+               feed.has_passed(position);
+      });
+  // Only the primary's feed has the unlogged messages.
+  const NodeFeed* primary_feed = find_primary_feed(dependency.source_id);
+  if (has_entries && (primary_feed == nullptr || primary_feed->get_confirmed_version() == 0 ||
+                      primary_feed->has_passed(position) || delay >= kPrimaryFeedTimeout)) {
+    return false;
+  }
+  for (NodeFeed& feed : std::views::values(feeds_) | std::views::filter(is_source)) {
+    feed.request_position();
+  }
+  return true;
 }
 
 FeedMerger::BatchAction FeedMerger::admit_logged_batch(NodeFeed& feed,
@@ -257,6 +304,24 @@ bool FeedMerger::cover_entries(ShardId shard_id, LogPosition position, bool can_
 }
 
 void FeedMerger::deliver_batch(const NodeFeed::QueuedBatch& batch) {
+  LogPosition& overtaken_position = shard_progress_[batch.origin.shard_id].overtaken_position;
+  if (batch.origin.is_logged && !batch.effects.empty() &&
+      batch.origin.position <= overtaken_position) {
+    log_warning("closing all subscribers: later messages have overtaken entry {} of shard {}",
+                batch.origin.position.index.value, format_identifier(batch.origin.shard_id));
+    close_subscribers();
+    overtaken_position = {};
+  }
+  for (const MessageDependency& dependency : decode_dependency_effect(batch.effects)) {
+    const LogPosition position = get_source_position(dependency);
+    if (ShardProgress& source = shard_progress_[dependency.source_id];
+        source.overtaken_position < position) {
+      source.overtaken_position = position;
+      if (NodeFeed* primary_feed = find_primary_feed(dependency.source_id)) {
+        primary_feed->mark_overtaken(position);
+      }
+    }
+  }
   size_t expiry_count = 0;
   visit_notifications(batch.effects, [&](const Effect& effect, std::string_view /*encoded*/) {
     if (is_message_effect(effect)) {

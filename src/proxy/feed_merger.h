@@ -5,6 +5,7 @@
 #include "clients/message_dispatcher.h"
 #include "proxy/link_table.h"
 #include "proxy/node_feed.h"
+#include "topology/message_dependency.h"
 
 namespace slotkv {
 
@@ -46,9 +47,10 @@ class FeedMerger {
   struct ShardProgress {
     LogPosition delivered_position;  // Of the last message.
     LogPosition
-        covered_position;      // No undelivered message precedes it. Zero before the first feed.
-    bool is_required = false;  // A confirmed subscriber has been entitled to its messages.
-    MonotonicTime pause_end;   // Until then, batches wait for the subscribers of `expired`.
+        covered_position;  // No undelivered message precedes it. Zero before the first feed.
+    LogPosition overtaken_position;  // Messages that depend on it were delivered.
+    bool is_required = false;        // A confirmed subscriber has been entitled to its messages.
+    MonotonicTime pause_end;         // Until then, batches wait for the subscribers of `expired`.
     std::optional<MonotonicTime>
         gap_time;  // Since when a batch waits for covered_position to move.
 
@@ -68,6 +70,9 @@ class FeedMerger {
   void close_subscribers();
   bool is_delivery_paused(ShardId shard_id);
   void deliver_batches(NodeFeed& feed);
+  // Whether `batch` must wait for messages of the former owners of its shard's slots.
+  bool awaits_dependencies(const NodeFeed& feed, const NodeFeed::QueuedBatch& batch);
+  bool awaits_dependency(const MessageDependency& dependency, Duration delay);
   BatchAction admit_logged_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batch);
   BatchAction admit_replica_batch(const NodeFeed& feed, const NodeFeed::QueuedBatch& batch,
                                   NodeFeed& primary_feed);

@@ -99,7 +99,8 @@ Result<size_t> NodeFeed::receive_frame(std::string_view input) {
       start_position_ = batch->origin.position;
     }
     queue_batch({{batch->origin.shard_id, batch->origin.position, /*is_logged=*/true}});
-  } else if (batch->origin.is_logged || !is_overtaken()) {
+  } else if (batch->origin.is_logged || !is_overtaken() ||
+             overtaken_position_ <= batch->origin.position) {
     queue_batch(*batch);
   }
   return frame_bytes;

@@ -49,8 +49,18 @@ class NodeFeed final : private StreamReceiver {
     return std::max(batches_.empty() ? start_position_ : batches_.front().start_position,
                     discarded_position_);
   }
+  // Whether the batches that the node sent through the entry at `position` have all been popped.
+  bool has_passed(LogPosition position) const {
+    if (batches_.empty()) {
+      return position <= last_origin_.position;
+    }
+    const MessageOrigin& origin = batches_.front().origin;
+    return origin.is_logged ? position < origin.position : position <= origin.position;
+  }
   // Unlogged messages that this node published before the entry at `position` would now be late.
-  void mark_overtaken(LogPosition position) { overtaken_position_ = position; }
+  void mark_overtaken(LogPosition position) {
+    overtaken_position_ = std::max(overtaken_position_, position);
+  }
   bool is_reading() const { return stream_ == nullptr || stream_->is_reading; }
   void set_reading(bool is_enabled);
   MonotonicTime get_last_batch_time() const { return last_batch_time_; }

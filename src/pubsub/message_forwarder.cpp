@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metrics/node_statistics.h"
+#include "pubsub/batch_dependencies.h"
 
 namespace slotkv {
 namespace {
@@ -117,6 +118,7 @@ void MessageForwarder::send_matching_messages(const Endpoint& endpoint, Peer& pe
   const ChannelFilter& filter = *peer.filter;
   const bool is_own_shard = peer.shard_id == environment_.shard_id;
   ByteBuffer matches;
+  matches.append(get_dependency_effect(effects));
   uint64_t message_count = 0;
   visit_notifications(effects, [&](const Effect& effect, std::string_view encoded) {
     const PublishedMessage message = get_effect_message(effect);
@@ -125,7 +127,7 @@ void MessageForwarder::send_matching_messages(const Endpoint& endpoint, Peer& pe
       ++message_count;
     }
   });
-  if (matches.empty()) {
+  if (message_count == 0) {
     return;
   }
   // A peer without a queue always gets small batches, whatever the other peers do.

@@ -18,6 +18,8 @@ struct PubSubEnvironment {
   MonotonicTime now;
   NodeId node_id;
   ShardId shard_id;
+  // On a primary, the position through which it has forwarded the log's messages.
+  std::optional<LogPosition> forwarded_position;
 };
 
 // Publishers forward only to the members that the map lists, and so to no spare or replaced node.
@@ -53,6 +55,12 @@ class MessageForwarder {
   // A primary passes false for `includes_own_shard`, because its replicas read its log.
   void forward_messages(std::string_view effects, const MessageOrigin& origin,
                         bool includes_own_shard);
+  // Whether messages wait for the filter of `endpoint`.
+  bool has_backlog(const Endpoint& endpoint) const {
+    const auto peer = peers_.find(endpoint);
+    return peer != peers_.end() && !peer->second.filter &&
+           std::max(peer->second.backlog_index, backlog_begin_) < get_backlog_end();
+  }
   // Whether publishers should wait for a peer that is behind, but makes progress.
   bool is_congested() const { return environment_.now < congestion_end_; }
 

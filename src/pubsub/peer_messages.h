@@ -6,6 +6,8 @@
 //   S -> P  FilterUpdate         whenever P's copy of the filter is out of date
 //   P -> S  MessageBatch         the messages that match the filter
 //   S -> P  BatchAcknowledgement for flow control only. Nothing is sent twice
+//   S -> P  ProgressRequest      while S holds messages that depend on the log of P's shard
+//   P -> S  ProgressReport       from a primary, after the batches of the entries that it covers
 
 #include <variant>
 
@@ -68,9 +70,18 @@ struct EventRequest {
   friend bool operator==(EventRequest, EventRequest) = default;
 };
 
+// From format version 3.
+struct ProgressRequest {
+  ShardId shard_id;
+};
+struct ProgressReport {
+  ShardId shard_id;
+  LogPosition position;
+};
+
 struct PubSubPeerMessage {
-  using Body =
-      std::variant<FilterRequest, FilterUpdate, MessageBatch, BatchAcknowledgement, EventRequest>;
+  using Body = std::variant<FilterRequest, FilterUpdate, MessageBatch, BatchAcknowledgement,
+                            EventRequest, ProgressRequest, ProgressReport>;
 
   ClusterId cluster_id;
   uint64_t run_id = 0;  // Of the sending process.

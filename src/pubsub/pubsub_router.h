@@ -22,9 +22,10 @@ class PubSubRouter {
   }
   EventRequest get_shard_request() const { return event_demand_.get_shard_request(); }
 
-  // Returns the effects of the messages for this node's subscribers, which point into `message`.
-  // Drops a malformed or foreign message.
-  std::string_view handle_message(const Endpoint& sender, std::string_view message);
+  // Returns the batch for this node's subscribers, which points into `message`, and is empty for a
+  // ProgressReport. Drops a malformed or foreign message.
+  std::optional<MessageBatch> handle_message(const Endpoint& sender, std::string_view message);
+  void request_progress(ShardId shard_id);
   void handle_disconnect(const Endpoint& peer);
   // Must follow each of those, and each change of the filter or of `local_request`.
   void flush_output(EventRequest local_request);

@@ -7,6 +7,7 @@
 
 #include "placement/slot_group.h"
 #include "storage/keyspace.h"
+#include "topology/message_dependency.h"
 
 namespace slotkv {
 
@@ -60,6 +61,7 @@ struct SlotRecords {
   std::vector<SlotGroup> groups;
   std::vector<ImportFingerprintPage> fingerprint_pages;
   std::vector<SlotOrigin> import_origins;
+  MessageDependencies message_dependencies;
 };
 
 enum class SourceState : uint8_t {

@@ -5,6 +5,7 @@
 #include "transfer/import_origins.h"
 #include "transfer/import_records.h"
 #include "util/log.h"
+#include "util/serialization.h"
 
 namespace slotkv {
 namespace {
@@ -44,6 +45,18 @@ void store_slot_records(Keyspace& keyspace, const SlotRecords& records) {
     write_slot_group(keyspace, group);
   }
   merge_import_fingerprints(keyspace, records.fingerprint_pages);
+}
+
+void store_dependencies(TransferContext& context, MessageDependencies added) {
+  const TransferEnvironment& environment = context.environment;
+  std::erase_if(added, [&](const MessageDependency& dependency) {
+    return dependency.source_id == environment.shard_id;
+  });
+  if (!added.empty()) {
+    MessageDependencies dependencies = read_dependencies(context.keyspace.get_records());
+    merge_dependencies(dependencies, added, environment.next_log_index, environment.shard_time);
+    context.keyspace.set_record(kDependencyRecordName, encode_value(dependencies));
+  }
 }
 
 bool is_import_request(const IncomingMigration& job) {
@@ -399,6 +412,7 @@ void MigrationTarget::activate_slots(const IncomingMigration& job) {
   store_slot_records(context_.keyspace, get_session(job).slot_records);
   context_.needs_fingerprint_compaction = true;
   if (environment.format_version >= kFormatVersion3) {
+    store_dependencies(context_, get_session(job).slot_records.message_dependencies);
     merge_import_origins(context_.keyspace, get_session(job).slot_records.import_origins);
   }
   context_.messenger.send_to_primary(job.peer_shard_id, DecisionConfirmation{job.id});

@@ -28,6 +28,7 @@ struct TransferEnvironment {
   uint64_t client_request_count = 0;    // See TransferPacer::measure_load.
   FormatVersion format_version = kLatestFormatVersion;  // Of this shard.
   HostSharing host;
+  uint64_t next_log_index = 0;  // At the start of the batch.
 };
 
 }  // namespace slotkv

@@ -296,9 +296,6 @@ def test_node_serves_while_one_long_channel_is_matched(start_cluster, subscribe)
     assert channels == [f"__keyspace@0__:{key}" for key in keys]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="messages of two shards are unordered"
-)
 def test_messages_of_a_proxy_connection_keep_their_order_across_a_migration(
     start_cluster, start_proxy, subscribe
 ):

@@ -1,0 +1,124 @@
+#include "node/message_sequencer.h"
+
+#include "util/log.h"
+
+namespace slotkv {
+namespace {
+
+// A broken link loses the messages of other shards, but only delays those of the node's own log.
+constexpr Duration kOwnLogTimeout = 10s;
+constexpr Duration kProgressRequestInterval = 50ms;
+constexpr size_t kMaxHeldBytes = 32 * kMiB;
+
+}  // namespace
+
+void MessageSequencer::begin_batch(const MessageOrigin& origin, MessageDependencies dependencies) {
+  next_batch_ = Batch{origin, std::move(dependencies), now_};
+  open_batch_ = nullptr;
+}
+
+void MessageSequencer::deliver_message(const PublishedMessage& message) {
+  if (next_batch_) {
+    std::deque<Batch>& held_batches = streams_[next_batch_->origin.shard_id].held_batches;
+    if (held_batches.empty() &&
+        std::ranges::all_of(next_batch_->dependencies,
+                            std::bind_front(&MessageSequencer::is_satisfied, this))) [[likely]] {
+      admit_batch(*next_batch_);
+    } else {
+      open_batch_ = &held_batches.emplace_back(*std::move(next_batch_));
+      held_bytes_ += sizeof(Batch) + open_batch_->dependencies.size() * sizeof(MessageDependency);
+    }
+    next_batch_.reset();
+  }
+  if (open_batch_ == nullptr) [[likely]] {
+    return dispatcher_.deliver_message(message);
+  }
+  held_bytes_ -= open_batch_->effects.size();
+  encode_effect(make_message_effect(message), open_batch_->effects);
+  held_bytes_ += open_batch_->effects.size();
+}
+
+void MessageSequencer::record_progress(ShardId shard_id, LogPosition position) {
+  LogPosition& received_position = streams_[shard_id].received_position;
+  received_position = std::max(received_position, position);
+}
+
+bool MessageSequencer::is_satisfied(const MessageDependency& dependency) {
+  const LogPosition position = get_source_position(dependency);
+  const ShardStream& stream = streams_[dependency.source_id];
+  if (position <= stream.overtaken_position) {
+    return true;
+  }
+  // The first held batch of a stream is a logged one.
+  if (!stream.held_batches.empty()) {
+    return position < stream.held_batches.front().origin.position;
+  }
+  return position <= stream.received_position || map_.is_shard_removed(dependency.source_id);
+}
+
+void MessageSequencer::admit_batch(const Batch& batch) {
+  const auto& [shard_id, position, is_logged] = batch.origin;
+  if (is_logged && position <= streams_[shard_id].overtaken_position) [[unlikely]] {
+    if (dispatcher_.has_subscribers()) {
+      log_warning("closing all subscribers: later messages have overtaken entry {} of shard {}",
+                  position.index.value, format_identifier(shard_id));
+    }
+    dispatcher_.close_subscribers();
+    streams_[shard_id].overtaken_position = {};
+  }
+  for (const MessageDependency& dependency : batch.dependencies) {
+    LogPosition& overtaken_position = streams_[dependency.source_id].overtaken_position;
+    overtaken_position = std::max(overtaken_position, get_source_position(dependency));
+  }
+}
+
+bool MessageSequencer::release_first_batch(ShardStream& stream, ShardId own_shard_id) {
+  const Batch& batch = stream.held_batches.front();
+  const auto is_awaited = [&](const MessageDependency& dependency) {
+    return !is_satisfied(dependency) &&
+           now_ - batch.receive_time <
+               (dependency.source_id == own_shard_id ? kOwnLogTimeout : kDependencyTimeout);
+  };
+  if (held_bytes_ <= kMaxHeldBytes && std::ranges::any_of(batch.dependencies, is_awaited)) {
+    return false;
+  }
+  admit_batch(batch);
+  visit_notifications(batch.effects.get_view(), [this](const Effect& effect, std::string_view) {
+    dispatcher_.deliver_message(get_effect_message(effect));
+  });
+  held_bytes_ -=
+      sizeof(Batch) + batch.dependencies.size() * sizeof(MessageDependency) + batch.effects.size();
+  stream.held_batches.pop_front();
+  return true;
+}
+
+MonotonicTime MessageSequencer::release_batches(PubSubRouter& router, ShardId own_shard_id) {
+  open_batch_ = nullptr;
+  for (bool has_released = true; has_released && has_held_batches();) {
+    has_released = false;
+    for (auto& [shard_id, stream] : streams_) {
+      while (!stream.held_batches.empty() && release_first_batch(stream, own_shard_id)) {
+        has_released = true;
+      }
+    }
+  }
+  if (!has_held_batches()) {
+    return MonotonicTime::max();
+  }
+  for (const auto& [shard_id, stream] : streams_) {
+    if (stream.held_batches.empty()) {
+      continue;
+    }
+    for (const MessageDependency& dependency : stream.held_batches.front().dependencies) {
+      MonotonicTime& request_time = streams_[dependency.source_id].request_time;
+      if (dependency.source_id != own_shard_id && !is_satisfied(dependency) &&
+          request_time <= now_ - kProgressRequestInterval) {
+        request_time = now_;
+        router.request_progress(dependency.source_id);
+      }
+    }
+  }
+  return now_ + kProgressRequestInterval / 5;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,68 @@
+#include "topology/message_dependency.h"
+
+#include <algorithm>
+#include <map>
+
+#include "util/serialization.h"
+
+namespace slotkv {
+namespace {
+
+// Each batch of messages carries the dependencies for this long.
+constexpr Duration kDependencyLifetime = 60s;
+// A lagging member still needs the dependencies that later ones have superseded.
+constexpr size_t kMaxSupersededCount = 32;
+
+bool is_expired(const MessageDependency& dependency, UnixTime time) {
+  return dependency.handoff_time <= time - kDependencyLifetime;
+}
+
+bool precedes(const MessageDependency& first, const MessageDependency& second) {
+  return std::pair(first.source_term, first.source_index) <
+         std::pair(second.source_term, second.source_index);
+}
+
+}  // namespace
+
+MessageDependencies select_dependencies(const MessageDependencies& dependencies, uint64_t index,
+                                        UnixTime time) {
+  std::map<ShardId, MessageDependency> latest;
+  for (const MessageDependency& dependency : dependencies) {
+    if (dependency.first_index <= index && !is_expired(dependency, time)) {
+      latest[dependency.source_id] = dependency;
+    }
+  }
+  MessageDependencies selected;
+  for (const auto& [source_id, dependency] : latest) {
+    selected.push_back(dependency);
+  }
+  return selected;
+}
+
+void merge_dependencies(MessageDependencies& dependencies, const MessageDependencies& added,
+                        uint64_t first_index, UnixTime time) {
+  std::erase_if(dependencies, [&](const auto& dependency) { return is_expired(dependency, time); });
+  std::map<ShardId, MessageDependency> latest;
+  for (const MessageDependency& dependency : dependencies) {
+    latest[dependency.source_id] = dependency;
+  }
+  for (MessageDependency dependency : added) {
+    if (MessageDependency& known = latest[dependency.source_id]; precedes(known, dependency)) {
+      dependency.first_index = first_index;
+      known = dependency;
+      dependencies.push_back(dependency);
+    }
+  }
+  while (dependencies.size() > latest.size() + kMaxSupersededCount) {
+    const auto superseded = std::ranges::find_if(dependencies, [&](const auto& dependency) {
+      return precedes(dependency, latest[dependency.source_id]);
+    });
+    dependencies.erase(superseded != dependencies.end() ? superseded : dependencies.begin());
+  }
+}
+
+MessageDependencies decode_dependencies(std::string_view value) {
+  return decode_value<MessageDependencies>(value).value_or(MessageDependencies());
+}
+
+}  // namespace slotkv

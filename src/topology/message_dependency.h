@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "util/clock.h"
+#include "util/identifiers.h"
+
+namespace slotkv {
+
+// A control record with the encoded MessageDependencies of the shard.
+inline constexpr std::string_view kDependencyRecordName = "transfer/message-dependencies";
+
+// After a handoff, the target's messages must follow those in the source's log through a position.
+// That position commits before the target's `first_index`, so dependencies form no cycle.
+struct MessageDependency {
+  ShardId source_id;
+  uint64_t source_term = 0;
+  uint64_t source_index = 0;
+  UnixTime handoff_time;
+  uint64_t first_index = 0;  // In the target's log.
+};
+using MessageDependencies = std::vector<MessageDependency>;  // Oldest first.
+
+// Returns, for each source, the latest dependency of the entry with that `index` and `time`.
+MessageDependencies select_dependencies(const MessageDependencies& dependencies, uint64_t index,
+                                        UnixTime time);
+// Appends `added` from `first_index` on, and removes what is outdated at `time`.
+void merge_dependencies(MessageDependencies& dependencies, const MessageDependencies& added,
+                        uint64_t first_index, UnixTime time);
+
+// Returns nothing for a missing or malformed value.
+MessageDependencies decode_dependencies(std::string_view value);
+MessageDependencies read_dependencies(const auto& records) {
+  const auto record = records.find(kDependencyRecordName);
+  return record != records.end() ? decode_dependencies(record->second) : MessageDependencies();
+}
+
+}  // namespace slotkv

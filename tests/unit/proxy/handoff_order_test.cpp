@@ -1,0 +1,131 @@
+#include "simulation/recording_subscriber.h"
+#include "unit/proxy/proxy_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class HandoffOrderTest : public ProxyTest {
+ protected:
+  void publish_on_owner(size_t slot_index, const std::string& payload) {
+    ASSERT_THAT(cluster.connect_to(*cluster.find_owner(make_slot(slot_index)))
+                    .run_transaction(
+                        {{"SET", make_key(slot_index), payload}, {"PUBLISH", "orders", payload}}),
+                StartsWith("[OK"));
+  }
+  void publish_around_migration() {
+    publish_on_owner(1, "held");
+    move_slot(1);
+    publish_on_owner(1, "sold");
+  }
+  void move_slot(size_t slot_index) {
+    const Machine* source = cluster.find_owner(make_slot(slot_index));
+    start_migration(slot_index);
+    ASSERT_TRUE(world.run_until(
+        [&] {
+          const Machine* owner = cluster.find_owner(make_slot(slot_index));
+          return owner != nullptr && owner != source;
+        },
+        1s));
+  }
+  void set_source_links_reading(bool is_enabled) {
+    for (const Machine* machine : {&primary, &replica, &other_replica}) {
+      proxy.set_link_reading(*machine, is_enabled);
+    }
+  }
+  static auto match_both_messages() {
+    return ElementsAre("[message, orders, held]", "[message, orders, sold]");
+  }
+
+  Machine& foreign_replica = *cluster.get_shards()[1].machines[1];
+};
+
+TEST_F(HandoffOrderTest, SourceReplicaAwaitsItsLog) {
+  RecordingSubscriber subscriber(world, replica, "SUBSCRIBE orders");
+  network.cut_link(primary, replica);
+  publish_around_migration();
+  EXPECT_THAT(subscriber.take_texts(3s), IsEmpty());
+  network.restore_all_links();
+  EXPECT_THAT(subscriber.take_texts(2s), match_both_messages());
+}
+
+TEST_F(HandoffOrderTest, SourceReplicaClosesItsSubscriberIfItsLogComesAfterTheTimeout) {
+  RecordingSubscriber subscriber(world, replica, "SUBSCRIBE orders");
+  network.cut_link(primary, replica);
+  publish_around_migration();
+  EXPECT_THAT(subscriber.take_texts(11s), ElementsAre("[message, orders, sold]"));
+  network.restore_all_links();
+  EXPECT_THAT(subscriber.take_texts(2s), IsEmpty());
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+}
+
+TEST_F(HandoffOrderTest, TargetReplicaAwaitsTheSourcesBacklog) {
+  RecordingSubscriber subscriber(world, foreign_replica, "SUBSCRIBE orders");
+  network.cut_link(primary, foreign_replica);
+  publish_around_migration();
+  world.run_for(300ms);
+  network.restore_all_links();
+  EXPECT_THAT(subscriber.take_texts(1s), match_both_messages());
+}
+
+TEST_F(HandoffOrderTest, ProxyAwaitsTheSourcesFeeds) {
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE orders");
+  set_source_links_reading(false);
+  publish_around_migration();
+  world.run_for(300ms);
+  set_source_links_reading(true);
+  EXPECT_THAT(subscriber.take_texts(), match_both_messages());
+}
+
+TEST_F(HandoffOrderTest, ProxyAwaitsTheUnloggedMessagesOfTheSource) {
+  RecordingSubscriber subscriber(world, proxy, "SSUBSCRIBE " + key);
+  proxy.set_link_reading(primary, false);
+  client.run_command({"SPUBLISH", key, "held"});
+  move_slot(1);
+  cluster.connect_to(foreign_primary).run_command({"SPUBLISH", key, "sold"});
+  world.run_for(300ms);
+  proxy.set_link_reading(primary, true);
+  EXPECT_THAT(subscriber.take_texts(), ElementsAre(format_text("[smessage, {}, held]", key),
+                                                   format_text("[smessage, {}, sold]", key)));
+}
+
+TEST_F(HandoffOrderTest, SlotsThatMoveInBothDirectionsDelayNoMessage) {
+  std::array subscribers{RecordingSubscriber(world, replica, "SUBSCRIBE orders"),
+                         RecordingSubscriber(world, foreign_replica, "SUBSCRIBE orders"),
+                         RecordingSubscriber(world, proxy, "SUBSCRIBE orders")};
+  replica.pause_process(400ms);
+  foreign_replica.pause_process(400ms);
+  set_source_links_reading(false);
+  std::vector<std::string> expected_texts;
+  for (int index = 0; index < 6; ++index) {
+    publish_on_owner(1, std::to_string(index));
+    expected_texts.push_back(format_text("[message, orders, {}]", index));
+    move_slot(1);
+    world.run_for(10ms);
+  }
+  set_source_links_reading(true);
+  world.run_for(500ms);
+  for (RecordingSubscriber& subscriber : subscribers) {
+    EXPECT_EQ(subscriber.take_texts(), expected_texts);
+  }
+}
+
+TEST_F(HandoffOrderTest, FailoverOfTheSourceClosesNoSubscriber) {
+  std::array subscribers{RecordingSubscriber(world, replica, "SUBSCRIBE orders"),
+                         RecordingSubscriber(world, foreign_replica, "SUBSCRIBE orders"),
+                         RecordingSubscriber(world, proxy, "SUBSCRIBE orders")};
+  publish_on_owner(1, "held");
+  move_slot(1);
+  primary.lose_power();
+  publish_on_owner(1, "sold");
+  world.run_for(2100ms);
+  for (RecordingSubscriber& subscriber : subscribers) {
+    EXPECT_THAT(subscriber.take_texts(), match_both_messages());
+    EXPECT_TRUE(subscriber.get_socket().is_open());
+  }
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
