@@ -104,7 +104,7 @@ std::unique_ptr<SnapshotSource> KeyspaceStateMachine::open_snapshot(FormatVersio
 void KeyspaceStateMachine::clear_state() {
   keyspace_.clear();
   has_hash_seed_ = false;
-  has_cleared_state_ = true;
+  is_replacing_state_ = has_snapshot_event_ = true;
   pipeline_.handle_skipped_entries();
 }
 

@@ -34,14 +34,18 @@ class KeyspaceStateMachine : public StateMachine {
   std::unique_ptr<SnapshotSource> open_snapshot(FormatVersion format_version) override;
   void clear_state() override;
   Status apply_snapshot_chunk(std::string_view chunk) override;
+  void finish_snapshot() override {
+    has_snapshot_event_ |= std::exchange(is_replacing_state_, false);
+  }
 
   // The committed entries that may have notifications. The caller delivers and removes them.
   std::vector<LogEntry>& get_notifying_entries() { return notifying_entries_; }
   LogPosition get_applied_position() const { return applied_position_; }
   // Whether, since the last call, that position has passed an entry whose notifications are lost.
   bool take_skip_flag() { return std::exchange(has_skipped_entry_, false); }
-  // Whether a snapshot has begun to replace the state since the last call.
-  bool take_snapshot_flag() { return std::exchange(has_cleared_state_, false); }
+  // Whether a snapshot has begun or ended to replace the state since the last call. It carries no
+  // notifications, also of the entries that commit meanwhile.
+  bool take_snapshot_flag() { return std::exchange(has_snapshot_event_, false); }
   // Notifications are ignored unless their entry is at least as late as one of these calls.
   void enable_notifications_from(UnixTime time) {
     min_notification_time_ = std::min(min_notification_time_, time);
@@ -69,7 +73,8 @@ class KeyspaceStateMachine : public StateMachine {
   UnixTime min_notification_time_ = UnixTime::max();
   LogPosition applied_position_;
   bool has_skipped_entry_ = false;
-  bool has_cleared_state_ = false;
+  bool is_replacing_state_ = false;
+  bool has_snapshot_event_ = false;
   Term own_term_;
   std::deque<LogPosition> notifying_proposals_;
   std::vector<LogEntry> notifying_entries_;

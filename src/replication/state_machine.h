@@ -49,6 +49,8 @@ class StateMachine {
   // Empties the state before a snapshot is received, so that a node never holds two copies.
   virtual void clear_state() = 0;
   virtual Status apply_snapshot_chunk(std::string_view chunk) = 0;
+  // The state is now that of the snapshot or checkpoint whose chunks were applied.
+  virtual void finish_snapshot() {}
 };
 
 }  // namespace slotkv

@@ -425,5 +425,39 @@ TEST_F(Version1PubSubTest, ShardLogsNoNotificationBeforeItsUpgrade) {
   EXPECT_THAT(subscriber.take_texts(300ms), IsEmpty());
 }
 
+class ShortBacklogPubSubTest : public PubSubTest {
+ protected:
+  ShortBacklogPubSubTest() : PubSubTest(make_settings()) {}
+
+  static NodeSettings make_settings() {
+    NodeSettings settings;
+    settings.replication.max_backlog_bytes = 64 * kKiB;
+    return settings;
+  }
+};
+
+TEST_F(ShortBacklogPubSubTest, ReplicaClosesASubscriberThatHasJoinedDuringItsSnapshot) {
+  replica.pause_process(2s);
+  world.run_for(1s);
+  for (size_t index = 0; index < 200; ++index) {
+    ASSERT_EQ(client.run_command({"SET", make_key(index), std::string(30'000, 'v')}), "OK");
+  }
+  const ReplicatedLog& log = replica.get_services().log;
+  const auto is_serving = [&] { return log.get_serving_role() == ServingRole::kReplica; };
+  ASSERT_TRUE(world.run_until(
+      [&] { return replica.get_services().keyspace.get_memory_usage().served_bytes > kMiB; }, 5s,
+      20us));
+  replica.stall_disk(200ms);
+  RecordingSubscriber subscriber(world, replica, "SUBSCRIBE news");
+  ASSERT_FALSE(is_serving());
+  ASSERT_TRUE(world.run_until(is_serving, 5s));
+  world.run_for(10ms);
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+
+  RecordingSubscriber later_subscriber(world, replica, "SUBSCRIBE news");
+  ASSERT_EQ(client.run_transaction({{"PUBLISH", "news", "a"}}), "[0]");
+  EXPECT_THAT(later_subscriber.take_texts(), ElementsAre("[message, news, a]"));
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
