@@ -211,6 +211,21 @@ ClusterTotals compute_totals(const NodeServices& node) {
   return totals;
 }
 
+// Grows with each handoff to or from the shard. A client that scans node by node, as valkey-glide
+// does, concludes from an unchanged value that its scan has covered all present slots of the node.
+uint64_t compute_own_epoch(const NodeServices& node) {
+  uint64_t epoch = node.log.get_term().value;
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    const SlotStatus& status = node.keyspace.get_slot_status(make_slot(index));
+    // Clients can learn of an arriving slot before the log has it, so that is a step of its own.
+    const SlotAssignment assignment = node.cluster_map.get_assignment(make_slot(index));
+    const bool is_arriving =
+        assignment.epoch > status.epoch && assignment.owner == node.log.get_shard_id();
+    epoch += 2 * (std::max<uint64_t>(status.epoch.value, 1) - 1) + (is_arriving ? 1 : 0);
+  }
+  return epoch;
+}
+
 // CLUSTER INFO
 void execute_info(ServerContext& context, ReplyWriter& reply) {
   const ClusterTotals totals = compute_totals(context.node);
@@ -227,8 +242,9 @@ void execute_info(ServerContext& context, ReplyWriter& reply) {
   append_line("cluster_nodes_fail", totals.failed_node_count);
   append_line("cluster_known_nodes", totals.node_count);
   append_line("cluster_size", totals.owner_count);
-  append_line("cluster_current_epoch", totals.max_term);
-  append_line("cluster_my_epoch", context.node.log.get_term().value);
+  const uint64_t own_epoch = compute_own_epoch(context.node);
+  append_line("cluster_current_epoch", std::max(totals.max_term, own_epoch));
+  append_line("cluster_my_epoch", own_epoch);
   reply.write_verbatim_text(text);
 }
 
