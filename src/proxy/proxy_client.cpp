@@ -159,11 +159,15 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
         return false;
       }
       transaction.open_transaction();
+      has_queued_wait_ = false;
       transaction_ = create_request(request, request_bytes);
       transaction_->preceding_reply_count = 1;
       reply.write_ok();
       break;
     case CommandPolicy::kExec:
+      if (has_queued_wait_ && !pipeline_.is_empty()) {
+        return false;  // The shards of the earlier writes are not known yet.
+      }
       run_exec(request_bytes, reply);
       break;
     case CommandPolicy::kDiscard:
@@ -251,6 +255,7 @@ void ProxyClient::queue_command(const Request& request, size_t request_bytes, Re
     }
     add_command(request, *transaction_);
     ++transaction_->preceding_reply_count;
+    has_queued_wait_ |= command.name.starts_with("wait");
   }
   reply.write_simple_string("QUEUED");
 }
@@ -268,11 +273,24 @@ void ProxyClient::run_exec(size_t request_bytes, ReplyWriter& reply) {
     reset_transaction();
     return reply.write_error(kArbitraryShardError);
   }
+  if (has_queued_wait_ && !route_to_written_shard(transaction_->route)) {
+    reset_transaction();
+    return reply.write_error(
+        "CROSSSLOT This connection has written to another shard, so send WAIT outside the "
+        "transaction");
+  }
   connection_.session.transaction.reset();
   transaction_->input_bytes = parse_offset_ + request_bytes - transaction_->input_offset;
   transaction_->ends_watch = true;
   watch_.reset();
   forward_request(std::move(transaction_));
+}
+
+bool ProxyClient::route_to_written_shard(RequestRoute& route) const {
+  return std::ranges::all_of(pipeline_.list_written_shards(), [&](Slot slot) {
+    route.slot = route.slot.value_or(slot);
+    return proxy_.routes.find_owner(slot) == proxy_.routes.find_owner(*route.slot);
+  });
 }
 
 bool ProxyClient::run_watch(const Request& request, size_t request_bytes) {

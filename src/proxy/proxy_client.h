@@ -37,6 +37,8 @@ class ProxyClient {
   void queue_command(const Request& request, size_t request_bytes, ReplyWriter& reply);
   void run_exec(size_t request_bytes, ReplyWriter& reply);
   void run_publish(const Request& request, size_t request_bytes, ReplyWriter& reply);
+  // Returns whether one shard has both `route` and the earlier writes, and if so routes there.
+  bool route_to_written_shard(RequestRoute& route) const;
   // Leaves MULTI, and makes the node forget the watched keys.
   void reset_transaction();
 
@@ -49,6 +51,7 @@ class ProxyClient {
   ClientConnection& connection_;
   uint64_t parse_offset_ = 0;  // Of the next request, counted like ClientConnection::input_offset.
   bool has_ended_input_ = false;
+  bool has_queued_wait_ = false;                 // The last transaction has WAIT or WAITAOF.
   std::unique_ptr<PendingRequest> transaction_;  // From MULTI on, unless it has failed.
   std::shared_ptr<WatchState> watch_;
   std::unique_ptr<OperationRunner> operation_;

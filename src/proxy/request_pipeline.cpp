@@ -41,18 +41,6 @@ bool has_expensive_request(const ShardStream& stream) {
   return false;
 }
 
-// A replica that its primary still hears may be busy with these very requests. They would then
-// occupy the next member too, and two busy members commit nothing.
-Duration get_max_silence(const ShardStream& stream, const ProxySettings& settings) {
-  if (stream.was_primary) {
-    return kMaxPrimarySilence;
-  }
-  const PendingRequest* first = stream.find_first_request();
-  const bool may_be_busy = first != nullptr && stream.shard.is_member_up(stream.link) &&
-                           (first->is_hedged || has_expensive_request(stream));
-  return kMaxReplicaSilence + (may_be_busy ? settings.common.execution_timeout : Duration{});
-}
-
 }  // namespace
 
 RequestPipeline::RequestPipeline(ProxyServices& proxy, ClientConnection& connection)
@@ -240,7 +228,9 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
   if (request.loads_scripts && reply.front() != '-') {
     proxy_.scripts.mark_loaded(request.script_digests, stream.link);
   }
-  if (ShardLinks& shard = stream.shard; reply.front() != '-' && request.route.reads_keys) {
+  // The reply to SPUBLISH awaits no commit, so it shows nothing about the shard's state.
+  if (ShardLinks& shard = stream.shard;
+      reply.front() != '-' && request.route.reads_keys && !request.receiver_count) {
     shard.is_down &= !stream.was_primary;
     shards_[shard.index].has_unknown_write &= !stream.was_primary;
     if (shard.min_position == kUnknownReadPosition &&
@@ -297,6 +287,7 @@ void RequestPipeline::finish_stream_input(ShardStream& stream, ReadPosition posi
   ShardState& state = shards_[stream.shard.index];
   state.position = std::max(state.position, position);
   stream.last_progress_time = proxy_.now;
+  stream.size_probe.reset();
   if (stream.find_first_request() == nullptr && !stream.watch && !stream.is_refusing) {
     state.get_stream(stream.is_internal).reset();
   } else if (!should_read(stream)) [[unlikely]] {
@@ -420,6 +411,13 @@ void RequestPipeline::fail_request(PendingRequest& request, std::string_view rep
 void RequestPipeline::requeue_request(PendingRequest& request) {
   ++proxy_.statistics.retried_request_count;
   ++waiting_count_;
+  // The retry timeout does not run while a node has the request, except for the time in which a
+  // node holds one before it refuses it.
+  if (request.deadline) {
+    const Duration counted_time =
+        request.is_refused ? proxy_.settings.common.unavailable_timeout : Duration{};
+    *request.deadline += std::max(proxy_.now - request.send_time - counted_time, Duration{});
+  }
   request.state = State::kWaiting;
   request.stream = nullptr;
   request.shard = nullptr;
@@ -435,8 +433,7 @@ void RequestPipeline::check_stream(ShardStream& stream) {
   if (&stream.link == stream.shard.primary) {
     return;
   }
-  const Duration silence = stream.link.get_silence();
-  if ((silence >= kMaxPrimarySilence && silence >= get_max_silence(stream, proxy_.settings)) ||
+  if (is_silent_for_too_long(stream) ||
       (first != nullptr && is_held_by_isolated_node(stream, *first, proxy_.now))) {
     return abandon_stream(stream, /*is_clean=*/false);
   }
@@ -453,7 +450,49 @@ void RequestPipeline::check_stream(ShardStream& stream) {
   abandon_stream(stream, /*is_clean=*/false);
 }
 
-bool RequestPipeline::should_hedge(const ShardStream& stream, const PendingRequest& request) const {
+// A replica that its primary still hears may be busy with these very requests. They would then
+// occupy the next member too, and two busy members commit nothing.
+bool RequestPipeline::is_silent_for_too_long(ShardStream& stream) const {
+  const Duration silence = stream.link.get_silence();
+  if (stream.was_primary) {
+    return silence >= kMaxPrimarySilence;
+  }
+  if (silence < kMaxReplicaSilence) {
+    return false;
+  }
+  const PendingRequest* first = stream.find_first_request();
+  return silence >= kMaxReplicaSilence + proxy_.settings.common.execution_timeout ||
+         first == nullptr || !stream.shard.is_member_up(stream.link) ||
+         !(first->is_hedged || has_expensive_request(stream) || may_read_large_key(stream));
+}
+
+bool RequestPipeline::may_read_large_key(ShardStream& stream) const {
+  if (stream.size_probe) {
+    return stream.size_probe->may_have_large_key();
+  }
+  RequestParser parser;
+  RequestList requests;
+  for (const PendingRequest* request = stream.find_first_request(); request != nullptr;
+       request = request->next_in_stream) {
+    parse_commands(*request, parser, requests);
+  }
+  std::vector<SlotKey> keys;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    if (const Request request = requests.get_request(index);
+        !request.keys.empty() && !request.command->flags.is_fast) {
+      keys.insert(keys.end(), request.keys.begin(), request.keys.end());
+    }
+  }
+  NodeLink* other_link = RoutingTable::select_reader(stream.shard, proxy_.now);
+  if (keys.empty() || other_link == nullptr || !other_link->serves_shard(stream.shard.id)) {
+    return false;
+  }
+  stream.size_probe =
+      std::make_unique<SizeProbe>(*other_link, connection_.session.credential_index, keys);
+  return true;
+}
+
+bool RequestPipeline::should_hedge(ShardStream& stream, const PendingRequest& request) const {
   const Duration delay = proxy_.settings.hedge_delay;
   if (stream.was_primary || delay == Duration{} || request.is_hedged || request.route.has_script ||
       request.has_partial_reply || !request.reply.empty() || !stream.is_reading() ||
@@ -464,7 +503,8 @@ bool RequestPipeline::should_hedge(const ShardStream& stream, const PendingReque
     return false;
   }
   const NodeLink* other_link = RoutingTable::select_reader(stream.shard, proxy_.now);
-  return other_link != nullptr && other_link->serves_shard(stream.shard.id);
+  return other_link != nullptr && other_link->serves_shard(stream.shard.id) &&
+         !may_read_large_key(stream);
 }
 
 }  // namespace slotkv

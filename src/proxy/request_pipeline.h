@@ -90,6 +90,9 @@ class RequestPipeline {
   void send_request(PendingRequest& request, ShardStream& stream);
   void register_as_waiting();
   std::string_view get_request_bytes(const PendingRequest& request) const;
+  // Appends to `requests`, whose arguments may refer to `parser`.
+  void parse_commands(const PendingRequest& request, RequestParser& parser,
+                      RequestList& requests) const;
   std::string describe_split_keys(const PendingRequest& request) const;
 
   // request_pipeline_order.cpp
@@ -114,7 +117,10 @@ class RequestPipeline {
   void output_replies();
   bool should_read(const ShardStream& stream) const;
   void resume_streams();
-  bool should_hedge(const ShardStream& stream, const PendingRequest& request) const;
+  bool should_hedge(ShardStream& stream, const PendingRequest& request) const;
+  bool is_silent_for_too_long(ShardStream& stream) const;
+  // Asks another member at the first call after the stream's last progress.
+  bool may_read_large_key(ShardStream& stream) const;
 
   ProxyServices& proxy_;
   ClientConnection& connection_;

@@ -259,20 +259,24 @@ std::string_view RequestPipeline::get_request_bytes(const PendingRequest& reques
                                                    request.input_bytes);
 }
 
-std::string RequestPipeline::describe_split_keys(const PendingRequest& request) const {
-  const KeyHasher hasher(0);
-  RequestParser parser;
-  RequestList requests;
-  if (request.watch) {
-    requests.get_argument_sink() = {"WATCH", request.watch->first_key};
-    requests.finish_request(hasher);
-  }
+void RequestPipeline::parse_commands(const PendingRequest& request, RequestParser& parser,
+                                     RequestList& requests) const {
   for (std::string_view bytes = get_request_bytes(request); !bytes.empty();) {
     bytes.remove_prefix(
         parser.parse_request(bytes, proxy_.settings.common.requests, requests.get_argument_sink())
             .request_bytes);
-    requests.finish_request(hasher);
+    requests.finish_request(KeyHasher(0));
   }
+}
+
+std::string RequestPipeline::describe_split_keys(const PendingRequest& request) const {
+  RequestParser parser;
+  RequestList requests;
+  if (request.watch) {
+    requests.get_argument_sink() = {"WATCH", request.watch->first_key};
+    requests.finish_request(KeyHasher(0));
+  }
+  parse_commands(request, parser, requests);
   for (const SlotKey& key : requests.get_all_keys()) {
     const SlotKey& first_key = requests.get_all_keys().front();
     if (proxy_.routes.find_owner(key.get_slot()) !=

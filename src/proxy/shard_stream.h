@@ -2,6 +2,7 @@
 
 #include "proxy/pending_request.h"
 #include "proxy/resp_text.h"
+#include "proxy/size_probe.h"
 #include "util/auto_unlink_list.h"
 
 namespace slotkv {
@@ -41,6 +42,7 @@ class ShardStream final : public AutoUnlinkHook, private StreamReceiver {
   MonotonicTime sticky_until;  // Until then, reads follow the earlier requests to this node.
   MonotonicTime last_progress_time;
   std::shared_ptr<WatchState> watch;
+  std::unique_ptr<SizeProbe> size_probe;  // Of the keys of its late requests.
 
  private:
   void handle_stream_data(LinkStream& stream, std::string_view bytes,

@@ -80,6 +80,29 @@ TEST_F(ProxyOperationTest, WaitCountsTheReplicasOfAWrittenSlotsNewOwner) {
   EXPECT_EQ(application.run_command({"WAIT", "2", "100"}), "1");
 }
 
+TEST_F(ProxyOperationTest, TimeOnANodeDoesNotUseUpTheRetryTimeout) {
+  ASSERT_EQ(application.run_command({"SET", key, "1"}), "OK");
+  primary.pause_process(100ms);
+  other_application.send_command({"GET", key});
+  world.run_for(80ms);
+  application.send_command({"WAIT", "3", "0"});
+  world.run_for(6s);
+  ASSERT_EQ(other_application.receive_text(), "1");
+  primary.kill_process();
+  world.run_for(1ms);
+  EXPECT_EQ(other_application.run_command({"INCR", key}), "2");
+  EXPECT_FALSE(application.has_reply());
+}
+
+TEST_F(ProxyOperationTest, WaitInATransactionCoversAllWritesOrIsRefused) {
+  cluster.get_shards()[1].machines[1]->kill_process();
+  ASSERT_EQ(application.run_command({"SET", foreign_key, "1"}), "OK");
+  world.run_for(100ms);
+  EXPECT_EQ(application.run_transaction({{"WAIT", "2", "0"}}), "[1]");
+  EXPECT_THAT(application.run_transaction({{"GET", key}, {"WAIT", "2", "0"}}),
+              StartsWith("-CROSSSLOT"));
+}
+
 TEST_F(ProxyOperationTest, WaitContinuesOnTheNextPrimary) {
   ASSERT_EQ(application.run_command({"SET", key, "1"}), "OK");
   application.send_command({"WAIT", "3", "300"});

@@ -115,5 +115,44 @@ TEST_F(ProxyReplicaReadTest, ExpensiveReadLeavesAPausedReplica) {
   EXPECT_LT(world.get_elapsed() - start_time, 600ms);
 }
 
+class ProxyLargeKeyTest : public ProxyReplicaReadTest {
+ protected:
+  ProxyLargeKeyTest() {
+    client.run_command({"SETRANGE", other_key, std::to_string(16 * kMiB), "x"});
+    world.run_for(2s);
+  }
+
+  uint64_t count_shard_calls(std::string_view name) const {
+    return count_calls(primary, name) + count_calls(replica, name) +
+           count_calls(other_replica, name);
+  }
+};
+
+TEST_F(ProxyLargeKeyTest, ReadStaysOnAReplicaThatItsPrimaryHears) {
+  proxy.hold_link(reader);
+  application.send_command({"BITCOUNT", other_key});
+  world.run_for(2s);
+  proxy.release_links();
+  EXPECT_EQ(application.receive_text(), "4");
+  EXPECT_EQ(count_shard_calls("bitcount"), 1);
+}
+
+TEST_F(ProxyLargeKeyTest, ReadLeavesAPausedReplica) {
+  reader.pause_process(10s);
+  const Duration start_time = world.get_elapsed();
+  EXPECT_EQ(application.run_command({"BITCOUNT", other_key}), "4");
+  EXPECT_LT(world.get_elapsed() - start_time, 600ms);
+}
+
+TEST_F(ProxyLargeKeyTest, ReadOfASmallKeyIsHedged) {
+  proxy.hold_link(reader);
+  const Duration start_time = world.get_elapsed();
+  application.send_command({"BITCOUNT", key});
+  application.send_command({"STRLEN", other_key});
+  EXPECT_EQ(application.receive_text(), "2");
+  EXPECT_EQ(application.receive_text(), std::to_string(16 * kMiB + 1));
+  EXPECT_LT(world.get_elapsed() - start_time, 50ms);
+}
+
 }  // namespace
 }  // namespace slotkv::simulation

@@ -52,6 +52,21 @@ TEST_F(ProxyOrderTest, ReadAfterAnUnknownWriteGoesToThePrimaryOnce) {
   EXPECT_EQ(count_calls(primary, "get"), 1);
 }
 
+TEST_F(ProxyOrderTest, MessageDoesNotSettleAnUnknownWrite) {
+  application.run_command({"READONLY"});
+  primary.stall_disk(200ms);
+  application.send_command({"SET", key, "held"});
+  world.run_for(5ms);
+  proxy.reset_link(primary);
+  ASSERT_THAT(application.receive_text(), StartsWith("-UNKNOWN"));
+  ASSERT_EQ(application.run_command({"SPUBLISH", key, "message"}), "0");
+
+  const std::string value = application.run_command({"GET", key});
+  world.run_for(500ms);
+  EXPECT_EQ(application.run_command({"GET", key}), value);
+  EXPECT_EQ(count_calls(primary, "get"), 1);
+}
+
 TEST_F(ProxyOrderTest, RequestIsNotRetriedWhereALaterOneHasRun) {
   hold_seed_links();
   application.send_command(
