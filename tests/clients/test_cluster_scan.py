@@ -14,7 +14,10 @@ MOVED_SLOTS = range(1000, 1500)
 def test_scan_returns_keys_that_migrate_behind_its_cursor(cluster):
     first, second = cluster.shards
     keys = {f"cart:{index}" for index in range(2000)}
-    write_strings(cluster, dict.fromkeys(keys, "1"))
+    for shard in cluster.shards:
+        slots = set(shard.get_slots())
+        with shard.wait_for_primary().connect() as client:
+            write_strings(client, {key: "1" for key in keys if compute_slot(key) in slots})
 
     def move_slots(source, target):
         migrate_slots(source, target, MOVED_SLOTS)
