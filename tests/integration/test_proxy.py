@@ -126,10 +126,11 @@ def test_each_client_has_its_own_permissions(start_cluster, start_proxy, tmp_pat
 
 def test_sighup_reloads_the_users(start_cluster, start_proxy, tmp_path):
     old_lines = "reports = read-only one\nshop = application two\n"
-    new_lines = "shop = application three\n"
+    kept_line, added_line = "shop = application kept\n", "shop = application three\n"
+    new_lines = kept_line + added_line
     (tmp_path / "node-users").write_text(old_lines + new_lines)
     users_path = tmp_path / "proxy-users"
-    users_path.write_text(old_lines)
+    users_path.write_text(old_lines + kept_line)
     cluster = start_cluster(1, {"users-file": tmp_path / "node-users"}, password="secret")
     proxy = start_proxy(cluster, "--users-file", users_path)
 
@@ -139,7 +140,7 @@ def test_sighup_reloads_the_users(start_cluster, start_proxy, tmp_path):
         wait_until(lambda: expected_message in proxy.read_log(), "the reload is logged")
 
     with Client(proxy.address) as shop, Client(proxy.address) as reports:
-        shop.execute("AUTH", "shop", "two")
+        shop.execute("AUTH", "shop", "kept")
         assert shop.execute("INCR", "counter") == 1
         reload_users("shop = no-role two", "keeping the previous users")
         reports.execute("AUTH", "reports", "one")
