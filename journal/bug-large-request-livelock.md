@@ -13,7 +13,8 @@ one window parsed up to 96 of them. That iteration was again too long, so the sa
 - A window ends at 1 MiB of requests. Before, it parsed 96 large requests to run one.
 - A primary that has made all writes wait for 3 s, for any reason that the log knows, reports that. `/readyz` and `cluster check` fail.
 
-**Cost.** After a slow request, `PING` and other local commands wait for a round trip to a replica, or 500 ms without one.
+**Cost.** After a slow request, `PING` and other local commands wait for a round trip to a replica, or 500 ms without one. That
+limit was [removed later](bug-clock-wait-with-busy-replicas.md).
 
 **Tests.** `test_concurrent_requests_that_are_slow_to_parse_are_all_answered` in `tests/integration/test_slow_commands.py`,
 `FairnessTest.WriteRunsBetweenLocalRequestsThatInterruptTheShardClock` and

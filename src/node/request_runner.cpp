@@ -12,7 +12,6 @@ constexpr size_t kWindowBytes = kMiB;
 
 // An iteration this long can interrupt the shard clock.
 constexpr Duration kSlowIterationDuration = 50ms;
-constexpr Duration kMaxClockWait = 500ms;
 
 bool may_write(const Request& request) {
   const CommandSpec* command = request.command;
@@ -35,9 +34,10 @@ RequestRunner::RequestRunner(NodeServices& node, ClientTable& clients, WorkSched
 
 void RequestRunner::run_requests() {
   // Only short iterations confirm the shard time. Parsing a request that will wait for it, or
-  // running one that needs no time, could prevent that for ever.
-  if (executor_.get_admission_state().is_time_unconfirmed &&
-      node_.now.monotonic < clock_wait_end_time_) [[unlikely]] {
+  // running one that needs no time, could prevent that for ever. Busy replicas can take any time,
+  // and a primary whose replicas are silent steps down, so this wait needs no timeout.
+  awaits_shard_time_ = awaits_shard_time_ && executor_.get_admission_state().is_time_unconfirmed;
+  if (awaits_shard_time_) [[unlikely]] {
     return;
   }
   scheduler_.begin_iteration(clients_.get_ready_connections(), node_.now.monotonic);
@@ -48,10 +48,7 @@ void RequestRunner::run_requests() {
     }
     run_window();
   } while (executor_.get_last_batch_duration() < WorkScheduler::kMaxBatchDuration);
-  if (const Duration duration = executor_.get_last_batch_duration();
-      duration >= kSlowIterationDuration) [[unlikely]] {
-    clock_wait_end_time_ = node_.now.monotonic + duration + kMaxClockWait;
-  }
+  awaits_shard_time_ = executor_.get_last_batch_duration() >= kSlowIterationDuration;
 }
 
 bool RequestRunner::is_window_full() const {

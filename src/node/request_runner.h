@@ -66,7 +66,7 @@ class RequestRunner {
   Notifier& notifier_;
   uint64_t client_request_count_ = 0;
   Duration last_bulk_duration_{};
-  MonotonicTime clock_wait_end_time_ = MonotonicTime::min();
+  bool awaits_shard_time_ = false;  // Since a slow iteration.
 
   const CommandSpec* import_apply_command_ = find_command("import|apply");
   const CommandSpec* import_begin_command_ = find_command("import|begin");

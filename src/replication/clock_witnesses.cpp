@@ -65,9 +65,10 @@ const ClockWitnesses::Member* ClockWitnesses::find_member(NodeId id) const {
   return member == members_.end() ? nullptr : &*member;
 }
 
-ClockWitnesses::Member& ClockWitnesses::record_sample(const ClockSample& sample) {
+ClockWitnesses::Member& ClockWitnesses::record_sample(const ClockSample& sample,
+                                                      UnixTime wall_time) {
   const auto position = std::ranges::find(members_, sample.member_id, get_member_id);
-  return (position == members_.end() ? members_.emplace_back() : *position) = {sample};
+  return (position == members_.end() ? members_.emplace_back() : *position) = {sample, wall_time};
 }
 
 void ClockWitnesses::overrule_samples(MonotonicTime now, UnixTime time) {
@@ -86,7 +87,7 @@ ClockEvidence ClockWitnesses::collect_evidence(ClockReading now, Duration count,
                 now.wall.time_since_epoch() - std::chrono::floor<Milliseconds>(count)}};
   for (const Member& member : members_) {
     const ClockSample& sample = member.sample;
-    if (is_recent(sample, now, min_request_time)) {
+    if (is_recent(member, now, min_request_time)) {
       evidence.remotes.push_back(
           {TimeInterval::from_reading(sample.wall_time) + sample.get_age(now.monotonic),
            sample.wall_time - sample.report.estimate.value_or(sample.wall_time)});

@@ -81,16 +81,17 @@ class ClockWitnesses {
  public:
   struct Member {
     ClockSample sample;
+    UnixTime receive_wall_time;
     std::optional<UnixTime> receive_shard_time;
     Duration standstill{};      // How far that was ahead of the time that the sample confirmed.
     bool has_majority = false;  // See ClockEcho.
   };
 
-  // A sample counts for `sample_lifetime` after its receipt.
+  // A sample counts for `sample_lifetime` after its receipt, by the faster local clock.
   explicit ClockWitnesses(Duration sample_lifetime) : sample_lifetime_(sample_lifetime) {}
 
   const Member* find_member(NodeId id) const;
-  Member& record_sample(const ClockSample& sample);
+  Member& record_sample(const ClockSample& sample, UnixTime wall_time);
   // Makes a sole voter's `time` the answer to the samples that were received at `now`.
   void overrule_samples(MonotonicTime now, UnixTime time);
   // Uses the samples requested at `min_request_time` or later. `count` is the local one.
@@ -98,10 +99,10 @@ class ClockWitnesses {
                                  MonotonicTime min_request_time) const;
 
  private:
-  bool is_recent(const ClockSample& sample, ClockReading now,
-                 MonotonicTime min_request_time) const {
-    return sample.request_time >= min_request_time &&
-           now.monotonic - sample.receive_time <= sample_lifetime_;
+  bool is_recent(const Member& member, ClockReading now, MonotonicTime min_request_time) const {
+    return member.sample.request_time >= min_request_time &&
+           now.monotonic - member.sample.receive_time <= sample_lifetime_ &&
+           now.wall - member.receive_wall_time <= sample_lifetime_;
   }
 
   Duration sample_lifetime_;

@@ -259,12 +259,9 @@ void RaftLeader::record_clock_sample(const ReplicationHeader& header, const Appe
     }
     return;
   }
-  // A member of version 1 reports only its shard time, which advances with its monotonic clock
-  // while it is synchronized.
-  const ClockReport derived_report{
-      MonotonicTime(reply.shard_time.time_since_epoch()),
-      reply.is_clock_synchronized ? std::optional(reply.shard_time) : std::nullopt,
-      reply.shard_time};
+  // A member of version 1 reports only its shard time. That follows this node's, so it is no count.
+  const ClockReport derived_report{MonotonicTime(reply.shard_time.time_since_epoch()), std::nullopt,
+                                   reply.shard_time};
   const std::optional<uint64_t> derived_origin_id =
       reply.is_clock_synchronized ? std::optional<uint64_t>(0) : std::nullopt;
   shard_clock_.record_sample(
@@ -512,6 +509,10 @@ void RaftLeader::run_timers() {
   confirm_shard_time();
   if (!status_.is_established) {
     try_establish();
+  }
+  are_writes_paced_ = false;
+  for (AppendStream& stream : streams_) {
+    are_writes_paced_ |= stream.pace_writes();
   }
   if (is_heartbeat_due()) {
     heartbeat_time_ = clock_.get_time() + config_.heartbeat_interval;

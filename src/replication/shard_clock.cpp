@@ -6,6 +6,8 @@ namespace slotkv {
 namespace {
 
 constexpr Duration kAgreementTolerance = 500ms;
+// Exceeds the difference between a confirmed time and a correct wall clock, without the round trip.
+constexpr Duration kMaxConfirmedError = 200ms;
 // Shorter gaps are ordinary scheduling delays, whatever the heartbeat interval.
 constexpr Duration kMinHeartbeatGap = 125ms;
 // Every quorum round yields a sample. Those that follow another within this time are skipped.
@@ -49,9 +51,11 @@ void ShardClock::set_reading(ClockReading now) {
     time_ += elapsed;
   }
   const Duration extrapolation = now.monotonic - confirmation_reading_.monotonic;
+  // The monotonic clock may be slow. A faulty wall clock shows that too, but it may be very fast,
+  // so it ends no confirmation before the next sample is due.
   is_confirmed_ = is_confirmed_ && extrapolation <= 2 * max_heartbeat_gap_ &&
                   (now.wall - confirmation_reading_.wall <= extrapolation + kMaxWallDisagreement ||
-                   get_health().is_wall_faulty);
+                   (extrapolation <= max_heartbeat_gap_ / 2 && get_health().is_wall_faulty));
   if (excess_ > Duration{}) [[unlikely]] {
     excess_ -= std::min(excess_, divide_interval(reading_.monotonic, now.monotonic, kSlewDivisor));
   }
@@ -152,8 +156,21 @@ void ShardClock::adopt_echo(const ClockEcho& echo) {
   is_synchronized_ = echo.reading.monotonic >= gap_end_time_;
   const TimeInterval bounds =
       TimeInterval::from_reading(echo.receive_time) + TimeInterval{age - echo.round_trip, age};
-  count_ = echo.has_majority ? bounds.clamp(count_) : count_;
+  if (echo.has_majority) {
+    correct_count(bounds);
+  }
   estimate_ = is_plausible(estimate_, bounds) ? bounds.clamp(*estimate_) : bounds.earliest;
+}
+
+// A count refutes its own wall clock, so the error of a confirmed time must not separate the two by
+// more than kOrdinarySkew. Only `bounds` that show the wall clock to be wrong may do that.
+void ShardClock::correct_count(TimeInterval bounds) {
+  const Duration wall_time = reading_.wall.time_since_epoch();
+  const Duration max_distance = std::max(kOrdinarySkew, std::chrono::abs(count_ - wall_time));
+  count_ = bounds.clamp(count_);
+  if (bounds.compute_distance({wall_time, wall_time}) <= kMaxConfirmedError + bounds.get_width()) {
+    count_ = std::clamp(count_, wall_time - max_distance, wall_time + max_distance);
+  }
 }
 
 void ShardClock::begin_leading() {
@@ -211,7 +228,7 @@ void ShardClock::record_sample(const ClockSample& sample) {
       !verify_round_trip(sample)) {
     return;
   }
-  ClockWitnesses::Member& member = witnesses_->record_sample(sample);
+  ClockWitnesses::Member& member = witnesses_->record_sample(sample, reading_.wall);
   const ClockEvidence evidence = witnesses_->collect_evidence(reading_, count_, gap_end_time_);
   if (!verify_forward_step(sample, evidence.wall_median.earliest)) {
     return;
@@ -226,7 +243,7 @@ void ShardClock::record_sample(const ClockSample& sample) {
     is_disputed_ = true;
     return;
   }
-  count_ = bounds->wall.clamp(count_);
+  correct_count(bounds->wall);
   confirm_time(*time);
   member.receive_shard_time = get_time();
   member.standstill = time_ - *time - excess_;

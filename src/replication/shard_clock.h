@@ -92,6 +92,7 @@ class ShardClock {
   // A very fast clock shows a gap at every reading, so only reports keep `time_` current.
   bool is_tracking_time() const { return is_synchronized_ || rate_.is_faulty(); }
   void begin_gap();
+  void correct_count(TimeInterval bounds);
 
   const Duration max_heartbeat_gap_;
   ClockReading reading_;

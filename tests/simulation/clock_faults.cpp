@@ -45,9 +45,6 @@ void FaultInjector::step_monotonic_clock(Machine& machine) {
 }
 
 void FaultInjector::slew_clocks(Machine& machine) {
-  if (!cluster_.is_upgraded()) {
-    return;  // Version 1 replies have no monotonic count with which to check a rate.
-  }
   const double fast = random_.draw_boolean(0.5) ? 1 + kMaxDaemonSlew : 1.5;
   const double slow = 2 - fast;
   std::vector<ClockRates> choices{{fast, fast}, {fast, 1}, {1, fast}, {slow, 1}, {1, slow}};

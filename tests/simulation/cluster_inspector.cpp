@@ -1,5 +1,6 @@
 #include "simulation/cluster_inspector.h"
 
+#include "replication/clock_witnesses.h"
 #include "storage/keyspace.h"
 #include "topology/cluster_map.h"
 #include "transfer/transfer_manager.h"
@@ -20,6 +21,32 @@ void record_ownership(World& world, const ClusterMap& map, History& history) {
                                          period.owner.value, owner.value, slot.value, epoch.value));
     }
   }
+}
+
+ClockConditions inspect_clock_conditions(Cluster& cluster, const Machine& primary) {
+  constexpr double kVerySlowRate = 0.6;
+  constexpr Duration kMaxIterationInterval = 250ms;
+  const Duration now = cluster.get_world().get_elapsed();
+  const ClockRates primary_rates = primary.get_clock().get_rates();
+  // A frozen monotonic clock continues on the tick counter.
+  ClockConditions conditions{.is_primary_very_slow = primary_rates.monotonic > 0 &&
+                                                     std::max(primary_rates.monotonic,
+                                                              primary_rates.wall) < kVerySlowRate};
+  for (const Machine* machine : cluster.get_shard_of(primary).machines) {
+    const ClockRates rates = machine->get_clock().get_rates();
+    const std::optional<Duration> step_time = machine->get_monotonic_step_time();
+    conditions.has_wrong_rate |= rates.monotonic != 1 || rates.wall != 1;
+    conditions.has_wrong_clock |=
+        std::chrono::abs(machine->get_clock().compute_wall_error()) > kOrdinarySkew / 2 ||
+        (step_time && now - *step_time < kMaxIterationInterval);
+    if (machine != &primary) {
+      const Duration output_delay = cluster.get_network().compute_extra_delay(primary, *machine);
+      const Duration input_delay = cluster.get_network().compute_extra_delay(*machine, primary);
+      conditions.one_way_delay = std::max({conditions.one_way_delay, output_delay, input_delay});
+      conditions.round_trip = std::max(conditions.round_trip, output_delay + input_delay);
+    }
+  }
+  return conditions;
 }
 
 Status check_member(const Machine& machine, const Machine& primary) {
@@ -117,6 +144,10 @@ void observe_cluster(Cluster& cluster, History& history) {
                   .first->second != machine.get_index()) {
         world.report_violation(format_text("{} is a second primary of term {}", machine.get_name(),
                                            node.log.get_term().value));
+      }
+      if (machine.has_role(ServingRole::kPrimary)) {
+        history.clock_tolerances.record_conditions(node.log.get_shard_id(), world.get_elapsed(),
+                                                   inspect_clock_conditions(cluster, machine));
       }
       if (const std::pair current(node.statistics.run_id, node.cluster_map.get_version());
           std::exchange(seen, current) != current) {

@@ -6,8 +6,8 @@
 
 namespace slotkv::simulation {
 
-// Records in `history` who owned the workload's slots when, and reports two owners of one epoch and
-// two primaries of one term.
+// Records in `history` who owned the workload's slots when and which clock tolerances applied.
+// Reports two owners of one epoch and two primaries of one term.
 void observe_cluster(Cluster& cluster, History& history);
 
 // Succeeds if every member serves the same state as its primary, each slot has exactly one owner on

@@ -129,8 +129,12 @@ void FaultInjector::pause_process(Machine& machine) { machine.pause_process(draw
 
 // A loop that computes runs a slow command, which is no fault of the node and causes no failover.
 void FaultInjector::stall_event_loop(Machine& machine) {
-  const bool is_computing = !is_single_fault_ && random_.draw_boolean(0.5);
-  machine.stall_event_loop(draw_outage(), is_computing);
+  const bool is_computing = random_.draw_boolean(0.5);
+  const Duration duration = draw_outage();
+  machine.stall_event_loop(duration, is_computing);
+  if (is_computing && machine.has_role(ServingRole::kPrimary)) {
+    slow_command_duration_ = duration;
+  }
 }
 
 // The host flaps: its disk or its CPU is slow for random intervals.

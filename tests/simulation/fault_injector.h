@@ -40,6 +40,10 @@ class FaultInjector final : public Actor {
 
   // When the last of the faults so far is undone.
   Duration get_last_end_time() const { return last_end_time_; }
+  // The duration of the slow command, if any, that has begun on a primary since the last call.
+  std::optional<Duration> take_slow_command_duration() {
+    return std::exchange(slow_command_duration_, std::nullopt);
+  }
   size_t count_forced_recoveries() const { return forced_recoveries_.size(); }
   // Fails while a forced recovery has not restored its shard's three voters.
   Status check_forced_recoveries() const;
@@ -126,6 +130,7 @@ class FaultInjector final : public Actor {
   bool is_single_fault_;
   bool has_spares_;
   Duration last_end_time_{};
+  std::optional<Duration> slow_command_duration_;
   std::map<size_t, MemoryFileSystem> old_disks_;
   std::map<ShardId, const Machine*> last_data_losses_;
   std::set<const Machine*> moved_machines_;  // That may not have served at their new address yet.

@@ -91,10 +91,13 @@ void FaultScheduler::inject_fault(const FaultInjector::Fault& fault, Machine& ma
   const std::string description =
       format_text("{} on {}", get_feature_name(fault.feature), machine.get_name());
   log_info("fault: {}", description);
-  if (probe_ != nullptr) {
-    probe_->begin_fault(description, fault.max_outage);
-  }
   (injector_.*fault.inject)(machine);
+  if (probe_ != nullptr) {
+    const std::optional<Duration> duration = injector_.take_slow_command_duration();
+    has_run_slow_command_ |= duration.has_value();
+    probe_->begin_fault(description,
+                        duration ? *duration + LivenessProbe::kMaxHandoffOutage : fault.max_outage);
+  }
 }
 
 }  // namespace slotkv::simulation

@@ -15,6 +15,8 @@ class FaultScheduler final : public Actor {
                  FaultInjector& injector, LivenessProbe* probe);
 
   size_t count_faults() const { return fault_count_; }
+  // Whether a slow command on a primary was one of the single faults.
+  bool has_run_slow_command() const { return has_run_slow_command_; }
 
  private:
   struct WeightedFault {
@@ -34,6 +36,7 @@ class FaultScheduler final : public Actor {
   std::vector<WeightedFault> faults_;
   std::vector<Machine*> outdated_machines_;
   size_t fault_count_ = 0;
+  bool has_run_slow_command_ = false;
 };
 
 }  // namespace slotkv::simulation

@@ -53,7 +53,6 @@ constexpr auto kFeatures = std::to_array<FeatureSpec>({
     {kStallDisk, "stall-disk"},
     {kStepWallClock, "step-wall-clock"},
     {kStepMonotonicClock, "step-monotonic-clock"},
-    // These are rarer because, among other faults, they widen the tolerance for a late shard time.
     {kSkewWallClock, "skew-wall-clock", 0.1},
     {kSlowBothClocks, "slow-both-clocks", 0.1},
     {kSlewClocks, "slew-clocks", 0.15},

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "simulation/clock_tolerance.h"
 #include "simulation/cluster.h"
 
 namespace slotkv::simulation {
@@ -106,6 +107,12 @@ struct History {
   std::string final_time_journal;           // Of the one table-driven group.
   // Has an entry for each slot with keys.
   std::map<Slot, std::map<SlotEpoch, OwnershipPeriod>> ownership;
+  ClockToleranceLog clock_tolerances;
+
+  ClockTolerance find_clock_tolerance(const Invocation& invocation) const {
+    return clock_tolerances.find_tolerance(invocation.shard_id, invocation.start_time,
+                                           invocation.end_time);
+  }
 };
 
 // Both return a short, printable text.

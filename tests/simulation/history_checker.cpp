@@ -28,12 +28,8 @@ void check_reported_time(const Operation& operation, ClockTolerance tolerance,
 // Checks the operations on one group against the order in its final journal.
 class GroupChecker {
  public:
-  GroupChecker(const History& history, size_t group_index, ClockTolerance clock_tolerance,
-               Violations& violations)
-      : history_(history),
-        group_index_(group_index),
-        clock_tolerance_(clock_tolerance),
-        violations_(violations) {}
+  GroupChecker(const History& history, size_t group_index, Violations& violations)
+      : history_(history), group_index_(group_index), violations_(violations) {}
 
   void check_group() {
     const size_t initial_count = violations_.size();
@@ -45,9 +41,8 @@ class GroupChecker {
     const KeyGroup& group = history_.groups[group_index_];
     if (!group.is_table_driven) {
       replay_operations();
-    } else if (const Status status =
-                   check_against_reference(group, history_.final_time_journal, applied_writes_,
-                                           list_reads_by_version(), clock_tolerance_.ahead);
+    } else if (const Status status = check_against_reference(history_, group, applied_writes_,
+                                                             list_reads_by_version());
                !status) {
       violations_.push_back(status.get_error().message);
     }
@@ -168,12 +163,12 @@ class GroupChecker {
                        operation);
       return earliest_time;
     }
+    const ClockTolerance tolerance = history_.find_clock_tolerance(operation);
     if (operation.outcome == Outcome::kSucceeded &&
-        *time > World::to_wall_time(operation.end_time + clock_tolerance_.ahead)) {
+        *time > World::to_wall_time(operation.end_time + tolerance.ahead)) {
       report_violation("P1: a key expired early", operation);
     }
-    if (const UnixTime start_time =
-            World::to_wall_time(operation.start_time - clock_tolerance_.behind);
+    if (const UnixTime start_time = World::to_wall_time(operation.start_time - tolerance.behind);
         start_time > *time && !matches_model(operation, start_time)) {
       report_violation("P3: a key was live after its deadline", operation);
     }
@@ -196,7 +191,6 @@ class GroupChecker {
 
   const History& history_;
   size_t group_index_;
-  ClockTolerance clock_tolerance_;
   Violations& violations_;
   std::vector<const Operation*> applied_writes_;
   std::vector<const Operation*> succeeded_;  // By start time.
@@ -261,13 +255,13 @@ void check_listing(const History& history, const Listing& listing, Violations& v
 
 }  // namespace
 
-std::vector<std::string> check_history(const History& history, ClockTolerance clock_tolerance) {
+std::vector<std::string> check_history(const History& history) {
   Violations violations;
   for (const KeyGroup& group : history.groups) {
-    GroupChecker(history, group.index, clock_tolerance, violations).check_group();
+    GroupChecker(history, group.index, violations).check_group();
   }
   for (const Operation& operation : history.operations) {
-    check_reported_time(operation, clock_tolerance, violations);
+    check_reported_time(operation, history.find_clock_tolerance(operation), violations);
   }
   for (const Import& job : history.imports) {
     check_import(job, violations);

@@ -105,6 +105,7 @@ void Machine::throttle_process(Duration duration) {
 // This and set_clock_rates run an iteration, which converts the next wake-up to true time again.
 void Machine::advance_monotonic_clock(Duration step) {
   clock_.set_monotonic_time(clock_.read_clocks().monotonic + step);
+  monotonic_step_time_ = world_.get_elapsed();
   post_input([](Node& /*node*/) {});
 }
 

@@ -89,6 +89,8 @@ class Machine final : public SocketServer,
   // Replace it only while no process runs.
   MemoryFileSystem& get_disk() { return disk_; }
 
+  const MachineClock& get_clock() const { return clock_; }
+  std::optional<Duration> get_monotonic_step_time() const { return monotonic_step_time_; }
   void set_wall_clock_error(Duration error) { clock_.set_wall_error(error); }
   void advance_monotonic_clock(Duration step);
   void set_clock_rates(ClockRates rates);
@@ -174,6 +176,7 @@ class Machine final : public SocketServer,
   std::function<void(const Machine&)> observer_;
 
   bool has_power_ = false;
+  std::optional<Duration> monotonic_step_time_;
   Duration resume_time_{};
   Duration loop_resume_time_{};
   bool is_loop_computing_ = false;

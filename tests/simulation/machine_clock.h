@@ -22,6 +22,11 @@ class MachineClock {
   // Returns the true time in which the monotonic clock advances by `duration`, at most an hour.
   Duration to_true_duration(Duration duration) const;
 
+  ClockRates get_rates() const { return {monotonic_.rate, wall_.rate}; }
+  Duration compute_wall_error() const {
+    return wall_.read_value(world_.get_elapsed()) - world_.get_elapsed();
+  }
+
   void set_monotonic_time(MonotonicTime time);
   // Sets the wall clock to the true time plus `error`.
   void set_wall_error(Duration error);

@@ -10,9 +10,13 @@ namespace {
 bool has_unreadable_version(std::string_view message, const Machine& recipient) {
   for (int version = recipient.get_format_version() + 1; version <= kLatestFormatVersion;
        ++version) {
-    if (message.find(std::string(kVersionPrefix) + static_cast<char>(version)) !=
-        std::string_view::npos) {
-      return true;
+    const std::string marker = std::string(kVersionPrefix) + static_cast<char>(version);
+    for (size_t offset = message.find(marker); offset != std::string_view::npos;
+         offset = message.find(marker, offset + 1)) {
+      // A longer run of 0xFF is part of a value, such as a result of BITOP NOT.
+      if (offset == 0 || message[offset - 1] != kVersionPrefix.front()) {
+        return true;
+      }
     }
   }
   return false;
@@ -42,6 +46,10 @@ void Network::isolate_machine(const Machine& machine) {
 
 void Network::set_extra_delay(const Machine& machine, ExtraDelay delay) {
   extra_delays_[machine.get_index()] = delay;
+}
+
+Duration Network::compute_extra_delay(const Machine& sender, const Machine& recipient) {
+  return extra_delays_[sender.get_index()].output + extra_delays_[recipient.get_index()].input;
 }
 
 void Network::send_message(Machine& sender, const Endpoint& recipient, PeerChannel channel,
@@ -84,8 +92,7 @@ bool Network::is_cut(const Machine& sender, const Machine& recipient) const {
 
 Duration Network::draw_delay(const Machine& sender, const Machine& recipient, PeerChannel channel) {
   const Duration delay = world_.draw_duration(conditions_.min_delay, conditions_.max_delay) +
-                         extra_delays_[sender.get_index()].output +
-                         extra_delays_[recipient.get_index()].input;
+                         compute_extra_delay(sender, recipient);
   if (world_.get_random().draw_boolean(conditions_.late_probability)) {
     const int64_t divisor = int64_t{1} << world_.get_random().draw_below(10);
     return delay + world_.draw_duration({}, conditions_.max_late_delay / divisor);

@@ -46,6 +46,7 @@ class Network {
   bool is_cut(const Machine& sender, const Machine& recipient) const;
   void restore_all_links() { cut_links_.clear(); }
   void set_extra_delay(const Machine& machine, ExtraDelay delay);
+  Duration compute_extra_delay(const Machine& sender, const Machine& recipient);
 
   // The filter sees every message that is sent. It may change it, and returns false to drop it.
   using MessageFilter = std::function<bool(const Endpoint& recipient, PeerChannel, std::string&)>;

@@ -47,9 +47,9 @@ std::string format_comparable(const Reply& reply, Comparison comparison, bool is
 
 class ReferenceChecker {
  public:
-  ReferenceChecker(const KeyGroup& group, std::span<const Operation* const> writes,
-                   Duration clock_tolerance)
-      : group_(group), clock_tolerance_(clock_tolerance) {
+  ReferenceChecker(const History& history, const KeyGroup& group,
+                   std::span<const Operation* const> writes)
+      : history_(history), group_(group) {
     for (size_t index = 0; index < writes.size(); ++index) {
       if (const std::optional<Watch>& watch = writes[index]->watch) {
         for (size_t earlier_index = watch->version; earlier_index < index; ++earlier_index) {
@@ -84,7 +84,8 @@ class ReferenceChecker {
     }
     Status status = run_operation(read, time_, /*is_time_exact=*/false);
     const auto matches_at_deadline = [&](const std::string& key) {
-      const UnixTime end_time = World::to_wall_time(read.end_time + clock_tolerance_);
+      const UnixTime end_time =
+          World::to_wall_time(read.end_time + history_.find_clock_tolerance(read).ahead);
       for (UnixTime time = time_; (time = reference_.find_next_deadline(key, time)) <= end_time;) {
         if (run_operation(read, time, /*is_time_exact=*/false)) {
           return true;
@@ -125,8 +126,8 @@ class ReferenceChecker {
     return {};
   }
 
+  const History& history_;
   const KeyGroup& group_;
-  Duration clock_tolerance_;
   std::string journal_key_ = group_.make_journal_key();
   std::vector<std::string> keys_ = CommandGenerator::list_keys(group_);
   ReferenceKeyspace reference_{group_.slots};
@@ -137,15 +138,15 @@ class ReferenceChecker {
 
 }  // namespace
 
-Status check_against_reference(const KeyGroup& group, std::string_view time_journal,
+Status check_against_reference(const History& history, const KeyGroup& group,
                                std::span<const Operation* const> writes,
-                               std::span<const std::vector<const Operation*>> reads,
-                               Duration clock_tolerance) {
+                               std::span<const std::vector<const Operation*>> reads) {
+  const std::string_view time_journal = history.final_time_journal;
   if (time_journal.size() != writes.size() * kTimeRecordBytes) {
     return make_error("P2: {} writes have left a time journal of {} bytes", writes.size(),
                       time_journal.size());
   }
-  ReferenceChecker checker(group, writes, clock_tolerance);
+  ReferenceChecker checker(history, group, writes);
   for (size_t version = 0; version <= writes.size(); ++version) {
     for (const Operation* read : reads[version]) {
       SLOTKV_RETURN_IF_ERROR(checker.check_read(*read));

@@ -49,6 +49,7 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
   settings.durability = random.draw_boolean(0.2) ? Durability::kReplicated : Durability::kFsync;
   settings.replication.max_uncommitted_bytes = draw_size(2 * kKiB, 8);
   settings.replication.max_inflight_bytes = settings.replication.max_uncommitted_bytes / 4;
+  settings.replication.min_paced_bytes_per_second = settings.replication.max_uncommitted_bytes;
   settings.replication.max_backlog_bytes = draw_size(8 * kKiB, 6);
   settings.replication.unused_file_timeout = 2s;
   settings.replication.checkpoint_log_bytes = draw_size(8 * kKiB, 6);
@@ -61,12 +62,6 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
   settings.transfer.import_idle_timeout = 2s;
   settings.transfer.migration_timeout = Milliseconds(draw_size(500, 3));
   settings.memory.import_budget_bytes = draw_size(64 * kKiB, 8);
-  // As with the defaults, the backlog then exceeds what is uncommitted. Otherwise one large write
-  // can send a healthy replica a snapshot, which makes it a second unavailable node.
-  if (features.contains(Feature::kSingleFault)) {
-    settings.replication.max_backlog_bytes +=
-        2 * settings.replication.max_uncommitted_bytes + 256 * kKiB;
-  }
   if (features.contains(Feature::kLowMemory)) {
     settings.memory.max_memory_bytes =
         settings.memory.import_budget_bytes + draw_size(16 * kKiB, 4);
@@ -115,23 +110,6 @@ void store_slot_group(Cluster& cluster, const KeyGroup& group) {
   }
   SLOTKV_CHECK(cluster.connect_to(*cluster.find_owner(group.slots[0])).run_command(command) ==
                "OK");
-}
-
-// Widens the tolerance for the combinations of faults in which the time cannot be known.
-ClockTolerance select_clock_tolerance(const FeatureSet& features) {
-  using enum Feature;
-  ClockTolerance tolerance;
-  // A primary with two very slow clocks takes samples too rarely, until it transfers leadership.
-  tolerance.behind += features.contains(kSlowBothClocks) ? 450ms : 0ms;
-  if (features.contains(kSingleFault)) {
-    return tolerance;
-  }
-  if (features.contains(kSlewClocks) && features.contains(kDelayLinks)) {
-    // A sample bounds a clock only to within its round trip.
-    tolerance.ahead += 200ms;
-    tolerance.behind += 200ms;
-  }
-  return tolerance;
 }
 
 // Reads every key back from the converged cluster.
@@ -227,7 +205,8 @@ class Scenario {
         pubsub_client_->check_deliveries(scheduler_->count_faults() > 0 ||
                                          features_.contains(Feature::kReplaceNode) ||
                                          features_.contains(Feature::kUpgrade));
-        if (pubsub_client_->has_lost_proxy_connection() &&
+        // A primary sends no messages during a slow command, so the proxy cannot exclude a gap.
+        if (pubsub_client_->has_lost_proxy_connection() && !scheduler_->has_run_slow_command() &&
             features_.contains(Feature::kSingleFault)) {
           world_.report_violation("a single fault has closed the proxy's subscriber");
         }
@@ -235,9 +214,7 @@ class Scenario {
     } else {
       world_.report_violation("the cluster does not recover: " + status.get_error().message);
     }
-    return {world_.get_violations().empty()
-                ? check_history(history_, select_clock_tolerance(features_))
-                : world_.get_violations(),
+    return {world_.get_violations().empty() ? check_history(history_) : world_.get_violations(),
             measure_coverage(), world_.get_trace_digest()};
   }
 

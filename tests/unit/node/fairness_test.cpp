@@ -11,12 +11,17 @@ class FairnessTest : public ShardTest {
   }
 
   void start_clients(size_t client_count, const std::string& request, size_t request_count) {
+    start_clients_on(primary, client_count, request, request_count);
+  }
+
+  void start_clients_on(Machine& machine, size_t client_count, const std::string& request,
+                        size_t request_count) {
     std::string bytes;
     for (size_t count = 0; count < request_count; ++count) {
       bytes += request + "\r\n";
     }
     for (size_t count = 0; count < client_count; ++count) {
-      other_clients.push_back(cluster.connect_to(primary));
+      other_clients.push_back(cluster.connect_to(machine));
       other_clients.back().get_socket().send_bytes(
           bytes, request_count, [this, request_count](const std::vector<Reply>& replies) {
             EXPECT_EQ(replies.size(), request_count);
@@ -77,6 +82,22 @@ TEST_F(FairnessTest, WriteRunsBetweenLocalRequestsThatInterruptTheShardClock) {
 
   EXPECT_EQ(finished_count, 0);
   EXPECT_TRUE(wait_for_other_clients());
+}
+
+TEST_F(FairnessTest, WriteRunsBetweenSlowRequestsAlthoughBothReplicasAreBusy) {
+  const std::string request = "SCRIPT LOAD " + std::string(2000, 'x');
+  primary.set_request_duration(100ms);
+  start_clients(1, request, 1000);
+  for (Machine* machine : {&replica, &other_replica}) {
+    machine->set_request_duration(60ms);
+    start_clients_on(*machine, 1, request, 1000);
+    world.run_for(70ms);
+  }
+  for (int count = 0; count < 3; ++count) {
+    world.run_for(1s);
+    EXPECT_EQ(client.run_command({"SET", key, "sold"}), "OK");
+  }
+  EXPECT_EQ(finished_count, 0);
 }
 
 // The nearer replica confirms the time, so each reply of the farther one arrives after a new gap.

@@ -1,3 +1,4 @@
+#include "replication/messages.h"
 #include "unit/node/shard_fixture.h"
 
 namespace slotkv::simulation {
@@ -49,6 +50,41 @@ TEST_F(ReplicaExpiryTest, RestartedReplicaDoesNotTrustTheTimeOfADelayedHeartbeat
   ASSERT_EQ(reader.run_command({"READONLY"}), "OK");
   EXPECT_EQ(reader.run_command({"GET", other_key}), format_moved(2, primary));
   EXPECT_EQ(reader.run_command({"GET", key}), format_moved(1, primary));
+}
+
+// The heartbeat is recent enough to prove the lag, so only the time can keep the key from the
+// reader.
+TEST_F(ReplicaExpiryTest, RestartedReplicaThatServesDoesNotTrustTheTimeOfADelayedHeartbeat) {
+  ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "4000"}), "OK");
+  const UnixTime deadline = primary.get_services().log.get_state_time() + 4s;
+  ASSERT_EQ(client.run_command({"SET", other_key, "permanent"}), "OK");
+  replica.kill_process();
+  replica.set_wall_clock_error(-1h);
+  replica.start_process();
+  world.run_for(2s);
+  BlockingClient reader = cluster.connect_to(replica);
+  ASSERT_EQ(reader.run_command({"READONLY"}), "OK");
+  std::string heartbeat;
+  network.set_message_filter(
+      [&](const Endpoint& recipient, PeerChannel channel, const std::string& message) {
+        if (recipient.host != replica.get_name() || channel != PeerChannel::kReplication) {
+          return true;
+        }
+        const std::optional<ReplicationMessage> decoded = decode_replication_message(message);
+        if (heartbeat.empty() && decoded && std::holds_alternative<AppendRequest>(decoded->body)) {
+          heartbeat = message;
+        }
+        return false;
+      });
+  run_until_primary_time(deadline + 10ms);
+  ASSERT_FALSE(heartbeat.empty());
+
+  replica.post_input([&](Node& node) {
+    node.handle_peer_message({primary.get_name(), primary.get_address().peer_port},
+                             PeerChannel::kReplication, heartbeat);
+  });
+  EXPECT_EQ(reader.run_command({"GET", other_key}), "permanent");
+  EXPECT_THAT(reader.run_command({"GET", key}), StartsWith("-"));
 }
 
 TEST_F(ReplicaExpiryTest, DistantRestartedReplicaNeedsBarriersOnlyNearADeadline) {
@@ -203,6 +239,21 @@ TEST_F(PrimaryExpiryTest, ClockJumpEndsNoImportLease) {
   primary.advance_monotonic_clock(1h);
   world.run_for(100ms);
   EXPECT_EQ(client.run_command({"IMPORT", "APPLY", "job", "source", "1", "SET", key, "v"}), "OK");
+}
+
+class Version1ExpiryTest : public ReplicaExpiryTest {
+ protected:
+  Version1ExpiryTest()
+      : ReplicaExpiryTest(
+            NodeSettings{.replication = {.initial_format_version = kFormatVersion1}}) {}
+};
+
+TEST_F(Version1ExpiryTest, OnlyReplicaDoesNotWitnessTheTimeOfASlowPrimary) {
+  ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "3000"}), "OK");
+  other_replica.kill_process();
+  primary.set_clock_rates({0.7, 0.7});
+  world.run_for(3500ms);
+  EXPECT_NE(client.run_command({"GET", key}), "held");
 }
 
 // No pause in these tests causes an election.

@@ -417,6 +417,23 @@ TEST_F(ClockErrorTest, SlowMonotonicClockDoesNotProlongAConfirmation) {
   EXPECT_LE(measure_max_error_ms(1s, /*may_wait=*/true), kMaxErrorMs);
 }
 
+TEST_F(ClockErrorTest, SlowMonotonicClockBesideAWrongWallClockDoesNotProlongAConfirmation) {
+  primary.set_wall_clock_offset(3s);
+  shard.run_for(1s);
+  primary.set_clock_rates(0.5, 1);
+  shard.isolate_node(primary);
+  shard.isolate_node(replica);
+  EXPECT_LE(measure_max_error_ms(1s, /*may_wait=*/true), kMaxErrorMs);
+}
+
+TEST_F(ClockErrorTest, SlowMonotonicClockDoesNotProlongTheSampleOfASilentMember) {
+  primary.set_wall_clock_offset(-1h);
+  primary.set_clock_rates(0.5, 1);
+  shard.run_for(1s);
+  shard.isolate_node(replica);
+  EXPECT_LE(measure_max_error_ms(1s), kMaxErrorMs);
+}
+
 TEST_F(ClockErrorTest, RepairedClockIsNoLongerReported) {
   replica.set_clock_rates(1.083, 1);
   replica.set_wall_clock_offset(-1h);

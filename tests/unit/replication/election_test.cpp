@@ -408,6 +408,50 @@ TEST_F(SmallWindowTest, PrimaryStaysWhileTheOnlyReplicaCatchesUp) {
   EXPECT_EQ(primary.get_log().get_term(), initial_term);
 }
 
+// With this window, a replica whose writes take 100 ms accepts about 80 KB/s.
+class CatchUpTest : public ShardFixture {
+ protected:
+  static constexpr size_t kWriteBytes = 512;
+  static constexpr Duration kWriteInterval = 2ms;
+
+  CatchUpTest()
+      : ShardFixture({.max_inflight_bytes = 8 * kKiB, .min_paced_bytes_per_second = 32 * kKiB}) {}
+
+  // Offers 256 KB/s, and returns the number of writes that the primary has accepted.
+  int64_t offer_writes(Duration duration) {
+    int64_t accepted_count = 0;
+    for (Duration elapsed{}; elapsed < duration; elapsed += kWriteInterval) {
+      accepted_count += primary.propose_write(kWriteBytes) != LogPosition{} ? 1 : 0;
+      shard.run_for(kWriteInterval);
+    }
+    return accepted_count;
+  }
+};
+
+TEST_F(CatchUpTest, WritesThatOutranAVoterResumeSoonAfterTheOtherFails) {
+  other_replica.set_disk_latency(100ms);
+  offer_writes(20s);
+  replica.kill_process();
+  shard.run_for(100ms);
+  const LogIndex index = primary.propose_write().index;
+  ASSERT_NE(index, LogIndex{});
+  EXPECT_TRUE(shard.run_until([&] { return primary.get_log().get_commit_index() >= index; }, 1s));
+}
+
+TEST_F(CatchUpTest, VerySlowVoterLeavesTheMinimumWriteRate) {
+  other_replica.set_disk_latency(350ms);
+  offer_writes(2s);
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_GE(offer_writes(500ms) * kWriteBytes, 12 * kKiB);
+  }
+}
+
+TEST_F(CatchUpTest, StalledVoterDelaysNoWrite) {
+  offer_writes(1s);
+  other_replica.stall_disk(900ms);
+  EXPECT_EQ(offer_writes(2s), 2s / kWriteInterval);
+}
+
 TEST_F(SlowDiskTest, PrimaryStaysIfEveryQuorumNeedsItsDisk) {
   replica.kill_process();
   primary.set_disk_latency(200ms);

@@ -262,6 +262,16 @@ TEST_F(ShardClockInputTest, FollowerDoesNotWitnessTheLeadersExtrapolation) {
   EXPECT_EQ(clock.make_report().estimate, now.wall);
 }
 
+TEST_F(ShardClockInputTest, ErrorOfAConfirmedTimeDoesNotMakeTheCountRefuteACorrectWallClock) {
+  for (const Milliseconds error : {-96ms, 96ms}) {
+    advance_clocks(50ms);
+    clock.follow_leader(now.wall - 96ms,
+                        ClockEcho{now, now.wall + error, {}, /*has_majority=*/true});
+    EXPECT_LE(std::chrono::abs(clock.make_report().estimate.value_or(UnixTime{}) - now.wall),
+              kOrdinarySkew);
+  }
+}
+
 TEST_F(ShardClockInputTest, EchoDuringAStandstillIncludesTheTrueTime) {
   clock.begin_leading();
   record_next_sample(1);

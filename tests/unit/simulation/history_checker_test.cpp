@@ -44,7 +44,7 @@ class HistoryCheckerTest : public testing::Test {
         {"SET", "key", "a", "PXAT", std::to_string(to_unix_ms(World::to_wall_time(deadline)))});
   }
 
-  std::vector<std::string> list_violations() const { return check_history(history, {}); }
+  std::vector<std::string> list_violations() const { return check_history(history); }
 
   History history{.groups = {KeyGroup{}}, .final_journals = {""}};
   Duration now{};
@@ -122,6 +122,19 @@ TEST_F(HistoryCheckerTest, FindsAWrongShardTime) {
   EXPECT_THAT(report_time("1800000001", "115000"), IsEmpty());
   EXPECT_THAT(report_time("1800000001", "116000"), Contains(testing::HasSubstr("off by 101 ms")));
   EXPECT_THAT(report_time("1800000000", "909000"), Contains(testing::HasSubstr("off by -101 ms")));
+}
+
+TEST(ClockToleranceLogTest, WidensTheToleranceOnlyForTheShardAndTimeOfBothConditions) {
+  ClockToleranceLog log;
+  const ShardId shard_id{1};
+  log.record_conditions(shard_id, 1s, {.one_way_delay = 70ms, .round_trip = 140ms});
+  log.record_conditions(shard_id, 2s, {.has_wrong_clock = true});
+  log.record_conditions(shard_id, 3s,
+                        {.has_wrong_clock = true, .one_way_delay = 70ms, .round_trip = 140ms});
+  EXPECT_EQ(log.find_tolerance(shard_id, 0s, 2900ms), ClockTolerance{});
+  EXPECT_EQ(log.find_tolerance(shard_id, 3s, 3s), (ClockTolerance{170ms, 170ms}));
+  EXPECT_EQ(log.find_tolerance(ShardId{2}, 3s, 3s), ClockTolerance{});
+  EXPECT_EQ(log.find_tolerance(shard_id, 3300ms, 4s), ClockTolerance{});
 }
 
 TEST_F(HistoryCheckerTest, FindsAPartialImport) {

@@ -1,0 +1,59 @@
+#include "simulation/clock_tolerance.h"
+
+#include <algorithm>
+
+namespace slotkv::simulation {
+namespace {
+
+// An error outlasts its cause until the next prompt sample, or the end of a standstill.
+constexpr Duration kCorrectionDelay = 250ms;
+// A primary with two very slow clocks takes samples too rarely, until it transfers leadership.
+constexpr Duration kSlowPrimaryTolerance = 450ms;
+
+}  // namespace
+
+void ClockToleranceLog::record_conditions(ShardId shard_id, Duration time,
+                                          const ClockConditions& conditions) {
+  ShardPeriods& shard = shards_[shard_id];
+  const Duration end_time = time + kCorrectionDelay;
+  // A sample bounds a clock only to within its round trip, so delay also preserves an error.
+  const auto update_fault = [&](bool is_present, Duration& fault_end_time) {
+    if (is_present || (time < fault_end_time && conditions.round_trip > Duration{})) {
+      fault_end_time = end_time;
+    }
+    return time < fault_end_time;
+  };
+  const bool has_wrong_clock = update_fault(conditions.has_wrong_clock, shard.wrong_clock_end_time);
+  const bool has_wrong_rate = update_fault(conditions.has_wrong_rate, shard.wrong_rate_end_time);
+  const Duration delay = has_wrong_rate    ? conditions.round_trip
+                         : has_wrong_clock ? conditions.one_way_delay
+                                           : Duration{};
+  ClockTolerance tolerance;
+  tolerance.ahead += delay;
+  tolerance.behind += delay + (conditions.is_primary_very_slow ? kSlowPrimaryTolerance : 0ms);
+  if (tolerance == ClockTolerance{}) {
+    return;
+  }
+  if (shard.periods.empty() || shard.periods.back().tolerance != tolerance ||
+      shard.periods.back().end_time < time) {
+    shard.periods.push_back({time, end_time, tolerance});
+  }
+  shard.periods.back().end_time = end_time;
+}
+
+ClockTolerance ClockToleranceLog::find_tolerance(ShardId shard_id, Duration start_time,
+                                                 Duration end_time) const {
+  ClockTolerance tolerance;
+  for (const auto& [id, shard] : shards_) {
+    for (const Period& period : shard.periods) {
+      if ((!shard_id || id == shard_id) && period.start_time <= end_time &&
+          period.end_time >= start_time) {
+        tolerance = {std::max(tolerance.ahead, period.tolerance.ahead),
+                     std::max(tolerance.behind, period.tolerance.behind)};
+      }
+    }
+  }
+  return tolerance;
+}
+
+}  // namespace slotkv::simulation

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "util/clock.h"
+#include "util/identifiers.h"
+
+namespace slotkv::simulation {
+
+// How far shard time may be from true time.
+struct ClockTolerance {
+  Duration ahead = 100ms;
+  Duration behind = 100ms;
+
+  bool operator==(const ClockTolerance&) const = default;
+};
+
+// The faults of one shard at one instant.
+struct ClockConditions {
+  bool has_wrong_clock = false;
+  bool has_wrong_rate = false;
+  bool is_primary_very_slow = false;  // Both of its clocks run below 60% of the true rate.
+  Duration one_way_delay{};           // The longest between the primary and a member.
+  Duration round_trip{};
+};
+
+// The tolerances of docs/guarantees.md, each only for the shard and the time of its conditions.
+class ClockToleranceLog {
+ public:
+  // Call it after each iteration of a primary.
+  void record_conditions(ShardId shard_id, Duration time, const ClockConditions& conditions);
+  // For a request from `start_time` to `end_time`. `shard_id` zero stands for any shard.
+  ClockTolerance find_tolerance(ShardId shard_id, Duration start_time, Duration end_time) const;
+
+ private:
+  struct Period {
+    Duration start_time{};
+    Duration end_time{};
+    ClockTolerance tolerance;
+  };
+  struct ShardPeriods {
+    Duration wrong_clock_end_time{};
+    Duration wrong_rate_end_time{};
+    std::vector<Period> periods;  // Only those with more than the default tolerance.
+  };
+
+  std::map<ShardId, ShardPeriods> shards_;
+};
+
+}  // namespace slotkv::simulation
