@@ -55,11 +55,17 @@ std::vector<Endpoint> MemberLocator::list_rendezvous_nodes() const {
 
 void MemberLocator::send_queries() {
   const ShardRecord* shard = map_.find_shard(log_.get_shard_id());
-  for (const Member& member : log_.list_members()) {
-    const NodeRecord* published = shard != nullptr ? shard->find_node(member.id) : nullptr;
-    if (published != nullptr && published->address != member.address) {
-      log_.query_member_at(member.id, published->address.get_peer_endpoint());
+  const Membership known{.members = log_.list_members()};
+  // The primary decides about a move, and may have joined after this node's last entry.
+  if (shard != nullptr && shard->find_node(log_.get_node_id()) != nullptr) {
+    for (const NodeRecord& published : shard->nodes) {
+      if (const Member* member = known.find_member(published.id);
+          member == nullptr || member->address != published.address) {
+        log_.query_member_at(published.id, published.address.get_peer_endpoint());
+      }
     }
+  }
+  for (const Member& member : known.members) {
     if (member.id == log_.get_node_id() && get_move_id(member.address_epoch) != 0) {
       for (const Endpoint& endpoint : list_rendezvous_nodes()) {
         send_body(endpoint, GossipMessage::LocationQuery{log_.get_shard_id(), member.id});
@@ -74,8 +80,11 @@ void MemberLocator::run_timers() {
     return;
   }
   next_run_time_ = now + kRunInterval;
-  if (log_.find_primary() == nullptr) {
+  const bool has_new_seed = std::exchange(seed_, settings_.rejoin_seed) != settings_.rejoin_seed;
+  if (has_new_seed || log_.find_primary() == nullptr) {
     seed_gossip_end_time_ = now + kSeedGossipDuration;
+  }
+  if (log_.find_primary() == nullptr) {
     send_queries();
   }
   if (settings_.rejoin_seed && now < seed_gossip_end_time_) {

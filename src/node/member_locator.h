@@ -34,6 +34,7 @@ class MemberLocator {
 
   std::map<ShardId, std::map<NodeId, Endpoint>> reported_endpoints_;
   MonotonicTime next_run_time_ = MonotonicTime::min();
+  std::optional<NodeAddress> seed_;  // The setting at the last run.
   MonotonicTime seed_gossip_end_time_ = MonotonicTime::min();
 };
 

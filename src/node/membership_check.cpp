@@ -287,7 +287,9 @@ bool MembershipCheck::is_new_substitute() const {
 }
 
 void MembershipCheck::advance_stage() {
-  if (stage_ == Stage::kAskingMembers && has_current_state() && list_silent_members().empty()) {
+  // No recovery can have discarded a process that has run since the founding.
+  if (stage_ == Stage::kAskingMembers && has_current_state() &&
+      (log_.is_founding_process() || list_silent_members().empty())) {
     stage_ = Stage::kAskingOtherShards;
   }
   const bool has_proof = stage_ == Stage::kAskingOtherShards && !map_.get_shards().empty() &&

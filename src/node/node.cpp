@@ -25,6 +25,8 @@ namespace slotkv {
 namespace {
 
 constexpr Duration kShutdownTimeout = 2s;
+constexpr std::string_view kDeletedDirectoryProblem =
+    "the data directory has been deleted; restart the node, which then copies its shard's data";
 
 }  // namespace
 
@@ -66,6 +68,9 @@ struct Node::Components final : NodeControl {
   std::vector<HealthProblem> list_health_problems() const override {
     std::vector<HealthProblem> problems = health.list_problems();
     repairer.collect_problems(problems);
+    if (services.process != nullptr && services.process->is_data_directory_deleted()) {
+      problems.push_back({HealthProblemKind::kLogWrites, std::string(kDeletedDirectoryProblem)});
+    }
     return problems;
   }
   ProcessUsage read_process_usage() override { return process.read_process_usage(); }

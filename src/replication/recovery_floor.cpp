@@ -161,7 +161,9 @@ Result<RecoveryFloor> compute_recovery_floor(std::span<const RecoveryReport> rep
                                              bool is_forced) {
   const Membership possible{.members = list_possible_members(reports)};
   if (possible.find_member(reports.front().node_id) == nullptr) {
-    return make_error("waiting for a membership that includes this node");
+    return make_error(
+        "waiting for a membership that includes this node; if its shard has continued "
+        "without it, empty its data directory to reuse it");
   }
   RecoveryFloor floor;
   for (const RecoveryReport& report : reports) {

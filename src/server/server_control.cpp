@@ -69,6 +69,11 @@ Status ServerControl::attach_event_loop(Poller& poller, Node& node, PeerTranspor
   return poller.add_descriptor(event_, {EventSource::kSignal, kControlEventId}, EPOLLIN | EPOLLET);
 }
 
+// The state file is open, so its path is cached and this does not wait for the disk.
+bool ServerControl::is_data_directory_deleted() const {
+  return is_absent(get_file_path(format_file_name(kStateFile, 0)));
+}
+
 // The file is not synced, which would stall the event loop. A power loss can thus end a new drain.
 Status ServerControl::store_drain_reason(DrainReason reason) {
   const std::string path = get_file_path(kDrainFileName);

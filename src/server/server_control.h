@@ -28,6 +28,7 @@ class ServerControl final : public ProcessControl {
   // that they keep sharing one address layout.
   bool should_execute_again() const { return is_restart_requested_ && !is_agent_notified_; }
 
+  bool is_data_directory_deleted() const override;
   DrainReason get_drain_reason() const override { return drain_reason_; }
   Status store_drain_reason(DrainReason reason) override;
   Status request_restart(bool should_erase_data) override;

@@ -25,6 +25,8 @@ class ProcessControl {
  public:
   virtual ~ProcessControl() = default;
 
+  // Whether the next process would find no data, although this one keeps writing to its open files.
+  virtual bool is_data_directory_deleted() const = 0;
   virtual DrainReason get_drain_reason() const = 0;
   // Later processes of this node start with `reason`.
   virtual Status store_drain_reason(DrainReason reason) = 0;

@@ -1,5 +1,8 @@
 """Drains and restarts hosts with `slotkv cluster drain`, `undrain` and `restart`."""
 
+import contextlib
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import pytest
 
 from checker.resp import convert_to_dict
@@ -17,6 +20,12 @@ SETTINGS = {"primary-balance-delay-ms": 100}
 
 def get_process_state(node):
     return convert_to_dict(node.execute("CLUSTER", "PROCESSSTATE"))
+
+
+def is_drained(node):
+    with contextlib.suppress(OSError, ReplyError):
+        return get_process_state(node)["drain_reason"] != "none"
+    return False
 
 
 def list_run_ids(nodes):
@@ -39,16 +48,19 @@ def test_drain_outlasts_a_restart_and_excludes_a_second_host(start_cluster):
     advertised_ports = {node[1] for row in ranges for node in row[2:]}
     assert advertised_ports == {node.port for node in cluster.nodes if node not in drained_nodes}
 
+    def is_only_draining():
+        return get_host_values(cluster, "state") == ["draining", "ok", "ok"]
+
     for node in drained_nodes:
         node.restart()
     assert_healthy(cluster)
-    assert get_host_values(cluster, "state") == ["draining", "ok", "ok"]
+    wait_until(is_only_draining, "the map has caught up with the restart", 5)
     for arguments in (["drain", "--host", "host-1"], ["restart"]):
         result = run_operation(cluster, *arguments, "--timeout", 0, check=False)
         assert (result.returncode, "is draining" in result.stderr) == (1, True)
 
     run_restart(cluster, "--host", "host-0")
-    assert get_host_values(cluster, "state") == ["draining", "ok", "ok"]
+    wait_until(is_only_draining, "the map has caught up with the restart", 5)
     run_operation(cluster, "undrain", "--host", "host-0")
     assert get_host_values(cluster, "primary_count") == [1, 1, 1]
 
@@ -105,6 +117,24 @@ def test_interrupted_restart_restarts_each_node_once(start_cluster, host_count):
     assert count_starts() == [2, 2, 2]
     assert set(get_host_values(cluster, "state")) == {"ok"}
     assert cluster.execute("GET", "key") == "value"
+
+
+def test_restart_repeats_a_step_whose_connection_was_closed(start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    node = cluster.nodes[0]
+    [old_run_id] = list_run_ids([node])
+
+    with ThreadPoolExecutor() as executor:
+        restart = executor.submit(run_restart, cluster, "--host", node.address)
+        wait_until(lambda: node.read_log().count("is starting") > 1 or is_drained(node), "a drain")
+        # The command waits for the node's clients for at least 300 ms, with idle connections.
+        for _ in range(3):
+            with contextlib.suppress(OSError, ReplyError):
+                node.execute("CLIENT", "KILL", "TYPE", "normal")
+            wait([restart], timeout=0.1)
+        restart.result()
+
+    assert list_run_ids([node]) != [old_run_id]
 
 
 def test_restart_after_an_interrupted_restart_of_one_host_covers_the_others(start_cluster):

@@ -235,15 +235,15 @@ def test_shard_with_two_empty_disks_waits_for_the_operator(shard):
     assert_shard_contents(shard, {"seat": "sold"})
 
 
-@pytest.mark.xfail(strict=True, reason="a node keeps writing to its deleted files")
 def test_check_reports_a_deleted_data_directory(shard):
     replica = shard.get_replicas()[0]
+    shard.wait_for_primary().execute("SET", "seat", "sold")
     shutil.rmtree(replica.data_directory)
 
-    def is_reported():
-        shard.wait_for_primary().execute("INCR", "counter")
-        return run_program(
-            "slotkv", "cluster", "check", "--seed", replica.address, check=False
-        ).returncode
+    result = run_program("slotkv", "cluster", "check", "--seed", replica.address, check=False)
 
-    wait_until(is_reported, "the check fails", 5)
+    assert result.returncode == 1
+    assert "data directory has been deleted" in result.stdout + result.stderr
+    replica.restart()
+    assert_shard_contents(shard, {"seat": "sold"})
+    run_program("slotkv", "cluster", "check", "--seed", replica.address, "--timeout", 30)

@@ -1,9 +1,12 @@
 """`slotkv shard recover` and `recreate` destroy nothing that has survived."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import pytest
 
 from harness import Shard, make_key, run_program, wait_until
 from harness.operations import assert_healthy, get_node_state, interrupt_command
+from harness.programs import find_release_directory
 from harness.transfers import (
     get_migration_states,
     migrate_slots,
@@ -96,6 +99,24 @@ def test_recover_refuses_a_replaced_node(cluster):
 
     run_recover(survivor, "--fenced")
     assert survivor.execute("GET", KEY) == "sold"
+
+
+def test_recover_accepts_a_member_that_no_stored_map_lists_yet(start_cluster):
+    cluster = start_cluster(1)
+    [shard], [new_node] = cluster.shards, cluster.start_spare_nodes(1)
+    old_primary, (successor, _) = shard.wait_for_primary(), shard.get_replicas()
+    cluster.execute("SET", KEY, "sold")
+    shard.wait_until_replicated()
+    # A new primary stores the map at once, and then not for two seconds.
+    successor.execute("CLUSTER", "FAILOVER")
+    wait_until(lambda: successor.get_info("replication")["role"] == "master", "the failover")
+    run_replace_node(successor, "--old", old_primary.address, "--new", new_node.address)
+    kill_nodes(cluster.nodes)
+    new_node.start()
+
+    run_recover(new_node, "--fenced")
+
+    assert new_node.execute("GET", KEY) == "sold"
 
 
 def test_recover_waits_for_a_running_member_that_the_log_does_not_list(start_cluster):
@@ -282,6 +303,73 @@ def test_shard_that_missed_the_abandonment_does_not_confirm_the_substitute(start
 
     wait_for_reason(first_nodes[0], "was removed")
     assert cluster.execute("GET", key) == "sold"
+
+
+@pytest.mark.parametrize("command", ["recreate", "recover"])
+def test_repeated_command_lifts_the_fence_of_a_serving_shard(cluster, command):
+    witness, lost = cluster.shards
+    lost_id = lost.nodes[0].execute("CLUSTER", "MYSHARDID")
+    new_nodes = cluster.start_spare_nodes(3)
+    kill_nodes(lost.nodes)
+    run_recreate(witness.nodes[0], lost_id, new_nodes)
+    cluster.execute("SET", KEY, "sold")
+    # A concurrent `recreate` takes the new shard for that of an earlier attempt.
+    new_id = new_nodes[0].execute("CLUSTER", "MYSHARDID")
+    witness.wait_for_primary().execute("CLUSTER", "FENCESHARD", new_id)
+
+    if command == "recreate":
+        run_recreate(witness.nodes[0], lost_id, new_nodes)
+    else:
+        run_recover(new_nodes[0])
+
+    kill_nodes(new_nodes)
+    start_nodes(new_nodes)
+    assert cluster.execute("GET", KEY) == "sold"
+
+
+def test_recreate_survives_the_restart_of_a_new_node(start_cluster):
+    cluster = start_cluster(2, fault_injection=True)
+    seed, lost = cluster.shards[0].nodes[0], cluster.shards[1]
+    lost_id = lost.nodes[0].execute("CLUSTER", "MYSHARDID")
+    new_nodes = cluster.start_spare_nodes(3)
+    kill_nodes(lost.nodes)
+    cluster.network.cut_links(new_nodes, new_nodes)
+    interrupt_command(
+        *make_recreate_arguments(seed, lost_id, new_nodes),
+        condition=lambda: any(get_node_state(node)["commit_index"] for node in new_nodes),
+    )
+    next(node for node in new_nodes if not get_node_state(node)["commit_index"]).restart()
+
+    cluster.network.heal_links()
+
+    assert cluster.execute("SET", KEY, "new") == "OK"
+    run_recreate(seed, lost_id, new_nodes)
+    assert_healthy(cluster)
+
+
+def test_recover_is_not_misled_by_a_primary_that_was_paused(shard):
+    primary, replicas = shard.wait_for_primary(), shard.get_replicas()
+    primary.pause()
+    kill_nodes(replicas)
+    with ThreadPoolExecutor() as executor:
+        recovery = executor.submit(run_recover, primary, "--fenced")
+        wait([recovery], timeout=0.5)  # The command's first request waits in the socket.
+        primary.resume()
+        assert "is serving from the newest log" in recovery.result().stdout
+
+
+def test_recover_lifts_the_fence_in_a_shard_of_format_version_2(start_cluster):
+    cluster = start_cluster(2, program_directory=find_release_directory(2), host_count=0)
+    witness, fenced = cluster.shards
+    cluster.execute("SET", KEY, "sold")
+    fenced_id = fenced.nodes[0].execute("CLUSTER", "MYSHARDID")
+    witness.wait_for_primary().execute("CLUSTER", "FENCESHARD", fenced_id)
+
+    run_recover(fenced.nodes[0])
+
+    kill_nodes(fenced.nodes)
+    start_nodes(fenced.nodes)
+    assert cluster.execute("GET", KEY) == "sold"
 
 
 def test_recreate_replaces_two_lost_shards_in_turn(start_cluster):

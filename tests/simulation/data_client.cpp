@@ -177,10 +177,12 @@ void DataClient::start_listing() {
   static_cast<Invocation&>(*listing) =
       send_request(get_connection(machine, /*is_readonly=*/true),
                    convert_to_scripts(random_, {{"KEYS", "*"}, {"DBSIZE"}}),
-                   [this, listing](const Reply* reply) {
+                   [this, listing, &machine](const Reply* reply) {
                      if (reply == nullptr || reply->is_error()) {
                        return;
                      }
+                     // A spare may have joined another shard since the request was sent.
+                     listing->shard_id = cluster_.get_shard_of(machine).id;
                      listing->end_time = world_.get_elapsed();
                      for (const Reply& key : reply->elements.at(0).elements) {
                        listing->keys.push_back(key.text);

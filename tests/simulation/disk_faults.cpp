@@ -8,7 +8,7 @@ namespace slotkv::simulation {
 // A node that has moved loses no data until it serves, because no peer could find it.
 void FaultInjector::change_address(Machine& machine) {
   if (machine.is_serving() && !forced_recoveries_.contains(cluster_.get_shard_of(machine).id)) {
-    last_data_losses_.try_emplace(cluster_.get_shard_of(machine).id);
+    recovery_operator_.record_damage(cluster_.get_shard_of(machine).id);
     durability_ == Durability::kFsync ? machine.lose_power() : machine.kill_process();
     schedule_restart(machine, draw_outage());
     machine.change_address();
@@ -145,6 +145,7 @@ bool FaultInjector::claim_data_loss(const Machine& machine) {
     return false;
   }
   last_loser = &machine;
+  recovery_operator_.record_damage(shard_id);
   return true;
 }
 

@@ -136,7 +136,7 @@ class FaultInjector final : public Actor {
   std::set<const Machine*> moved_machines_;  // That may not have served at their new address yet.
   std::map<ShardId, Machine*> faulty_clocks_;
   std::map<ShardId, ForcedRecovery> forced_recoveries_;
-  RecoveryOperator recovery_operator_{cluster_, last_data_losses_};
+  RecoveryOperator recovery_operator_{cluster_};
 };
 
 }  // namespace slotkv::simulation

@@ -2,9 +2,67 @@
 
 #include <algorithm>
 
+#include "topology/cluster_map.h"
+
 namespace slotkv::simulation {
+namespace {
+
+Command make_seed_command(const Machine& seed) {
+  return {"CONFIG", "SET", "rejoin-seed",
+          format_text("{}:7000@{}", seed.get_name(), seed.get_address().peer_port)};
+}
+
+bool has_present_address(const Machine& machine, const Machine& peer) {
+  return machine.is_running() && peer.is_running() &&
+         std::ranges::count(machine.get_services().cluster_map.list_members(), peer.get_address(),
+                            &NodeRecord::address) > 0;
+}
+
+}  // namespace
+
+bool RecoveryOperator::is_healthy(const Shard& shard) {
+  const Machine* primary = Cluster::find_primary(shard);
+  return primary != nullptr &&
+         std::ranges::all_of(primary->get_services().log.list_members(), [&](const Member& member) {
+           const Machine& machine = cluster_.get_machine_at(member.address.host);
+           return machine.is_serving() && !machine.get_services().is_membership_check_pending;
+         });
+}
+
+// If every node has moved, two shards may know no present address of each other.
+void RecoveryOperator::join_if_split(const Shard& shard) {
+  Machine* primary = Cluster::find_primary(shard);
+  const Machine* seed = nullptr;
+  for (const Shard& other_shard : cluster_.get_shards()) {
+    if (&other_shard == &shard) {
+      continue;
+    }
+    const Machine* other_primary = Cluster::find_primary(other_shard);
+    if (primary == nullptr || other_primary == nullptr) {
+      return;
+    }
+    for (const Machine* other : cluster_.list_members(*other_primary)) {
+      for (const Machine* member : cluster_.list_members(*primary)) {
+        if (!member->is_running() || !other->is_running() || has_present_address(*member, *other) ||
+            has_present_address(*other, *member)) {
+          return;
+        }
+      }
+    }
+    seed = other_primary;
+  }
+  if (seed != nullptr) {
+    send_admin_command(primary, make_seed_command(*seed));
+  }
+}
 
 void RecoveryOperator::run_step() {
+  for (const Shard& shard : cluster_.get_shards()) {
+    if (is_healthy(shard)) {
+      damaged_shard_ids_.erase(shard.id);
+    }
+    join_if_split(shard);
+  }
   for (Machine& machine : cluster_.get_machines()) {
     if (machine.is_running() && !machine.is_serving()) {
       assist_node(machine);
@@ -35,7 +93,7 @@ void RecoveryOperator::assist_node(Machine& machine) {
     command.push_back(format_identifier(member.id));  // So that none is discarded.
   }
   const bool has_log = log.get_last_position().index != LogIndex{};
-  const bool has_lost_data = data_losses_.contains(shard.id);
+  const bool has_lost_data = damaged_shard_ids_.contains(shard.id);
   std::vector<Machine*> members = shard.machines;
   std::erase_if(members, [&](const Machine* peer) {
     return !peer->is_running() ||
@@ -67,9 +125,12 @@ void RecoveryOperator::assist_node(Machine& machine) {
              (peer.is_running() && peer.get_services().log.get_shard_id() &&
               !peer.get_services().log.find_removal_record());
     });
-    send_admin_command(&machine,
-                       {"CONFIG", "SET", "rejoin-seed",
-                        format_text("{}:7000@{}", seed.get_name(), seed.get_address().peer_port)});
+    send_admin_command(&machine, make_seed_command(seed));
+  } else if (has_reason("wall clocks of two members") &&
+             newest.count_voters() < Cluster::kFounderCount) {
+    for (Machine* member : members) {
+      member->set_wall_clock_error({});  // No third member can tell which is wrong.
+    }
   }
 }
 

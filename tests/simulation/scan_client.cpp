@@ -57,6 +57,16 @@ void ScanClient::load_elements(Cluster& cluster, Slot moving_slot) {
     write_elements(moving_slot, {type.add_command, make_collection_key(moving_slot, type)});
   }
   cluster.get_world().run_for(200ms);
+  // A scan may run on a replica, which may lag.
+  for (const Shard& shard : cluster.get_shards()) {
+    const LogIndex index = Cluster::find_primary(shard)->get_services().log.get_commit_index();
+    const auto has_applied = [&](const Machine* machine) {
+      return machine->get_services().log.get_commit_index() >= index;
+    };
+    const auto founders = std::span(shard.machines).first(Cluster::kFounderCount);
+    SLOTKV_CHECK(cluster.get_world().run_until(
+        [&] { return std::ranges::all_of(founders, has_applied); }, 5s));
+  }
 }
 
 void ScanClient::run_step() {

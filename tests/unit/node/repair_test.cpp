@@ -267,6 +267,26 @@ TEST_F(ShardTest, CleanRebootBesideADeadVoterKeepsTheShard) {
   }
 }
 
+// The primary stores the map at most every two seconds.
+TEST_F(ShardTest, NewMemberDoesNotTakeAnOlderRecordForItsRemoval) {
+  world.run_for(2500ms);
+  Machine& new_machine = *shard.machines.back();
+  new_machine.start_process();
+  ASSERT_EQ(client.run_command(append_identity(
+                {"CLUSTER", "REPLACEMEMBER", format_node_id(other_replica)}, new_machine)),
+            "OK");
+  world.run_for(500ms);
+  for (Machine& machine : cluster.get_machines()) {
+    machine.lose_power();
+  }
+  replica.start_process();
+  new_machine.start_process();
+  world.run_for(1s);
+
+  EXPECT_EQ(cluster.connect_to(new_machine).run_command({"CLUSTER", "RECOVER"}), "OK");
+  EXPECT_TRUE(world.run_until([&] { return new_machine.is_serving(); }, 5s));
+}
+
 class AddressChangeTest : public ShardTest {
  protected:
   AddressChangeTest() { EXPECT_EQ(client.run_command({"SET", key, "value"}), "OK"); }
@@ -317,6 +337,68 @@ TEST_F(AddressChangeTest, SeveralMovedMembersNeedOneSeed) {
     }
     ASSERT_TRUE(wait_until_rejoined()) << "moved_count=" << machines.size();
   }
+}
+
+// With fewer shards, the node's own would be among those that it tells of its move.
+TEST(MovedMemberTest, FindsAPrimaryThatHasJoinedMeanwhile) {
+  Cluster cluster({.shard_count = 3});
+  World& world = cluster.get_world();
+  const std::vector<Machine*>& machines = cluster.get_shards()[0].machines;
+  Machine& moved = *machines[1];
+  Machine& new_machine = *machines[3];
+  moved.lose_power();
+  moved.change_address();
+  new_machine.start_process();
+  const std::string old_id = format_identifier(machines[2]->get_services().log.get_node_id());
+  ASSERT_EQ(cluster.connect_to(*machines[0])
+                .run_command(append_identity({"CLUSTER", "REPLACEMEMBER", old_id}, new_machine)),
+            "OK");
+  world.run_for(2s);
+  machines[2]->kill_process();
+  ASSERT_EQ(cluster.connect_to(new_machine).run_command({"CLUSTER", "FAILOVER"}), "OK");
+  world.run_for(1s);
+
+  moved.start_process();
+
+  EXPECT_TRUE(world.run_until([&] { return moved.is_serving(); }, 5s));
+}
+
+TEST_F(AddressChangeTest, NewSeedJoinsServingShardsThatHaveLostEachOther) {
+  const std::vector<Machine*> members = cluster.list_members(primary);
+  const std::vector<Machine*> foreign_members = cluster.list_members(foreign_primary);
+  for (const Machine* member : members) {
+    for (const Machine* foreign_member : foreign_members) {
+      network.cut_link(*member, *foreign_member);
+      network.cut_link(*foreign_member, *member);
+    }
+  }
+  for (size_t index = 0; index < members.size(); ++index) {
+    move_machines({members[index], foreign_members[index]});
+    world.run_for(5s);
+  }
+  world.run_for(15s);
+  network.restore_all_links();
+  ASSERT_FALSE(wait_until_rejoined());
+
+  const std::string seed = format_text("{}:7000@{}", foreign_primary.get_name(),
+                                       foreign_primary.get_address().peer_port);
+  ASSERT_EQ(cluster.connect_to(primary).run_command({"CONFIG", "SET", "rejoin-seed", seed}), "OK");
+
+  EXPECT_TRUE(wait_until_rejoined());
+}
+
+TEST_F(AddressChangeTest, NewNodeThatMovesBeforeItHasALogSaysHowToReuseIt) {
+  Machine& new_machine = *shard.machines.back();
+  new_machine.start_process();
+  network.cut_link(new_machine, primary);
+  ASSERT_EQ(client.run_command(append_identity({"CLUSTER", "ADDLEARNER"}, new_machine)), "OK");
+  world.run_for(1s);
+
+  move_machines({&new_machine});
+  world.run_for(1s);
+
+  EXPECT_THAT(new_machine.get_services().control.describe_unavailability(),
+              testing::HasSubstr("empty its data directory"));
 }
 
 TEST_F(AddressChangeTest, DiskFromBeforeAMoveRejoinsAtAThirdAddress) {

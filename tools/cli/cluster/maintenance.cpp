@@ -26,6 +26,24 @@ std::vector<Endpoint> list_client_endpoints(std::span<const NodeRecord> nodes) {
   return endpoints;
 }
 
+// Repeats `command` on a new connection if a node has closed its own. It must be idempotent.
+std::vector<Result<client::Reply>> broadcast_with_retry(ClusterClient& cluster,
+                                                        std::span<const Endpoint> endpoints,
+                                                        const client::Command& command) {
+  constexpr int kMaxRetryCount = 3;
+  std::vector<Result<client::Reply>> replies =
+      cluster.get_connections().broadcast_command(endpoints, command);
+  for (size_t index = 0; index < replies.size(); ++index) {
+    Result<client::Reply>& reply = replies[index];
+    for (int count = 0;
+         count < kMaxRetryCount && !reply && reply.get_error().code == ErrorCode::kConnectionClosed;
+         ++count) {
+      reply = cluster.get_connections().run_command(endpoints[index], command);
+    }
+  }
+  return replies;
+}
+
 ProcessState parse_process_state(const Endpoint& endpoint, const client::Reply& reply) {
   const Duration mark_age = reply.get_field("restart_mark_age_ms").integer * 1ms;
   return {.endpoint = endpoint,
@@ -107,8 +125,7 @@ Result<std::vector<ProcessState>> fetch_process_states(ClusterClient& cluster,
                                                        std::span<const NodeRecord> nodes) {
   const std::vector<Endpoint> endpoints = list_client_endpoints(nodes);
   std::vector<ProcessState> states;
-  for (const auto& reply :
-       cluster.get_connections().broadcast_command(endpoints, make_process_state_command())) {
+  for (const auto& reply : broadcast_with_retry(cluster, endpoints, make_process_state_command())) {
     const Endpoint& endpoint = endpoints[states.size()];
     if (!reply && reply.get_error().message.find("unknown subcommand") != std::string::npos) {
       return make_error("{} has format version 1; finish the upgrade first",
@@ -122,8 +139,7 @@ Result<std::vector<ProcessState>> fetch_process_states(ClusterClient& cluster,
 
 Status run_on_nodes(ClusterClient& cluster, std::span<const NodeRecord> nodes,
                     const client::Command& command) {
-  for (const auto& reply :
-       cluster.get_connections().broadcast_command(list_client_endpoints(nodes), command)) {
+  for (const auto& reply : broadcast_with_retry(cluster, list_client_endpoints(nodes), command)) {
     SLOTKV_RETURN_IF_ERROR(reply);
   }
   return {};

@@ -1,8 +1,8 @@
 #include <algorithm>
-#include <set>
 
 #include "cli/cluster/health.h"
 #include "cli/cluster/member_survey.h"
+#include "cli/cluster/shard_fence.h"
 #include "cli/console.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
@@ -10,7 +10,14 @@
 namespace slotkv::cli {
 namespace {
 
-Status check_present_member(const ClusterMap& map, const NodeState& node) {
+bool is_listed(const ClusterMap& map, const NodeState& node) {
+  const ShardRecord* shard = map.find_shard(node.shard_id);
+  return shard != nullptr && shard->find_node(node.id) != nullptr;
+}
+
+// If the node's own map does not list it either, the record may be older than its addition. The
+// node decides that, and refuses the command itself.
+Status check_present_member(const ClusterMap& map, const NodeState& node, bool is_in_own_map) {
   if (is_node_discarded(map, node)) {
     return make_error(
         "{} was removed from the cluster, so recovering from it would give its slots a second "
@@ -18,7 +25,8 @@ Status check_present_member(const ClusterMap& map, const NodeState& node) {
         format_address(node.address));
   }
   const ShardRecord* shard = map.find_shard(node.shard_id);
-  if (shard != nullptr && shard->find_node(node.id) == nullptr) {
+  if (shard != nullptr && !is_listed(map, node) &&
+      (is_in_own_map || shard->term > node.term || node.format_version < kFormatVersion3)) {
     return make_error(
         "{} was replaced, and lacks the writes since then. Name a present member of the shard, "
         "such as {}",
@@ -31,7 +39,6 @@ Status check_present_member(const ClusterMap& map, const NodeState& node) {
 // running could confirm a restarted one, and the two would be a quorum.
 Result<client::Command> plan_recovery(ClusterClient& cluster, const NodeState& node,
                                       bool is_fenced) {
-  SLOTKV_RETURN_IF_ERROR(check_present_member(cluster.get_map(), node));
   client::Command command{"CLUSTER", "RECOVER"};
   // The node repeats the check below with the memberships in the logs, which may be newer.
   if (!is_fenced && node.format_version >= kFormatVersion3) {
@@ -63,44 +70,52 @@ Result<client::Command> plan_recovery(ClusterClient& cluster, const NodeState& n
   return command;
 }
 
+// A primary that has lost its quorum keeps its role for a moment. A read needs a quorum round, and
+// fails with CLUSTERDOWN without one.
+Result<NodeState> fetch_settled_state(ClusterClient& cluster, const Endpoint& endpoint) {
+  constexpr Duration kMaxStepDownDelay = 15s;
+  Result<NodeState> state = cluster.fetch_node_state(endpoint);
+  if (!state || !state->is_serving()) {
+    return state;
+  }
+  std::ignore = retry_until_success(kMaxStepDownDelay, [&]() -> Status {
+    if (!state || !state->has_primary) {
+      return {};
+    }
+    const auto reply = cluster.get_connections().run_command(endpoint, {"DBSIZE"});
+    state = cluster.fetch_node_state(endpoint);
+    return reply ? Status() : reply.get_error();
+  });
+  return state;
+}
+
 // The new shard of an interrupted `recreate` would otherwise remove this one once it is confirmed.
 // A shard without a primary must not block the recovery, because it may need one too.
 void cancel_recreation(ClusterClient& cluster, ShardId shard_id) {
-  const ClusterSnapshot snapshot = fetch_snapshot(cluster);
-  std::set<ShardId> informed_ids{shard_id};
-  for (const auto& [id, state] : snapshot.states) {
-    if (state && state->role == NodeRole::kPrimary && state->is_serving() &&
-        state->shard_id != shard_id &&
-        (state->shard_format_version < kFormatVersion3 ||
-         cluster.get_connections().run_command(
-             state->address.get_client_endpoint(),
-             {"CLUSTER", "UNFENCESHARD", format_identifier(shard_id)}))) {
-      informed_ids.insert(state->shard_id);
-    }
-  }
-  for (const auto& [id, shard] : snapshot.map.get_shards()) {
-    if (!informed_ids.contains(id)) {
-      print_warning(
-          "shard {} has no serving primary. If a 'slotkv shard recreate' of shard {} was "
-          "interrupted, stop its new nodes and empty their data directories",
-          abbreviate_id(id), abbreviate_id(shard_id));
-    }
+  for (const ShardId id : lift_shard_fence(cluster, fetch_snapshot(cluster), shard_id)) {
+    print_warning(
+        "shard {} has no serving primary. If a 'slotkv shard recreate' of shard {} was "
+        "interrupted, stop its new nodes, empty their data directories, and repeat this command "
+        "once that shard serves",
+        abbreviate_id(id), abbreviate_id(shard_id));
   }
 }
 
 }  // namespace
 
 Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fenced) {
-  SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
-                          cluster.wait_for_nodes({&endpoint, 1}));
-  const NodeState& initial_state = nodes.front();
+  SLOTKV_RETURN_IF_ERROR(cluster.wait_for_nodes({&endpoint, 1}));
+  SLOTKV_ASSIGN_OR_RETURN(const NodeState initial_state, fetch_settled_state(cluster, endpoint));
+  SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(endpoint));
+  const bool is_in_own_map = is_listed(cluster.get_map(), initial_state);
+  cluster.fetch_all_maps();
   if (initial_state.is_serving() && initial_state.has_primary) {
+    cancel_recreation(cluster, initial_state.shard_id);
     print_line("Shard {} has a primary and needs no recovery.",
                abbreviate_id(initial_state.shard_id));
     return {};
   }
-  SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(endpoint));
-  cluster.fetch_all_maps();
+  SLOTKV_RETURN_IF_ERROR(check_present_member(cluster.get_map(), initial_state, is_in_own_map));
   SLOTKV_ASSIGN_OR_RETURN(const client::Command command,
                           plan_recovery(cluster, initial_state, is_fenced));
   cancel_recreation(cluster, initial_state.shard_id);

@@ -11,6 +11,7 @@
 #include "cli/cluster/member_survey.h"
 #include "cli/cluster/placement.h"
 #include "cli/cluster/selector.h"
+#include "cli/cluster/shard_fence.h"
 #include "cli/console.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
@@ -268,6 +269,18 @@ Result<ShardId> create_substitute(ClusterClient& cluster, ShardId lost_id,
   return new_shard.id;
 }
 
+// A concurrent attempt fences this one's new shard, and a failed one may have fenced a shard that
+// has returned. Either would find no witness after its next restart.
+void lift_fences_of_serving_shards(ClusterClient& cluster, const std::set<ShardId>& ids) {
+  const ClusterSnapshot snapshot = fetch_snapshot(cluster);
+  for (const auto& [id, state] : snapshot.states) {
+    if (state && state->role == NodeRole::kPrimary && state->is_serving() &&
+        ids.contains(state->shard_id)) {
+      lift_shard_fence(cluster, snapshot, state->shard_id);
+    }
+  }
+}
+
 // Only the tombstone tells a node of the lost shard that it is discarded.
 Status check_tombstone_committed(ClusterClient& cluster, ShardId shard_id, ShardId lost_id) {
   SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
@@ -312,8 +325,21 @@ Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
   const ShardPartition partition = partition_shards(cluster, lost_id, missing_members);
   if (!is_removed) {
     SLOTKV_RETURN_IF_ERROR(check_fenced(missing_members, is_fenced));
-    SLOTKV_ASSIGN_OR_RETURN(new_id,
-                            create_substitute(cluster, lost_id, partition, nodes, reserved_slots));
+    const Result<ShardId> created_id =
+        create_substitute(cluster, lost_id, partition, nodes, reserved_slots);
+    if (!created_id) {
+      // A shard that has appeared meanwhile is the substitute of a concurrent attempt.
+      std::ignore = cluster.refresh_map();
+      std::set<ShardId> fenced_ids;
+      for (const auto& [id, shard] : cluster.get_map().get_shards()) {
+        if (std::ranges::count(partition.witness_ids, id) == 0) {
+          fenced_ids.insert(id);
+        }
+      }
+      lift_fences_of_serving_shards(cluster, fenced_ids);
+      return created_id.get_error();
+    }
+    new_id = *created_id;
   }
   SLOTKV_RETURN_IF_ERROR(wait_until_shard_healthy(cluster, new_id));
   const ClusterMap map = cluster.get_map();
@@ -326,6 +352,7 @@ Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
       return check_tombstone_committed(cluster, entry.first, lost_id);
     }));
   }
+  lift_fences_of_serving_shards(cluster, {new_id});
   if (const size_t lost_count = partition.other_lost_ids.size();
       lost_count >= compute_witness_count(lost_count + partition.witness_ids.size())) {
     print_warning(
