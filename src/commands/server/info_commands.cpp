@@ -317,21 +317,24 @@ void execute_info(ServerContext& context, ReplyWriter& reply) {
   reply.write_verbatim_text(info.get_text());
 }
 
-// A replica's estimate can be corrected backward, so it is at least the connection's last result.
-UnixTime select_reported_time(const NodeServices& node, Session& session) {
-  const ServingRole role = node.log.get_serving_role();
-  if (role == ServingRole::kPrimary) {
-    return session.reported_time = node.log.get_shard_time();
+// A replica's estimate can be corrected backward, also by its election, so the result is at least
+// the connection's last one. Only a primary's transaction or script gets its exact instant.
+UnixTime select_reported_time(const ServerContext& context) {
+  const ReplicatedLog& log = context.node.log;
+  const ServingRole role = log.get_serving_role();
+  const bool is_serving = role == ServingRole::kPrimary || role == ServingRole::kReplica;
+  const UnixTime time = is_serving ? log.get_shard_time() : log.get_reported_primary_time();
+  UnixTime& reported_time = context.session.reported_time;
+  reported_time = std::max(reported_time, time);
+  if (role == ServingRole::kPrimary && !context.can_wait) {
+    return time;
   }
-  const UnixTime time = role == ServingRole::kReplica ? node.log.get_shard_time()
-                                                      : node.log.get_reported_primary_time();
-  session.reported_time = std::max(session.reported_time, time);
-  return session.reported_time > UnixTime{} ? session.reported_time : node.now.wall;
+  return reported_time > UnixTime{} ? reported_time : context.node.now.wall;
 }
 
 // TIME. A member reports the shard clock, which is the one that deadlines are compared with.
 void execute_time(ServerContext& context, ReplyWriter& reply) {
-  const Duration time = select_reported_time(context.node, context.session).time_since_epoch();
+  const Duration time = select_reported_time(context).time_since_epoch();
   reply.write_array_header(2);
   reply.write_bulk_unsigned(time / 1s);
   reply.write_bulk_unsigned((time % 1s).count());

@@ -220,6 +220,13 @@ TEST_F(ReplicaExpiryTest, TimeNeverGoesBackwardOnOneConnection) {
   check_time_for(2s);
   EXPECT_NEAR((last_time - World::to_wall_time(world.get_elapsed()).time_since_epoch()) / 1ms, 0,
               20);
+
+  replica.set_wall_clock_error({});
+  replica.advance_monotonic_clock(150ms);  // Too short for a gap.
+  check_time_for(5ms);
+  ASSERT_EQ(replica_client.run_command({"CLUSTER", "FAILOVER"}), "OK");
+  check_time_for(200ms);
+  EXPECT_TRUE(replica.has_role(ServingRole::kPrimary));
 }
 
 using PrimaryExpiryTest = ReplicaExpiryTest;
