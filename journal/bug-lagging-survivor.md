@@ -18,6 +18,7 @@ than an outage that needs two faults. So a stalled voter delays nothing, and pac
 the on-sale writes.
 
 **Cost.** Sustained writes run at the slower voter's rate, and the backlog can hold one entry more. A voter below 2 MiB/s still
-falls behind. Pacing starts after 0.6 s, and the backlog of that interval takes seconds to drain.
+falls behind (`WritesResumeSoonBesideAVoterBelowTheMinimumRate` is expected to fail).
+Pacing starts after 0.6 s, and the backlog of that interval takes seconds to drain.
 
 **Tests.** `LaggingVoterCountsAsBackloggedUntilItCatchesUp`, `OneEntryBeyondTheBacklogLimitCausesNoSnapshot` and `CatchUpTest`.

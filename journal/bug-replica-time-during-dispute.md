@@ -9,7 +9,8 @@ still serves.
 **Fix.** The primary's messages say that the time is disputed. The replica then follows the reported time and has no upper bound,
 so a read of a key with a deadline waits for the primary. The check is on in every test, and its switch is deleted.
 
-Stopping every replica's time 250 ms after its last echo would need no message, but one cut link or failover would then make
+**Still open.** A replica that hears no primary extrapolates by its own clock, whatever its rate
+(`CutOffReplicaWithAFastClockReturnsAnAccurateTtl` is expected to fail). Stopping every replica's time 250 ms after its last echo would need no message, but one cut link or failover would then make
 TTLs too long, or refuse them.
 
 **Cost.** During such a wait, a replica serves only keys without a deadline.

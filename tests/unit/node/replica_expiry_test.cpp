@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "replication/messages.h"
 #include "unit/node/shard_fixture.h"
 
@@ -227,6 +229,18 @@ TEST_F(ReplicaExpiryTest, TimeNeverGoesBackwardOnOneConnection) {
   ASSERT_EQ(replica_client.run_command({"CLUSTER", "FAILOVER"}), "OK");
   check_time_for(200ms);
   EXPECT_TRUE(replica.has_role(ServingRole::kPrimary));
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(ReplicaExpiryTest, CutOffReplicaWithAFastClockReturnsAnAccurateTtl) {
+  ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "60000"}), "OK");
+  ASSERT_EQ(replica_client.run_command({"READONLY"}), "OK");
+  world.run_for(1s);
+  network.isolate_machine(replica);
+  replica.set_clock_rates({1.083, 1.083});
+  world.run_for(4s);
+  const int64_t ttl_ms = std::stoll(replica_client.run_command({"PTTL", key}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ttl_ms, 55'000, 100), "ttl_ms");
 }
 
 using PrimaryExpiryTest = ReplicaExpiryTest;

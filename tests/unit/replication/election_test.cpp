@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/replication/shard_fixture.h"
 
 namespace slotkv {
@@ -426,16 +428,27 @@ class CatchUpTest : public ShardFixture {
     }
     return accepted_count;
   }
+
+  bool commit_write_without_replica() {
+    replica.kill_process();
+    shard.run_for(100ms);
+    const LogIndex index = primary.propose_write().index;
+    return index != LogIndex{} &&
+           shard.run_until([&] { return primary.get_log().get_commit_index() >= index; }, 1s);
+  }
 };
 
 TEST_F(CatchUpTest, WritesThatOutranAVoterResumeSoonAfterTheOtherFails) {
   other_replica.set_disk_latency(100ms);
   offer_writes(20s);
-  replica.kill_process();
-  shard.run_for(100ms);
-  const LogIndex index = primary.propose_write().index;
-  ASSERT_NE(index, LogIndex{});
-  EXPECT_TRUE(shard.run_until([&] { return primary.get_log().get_commit_index() >= index; }, 1s));
+  EXPECT_TRUE(commit_write_without_replica());
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(CatchUpTest, WritesResumeSoonBesideAVoterBelowTheMinimumRate) {
+  other_replica.set_disk_latency(350ms);
+  offer_writes(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commit_write_without_replica()), "commit_write");
 }
 
 TEST_F(CatchUpTest, VerySlowVoterLeavesTheMinimumWriteRate) {
