@@ -87,17 +87,19 @@ uint32_t TransactionQueue::watch_keys(KeyReader& reader, std::span<const SlotKey
 }
 
 void TransactionQueue::withdraw_watch(uint32_t generation) {
-  if (generation == watch_generation_ && --watch_request_count_ == 0) {
+  if (generation == watch_generation_ && --watch_request_count_ == 0 && !has_failed_watch_) {
     clear_watches();
   }
 }
 
 bool TransactionQueue::has_changed_watch(KeyReader& reader) const {
-  return std::ranges::any_of(watches_,
-                             [&](const KeyWatch& watch) { return watch.has_changed(reader); });
+  return has_failed_watch_ || std::ranges::any_of(watches_, [&](const KeyWatch& watch) {
+           return watch.has_changed(reader);
+         });
 }
 
 void TransactionQueue::clear_watches() {
+  has_failed_watch_ = false;
   if (watches_.empty()) {
     return;
   }

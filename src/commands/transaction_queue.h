@@ -40,6 +40,8 @@ class TransactionQueue {
   uint32_t watch_keys(KeyReader& reader, std::span<const SlotKey> keys, size_t& total_bytes);
   // A WATCH has been refused after all. The watches end if that holds for all of `generation`.
   void withdraw_watch(uint32_t generation);
+  // A WATCH has not fitted into memory. Until the watches end, its keys count as changed.
+  void fail_watch() { has_failed_watch_ = true; }
   bool has_changed_watch(KeyReader& reader) const;
   void clear_watches();
 
@@ -53,6 +55,7 @@ class TransactionQueue {
 
   bool is_open_ = false;
   bool has_failed_ = false;
+  bool has_failed_watch_ = false;
   size_t request_count_ = 0;
   ByteBuffer encoded_requests_;
   ByteCharge request_charge_;

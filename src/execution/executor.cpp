@@ -267,6 +267,7 @@ ExecutionResult Executor::execute_watch(const Request& request, Attempt& attempt
   const size_t watch_bytes =
       session.transaction.measure_watch_bytes(request.keys, get_available_queue_bytes(session));
   if (const std::optional<Error> error = check_queue_limit(session, watch_bytes)) {
+    session.transaction.fail_watch();
     return refuse_before_admission(request, attempt, *error);
   }
   Unit unit{request, {.keys = request.keys, .allows_replica_reads = session.allows_replica_reads}};

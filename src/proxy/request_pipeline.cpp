@@ -222,6 +222,11 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
     request.is_refused = true;
     return;
   }
+  if (request.watch && !request.ends_watch && reply.starts_with("-OOM")) [[unlikely]] {
+    // As on a node, the watch begins, and its keys count as changed.
+    request.watch->stream_number = stream.number;
+    request.watch->is_lost = true;
+  }
   if (request.watch && request.watch->stream_number == 0 && reply.front() == '-') [[unlikely]] {
     return fail_request(request, reply);
   }

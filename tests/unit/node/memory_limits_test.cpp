@@ -357,7 +357,9 @@ TEST_F(MemoryLimitsTest, WatchIsRefusedWholeAndCountsARepeatedKeyOnce) {
   EXPECT_THAT(client.run_command(distinct_watch), StartsWith("-OOM "));
   EXPECT_EQ(client.run_command(repeated_watch), "OK");
   EXPECT_LT(primary.get_services().control.get_client_totals().buffer_bytes, kKiB);
+  EXPECT_EQ(client.run_transaction({{"GET", key}}), "nil");
 
+  ASSERT_EQ(client.run_command(repeated_watch), "OK");
   ASSERT_EQ(cluster.connect_to(primary).run_command({"SET", key, "changed"}), "OK");
   EXPECT_EQ(client.run_command({"WATCH", key}), "OK");
   EXPECT_EQ(client.run_transaction({{"GET", key}}), "nil");

@@ -178,5 +178,27 @@ TEST_F(ProxyTransactionTest, ScriptExistsOnlyIfTheProxyCanLoadItOnEveryNode) {
   EXPECT_EQ(application.run_command({"SCRIPT", "EXISTS", "0", digest}), "[0, 1]");
 }
 
+TEST_F(ProxyTest, WatchThatGetsOomFailsTheNextTransactionOnNodesAndProxies) {
+  primary.get_services().settings.clients.max_queued_transaction_bytes = kMiB;
+  Command large_watch = {"WATCH", key};
+  for (size_t index = 0; index < 5000; ++index) {
+    large_watch.push_back(make_key(1, std::to_string(index)));
+  }
+  for (BlockingClient* connection : {&client, &application}) {
+    for (const bool has_earlier_watch : {false, true}) {
+      if (has_earlier_watch) {
+        ASSERT_EQ(connection->run_command({"WATCH", other_key}), "OK");
+      }
+      ASSERT_THAT(connection->run_command(large_watch), StartsWith("-OOM "));
+      ASSERT_EQ(other_application.run_transaction({{"SET", key, "bob"}}), "[OK]");
+      EXPECT_EQ(connection->run_transaction({{"SET", key, "alice"}}), "nil");
+      EXPECT_EQ(connection->run_transaction({{"GET", key}}), "[bob]");
+    }
+    ASSERT_THAT(connection->run_command(large_watch), StartsWith("-OOM "));
+    ASSERT_EQ(connection->run_command({"UNWATCH"}), "OK");
+    EXPECT_EQ(connection->run_transaction({{"GET", key}}), "[bob]");
+  }
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
