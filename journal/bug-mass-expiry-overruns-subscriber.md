@@ -11,12 +11,12 @@ tester (a model) saw a proxy close a subscriber that read 45,000 events/s.
 - The same happened while the subscriber's replica was paused.
 
 **Fix.** A member reports the log index through which it has delivered, every 16 entries, while its subscriber is current. `ExpiryWindow` slows
-the deletion once 32,768 keys are beyond the best report. A proxy pauses after each batch, by its number of events.
+the deletion once 24,576 keys are beyond the best report. A proxy tells the node while its subscribers are behind, and never pauses a feed.
 
 **Rejected.** Without a lowest rate, a slow subscriber would let expired keys fill `maxmemory`. A larger queue before the subscriber would only
-raise its limit.
+raise its limit. The first fix paused the feed for longer. A tester showed that with a faster subscriber elsewhere, the node kept its rate, so the
+backlog delayed all channels of the proxy and then closed all its subscribers.
 
-**Cost.** With commits of over 30 ms, announced expiries no longer reach a million per second. A slow subscriber of `expired` delays the other
-messages of that shard on its proxy by longer than before.
+**Cost.** With commits of over 20 ms, announced expiries no longer reach a million per second. Until a node is upgraded, it does not slow down for a new proxy.
 
 **Tests.** `tests/unit/proxy/mass_expiry_test.cpp`. The process test is unchanged.

@@ -10,4 +10,4 @@
 
 **Cost.** A subscription can take as long as twice the backlog. The first one takes 1 s while a shard is unreachable, and is closed when that returns.
 
-**Tests.** `FirstSubscriberTest`, `SubscriptionIsConfirmedOnlyAfterTheBacklogOfAFeed` and `SubscriptionBehindAPausedFeedIsNoGapAndMissesNothing`.
+**Tests.** `FirstSubscriberTest`, `SubscriptionIsConfirmedOnlyAfterTheBacklogOfAFeed` and `SubscriptionBehindASlowFeedIsNoGap`.

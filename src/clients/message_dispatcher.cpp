@@ -172,10 +172,15 @@ ExpiryConsumption MessageDispatcher::measure_expiry_consumption(bool includes_fe
   constexpr size_t kBacklogBytes = 2 * kMiB;
   SubscriptionTable& subscriptions = clients_.get_subscriptions();
   std::string channel_buffer;
-  size_t min_output_bytes = SIZE_MAX;
+  ExpiryConsumption consumption = ExpiryConsumption::kNoSubscriber;
   const auto add_client = [&](ClientId id) {
-    min_output_bytes =
-        std::min(min_output_bytes, clients_.get_connection(id).output_charge.get_bytes());
+    const ClientConnection& connection = clients_.get_connection(id);
+    // A feed's backlog adds to that of its proxy's subscribers.
+    const bool is_behind = connection.session.is_feed_behind || has_queued_messages() ||
+                           connection.output_charge.get_bytes() >
+                               (connection.session.is_feed ? kBacklogBytes / 4 : kBacklogBytes);
+    consumption =
+        std::max(consumption, is_behind ? ExpiryConsumption::kBehind : ExpiryConsumption::kCurrent);
   };
   // Without a key, it finds the subscribers that receive the events of all keys.
   const Effect event{.kind = EffectKind::kKeyEvent,
@@ -193,9 +198,7 @@ ExpiryConsumption MessageDispatcher::measure_expiry_consumption(bool includes_fe
                             }
                           }
                         });
-  return min_output_bytes == SIZE_MAX ? ExpiryConsumption::kNoSubscriber
-         : min_output_bytes > kBacklogBytes || has_queued_messages() ? ExpiryConsumption::kBehind
-                                                                     : ExpiryConsumption::kCurrent;
+  return consumption;
 }
 
 }  // namespace slotkv

@@ -52,6 +52,7 @@ struct Session {
   std::string user_name;
   bool has_subscribed = false;  // At any time.
   bool is_feed = false;         // It has sent PUBSUB FEED.
+  bool is_feed_behind = false;  // Its proxy's subscribers of `expired` are.
   size_t credential_index = 0;  // In the settings.
   std::string name;
   std::string library_name;

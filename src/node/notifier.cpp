@@ -247,7 +247,7 @@ void Notifier::handle_peer_disconnect(const Endpoint& peer) {
   next_wakeup_ = node_.now.monotonic;
 }
 
-// A proxy applies backpressure only to the primary's feed.
+// A proxy reports that it is behind only on the feed that it uses.
 void Notifier::update_consumption() {
   const ExpiryConsumption consumption =
       (get_published_classes(event_flags_) & kExpiredEvents) == 0

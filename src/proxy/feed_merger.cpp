@@ -17,11 +17,6 @@ constexpr Duration kFeedGapTimeout = 2s;
 constexpr size_t kMaxQueuedFeedBytes = 8 * kMiB;
 // A batch of this size is part of a mass expiry, whose rate the node adapts to its feeds.
 constexpr size_t kMinExpiryBurstCount = 256;
-// A node sends at least one such batch in 20 ms, normally of 512 events. The proxy pauses for a
-// little less, and makes up for late iterations, so that the node does not close the feed.
-constexpr Duration kPausePerExpiry = 35us;
-constexpr Duration kMaxPausePerBatch = 18ms;
-constexpr Duration kMaxPauseCredit = 100ms;
 constexpr Duration kFeedTimerInterval = 4ms;
 
 }  // namespace
@@ -103,19 +98,18 @@ void FeedMerger::update_filters() {
   for (auto& [endpoint, link] : links) {
     position = feeds_.try_emplace(position, endpoint, settings_, now_, has_input_);
     NodeFeed& feed = position++->second;
+    if (feed.is_behind()) {
+      feed.set_behind(dispatcher_.measure_expiry_consumption() == ExpiryConsumption::kBehind);
+    }
     feed.update_filter(link, filter);
     const bool is_awaited = feed.get_confirmed_version() != filter.get_version() &&
                             link.is_ready() && link.get_silence() < kFilterConfirmationTimeout;
     if (is_awaited) {
-      has_backlogged_feed_ |=
-          feed.get_confirmed_version() != 0 &&
-          (!feed.is_reading() || now_ - feed.get_last_batch_time() < kFilterConfirmationTimeout);
+      has_backlogged_feed_ |= feed.get_confirmed_version() != 0 &&
+                              now_ - feed.get_last_batch_time() < kFilterConfirmationTimeout;
       confirmed_version_ = std::min(confirmed_version_, feed.get_confirmed_version());
     }
-    if (!feed.is_reading() && !is_delivery_paused(feed.get_last_origin().shard_id)) {
-      feed.set_reading(true);
-    }
-    if (is_awaited || !feed.is_reading() || feed.find_first_batch() != nullptr) {
+    if (is_awaited || feed.is_behind() || feed.find_first_batch() != nullptr) {
       next_wakeup_ = std::min(next_wakeup_, now_ + kFeedTimerInterval);
     }
   }
@@ -137,11 +131,6 @@ NodeFeed* FeedMerger::find_primary_feed(ShardId shard_id) {
   return feed != feeds_.end() ? &feed->second : nullptr;
 }
 
-bool FeedMerger::is_delivery_paused(ShardId shard_id) {
-  return now_ < shard_progress_[shard_id].pause_end &&
-         dispatcher_.measure_expiry_consumption() == ExpiryConsumption::kBehind;
-}
-
 void FeedMerger::deliver_batches(NodeFeed& feed) {
   while (const NodeFeed::QueuedBatch* batch = feed.find_first_batch()) {
     const MessageOrigin& origin = batch->origin;
@@ -150,20 +139,12 @@ void FeedMerger::deliver_batches(NodeFeed& feed) {
       feed.pop_batch();
       continue;
     }
-    if (is_delivery_paused(origin.shard_id)) [[unlikely]] {
-      if (feed.is_reading() && find_primary_feed(origin.shard_id) == &feed) {
-        feed.set_reading(false);
-      }
-      if (!feed.is_reading() || feed.get_queued_bytes() < kMaxQueuedFeedBytes) {
-        return;
-      }
-    }
     if (awaits_dependencies(feed, *batch)) [[unlikely]] {
       return;
     }
     switch (origin.is_logged ? admit_logged_batch(feed, *batch) : BatchAction::kDeliver) {
       case BatchAction::kDeliver:
-        deliver_batch(*batch);
+        deliver_batch(feed, *batch);
         feed.pop_batch();
         break;
       case BatchAction::kDiscard:
@@ -257,8 +238,7 @@ FeedMerger::BatchAction FeedMerger::admit_replica_batch(const NodeFeed& feed,
     return BatchAction::kDeliver;
   }
   const bool is_full = feed.get_queued_bytes() >= kMaxQueuedFeedBytes;
-  const Duration silence =
-      primary_feed.is_reading() ? now_ - primary_feed.get_last_batch_time() : Duration{};
+  const Duration silence = now_ - primary_feed.get_last_batch_time();
   if (silence < kMaxPrimaryFeedSilence) {
     return is_full ? BatchAction::kDiscard : BatchAction::kWait;
   }
@@ -303,7 +283,7 @@ bool FeedMerger::cover_entries(ShardId shard_id, LogPosition position, bool can_
   return true;
 }
 
-void FeedMerger::deliver_batch(const NodeFeed::QueuedBatch& batch) {
+void FeedMerger::deliver_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batch) {
   LogPosition& overtaken_position = shard_progress_[batch.origin.shard_id].overtaken_position;
   if (batch.origin.is_logged && !batch.effects.empty() &&
       batch.origin.position <= overtaken_position) {
@@ -332,9 +312,7 @@ void FeedMerger::deliver_batch(const NodeFeed::QueuedBatch& batch) {
   });
   if (expiry_count >= kMinExpiryBurstCount &&
       dispatcher_.measure_expiry_consumption() == ExpiryConsumption::kBehind) {
-    MonotonicTime& pause_end = shard_progress_[batch.origin.shard_id].pause_end;
-    pause_end = std::max(pause_end, now_ - kMaxPauseCredit) +
-                std::min(kMaxPausePerBatch, kPausePerExpiry * static_cast<int64_t>(expiry_count));
+    feed.set_behind(true);
   }
 }
 

@@ -50,7 +50,6 @@ class FeedMerger {
         covered_position;  // No undelivered message precedes it. Zero before the first feed.
     LogPosition overtaken_position;  // Messages that depend on it were delivered.
     bool is_required = false;        // A confirmed subscriber has been entitled to its messages.
-    MonotonicTime pause_end;         // Until then, batches wait for the subscribers of `expired`.
     std::optional<MonotonicTime>
         gap_time;  // Since when a batch waits for covered_position to move.
 
@@ -68,7 +67,6 @@ class FeedMerger {
   // Delays the first confirmation until each shard has a feed, and afterwards sets is_required.
   void require_shards();
   void close_subscribers();
-  bool is_delivery_paused(ShardId shard_id);
   void deliver_batches(NodeFeed& feed);
   // Whether `batch` must wait for messages of the former owners of its shard's slots.
   bool awaits_dependencies(const NodeFeed& feed, const NodeFeed::QueuedBatch& batch);
@@ -79,7 +77,7 @@ class FeedMerger {
   // Advances the shard's covered position to `position`, unless other feeds need more time for
   // that.
   bool cover_entries(ShardId shard_id, LogPosition position, bool can_wait);
-  void deliver_batch(const NodeFeed::QueuedBatch& batch);
+  void deliver_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batch);
   NodeFeed* find_primary_feed(ShardId shard_id);
 
   const ProxySettings& settings_;

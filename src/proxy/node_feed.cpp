@@ -18,7 +18,7 @@ void NodeFeed::update_filter(NodeLink& link, const CountingFilter& filter) {
   const bool is_position_due = (std::exchange(needs_position_, false) || is_overtaken()) &&
                                now_ - request_time_ >= kMinPositionRequestInterval;
   if (stream_ != nullptr && !awaits_reply_ &&
-      (sent_version_ != filter.get_version() || is_position_due)) {
+      (sent_version_ != filter.get_version() || is_position_due || is_behind_ != was_behind_)) {
     awaits_reply_ = true;
     request_time_ = now_;
     sent_version_ = filter.get_version();
@@ -27,15 +27,11 @@ void NodeFeed::update_filter(NodeLink& link, const CountingFilter& filter) {
          ++count) {
       credential_index_ = (credential_index_ + 1) % count_credentials();
     }
+    was_behind_ = is_behind_;
+    const std::string encoded_filter = encode_value(filter.get_filter());
     link.send_data(*stream_, {.user_index = static_cast<uint16_t>(credential_index_)},
-                   encode_command({"PUBSUB", "FEED", encode_value(filter.get_filter())}));
-  }
-}
-
-void NodeFeed::set_reading(bool is_enabled) {
-  if (stream_ != nullptr) {
-    stream_->link.set_stream_reading(*stream_, is_enabled);
-    last_batch_time_ = now_;
+                   is_behind_ ? encode_command({"PUBSUB", "FEED", encoded_filter, "BEHIND"})
+                              : encode_command({"PUBSUB", "FEED", encoded_filter}));
   }
 }
 
@@ -111,6 +107,7 @@ void NodeFeed::receive_reply(std::string_view reply) {
   refusal_count_ = 0;
   // A node of format version 2 reports nothing.
   const std::optional<FeedReply> fields = parse_feed_reply(reply);
+  accepts_behind_flag_ = fields.has_value();
   const auto [origin, unlogged_count] = fields.value_or(FeedReply{});
   const bool is_same_link =
       std::exchange(link_id_, stream_->link.get_id()) == stream_->link.get_id();
@@ -137,7 +134,7 @@ void NodeFeed::handle_stream_closed(bool /*is_clean*/) {
   has_input_ = true;
   stream_ = nullptr;
   sent_version_ = confirmed_version_ = 0;
-  awaits_reply_ = false;
+  awaits_reply_ = accepts_behind_flag_ = is_behind_ = false;
   refusal_count_ = 0;
   start_position_ = kNoStartPosition;
   overtaken_position_ = {};

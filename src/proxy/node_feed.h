@@ -61,8 +61,9 @@ class NodeFeed final : private StreamReceiver {
   void mark_overtaken(LogPosition position) {
     overtaken_position_ = std::max(overtaken_position_, position);
   }
-  bool is_reading() const { return stream_ == nullptr || stream_->is_reading; }
-  void set_reading(bool is_enabled);
+  // Whether the subscribers of `expired` need a lower rate. The next update_filter tells the node.
+  bool is_behind() const { return is_behind_; }
+  void set_behind(bool is_behind) { is_behind_ = is_behind && accepts_behind_flag_; }
   MonotonicTime get_last_batch_time() const { return last_batch_time_; }
 
   const QueuedBatch* find_first_batch() const {
@@ -102,6 +103,9 @@ class NodeFeed final : private StreamReceiver {
   uint64_t confirmed_version_ = 0;
   bool needs_position_ = false;
   bool awaits_reply_ = false;
+  bool accepts_behind_flag_ = false;
+  bool is_behind_ = false;
+  bool was_behind_ = false;  // At the last request.
   MonotonicTime request_time_;
   LogPosition start_position_ = kNoStartPosition;  // Of the batches that arrive from now on.
   LogPosition discarded_position_;

@@ -31,7 +31,7 @@ class ExpiryWindow {
 
  private:
   static constexpr uint64_t kMinStepKeyCount = 256;
-  static constexpr uint64_t kMaxPendingKeyCount = 32'768;
+  static constexpr uint64_t kMaxPendingKeyCount = 24'576;
 
   struct Step {
     LogIndex index;

@@ -123,14 +123,20 @@ void execute_numpat(ConnectionContext& context, ReplyWriter& reply) {
   reply.write_count(context.clients.get_subscriptions().count_topics(kPattern));
 }
 
-// PUBSUB FEED filter. See FeedBatch.
+// PUBSUB FEED filter [BEHIND]. See FeedBatch.
 void execute_feed(ServerContext& context, ReplyWriter& reply) {
+  const bool is_behind = context.arguments.size() > 3;
+  if (context.arguments.size() > 4 ||
+      (is_behind && !equals_ignoring_case(context.arguments[3], "behind"))) {
+    return reply.write_error("ERR syntax error");
+  }
   std::optional<ChannelFilter> filter = decode_value<ChannelFilter>(context.arguments[2]);
   if (!filter) {
     return reply.write_error("ERR the channel filter is malformed");
   }
   context.node.control.get_subscriptions().get_feeds()[context.session.id] = *std::move(filter);
   context.session.is_feed = true;
+  context.session.is_feed_behind = is_behind;
   reply.write_simple_string(
       format_feed_reply({{context.node.log.get_shard_id(), context.node.notified_position},
                          context.node.unlogged_publication_count}));
@@ -163,7 +169,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      kInspects,
      "Lists the channels that have subscribers on this node."},
     {"pubsub|feed",
-     3,
+     -3,
      execute_feed,
      {},
      {.forbids_transaction = true, .is_pubsub = true},

@@ -16,12 +16,15 @@ constexpr uint64_t kMaxKeysPerStep = 4096;
 }  // namespace
 
 uint64_t ExpiryReclaimer::reclaim_keys(MonotonicTime now, UnixTime shard_time, bool is_throttled) {
-  if (now < next_step_time_) {
-    if (keyspace_.records_events(kExpiredEvents)) {
-      next_wakeup_ = next_step_time_;  // The batch may have set an earlier deadline.
+  const MonotonicTime step_time =
+      is_throttled ? std::max(next_step_time_, next_throttled_step_time_) : next_step_time_;
+  if (now < step_time) {
+    if (is_throttled || keyspace_.records_events(kExpiredEvents)) {
+      next_wakeup_ = step_time;  // The batch may have set an earlier deadline.
     }
     return 0;
   }
+  next_throttled_step_time_ = now + kThrottledBacklogInterval;
   const KeyCounters old_counters = keyspace_.get_served_counters();
   // Deleting as many keys again as were added lets a backlog shrink under a high write rate.
   const uint64_t added_count = subtract_saturating(old_counters.expiring_key_count,
@@ -30,10 +33,9 @@ uint64_t ExpiryReclaimer::reclaim_keys(MonotonicTime now, UnixTime shard_time, b
       shard_time, std::min(kBacklogKeysPerStep + added_count, kMaxKeysPerStep));
   const KeyCounters counters = keyspace_.get_served_counters();
   if (has_backlog) {
-    next_wakeup_ = next_step_time_ =
-        now + (is_throttled ? kThrottledBacklogInterval : kBacklogInterval);
+    next_wakeup_ = next_step_time_ = now + kBacklogInterval;
   } else if (keyspace_.records_events(kExpiredEvents)) {
-    next_step_time_ = now + (is_throttled ? kThrottledBacklogInterval : kNotificationInterval);
+    next_step_time_ = now + kNotificationInterval;
     next_wakeup_ = keyspace_.may_expire_keys_by(shard_time + kIdleInterval) ? next_step_time_
                                                                             : now + kIdleInterval;
   } else {

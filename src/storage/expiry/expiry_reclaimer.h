@@ -26,6 +26,7 @@ class ExpiryReclaimer {
  private:
   Keyspace& keyspace_;
   MonotonicTime next_step_time_;
+  MonotonicTime next_throttled_step_time_;
   MonotonicTime next_wakeup_ = MonotonicTime::max();
   // The number of keys with a deadline after the last step, if that left expired keys.
   std::optional<uint64_t> backlog_expiring_count_;

@@ -150,6 +150,24 @@ TEST_F(FeedMergerTest, SubscriptionIsConfirmedOnlyAfterTheBacklogOfAFeed) {
   EXPECT_THAT(new_subscriber.take_texts(1s), ElementsAre("[message, news, a]"));
 }
 
+TEST_F(FeedMergerTest, SubscriptionBehindASlowFeedIsNoGap) {
+  constexpr size_t kMessageCount = 14;
+  RecordingSubscriber new_subscriber(world, proxy, "PING");
+  proxy.set_link_reading(primary, false);
+  for (size_t count = 0; count < kMessageCount; ++count) {
+    client.run_transaction({{"PUBLISH", "seats", std::string(kMiB, 'x')}});
+    if (count == 3) {
+      new_subscriber.send_request("SUBSCRIBE news");
+    }
+    proxy.set_link_reading(primary, true);
+    world.run_for(300us);
+    proxy.set_link_reading(primary, false);
+  }
+  proxy.set_link_reading(primary, true);
+  EXPECT_EQ(subscriber.take_texts(1s).size(), kMessageCount);
+  EXPECT_TRUE(subscriber.get_socket().is_open());
+}
+
 using FirstSubscriberTest = ProxyTest;
 
 TEST_F(FirstSubscriberTest, IsClosedIfAShardWasUnreachableAtItsConfirmation) {

@@ -79,27 +79,18 @@ TEST_F(MassExpiryTest, ProxySlowsDownToTheRateOfANode) {
   expect_all_events();
 }
 
-TEST_F(MassExpiryTest, SubscriptionBehindAPausedFeedIsNoGapAndMissesNothing) {
-  for (Machine* machine : {&primary, &replica, &other_replica}) {
-    cluster.connect_to(*machine).run_command({"CONFIG", "SET", "max-subscriber-output", "32mb"});
-  }
+TEST_F(MassExpiryTest, SlowerSubscriberOnAProxyDelaysAndClosesNoOther) {
   const auto fast_subscriber = Socket::connect_to(world, primary);
   fast_subscriber->set_byte_handler([](std::string_view) {});
   fast_subscriber->send_bytes("SUBSCRIBE __keyevent@0__:expired\r\n", 0, {});
+  RecordingSubscriber other_subscriber(world, proxy, "SUBSCRIBE news");
   subscribe_before_expiry(proxy);
-  ASSERT_TRUE(world.run_until([&] { return byte_count > 0; }, 1s));
   subscriber->set_client_reading(false);
-  world.run_for(100ms);
-  RecordingSubscriber new_subscriber(world, proxy, "PING");
-  new_subscriber.send_request("SUBSCRIBE news");
-  const bool is_confirmed = !new_subscriber.take_texts(1100ms).empty();
-  subscriber->set_client_reading(true);
-  ASSERT_TRUE(is_confirmed ||
-              world.run_until([&] { return new_subscriber.count_texts() > 0; }, 1s));
-  new_subscriber.take_texts(0s);
-  client.run_command({"PUBLISH", "news", "a"});
-  expect_all_events();
-  EXPECT_THAT(new_subscriber.take_texts(), testing::ElementsAre("[message, news, a]"));
+  for (int count = 0; count < 10; ++count) {
+    client.run_command({"PUBLISH", "news", "a"});
+    ASSERT_THAT(other_subscriber.take_texts(), testing::ElementsAre("[message, news, a]"));
+  }
+  EXPECT_FALSE(subscriber->is_open());
 }
 
 TEST_F(MassExpiryTest, CurrentSubscriberKeepsTheFullRate) {
