@@ -12,6 +12,9 @@ control record. Its batches of messages start with them, as an effect that older
 on a proxy, hold such a batch and those behind it until the source's stream has passed that position. They ask the source for its position if
 it sends nothing. After a timeout they deliver, and close their subscribers only if an overtaken message does arrive.
 
+A tester found two faults in the first version on a proxy. It dropped the source's late `PUBLISH` messages, which belong to no slot and are now
+delivered. It also gave up on a source whose backlog was still arriving.
+
 | Rejected | Why |
 |---|---|
 | The handoff, or the publisher's proxy, waits until all recipients have the source's messages | One stalled node would block writes. With a timeout, the bug remains |

@@ -10,6 +10,10 @@ so the proxy saw no gap.
 its subscribers. In the simulator, that closed them whenever a node published while it recovered, because a node also closed its feeds after
 skipping entries. It now sends an empty batch with its new position instead.
 
+A second tester lost messages behind a slow script: a replica's copy had overtaken them in the primary's backlog, and the proxy dropped them to
+keep the order. It now closes its subscribers then.
+
 **Cost.** A slow link to a proxy slows the publishers of its channels. The count ignores the filter, so the close can be needless.
 
-**Tests.** `PublishersWaitForASlowFeed` and `SubscriberIsClosedIfAnOverflowingFeedHasLostUnloggedMessages`.
+**Tests.** `PublishersWaitForASlowFeed`, `UnloggedMessageOfAnUnreachablePrimaryIsNotDeliveredLate` and
+ `SubscriberIsClosedIfAnOverflowingFeedHasLostUnloggedMessages`.

@@ -13,11 +13,28 @@ namespace {
 constexpr Duration kMaxPrimaryFeedSilence = 50ms;
 constexpr Duration kPrimaryFeedTimeout = 1s;
 // For the other members to send any of the entries before the start of a feed.
-constexpr Duration kFeedGapTimeout = 2s;
+constexpr Duration kFeedGapTimeout = 5s;
+// For the source of a handoff, while its backlog arrives.
+constexpr Duration kBacklogTimeout = 10s;
 constexpr size_t kMaxQueuedFeedBytes = 8 * kMiB;
 // A batch of this size is part of a mass expiry, whose rate the node adapts to its feeds.
 constexpr size_t kMinExpiryBurstCount = 256;
 constexpr Duration kFeedTimerInterval = 4ms;
+
+// Whether `batch` should have preceded the messages that depend on `position` of its shard. Of the
+// unlogged messages, only those of shard channels belong to a slot.
+bool is_batch_overtaken(const NodeFeed::QueuedBatch& batch, LogPosition position) {
+  if (batch.origin.is_logged) {
+    return !batch.effects.empty() && batch.origin.position <= position;
+  }
+  bool has_shard_message = false;
+  if (batch.origin.position < position) [[unlikely]] {
+    visit_notifications(batch.effects, [&](const Effect& effect, std::string_view /*encoded*/) {
+      has_shard_message |= effect.kind == EffectKind::kShardMessage;
+    });
+  }
+  return has_shard_message;
+}
 
 }  // namespace
 
@@ -29,7 +46,7 @@ void FeedMerger::update_feeds() {
     next_wakeup_ = subscriptions_.get_filter().shrink_filter_if_due(now_);
     for (auto& [endpoint, feed] : feeds_) {
       if (feed.take_loss_flag()) [[unlikely]] {
-        log_warning("closing all subscribers: {} has closed its feed, and messages may be lost",
+        log_warning("closing all subscribers: the feed of {} may have lost messages",
                     format_endpoint(endpoint));
         close_subscribers();
       }
@@ -102,11 +119,18 @@ void FeedMerger::update_filters() {
       feed.set_behind(dispatcher_.measure_expiry_consumption() == ExpiryConsumption::kBehind);
     }
     feed.update_filter(link, filter);
-    const bool is_awaited = feed.get_confirmed_version() != filter.get_version() &&
-                            link.is_ready() && link.get_silence() < kFilterConfirmationTimeout;
+    if (feed.is_version2()) [[unlikely]] {
+      shard_progress_[link.get_shard_id()].has_had_version2_feed = true;
+    }
+    bool is_awaited = feed.get_confirmed_version() != filter.get_version() && link.is_ready() &&
+                      link.get_silence() < kFilterConfirmationTimeout;
+    // Only a primary's backlog is awaited, because the other feeds are copies.
+    if (is_awaited && find_primary_feed(link.get_shard_id()) == &feed) {
+      has_backlogged_feed_ |= feed.is_receiving();
+    } else if (feed.is_receiving() && feed.is_reply_overdue()) {
+      is_awaited = false;
+    }
     if (is_awaited) {
-      has_backlogged_feed_ |= feed.get_confirmed_version() != 0 &&
-                              now_ - feed.get_last_batch_time() < kFilterConfirmationTimeout;
       confirmed_version_ = std::min(confirmed_version_, feed.get_confirmed_version());
     }
     if (is_awaited || feed.is_behind() || feed.find_first_batch() != nullptr) {
@@ -158,7 +182,7 @@ void FeedMerger::deliver_batches(NodeFeed& feed) {
 
 bool FeedMerger::awaits_dependencies(const NodeFeed& feed, const NodeFeed::QueuedBatch& batch) {
   const Duration delay = now_ - batch.receive_time;
-  if (delay >= kDependencyTimeout || feed.get_queued_bytes() >= kMaxQueuedFeedBytes) {
+  if (delay >= kBacklogTimeout || feed.get_queued_bytes() >= kMaxQueuedFeedBytes) {
     return false;
   }
   return std::ranges::count_if(decode_dependency_effect(batch.effects),
@@ -188,7 +212,11 @@ bool FeedMerger::awaits_dependency(const MessageDependency& dependency, Duration
   // Only the primary's feed has the unlogged messages.
   const NodeFeed* primary_feed = find_primary_feed(dependency.source_id);
   if (has_entries && (primary_feed == nullptr || primary_feed->get_confirmed_version() == 0 ||
-                      primary_feed->has_passed(position) || delay >= kPrimaryFeedTimeout)) {
+                      primary_feed->has_passed(position))) {
+    return false;
+  }
+  if (delay >= (has_entries ? kPrimaryFeedTimeout : kDependencyTimeout) &&
+      (primary_feed == nullptr || !primary_feed->is_receiving())) {
     return false;
   }
   for (NodeFeed& feed : std::views::values(feeds_) | std::views::filter(is_source)) {
@@ -256,8 +284,10 @@ bool FeedMerger::cover_entries(ShardId shard_id, LogPosition position, bool can_
   if (position <= covered_position) [[likely]] {
     return true;
   }
-  bool is_covered = !has_confirmed_subscriber_ ||
-                    (covered_position == LogPosition{} && !shard_progress_[shard_id].is_required);
+  bool is_covered =
+      !has_confirmed_subscriber_ ||
+      (covered_position == LogPosition{} &&
+       (!shard_progress_[shard_id].is_required || shard_progress_[shard_id].has_had_version2_feed));
   bool has_source = false;
   for (auto& [endpoint, feed] : feeds_) {
     if (!is_covered && feed.get_last_origin().shard_id == shard_id &&
@@ -285,22 +315,18 @@ bool FeedMerger::cover_entries(ShardId shard_id, LogPosition position, bool can_
 
 void FeedMerger::deliver_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batch) {
   LogPosition& overtaken_position = shard_progress_[batch.origin.shard_id].overtaken_position;
-  if (batch.origin.is_logged && !batch.effects.empty() &&
-      batch.origin.position <= overtaken_position) {
+  // A lagging replica also publishes at an old position.
+  const bool is_ordered =
+      batch.origin.is_logged || find_primary_feed(batch.origin.shard_id) == &feed;
+  if (is_ordered && is_batch_overtaken(batch, overtaken_position)) {
     log_warning("closing all subscribers: later messages have overtaken entry {} of shard {}",
                 batch.origin.position.index.value, format_identifier(batch.origin.shard_id));
     close_subscribers();
     overtaken_position = {};
   }
   for (const MessageDependency& dependency : decode_dependency_effect(batch.effects)) {
-    const LogPosition position = get_source_position(dependency);
-    if (ShardProgress& source = shard_progress_[dependency.source_id];
-        source.overtaken_position < position) {
-      source.overtaken_position = position;
-      if (NodeFeed* primary_feed = find_primary_feed(dependency.source_id)) {
-        primary_feed->mark_overtaken(position);
-      }
-    }
+    LogPosition& position = shard_progress_[dependency.source_id].overtaken_position;
+    position = std::max(position, get_source_position(dependency));
   }
   size_t expiry_count = 0;
   visit_notifications(batch.effects, [&](const Effect& effect, std::string_view /*encoded*/) {

@@ -48,8 +48,9 @@ class FeedMerger {
     LogPosition delivered_position;  // Of the last message.
     LogPosition
         covered_position;  // No undelivered message precedes it. Zero before the first feed.
-    LogPosition overtaken_position;  // Messages that depend on it were delivered.
-    bool is_required = false;        // A confirmed subscriber has been entitled to its messages.
+    LogPosition overtaken_position;      // Messages that depend on it were delivered.
+    bool has_had_version2_feed = false;  // It covers entries without reporting their position.
+    bool is_required = false;  // A confirmed subscriber has been entitled to its messages.
     std::optional<MonotonicTime>
         gap_time;  // Since when a batch waits for covered_position to move.
 

@@ -98,6 +98,9 @@ Result<size_t> NodeFeed::receive_frame(std::string_view input) {
   } else if (batch->origin.is_logged || !is_overtaken() ||
              overtaken_position_ <= batch->origin.position) {
     queue_batch(*batch);
+  } else {
+    has_lost_messages_ = true;
+    overtaken_position_ = {};  // Later subscribers have not received the overtaking messages.
   }
   return frame_bytes;
 }
@@ -107,7 +110,7 @@ void NodeFeed::receive_reply(std::string_view reply) {
   refusal_count_ = 0;
   // A node of format version 2 reports nothing.
   const std::optional<FeedReply> fields = parse_feed_reply(reply);
-  accepts_behind_flag_ = fields.has_value();
+  is_version3_ = fields.has_value();
   const auto [origin, unlogged_count] = fields.value_or(FeedReply{});
   const bool is_same_link =
       std::exchange(link_id_, stream_->link.get_id()) == stream_->link.get_id();
@@ -134,7 +137,7 @@ void NodeFeed::handle_stream_closed(bool /*is_clean*/) {
   has_input_ = true;
   stream_ = nullptr;
   sent_version_ = confirmed_version_ = 0;
-  awaits_reply_ = accepts_behind_flag_ = is_behind_ = false;
+  awaits_reply_ = is_version3_ = is_behind_ = false;
   refusal_count_ = 0;
   start_position_ = kNoStartPosition;
   overtaken_position_ = {};

@@ -5,6 +5,7 @@
 
 #include "proxy/node_link.h"
 #include "pubsub/feed_batch.h"
+#include "pubsub/filter_advertiser.h"
 
 namespace slotkv {
 
@@ -39,9 +40,16 @@ class NodeFeed final : private StreamReceiver {
   Duration get_reply_delay() const {
     return awaits_reply_ ? now_ - std::max(request_time_, last_batch_time_) : Duration{};
   }
-  // Whether, since the last call, it has learned that the node closed the feed on a working link,
-  // and may have published unlogged messages without it.
+  // Whether, since the last call, unlogged messages may have been lost on a working link: they came
+  // too late, or the node has closed the feed.
   bool take_loss_flag() { return std::exchange(has_lost_messages_, false); }
+  bool is_version2() const { return confirmed_version_ != 0 && !is_version3_; }
+  bool is_receiving() const {
+    return confirmed_version_ != 0 && now_ - last_batch_time_ < kFilterConfirmationTimeout;
+  }
+  bool is_reply_overdue() const {
+    return awaits_reply_ && now_ - request_time_ >= kFilterConfirmationTimeout;
+  }
   // The latest logged batch or reply.
   const MessageOrigin& get_last_origin() const { return last_origin_; }
   // The queued and future batches have the messages of all entries after it.
@@ -63,7 +71,7 @@ class NodeFeed final : private StreamReceiver {
   }
   // Whether the subscribers of `expired` need a lower rate. The next update_filter tells the node.
   bool is_behind() const { return is_behind_; }
-  void set_behind(bool is_behind) { is_behind_ = is_behind && accepts_behind_flag_; }
+  void set_behind(bool is_behind) { is_behind_ = is_behind && is_version3_; }
   MonotonicTime get_last_batch_time() const { return last_batch_time_; }
 
   const QueuedBatch* find_first_batch() const {
@@ -103,7 +111,7 @@ class NodeFeed final : private StreamReceiver {
   uint64_t confirmed_version_ = 0;
   bool needs_position_ = false;
   bool awaits_reply_ = false;
-  bool accepts_behind_flag_ = false;
+  bool is_version3_ = false;
   bool is_behind_ = false;
   bool was_behind_ = false;  // At the last request.
   MonotonicTime request_time_;

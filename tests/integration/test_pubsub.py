@@ -312,3 +312,23 @@ def test_messages_of_a_proxy_connection_keep_their_order_across_a_migration(
     has_reply(subscriber, timeout=5)
     cluster.network.heal_links()
     assert read_payloads(subscriber, 2) == ["held", "sold"]
+
+
+def test_idle_proxy_subscriber_outlasts_the_upgrade_of_the_nodes(
+    start_cluster, start_proxy, subscribe
+):
+    cluster = start_cluster(1, program_directory=find_release_directory(2))
+    subscriber = subscribe(start_proxy(cluster), "SUBSCRIBE", "news")
+    node = cluster.shards[0].get_replicas()[0]
+    node.terminate()
+    node.program = get_program("slotkv-server")
+    node.start()
+    cluster.wait_until_replicated()
+
+    def publish_and_check_delivery() -> bool:
+        node.execute("PUBLISH", "news", "a")
+        return has_reply(subscriber, timeout=0.1)
+
+    wait_until(publish_and_check_delivery, "the upgraded node has a feed")
+    assert read_payloads(subscriber, 1) == ["a"]
+    assert all(message[-1] == "a" for message in read_until_pong(subscriber))

@@ -77,7 +77,42 @@ TEST_F(FeedMergerTest, UnloggedMessageOfAnUnreachablePrimaryIsNotDeliveredLate) 
   EXPECT_EQ(subscriber.take_texts(1500ms), logged_texts);
   proxy.set_link_reading(primary, true);
   client.run_command({"PUBLISH", "seats", "refunded"});
+  EXPECT_THAT(subscriber.take_texts(), ElementsAre());
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+}
+
+TEST_F(FeedMergerTest, StalledLinkWithoutUnloggedMessagesClosesNoSubscriber) {
+  proxy.set_link_reading(primary, false);
+  publish_logged_message("sold");
+  EXPECT_EQ(subscriber.take_texts(1500ms), logged_texts);
+  proxy.set_link_reading(primary, true);
+  client.run_command({"PUBLISH", "seats", "refunded"});
   EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, seats, refunded]"));
+}
+
+TEST_F(FeedMergerTest, GapWaitsForAPrimaryThatIsSilentForSeconds) {
+  proxy.set_link_reading(primary, false);
+  proxy.reset_link(replica);
+  proxy.reset_link(other_replica);
+  publish_logged_message("held");
+  world.run_for(4s);
+  proxy.set_link_reading(primary, true);
+  EXPECT_EQ(subscriber.take_texts(), logged_texts);
+}
+
+TEST_F(FeedMergerTest, BacklogOfAReplicaDelaysASubscriptionOnlyBriefly) {
+  const Command command{"PUBLISH", "seats", std::string(64 * kKiB, 'x')};
+  RecordingSubscriber new_subscriber(world, proxy, "PING");
+  proxy.set_link_reading(replica, false);
+  client.run_transaction(std::vector(100, command));
+  new_subscriber.send_request("SUBSCRIBE news");
+  for (int count = 0; count < 6; ++count) {
+    proxy.set_link_reading(replica, true);
+    world.run_for(300us);
+    proxy.set_link_reading(replica, false);
+    world.run_for(200ms);
+  }
+  EXPECT_THAT(new_subscriber.take_texts(), ElementsAre("[subscribe, news, 1]"));
 }
 
 TEST_F(FeedMergerTest, ReplicaReadSeesTheChangeThatAMessageHasAnnounced) {

@@ -91,6 +91,33 @@ TEST_F(HandoffOrderTest, ProxyAwaitsTheUnloggedMessagesOfTheSource) {
                                                    format_text("[smessage, {}, sold]", key)));
 }
 
+TEST_F(HandoffOrderTest, ProxyDeliversALateMessageThatBelongsToNoSlot) {
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE orders");
+  proxy.set_link_reading(primary, false);
+  client.run_command({"PUBLISH", "orders", "sold"});
+  move_slot(1);
+  publish_on_owner(1, "held");
+  world.run_for(1500ms);
+  proxy.set_link_reading(primary, true);
+  EXPECT_THAT(subscriber.take_texts(), match_both_messages());
+}
+
+TEST_F(HandoffOrderTest, ProxyAwaitsTheBacklogOfASlowSource) {
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE orders");
+  const RecordingSubscriber other_subscriber(world, proxy, "SUBSCRIBE seats");
+  set_source_links_reading(false);
+  client.run_transaction(std::vector(80, Command{"PUBLISH", "seats", std::string(64 * kKiB, 'x')}));
+  publish_around_migration();
+  for (int count = 0; count < 15; ++count) {
+    set_source_links_reading(true);
+    world.run_for(300us);
+    set_source_links_reading(false);
+    world.run_for(200ms);
+  }
+  set_source_links_reading(true);
+  EXPECT_THAT(subscriber.take_texts(), match_both_messages());
+}
+
 TEST_F(HandoffOrderTest, SlotsThatMoveInBothDirectionsDelayNoMessage) {
   std::array subscribers{RecordingSubscriber(world, replica, "SUBSCRIBE orders"),
                          RecordingSubscriber(world, foreign_replica, "SUBSCRIBE orders"),
