@@ -38,7 +38,6 @@ def create_client(name: str, ports: list[int]) -> Any:
     options["load_balancing_strategy"] = redis.cluster.LoadBalancingStrategy.ROUND_ROBIN
     backoff = ConstantBackoff(0.05)
     if name == "redis-py-asyncio":
-        options["reinitialize_steps"] = 0
         return redis.asyncio.RedisCluster(retry=redis.asyncio.retry.Retry(backoff, 12), **options)
     options["protocol"] = 3 if name == "redis-py-resp3" else 2
     return redis.RedisCluster(retry=redis.retry.Retry(backoff, 12), **options)
