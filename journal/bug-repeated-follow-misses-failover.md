@@ -7,11 +7,14 @@
 **Fix.** A run stores each replica that it sees in the target, before it relies on it. A later run from the same address or `run_id`
 verifies and fences those too. The record is the ID of an aborted job, since a commit would publish reserved slots.
 
+A second tester lost the record by removing the one shard that had it, and promoted a chained replica that had connected during
+the run. Each shard now stores a copy, and the periodic discovery asks all members.
+
 **Cost.** A replica that was retired after an earlier run needs `--allow-incomplete`. The record is lost after 1,000 further aborted jobs
-of its shard, or with that shard.
+on each shard.
 
 **Open.** A replica that was promoted before any run is not found. The former primary keeps no address. Its `sync_full` counter shows that
 it has had a replica, but also counts each dry run, each `--rdb` backup and each restart of a replica, so a refusal on that basis would
 fail most imports. Its state is the same as after a replica's retirement.
 
-**Tests.** `test_repeated_run_verifies_the_replicas_of_an_earlier_one`. `test_failover_before_the_first_run_fails_it` is expected to fail.
+**Tests.** `test_repeated_run_verifies_the_replicas_of_an_earlier_one` and the next three. `test_failover_before_the_first_run_fails_it` is expected to fail.

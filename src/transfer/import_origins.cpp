@@ -35,6 +35,19 @@ std::vector<std::string_view> split_aliases(std::string_view name) {
   return aliases;
 }
 
+// `aliases` is sorted.
+bool has_any_alias(const SlotOrigin& entry, const std::vector<std::string_view>& aliases) {
+  return std::ranges::any_of(split_aliases(entry.origin.name), [&](std::string_view alias) {
+    return std::ranges::binary_search(aliases, alias);
+  });
+}
+
+std::vector<std::string_view> sort_aliases(std::string_view name) {
+  std::vector<std::string_view> aliases = split_aliases(name);
+  std::ranges::sort(aliases);
+  return aliases;
+}
+
 void insert_origin(std::vector<SlotOrigin>& entries, const SlotOrigin& entry) {
   const auto position = std::ranges::find_if(entries, [&](const SlotOrigin& other) {
     return other.origin == entry.origin && other.is_uncertain == entry.is_uncertain;
@@ -126,14 +139,9 @@ Status check_import_not_superseded(const Keyspace& keyspace,
   if (!origin) {
     return {};
   }
-  std::vector<std::string_view> aliases = split_aliases(origin->name);
-  std::ranges::sort(aliases);
-  const auto is_shared = [&](std::string_view alias) {
-    return std::ranges::binary_search(aliases, alias);
-  };
+  const std::vector<std::string_view> aliases = sort_aliases(origin->name);
   for (const SlotOrigin& entry : read_import_origins(keyspace)) {
-    if (entry.origin.sequence >= origin->sequence &&
-        std::ranges::any_of(split_aliases(entry.origin.name), is_shared) &&
+    if (entry.origin.sequence >= origin->sequence && has_any_alias(entry, aliases) &&
         entry.slots.overlaps(slots)) {
       return make_error("another run has finished slots {} with origin sequence {}",
                         sanitize_text(format_slot_set(intersect_slots(entry.slots, slots))),
@@ -152,14 +160,20 @@ void add_import_origin(Keyspace& keyspace, const ImportJob& job) {
   });
   std::vector<SlotOrigin> entries = read_import_origins(keyspace);
   std::vector<SlotOrigin> overwritten_entries;
+  const std::vector<std::string_view> aliases = sort_aliases(job.origin->name);
   for (SlotOrigin& entry : entries) {
-    if (entry.origin.name == job.origin->name) {
-      erase_slots(entry, job.slots);
-    } else if (job.policy == MergePolicy::kReplaceLiveKeys &&
-               entry.populated_slots.overlaps(populated_slots)) {
-      overwritten_entries.push_back(make_uncertain(select_slots(entry, job.slots)));
-      erase_slots(entry, job.slots);
+    if (entry.is_uncertain ||
+        !(has_any_alias(entry, aliases) || (job.policy == MergePolicy::kReplaceLiveKeys &&
+                                            entry.populated_slots.overlaps(populated_slots)))) {
+      continue;
     }
+    // It is dropped only if the new origin has its aliases and accounts for its remaining keys.
+    SlotOrigin part = select_slots(entry, job.slots);
+    part.populated_slots.erase_set(populated_slots);
+    if (part.origin.name != job.origin->name || !part.populated_slots.is_empty()) {
+      overwritten_entries.push_back(make_uncertain(part));
+    }
+    erase_slots(entry, job.slots);
   }
   for (const SlotOrigin& entry : overwritten_entries) {
     insert_origin(entries, entry);

@@ -29,8 +29,8 @@ bool has_import_origin(const Keyspace& keyspace, const SlotSet& slots);
 // Fails if one of `slots` has an origin with an alias of `origin`, and at least its sequence.
 Status check_import_not_superseded(const Keyspace& keyspace,
                                    const std::optional<ImportOrigin>& origin, const SlotSet& slots);
-// Precedes the publication of `job`. Its origin, if any, replaces that of the same name, and makes
-// those uncertain whose keys the job may overwrite.
+// Precedes the publication of `job`. Its origin, if any, becomes the only certain one with any of
+// its aliases for the job's slots. Origins whose keys the job may overwrite also become uncertain.
 void add_import_origin(Keyspace& keyspace, const ImportJob& job);
 void delete_unnamed_import_origin(Keyspace& keyspace);
 

@@ -7,8 +7,10 @@ import pytest
 from harness import get_error_code, has_reply, make_key, wait_until
 from harness.datasets import read_cluster_contents
 from harness.imports import run_failing_import, run_import, unfence_source
+from harness.operations import run_operation
 from harness.ports import HOST
 from harness.reference_servers import form_reference_cluster
+from harness.transfers import wait_until_transfers_released
 
 CLUSTER_FLAGS = ["--cluster-enabled", "yes"]
 KEY = make_key(0, "sold")
@@ -100,6 +102,42 @@ def test_repeated_run_accepts_a_disconnected_replica_of_an_earlier_one(
     run_import(cluster, primary.url, "--follow")
 
     assert replica.execute("CONFIG", "GET", "min-replicas-to-write")[1] == "1000000000"
+
+
+def test_replica_of_an_earlier_run_is_verified_after_a_shard_is_removed(
+    start_cluster, start_reference, start_following
+):
+    cluster = start_cluster(2)
+    primary, replica = start_replicated_source(start_reference, is_cluster=False)
+    start_following(cluster, primary).kill()
+    wait_until(lambda: replica.execute("GET", KEY) == "10", "the replica has the key")
+    promote_replica(primary, replica)
+    wait_until_transfers_released(cluster)
+
+    run_operation(cluster, "remove-shard", cluster.shards[0].nodes[0].address)
+    del cluster.shards[0]
+
+    assert "the source has failed over" in run_failing_import(cluster, primary.url, "--follow")
+
+
+def test_chained_replica_that_connects_during_the_run_is_verified(
+    cluster, start_reference, start_following, cutover_path
+):
+    primary, upstream = start_replicated_source(start_reference, is_cluster=False)
+    run = start_following(cluster, primary)
+    replica = start_reference("valkey")
+    replica.replicate_from(upstream)
+    wait_until(
+        lambda: (
+            replica.address in str(cluster.shards[0].wait_for_primary().execute("IMPORT", "LIST"))
+        ),
+        "the run has recorded the replica",
+    )
+    promote_replica(upstream, replica)
+
+    cutover_path.touch()
+
+    assert "the source has failed over" in run.wait_for_exit(1)
 
 
 @pytest.mark.xfail(strict=True, reason="a standalone primary keeps no address of a former replica")

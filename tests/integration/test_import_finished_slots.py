@@ -249,7 +249,7 @@ def test_only_replace_needs_restart_for_other_content_in_a_pipe(cluster, source)
         contents.append(source.save_snapshot().read_bytes())
     for content in contents:
         assert import_from_pipe(cluster, content).returncode == 0
-    assert import_from_pipe(cluster, contents[0], "--replace").returncode == 0
+    assert import_from_pipe(cluster, contents[0], "--replace", "--restart").returncode == 0
     sell_seat(cluster)
 
     assert b"nothing was copied" in import_from_pipe(cluster, contents[1], "--replace").stderr
@@ -292,7 +292,7 @@ def test_slots_that_another_import_has_replaced_are_not_skipped(cluster, tmp_pat
     for path in (first_path, second_path):
         path.write_bytes(encode_command(["MSET", make_key(0), path.stem, HOLD_KEY, path.stem]))
     run_import(cluster, first_path, "--replace", "--slots", 0)
-    run_import(cluster, second_path, "--replace")
+    run_import(cluster, second_path, "--replace", "--restart", "--slots", 0)
 
     assert "uncertain whether slots 0 " in run_failing_import(cluster, first_path, "--replace")
 
@@ -315,3 +315,73 @@ def test_many_sources_are_imported_and_none_twice(start_cluster, tmp_path):
         assert "nothing was copied" in run_failing_import(cluster, path)
 
     assert cluster.shards[0].wait_for_primary().execute("DBSIZE") == 10_000 * len(paths) - 1
+
+
+def write_log(path, *command):
+    path.write_bytes(encode_command(command))
+    return path
+
+
+def test_replace_needs_restart_for_the_keys_of_any_earlier_import(cluster, source, tmp_path):
+    cluster.execute("SET", make_key(0), "live")
+    run_import(cluster, source.url, "--slots", 16383)
+    sell_seat(cluster)
+    path = write_log(tmp_path / "other.aof", "MSET", HOLD_KEY, "cart", COUNTER_KEY, 10)
+    run_import(cluster, path, "--replace", "--slots", "0-99")
+
+    error = run_failing_import(cluster, path, "--replace")
+
+    assert "Add --restart --slots 100-16383 " in error
+    assert cluster.execute("MGET", HOLD_KEY, COUNTER_KEY) == [None, "11"]
+    run_import(cluster, path, "--replace", "--restart", "--slots", "100-16383")
+    assert cluster.execute("GET", COUNTER_KEY) == "10"
+
+
+def test_slots_that_restart_has_refilled_do_not_hide_the_emptied_ones(cluster, tmp_path):
+    keys = [make_key(slot) for slot in range(3)]
+    path = write_log(tmp_path / "first.aof", "MSET", keys[0], 1, keys[1], 1, keys[2], 1)
+    run_import(cluster, path, "--slots", "0-2")
+    cluster.execute("DEL", *keys)
+    run_import(cluster, shutil.copy(path, tmp_path / "copy.aof"), "--restart", "--slots", "0-1")
+
+    assert "uncertain whether slots 2 " in run_failing_import(cluster, path)
+
+
+def assert_repeat_revives_nothing(cluster, location):
+    assert "nothing was copied" in run_failing_import(cluster, location)
+    assert cluster.execute("GET", HOLD_KEY) is None
+
+
+def test_source_is_recognized_by_the_replication_id_of_its_first_snapshot(
+    cluster, source, start_reference
+):
+    run_import(cluster, source.url)
+    sell_seat(cluster)
+    wait_until(source.save_snapshot, "the child process of the import has exited")
+
+    assert_repeat_revives_nothing(cluster, start_reference("valkey", "--dir", source.directory).url)
+
+
+def test_link_to_another_file_is_no_new_source(cluster, tmp_path):
+    link = tmp_path / "latest.aof"
+    link.symlink_to(write_log(tmp_path / "first.aof", "MSET", HOLD_KEY, "cart", COUNTER_KEY, 10))
+    run_import(cluster, link)
+    sell_seat(cluster)
+
+    link.unlink()
+    link.symlink_to(write_log(tmp_path / "second.aof", "SET", HOLD_KEY, "cart"))
+
+    assert_repeat_revives_nothing(cluster, link)
+
+
+@pytest.mark.parametrize("moves_first", [False, True])
+def test_other_destination_makes_no_new_import_of_a_pipe(cluster, source, moves_first):
+    content = source.save_snapshot().read_bytes()
+    flags = ["--to-shard", cluster.shards[0].nodes[0].address]
+    assert import_from_pipe(cluster, content, *(flags if moves_first else [])).returncode == 0
+    sell_seat(cluster)
+
+    result = import_from_pipe(cluster, content, *([] if moves_first else flags))
+
+    assert b"nothing was copied" in result.stderr
+    assert cluster.execute("GET", HOLD_KEY) is None

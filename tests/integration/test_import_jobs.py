@@ -199,7 +199,9 @@ def test_live_keys_win_unless_replaced(cluster, source):
 
     assert "win over imported ones" in run_import(cluster, source.url).stdout
     assert [cluster.execute("GET", key) for key in ("shared", "new")] == ["live", "imported"]
-    run_import(cluster, source.url, "--replace")
+    assert "Add --restart" in run_failing_import(cluster, source.url, "--replace")
+    assert cluster.execute("GET", "shared") == "live"
+    run_import(cluster, source.url, "--replace", "--restart")
     assert cluster.execute("GET", "shared") == "imported"
 
 

@@ -71,3 +71,14 @@ def test_only_keys_of_another_import_need_the_merge_flag(cluster, start_referenc
     run_import(cluster, second.url, "--follow", "--restart", "--merge")
 
     assert sorted(read_cluster_contents(cluster)) == ["first", "live", "second"]
+
+
+def test_restart_does_not_hide_the_keys_of_an_earlier_run(cluster, start_reference):
+    source = start_reference("debian-redis")
+    source.execute("SET", "hold", "stale")
+    for flags in (["--dry-run"], []):  # The first PSYNC changes the source's replication ID.
+        run_import(cluster, source.url, "--replace", *flags)
+    source.execute("DEL", "hold")
+    run_import(cluster, source.url, "--replace", "--restart")
+
+    assert "may hold stale keys" in run_failing_import(cluster, source.url, "--replace", "--follow")

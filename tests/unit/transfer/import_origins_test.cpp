@@ -134,14 +134,14 @@ TEST_F(ImportOriginsTest, BoundedRecordLosesAnAliasOnlyToTheEmptyName) {
                                [](const SlotOrigin& entry) { return entry.origin.name.empty(); });
   };
   size_t origin_count = 0;
-  // Merging removes the repeated alias, so the first merges keep all names.
+  // Merging removes the repetitions of an alias, so the first merges keep all names.
   for (; origin_count < 1000 && !has_empty_name(); ++origin_count) {
     if (origin_count > 0) {
       ASSERT_THAT(run_import(shard, make_slots(0, 0), {make_alias(0), 1}),
                   HasSubstr("another run"));
     }
-    const std::string name = make_alias(origin_count) + ' ' + std::string(2000, 'a');
-    ASSERT_EQ(run_import(shard, make_slots(0, 0), {name, origin_count + 1}), "OK");
+    const std::string name = format_text("{0} {0} {0}", make_alias(origin_count));
+    ASSERT_EQ(run_import(shard, make_slots(0, 0), {name, 1}), "OK");
     ASSERT_LE(shard.get_keyspace().get_records().find(kKeyOriginsRecordName)->second.size(),
               2 * kMaxOriginClassBytes + kKiB);
   }

@@ -13,6 +13,20 @@ bool is_job_history_complete(const ImportHistory& history, const ClusterMap& map
   return !history.may_have_evicted_jobs && map.get_removed_shard_ids().empty();
 }
 
+// The slots in which a recorded commit may have published keys.
+SlotSet list_imported_slots(const ImportHistory& history) {
+  SlotSet slots;
+  for (const StoredOrigin& origin : history.origins) {
+    slots.insert_set(origin.is_uncertain ? origin.slots : origin.populated_slots);
+  }
+  for (const ListedJob& job : history.jobs) {
+    if (job.lacks_origin() && job.key_count > 0) {
+      slots.insert_set(job.slots);
+    }
+  }
+  return slots;
+}
+
 // The first finding for a slot counts.
 class SlotClassifier {
  public:
@@ -20,7 +34,7 @@ class SlotClassifier {
                  SlotSet slots)
       : history_(history), map_(map), identity_(identity), remaining_slots_(std::move(slots)) {}
 
-  EarlierRuns classify_slots() {
+  EarlierRuns classify_slots(bool overwrites_keys) {
     remaining_slots_.erase_set(history_.reserved_slots);
     classify_by_origins();
     classify_by_jobs();
@@ -40,6 +54,13 @@ class SlotClassifier {
                             "its source had this address, path or replication ID, but has "
                             "restarted, failed over or changed since, or --to-shard differs");
       }
+    }
+    // Any earlier source may be this one under another identity.
+    if (overwrites_keys &&
+        history_.find_populated_slots(list_imported_slots(history_)).overlaps(remaining_slots_)) {
+      add_uncertain_slots(SlotSet(remaining_slots_),
+                          "--replace would overwrite keys in slots that an import has already "
+                          "published, possibly from this source");
     }
     return std::move(runs_);
   }
@@ -125,8 +146,9 @@ class SlotClassifier {
 }  // namespace
 
 EarlierRuns find_earlier_runs(const ImportHistory& history, const ClusterMap& map,
-                              const RunIdentity& identity, const SlotSet& slots) {
-  return SlotClassifier(history, map, identity, slots).classify_slots();
+                              const RunIdentity& identity, const SlotSet& slots,
+                              bool overwrites_keys) {
+  return SlotClassifier(history, map, identity, slots).classify_slots(overwrites_keys);
 }
 
 SlotSet find_slots_with_imported_keys(const ImportHistory& history, const ClusterMap& map,
@@ -134,14 +156,10 @@ SlotSet find_slots_with_imported_keys(const ImportHistory& history, const Cluste
   if (!is_job_history_complete(history, map)) {
     return history.find_populated_slots(slots);
   }
-  SlotSet imported_slots;
-  for (const StoredOrigin& origin : history.origins) {
-    imported_slots.insert_set(origin.is_uncertain ? origin.slots : origin.populated_slots);
-  }
+  SlotSet imported_slots = list_imported_slots(history);
   for (const ListedJob& job : history.jobs) {
     const bool is_running = job.state == "open" || job.state == "committing";
-    if ((is_running || job.lacks_origin()) && job.key_count > 0 &&
-        job.parsed_id.run_id != identity.get_run_id()) {
+    if (is_running && job.key_count > 0 && job.parsed_id.run_id != identity.get_run_id()) {
       imported_slots.insert_set(job.slots);
     }
   }

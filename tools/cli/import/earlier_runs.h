@@ -14,9 +14,11 @@ struct EarlierRuns {
 };
 
 // An origin decides for its slots. Without one, as after an import of format version 2, the job
-// histories do. Key counts can only make a finished slot uncertain.
+// histories do. Key counts can only make a finished slot uncertain. If `overwrites_keys`, the
+// unfinished slots are all uncertain once any import has published keys in one that still has keys.
 EarlierRuns find_earlier_runs(const ImportHistory& history, const ClusterMap& map,
-                              const RunIdentity& identity, const SlotSet& slots);
+                              const RunIdentity& identity, const SlotSet& slots,
+                              bool overwrites_keys);
 
 // Returns those of `slots` that have keys, unless `history` proves that no other run of `slotkv
 // import`, with any source and options, has published keys in them.

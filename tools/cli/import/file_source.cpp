@@ -253,11 +253,12 @@ SourceIdentity identify_file_sources(std::span<const FileSource> sources, bool r
     // also share a path, so that is a hint only where a repetition would overwrite keys.
     const SourceFile& file = source.files.front();
     std::error_code error;
-    const auto canonical_path = std::filesystem::canonical(source.path, error);
-    if (!file.is_pipe()) {
-      identity.hints.push_back("path " + (error ? source.path : canonical_path).string());
-    } else if (replaces_keys) {
-      identity.hints.push_back("path " + source.path.string());
+    for (const std::filesystem::path& path :
+         {std::filesystem::absolute(source.path, error).lexically_normal(),
+          std::filesystem::canonical(source.path, error)}) {
+      if ((!file.is_pipe() || replaces_keys) && !path.empty()) {
+        identity.hints.push_back("path " + path.string());
+      }
     }
     if (std::string id = file.read_auxiliary_fields()["repl-id"]; !id.empty()) {
       identity.hints.push_back(std::move(id));

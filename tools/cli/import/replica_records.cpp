@@ -49,14 +49,24 @@ Status ReplicaRecords::record_replica(const Endpoint& endpoint) {
     return {};
   }
   return retry_until_success(
-      context_.timeout, [&] { return store_job(id); },
+      context_.timeout, [&] { return store_jobs(id); },
       [this] { return context_.tasks.check_cancellation(); });
 }
 
-Status ReplicaRecords::store_job(const std::string& id) {
-  const Slot slot = context_.options.slots.ranges.front().first;
-  SLOTKV_ASSIGN_OR_RETURN(const auto slots_by_owner, target_.group_by_owner({{{slot, slot}}}));
-  const ShardId shard_id = slots_by_owner.begin()->first;
+// A job stays on its shard, which may be removed. So each shard that accepts one stores a copy.
+Status ReplicaRecords::store_jobs(const std::string& id) {
+  SLOTKV_ASSIGN_OR_RETURN(const auto slots_by_owner, target_.group_by_owner({{kAllSlots}}));
+  Status outcome = Error{};
+  for (const auto& [shard_id, slots] : slots_by_owner) {
+    Status status = store_job(id, shard_id, slots.ranges.front().first);
+    if (!outcome) {
+      outcome = std::move(status);
+    }
+  }
+  return outcome;
+}
+
+Status ReplicaRecords::store_job(const std::string& id, ShardId shard_id, Slot slot) {
   const std::string slot_text = std::to_string(slot.value);
   // BEGIN also fails if the job exists. ABORT succeeds exactly if it does.
   const Result<client::Reply> begin_reply =

@@ -19,7 +19,8 @@ class ReplicaRecords {
   Status record_replica(const Endpoint& endpoint);
 
  private:
-  Status store_job(const std::string& id);
+  Status store_jobs(const std::string& id);
+  Status store_job(const std::string& id, ShardId shard_id, Slot slot);
 
   const ImportContext& context_;
   TargetCluster& target_;

@@ -72,7 +72,7 @@ ReplicationOffsets parse_drained_offsets(const std::string& origin_value) {
 
 RunIdentity::RunIdentity(const SourceIdentity& source, uint64_t destination_id,
                          std::string_view options)
-    : run_id_(make_random_id()) {
+    : run_id_(make_random_id()), options_(options) {
   const std::string all_options = format_text("{} {}", destination_id, options);
   job_digest_ = compute_source_digest(source.job_name, all_options);
   if (!source.former_job_name.empty()) {
@@ -80,10 +80,17 @@ RunIdentity::RunIdentity(const SourceIdentity& source, uint64_t destination_id,
   }
   for (const std::string& name : source.names) {
     name_digests_.insert(compute_source_digest(name, all_options));
+    if (destination_id != 0 && !name.empty()) {
+      add_hint(name + " 0");  // The name's digest without a destination.
+    }
   }
   for (const std::string& hint : source.hints) {
-    hint_digests_.insert(compute_source_digest(hint, options));
+    add_hint(hint);
   }
+}
+
+void RunIdentity::add_hint(std::string_view hint) {
+  hint_digests_.insert(compute_source_digest(hint, options_));
 }
 
 bool RunIdentity::is_same_import(const ParsedJobId& job) const {

@@ -29,8 +29,10 @@ enum class OriginMatch : uint8_t { kNone, kPossible, kCertain };
 // source and options.
 class RunIdentity {
  public:
-  // A run with another `destination_id` is a possible match.
+  // With a `destination_id`, the runs that have another or none are possible matches.
   RunIdentity(const SourceIdentity& source, uint64_t destination_id, std::string_view options);
+
+  void add_hint(std::string_view hint);
 
   bool is_same_import(const ParsedJobId& job) const;
   OriginMatch match_origin(const std::string& origin_name) const;
@@ -53,6 +55,7 @@ class RunIdentity {
   std::string format_job_id(std::string_view annotation) const;
 
   std::string run_id_;
+  std::string options_;
   std::string job_digest_;
   std::string former_job_digest_;
   std::set<std::string> name_digests_;

@@ -21,6 +21,8 @@ class ShardReader {
         node_(shard_.endpoint, options) {}
 
   const SourceShard& get_shard() const { return shard_; }
+  // Empty unless the source has accepted PSYNC.
+  const std::string& get_replication_id() const { return link_.get_replication_id(); }
   // Prefixes an error with the shard's endpoint.
   Status add_endpoint(Status status) const;
 

@@ -190,10 +190,22 @@ Status SourceMembers::discover_replicas() {
   if (is_cluster_) {
     return {};
   }
-  SourceNode primary(followed_shards_.front().endpoint, options_);
-  // The follower of the stream reports a primary that has failed.
-  const auto info = primary.run_checked_command({"INFO", "replication"});
-  return info ? add_connected_replicas(primary.get_endpoint(), info->text) : Status{};
+  std::vector<Endpoint> endpoints;
+  for (const auto& [endpoint, member] : members_) {
+    if (!member.is_ignored) {
+      endpoints.push_back(endpoint);
+    }
+  }
+  const auto inspections = run_on_endpoints<Inspection>(
+      endpoints, [this](const Endpoint& endpoint) { return inspect_member(endpoint); });
+  for (size_t index = 0; index < endpoints.size(); ++index) {
+    // verify_topology and the follower of the stream report a member that has failed.
+    if (const Result<Inspection>& inspection = inspections[index];
+        inspection && check_membership(members_[endpoints[index]], inspection->topology)) {
+      SLOTKV_RETURN_IF_ERROR(add_connected_replicas(endpoints[index], inspection->topology.info));
+    }
+  }
+  return {};
 }
 
 Status SourceMembers::fence_members() {

@@ -21,7 +21,8 @@ class SourceMembers {
   // Finds new members. Fails if one reports another owner of a followed slot, a migration, or its
   // own promotion. Also fails if one cannot be asked, unless the options allow that.
   Status verify_topology();
-  // Adds the present replicas of a standalone server, which lists none after its promotion.
+  // Adds the present direct and chained replicas of a standalone server, which lists none after its
+  // promotion.
   Status discover_replicas();
   // Fences the verified members that own the followed slots or can come to own them.
   Status fence_members();

@@ -18,8 +18,12 @@ SlotSet find_slots_with_origin(const std::vector<StoredOrigin>& origins,
 
 }  // namespace
 
-Result<EarlierRuns> TargetCluster::resolve_earlier_runs(const SlotSet& slots, bool is_restart,
+Result<EarlierRuns> TargetCluster::resolve_earlier_runs(const ImportOptions& options,
                                                         const TaskGroup& tasks) {
+  const SlotSet& slots = options.slots;
+  const bool is_restart = options.repeats_finished_slots;
+  // --follow has a stricter rule: see find_slots_with_imported_keys.
+  const bool overwrites_keys = options.replaces_keys && !options.follows_source;
   const std::scoped_lock lock(mutex_);
   ImportHistory history;
   SLOTKV_RETURN_IF_ERROR(retry_until_success(
@@ -34,8 +38,9 @@ Result<EarlierRuns> TargetCluster::resolve_earlier_runs(const SlotSet& slots, bo
     earlier_job_ids_.insert(job.id);
   }
   complete_identity(history, is_restart);
-  const EarlierRuns runs =
-      is_restart ? EarlierRuns{} : find_earlier_runs(history, cluster_.get_map(), identity_, slots);
+  const EarlierRuns runs = is_restart ? EarlierRuns{}
+                                      : find_earlier_runs(history, cluster_.get_map(), identity_,
+                                                          slots, overwrites_keys);
   if (identity_.stores_origins) {
     origin_slots_ = slots;
     for (const FinishedSlots& finished : runs.finished) {

@@ -15,11 +15,10 @@ class TargetCluster {
   TargetCluster(ClusterClient& cluster, RunIdentity identity, bool is_read_only)
       : cluster_(cluster), identity_(std::move(identity)), is_read_only_(is_read_only) {}
 
-  // Aborts the jobs on `slots` that earlier runs have left open, and waits for those that are
-  // committing, unless `tasks` is cancelled. Precedes all other calls. Finds no runs if
-  // `is_restart`.
-  Result<EarlierRuns> resolve_earlier_runs(const SlotSet& slots, bool is_restart,
-                                           const TaskGroup& tasks);
+  // Aborts the jobs on the selected slots that earlier runs have left open, and waits for those
+  // that are committing, unless `tasks` is cancelled. Precedes all other calls. Finds no runs with
+  // --restart.
+  Result<EarlierRuns> resolve_earlier_runs(const ImportOptions& options, const TaskGroup& tasks);
   // See the function in earlier_runs.h.
   Result<SlotSet> fetch_slots_with_imported_keys(const SlotSet& slots);
   // Without origins, the shards accept the commits of two overlapping runs. So this precedes each
@@ -30,6 +29,8 @@ class TargetCluster {
   Status verify_origins();
 
   const RunIdentity& get_identity() const { return identity_; }
+  // Precedes the first job.
+  void add_source_hint(std::string_view hint) { identity_.add_hint(hint); }
   // As resolve_earlier_runs has read them.
   const std::vector<std::string>& get_other_job_ids() const { return other_job_ids_; }
 

@@ -170,8 +170,7 @@ class Importer {
         format_text("{} {}", options_.follows_source, options_.replaces_keys));
     target_.emplace(cluster_, identity, options_.is_dry_run);
     SLOTKV_ASSIGN_OR_RETURN(const EarlierRuns runs,
-                            target_->resolve_earlier_runs(
-                                options_.slots, options_.repeats_finished_slots, context_.tasks));
+                            target_->resolve_earlier_runs(options_, context_.tasks));
     finished_ = runs.finished;
     for (const FinishedSlots& finished : finished_) {
       context_.slots.erase_set(finished.slots);
@@ -209,9 +208,10 @@ class Importer {
     unfinished_slots.erase_set(runs.uncertain_slots);
     return make_error(
         "nothing was copied, because it is uncertain whether slots {} have the data of an earlier "
-        "run: {}. Add --restart to import them again, which also revives keys that clients have "
+        "run: {}. Add --restart{} to import them again, which also revives keys that clients have "
         "deleted{}",
         sanitize_text(format_slot_set(runs.uncertain_slots)), runs.uncertainty_cause,
+        context_.slots == options_.slots ? "" : " --slots " + format_slot_set(context_.slots),
         unfinished_slots.is_empty() ? ""
                                     : ". To import only the unfinished slots, add --slots " +
                                           format_slot_set(unfinished_slots));
@@ -339,6 +339,11 @@ class Importer {
   }
 
   Status load_spool() {
+    // The first PSYNC of a server changes its replication ID.
+    if (!cutover_ && topology_.nodes.empty() && !readers_.empty() &&
+        !readers_.front().get_replication_id().empty()) {
+      target_->add_source_hint(readers_.front().get_replication_id());
+    }
     SLOTKV_RETURN_IF_ERROR(restore_groups_before_keys());
     for (const auto& [owner_id, slots] : slots_by_owner_) {
       SlotLoader& loader =
