@@ -180,7 +180,11 @@ def test_atomic_migration_fails_the_cutover(
 
     cutover_path.touch()
 
-    assert "the source is moving slots" in run.wait_for_exit(1)
+    # Redis also announces a migration in its replication stream, which may arrive first.
+    output = run.wait_for_exit(1)
+    is_announced = name == "redis" and "the source has moved or flushed slots" in output
+    assert is_announced or "the source is moving slots" in output
+    assert "the source is moving slots" in run_failing_import(cluster, owner.url, "--follow")
     assert read_cluster_contents(cluster) == {}
 
 
