@@ -1,5 +1,6 @@
 """A slow command deposes no primary, and is rolled back at the execution timeout."""
 
+import select
 import signal
 import time
 
@@ -158,6 +159,8 @@ def test_concurrent_requests_that_are_slow_to_parse_are_all_answered(primary):
     clients = [primary.connect(timeout=120) for _ in range(40)]
     for client in clients:
         client.socket.sendall(request[:-1])
+    for client in clients:  # A socket that is still full would block while the primary is paused.
+        assert select.select([], [client.socket], [], 120)[1]
     primary.pause()
     for client in clients:
         client.socket.sendall(request[-1:])
