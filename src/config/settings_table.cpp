@@ -267,7 +267,7 @@ std::vector<SettingSpec> build_settings_table() {
           FIELD(max_slow_log_entry_count), "Limit on the entries of the slow log"),
 
       define_setting<SizeCodec<kMiB>>("maxmemory", kRuntime, FIELD(memory.max_memory_bytes),
-          "Memory for keys and transfers; at the limit, writes that grow memory are refused",
+          "Memory for keys and transfers; at this less import-budget, writes that grow memory are refused",
           derive_import_budget),
       define_setting<SizeCodec<>>("import-budget", kRuntime, FIELD(memory.import_budget_bytes),
           "Part of maxmemory set aside for imports and migrations (default: a quarter)",
