@@ -35,19 +35,25 @@ void ClockToleranceLog::record_conditions(ShardId shard_id, Duration time,
     return;
   }
   if (shard.periods.empty() || shard.periods.back().tolerance != tolerance ||
-      shard.periods.back().end_time < time) {
+      shard.periods.back().is_for_replicas || shard.periods.back().end_time < time) {
     shard.periods.push_back({time, end_time, tolerance});
   }
   shard.periods.back().end_time = end_time;
 }
 
+void ClockToleranceLog::record_slow_replica(ShardId shard_id, Duration time, Duration lost_time) {
+  ClockTolerance tolerance;
+  tolerance.behind += lost_time;
+  shards_[shard_id].periods.push_back({time, time, tolerance, /*is_for_replicas=*/true});
+}
+
 ClockTolerance ClockToleranceLog::find_tolerance(ShardId shard_id, Duration start_time,
-                                                 Duration end_time) const {
+                                                 Duration end_time, bool is_linearizable) const {
   ClockTolerance tolerance;
   for (const auto& [id, shard] : shards_) {
     for (const Period& period : shard.periods) {
       if ((!shard_id || id == shard_id) && period.start_time <= end_time &&
-          period.end_time >= start_time) {
+          period.end_time >= start_time && !(period.is_for_replicas && is_linearizable)) {
         tolerance = {std::max(tolerance.ahead, period.tolerance.ahead),
                      std::max(tolerance.behind, period.tolerance.behind)};
       }

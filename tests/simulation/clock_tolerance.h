@@ -30,14 +30,19 @@ class ClockToleranceLog {
  public:
   // Call it after each iteration of a primary.
   void record_conditions(ShardId shard_id, Duration time, const ClockConditions& conditions);
+  // Call it after each iteration of a replica whose two clocks run below 80% of the true rate while
+  // heartbeats are overdue. `lost_time` is what they have not counted since the last one.
+  void record_slow_replica(ShardId shard_id, Duration time, Duration lost_time);
   // For a request from `start_time` to `end_time`. `shard_id` zero stands for any shard.
-  ClockTolerance find_tolerance(ShardId shard_id, Duration start_time, Duration end_time) const;
+  ClockTolerance find_tolerance(ShardId shard_id, Duration start_time, Duration end_time,
+                                bool is_linearizable = true) const;
 
  private:
   struct Period {
     Duration start_time{};
     Duration end_time{};
     ClockTolerance tolerance;
+    bool is_for_replicas = false;
   };
   struct ShardPeriods {
     Duration wrong_clock_end_time{};

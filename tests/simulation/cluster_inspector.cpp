@@ -49,6 +49,19 @@ ClockConditions inspect_clock_conditions(Cluster& cluster, const Machine& primar
   return conditions;
 }
 
+void record_replica_clocks(const World& world, const Machine& replica, History& history) {
+  constexpr double kMinReplicaRate = 0.8;
+  constexpr Duration kMaxHeartbeatAge = 125ms;
+  const ClockRates rates = replica.get_clock().get_rates();
+  const double rate = std::max(rates.monotonic, rates.wall);
+  const ReplicatedLog& log = replica.get_services().log;
+  const Duration age = World::to_wall_time(world.get_elapsed()) - log.get_reported_primary_time();
+  if (rates.monotonic > 0 && rate < kMinReplicaRate && age > kMaxHeartbeatAge) {
+    history.clock_tolerances.record_slow_replica(log.get_shard_id(), world.get_elapsed(),
+                                                 std::chrono::ceil<Duration>(age * (1 - rate)));
+  }
+}
+
 Status check_member(const Machine& machine, const Machine& primary) {
   if (!machine.is_serving()) {
     return make_error(
@@ -148,6 +161,8 @@ void observe_cluster(Cluster& cluster, History& history) {
       if (machine.has_role(ServingRole::kPrimary)) {
         history.clock_tolerances.record_conditions(node.log.get_shard_id(), world.get_elapsed(),
                                                    inspect_clock_conditions(cluster, machine));
+      } else if (machine.has_role(ServingRole::kReplica)) {
+        record_replica_clocks(world, machine, history);
       }
       if (const std::pair current(node.statistics.run_id, node.cluster_map.get_version());
           std::exchange(seen, current) != current) {

@@ -111,7 +111,7 @@ struct History {
 
   ClockTolerance find_clock_tolerance(const Invocation& invocation) const {
     return clock_tolerances.find_tolerance(invocation.shard_id, invocation.start_time,
-                                           invocation.end_time);
+                                           invocation.end_time, invocation.is_linearizable);
   }
 };
 
