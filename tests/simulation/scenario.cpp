@@ -147,7 +147,10 @@ class Auditor {
 
  private:
   Reply run_read(const Command& command) {
-    Machine* owner = cluster_.find_owner(compute_slot(command[1]));
+    // A primary whose stall has just ended can be judged slow, and then transfers leadership.
+    const Slot slot = compute_slot(command[1]);
+    cluster_.get_world().run_until([&] { return cluster_.find_owner(slot) != nullptr; }, 100ms);
+    Machine* owner = cluster_.find_owner(slot);
     Reply reply{client::ReplyType::kError, "no primary"};
     if (owner != nullptr) {
       BlockingClient& client =
