@@ -9,16 +9,20 @@ that replica needed a snapshot.
 **Fix.** Heavy writers wait while a responsive voter is over two windows behind. On every member, the backlog limit excludes
 the entry at the log's middle byte, which is any entry larger than the rest together.
 
-**Second find.** Many light writers were not limited, and 16 MiB take over 2 s below about 70 Mbit/s. `CatchUpPacer` now slows all
-writes to half a voter's rate while its backlog exceeds 0.5 s of that rate. With 16 writers of 1.3 MB/s each and a link of
-100 Mbit/s, the outage fell from 6.9 s to 0.5 s (one run each, on a loaded machine).
+**Cost.** Heavy writers run at the slower voter's rate, and the backlog can hold one entry more.
 
-Stopping all writes above a limit was rejected: one paused, busy or returning replica would then stop the shard, which is worse
-than an outage that needs two faults. So a stalled voter delays nothing, and pacing leaves 2 MiB/s, which is more than a shard of
-the on-sale writes.
+**Still open.** Light writers are not limited, and 16 MiB take over 2 s below about 70 Mbit/s. Pacing all writes was built
+(1d2f48c) and removed. It allowed half a voter's rate, but at least 2 MiB/s, while that voter's backlog exceeded 0.5 s of its rate.
 
-**Cost.** Sustained writes run at the slower voter's rate, and the backlog can hold one entry more. A voter below 2 MiB/s still
-falls behind (`WritesResumeSoonBesideAVoterBelowTheMinimumRate` is expected to fail).
-Pacing starts after 0.6 s, and the backlog of that interval takes seconds to drain.
+| Load | Without pacing | With it |
+|---|---|---|
+| 16 writers of 1.3 MB/s, one link of 100 Mbit/s, and then a kill: the outage (one run each) | 6.9 s | 0.5 s |
+| 400 writers with 15 MB/s in total, and reads of 0.3 s on one replica: a lone `INCR` | 0.1 s | 3.5 to 6.1 s |
+| The same writers, and one link of 40 Mbit/s: a lone `INCR` | 0.04 s | 3.5 to 8.2 s |
 
-**Tests.** `LaggingVoterCountsAsBackloggedUntilItCatchesUp`, `OneEntryBeyondTheBacklogLimitCausesNoSnapshot` and `CatchUpTest`.
+An independent tester (a model) measured the last two rows. Small writes waited behind all parked bytes, and a voter's latency
+looked like a limit of its rate. Exempting small writes would leave the others waiting for as long. Any rule that keeps a slow voter
+close lets one slow member delay the shard, which is worse than an outage that needs a slow member and a failure.
+
+**Tests.** `LaggingVoterCountsAsBackloggedUntilItCatchesUp`, `OneEntryBeyondTheBacklogLimitCausesNoSnapshot`, and
+`CatchUpTest`, of which `WritesThatOutranAVoterResumeSoonAfterTheOtherFails` is expected to fail.

@@ -49,22 +49,6 @@ bool AppendStream::is_lagging() const {
          is_responsive() && last_reply_ && last_reply_->is_disk_healthy;
 }
 
-bool AppendStream::pace_writes() {
-  const auto* state = std::get_if<ReplicateState>(&progress_);
-  const MemoryLog& entries = log_.get_entries();
-  if (state == nullptr || state->window_index < entries.get_base().index ||
-      !log_.get_committed_membership().has_voter(peer_.id)) {
-    pacer_ = {};
-    return false;
-  }
-  pacer_.record_progress(clock_.get_time(),
-                         {.acknowledged_offset = entries.get_end_offset(state->window_index),
-                          .commit_offset = entries.get_end_offset(log_.get_commit().index),
-                          .last_offset = entries.get_end_offset(entries.get_last().index)},
-                         config_);
-  return pacer_.is_pausing_writes() && is_responsive();
-}
-
 size_t AppendStream::count_inflight_bytes() const {
   const auto* state = std::get_if<ReplicateState>(&progress_);
   const MemoryLog& entries = log_.get_entries();

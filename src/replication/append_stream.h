@@ -5,7 +5,6 @@
 
 #include "health/failure_detector.h"
 #include "health/observer_clock.h"
-#include "replication/catch_up_pacer.h"
 #include "replication/follower_progress.h"
 #include "replication/local_log.h"
 #include "replication/replication_config.h"
@@ -44,8 +43,6 @@ class AppendStream {
   }
   // Whether the member is writing entries, but is more than two windows behind the commit index.
   bool is_lagging() const;
-  // Updates the member's CatchUpPacer, and returns whether all writes must wait.
-  bool pace_writes();
   // The size of the entries that are sent and not yet durable on the member.
   size_t count_inflight_bytes() const;
   bool is_sending_snapshot() const { return std::holds_alternative<SnapshotState>(progress_); }
@@ -110,7 +107,6 @@ class AppendStream {
   FailureDetector detector_;
   // Starts as a ReplicateState at the end of the log, until a rejection shows otherwise.
   FollowerProgress progress_;
-  CatchUpPacer pacer_;
   LogIndex match_index_;
   LogIndex resume_index_;
   LogIndex sent_commit_index_;

@@ -510,10 +510,6 @@ void RaftLeader::run_timers() {
   if (!status_.is_established) {
     try_establish();
   }
-  are_writes_paced_ = false;
-  for (AppendStream& stream : streams_) {
-    are_writes_paced_ |= stream.pace_writes();
-  }
   if (is_heartbeat_due()) {
     heartbeat_time_ = clock_.get_time() + config_.heartbeat_interval;
     update_streams();

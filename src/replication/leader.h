@@ -41,8 +41,6 @@ class RaftLeader {
   bool is_behind_quorum() const;
   bool has_lagging_member() const;
   bool has_backlogged_member() const;
-  // See CatchUpPacer.
-  bool are_writes_paced() const { return are_writes_paced_; }
   bool is_waiting_for_snapshot() const;
 
   QuorumRound request_round();
@@ -134,7 +132,6 @@ class RaftLeader {
   std::optional<MonotonicTime> clock_wait_start_time_;  // Set while the time is unconfirmed.
   // The latest request of each member that arrived in that interval.
   std::vector<std::pair<ShardPeer, ReadIndexRequest>> deferred_read_indexes_;
-  bool are_writes_paced_ = false;
   bool is_round_requested_ = false;
   QuorumRound confirmed_round_;
   std::optional<Membership> requested_membership_;

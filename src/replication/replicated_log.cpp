@@ -149,9 +149,7 @@ bool ReplicatedLog::is_disk_healthy() const { return node_->get_disk_health().is
 
 bool ReplicatedLog::has_proposal_capacity() const {
   const LocalLog& log = node_->get_log();
-  const RaftLeader* leader = node_->find_leader();
   return is_time_confirmed() && !are_proposals_paused_ &&
-         (leader == nullptr || !leader->are_writes_paced()) &&
          log.get_entries().count_bytes(log.get_commit().index, log.get_last().index) <
              node_->get_config().max_uncommitted_bytes;
 }

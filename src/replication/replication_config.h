@@ -29,8 +29,6 @@ struct ReplicationConfig {
   // Entries in one message. One entry may exceed it.
   size_t max_append_bytes = kMiB;
   size_t max_uncommitted_bytes = 32 * kMiB;
-  // The least rate to which a voter that writes outrun can slow them (catch_up_pacer.h).
-  uint64_t min_paced_bytes_per_second = 2 * kMiB;
   // Log kept in memory for members that are behind. Beyond it they receive a snapshot.
   size_t max_backlog_bytes = 128 * kMiB;
   // A checkpoint starts once the log exceeds both this size and that of the last checkpoint.

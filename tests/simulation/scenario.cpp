@@ -49,7 +49,6 @@ ClusterOptions draw_cluster_options(Random& random, const FeatureSet& features) 
   settings.durability = random.draw_boolean(0.2) ? Durability::kReplicated : Durability::kFsync;
   settings.replication.max_uncommitted_bytes = draw_size(2 * kKiB, 8);
   settings.replication.max_inflight_bytes = settings.replication.max_uncommitted_bytes / 4;
-  settings.replication.min_paced_bytes_per_second = settings.replication.max_uncommitted_bytes;
   settings.replication.max_backlog_bytes = draw_size(8 * kKiB, 6);
   settings.replication.unused_file_timeout = 2s;
   settings.replication.checkpoint_log_bytes = draw_size(8 * kKiB, 6);

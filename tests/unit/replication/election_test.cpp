@@ -416,8 +416,7 @@ class CatchUpTest : public ShardFixture {
   static constexpr size_t kWriteBytes = 512;
   static constexpr Duration kWriteInterval = 2ms;
 
-  CatchUpTest()
-      : ShardFixture({.max_inflight_bytes = 8 * kKiB, .min_paced_bytes_per_second = 32 * kKiB}) {}
+  CatchUpTest() : ShardFixture({.max_inflight_bytes = 8 * kKiB}) {}
 
   // Offers 256 KB/s, and returns the number of writes that the primary has accepted.
   int64_t offer_writes(Duration duration) {
@@ -438,25 +437,16 @@ class CatchUpTest : public ShardFixture {
   }
 };
 
+// Expected to fail: see the known issues in README.md.
 TEST_F(CatchUpTest, WritesThatOutranAVoterResumeSoonAfterTheOtherFails) {
   other_replica.set_disk_latency(100ms);
-  offer_writes(20s);
-  EXPECT_TRUE(commit_write_without_replica());
-}
-
-// Expected to fail: see the known issues in README.md.
-TEST_F(CatchUpTest, WritesResumeSoonBesideAVoterBelowTheMinimumRate) {
-  other_replica.set_disk_latency(350ms);
-  offer_writes(20s);
+  offer_writes(5s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commit_write_without_replica()), "commit_write");
 }
 
-TEST_F(CatchUpTest, VerySlowVoterLeavesTheMinimumWriteRate) {
-  other_replica.set_disk_latency(350ms);
-  offer_writes(2s);
-  for (int count = 0; count < 10; ++count) {
-    EXPECT_GE(offer_writes(500ms) * kWriteBytes, 12 * kKiB);
-  }
+TEST_F(CatchUpTest, SlowVoterDelaysNoWrite) {
+  other_replica.set_disk_latency(100ms);
+  EXPECT_EQ(offer_writes(5s), 5s / kWriteInterval);
 }
 
 TEST_F(CatchUpTest, StalledVoterDelaysNoWrite) {
