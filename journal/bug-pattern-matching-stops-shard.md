@@ -25,6 +25,9 @@ Other subscribers are only delayed, but a `sunsubscribe` overtakes the queue.
 The table now keeps the remaining patterns of such a message between slices. `PUBLISH` must count its receivers at once, so it is refused
 beyond 32 MiB of matching, unless its channel has at most 256 bytes. The pushes to the subscribers of one topic are not sliced.
 
+**Pipelined PUBLISH.** Counting the receivers is outside the slices, and a tester blocked a proxy for 11 s with 2,000 of them. A proxy's client now yields
+after 1 MiB of that matching, and a node times it (`CountingTheReceiversOfAPipelineYieldsToOtherClients`).
+
 **The size of a slice.** With 8 MiB, no iteration on an overloaded core was short, and a write waited for over 30 s. It is now 1 MiB.
 
 **Tests.** `test_writes_commit_while_the_events_of_an_entry_are_matched`,

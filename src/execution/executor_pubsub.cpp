@@ -60,7 +60,12 @@ void Executor::run_publish(const Request& request, Unit& unit, Attempt& attempt,
   if (!is_logged) {
     encode_effect(make_message_effect(message), immediate_notifications_);
   }
-  reply.write_count(node_.control.get_subscriptions().count_receivers(message));
+  const SubscriptionTable& subscriptions = node_.control.get_subscriptions();
+  const uint64_t old_counting_bytes = subscriptions.get_counting_bytes();
+  reply.write_count(subscriptions.count_receivers(message));
+  if (subscriptions.get_counting_bytes() != old_counting_bytes) [[unlikely]] {
+    start_timing();
+  }
 }
 
 Admission Executor::admit_message(const PublishedMessage& message, bool is_logged, const Unit& unit,

@@ -354,7 +354,14 @@ void Node::run_batch() {
   components.wait_queue.wake_connections();
 
   components.request_runner.run_requests();
+  if (components.clients.get_subscriptions().has_clients()) {
+    // The wall clock cannot tell which entries follow a subscription.
+    components.state_machine.enable_notifications_from(UnixTime::min());
+  }
   components.notifier.flush_if_due();
+  if (components.can_propose()) {
+    components.notifier.store_event_classes();
+  }
   components.transfers.finish_client_batch();
   reclaim_expired_keys();
   seal_batch();
@@ -392,6 +399,7 @@ void Node::adopt_state_changes() {
   for (const std::string& name : components.keyspace.take_changed_records()) {
     components.topology.handle_record_change(name);
     components.transfers.handle_record_change(name);
+    components.notifier.handle_record_change(name);
   }
   components.run_membership_check();
   // In other roles the state may be part of an uncommitted snapshot.

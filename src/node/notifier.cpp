@@ -218,6 +218,27 @@ void Notifier::update_congested_feeds() {
   subscriptions_.get_congested_feeds() = std::move(congested_ids);
 }
 
+void Notifier::handle_record_change(std::string_view name) {
+  if (name != kEventClassesRecordName) {
+    return;
+  }
+  const auto record = keyspace_.get_records().find(name);
+  node_.pubsub.get_event_demand().set_stored_classes(
+      record != keyspace_.get_records().end() ? record->second : std::string_view());
+  has_router_input_ = true;
+  next_wakeup_ = node_.now.monotonic;
+}
+
+void Notifier::store_event_classes() {
+  if (node_.log.get_format_version() < kFormatVersion3) {
+    return;
+  }
+  if (const std::optional<std::string> value =
+          node_.pubsub.get_event_demand().take_record_update()) {
+    keyspace_.set_record(kEventClassesRecordName, *value);
+  }
+}
+
 void Notifier::handle_peer_message(const Endpoint& sender, std::string_view message) {
   PubSubRouter& router = get_router();
   const bool was_congested = router.get_forwarder().is_congested();
@@ -335,6 +356,7 @@ void Notifier::end_lost_subscriptions() {
         std::max(map.get_assignment(slot).epoch, keyspace_.get_slot_status(slot).epoch);
   }
   if (std::exchange(map_version_, map.get_version()) != map.get_version()) {
+    has_router_input_ = true;  // The stored event classes apply to the members in the map.
     is_removed_ =
         !is_message_recipient(map, log.get_shard_id(), log.get_node_id(), node_.settings.address);
     for (const auto& [slot, topics] : subscriptions_.get_shard_channels()) {

@@ -28,6 +28,9 @@ class Notifier {
     next_wakeup_ = node_.now.monotonic;
   }
   void close_subscribers() { dispatcher_.close_subscribers(); }
+  void handle_record_change(std::string_view name);
+  // Adds to the open batch of a primary.
+  void store_event_classes();
   void handle_peer_message(const Endpoint& sender, std::string_view message);
   void handle_peer_disconnect(const Endpoint& peer);
 

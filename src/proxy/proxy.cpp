@@ -133,6 +133,11 @@ void Proxy::check_ended_clients() {
 }
 
 void Proxy::run_ready_clients() {
+  for (const ClientId id : std::exchange(services_.yielded_client_ids, {})) {
+    if (const auto entry = clients_.find(id); entry != clients_.end()) {
+      entry->second->resume_requests();
+    }
+  }
   for (ScheduleList& ready = connections_.get_ready_connections(); !ready.empty();) {
     ClientConnection& connection = ready.front();
     ProxyClient& client = *clients_.at(connection.session.id);
@@ -208,7 +213,7 @@ bool Proxy::is_shutdown_complete() const {
 }
 
 MonotonicTime Proxy::get_next_wakeup() const {
-  return links_.has_route_changed()
+  return links_.has_route_changed() || !services_.yielded_client_ids.empty()
              ? now_
              : std::min({maintenance_time_, connections_.get_next_wakeup(),
                          links_.get_next_flush_time(), feeds_.get_next_wakeup()});

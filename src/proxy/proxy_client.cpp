@@ -6,6 +6,9 @@
 namespace slotkv {
 namespace {
 
+// After this much pattern matching for its PUBLISH commands, a client waits for the next iteration.
+constexpr uint64_t kMaxTurnMatchingBytes = kMiB;
+
 Error make_unsupported_error(const CommandSpec& command) {
   return make_error("ERR The command '{}' is not available through a proxy; send it to a node",
                     command.name);
@@ -14,9 +17,14 @@ Error make_unsupported_error(const CommandSpec& command) {
 }  // namespace
 
 bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
+  if (has_yielded_) [[unlikely]] {
+    return false;
+  }
   Session& session = connection_.session;
   session.last_request_time = proxy_.now;
   connection_.parser.release_arguments();
+  const SubscriptionTable& subscriptions = proxy_.clients.get_subscriptions();
+  const uint64_t max_counting_bytes = subscriptions.get_counting_bytes() + kMaxTurnMatchingBytes;
   bool is_unblocked = true;
   for (bool has_more_input = true; is_unblocked && has_more_input && !session.is_closing;) {
     const size_t max_reply_bytes = proxy_.settings.common.clients.max_output_bytes / 2;
@@ -33,6 +41,11 @@ bool ProxyClient::run_requests(RequestList& requests, ByteBuffer& scratch) {
       scratch.clear();
     }
     pipeline_.release_input(transaction_ ? transaction_->input_offset : parse_offset_);
+    if (subscriptions.get_counting_bytes() > max_counting_bytes) [[unlikely]] {
+      has_yielded_ = true;
+      proxy_.yielded_client_ids.push_back(session.id);
+      return false;
+    }
   }
   if (has_ended_input_ && is_unblocked) [[unlikely]] {
     is_unblocked = pipeline_.is_empty();

@@ -22,6 +22,11 @@ class ProxyClient {
   bool has_cluster_operation() const { return operation_ != nullptr; }
   void end_input() { has_ended_input_ = true; }
   bool has_ended_input() const { return has_ended_input_; }
+  // For a client in ProxyServices::yielded_client_ids, which the caller removes from there.
+  void resume_requests() {
+    has_yielded_ = false;
+    proxy_.clients.wake_connection(connection_);
+  }
 
  private:
   // These return false if the request must be passed again later.
@@ -51,6 +56,7 @@ class ProxyClient {
   ClientConnection& connection_;
   uint64_t parse_offset_ = 0;  // Of the next request, counted like ClientConnection::input_offset.
   bool has_ended_input_ = false;
+  bool has_yielded_ = false;
   bool has_queued_wait_ = false;                 // The last transaction has WAIT or WAITAOF.
   std::unique_ptr<PendingRequest> transaction_;  // From MULTI on, unless it has failed.
   std::shared_ptr<WatchState> watch_;

@@ -35,6 +35,7 @@ struct ProxyServices {
   AutoUnlinkList<ShardStream> streams;
   std::vector<NodeBroadcast*> broadcasts;
   std::vector<ClientId> waiting_client_ids;  // They have a request that no node accepts yet.
+  std::vector<ClientId> yielded_client_ids;  // They continue in the next iteration.
   // They have an operation that collects large replies. Only the first runs.
   std::list<ClientId> collecting_client_ids;
   std::vector<ShardSize> shard_sizes;

@@ -6,6 +6,17 @@
 
 namespace slotkv {
 
+// From format version 3, a control record with the encoded MemberEventClasses of each member that
+// has any. A restarted node thus knows those of a member that is silent.
+inline constexpr std::string_view kEventClassesRecordName = "pubsub/event-classes";
+
+struct MemberEventClasses {
+  NodeId node_id;
+  KeyEventFlags classes = 0;
+
+  friend bool operator==(MemberEventClasses, MemberEventClasses) = default;
+};
+
 // Only the primary knows which command made a change. So each member that publishes keyspace events
 // tells the others its classes, and the primary logs the union. They stay in force until that
 // member withdraws them or leaves the shard.
@@ -23,6 +34,10 @@ class EventDemand {
   MonotonicTime flush_output(EventRequest local_request);
   // The combination of all members' requests, as of flush_output.
   EventRequest get_shard_request() const { return shard_request_; }
+  // Takes the value of the record, which is empty if there is none.
+  void set_stored_classes(std::string_view value);
+  // Returns the value that the record should have as of flush_output, if that differs.
+  std::optional<std::string> take_record_update();
 
  private:
   struct LeasedRequest {
@@ -31,14 +46,18 @@ class EventDemand {
   };
 
   bool is_member(const Endpoint& peer) const;
+  KeyEventFlags get_stored_classes(NodeId node_id) const;
+  void update_member_classes(KeyEventFlags local_classes);
 
   const ClusterMap& map_;
   const PubSubEnvironment& environment_;
   PubSubSender& sender_;
   std::map<Endpoint, LeasedRequest> requests_;
+  std::vector<MemberEventClasses> stored_classes_;
+  std::vector<MemberEventClasses> member_classes_;
   EventRequest shard_request_;
   EventRequest announced_request_;
-  MonotonicTime announcement_time_ = MonotonicTime::max();
+  MonotonicTime announcement_time_ = MonotonicTime::min();
 };
 
 }  // namespace slotkv

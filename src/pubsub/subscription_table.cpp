@@ -76,8 +76,9 @@ size_t SubscriptionTable::compute_subscription_bytes(SubscriptionKind kind, std:
 
 size_t SubscriptionTable::count_receivers(const PublishedMessage& message) const {
   size_t receiver_count = 0;
-  visit_matching_topics(message,
-                        [&](const Topic& topic) { receiver_count += topic.subscriber_count; });
+  const size_t pattern_count = visit_matching_topics(
+      message, [&](const Topic& topic) { receiver_count += topic.subscriber_count; });
+  counting_bytes_ += compute_matching_bytes(pattern_count, message.channel);
   return receiver_count;
 }
 

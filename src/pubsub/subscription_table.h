@@ -105,6 +105,8 @@ class SubscriptionTable {
     return evaluated_count;
   }
   size_t count_receivers(const PublishedMessage& message) const;
+  // The sum of compute_matching_bytes over all those calls.
+  uint64_t get_counting_bytes() const { return counting_bytes_; }
 
   // Matching is charged by bytes. The first patterns of a message are exempt, because their cost is
   // linear in the input.
@@ -171,6 +173,7 @@ class SubscriptionTable {
   std::vector<ClientId> congested_feeds_;
   size_t subscriber_count_ = 0;
   size_t memory_bytes_ = 0;
+  mutable uint64_t counting_bytes_ = 0;
 };
 
 }  // namespace slotkv

@@ -1,4 +1,4 @@
-#include "pubsub/message_forwarder.h"
+#include "pubsub/pubsub_router.h"
 #include "simulation/recording_subscriber.h"
 #include "unit/node/shard_fixture.h"
 
@@ -342,6 +342,32 @@ TEST_F(PubSubTest, PausedMemberKeepsItsEventClasses) {
   EXPECT_THAT(subscriber.take_texts(15s), ElementsAre(format_expiry(key)));
 }
 
+TEST_F(PubSubTest, RestartedPrimaryKnowsTheEventClassesOfAPausedMember) {
+  RecordingSubscriber subscriber = subscribe_to_expiries(replica);
+  client.run_command({"SET", key, "cart", "EX", "6"});
+  world.run_for(100ms);
+  replica.pause_process(8s);
+  other_replica.kill_process();
+  other_replica.start_process();
+  world.run_for(3s);
+  cluster.connect_to(other_replica).run_command({"CLUSTER", "FAILOVER"});
+  world.run_for(1s);
+  ASSERT_EQ(Cluster::find_primary(shard), &other_replica);
+  EXPECT_THAT(subscriber.take_texts(6s), ElementsAre(format_expiry(key)));
+}
+
+TEST_F(PubSubTest, MemberThatRestartsWithoutItsEventClassesWithdrawsThem) {
+  subscribe_to_expiries(replica);
+  world.run_for(100ms);
+  ASSERT_NE(primary.get_services().pubsub.get_shard_event_classes(), 0);
+  replica.kill_process();
+  replica.start_process();
+  world.run_for(5s);
+  for (const Machine* machine : {&primary, &replica, &other_replica}) {
+    EXPECT_EQ(machine->get_services().pubsub.get_shard_event_classes(), 0);
+  }
+}
+
 TEST_F(PubSubTest, ShardSubscriberIsUnsubscribedIfTheSlotHasLeftAndReturned) {
   RecordingSubscriber subscriber(world, replica, "SSUBSCRIBE " + key);
   replica.pause_process(900ms);
@@ -388,6 +414,18 @@ TEST_F(PubSubTest, RestartedNodeAnnouncesExpiriesOnceItsMembershipIsConfirmed) {
   EXPECT_THAT(subscriber.take_texts(5s), IsEmpty());
   other_replica.start_process();
   EXPECT_THAT(subscriber.take_texts(3s), ElementsAre(format_expiry(key)));
+}
+
+TEST_F(PubSubTest, RestartedNodeWithAFastWallClockDropsNoMessage) {
+  replica.kill_process();
+  replica.set_wall_clock_error(1h);
+  network.cut_link(primary, replica);
+  replica.start_process();
+  world.run_for(200ms);
+  RecordingSubscriber subscriber(world, replica, "SUBSCRIBE news");
+  client.run_transaction({{"SET", key, "a"}, {"PUBLISH", "news", "a"}});
+  network.restore_all_links();
+  EXPECT_THAT(subscriber.take_texts(3s), ElementsAre("[message, news, a]"));
 }
 
 TEST_F(PubSubTest, RepeatedBatchIsDiscardedAfterAClockStep) {

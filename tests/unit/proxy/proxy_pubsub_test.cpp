@@ -153,6 +153,22 @@ TEST_F(ProxyPubSubTest, MessagesThatTakeManySlicesArriveInOrder) {
   }
 }
 
+TEST_F(ProxyPubSubTest, CountingTheReceiversOfAPipelineYieldsToOtherClients) {
+  RecordingSubscriber subscriber(world, proxy, make_unindexed_subscription());
+  subscriber.take_texts(100ms);
+  const uint64_t& request_count = proxy.get_services().client_statistics.request_count;
+  const uint64_t old_count = request_count;
+  RecordingSubscriber publisher(world, proxy, "PING");
+  std::string pipeline = "PING";
+  for (int count = 0; count < 500; ++count) {
+    pipeline += format_text("\r\nPUBLISH {} a", std::string(100, 'x'));
+  }
+  publisher.send_request(pipeline);
+  ASSERT_TRUE(world.run_until([&] { return request_count > old_count + 1; }, 10ms, 1us));
+  EXPECT_LT(request_count - old_count, 100);
+  EXPECT_EQ(publisher.take_texts(1s).size(), 501);
+}
+
 class ProxyExpiryTest : public ProxyTest,
                         public testing::WithParamInterface<void (Machine::*)()> {};
 INSTANTIATE_TEST_SUITE_P(Faults, ProxyExpiryTest,
