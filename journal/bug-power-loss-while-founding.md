@@ -6,6 +6,13 @@ it as a witness, and the repeated command failed.
 **Cause.** A shard counted as a witness as soon as it was planned. To its own members, an interrupted founding looks like two lost disks.
 
 **Fix.** An added shard counts once it has published a record, which the others then store at once. A repeated `add-shard` or `create`
-recovers a shard that has never published one, and names all its members as running, so it discards none.
+recovers a shard that has no slots or has never published, and names all its members as running, so it discards none.
 
-**Tests.** `test_power_loss_during_add_shard_stops_no_other_shard`, `test_create_finishes_a_founding_that_a_power_loss_has_interrupted`.
+The first version let a shard that knew only planned ones confirm itself. An independent tester (a model) had the added shard recreate it,
+and both served. A shard that had not heard of the added one could always do that. Now only a shard that owns every slot needs no witness,
+and `recreate` refuses if no surviving shard has a slot.
+
+**Cost.** Such a cluster has lost all its data, and must be created again.
+
+**Tests.** `test_power_loss_during_add_shard_stops_no_other_shard`, `test_create_finishes_a_founding_that_a_power_loss_has_interrupted`,
+`test_power_loss_before_a_new_member_has_joined_stops_no_sole_owner`, `test_recreate_refuses_a_shard_that_had_every_slot`.

@@ -153,7 +153,7 @@ bool MembershipCheck::has_current_state() const {
 // is a survivor with an old disk, it still lists the discarded nodes.
 bool MembershipCheck::can_witness(const GossipMessage::MembershipQuery& query) const {
   const ShardRecord* shard = map_.find_shard(query.shard_id);
-  return is_witness_shard(query.shard_id) &&
+  return is_confirmed_by_members() && has_current_state() && is_witness_shard(query.shard_id) &&
          !keyspace_.get_records().contains(kRetiredRecordName) &&
          (shard == nullptr || get_recovery_epoch(shard->term) <= get_recovery_epoch(query.term));
 }
@@ -163,28 +163,20 @@ void MembershipCheck::answer_query(const Endpoint& sender,
   if (!is_in_live_shard() || map_.is_member_discarded(query.shard_id, query.node_id, query.term)) {
     return;
   }
-  const auto send_reply = [&](GossipMessage::Body body) {
+  const bool is_own_shard = query.shard_id == log_.get_shard_id();
+  if (is_own_shard ? !log_.is_forcing_recovery() &&
+                         std::ranges::count(log_.list_members(), query.node_id, &Member::id) > 0
+                   : can_witness(query)) {
+    const GossipMessage::MembershipReply reply{query.nonce, log_.get_node_id(),
+                                               is_own_shard && is_confirmed()};
     peers_.send_message(sender, PeerChannel::kGossip,
-                        encode_value(GossipMessage{map_.get_cluster_id(), std::move(body)}));
-  };
-  if (query.shard_id == log_.get_shard_id()) {
-    if (!log_.is_forcing_recovery() &&
-        std::ranges::count(log_.list_members(), query.node_id, &Member::id) > 0) {
-      send_reply(GossipMessage::MembershipReply{query.nonce, log_.get_node_id(), is_confirmed()});
-    }
-  } else if (can_witness(query)) {
-    if (stage_ != Stage::kAskingMembers && has_current_state()) {
-      send_reply(GossipMessage::MembershipReply{query.nonce, log_.get_node_id()});
-    } else if (log_.has_intact_state()) {
-      send_reply(GossipMessage::ProvisionalMembershipReply{query.nonce, log_.get_node_id()});
-    }
+                        encode_value(GossipMessage{map_.get_cluster_id(), reply}));
   }
 }
 
 void MembershipCheck::record_reply(const GossipMessage::MembershipReply& reply) {
   if (reply.nonce == nonce_) {
     attesting_ids_.insert(reply.sender_id);
-    answering_ids_.insert(reply.sender_id);
     if (reply.is_confirmed_member) {
       confirm_membership();
     }
@@ -197,7 +189,6 @@ void MembershipCheck::expire_replies(MonotonicTime now) {
     reply_expiry_time_ = now + kSubstituteReplyLifetime;
     ++nonce_;
     attesting_ids_.clear();
-    answering_ids_.clear();
   }
 }
 
@@ -217,11 +208,6 @@ void MembershipCheck::handle_message(const Endpoint& sender, const GossipMessage
     answer_query(sender, *query);
   } else if (const auto* reply = std::get_if<GossipMessage::MembershipReply>(&body)) {
     record_reply(*reply);
-  } else if (const auto* provisional =
-                 std::get_if<GossipMessage::ProvisionalMembershipReply>(&body)) {
-    if (provisional->nonce == nonce_ && !is_new_substitute()) {
-      answering_ids_.insert(provisional->sender_id);
-    }
   } else if (is_pending() && std::holds_alternative<GossipMessage::BucketContents>(body) &&
              peers_.find_peer_version(sender) == kFormatVersion1) {
     record_version1_reply(sender);
@@ -236,27 +222,26 @@ std::vector<Member> MembershipCheck::list_silent_members() const {
   return members;
 }
 
-// A shard whose founding was interrupted may never answer, and has served no `recreate`.
-std::vector<const ShardRecord*> MembershipCheck::list_other_shards() const {
+bool MembershipCheck::is_sole_owner() const {
+  const bool is_only_shard = std::ranges::all_of(map_.get_shards(), [&](const auto& entry) {
+    return entry.first == log_.get_shard_id() || stored_map_.is_shard_removed(entry.first);
+  });
+  return is_only_shard || (keyspace_.count_slots(SlotState::kAbsent) == 0 && has_current_state() &&
+                           !is_new_substitute());
+}
+
+// A shard whose founding was interrupted may never answer. The first stored map of a substitute
+// omits the other lost shards.
+std::vector<const ShardRecord*> MembershipCheck::list_witness_shards() const {
   const std::set<ShardId> planned_ids = map_.list_planned_additions();
+  const bool needs_stored_record = is_new_substitute();
   std::vector<const ShardRecord*> shards;
   for (const auto& [id, shard] : map_.get_shards()) {
-    if (id != log_.get_shard_id() && !stored_map_.is_shard_removed(id) &&
-        !planned_ids.contains(id)) {
+    if (is_witness_shard(id) && !planned_ids.contains(id) &&
+        (!needs_stored_record || stored_map_.find_shard(id) != nullptr)) {
       shards.push_back(&shard);
     }
   }
-  return shards;
-}
-
-// The first stored map of a substitute omits the other lost shards.
-std::vector<const ShardRecord*> MembershipCheck::list_witness_shards() const {
-  const bool needs_stored_record = is_new_substitute();
-  std::vector<const ShardRecord*> shards = list_other_shards();
-  std::erase_if(shards, [&](const ShardRecord* shard) {
-    return is_shard_fenced(shard->id) ||
-           (needs_stored_record && stored_map_.find_shard(shard->id) == nullptr);
-  });
   return shards;
 }
 
@@ -267,13 +252,10 @@ size_t MembershipCheck::count_required_witnesses() const {
 }
 
 bool MembershipCheck::has_witness_majority() const {
-  const std::vector<const ShardRecord*> shards = list_witness_shards();
-  const auto count_majorities = [&](const std::set<NodeId>& node_ids) -> size_t {
-    return std::ranges::count_if(
-        shards, [&](const ShardRecord* shard) { return has_majority(*shard, node_ids); });
-  };
-  return count_majorities(attesting_ids_) > 0 &&
-         count_majorities(answering_ids_) >= count_required_witnesses();
+  const size_t witness_count = std::ranges::count_if(
+      list_witness_shards(),
+      [this](const ShardRecord* shard) { return has_majority(*shard, attesting_ids_); });
+  return witness_count >= count_required_witnesses();
 }
 
 // Only `recreate` founds a shard with slots of a later epoch, and only a confirmed primary replaces
@@ -293,7 +275,7 @@ void MembershipCheck::advance_stage() {
     stage_ = Stage::kAskingOtherShards;
   }
   const bool has_proof = stage_ == Stage::kAskingOtherShards && !map_.get_shards().empty() &&
-                         (list_other_shards().empty() || has_witness_majority());
+                         (is_sole_owner() || has_witness_majority());
   if (has_proof || (log_.is_founding_process() && !is_new_substitute()) ||
       log_.is_forcing_recovery()) {
     confirm_membership();

@@ -19,8 +19,7 @@ namespace slotkv {
 //   - Every other member lists it, which excludes `slotkv shard recover`, and enough other
 //     shards have not fenced its shard, which excludes `recreate` (topology/witness_count.h).
 //
-// One of those shards must have a current state. The others may answer provisionally from their
-// disks, so that a shard that waits after a power loss stops no other.
+// A shard that owns every slot needs no other, because `recreate` refuses to replace it.
 //
 // A substitute that has never served needs fresh answers from all shards that its `recreate` has
 // fenced. So any one of them can abandon it.
@@ -55,6 +54,8 @@ class MembershipCheck {
   // Accepts an operator's decision in place of the proof.
   void confirm_membership();
   bool is_confirmed() const { return stage_ == Stage::kConfirmed; }
+  // Whether `shard recover` cannot have discarded this node, although `recreate` still may have.
+  bool is_confirmed_by_members() const { return stage_ != Stage::kAskingMembers; }
   bool is_pending() const { return stage_ != Stage::kConfirmed && is_in_live_shard(); }
   // Says whose answer a pending check lacks.
   std::string describe_missing_answers() const;
@@ -75,7 +76,7 @@ class MembershipCheck {
   void record_version1_reply(const Endpoint& sender);
   void expire_replies(MonotonicTime now);
   std::vector<Member> list_silent_members() const;
-  std::vector<const ShardRecord*> list_other_shards() const;
+  bool is_sole_owner() const;
   std::vector<const ShardRecord*> list_witness_shards() const;
   size_t count_required_witnesses() const;
   bool has_witness_majority() const;
@@ -93,7 +94,6 @@ class MembershipCheck {
   Stage stage_ = Stage::kAskingMembers;
   ClusterMap stored_map_;  // Empty once the node is confirmed.
   std::set<NodeId> attesting_ids_;
-  std::set<NodeId> answering_ids_;  // Also includes those with a provisional reply.
   MonotonicTime reply_expiry_time_;
   std::vector<Endpoint> witnesses_;  // The nodes of the other shards that are being asked.
   ShardId last_witness_shard_id_;

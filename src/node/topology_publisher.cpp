@@ -120,7 +120,9 @@ void TopologyPublisher::publish_changes(MonotonicTime now) {
   next_publish_time_ = now + kPublishInterval;
   log_.set_profile(profile_);
   const bool is_confirmed = membership_check_.is_confirmed();
-  if (is_confirmed && (role == ServingRole::kPrimary || role == ServingRole::kReplica)) {
+  // If `recreate` has discarded the shard, it has the same tombstone already.
+  if (membership_check_.is_confirmed_by_members() &&
+      (role == ServingRole::kPrimary || role == ServingRole::kReplica)) {
     publish_retirement();
   }
   if (role == ServingRole::kPrimary) {

@@ -64,10 +64,6 @@ class RaftNode {
   bool is_configured() const { return is_configured_; }
   bool is_founding_process() const;
   bool was_term_requested() const { return requested_term_ == log_.get_term(); }
-  bool has_intact_state() const {
-    return log_.has_state() && log_.get_commit().index != LogIndex{} &&
-           !(recovery_ && recovery_->is_damaged());
-  }
   bool is_forcing_recovery() const { return recovery_ && recovery_->is_forced(); }
   NodeId get_node_id() const { return is_configured_ ? log_.get_node_id() : initial_node_id_; }
   ServingRole get_serving_role() const;

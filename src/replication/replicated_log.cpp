@@ -307,8 +307,6 @@ Term ReplicatedLog::get_term() const { return node_->get_log().get_term(); }
 
 bool ReplicatedLog::is_founding_process() const { return node_->is_founding_process(); }
 
-bool ReplicatedLog::has_intact_state() const { return node_->has_intact_state(); }
-
 bool ReplicatedLog::is_forcing_recovery() const { return node_->is_forcing_recovery(); }
 
 std::vector<Member> ReplicatedLog::list_members() const { return node_->get_log().list_members(); }

@@ -180,8 +180,6 @@ class ReplicatedLog : public StoredStateLoader {
   RecoveryEpoch get_recovery_epoch() const { return slotkv::get_recovery_epoch(get_term().value); }
   // Whether the shard still has its first membership, and this process has run since before it.
   bool is_founding_process() const;
-  // Whether the state machine holds a committed state, and the node knows of no loss from its disk.
-  bool has_intact_state() const;
   // Whether a forced recovery has yet to decide which members it keeps.
   bool is_forcing_recovery() const;
   // The members of the committed membership and of an uncommitted one.

@@ -96,16 +96,10 @@ struct GossipMessage {
     std::vector<AssignedRange> assignments;  // All that the sender's log has committed.
     std::vector<ShardId> known_shard_ids;
   };
-  // In place of a MembershipReply, from a node of another shard whose own state may be outdated. A
-  // node of version 1 or 2 drops it.
-  struct ProvisionalMembershipReply {
-    uint64_t nonce = 0;
-    NodeId sender_id;
-  };
   using Body = std::variant<MapDelta, RootDigest, BucketDigests, BucketContents, ClockReport,
                             MembershipQuery, MembershipReply, SpareClaim, SpareReply, LocationQuery,
                             MemberLocation, OwnershipQuery, OwnershipReply, AssignmentQuery,
-                            AssignmentReply, ProvisionalMembershipReply>;
+                            AssignmentReply>;
 
   ClusterId cluster_id;
   Body body;

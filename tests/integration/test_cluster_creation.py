@@ -10,6 +10,7 @@ from harness.operations import (
     get_shard_values,
     get_status,
     interrupt_command,
+    interrupt_operation,
     run_operation,
 )
 
@@ -73,6 +74,15 @@ def test_create_finishes_an_interrupted_creation_after_nodes_restart(start_clust
     assert get_shard_values(cluster, "key_count") == [1, 0]
 
 
+def reboot_cluster(cluster):
+    for node in cluster.nodes:
+        node.kill()
+        node.discard_marker()
+    cluster.network.heal_links()
+    for node in cluster.nodes:
+        node.start()
+
+
 def lose_power_while_founding(cluster, new_nodes, *arguments, condition):
     """Reboots all nodes while only the founder among `new_nodes` has a log."""
     cluster.network.cut_links(new_nodes, new_nodes)
@@ -82,12 +92,7 @@ def lose_power_while_founding(cluster, new_nodes, *arguments, condition):
         lambda: next((node for node in new_nodes if get_node_state(node)["commit_index"]), None),
         "the founder's first entries are durable",
     )
-    for node in cluster.nodes:
-        node.kill()
-        node.discard_marker()
-    cluster.network.heal_links()
-    for node in cluster.nodes:
-        node.start()
+    reboot_cluster(cluster)
     wait_until(lambda: "lost data" in get_node_state(founder)["reason"], "the founder waits")
 
 
@@ -106,9 +111,10 @@ def test_create_finishes_a_founding_that_a_power_loss_has_interrupted(start_clus
     assert [len(members) for members in get_shard_values(cluster, "nodes")] == [3]
 
 
-def test_power_loss_during_add_shard_stops_no_other_shard(start_cluster):
-    cluster = start_cluster(1, fault_injection=True)
-    primary = cluster.shards[0].wait_for_primary()
+@pytest.mark.parametrize("shard_count", [1, 2])
+def test_power_loss_during_add_shard_stops_no_other_shard(start_cluster, shard_count):
+    cluster = start_cluster(shard_count, fault_injection=True)
+    primary = cluster.shards[-1].wait_for_primary()
     new_nodes = cluster.start_spare_nodes(3)
 
     def has_stored_new_shard():
@@ -121,6 +127,36 @@ def test_power_loss_during_add_shard_stops_no_other_shard(start_cluster):
 
     assert cluster.execute("GET", "seat") == "sold"
     run_operation(cluster, "add-shard", *(node.address for node in new_nodes))
+    assert [len(members) for members in get_shard_values(cluster, "nodes")] == [3] * (
+        shard_count + 1
+    )
+
+
+def test_power_loss_before_a_new_member_has_joined_stops_no_sole_owner(start_cluster):
+    cluster = start_cluster(1, fault_injection=True)
+    primary = cluster.shards[0].wait_for_primary()
+    new_nodes = cluster.start_spare_nodes(3)
+    addresses = [node.address for node in new_nodes]
+    cluster.network.cut_links(new_nodes, new_nodes)
+
+    def find_founder():
+        return next((node for node in new_nodes if get_node_state(node)["commit_index"]), None)
+
+    interrupt_operation(cluster, "add-shard", *addresses, condition=find_founder)
+    founder = find_founder()
+    member = next(node for node in new_nodes if node is not founder)
+    cluster.network.heal_links_among([founder, member])
+
+    def has_published():
+        rows = [line.split() for line in primary.execute("CLUSTER", "NODES").splitlines()]
+        return any(founder.address in row[1] and int(row[6]) > 0 for row in rows)
+
+    wait_until(has_published, "the new shard has a term in the map")
+    primary.execute("SET", "seat", "sold")
+    reboot_cluster(cluster)
+
+    assert cluster.execute("GET", "seat") == "sold"
+    run_operation(cluster, "add-shard", *addresses)
     assert [len(members) for members in get_shard_values(cluster, "nodes")] == [3, 3]
 
 

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness import Shard, make_key, run_program, wait_until
-from harness.operations import assert_healthy, get_node_state, interrupt_command
+from harness.operations import assert_healthy, get_node_state, interrupt_command, run_operation
 from harness.programs import find_release_directory
 from harness.transfers import (
     get_migration_states,
@@ -234,6 +234,15 @@ def test_recovered_shard_migrates_nothing_until_every_shard_has_answered(start_c
     migrate_slots(recovered, third, [SLOT - 1])
 
 
+@pytest.mark.xfail(strict=True, reason="a recovered shard serves before every shard has answered")
+def test_recovered_shard_takes_no_write_for_a_slot_that_it_has_handed_off(start_cluster):
+    cluster = start_cluster(3, fault_injection=True, host_count=9)
+    recovered = recover_without_handoff(cluster)
+
+    with recovered.wait_for_primary().connect() as client:
+        assert client.try_execute("SET", KEY, "sold again") != "OK"
+
+
 def lose_shard_and_interrupt_recreate(cluster):
     """Returns the lost shard's ID, and the running nodes of a substitute that reach nobody else."""
     shard_id = cluster.shards[1].nodes[0].execute("CLUSTER", "MYSHARDID")
@@ -370,6 +379,19 @@ def test_recover_lifts_the_fence_in_a_shard_of_format_version_2(start_cluster):
     kill_nodes(fenced.nodes)
     start_nodes(fenced.nodes)
     assert cluster.execute("GET", KEY) == "sold"
+
+
+def test_recreate_refuses_a_shard_that_had_every_slot(start_cluster):
+    """Such a shard restarts without a witness, so no fence could stop its nodes."""
+    cluster = start_cluster(1)
+    [lost], added_nodes = cluster.shards, cluster.start_spare_nodes(3)
+    lost_id = lost.nodes[0].execute("CLUSTER", "MYSHARDID")
+    run_operation(cluster, "add-shard", *(node.address for node in added_nodes))
+    kill_nodes(lost.nodes)
+
+    result = run_recreate(added_nodes[0], lost_id, cluster.start_spare_nodes(3), check=False)
+
+    assert (result.returncode, "no surviving shard owns a slot" in result.stderr) == (1, True)
 
 
 def test_recreate_replaces_two_lost_shards_in_turn(start_cluster):

@@ -106,23 +106,58 @@ bool wait_until_confirmed(World& world, std::span<const Shard> shards, Duration 
   return world.run_until([&] { return std::ranges::all_of(shards, is_confirmed); }, timeout, 50ms);
 }
 
-void fence_first_shard(Cluster& cluster, const Shard& witness) {
-  const std::string id = format_identifier(cluster.get_shards()[0].id);
-  BlockingClient client = cluster.connect_to(*witness.machines[0]);
-  ASSERT_EQ(client.run_command({"CLUSTER", "FENCESHARD", id}), "OK");
-  // As in `recreate`, a later entry stores that the fence is committed.
-  ASSERT_EQ(client.run_command({"SET", get_hash_tag(witness.pinned_slot), "value"}), "OK");
-  cluster.get_world().run_for(1s);
-}
-
-TEST(DiscardedNodeTest, WaitingShardWithTheFenceIsNoWitness) {
+// Two nodes of a shard that waits may be former or discarded members, which have no fence.
+TEST(DiscardedNodeTest, WaitingShardIsNoWitness) {
   Cluster cluster({.shard_count = 3});
+  World& world = cluster.get_world();
   const std::span<const Shard> shards = cluster.get_shards();
-  fence_first_shard(cluster, shards[2]);
+  world.run_for(1s);
 
   cycle_power(cluster, {shards[2].machines[0]});
 
-  EXPECT_FALSE(wait_until_confirmed(cluster.get_world(), shards.first(1), 20s));
+  Machine& primary = elect_primary(world, shards[0].machines);
+  ASSERT_THAT(describe_unavailability(primary), HasSubstr("a majority of another shard"));
+  ASSERT_EQ(cluster.connect_to(primary).run_command({"CLUSTER", "RECOVER"}), "OK");
+  EXPECT_EQ(run_write(cluster, primary), "OK");
+}
+
+void migrate_all_slots(Cluster& cluster, size_t shard_index, const Shard& target) {
+  const SlotRange slots = cluster.get_initial_slots(shard_index);
+  ASSERT_EQ(
+      cluster.connect_to(*cluster.get_shards()[shard_index].machines[0])
+          .run_command({"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", std::to_string(slots.first.value),
+                        std::to_string(slots.last.value), "NODE",
+                        format_identifier(target.machines[0]->get_services().log.get_node_id())}),
+      "OK");
+  cluster.get_world().run_for(2s);
+}
+
+void retire_shard(Cluster& cluster, const Shard& shard) {
+  ASSERT_EQ(cluster.connect_to(*shard.machines[0]).run_command({"CLUSTER", "RETIRESHARD"}), "OK");
+  cluster.get_world().run_for(1s);
+}
+
+TEST(RetiredShardTest, PowerLossBeforeTheTombstonesHaveSpreadStopsNoShard) {
+  Cluster cluster({.shard_count = 5});
+  const std::span<const Shard> shards = cluster.get_shards();
+  for (const size_t shard_index : {2, 3, 4}) {
+    migrate_all_slots(cluster, shard_index, shards[0]);
+  }
+  for (const Shard& retired : shards.subspan(2)) {
+    for (const Machine* sender : retired.machines) {
+      for (const Machine& recipient : cluster.get_machines()) {
+        if (&cluster.get_shard_of(recipient) != &retired) {
+          cluster.get_network().cut_link(*sender, recipient);
+        }
+      }
+    }
+    retire_shard(cluster, retired);
+  }
+
+  cycle_power(cluster, {});
+  cluster.get_network().restore_all_links();
+
+  EXPECT_TRUE(wait_until_confirmed(cluster.get_world(), shards.first(2), 5s));
 }
 
 // A retired shard gets no fence, and the stored map of a discarded one may still list it.
@@ -130,21 +165,11 @@ TEST(DiscardedNodeTest, RetiredShardsAreNoWitnesses) {
   Cluster cluster({.shard_count = 4});
   World& world = cluster.get_world();
   const std::span<const Shard> shards = cluster.get_shards();
-  const std::string target_id =
-      format_identifier(shards[3].machines[0]->get_services().log.get_node_id());
   std::ranges::for_each(shards[0].machines, &Machine::kill_process);
   for (const size_t shard_index : {1, 2}) {
-    const SlotRange slots = cluster.get_initial_slots(shard_index);
-    BlockingClient client = cluster.connect_to(*shards[shard_index].machines[0]);
-    ASSERT_EQ(client.run_command({"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE",
-                                  std::to_string(slots.first.value),
-                                  std::to_string(slots.last.value), "NODE", target_id}),
-              "OK");
-    world.run_for(2s);
-    ASSERT_EQ(client.run_command({"CLUSTER", "RETIRESHARD"}), "OK");
-    world.run_for(1s);
+    migrate_all_slots(cluster, shard_index, shards[3]);
+    retire_shard(cluster, shards[shard_index]);
   }
-  fence_first_shard(cluster, shards[3]);
   std::ranges::for_each(shards[3].machines, &Machine::kill_process);
 
   for (const Shard& shard : shards.first(3)) {
@@ -221,7 +246,7 @@ TEST_P(PowerLossTest, MinorityOfSilentShardsStopsNoOther) {
   EXPECT_TRUE(wait_until_confirmed(cluster.get_world(), shards.subspan(silent_count), 4s));
 }
 
-INSTANTIATE_TEST_SUITE_P(ShardCounts, PowerLossTest, testing::Values(3, 4, 40));
+INSTANTIATE_TEST_SUITE_P(ShardCounts, PowerLossTest, testing::Values(4, 5, 40));
 
 class MembershipCheckTest : public ShardTest {
  protected:

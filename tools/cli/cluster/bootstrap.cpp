@@ -131,8 +131,9 @@ Status resume_foundings(ClusterClient& cluster, std::span<const NodeState> nodes
   for (const NodeState& node : nodes) {
     const ShardRecord* shard = cluster.get_map().find_shard(node.shard_id);
     // The slots of a substitute stay out of the map until other shards have confirmed it.
-    if (!is_recovering(node) || shard == nullptr || shard->term != 0 ||
-        shard->primary_id != node.id || node.owned_slots != slots_by_owner[shard->id]) {
+    if (!is_recovering(node) || shard == nullptr ||
+        (shard->term != 0 && !node.owned_slots.is_empty()) || shard->primary_id != node.id ||
+        node.owned_slots != slots_by_owner[shard->id]) {
       continue;
     }
     client::Command command{"CLUSTER", "RECOVER"};

@@ -15,7 +15,6 @@
 #include "cli/console.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
-#include "topology/witness_count.h"
 
 namespace slotkv::cli {
 namespace {
@@ -235,8 +234,9 @@ Status check_other_losses_accepted(ClusterClient& cluster, const ShardPartition&
       SLOTKV_RETURN_IF_ERROR(
           register_substitute(cluster, partition.witness_ids, lost_id, &new_shard));
       return make_error(
-          "no member of shard {} answers either. Start it, or if it is lost too, run 'slotkv shard "
-          "recreate' for it. Then repeat this command",
+          "no member of shard {} answers either. Start it, or if it is lost too, empty the data "
+          "directories of both shards and run 'slotkv shard recreate' for it. Then repeat this "
+          "command",
           abbreviate_id(id));
     }
   }
@@ -253,7 +253,14 @@ Result<ShardId> create_substitute(ClusterClient& cluster, ShardId lost_id,
   SLOTKV_RETURN_IF_ERROR(check_other_losses_accepted(cluster, partition, lost_id, new_shard));
   const std::span<const ShardId> witness_ids = partition.witness_ids;
   // No fence is left behind if a shard has no primary from the start.
-  SLOTKV_RETURN_IF_ERROR(fetch_maps_of_witnesses(cluster, witness_ids));
+  SLOTKV_ASSIGN_OR_RETURN(const SlotSet surviving_slots,
+                          fetch_maps_of_witnesses(cluster, witness_ids));
+  // A shard that owns every slot restarts without a witness, so no fence would stop it.
+  if (surviving_slots.is_empty()) {
+    return make_error(
+        "no surviving shard owns a slot; empty all data directories, and run 'slotkv cluster "
+        "create'");
+  }
   SLOTKV_ASSIGN_OR_RETURN(const ClusterMap earlier_substitutes,
                           fence_former_owners(cluster, witness_ids, lost_id, new_shard));
   SLOTKV_ASSIGN_OR_RETURN(const SlotSet served_slots,
@@ -353,12 +360,12 @@ Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
     }));
   }
   lift_fences_of_serving_shards(cluster, {new_id});
-  if (const size_t lost_count = partition.other_lost_ids.size();
-      lost_count >= compute_witness_count(lost_count + partition.witness_ids.size())) {
+  // The lost shard's own map decides how many witnesses it needs, and may lack newer shards.
+  if (!partition.other_lost_ids.empty()) {
     print_warning(
         "the {} shards that do not answer could confirm shard {}: empty its data directories "
         "before any of their nodes starts",
-        lost_count, abbreviate_id(lost_id));
+        partition.other_lost_ids.size(), abbreviate_id(lost_id));
   }
   print_line("Shard {} has replaced shard {}, whose data directories must never be started again.",
              abbreviate_id(new_id), abbreviate_id(lost_id));
