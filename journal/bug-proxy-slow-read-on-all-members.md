@@ -10,8 +10,8 @@ primary, which receives busy signals, no longer reports that replica as up. Cost
 read waits for 5.5 s.
 
 A read of one large collection was still hedged once, which left two members busy. Not hedging `HGETALL` at all would have made every
-cart read wait 500 ms for a paused replica. So before it moves a command that is not `fast`, the proxy asks the other member for the key's
+cart read wait 500 ms for a paused replica. So before it moves a command that is not `fast`, the proxy asks the primary for the key's
 `MEMORY USAGE`, and treats the read as expensive from 16 MiB. Cost: one more round trip for such a hedge, and no hedge for a short range of a
-large key.
+large key. It first asked the other replica, and a tester showed that a proxy that reaches neither then waits for 5.5 s.
 
-**Test.** `ExpensiveReadStaysOnAReplicaThatItsPrimaryHears` and `ProxyLargeKeyTest` in `tests/unit/proxy/replica_read_test.cpp`.
+**Test.** `ExpensiveReadStaysOnAReplicaThatItsPrimaryHears`, `ProxyUnhedgedReadTest` and `ProxyLargeKeyTest` in `tests/unit/proxy/replica_read_test.cpp`.

@@ -488,12 +488,13 @@ bool RequestPipeline::may_read_large_key(ShardStream& stream) const {
       keys.insert(keys.end(), request.keys.begin(), request.keys.end());
     }
   }
-  NodeLink* other_link = RoutingTable::select_reader(stream.shard, proxy_.now);
-  if (keys.empty() || other_link == nullptr || !other_link->serves_shard(stream.shard.id)) {
+  // The other replica may be silent for the same reason as this one.
+  NodeLink* primary = stream.shard.primary;
+  if (keys.empty() || primary == nullptr || !primary->serves_shard(stream.shard.id)) {
     return false;
   }
   stream.size_probe =
-      std::make_unique<SizeProbe>(*other_link, connection_.session.credential_index, keys);
+      std::make_unique<SizeProbe>(*primary, connection_.session.credential_index, keys);
   return true;
 }
 

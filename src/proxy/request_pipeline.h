@@ -119,7 +119,7 @@ class RequestPipeline {
   void resume_streams();
   bool should_hedge(ShardStream& stream, const PendingRequest& request) const;
   bool is_silent_for_too_long(ShardStream& stream) const;
-  // Asks another member at the first call after the stream's last progress.
+  // Asks the primary at the first call after the stream's last progress.
   bool may_read_large_key(ShardStream& stream) const;
 
   ProxyServices& proxy_;

@@ -115,6 +115,20 @@ TEST_F(ProxyReplicaReadTest, ExpensiveReadLeavesAPausedReplica) {
   EXPECT_LT(world.get_elapsed() - start_time, 600ms);
 }
 
+class ProxyUnhedgedReadTest : public ProxyReplicaReadTest {
+ protected:
+  ProxyUnhedgedReadTest() : ProxyReplicaReadTest({.hedge_delay = {}}) {}
+};
+
+TEST_F(ProxyUnhedgedReadTest, ReadOfASmallKeyLeavesTwoSilentReplicas) {
+  world.run_for(2s);
+  proxy.hold_link(replica);
+  proxy.hold_link(other_replica);
+  const Duration start_time = world.get_elapsed();
+  EXPECT_EQ(application.run_command({"BITCOUNT", key}), "2");
+  EXPECT_LT(world.get_elapsed() - start_time, 1500ms);
+}
+
 class ProxyLargeKeyTest : public ProxyReplicaReadTest {
  protected:
   ProxyLargeKeyTest() {
