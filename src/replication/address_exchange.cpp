@@ -28,7 +28,8 @@ void AddressExchange::claim_address(const NodeAddress& address, Random& random) 
 void AddressExchange::send_notice(const ShardPeer& recipient, AddressNoticeKind kind) {
   const bool is_tentative = recovery_ && !recovery_->get_floor() &&
                             !recovery_->has_force_request() &&
-                            (recovery_->has_unfenced_move() || refusal_backoff_.has_failed());
+                            !recovery_->is_former_address_fenced() &&
+                            (recovery_->get_state().has_moved || refusal_backoff_.has_failed());
   messenger_.send_message(recipient,
                           AddressNotice{kind, log_.get_addresses().get_members(), is_tentative});
 }

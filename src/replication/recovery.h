@@ -32,7 +32,7 @@ class LogRecovery {
 
   const RecoveringMember& get_state() const { return state_; }
   bool is_damaged() const { return state_.is_damaged; }
-  bool has_unfenced_move() const { return state_.has_moved && !evidence_.is_former_address_fenced; }
+  bool is_former_address_fenced() const { return evidence_.is_former_address_fenced; }
   const std::optional<LogPosition>& get_floor() const { return floor_; }
   const std::string& get_status() const { return status_; }
   // Whether the durable log reaches the floor and the hard state says so. The node may then vote.

@@ -368,6 +368,26 @@ TEST_F(CopiedDiskTest, CopiesOfTwoRunningMembersNeitherServeNorDisplaceThem) {
   EXPECT_TRUE(wait_until_converged());
 }
 
+TEST_F(CopiedDiskTest, SeedEndsTheWaitOfTwoCopiesThatWereRefused) {
+  TestNode& other_copy = shard.get_node(4);
+  start_copy_of(replica);
+  other_copy.lose_power();
+  other_copy.restore_disk(primary.get_disk());
+  other_copy.start_process();
+  shard.run_for(3s);
+  primary.kill_process();
+  replica.kill_process();
+
+  for (TestNode* copy : {&spare, &other_copy}) {
+    ASSERT_THAT(copy->get_log().describe_unavailability(), HasSubstr("is a copy of a member"));
+    copy->run_iteration([](ReplicatedLog& log) {
+      log.set_membership_evidence({.is_confirmed = true, .is_former_address_fenced = true});
+    });
+  }
+
+  EXPECT_TRUE(shard.run_until([&] { return spare.is_serving() && other_copy.is_serving(); }, 60s));
+}
+
 // A copy of `replica` has recovered at the same address, and has acknowledged writes.
 class SharedAddressTest : public CopiedDiskTest {
  protected:
