@@ -232,6 +232,11 @@ class Scenario {
       for (const Shard& shard : std::span(cluster_.get_shards())
                                     .first(1 + random_.draw_below(cluster_.get_shards().size()))) {
         Cluster::add_spare(*shard.machines.back(), *shard.machines.front());
+        // No shard may claim this spare, because it may have a member with a wrong clock already.
+        if (features_.contains(Feature::kStepWallClock) &&
+            &shard == &cluster_.get_shards().back()) {
+          shard.machines.back()->set_wall_clock_error(1h);
+        }
       }
     }
     if (features_.contains(Feature::kSlotGroup)) {

@@ -209,6 +209,48 @@ TEST_F(RepairTest, SpareThatIsCutOffDuringTheCopyGivesWayToAnother) {
   EXPECT_EQ(primary.get_services().statistics.repairs.canceled_count, 1);
 }
 
+TEST_F(RepairTest, OperatorsReplacementSupersedesARepair) {
+  start_slow_repair();
+  other_spare.start_process();
+  const NodeId old_id = find_member_at(get_membership(primary), replica)->id;
+  const Command command =
+      append_identity({"CLUSTER", "REPLACEMEMBER", format_identifier(old_id)}, other_spare);
+
+  ASSERT_TRUE(world.run_until([&] { return client.run_command(command) == "OK"; }, 2s, 100ms));
+
+  EXPECT_TRUE(wait_until_voter(other_spare, shard));
+  world.run_for(10s);
+  EXPECT_THAT(cluster.list_members(primary),
+              testing::UnorderedElementsAre(&primary, &other_replica, &other_spare));
+}
+
+TEST_F(RepairTest, ForcedRecoveryDuringARepairKeepsEveryWrite) {
+  start_slow_repair();
+  primary.lose_power();
+  world.run_for(2s);
+
+  BlockingClient admin = cluster.connect_to(other_replica);
+  ASSERT_EQ(admin.run_command({"CLUSTER", "RECOVER", format_node_id(spare)}), "OK");
+
+  ASSERT_TRUE(
+      world.run_until([&] { return other_replica.is_serving() && spare.is_serving(); }, 20s));
+  EXPECT_THAT(cluster.list_members(spare), testing::UnorderedElementsAre(&other_replica, &spare));
+  BlockingClient reader = cluster.connect_to(*Cluster::find_primary(shard));
+  EXPECT_EQ(reader.run_command({"DBSIZE"}), "128");
+  EXPECT_EQ(reader.run_command({"SET", key, "value"}), "OK");
+}
+
+// It knows no peer, and no peer knows its address.
+TEST_F(RepairTest, MemberThatMovesAndLosesItsDiskIsReplaced) {
+  replica.lose_power();
+  replica.change_address();
+  replica.get_disk() = MemoryFileSystem(/*random_seed=*/1);
+  replica.start_process();
+
+  EXPECT_TRUE(wait_until_voter(spare, shard));
+  EXPECT_TRUE(replica.has_role(ServingRole::kUnconfigured));
+}
+
 TEST_F(RepairTest, SpareThatRebootsDuringTheCopyContinues) {
   start_slow_repair();
   world.run_for(1s);
