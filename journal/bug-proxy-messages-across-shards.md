@@ -10,7 +10,7 @@
 
 **Which scripts wait.** If all did, a multiplexed client would run one script for each commit, whether or not it uses messages. So `ScriptClassifier`
 looks for the word in the source and the arguments, and asks a node for a source that the proxy lacks. It misses a script that assembles the
-command's name from parts.
+command's name from parts, and `test_message_of_an_assembled_command_name_follows_a_write_on_another_shard` is expected to fail.
 
 **Cost.** A pipeline that publishes between writes to other shards takes one commit for each change of shard. `READONLY` has no effect after a
 subscription.

@@ -296,8 +296,14 @@ def test_node_serves_while_one_long_channel_is_matched(start_cluster, subscribe)
     assert channels == [f"__keyspace@0__:{key}" for key in keys]
 
 
+EXPIRED_DEPENDENCY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a handoff orders messages for only 60 s"
+)
+
+
+@pytest.mark.parametrize("delay_seconds", [0, pytest.param(61, marks=EXPIRED_DEPENDENCY)])
 def test_messages_of_a_proxy_connection_keep_their_order_across_a_migration(
-    start_cluster, start_proxy, subscribe
+    start_cluster, start_proxy, subscribe, delay_seconds
 ):
     cluster = start_cluster(2, fault_injection=True)
     source, target = cluster.shards
@@ -308,6 +314,7 @@ def test_messages_of_a_proxy_connection_keep_their_order_across_a_migration(
         cluster.network.cut_links([source.wait_for_primary()], [replica])
         client.execute("EVAL", script, 1, make_key(0, "order"), "held")
         migrate_slots(source, target, range(1))
+        time.sleep(delay_seconds)
         client.execute("EVAL", script, 1, make_key(0, "order"), "sold")
     has_reply(subscriber, timeout=5)
     cluster.network.heal_links()
@@ -332,3 +339,20 @@ def test_idle_proxy_subscriber_outlasts_the_upgrade_of_the_nodes(
     wait_until(publish_and_check_delivery, "the upgraded node has a feed")
     assert read_payloads(subscriber, 1) == ["a"]
     assert all(message[-1] == "a" for message in read_until_pong(subscriber))
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the proxy looks for the word in the source")
+def test_message_of_an_assembled_command_name_follows_a_write_on_another_shard(
+    start_cluster, start_proxy, subscribe
+):
+    cluster = start_cluster(2, fault_injection=True)
+    stalled_shard, other_shard = cluster.shards
+    subscriber = subscribe(other_shard.wait_for_primary(), "SUBSCRIBE", "orders")
+    script = "redis.call('PUB' .. 'LISH', 'orders', 'sold')"
+    with start_proxy(cluster).connect() as client:
+        client.execute("DBSIZE")
+        cluster.network.cut_links([stalled_shard.wait_for_primary()], stalled_shard.get_replicas())
+        client.send_commands(
+            [["SET", make_key(0, "seat"), "sold"], ["EVAL", script, 1, make_key(16383, "order")]]
+        )
+        assert not has_reply(subscriber, timeout=0.3) or has_reply(client, timeout=0.1)
