@@ -13,7 +13,9 @@ namespace {
 constexpr Duration kMaxPrimaryFeedSilence = 50ms;
 constexpr Duration kPrimaryFeedTimeout = 1s;
 // For the other members to send any of the entries before the start of a feed.
-constexpr Duration kFeedGapTimeout = 5s;
+constexpr Duration kFeedGapTimeout = 2s;
+// The same for one that does not answer, whose event loop may be blocked.
+constexpr Duration kSilentFeedGapTimeout = 5s;
 // For the source of a handoff, while its backlog arrives.
 constexpr Duration kBacklogTimeout = 10s;
 constexpr size_t kMaxQueuedFeedBytes = 8 * kMiB;
@@ -240,8 +242,7 @@ FeedMerger::BatchAction FeedMerger::admit_logged_batch(NodeFeed& feed,
   ShardProgress& progress = shard_progress_[shard_id];
   // The primary's batches cannot be discarded, because its unlogged ones would overtake them.
   const bool is_full = feed.get_queued_bytes() >= kMaxQueuedFeedBytes;
-  const bool can_wait = now_ - progress.gap_time.value_or(now_) < kFeedGapTimeout &&
-                        (!is_full || primary_feed != &feed);
+  const bool can_wait = !is_full || primary_feed != &feed;
   if (!cover_entries(shard_id, std::min(feed.get_start_position(), position), can_wait)) {
     progress.gap_time = progress.gap_time.value_or(now_);
     return is_full ? BatchAction::kDiscard : BatchAction::kWait;
@@ -288,6 +289,7 @@ bool FeedMerger::cover_entries(ShardId shard_id, LogPosition position, bool can_
       !has_confirmed_subscriber_ ||
       (covered_position == LogPosition{} &&
        (!shard_progress_[shard_id].is_required || shard_progress_[shard_id].has_had_version2_feed));
+  const Duration delay = now_ - shard_progress_[shard_id].gap_time.value_or(now_);
   bool has_source = false;
   for (auto& [endpoint, feed] : feeds_) {
     if (!is_covered && feed.get_last_origin().shard_id == shard_id &&
@@ -295,7 +297,7 @@ bool FeedMerger::cover_entries(ShardId shard_id, LogPosition position, bool can_
       const NodeFeed::QueuedBatch* batch = feed.find_first_batch();
       is_covered = feed.get_start_position() <= covered_position && batch != nullptr &&
                    batch->origin.is_logged && batch->origin.position > position;
-      has_source = true;
+      has_source |= delay < (feed.is_reply_overdue() ? kSilentFeedGapTimeout : kFeedGapTimeout);
       feed.request_position();
     }
   }

@@ -100,6 +100,15 @@ TEST_F(FeedMergerTest, GapWaitsForAPrimaryThatIsSilentForSeconds) {
   EXPECT_EQ(subscriber.take_texts(), logged_texts);
 }
 
+TEST_F(FeedMergerTest, GapWaitsOnlyBrieflyForAMemberThatAnswersWithoutTheEntries) {
+  network.isolate_machine(replica);
+  proxy.reset_link(primary);
+  proxy.reset_link(other_replica);
+  publish_logged_message("held");
+  world.run_for(2500ms);
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+}
+
 TEST_F(FeedMergerTest, BacklogOfAReplicaDelaysASubscriptionOnlyBriefly) {
   const Command command{"PUBLISH", "seats", std::string(64 * kKiB, 'x')};
   RecordingSubscriber new_subscriber(world, proxy, "PING");
