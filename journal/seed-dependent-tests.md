@@ -19,3 +19,9 @@ seeds still fail.
 So does seed 126. A stall raises the election timeout only if it ends within the same term, so a new primary can
 be deposed by its own first stall, here 1.2 s after the loss began. Counting stalls across terms should prevent that.
 It was not built, since a second real failover within 5 s would then take 450 ms instead of 180 ms.
+
+## Allowances that a second reader narrowed
+
+- A slow command on a primary may close a proxy's subscribers only during its own outage, and not for the rest of the seed.
+- A final read waits up to 100 ms for a primary, because one whose stall has just ended can be judged slow and hand over. The value
+  that it reads is checked as before.

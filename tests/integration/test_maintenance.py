@@ -49,7 +49,10 @@ def test_drain_outlasts_a_restart_and_excludes_a_second_host(start_cluster):
     assert advertised_ports == {node.port for node in cluster.nodes if node not in drained_nodes}
 
     def is_only_draining():
-        return get_host_values(cluster, "state") == ["draining", "ok", "ok"]
+        states = get_host_values(cluster, "state")
+        if states[0] == "ok":
+            pytest.fail("a restart has ended the drain")
+        return states == ["draining", "ok", "ok"]
 
     for node in drained_nodes:
         node.restart()

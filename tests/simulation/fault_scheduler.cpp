@@ -94,9 +94,12 @@ void FaultScheduler::inject_fault(const FaultInjector::Fault& fault, Machine& ma
   (injector_.*fault.inject)(machine);
   if (probe_ != nullptr) {
     const std::optional<Duration> duration = injector_.take_slow_command_duration();
-    has_run_slow_command_ |= duration.has_value();
-    probe_->begin_fault(description,
-                        duration ? *duration + LivenessProbe::kMaxHandoffOutage : fault.max_outage);
+    const Duration max_outage =
+        duration ? *duration + LivenessProbe::kMaxHandoffOutage : fault.max_outage;
+    if (duration) {
+      slow_command_end_times_[world_.get_elapsed()] = world_.get_elapsed() + max_outage;
+    }
+    probe_->begin_fault(description, max_outage);
   }
 }
 

@@ -42,7 +42,9 @@ void PubSubClient::connect_subscribers() {
         connect_subscriber(machine, cluster_.get_shard_of(machine).id);
   }
   if (!proxy_connection_ || !proxy_connection_->socket->is_open()) {
-    has_lost_proxy_connection_ = proxy_connection_.has_value();
+    if (proxy_connection_) {
+      proxy_close_times_.push_back(world_.get_elapsed());
+    }
     proxy_connection_ = connect_subscriber(proxy_, {});
     proxy_connection_->socket->send_bytes(format_text("SSUBSCRIBE {}\r\n", make_name("channel")), 0,
                                           {});

@@ -17,7 +17,7 @@ class PubSubClient final : public Actor {
 
   // Requires a converged cluster. Reports violations to the world.
   void check_deliveries(bool has_had_faults);
-  bool has_lost_proxy_connection() const { return has_lost_proxy_connection_; }
+  const std::vector<Duration>& get_proxy_close_times() const { return proxy_close_times_; }
   uint64_t count_deliveries() const { return delivery_count_; }
 
  private:
@@ -41,7 +41,7 @@ class PubSubClient final : public Actor {
   PubSubHistory history_;
   ProxyMachine proxy_{cluster_};
   std::optional<Connection> proxy_connection_;
-  bool has_lost_proxy_connection_ = false;
+  std::vector<Duration> proxy_close_times_;
 };
 
 }  // namespace slotkv::simulation

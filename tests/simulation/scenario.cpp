@@ -208,8 +208,10 @@ class Scenario {
                                          features_.contains(Feature::kReplaceNode) ||
                                          features_.contains(Feature::kUpgrade));
         // A primary sends no messages during a slow command, so the proxy cannot exclude a gap.
-        if (pubsub_client_->has_lost_proxy_connection() && !scheduler_->has_run_slow_command() &&
-            features_.contains(Feature::kSingleFault)) {
+        if (features_.contains(Feature::kSingleFault) &&
+            !std::ranges::all_of(pubsub_client_->get_proxy_close_times(), [this](Duration time) {
+              return scheduler_->is_during_slow_command(time);
+            })) {
           world_.report_violation("a single fault has closed the proxy's subscriber");
         }
       }

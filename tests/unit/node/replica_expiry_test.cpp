@@ -168,10 +168,12 @@ TEST_F(ReplicaExpiryTest, ConstantDelayAndSlowClocksKeepNoKeyAlive) {
 TEST_F(ReplicaExpiryTest, KeyspaceCommandsDependOnNoReplicaClock) {
   ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "2000"}), "OK");
   const UnixTime deadline = primary.get_services().log.get_state_time() + 2s;
+  const LogIndex index_before_step = primary.get_services().log.get_last_position().index;
   replica.set_wall_clock_error(1h);
   replica.advance_monotonic_clock(3s);
   world.run_for(300ms);  // The primary checks that it has missed no pause, which takes an entry.
   const LogIndex last_index = primary.get_services().log.get_last_position().index;
+  EXPECT_LE(last_index, index_before_step + 1);
   ASSERT_EQ(replica_client.run_command({"DBSIZE"}), "1");
   replica.advance_monotonic_clock(3s);
   for (int count = 0; count < 5; ++count) {
