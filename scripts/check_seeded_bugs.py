@@ -142,16 +142,15 @@ SEEDED_BUGS = (
     SeededBug(
         "time-trusts-a-clock-step",
         "src/replication/shard_clock.cpp",
-        "const std::optional<TimeInterval> bounds = bound_time(evidence);",
-        "const auto bounds = estimate_ && !is_confirmed_ ? TimeInterval{*estimate_, *estimate_}"
-        " : bound_time(evidence);",
+        "const std::optional<TimeBounds> bounds =",
+        "const auto bounds = estimate_ && !is_confirmed_"
+        " ? TimeBounds{{*estimate_, *estimate_}, *estimate_} :",
     ),
     SeededBug(
         "time-trusts-a-clock-rate",
         "src/replication/shard_clock.cpp",
-        "const std::optional<TimeInterval> bounds = bound_time(evidence);",
-        "const auto bounds = is_confirmed_ ? TimeInterval{*estimate_, *estimate_}"
-        " : bound_time(evidence);",
+        "const std::optional<TimeBounds> bounds =",
+        "const auto bounds = is_confirmed_ ? TimeBounds{{*estimate_, *estimate_}, *estimate_} :",
     ),
     SeededBug(
         "replica-ignores-message-delay",
@@ -257,7 +256,7 @@ SEEDED_BUGS = (
     SeededBug(
         "proxy-resends-write",
         "src/proxy/request_pipeline.cpp",
-        "request.route.may_write && !is_clean && !request.is_refused",
+        "request->route.may_write && !is_clean && !request->is_refused",
         "false",
     ),
     SeededBug(
