@@ -124,16 +124,14 @@ void FeedMerger::update_filters() {
     if (feed.is_version2()) [[unlikely]] {
       shard_progress_[link.get_shard_id()].has_had_version2_feed = true;
     }
-    bool is_awaited = feed.get_confirmed_version() != filter.get_version() && link.is_ready() &&
-                      link.get_silence() < kFilterConfirmationTimeout;
-    // Only a primary's backlog is awaited, because the other feeds are copies.
-    if (is_awaited && find_primary_feed(link.get_shard_id()) == &feed) {
-      has_backlogged_feed_ |= feed.is_receiving();
-    } else if (feed.is_receiving() && feed.is_reply_overdue()) {
-      is_awaited = false;
-    }
+    const bool is_awaited = feed.get_confirmed_version() != filter.get_version() &&
+                            link.is_ready() && link.get_silence() < kFilterConfirmationTimeout;
     if (is_awaited) {
-      confirmed_version_ = std::min(confirmed_version_, feed.get_confirmed_version());
+      // Only a primary's backlog is awaited, because the other feeds are mostly copies.
+      const bool is_primary = find_primary_feed(link.get_shard_id()) == &feed;
+      has_backlogged_feed_ |= is_primary && feed.is_receiving();
+      confirmed_version_ = std::min(confirmed_version_, is_primary ? feed.get_confirmed_version()
+                                                                   : feed.get_presumed_version());
     }
     if (is_awaited || feed.is_behind() || feed.find_first_batch() != nullptr) {
       next_wakeup_ = std::min(next_wakeup_, now_ + kFeedTimerInterval);

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kFeedRetryDelay = 100ms;
 constexpr Duration kMinPositionRequestInterval = 4ms;
+// A reply follows the backlog of the feed, but the node needs a new filter at once.
+constexpr Duration kMinPipelinedRequestInterval = 100ms;
 
 }  // namespace
 
@@ -17,11 +19,15 @@ void NodeFeed::update_filter(NodeLink& link, const CountingFilter& filter) {
   }
   const bool is_position_due = (std::exchange(needs_position_, false) || is_overtaken()) &&
                                now_ - request_time_ >= kMinPositionRequestInterval;
-  if (stream_ != nullptr && !awaits_reply_ &&
-      (sent_version_ != filter.get_version() || is_position_due || is_behind_ != was_behind_)) {
-    awaits_reply_ = true;
+  const bool has_new_filter = sent_version_ != filter.get_version();
+  const bool is_request_due = requests_.empty()
+                                  ? has_new_filter || is_position_due || is_behind_ != was_behind_
+                                  : has_new_filter && is_receiving() &&
+                                        now_ - request_time_ >= kMinPipelinedRequestInterval;
+  if (stream_ != nullptr && is_request_due) {
     request_time_ = now_;
     sent_version_ = filter.get_version();
+    requests_.push_back({sent_version_, now_});
     credential_index_ %= count_credentials();
     for (size_t count = 0; count < count_credentials() && link.denies_reads(credential_index_);
          ++count) {
@@ -33,6 +39,16 @@ void NodeFeed::update_filter(NodeLink& link, const CountingFilter& filter) {
                    is_behind_ ? encode_command({"PUBSUB", "FEED", encoded_filter, "BEHIND"})
                               : encode_command({"PUBSUB", "FEED", encoded_filter}));
   }
+}
+
+uint64_t NodeFeed::get_presumed_version() const {
+  uint64_t version = confirmed_version_;
+  for (const SentRequest& request : requests_) {
+    if (is_receiving() && now_ - request.send_time >= kFilterConfirmationTimeout) {
+      version = request.filter_version;
+    }
+  }
+  return version;
 }
 
 void NodeFeed::pop_batch() {
@@ -65,6 +81,9 @@ Result<size_t> NodeFeed::receive_frame(std::string_view input) {
   if (line_bytes == std::string_view::npos) {
     return 0;
   }
+  if (requests_.empty() && input.front() != '$') {
+    return Error{"the node has sent a reply without a request"};
+  }
   if (input.front() == '+') {
     receive_reply(input.substr(1, line_bytes - 1));
     return line_bytes + 2;
@@ -72,7 +91,7 @@ Result<size_t> NodeFeed::receive_frame(std::string_view input) {
   // The node continues with the previous filter while the next credential is tried.
   if (input.front() == '-' && ++refusal_count_ < count_credentials()) {
     ++credential_index_;
-    awaits_reply_ = false;
+    requests_.pop_front();
     sent_version_ = 0;
     return line_bytes + 2;
   }
@@ -106,7 +125,8 @@ Result<size_t> NodeFeed::receive_frame(std::string_view input) {
 }
 
 void NodeFeed::receive_reply(std::string_view reply) {
-  awaits_reply_ = false;
+  const uint64_t version = requests_.front().filter_version;
+  requests_.pop_front();
   refusal_count_ = 0;
   // A node of format version 2 reports nothing.
   const std::optional<FeedReply> fields = parse_feed_reply(reply);
@@ -116,7 +136,7 @@ void NodeFeed::receive_reply(std::string_view reply) {
       std::exchange(link_id_, stream_->link.get_id()) == stream_->link.get_id();
   const bool has_published = std::exchange(unlogged_count_, unlogged_count) != unlogged_count;
   has_lost_messages_ |= confirmed_version_ == 0 && is_same_link && (has_published || !fields);
-  const bool has_new_filter = std::exchange(confirmed_version_, sent_version_) != sent_version_;
+  const bool has_new_filter = std::exchange(confirmed_version_, version) != version;
   if (has_new_filter) {
     start_position_ = std::min(start_position_, origin.position);
   }
@@ -137,7 +157,8 @@ void NodeFeed::handle_stream_closed(bool /*is_clean*/) {
   has_input_ = true;
   stream_ = nullptr;
   sent_version_ = confirmed_version_ = 0;
-  awaits_reply_ = is_version3_ = is_behind_ = false;
+  requests_.clear();
+  is_version3_ = is_behind_ = false;
   refusal_count_ = 0;
   start_position_ = kNoStartPosition;
   overtaken_position_ = {};

@@ -28,17 +28,20 @@ class NodeFeed final : private StreamReceiver {
   NodeFeed& operator=(const NodeFeed&) = delete;
   ~NodeFeed() { close_feed(); }
 
-  // Opens the stream if necessary, and sends `filter` unless the node has it or has yet to answer.
+  // Opens the stream if necessary, and sends `filter` unless the node has it.
   void update_filter(NodeLink& link, const CountingFilter& filter);
   // Zero unless the node sends the messages of that version of the filter.
   uint64_t get_confirmed_version() const { return confirmed_version_; }
+  // Also counts a filter that was sent long ago to a node whose backlog delays the reply.
+  uint64_t get_presumed_version() const;
   // Until the node confirms a newer filter, its batches may lack messages.
   void mark_incomplete() { start_position_ = kNoStartPosition; }
   // Makes the next update_filter ask for the node's position.
   void request_position() { needs_position_ = true; }
   // For how long the node has left a request unanswered.
   Duration get_reply_delay() const {
-    return awaits_reply_ ? now_ - std::max(request_time_, last_batch_time_) : Duration{};
+    return requests_.empty() ? Duration{}
+                             : now_ - std::max(requests_.front().send_time, last_batch_time_);
   }
   // Whether, since the last call, unlogged messages may have been lost on a working link: they came
   // too late, or the node has closed the feed.
@@ -48,7 +51,7 @@ class NodeFeed final : private StreamReceiver {
     return confirmed_version_ != 0 && now_ - last_batch_time_ < kFilterConfirmationTimeout;
   }
   bool is_reply_overdue() const {
-    return awaits_reply_ && now_ - request_time_ >= kFilterConfirmationTimeout;
+    return !requests_.empty() && now_ - requests_.front().send_time >= kFilterConfirmationTimeout;
   }
   // The latest logged batch or reply.
   const MessageOrigin& get_last_origin() const { return last_origin_; }
@@ -83,6 +86,11 @@ class NodeFeed final : private StreamReceiver {
   size_t get_queued_bytes() const { return queued_bytes_; }
 
  private:
+  struct SentRequest {
+    uint64_t filter_version = 0;
+    MonotonicTime send_time;
+  };
+
   void handle_stream_data(LinkStream& stream, std::string_view bytes,
                           ReadPosition position) override;
   void handle_stream_closed(bool is_clean) override;
@@ -110,7 +118,7 @@ class NodeFeed final : private StreamReceiver {
   uint64_t sent_version_ = 0;
   uint64_t confirmed_version_ = 0;
   bool needs_position_ = false;
-  bool awaits_reply_ = false;
+  std::deque<SentRequest> requests_;  // Unanswered.
   bool is_version3_ = false;
   bool is_behind_ = false;
   bool was_behind_ = false;  // At the last request.

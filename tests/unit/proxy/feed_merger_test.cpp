@@ -109,6 +109,26 @@ TEST_F(FeedMergerTest, GapWaitsOnlyBrieflyForAMemberThatAnswersWithoutTheEntries
   EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 
+TEST_F(FeedMergerTest, ReplicaWithABacklogGetsEachFilterBeforeItsConfirmation) {
+  const Command command{"PUBLISH", "seats", std::string(64 * kKiB, 'x')};
+  RecordingSubscriber new_subscriber(world, proxy, "PING");
+  proxy.set_link_reading(replica, false);
+  client.run_transaction(std::vector(100, command));
+  for (const std::string channel : {"first", "second"}) {
+    new_subscriber.send_request("SUBSCRIBE " + channel);
+    for (int count = 0; count < 6 && new_subscriber.count_texts() == 0; ++count) {
+      proxy.set_link_reading(replica, true);
+      world.run_for(300us);
+      proxy.set_link_reading(replica, false);
+      world.run_for(200ms);
+    }
+    ASSERT_EQ(new_subscriber.take_texts(0s).size(), 1);
+  }
+  replica_client.run_command({"PUBLISH", "second", "a"});
+  proxy.set_link_reading(replica, true);
+  EXPECT_THAT(new_subscriber.take_texts(1s), ElementsAre("[message, second, a]"));
+}
+
 TEST_F(FeedMergerTest, BacklogOfAReplicaDelaysASubscriptionOnlyBriefly) {
   const Command command{"PUBLISH", "seats", std::string(64 * kKiB, 'x')};
   RecordingSubscriber new_subscriber(world, proxy, "PING");
