@@ -128,8 +128,10 @@ std::vector<SlotOrigin> read_import_origins(const Keyspace& keyspace) {
       .value_or(std::vector<SlotOrigin>{{.slots = {{kAllSlots}}, .is_uncertain = true}});
 }
 
-bool has_import_origin(const Keyspace& keyspace, const SlotSet& slots) {
-  return std::ranges::any_of(read_import_origins(keyspace),
+bool has_import_origin(const Keyspace& keyspace, const JobTable& jobs, const SlotSet& slots) {
+  std::vector<SlotOrigin> entries = read_import_origins(keyspace);
+  derive_import_origins(jobs, slots, entries);
+  return std::ranges::any_of(entries,
                              [&](const SlotOrigin& entry) { return entry.slots.overlaps(slots); });
 }
 
@@ -204,14 +206,16 @@ std::vector<SlotOrigin> extract_import_origins(Keyspace& keyspace, const SlotSet
   return extracted_entries;
 }
 
-void derive_import_origin(const EndedImport& job, const SlotSet& slots,
-                          std::vector<SlotOrigin>& entries) {
-  if (job.is_committed && job.published.key_count > 0 && job.id.starts_with(kCliJobIdPrefix) &&
-      job.id.find('-', kCliJobIdPrefix.size()) == kCliJobIdPrefix.size() + kCliAliasBytes &&
-      job.id.find(kCliOriginAnnotation) == std::string::npos && job.slots.overlaps(slots)) {
-    insert_origin(entries, {.origin = {job.id.substr(kCliJobIdPrefix.size(), kCliAliasBytes)},
-                            .slots = intersect_slots(job.slots, slots),
-                            .is_uncertain = true});
+void derive_import_origins(const JobTable& jobs, const SlotSet& slots,
+                           std::vector<SlotOrigin>& entries) {
+  for (const EndedImport& job : jobs.ended_imports.get_records()) {
+    if (job.is_committed && job.published.key_count > 0 && job.id.starts_with(kCliJobIdPrefix) &&
+        job.id.find('-', kCliJobIdPrefix.size()) == kCliJobIdPrefix.size() + kCliAliasBytes &&
+        job.id.find(kCliOriginAnnotation) == std::string::npos && job.slots.overlaps(slots)) {
+      insert_origin(entries, {.origin = {job.id.substr(kCliJobIdPrefix.size(), kCliAliasBytes)},
+                              .slots = intersect_slots(job.slots, slots),
+                              .is_uncertain = true});
+    }
   }
 }
 

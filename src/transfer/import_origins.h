@@ -4,7 +4,7 @@
 // shares the fate of the slot's keys: a handoff moves it, FLUSHALL deletes it, and it is lost with
 // the shard.
 
-#include "transfer/job_records.h"
+#include "transfer/job_table.h"
 
 namespace slotkv {
 
@@ -25,7 +25,8 @@ inline constexpr std::string_view kCliOriginAnnotation = "+origin";
 
 // Oldest first.
 std::vector<SlotOrigin> read_import_origins(const Keyspace& keyspace);
-bool has_import_origin(const Keyspace& keyspace, const SlotSet& slots);
+// Includes the origins that a handoff would derive from `jobs`.
+bool has_import_origin(const Keyspace& keyspace, const JobTable& jobs, const SlotSet& slots);
 // Fails if one of `slots` has an origin with an alias of `origin`, and at least its sequence.
 Status check_import_not_superseded(const Keyspace& keyspace,
                                    const std::optional<ImportOrigin>& origin, const SlotSet& slots);
@@ -38,8 +39,8 @@ void delete_unnamed_import_origin(Keyspace& keyspace);
 std::vector<SlotOrigin> extract_import_origins(Keyspace& keyspace, const SlotSet& slots);
 // The job history stays with its shard. If that is the only record of a commit of `slotkv import`,
 // as before format version 3, this adds an uncertain origin for its share of `slots` to `entries`.
-void derive_import_origin(const EndedImport& job, const SlotSet& slots,
-                          std::vector<SlotOrigin>& entries);
+void derive_import_origins(const JobTable& jobs, const SlotSet& slots,
+                           std::vector<SlotOrigin>& entries);
 void merge_import_origins(Keyspace& keyspace, const std::vector<SlotOrigin>& arriving_origins);
 
 }  // namespace slotkv

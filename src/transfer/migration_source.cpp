@@ -169,9 +169,7 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
       slot_records.message_dependencies.push_back({environment.shard_id, environment.primary_term,
                                                    environment.next_log_index,
                                                    environment.shard_time});
-      for (const EndedImport& import_job : context_.jobs.ended_imports.get_records()) {
-        derive_import_origin(import_job, job.slots, slot_records.import_origins);
-      }
+      derive_import_origins(context_.jobs, job.slots, slot_records.import_origins);
     }
   } else {
     change_slot_states(job.slots, SlotState::kMigrating, SlotState::kStable);
@@ -511,7 +509,9 @@ Status MigrationSource::check_target(const OutgoingMigration& job,
           groups.front().name, target.format_version);
     }
   }
-  if (target.format_version < kFormatVersion3 && has_import_origin(context_.keyspace, job.slots)) {
+  if (target.format_version < kFormatVersion3 &&
+      context_.environment.format_version >= kFormatVersion3 &&
+      has_import_origin(context_.keyspace, context_.jobs, job.slots)) {
     return make_error(
         "imported slots cannot move to a shard of format version {}, which would lose their "
         "origins: finish the upgrade first",

@@ -5,6 +5,7 @@ import signal
 import pytest
 
 from harness import get_error_code, has_reply, make_key, wait_until
+from harness.cluster import Shard
 from harness.datasets import read_cluster_contents
 from harness.imports import run_failing_import, run_import, unfence_source
 from harness.operations import run_operation
@@ -118,6 +119,24 @@ def test_replica_of_an_earlier_run_is_verified_after_a_shard_is_removed(
     del cluster.shards[0]
 
     assert "the source has failed over" in run_failing_import(cluster, primary.url, "--follow")
+
+
+@pytest.mark.xfail(strict=True, reason="the records of replicas do not move with slots")
+def test_replica_of_an_earlier_run_is_verified_after_all_shards_are_replaced(
+    start_cluster, start_reference, start_following
+):
+    cluster = start_cluster(1)
+    primary, replica = start_replicated_source(start_reference, is_cluster=False)
+    start_following(cluster, primary).kill()
+    promote_replica(primary, replica)
+    wait_until_transfers_released(cluster)
+    new_nodes = cluster.start_spare_nodes(3)
+    run_operation(cluster, "add-shard", *(node.address for node in new_nodes))
+
+    run_operation(cluster, "remove-shard", cluster.shards[0].nodes[0].address)
+    cluster.shards[:] = [Shard(new_nodes)]
+
+    run_failing_import(cluster, primary.url, "--follow")
 
 
 def test_chained_replica_that_connects_during_the_run_is_verified(

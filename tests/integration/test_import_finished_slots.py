@@ -385,3 +385,44 @@ def test_other_destination_makes_no_new_import_of_a_pipe(cluster, source, moves_
 
     assert b"nothing was copied" in result.stderr
     assert cluster.execute("GET", HOLD_KEY) is None
+
+
+def test_slots_of_a_later_run_do_not_hide_an_emptied_rehearsal(cluster, tmp_path):
+    keys = [make_key(slot) for slot in range(3)]
+    path = write_log(tmp_path / "source.aof", "MSET", keys[0], 1, keys[1], 1, keys[2], 1)
+    run_import(cluster, path, "--slots", 0)
+    cluster.execute("DEL", keys[0])
+    run_import(cluster, path, "--slots", "1-2")
+
+    assert "uncertain whether slots 0 " in run_failing_import(cluster, path)
+
+
+def test_refused_cutover_is_not_advised_to_omit_its_finished_slots(cluster, source):
+    run_import(cluster, source.url, "--follow", "--slots", "0-1")
+    cluster.execute("DEL", make_key(0), make_key(1))
+    run_import(cluster, source.url, "--follow", "--slots", 16383)
+
+    error = run_failing_import(cluster, source.url, "--follow")
+
+    assert "it is uncertain" in error and "--slots" not in error
+
+
+def test_slower_replace_does_not_overwrite_an_import_with_other_options(
+    cluster, source, start_stopped_import
+):
+    run = start_stopped_import(cluster, source, "--replace")
+    run_import(cluster, source.url, "--scan")
+    sell_seat(cluster)
+
+    assert_run_is_superseded(cluster, run)
+
+
+def test_run_does_not_publish_while_a_replace_may_commit(cluster, source):
+    job_id = f"import-{'0' * 16}-{'0' * 32}+origin+exclusive-0"
+    with cluster.shards[0].wait_for_primary().connect() as client:
+        client.execute("CONFIG", "SET", "import-idle-timeout-ms", 600_000)
+        client.execute("IMPORT", "BEGIN", job_id, "SLOTSRANGE", 0, 0, "REPLACE")
+
+        assert job_id in run_failing_import(cluster, source.url, "--slots", 0)
+
+    assert cluster.execute("GET", make_key(0)) is None

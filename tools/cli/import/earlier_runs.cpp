@@ -13,18 +13,22 @@ bool is_job_history_complete(const ImportHistory& history, const ClusterMap& map
   return !history.may_have_evicted_jobs && map.get_removed_shard_ids().empty();
 }
 
-// The slots in which a recorded commit may have published keys.
-SlotSet list_imported_slots(const ImportHistory& history) {
-  SlotSet slots;
+// Those of `slots` that have keys, and in which a commit may have published keys.
+SlotSet find_slots_with_committed_keys(const ImportHistory& history, const ClusterMap& map,
+                                       const SlotSet& slots) {
+  if (!is_job_history_complete(history, map)) {
+    return history.find_populated_slots(slots);
+  }
+  SlotSet imported_slots;
   for (const StoredOrigin& origin : history.origins) {
-    slots.insert_set(origin.is_uncertain ? origin.slots : origin.populated_slots);
+    imported_slots.insert_set(origin.is_uncertain ? origin.slots : origin.populated_slots);
   }
   for (const ListedJob& job : history.jobs) {
     if (job.lacks_origin() && job.key_count > 0) {
-      slots.insert_set(job.slots);
+      imported_slots.insert_set(job.slots);
     }
   }
-  return slots;
+  return history.find_populated_slots(intersect_slots(slots, imported_slots));
 }
 
 // The first finding for a slot counts.
@@ -55,11 +59,12 @@ class SlotClassifier {
                             "restarted, failed over or changed since, or --to-shard differs");
       }
     }
+    classify_by_unidentified_commits();
     // Any earlier source may be this one under another identity.
     if (overwrites_keys &&
-        history_.find_populated_slots(list_imported_slots(history_)).overlaps(remaining_slots_)) {
+        !find_slots_with_committed_keys(history_, map_, remaining_slots_).is_empty()) {
       add_uncertain_slots(SlotSet(remaining_slots_),
-                          "--replace would overwrite keys in slots that an import has already "
+                          "--replace would overwrite keys in slots that an import may already have "
                           "published, possibly from this source");
     }
     return std::move(runs_);
@@ -95,7 +100,7 @@ class SlotClassifier {
     std::ranges::sort(jobs, std::greater(),
                       [](const ListedJob* job) { return job->parsed_id.generation; });
     for (const ListedJob* job : jobs) {
-      if (2 * history_.count_keys(job->slots) < job->key_count) {
+      if (2 * history_.count_keys(find_slots_without_later_commit(*job)) < job->key_count) {
         add_uncertain_slots(job->slots, kEmptiedSlotsCause);
       }
       if (job->key_count > 0 && !map_.get_removed_shard_ids().empty()) {
@@ -107,9 +112,47 @@ class SlotClassifier {
       }
       add_finished_slots(job->slots, offsets_by_run[job->parsed_id.run_id]);
     }
-    if (!jobs.empty() && !is_job_history_complete(history_, map_)) {
-      add_uncertain_slots(history_.find_populated_slots(remaining_slots_),
-                          "the target no longer lists all of its jobs");
+  }
+
+  // The keys of a later commit are no evidence that those of `job` remain.
+  SlotSet find_slots_without_later_commit(const ListedJob& job) const {
+    SlotSet slots = job.slots;
+    for (const StoredOrigin& origin : history_.origins) {
+      if (!origin.is_derived()) {
+        slots.erase_set(origin.slots);
+      }
+    }
+    for (const ListedJob& other : history_.jobs) {
+      const bool may_be_later = other.parsed_id.stores_origin ||
+                                !identity_.is_same_import(other.parsed_id) ||
+                                other.parsed_id.generation > job.parsed_id.generation;
+      if (other.state == "committed" && other.key_count > 0 && may_be_later) {
+        slots.erase_set(other.slots);
+      }
+    }
+    return slots;
+  }
+
+  // A commit without an origin has one digest of its source and options, and no hints. So it may
+  // be of this source even if the digest differs, and its run may have had jobs that are now lost.
+  void classify_by_unidentified_commits() {
+    SlotSet slots;
+    bool has_commit = false;
+    for (const ListedJob& job : history_.jobs) {
+      has_commit |= job.lacks_origin() && identity_.is_same_import(job.parsed_id);
+      if (job.lacks_origin() && job.key_count > 0) {
+        slots.insert_set(job.slots);
+      }
+    }
+    for (const StoredOrigin& origin : history_.origins) {
+      if (origin.is_derived()) {
+        has_commit |= identity_.match_origin(origin.name) != OriginMatch::kNone;
+        slots.insert_set(origin.slots);
+      }
+    }
+    add_uncertain_slots(slots, "it preceded format version 3, and may have had this source");
+    if (has_commit && !is_job_history_complete(history_, map_)) {
+      add_uncertain_slots(SlotSet(remaining_slots_), "the target no longer lists all of its jobs");
     }
   }
 
@@ -153,10 +196,7 @@ EarlierRuns find_earlier_runs(const ImportHistory& history, const ClusterMap& ma
 
 SlotSet find_slots_with_imported_keys(const ImportHistory& history, const ClusterMap& map,
                                       const RunIdentity& identity, const SlotSet& slots) {
-  if (!is_job_history_complete(history, map)) {
-    return history.find_populated_slots(slots);
-  }
-  SlotSet imported_slots = list_imported_slots(history);
+  SlotSet imported_slots = find_slots_with_committed_keys(history, map, slots);
   for (const ListedJob& job : history.jobs) {
     const bool is_running = job.state == "open" || job.state == "committing";
     if (is_running && job.key_count > 0 && job.parsed_id.run_id != identity.get_run_id()) {

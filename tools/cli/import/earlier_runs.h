@@ -15,7 +15,7 @@ struct EarlierRuns {
 
 // An origin decides for its slots. Without one, as after an import of format version 2, the job
 // histories do. Key counts can only make a finished slot uncertain. If `overwrites_keys`, the
-// unfinished slots are all uncertain once any import has published keys in one that still has keys.
+// unfinished slots are all uncertain once any import may have published keys in one that has keys.
 EarlierRuns find_earlier_runs(const ImportHistory& history, const ClusterMap& map,
                               const RunIdentity& identity, const SlotSet& slots,
                               bool overwrites_keys);

@@ -7,26 +7,6 @@
 namespace slotkv::cli {
 namespace {
 
-Status fetch_listed_jobs(ClusterClient& cluster, ShardId shard_id, ImportHistory& history) {
-  SLOTKV_ASSIGN_OR_RETURN(const auto jobs, cluster.run_on_primary(shard_id, {"IMPORT", "LIST"}));
-  size_t committed_count = 0;
-  for (const client::Reply& job : jobs.elements) {
-    const std::string& id = job.get_field("id").text;
-    const std::string& state = job.get_field("state").text;
-    committed_count += state == "committed" ? 1 : 0;
-    if (const std::optional<ParsedJobId> parsed_id = parse_job_id(id)) {
-      SLOTKV_ASSIGN_OR_RETURN(const SlotSet slots, parse_slot_set(job.get_field("slots").text));
-      history.jobs.push_back({shard_id, id, *parsed_id, state, slots,
-                              static_cast<uint64_t>(job.get_field("key_count").integer),
-                              job.get_field("source_count").integer > 0});
-    } else {
-      history.other_job_ids.push_back(id);
-    }
-  }
-  history.may_have_evicted_jobs |= committed_count >= kMaxEndedJobCount;
-  return {};
-}
-
 Status fetch_key_counts(ClusterClient& cluster, const NodeState& primary, ImportHistory& history) {
   SLOTKV_ASSIGN_OR_RETURN(
       const NodeCounters counters,
@@ -84,13 +64,24 @@ Result<ImportHistory> fetch_import_history(ClusterClient& cluster, const SlotSet
   return history;
 }
 
-Result<ImportHistory> fetch_job_history(ClusterClient& cluster) {
-  SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
-  ImportHistory history;
-  for (const auto& [shard_id, shard] : cluster.get_map().get_shards()) {
-    SLOTKV_RETURN_IF_ERROR(fetch_listed_jobs(cluster, shard_id, history));
+Status fetch_listed_jobs(ClusterClient& cluster, ShardId shard_id, ImportHistory& history) {
+  SLOTKV_ASSIGN_OR_RETURN(const auto jobs, cluster.run_on_primary(shard_id, {"IMPORT", "LIST"}));
+  size_t committed_count = 0;
+  for (const client::Reply& job : jobs.elements) {
+    const std::string& id = job.get_field("id").text;
+    const std::string& state = job.get_field("state").text;
+    committed_count += state == "committed" ? 1 : 0;
+    if (const std::optional<ParsedJobId> parsed_id = parse_job_id(id)) {
+      SLOTKV_ASSIGN_OR_RETURN(const SlotSet slots, parse_slot_set(job.get_field("slots").text));
+      history.jobs.push_back({shard_id, id, *parsed_id, state, slots,
+                              static_cast<uint64_t>(job.get_field("key_count").integer),
+                              job.get_field("source_count").integer > 0});
+    } else {
+      history.other_job_ids.push_back(id);
+    }
   }
-  return history;
+  history.may_have_evicted_jobs |= committed_count >= kMaxEndedJobCount;
+  return {};
 }
 
 Status fetch_origins(ClusterClient& cluster, ShardId shard_id, SlotSet& unread_slots,

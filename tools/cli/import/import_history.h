@@ -15,6 +15,9 @@ struct StoredOrigin {
   bool is_uncertain = false;
   SlotSet slots;
   SlotSet populated_slots;
+
+  // Whether a handoff has derived it from a commit without an origin.
+  bool is_derived() const { return sequence == 0 && is_uncertain; }
 };
 
 // A job of `slotkv import` in IMPORT LIST.
@@ -49,7 +52,7 @@ struct ImportHistory {
 Result<ImportHistory> fetch_import_history(ClusterClient& cluster, const SlotSet& slots);
 
 // Fills only the fields of the jobs.
-Result<ImportHistory> fetch_job_history(ClusterClient& cluster);
+Status fetch_listed_jobs(ClusterClient& cluster, ShardId shard_id, ImportHistory& history);
 
 // Adds the origins of the slots of `unread_slots` that the shard owns, and erases those slots from
 // `unread_slots`. The shard must have format version 3.

@@ -95,7 +95,7 @@ Status JobSender::commit_job(const ReplicationOffsets& drained_offsets) {
   if (const RunIdentity& identity = target_.get_identity(); identity.stores_origins) {
     command.insert(command.end(),
                    {"ORIGIN", identity.make_origin_name(), std::to_string(identity.origin_sequence),
-                    format_drained_offsets(drained_offsets)});
+                    identity.make_origin_value(drained_offsets)});
   }
   SLOTKV_RETURN_IF_ERROR(run_control_command(command));
   ++context_.counters.published_job_count;

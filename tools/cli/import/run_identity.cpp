@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kHexadecimalIdLength = kCliAliasBytes;
 // One that the source still has is enough to recognize it.
 constexpr size_t kMaxStoredNameCount = 64;
+constexpr std::string_view kExclusiveAnnotation = "+exclusive";
 
 std::string make_random_id() {
   std::random_device random;
@@ -48,17 +49,10 @@ std::optional<ParsedJobId> parse_job_id(const std::string& id) {
   ParsedJobId job{.digest = id.substr(kCliJobIdPrefix.size(), kHexadecimalIdLength),
                   .run_id = id.substr(kRunIdOffset, kHexadecimalIdLength),
                   .generation = parse_int64(id.substr(id.rfind('-') + 1)).value_or(0),
-                  .stores_origin = id.find(kCliOriginAnnotation) != std::string::npos};
+                  .stores_origin = id.find(kCliOriginAnnotation) != std::string::npos,
+                  .is_exclusive = id.find(kExclusiveAnnotation) != std::string::npos};
   parse_drained_offset(id, job.drained_offsets);
   return job;
-}
-
-std::string format_drained_offsets(const ReplicationOffsets& offsets) {
-  std::string text;
-  for (const auto& [replication_id, offset] : offsets) {
-    text += format_text("{}@{}@{}", text.empty() ? "" : " ", replication_id, offset);
-  }
-  return text;
 }
 
 ReplicationOffsets parse_drained_offsets(const std::string& origin_value) {
@@ -113,7 +107,8 @@ OriginMatch RunIdentity::match_origin(const std::string& origin_name) const {
 }
 
 std::string RunIdentity::make_job_id() const {
-  return format_job_id(stores_origins ? kCliOriginAnnotation : "");
+  return format_job_id(format_text("{}{}", stores_origins ? kCliOriginAnnotation : "",
+                                   is_exclusive ? kExclusiveAnnotation : ""));
 }
 
 std::string RunIdentity::make_offset_job_id(std::string_view replication_id, int64_t offset) const {
@@ -134,6 +129,14 @@ std::string RunIdentity::make_origin_name() const {
   }
   name.pop_back();
   return name;
+}
+
+std::string RunIdentity::make_origin_value(const ReplicationOffsets& drained_offsets) const {
+  std::string value = run_id_;
+  for (const auto& [replication_id, offset] : drained_offsets) {
+    value += format_text(" @{}@{}", replication_id, offset);
+  }
+  return value;
 }
 
 }  // namespace slotkv::cli

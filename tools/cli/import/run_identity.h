@@ -8,19 +8,20 @@
 namespace slotkv::cli {
 
 // The parts of a job ID of `slotkv import`:
-// import-<digest>-<run ID><random ID>[+origin | @<replication ID>@<offset>]-<generation>
+// import-<digest>-<run ID><random ID>[[+origin][+exclusive] | @<replication ID>@<offset>]-
+// <generation>
 struct ParsedJobId {
   std::string digest;
   std::string run_id;
   int64_t generation = 0;
   bool stores_origin = false;
+  bool is_exclusive = false;
   ReplicationOffsets drained_offsets;
 };
 
 std::string compute_source_digest(std::string_view name, std::string_view options);
 // Returns nothing for the job of another loader.
 std::optional<ParsedJobId> parse_job_id(const std::string& id);
-std::string format_drained_offsets(const ReplicationOffsets& offsets);
 ReplicationOffsets parse_drained_offsets(const std::string& origin_value);
 
 enum class OriginMatch : uint8_t { kNone, kPossible, kCertain };
@@ -42,7 +43,12 @@ class RunIdentity {
   std::string make_offset_job_id(std::string_view replication_id, int64_t offset) const;
   // Its aliases are digests of the source's names and hints.
   std::string make_origin_name() const;
+  // The run ID in it keeps a shard from merging the origins of two runs.
+  std::string make_origin_value(const ReplicationOffsets& drained_offsets) const;
   const std::string& get_run_id() const { return run_id_; }
+
+  // Set if the run overwrites keys, but must not overwrite those of any other import.
+  bool is_exclusive = false;
 
   // The target's state determines these before the first job.
   bool stores_origins = false;  // Needs format version 3 on every shard.

@@ -88,7 +88,8 @@ Status SlotLoader::run_job(JobSender& job, const JobPlan& plan) {
     SLOTKV_RETURN_IF_ERROR(record_drained_offsets(plan));
   }
   SLOTKV_RETURN_IF_ERROR(job.stage_commands());
-  SLOTKV_RETURN_IF_ERROR(target_.check_no_overlapping_run(plan.slots));
+  SLOTKV_RETURN_IF_ERROR(
+      target_.check_no_overlapping_run(plan.shard_id, plan.slots, context_.tasks));
   if (cutover_ == nullptr) {
     return job.commit_job(/*drained_offsets=*/{});
   }

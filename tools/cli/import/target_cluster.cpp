@@ -1,6 +1,7 @@
 #include "cli/import/target_cluster.h"
 
 #include "cli/retry.h"
+#include "util/slot_filter.h"
 
 namespace slotkv::cli {
 namespace {
@@ -16,12 +17,17 @@ SlotSet find_slots_with_origin(const std::vector<StoredOrigin>& origins,
   return slots;
 }
 
+Error describe_running_job(const ListedJob& job) {
+  return make_error("another run of this import has the {} job {}", job.state,
+                    sanitize_text(job.id));
+}
+
 }  // namespace
 
 Result<EarlierRuns> TargetCluster::resolve_earlier_runs(const ImportOptions& options,
                                                         const TaskGroup& tasks) {
   const SlotSet& slots = options.slots;
-  const bool is_restart = options.repeats_finished_slots;
+  is_restart_ = options.repeats_finished_slots;
   // --follow has a stricter rule: see find_slots_with_imported_keys.
   const bool overwrites_keys = options.replaces_keys && !options.follows_source;
   const std::scoped_lock lock(mutex_);
@@ -35,12 +41,15 @@ Result<EarlierRuns> TargetCluster::resolve_earlier_runs(const ImportOptions& opt
       [&] { return tasks.check_cancellation(); }));
   other_job_ids_ = std::move(history.other_job_ids);
   for (const ListedJob& job : history.jobs) {
-    earlier_job_ids_.insert(job.id);
+    if (job.state == "committed") {
+      earlier_job_ids_.insert(job.id);
+    }
   }
-  complete_identity(history, is_restart);
-  const EarlierRuns runs = is_restart ? EarlierRuns{}
-                                      : find_earlier_runs(history, cluster_.get_map(), identity_,
-                                                          slots, overwrites_keys);
+  identity_.is_exclusive = overwrites_keys && !is_restart_;
+  complete_identity(history);
+  const EarlierRuns runs = is_restart_ ? EarlierRuns{}
+                                       : find_earlier_runs(history, cluster_.get_map(), identity_,
+                                                           slots, overwrites_keys);
   if (identity_.stores_origins) {
     origin_slots_ = slots;
     for (const FinishedSlots& finished : runs.finished) {
@@ -57,8 +66,7 @@ Status TargetCluster::end_running_jobs(const ImportHistory& history, const SlotS
       continue;
     }
     if (job.state == "committing" || job.has_source) {
-      return make_error("another run of this import has the {} job {}", job.state,
-                        sanitize_text(job.id));
+      return describe_running_job(job);
     }
     if (job.state == "open") {
       SLOTKV_RETURN_IF_ERROR(cluster_.run_on_primary(job.shard_id, {"IMPORT", "ABORT", job.id}));
@@ -67,17 +75,17 @@ Status TargetCluster::end_running_jobs(const ImportHistory& history, const SlotS
   return {};
 }
 
-void TargetCluster::complete_identity(const ImportHistory& history, bool is_restart) {
+void TargetCluster::complete_identity(const ImportHistory& history) {
   identity_.stores_origins = history.can_store_origins;
   for (const StoredOrigin& origin : history.origins) {
-    if (is_restart && identity_.match_origin(origin.name) != OriginMatch::kNone) {
+    if (is_restart_ && identity_.match_origin(origin.name) != OriginMatch::kNone) {
       identity_.origin_sequence = std::max(identity_.origin_sequence, origin.sequence + 1);
     }
   }
   for (const ListedJob& job : history.jobs) {
     if (identity_.is_same_import(job.parsed_id)) {
       identity_.generation =
-          std::max(identity_.generation, job.parsed_id.generation + (is_restart ? 1 : 0));
+          std::max(identity_.generation, job.parsed_id.generation + (is_restart_ ? 1 : 0));
     }
   }
 }
@@ -92,24 +100,68 @@ Result<SlotSet> TargetCluster::fetch_slots_with_imported_keys(const SlotSet& slo
   return find_slots_with_imported_keys(history, cluster_.get_map(), identity_, slots);
 }
 
-Status TargetCluster::check_no_overlapping_run(const SlotSet& slots) {
-  if (identity_.stores_origins) {
-    return {};
-  }
-  const std::scoped_lock lock(mutex_);
+Status TargetCluster::check_no_overlapping_run(ShardId shard_id, const SlotSet& slots,
+                                               const TaskGroup& tasks) {
   ImportHistory history;
-  SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster_.get_timeout(), [&]() -> Status {
-    SLOTKV_ASSIGN_OR_RETURN(history, fetch_job_history(cluster_));
-    return {};
-  }));
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(
+      cluster_.get_timeout(),
+      [&]() -> Status {
+        const std::scoped_lock lock(mutex_);
+        SLOTKV_ASSIGN_OR_RETURN(history, fetch_recent_history(shard_id, slots));
+        return {};
+      },
+      [&] { return tasks.check_cancellation(); }));
   for (const ListedJob& job : history.jobs) {
-    if (identity_.is_same_import(job.parsed_id) && job.parsed_id.run_id != identity_.get_run_id() &&
-        job.state != "aborted" && job.slots.overlaps(slots) && !earlier_job_ids_.contains(job.id)) {
-      return make_error("another run of this import has the {} job {}", job.state,
+    if (job.slots.overlaps(slots) && is_conflicting_job(job)) {
+      if (identity_.is_same_import(job.parsed_id)) {
+        return describe_running_job(job);
+      }
+      return make_error("another run has finished slots {} or is importing them, with job {}",
+                        sanitize_text(format_slot_set(intersect_slots(job.slots, slots))),
                         sanitize_text(job.id));
     }
   }
+  for (const StoredOrigin& origin : history.origins) {
+    if (!is_restart_ && origin.is_derived() && origin.slots.overlaps(slots)) {
+      return make_error("another run has finished slots {}",
+                        sanitize_text(format_slot_set(origin.slots)));
+    }
+  }
   return {};
+}
+
+// Most runs ask only the shards that their job involves, so that no other shard delays them.
+Result<ImportHistory> TargetCluster::fetch_recent_history(ShardId job_shard_id,
+                                                          const SlotSet& slots) {
+  SLOTKV_ASSIGN_OR_RETURN(const auto slots_by_owner, fetch_owners(slots));
+  std::vector<ShardId> shard_ids;
+  for (const auto& [shard_id, shard] : cluster_.get_map().get_shards()) {
+    if (!identity_.stores_origins || identity_.is_exclusive || shard_id == job_shard_id ||
+        slots_by_owner.contains(shard_id)) {
+      shard_ids.push_back(shard_id);
+    }
+  }
+  ImportHistory history;
+  SlotSet unread_slots = slots;
+  for (const ShardId shard_id : shard_ids) {
+    SLOTKV_RETURN_IF_ERROR(fetch_listed_jobs(cluster_, shard_id, history));
+    if (identity_.stores_origins && slots_by_owner.contains(shard_id)) {
+      SLOTKV_RETURN_IF_ERROR(fetch_origins(cluster_, shard_id, unread_slots, history.origins));
+    }
+  }
+  return history;
+}
+
+bool TargetCluster::is_conflicting_job(const ListedJob& job) const {
+  const ParsedJobId& other = job.parsed_id;
+  if (other.run_id == identity_.get_run_id() || job.state == "aborted" ||
+      earlier_job_ids_.contains(job.id)) {
+    return false;
+  }
+  if (identity_.is_same_import(other)) {
+    return !identity_.stores_origins || !other.stores_origin;
+  }
+  return identity_.is_exclusive || (other.is_exclusive && job.state != "committed");
 }
 
 Status TargetCluster::verify_origins() {

@@ -21,9 +21,10 @@ class TargetCluster {
   Result<EarlierRuns> resolve_earlier_runs(const ImportOptions& options, const TaskGroup& tasks);
   // See the function in earlier_runs.h.
   Result<SlotSet> fetch_slots_with_imported_keys(const SlotSet& slots);
-  // Without origins, the shards accept the commits of two overlapping runs. So this precedes each
-  // commit, while its job is open, and fails if another run has since begun a job on `slots`.
-  Status check_no_overlapping_run(const SlotSet& slots);
+  // A shard refuses the later commit of two overlapping runs only if both have origins with a
+  // common alias. So this precedes each commit, while its job is open on `shard_id`, and fails if
+  // another run has a conflicting job on `slots`. Of two such runs, at least one sees the other.
+  Status check_no_overlapping_run(ShardId shard_id, const SlotSet& slots, const TaskGroup& tasks);
   // Fails if the present owner of a slot that this run has published or skipped has lost its
   // origin.
   Status verify_origins();
@@ -40,17 +41,21 @@ class TargetCluster {
   Result<client::Reply> run_on_primary(ShardId shard_id, const client::Command& command);
 
  private:
+  bool is_conflicting_job(const ListedJob& job) const;
+
   // These need `mutex_`.
   Status end_running_jobs(const ImportHistory& history, const SlotSet& slots);
-  void complete_identity(const ImportHistory& history, bool is_restart);
+  void complete_identity(const ImportHistory& history);
+  Result<ImportHistory> fetch_recent_history(ShardId job_shard_id, const SlotSet& slots);
   Result<std::map<ShardId, SlotSet>> fetch_owners(const SlotSet& slots);
 
   std::mutex mutex_;
   ClusterClient& cluster_;
   RunIdentity identity_;
   bool is_read_only_;
+  bool is_restart_ = false;
   std::vector<std::string> other_job_ids_;
-  std::set<std::string> earlier_job_ids_;  // Those that resolve_earlier_runs has seen.
+  std::set<std::string> earlier_job_ids_;  // The commits that resolve_earlier_runs has seen.
   SlotSet origin_slots_;  // Those that have an origin of this import once the run has succeeded.
 };
 

@@ -204,13 +204,23 @@ class Importer {
   }
 
   Error describe_uncertain_slots(const EarlierRuns& runs) const {
+    const std::string problem = format_text(
+        "nothing was copied, because it is uncertain whether slots {} have the data of an earlier "
+        "run: {}",
+        sanitize_text(format_slot_set(runs.uncertain_slots)), runs.uncertainty_cause);
+    // A cut-over verifies no slot that --slots omits.
+    if (options_.follows_source) {
+      return make_error(
+          "{}. Unless clients have already moved to the target, delete the keys of all imported "
+          "slots there and add --restart",
+          problem);
+    }
     SlotSet unfinished_slots = context_.slots;
     unfinished_slots.erase_set(runs.uncertain_slots);
     return make_error(
-        "nothing was copied, because it is uncertain whether slots {} have the data of an earlier "
-        "run: {}. Add --restart{} to import them again, which also revives keys that clients have "
+        "{}. Add --restart{} to import them again, which also revives keys that clients have "
         "deleted{}",
-        sanitize_text(format_slot_set(runs.uncertain_slots)), runs.uncertainty_cause,
+        problem,
         context_.slots == options_.slots ? "" : " --slots " + format_slot_set(context_.slots),
         unfinished_slots.is_empty() ? ""
                                     : ". To import only the unfinished slots, add --slots " +
