@@ -13,7 +13,8 @@ on a proxy, hold such a batch and those behind it until the source's stream has 
 it sends nothing. After a timeout they deliver, and close their subscribers only if an overtaken message does arrive.
 
 A tester found two faults in the first version on a proxy. It dropped the source's late `PUBLISH` messages, which belong to no slot and are now
-delivered. It also gave up on a source whose backlog was still arriving.
+delivered. It also gave up on a source whose backlog was still arriving. A second tester showed that late shard messages of a former or removed
+primary closed nobody, which they now do.
 
 | Rejected | Why |
 |---|---|

@@ -24,15 +24,17 @@ constexpr size_t kMinExpiryBurstCount = 256;
 constexpr Duration kFeedTimerInterval = 4ms;
 
 // Whether `batch` should have preceded the messages that depend on `position` of its shard. Of the
-// unlogged messages, only those of shard channels belong to a slot.
-bool is_batch_overtaken(const NodeFeed::QueuedBatch& batch, LogPosition position) {
+// unlogged messages, only those of shard channels belong to a slot, which `may_have_moved` takes.
+bool is_batch_overtaken(const NodeFeed::QueuedBatch& batch, LogPosition position,
+                        const auto& may_have_moved) {
   if (batch.origin.is_logged) {
     return !batch.effects.empty() && batch.origin.position <= position;
   }
   bool has_shard_message = false;
   if (batch.origin.position < position) [[unlikely]] {
     visit_notifications(batch.effects, [&](const Effect& effect, std::string_view /*encoded*/) {
-      has_shard_message |= effect.kind == EffectKind::kShardMessage;
+      has_shard_message |=
+          effect.kind == EffectKind::kShardMessage && may_have_moved(compute_slot(effect.name));
     });
   }
   return has_shard_message;
@@ -315,10 +317,13 @@ bool FeedMerger::cover_entries(ShardId shard_id, LogPosition position, bool can_
 
 void FeedMerger::deliver_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batch) {
   LogPosition& overtaken_position = shard_progress_[batch.origin.shard_id].overtaken_position;
-  // A lagging replica also publishes at an old position.
-  const bool is_ordered =
-      batch.origin.is_logged || find_primary_feed(batch.origin.shard_id) == &feed;
-  if (is_ordered && is_batch_overtaken(batch, overtaken_position)) {
+  // A lagging replica also publishes at an old position, on the slots that its shard has kept.
+  const auto may_have_moved = [&](Slot slot) {
+    const ShardLinks* owner = links_.get_routes().find_owner(slot);
+    return find_primary_feed(batch.origin.shard_id) == &feed || owner == nullptr ||
+           owner->id != batch.origin.shard_id;
+  };
+  if (is_batch_overtaken(batch, overtaken_position, may_have_moved)) {
     log_warning("closing all subscribers: later messages have overtaken entry {} of shard {}",
                 batch.origin.position.index.value, format_identifier(batch.origin.shard_id));
     close_subscribers();

@@ -1,5 +1,6 @@
 """Pub/sub and keyspace notifications between real processes."""
 
+import contextlib
 import time
 from collections import Counter
 
@@ -356,3 +357,24 @@ def test_message_of_an_assembled_command_name_follows_a_write_on_another_shard(
             [["SET", make_key(0, "seat"), "sold"], ["EVAL", script, 1, make_key(16383, "order")]]
         )
         assert not has_reply(subscriber, timeout=0.3) or has_reply(client, timeout=0.1)
+
+
+@pytest.mark.xfail(reason="only a later batch of a shard reveals its gap")
+def test_proxy_subscriber_learns_of_the_lost_messages_of_a_removed_shard(
+    start_cluster, start_proxy, subscribe
+):
+    cluster = start_cluster(2)
+    removed_shard, kept_shard = cluster.shards
+    proxy = start_proxy(cluster)
+    subscriber = subscribe(proxy, "SUBSCRIBE", "orders")
+    script = "for i = 1, 100 do redis.call('PUBLISH', 'orders', ARGV[1]) end"
+    proxy.pause()
+    removed_shard.wait_for_primary().execute("EVAL", script, 0, "x" * 10_000)
+    run_operation(cluster, "remove-shard", "--shard", removed_shard.nodes[0].address)
+    for node in removed_shard.nodes:
+        node.terminate()
+    proxy.resume()
+    with contextlib.suppress(ConnectionError):
+        kept_shard.wait_for_primary().execute("EVAL", "redis.call('PUBLISH', 'orders', 'end')", 0)
+        payloads = list(iter(lambda: subscriber.read_reply()[-1], "end"))
+        assert len(payloads) == 100

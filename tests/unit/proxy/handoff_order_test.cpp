@@ -118,6 +118,19 @@ TEST_F(HandoffOrderTest, ProxyAwaitsTheBacklogOfASlowSource) {
   EXPECT_THAT(subscriber.take_texts(), match_both_messages());
 }
 
+TEST_F(HandoffOrderTest, LateShardMessageOfAFormerPrimaryClosesTheSubscriber) {
+  RecordingSubscriber subscriber(world, proxy, "SSUBSCRIBE " + key);
+  proxy.set_link_reading(primary, false);
+  client.run_command({"SPUBLISH", key, "held"});
+  move_slot(1);
+  transfer_leadership(replica);
+  cluster.connect_to(foreign_primary).run_command({"SPUBLISH", key, "sold"});
+  ASSERT_THAT(subscriber.take_texts(1500ms), ElementsAre(format_text("[smessage, {}, sold]", key)));
+  proxy.set_link_reading(primary, true);
+  EXPECT_THAT(subscriber.take_texts(), IsEmpty());
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+}
+
 TEST_F(HandoffOrderTest, SlotsThatMoveInBothDirectionsDelayNoMessage) {
   std::array subscribers{RecordingSubscriber(world, replica, "SUBSCRIBE orders"),
                          RecordingSubscriber(world, foreign_replica, "SUBSCRIBE orders"),
