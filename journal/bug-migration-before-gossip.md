@@ -12,9 +12,9 @@ off no slot until all have answered and no dispute remains. A rule on epochs alo
 **Cost.** After a forced recovery, migrations from that shard fail until each other shard has had a reachable primary, or is removed.
 A primary of format version 2 cannot answer, and is skipped.
 
-**Open.** Until it hears of the handoff, the recovered shard still serves the slot, and later drops those writes
-(`test_recovered_shard_takes_no_write_for_a_slot_that_it_has_handed_off`, expected to fail). It cannot tell this from a target that is
-merely down. The same survey could hold back its clients too. But then two dead hosts stop every shard that they touch until the last
-is recovered, so it needs an operator's override for a shard that cannot return. That was designed, and not built.
+The recovered shard also acknowledged writes to that slot, and dropped them later. It cannot tell this from a target that is merely down, so
+its writes wait for the same survey. Reads do not: the operator has accepted an outdated state. After two dead hosts, writes thus resume
+once the last shard is recovered or recreated. `CLUSTER RECOVER` on the primary accepts the risk instead.
 
-**Test.** `test_recovered_shard_migrates_nothing_until_every_shard_has_answered`.
+**Tests.** `test_recovered_shard_migrates_nothing_until_every_shard_has_answered`,
+`test_recovered_shard_takes_no_write_for_a_slot_that_it_has_handed_off`.

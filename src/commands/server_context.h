@@ -74,6 +74,7 @@ struct NodeServices {
   NodeControl& control;
   ClockReading now;
   bool is_membership_check_pending = false;
+  bool awaits_handoff_survey = false;
   SlotSet disputed_slots;         // See HandoffVerifier.
   LogPosition notified_position;  // The messages of all later entries have yet to be delivered.
   uint64_t unlogged_publication_count = 0;           // See FeedReply.

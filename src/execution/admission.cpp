@@ -185,9 +185,18 @@ Admission admit_flush(const AdmissionState& state, const RequestProgress& progre
   return {};
 }
 
-Admission admit_write(const AdmissionState& state, const AdmissionRequirements& requirements) {
+Admission admit_write(const AdmissionState& state, const AdmissionRequirements& requirements,
+                      const RequestProgress& progress) {
   if (state.has_single_voter && !requirements.changes_membership) [[unlikely]] {
     return refuse_request("NOREPLICAS Not enough good replicas to write.");
+  }
+  if (state.awaits_handoff_survey != nullptr && *state.awaits_handoff_survey &&
+      !requirements.changes_membership) [[unlikely]] {
+    return progress.waited < state.settings.unavailable_timeout
+               ? Admission{WaitReason::kRouting}
+               : refuse_routing(
+                     "CLUSTERDOWN Writes wait until every other shard has answered after a forced "
+                     "recovery");
   }
   Admission admission = admit_write_memory(state, requirements);
   if (!state.has_proposal_capacity && !admission.refusal) {
@@ -287,7 +296,7 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
   if (is_replica && state.is_lag_unproven) [[unlikely]] {
     return admit_after_barrier(BarrierKind::kReadIndex, state, requirements, progress);
   }
-  return requirements.is_write ? admit_write(state, requirements) : Admission{};
+  return requirements.is_write ? admit_write(state, requirements, progress) : Admission{};
 }
 
 Duration compute_remaining_barrier_wait(const NodeSettings& settings, Duration waited,

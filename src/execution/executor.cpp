@@ -94,6 +94,7 @@ void Executor::begin_batch() {
       log.get_shard_id(), log.get_node_id(), log.get_term().value);
   admission_state_.is_membership_check_pending = node_.is_membership_check_pending;
   admission_state_.disputed_slots = &node_.disputed_slots;
+  admission_state_.awaits_handoff_survey = &node_.awaits_handoff_survey;
   admission_state_.remote_primary = is_remote ? &primary->address : nullptr;
   admission_state_.is_drained =
       is_remote && node_.cluster_map.is_member_drained(log.get_shard_id(), log.get_node_id());

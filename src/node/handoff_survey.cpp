@@ -10,18 +10,31 @@ namespace {
 
 // The value is the latest recovery epoch whose survey is complete.
 constexpr std::string_view kRecordName = "topology/surveyed-epoch";
+// The value is the latest recovery epoch in which an operator has allowed writes without a survey.
+constexpr std::string_view kWaiverRecordName = "topology/waived-epoch";
 constexpr Duration kQueryInterval = 250ms;
 constexpr uint64_t kWarningQueryCount = 20;
 
 }  // namespace
 
+bool HandoffSurvey::has_record_of_epoch(std::string_view name) const {
+  const auto record = keyspace_.get_records().find(name);
+  return record != keyspace_.get_records().end() &&
+         record->second == std::to_string(log_.get_recovery_epoch().value);
+}
+
+void HandoffSurvey::write_record_of_epoch(std::string_view name) {
+  keyspace_.set_record(name, std::to_string(log_.get_recovery_epoch().value));
+}
+
 bool HandoffSurvey::is_complete() const {
-  const RecoveryEpoch epoch = log_.get_recovery_epoch();
-  if (epoch == RecoveryEpoch{}) [[likely]] {
-    return true;
-  }
-  const auto record = keyspace_.get_records().find(kRecordName);
-  return record != keyspace_.get_records().end() && record->second == std::to_string(epoch.value);
+  return log_.get_recovery_epoch() == RecoveryEpoch{} || has_record_of_epoch(kRecordName);
+}
+
+// An upgrade must not stop the writes of a shard that was recovered long ago.
+bool HandoffSurvey::blocks_writes() const {
+  return !is_complete() && !has_record_of_epoch(kWaiverRecordName) &&
+         log_.get_format_version() >= kFormatVersion3;
 }
 
 void HandoffSurvey::handle_message(const Endpoint& sender, const GossipMessage::Body& body) {
@@ -43,6 +56,9 @@ void HandoffSurvey::record_reply(const GossipMessage::AssignmentReply& reply) {
   };
   if (reply.query_term == query_term_ && std::ranges::all_of(reply.known_shard_ids, is_known)) {
     answered_ids_.insert(reply.sender_id);
+    if (next_query_time_ != MonotonicTime::max() && list_silent_shards().empty()) {
+      next_query_time_ = MonotonicTime::min();
+    }
   }
 }
 
@@ -89,6 +105,10 @@ void HandoffSurvey::run_timers(MonotonicTime now, bool is_confirmed_primary,
       answer_query(sender, query);
     }
   }
+  if (std::exchange(is_waiver_requested_, false) && is_confirmed_primary && blocks_writes()) {
+    log_warning("taking writes although a forced recovery may have lost a handoff");
+    write_record_of_epoch(kWaiverRecordName);
+  }
   if (!is_confirmed_primary || is_complete()) [[likely]] {
     next_query_time_ = MonotonicTime::max();
     return;
@@ -108,13 +128,14 @@ void HandoffSurvey::run_timers(MonotonicTime now, bool is_confirmed_primary,
     // A dispute is only in memory, so a later primary would have to find it again.
     if (!has_disputed_slots) {
       log_info("every other shard has answered since the forced recovery: migrations may finish");
-      keyspace_.set_record(kRecordName, std::to_string(log_.get_recovery_epoch().value));
+      write_record_of_epoch(kRecordName);
     }
     return;
   }
   if (++query_count_ == kWarningQueryCount) {
-    log_warning("no slot can migrate until shard {} has answered whether it took a lost handoff",
-                format_identifier(silent_shards.front()->id));
+    log_warning(
+        "writes and migrations wait until shard {} has answered whether it took a lost handoff",
+        format_identifier(silent_shards.front()->id));
   }
   const std::string message = encode_value(GossipMessage{
       map_.get_cluster_id(), GossipMessage::AssignmentQuery{log_.get_shard_id(), query_term_}});

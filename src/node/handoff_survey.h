@@ -16,7 +16,8 @@ namespace slotkv {
 //
 // Any slot may have gone to any shard, and gossip gives no proof that none has. So once in each
 // recovery epoch, the primary merges the committed assignments of every other shard into the
-// cluster map, where HandoffVerifier finds the lost ones. Until then the shard hands off no slot.
+// cluster map, where HandoffVerifier finds the lost ones. Until then the shard hands off no slot,
+// and takes no write unless an operator allows that.
 class HandoffSurvey {
  public:
   // `confirmed_peers` holds each message until its batch is committed.
@@ -35,8 +36,13 @@ class HandoffSurvey {
   MonotonicTime get_next_wakeup() const { return next_query_time_; }
   // Whether the log has every handoff of the earlier recovery epochs.
   bool is_complete() const;
+  bool blocks_writes() const;
+  // On a primary: accepts that writes to a slot with a lost handoff will be dropped.
+  void allow_writes() { is_waiver_requested_ = true; }
 
  private:
+  bool has_record_of_epoch(std::string_view name) const;
+  void write_record_of_epoch(std::string_view name);
   void answer_query(const Endpoint& sender, const GossipMessage::AssignmentQuery& query);
   void record_reply(const GossipMessage::AssignmentReply& reply);
   std::vector<const ShardRecord*> list_silent_shards() const;
@@ -51,6 +57,7 @@ class HandoffSurvey {
   std::set<ShardId> answered_ids_;
   uint64_t query_term_ = 0;  // Of `answered_ids_` and `query_count_`.
   uint64_t query_count_ = 0;
+  bool is_waiver_requested_ = false;
   MonotonicTime next_query_time_ = MonotonicTime::max();
 };
 

@@ -93,6 +93,10 @@ struct Node::Components final : NodeControl {
     if (repairer.is_replaced() || log.find_removal_record()) {
       return make_error("ERR {}", describe_unavailability());
     }
+    if (is_confirmed_primary() && handoff_survey.blocks_writes()) {
+      handoff_survey.allow_writes();
+      return {};
+    }
     if (membership_check.is_pending() && log.find_primary() != nullptr) {
       membership_check.confirm_membership();
       return {};
@@ -149,6 +153,10 @@ struct Node::Components final : NodeControl {
     }
     handoff_survey.run_timers(services.now.monotonic, is_confirmed_primary(),
                               !services.disputed_slots.is_empty());
+    if (const bool blocks_writes = handoff_survey.blocks_writes();
+        std::exchange(services.awaits_handoff_survey, blocks_writes) != blocks_writes) {
+      wait_queue.handle_slot_change();
+    }
   }
   bool is_confirmed_primary() const {
     return log.get_serving_role() == ServingRole::kPrimary && !services.is_membership_check_pending;

@@ -180,6 +180,8 @@ def test_recovered_shard_keeps_a_slot_that_its_target_never_took(start_cluster, 
     wait_until(
         lambda: get_node_state(target.wait_for_primary())["importing_slot_count"] == 0, "abort"
     )
+    if informed_nodes:  # The third shard cannot answer.
+        survivor.execute("CLUSTER", "RECOVER")
     assert survivor.execute("SET", KEY, "sold") == "OK"
 
     if informed_nodes:
@@ -220,6 +222,7 @@ def test_recovered_shard_migrates_nothing_until_every_shard_has_answered(start_c
     target, third, _ = cluster.shards
     recovered = recover_without_handoff(cluster)
 
+    recovered.wait_for_primary().execute("CLUSTER", "RECOVER")  # This allows only writes.
     start_migration(recovered, third, [SLOT])
     wait_for_migrations(recovered, third)
     cluster.network.heal_links()
@@ -234,13 +237,18 @@ def test_recovered_shard_migrates_nothing_until_every_shard_has_answered(start_c
     migrate_slots(recovered, third, [SLOT - 1])
 
 
-@pytest.mark.xfail(strict=True, reason="a recovered shard serves before every shard has answered")
 def test_recovered_shard_takes_no_write_for_a_slot_that_it_has_handed_off(start_cluster):
     cluster = start_cluster(3, fault_injection=True, host_count=9)
     recovered = recover_without_handoff(cluster)
 
     with recovered.wait_for_primary().connect() as client:
-        assert client.try_execute("SET", KEY, "sold again") != "OK"
+        assert "after a forced recovery" in str(client.try_execute("SET", KEY, "sold again"))
+        script = "return redis.call('SET', KEYS[1], 'sold again')"
+        assert "after a forced recovery" in str(client.try_execute("EVAL", script, 1, KEY))
+
+    cluster.network.heal_links()
+    assert cluster.execute("SET", make_key(SLOT - 1), "value") == "OK"
+    assert cluster.execute("GET", KEY) == "sold"
 
 
 def lose_shard_and_interrupt_recreate(cluster):

@@ -132,6 +132,7 @@ Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fen
   print_line("If it now has fewer than {} nodes, run 'slotkv cluster replace-node --shard'.",
              kNodesPerShard);
   print_line("With only one node it refuses writes, because a write needs two copies.");
+  print_line("Writes also wait until it has reached a primary of every other shard.");
   return {};
 }
 
