@@ -9,10 +9,15 @@ it as a witness, and the repeated command failed.
 recovers a shard that has no slots or has never published, and names all its members as running, so it discards none.
 
 The first version let a shard that knew only planned ones confirm itself. An independent tester (a model) had the added shard recreate it,
-and both served. A shard that had not heard of the added one could always do that. Now only a shard that owns every slot needs no witness,
-and `recreate` refuses if no surviving shard has a slot.
+and both served. A shard that had not heard of the added one could always do that. Now only a shard that has always owned every slot needs no
+witness, and `recreate` refuses if no surviving shard has a slot. Owning them all at present is not enough, as another tester showed: a
+recovered source that has lost its handoff counts as such a survivor (`ShardThatHasReceivedEveryOtherSlotNeedsAWitness`).
+
+**Open.** A new shard that has published with two members is a witness, and waits after a power loss for its empty third. Beside two
+old shards, or one whose slots have moved, that stops them until `add-shard` is repeated. Not counting a shard without slots is unsafe:
+it may have got some since the map was stored, and have recreated the shard that ignores it.
 
 **Cost.** Such a cluster has lost all its data, and must be created again.
 
 **Tests.** `test_power_loss_during_add_shard_stops_no_other_shard`, `test_create_finishes_a_founding_that_a_power_loss_has_interrupted`,
-`test_power_loss_before_a_new_member_has_joined_stops_no_sole_owner`, `test_recreate_refuses_a_shard_that_had_every_slot`.
+`test_power_loss_before_a_new_member_has_joined_stops_no_old_shard`, `test_recreate_refuses_a_shard_that_had_every_slot`.

@@ -1,6 +1,7 @@
 #include "node/membership_check.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "topology/witness_count.h"
 #include "transfer/transfer_environment.h"
@@ -222,12 +223,18 @@ std::vector<Member> MembershipCheck::list_silent_members() const {
   return members;
 }
 
+// A former owner may believe that it still has a slot, if a forced recovery has lost the handoff.
 bool MembershipCheck::is_sole_owner() const {
   const bool is_only_shard = std::ranges::all_of(map_.get_shards(), [&](const auto& entry) {
     return entry.first == log_.get_shard_id() || stored_map_.is_shard_removed(entry.first);
   });
-  return is_only_shard || (keyspace_.count_slots(SlotState::kAbsent) == 0 && has_current_state() &&
-                           !is_new_substitute());
+  const auto has_never_moved = [this](size_t index) {
+    const SlotStatus& status = keyspace_.get_slot_status(make_slot(index));
+    return status.state != SlotState::kAbsent && status.epoch == kInitialSlotEpoch;
+  };
+  return is_only_shard ||
+         (has_current_state() && log_.get_recovery_epoch() == RecoveryEpoch{} &&
+          std::ranges::all_of(std::views::iota(size_t{0}, kSlotCount), has_never_moved));
 }
 
 // A shard whose founding was interrupted may never answer. The first stored map of a substitute

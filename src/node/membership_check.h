@@ -19,7 +19,8 @@ namespace slotkv {
 //   - Every other member lists it, which excludes `slotkv shard recover`, and enough other
 //     shards have not fenced its shard, which excludes `recreate` (topology/witness_count.h).
 //
-// A shard that owns every slot needs no other, because `recreate` refuses to replace it.
+// A shard that has always owned every slot needs no other, because `recreate` refuses to replace
+// it.
 //
 // A substitute that has never served needs fresh answers from all shards that its `recreate` has
 // fenced. So any one of them can abandon it.

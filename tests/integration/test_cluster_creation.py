@@ -132,9 +132,13 @@ def test_power_loss_during_add_shard_stops_no_other_shard(start_cluster, shard_c
     )
 
 
-def test_power_loss_before_a_new_member_has_joined_stops_no_sole_owner(start_cluster):
-    cluster = start_cluster(1, fault_injection=True)
-    primary = cluster.shards[0].wait_for_primary()
+NEEDS_WITNESS = pytest.mark.xfail(strict=True, reason="the new shard is a witness, and waits")
+
+
+@pytest.mark.parametrize("shard_count", [1, pytest.param(2, marks=NEEDS_WITNESS)])
+def test_power_loss_before_a_new_member_has_joined_stops_no_old_shard(start_cluster, shard_count):
+    cluster = start_cluster(shard_count, fault_injection=True)
+    old_nodes = list(cluster.nodes)
     new_nodes = cluster.start_spare_nodes(3)
     addresses = [node.address for node in new_nodes]
     cluster.network.cut_links(new_nodes, new_nodes)
@@ -147,17 +151,19 @@ def test_power_loss_before_a_new_member_has_joined_stops_no_sole_owner(start_clu
     member = next(node for node in new_nodes if node is not founder)
     cluster.network.heal_links_among([founder, member])
 
-    def has_published():
-        rows = [line.split() for line in primary.execute("CLUSTER", "NODES").splitlines()]
+    def has_published(node):
+        rows = [line.split() for line in node.execute("CLUSTER", "NODES").splitlines()]
         return any(founder.address in row[1] and int(row[6]) > 0 for row in rows)
 
-    wait_until(has_published, "the new shard has a term in the map")
-    primary.execute("SET", "seat", "sold")
+    wait_until(lambda: all(map(has_published, old_nodes)), "the new shard has a term in each map")
+    cluster.execute("SET", "seat", "sold")
     reboot_cluster(cluster)
 
     assert cluster.execute("GET", "seat") == "sold"
     run_operation(cluster, "add-shard", *addresses)
-    assert [len(members) for members in get_shard_values(cluster, "nodes")] == [3, 3]
+    assert [len(members) for members in get_shard_values(cluster, "nodes")] == [3] * (
+        shard_count + 1
+    )
 
 
 def test_create_refuses_unsuitable_nodes_and_changes_nothing(start_cluster):

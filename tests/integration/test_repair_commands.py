@@ -84,6 +84,9 @@ def test_recover_refuses_a_replaced_node(cluster):
     shard = cluster.shards[1]
     primary, (replica, replaced_node) = shard.wait_for_primary(), shard.get_replicas()
     [survivor] = cluster.start_spare_nodes(1)
+    # A node that is killed before it has stored a commit cannot tell that it was a member.
+    cluster.execute("SET", KEY, "on-hold")
+    replaced_node.wait_until_stored(b"on-hold")
     replaced_node.kill()
     run_replace_node(primary, "--old", replaced_node.address, "--new", survivor.address)
     cluster.execute("SET", KEY, "sold")

@@ -137,6 +137,17 @@ void retire_shard(Cluster& cluster, const Shard& shard) {
   cluster.get_world().run_for(1s);
 }
 
+// A forced recovery of the source can make it own slots again, and so let `recreate` proceed.
+TEST(DiscardedNodeTest, ShardThatHasReceivedEveryOtherSlotNeedsAWitness) {
+  Cluster cluster({.shard_count = 2});
+  const std::span<const Shard> shards = cluster.get_shards();
+  migrate_all_slots(cluster, 1, shards[0]);
+
+  cycle_power(cluster, shards[1].machines);
+
+  EXPECT_FALSE(wait_until_confirmed(cluster.get_world(), shards.first(1), 20s));
+}
+
 TEST(RetiredShardTest, PowerLossBeforeTheTombstonesHaveSpreadStopsNoShard) {
   Cluster cluster({.shard_count = 5});
   const std::span<const Shard> shards = cluster.get_shards();

@@ -255,7 +255,7 @@ Result<ShardId> create_substitute(ClusterClient& cluster, ShardId lost_id,
   // No fence is left behind if a shard has no primary from the start.
   SLOTKV_ASSIGN_OR_RETURN(const SlotSet surviving_slots,
                           fetch_maps_of_witnesses(cluster, witness_ids));
-  // A shard that owns every slot restarts without a witness, so no fence would stop it.
+  // A shard that has always owned every slot restarts without a witness, so no fence would stop it.
   if (surviving_slots.is_empty()) {
     return make_error(
         "no surviving shard owns a slot; empty all data directories, and run 'slotkv cluster "
