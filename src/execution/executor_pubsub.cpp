@@ -63,7 +63,9 @@ void Executor::run_publish(const Request& request, Unit& unit, Attempt& attempt,
   const SubscriptionTable& subscriptions = node_.control.get_subscriptions();
   const uint64_t old_counting_bytes = subscriptions.get_counting_bytes();
   reply.write_count(subscriptions.count_receivers(message));
-  if (subscriptions.get_counting_bytes() != old_counting_bytes) [[unlikely]] {
+  // A pipeline yields by this reading. A transaction's timeout counts from the previous one.
+  if (subscriptions.get_counting_bytes() != old_counting_bytes && !unit.requirements.is_transaction)
+      [[unlikely]] {
     start_timing();
   }
 }

@@ -154,6 +154,18 @@ def test_requests_are_rolled_back_at_the_execution_timeout(shard):
     assert client.execute("KEYS", pattern) == [long_names[7]]
 
 
+def test_publishing_does_not_restart_the_timeout_of_a_transaction(primary):
+    with primary.connect() as subscriber, primary.connect() as client:
+        for length in range(20, 120):
+            subscriber.execute("PSUBSCRIBE", "*" + "?" * length)
+        client.execute("SADD", "names", *(f"name:{index}" for index in range(20_000)))
+        client.execute("CONFIG", "SET", "execution-timeout-ms", 50)
+        commands = [["SINTERCARD", 2, "names", "names"], ["PUBLISH", "progress", "x"]] * 5000
+        reply = client.execute_transaction(["INCR", "changed"], *commands)
+        assert "it exceeded the time limit of 50 ms" in str(reply)[:200]
+        assert client.execute("EXISTS", "changed") == 0
+
+
 def test_concurrent_requests_that_are_slow_to_parse_are_all_answered(primary):
     request = encode_command(["EXISTS", *range(200_000)])
     clients = [primary.connect(timeout=120) for _ in range(40)]
