@@ -1,0 +1,49 @@
+"""A client library must not apply a write twice while no node or link fails."""
+
+import subprocess
+
+import pytest
+
+from harness import find_optional_program
+from harness.transfers import migrate_slots
+
+COUNTER_COUNT = 8
+COUNTING_PROGRAM = """
+import asyncio, contextlib, select, sys
+import redis.asyncio
+from redis.backoff import ConstantBackoff
+
+async def count_calls(client, key):
+    call_count = 0
+    while not select.select([sys.stdin], [], [], 0)[0]:
+        call_count += 1
+        with contextlib.suppress(Exception):
+            await client.incr(key)
+    return call_count
+
+async def main():
+    retry = redis.asyncio.retry.Retry(ConstantBackoff(0.05), 12)
+    client = await redis.asyncio.RedisCluster("127.0.0.1", int(sys.argv[1]), retry=retry)
+    print("started", flush=True)
+    print(sum(await asyncio.gather(*(count_calls(client, key) for key in sys.argv[2:]))))
+
+asyncio.run(main())
+"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="redis.asyncio closes connections at MOVED"
+)
+def test_asyncio_client_applies_each_write_once_during_migrations(start_cluster):
+    cluster = start_cluster(2)
+    source, target = cluster.shards
+    keys = [f"counter{index}" for index in range(COUNTER_COUNT)]
+    python = find_optional_program("valkey", "python")
+    command = [python, "-c", COUNTING_PROGRAM, str(cluster.nodes[0].port), *keys]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as application:
+        application.stdout.readline()
+        for _ in range(20):
+            migrate_slots(source, target, range(4096))
+            source, target = target, source
+        output, _ = application.communicate(b"\n", timeout=60)
+    assert sum(int(cluster.execute("GET", key) or 0) for key in keys) <= int(output)
