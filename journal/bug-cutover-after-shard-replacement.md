@@ -1,11 +1,12 @@
-# A cut-over misses a failover after all target shards are replaced (open)
+# A cut-over missed a failover after all target shards were replaced
 
 **Found by** an independent tester (a model). A run of `--follow` detected the failover of a standalone source. After `add-shard`, and
 `remove-shard` of every earlier shard, the same command exited 0 without the promoted replica's writes.
 
 **Cause.** The addresses of the source's replicas are aborted jobs, which stay with their shard.
 
-**Considered, not implemented.** An origin would move with its slot, but needs a commit, which publishes reserved slots. Without a record, the run
-looks like a first one, so a refusal would apply to every cluster that has removed a shard. A fix needs a new record in the handoff.
+**Fix.** `remove-shard` copies those jobs to the remaining shards before it retires one.
 
-**Test.** `test_replica_of_an_earlier_run_is_verified_after_all_shards_are_replaced` is expected to fail.
+**Cost.** If the shard has such jobs, its removal waits until another shard accepts an import.
+
+**Test.** `test_replica_of_an_earlier_run_is_verified_after_all_shards_are_replaced`.

@@ -121,7 +121,6 @@ def test_replica_of_an_earlier_run_is_verified_after_a_shard_is_removed(
     assert "the source has failed over" in run_failing_import(cluster, primary.url, "--follow")
 
 
-@pytest.mark.xfail(strict=True, reason="the records of replicas do not move with slots")
 def test_replica_of_an_earlier_run_is_verified_after_all_shards_are_replaced(
     start_cluster, start_reference, start_following
 ):
@@ -136,7 +135,7 @@ def test_replica_of_an_earlier_run_is_verified_after_all_shards_are_replaced(
     run_operation(cluster, "remove-shard", cluster.shards[0].nodes[0].address)
     cluster.shards[:] = [Shard(new_nodes)]
 
-    run_failing_import(cluster, primary.url, "--follow")
+    assert "the source has failed over" in run_failing_import(cluster, primary.url, "--follow")
 
 
 def test_chained_replica_that_connects_during_the_run_is_verified(

@@ -19,13 +19,13 @@ class ReplicaRecords {
   Status record_replica(const Endpoint& endpoint);
 
  private:
-  Status store_jobs(const std::string& id);
-  Status store_job(const std::string& id, ShardId shard_id, Slot slot);
-
   const ImportContext& context_;
   TargetCluster& target_;
   std::string address_digest_;
   std::string run_id_digest_;
 };
+
+// Copies the records of `shard_id`, which is about to be removed, to the other shards. Idempotent.
+Status copy_replica_records(ClusterClient& cluster, ShardId shard_id);
 
 }  // namespace slotkv::cli

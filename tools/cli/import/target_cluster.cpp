@@ -24,6 +24,14 @@ Error describe_running_job(const ListedJob& job) {
 
 }  // namespace
 
+std::map<ShardId, SlotSet> group_slots_by_owner(const ClusterMap& map, const SlotSet& slots) {
+  std::map<ShardId, SlotSet> groups;
+  for (const Slot slot : slots.list_slots()) {
+    groups[map.get_assignment(slot).owner].insert_slot(slot);
+  }
+  return groups;
+}
+
 Result<EarlierRuns> TargetCluster::resolve_earlier_runs(const ImportOptions& options,
                                                         const TaskGroup& tasks) {
   const SlotSet& slots = options.slots;
@@ -193,11 +201,7 @@ Result<std::map<ShardId, SlotSet>> TargetCluster::group_by_owner(const SlotSet& 
 
 Result<std::map<ShardId, SlotSet>> TargetCluster::fetch_owners(const SlotSet& slots) {
   SLOTKV_RETURN_IF_ERROR(cluster_.refresh_map());
-  std::map<ShardId, SlotSet> groups;
-  for (const Slot slot : slots.list_slots()) {
-    groups[cluster_.get_map().get_assignment(slot).owner].insert_slot(slot);
-  }
-  return groups;
+  return group_slots_by_owner(cluster_.get_map(), slots);
 }
 
 Result<client::Connection> TargetCluster::connect_to_primary(ShardId shard_id) {

@@ -5,6 +5,8 @@
 
 namespace slotkv::cli {
 
+std::map<ShardId, SlotSet> group_slots_by_owner(const ClusterMap& map, const SlotSet& slots);
+
 // The cluster that receives an import. Thread-safe.
 //
 // Each commit stores an origin with digests of the source and the options. The slots' owners thus

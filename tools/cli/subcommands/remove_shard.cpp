@@ -2,6 +2,7 @@
 
 #include "cli/cluster/selector.h"
 #include "cli/console.h"
+#include "cli/import/replica_records.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
 
@@ -39,6 +40,7 @@ Status run_remove_shard(ClusterClient& cluster, std::string_view selector,
   SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
     SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
     if (!cluster.get_map().is_shard_removed(id)) {
+      SLOTKV_RETURN_IF_ERROR(copy_replica_records(cluster, id));
       SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(id, {"CLUSTER", "RETIRESHARD"}));
     }
     return check_tombstone_spread(cluster, id);
