@@ -5,6 +5,10 @@ the operator to empty its data directory, and `shard recover` refused it, althou
 
 **Cause.** The stored map was older than the replacement, and a record without the node passed for its removal if it had the log's term.
 
-**Fix.** Such a record counts only if it has superseded one that listed the node, or has a later term. The command applies the same rule.
+**Fix.** The primary stores the map as soon as a membership commits, so a member's log lists it before it becomes a voter.
 
-**Tests.** `ShardTest.NewMemberDoesNotTakeAnOlderRecordForItsRemoval`, `test_recover_accepts_a_member_that_no_stored_map_lists_yet`.
+The first fix counted such a record only if the process had seen an earlier one that listed the node. An independent tester (a model)
+then ran `shard recover` on a node that had joined and been replaced within one term, and lost every later write
+(`ShardTest.NodeThatWasReplacedSoonAfterJoiningRefusesARecovery`).
+
+**Tests.** `ShardTest.NewMemberDoesNotTakeAnOlderRecordForItsRemoval`, `test_recover_accepts_a_member_that_has_just_joined`.

@@ -44,15 +44,11 @@ void ShardRepairer::collect_problems(std::vector<HealthProblem>& problems) const
   }
 }
 
-// A record can also be older than the node's addition. That is excluded if it is of a later term
-// than the log, or has superseded one that listed the node.
+// A new learner can also be missing from the record, but it has a primary, or no committed log.
 void ShardRepairer::check_own_membership(const ShardRecord& shard) {
-  const bool is_listed = shard.find_node(log_.get_node_id()) != nullptr;
-  was_listed_ = was_listed_ || is_listed;
-  const uint64_t log_term = log_.get_last_position().term.value;
-  const bool is_replaced = !is_listed && log_.find_primary() == nullptr &&
-                           !log_.find_removal_record() &&
-                           (was_listed_ ? shard.term >= log_term : shard.term > log_term) &&
+  const bool is_replaced = shard.find_node(log_.get_node_id()) == nullptr &&
+                           log_.find_primary() == nullptr && !log_.find_removal_record() &&
+                           shard.term >= log_.get_last_position().term.value &&
                            log_.get_commit_index() != LogIndex{};
   if (!std::exchange(is_replaced_, is_replaced) && is_replaced) {
     log_warning("{}", kReplacedNodeDescription);

@@ -83,7 +83,6 @@ class ShardRepairer {
   uint64_t sampled_commit_count_ = 0;
   Duration sampled_commit_time_{};
   std::string problem_;
-  bool was_listed_ = false;  // By a record of the shard that this process has seen.
   bool is_replaced_ = false;
 };
 

@@ -114,7 +114,7 @@ void TopologyPublisher::publish_changes(MonotonicTime now) {
   const bool is_new_primary =
       role == ServingRole::kPrimary && log_.get_term().value != published_record_.term;
   if (now < next_publish_time_ && !is_new_primary &&
-      !(role == ServingRole::kPrimary && has_unstored_shard())) {
+      !(role == ServingRole::kPrimary && (has_unstored_shard() || has_unstored_member()))) {
     return;
   }
   next_publish_time_ = now + kPublishInterval;
@@ -223,13 +223,22 @@ bool TopologyPublisher::has_unstored_shard() const {
          std::ranges::any_of(stored_map_.planned_ids, has_published);
 }
 
+// A new member must find itself in its own stored map, or after a restart it would conclude that it
+// was replaced. The addition commits, and so starts this store, before the member can be promoted.
+bool TopologyPublisher::has_unstored_member() const {
+  return stored_map_.membership_position != log_.get_committed_membership().position;
+}
+
 void TopologyPublisher::store_map(MonotonicTime now) {
   const bool has_same_members =
       cluster_map_.get_membership_version() == stored_map_.membership_version;
   const Duration interval = std::max(
       kMinStoreInterval, kStoreIntervalPerByte * (has_same_members ? stored_map_.byte_count : 0));
+  const bool is_urgent = has_unstored_shard() || has_unstored_member();
+  const LogPosition membership_position = log_.get_committed_membership().position;
+  stored_map_.membership_position = membership_position;
   if (cluster_map_.get_version() == stored_map_.version ||
-      (now < stored_map_.time + interval && !has_unstored_shard())) {
+      (now < stored_map_.time + interval && !is_urgent)) {
     return;
   }
   const std::string encoded_map = cluster_map_.encode_map(log_.get_format_version());
@@ -239,7 +248,8 @@ void TopologyPublisher::store_map(MonotonicTime now) {
                  cluster_map_.get_removed_shard_ids().size(),
                  std::ssize(encoded_map),
                  now,
-                 cluster_map_.list_planned_additions()};
+                 cluster_map_.list_planned_additions(),
+                 membership_position};
   keyspace_.set_record(kMapRecordName, encoded_map);
 }
 

@@ -49,6 +49,7 @@ class TopologyPublisher {
     int64_t byte_count = 0;
     MonotonicTime time = MonotonicTime::min();
     std::set<ShardId> planned_ids;
+    LogPosition membership_position;  // Of this shard's committed membership.
   };
 
   bool has_shard_retired() const;
@@ -58,6 +59,7 @@ class TopologyPublisher {
   void publish_members(MonotonicTime now);
   void publish_retirement();
   bool has_unstored_shard() const;
+  bool has_unstored_member() const;
   void store_map(MonotonicTime now);
 
   const PlacementAdvisor& advisor_;

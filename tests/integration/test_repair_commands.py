@@ -104,13 +104,13 @@ def test_recover_refuses_a_replaced_node(cluster):
     assert survivor.execute("GET", KEY) == "sold"
 
 
-def test_recover_accepts_a_member_that_no_stored_map_lists_yet(start_cluster):
+def test_recover_accepts_a_member_that_has_just_joined(start_cluster):
     cluster = start_cluster(1)
     [shard], [new_node] = cluster.shards, cluster.start_spare_nodes(1)
     old_primary, (successor, _) = shard.wait_for_primary(), shard.get_replicas()
     cluster.execute("SET", KEY, "sold")
     shard.wait_until_replicated()
-    # A new primary stores the map at once, and then not for two seconds.
+    # A new primary stores the map at once, and then most changes only after two seconds.
     successor.execute("CLUSTER", "FAILOVER")
     wait_until(lambda: successor.get_info("replication")["role"] == "master", "the failover")
     run_replace_node(successor, "--old", old_primary.address, "--new", new_node.address)

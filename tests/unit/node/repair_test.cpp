@@ -309,7 +309,7 @@ TEST_F(ShardTest, CleanRebootBesideADeadVoterKeepsTheShard) {
   }
 }
 
-// The primary stores the map at most every two seconds.
+// Most changes of the map are stored only every two seconds.
 TEST_F(ShardTest, NewMemberDoesNotTakeAnOlderRecordForItsRemoval) {
   world.run_for(2500ms);
   Machine& new_machine = *shard.machines.back();
@@ -327,6 +327,29 @@ TEST_F(ShardTest, NewMemberDoesNotTakeAnOlderRecordForItsRemoval) {
 
   EXPECT_EQ(cluster.connect_to(new_machine).run_command({"CLUSTER", "RECOVER"}), "OK");
   EXPECT_TRUE(world.run_until([&] { return new_machine.is_serving(); }, 5s));
+}
+
+TEST_F(ShardTest, NodeThatWasReplacedSoonAfterJoiningRefusesARecovery) {
+  world.run_for(2500ms);
+  Machine& first = *shard.machines.back();
+  Machine& second = *cluster.get_shards()[1].machines.back();
+  const auto replace_member = [&](Machine& old_machine, Machine& new_machine) {
+    const std::string old_id = format_node_id(old_machine);
+    old_machine.kill_process();
+    new_machine.start_process();
+    ASSERT_EQ(
+        client.run_command(append_identity({"CLUSTER", "REPLACEMEMBER", old_id}, new_machine)),
+        "OK");
+    world.run_for(500ms);
+  };
+  replace_member(other_replica, first);
+  replace_member(first, second);
+
+  first.start_process();
+  world.run_for(2s);
+
+  EXPECT_THAT(cluster.connect_to(first).run_command({"CLUSTER", "RECOVER"}),
+              HasSubstr("was replaced"));
 }
 
 class AddressChangeTest : public ShardTest {

@@ -10,14 +10,7 @@
 namespace slotkv::cli {
 namespace {
 
-bool is_listed(const ClusterMap& map, const NodeState& node) {
-  const ShardRecord* shard = map.find_shard(node.shard_id);
-  return shard != nullptr && shard->find_node(node.id) != nullptr;
-}
-
-// If the node's own map does not list it either, the record may be older than its addition. The
-// node decides that, and refuses the command itself.
-Status check_present_member(const ClusterMap& map, const NodeState& node, bool is_in_own_map) {
+Status check_present_member(const ClusterMap& map, const NodeState& node) {
   if (is_node_discarded(map, node)) {
     return make_error(
         "{} was removed from the cluster, so recovering from it would give its slots a second "
@@ -25,8 +18,7 @@ Status check_present_member(const ClusterMap& map, const NodeState& node, bool i
         format_address(node.address));
   }
   const ShardRecord* shard = map.find_shard(node.shard_id);
-  if (shard != nullptr && !is_listed(map, node) &&
-      (is_in_own_map || shard->term > node.term || node.format_version < kFormatVersion3)) {
+  if (shard != nullptr && shard->find_node(node.id) == nullptr) {
     return make_error(
         "{} was replaced, and lacks the writes since then. Name a present member of the shard, "
         "such as {}",
@@ -107,7 +99,6 @@ Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fen
   SLOTKV_RETURN_IF_ERROR(cluster.wait_for_nodes({&endpoint, 1}));
   SLOTKV_ASSIGN_OR_RETURN(const NodeState initial_state, fetch_settled_state(cluster, endpoint));
   SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(endpoint));
-  const bool is_in_own_map = is_listed(cluster.get_map(), initial_state);
   cluster.fetch_all_maps();
   if (initial_state.is_serving() && initial_state.has_primary) {
     cancel_recreation(cluster, initial_state.shard_id);
@@ -115,7 +106,7 @@ Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fen
                abbreviate_id(initial_state.shard_id));
     return {};
   }
-  SLOTKV_RETURN_IF_ERROR(check_present_member(cluster.get_map(), initial_state, is_in_own_map));
+  SLOTKV_RETURN_IF_ERROR(check_present_member(cluster.get_map(), initial_state));
   SLOTKV_ASSIGN_OR_RETURN(const client::Command command,
                           plan_recovery(cluster, initial_state, is_fenced));
   cancel_recreation(cluster, initial_state.shard_id);
