@@ -113,6 +113,13 @@ void LinkTable::maintain_links() {
     link->run_timers(environment_.now);
     host_links_by_id_[link->get_id()] = link.get();
   }
+  for (const auto& [id, shard] : routes_.get_shards()) {
+    if (shard->primary != nullptr && shard->primary->serves_shard(id)) {
+      shard->unusable_since.reset();
+    } else if (!shard->unusable_since) {
+      shard->unusable_since = environment_.now;
+    }
+  }
   select_subscription();
 }
 
@@ -171,6 +178,13 @@ void LinkTable::select_subscription() {
   }
   if (std::ranges::any_of(candidates, is_member)) {
     std::erase_if(candidates, std::not_fn(is_member));
+  }
+  // The members of one shard can be cut off together, and then still report each other as up.
+  const auto is_in_other_shard = [this](const NodeLink* link) {
+    return subscribed_link_ == nullptr || link->get_shard_id() != subscribed_link_->get_shard_id();
+  };
+  if (std::ranges::any_of(candidates, is_in_other_shard)) {
+    std::erase_if(candidates, std::not_fn(is_in_other_shard));
   }
   if (candidates.empty()) {
     return;

@@ -27,8 +27,11 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   // Returns whether the map or the usability of a link has changed since the last call.
   bool take_route_change() { return std::exchange(has_route_changed_, false); }
   bool has_route_changed() const { return has_route_changed_; }
-  // The map has proved outdated, so another node is asked for it.
-  void distrust_subscription() { is_subscription_distrusted_ = true; }
+  // The map may be outdated, so another node is asked for it, unless that was done within
+  // `min_interval`.
+  void distrust_subscription(Duration min_interval = {}) {
+    is_subscription_distrusted_ |= environment_.now >= subscription_time_ + min_interval;
+  }
   // Whether any node has said that this credential of the settings may not read.
   bool denies_reads(size_t credential_index) const {
     return std::ranges::any_of(

@@ -87,6 +87,7 @@ struct PendingRequest {
   uint64_t stream_number = 0;     // Of the last ShardStream on which it was sent.
   State state = State::kWaiting;
   bool is_refused = false;  // In its present stream.
+  bool is_retried = false;
   bool is_hedged = false;
   bool loads_scripts = false;      // In its present stream.
   bool has_partial_reply = false;  // The start of the reply was output or dropped.
@@ -116,7 +117,14 @@ struct PendingRequest {
   LinkId refusing_link_id;
   std::string last_error;  // From a node.
   MonotonicTime retry_time;
-  std::optional<MonotonicTime> deadline;
+  MonotonicTime queue_time;                      // When it arrived, or last returned from a node.
+  std::optional<MonotonicTime> route_wait_time;  // Of the last dispatch, if that found no node.
+  Duration retry_duration{};                     // See request_pipeline_retry.cpp.
+
+  // Requires a `last_error`.
+  std::string_view get_last_error_message() const {
+    return std::string_view(last_error).substr(1, last_error.size() - 3);
+  }
 };
 
 }  // namespace slotkv

@@ -70,6 +70,14 @@ bool RequestPipeline::accepts_requests() const {
          proxy_.clients.get_memory_limiter().get_reply_allowance(connection_) > 0;
 }
 
+MonotonicTime RequestPipeline::estimate_arrival_time(const PendingRequest& request) const {
+  if (request.input_bytes == 0) {
+    return proxy_.now;
+  }
+  return request.input_offset < blocked_input_offset_ ? blocked_input_time_
+                                                      : connection_.last_input_time;
+}
+
 void RequestPipeline::submit_request(std::unique_ptr<PendingRequest> request) {
   PendingRequest& added = *request;
   if (is_empty()) {
@@ -80,6 +88,7 @@ void RequestPipeline::submit_request(std::unique_ptr<PendingRequest> request) {
   ++request_count_;
   connection_.forwarded_bytes += sizeof(PendingRequest);
   added.number = ++last_request_number_;
+  added.queue_time = estimate_arrival_time(added);
   added.first_map_version = proxy_.routes.get_version();
   added.input_offset = std::max(added.input_offset, released_offset_);
   if (added.state != State::kWaiting) {
@@ -351,6 +360,10 @@ void RequestPipeline::abandon_stream(ShardStream& stream, bool is_clean) {
   const bool is_shard_refusing = stream.shard.is_down && stream.was_primary && !requests.empty() &&
                                  requests.front()->is_refused &&
                                  requests.front()->last_error.starts_with("-CLUSTERDOWN");
+  const std::string cause =
+      !requests.empty() && requests.front()->is_refused && !requests.front()->last_error.empty()
+          ? std::string(requests.front()->get_last_error_message())
+          : "no reply from " + format_endpoint(stream.link.get_endpoint());
   for (PendingRequest* request : requests) {
     take_reply(*request);
     if (request->has_partial_reply) {
@@ -362,9 +375,10 @@ void RequestPipeline::abandon_stream(ShardStream& stream, bool is_clean) {
     } else if (is_clean && !request->refusing_link_id && !request->last_error.empty()) {
       fail_request(*request, request->last_error);  // The node has closed it within a transaction.
     } else {
-      requeue_request(*request);
+      requeue_request(*request, cause);
       if (is_shard_refusing) {  // The node would refuse each in turn, on a new stream.
         request->refusing_link_id = stream.link_id;
+        request->last_error = requests.front()->last_error;
         request->retry_time = proxy_.now + kRetryDelay;
       }
     }
@@ -411,23 +425,6 @@ void RequestPipeline::fail_request(PendingRequest& request, std::string_view rep
       stream->has_stale_watch = true;
     }
   }
-}
-
-void RequestPipeline::requeue_request(PendingRequest& request) {
-  ++proxy_.statistics.retried_request_count;
-  ++waiting_count_;
-  // The retry timeout does not run while a node has the request, except for the time in which a
-  // node holds one before it refuses it.
-  if (request.deadline) {
-    const Duration counted_time =
-        request.is_refused ? proxy_.settings.common.unavailable_timeout : Duration{};
-    *request.deadline += std::max(proxy_.now - request.send_time - counted_time, Duration{});
-  }
-  request.state = State::kWaiting;
-  request.stream = nullptr;
-  request.shard = nullptr;
-  request.is_refused = false;
-  is_blocked_ = true;
 }
 
 void RequestPipeline::check_stream(ShardStream& stream) {

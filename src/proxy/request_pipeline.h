@@ -79,7 +79,6 @@ class RequestPipeline {
   void dispatch_waiting_requests();
   bool dispatch_request(PendingRequest& request);
   bool dispatch_to_shard(PendingRequest& request, ShardLinks& shard);
-  bool wait_for_route(PendingRequest& request, ShardLinks* shard);
   bool finish_without_watch(PendingRequest& request, const ShardStream* stream);
   bool is_shard_usable(const ShardLinks& shard);
   ShardLinks* select_message_shard();
@@ -95,6 +94,12 @@ class RequestPipeline {
                       RequestList& requests) const;
   std::string describe_split_keys(const PendingRequest& request) const;
 
+  // request_pipeline_retry.cpp. Each bool function returns true if it has failed the request.
+  bool wait_for_route(PendingRequest& request, ShardLinks* shard);
+  void requeue_request(PendingRequest& request, std::string_view cause);
+  bool enforce_retry_timeout(PendingRequest& request, const ShardLinks& shard,
+                             std::string_view cause);
+
   // request_pipeline_order.cpp
   // Returns a later request that has run or is sent where `request` must precede it, or null.
   const PendingRequest* find_overtaking_request(const PendingRequest& request,
@@ -107,12 +112,13 @@ class RequestPipeline {
   bool has_exclusive_conflict(const PendingRequest& request) const;
   bool may_overtake_watch(const PendingRequest& request, const ShardLinks& shard) const;
 
+  // Never too early. A request stays in the client's input while an earlier one blocks.
+  MonotonicTime estimate_arrival_time(const PendingRequest& request) const;
   ShardState& get_state(const ShardLinks& shard);
   void handle_refusal(PendingRequest& request, std::string_view reply);
   void handle_missing_script(PendingRequest& request, std::string_view reply);
   void finish_request(PendingRequest& request, std::string_view reply);
   void fail_request(PendingRequest& request, std::string_view reply);
-  void requeue_request(PendingRequest& request);
   ByteBuffer take_reply(PendingRequest& request);
   void output_replies();
   bool should_read(const ShardStream& stream) const;
@@ -137,6 +143,9 @@ class RequestPipeline {
   bool has_writes_on_several_shards_ = false;  // Or one that is not sent.
   bool is_blocked_ = false;
   uint64_t released_offset_ = 0;
+  // The client's input before this offset had arrived at `blocked_input_time_`.
+  uint64_t blocked_input_offset_ = 0;
+  MonotonicTime blocked_input_time_;
   size_t operation_bytes_ = 0;
   std::unique_ptr<std::bitset<kSlotCount>> written_slots_;
   bool has_paused_stream_ = false;

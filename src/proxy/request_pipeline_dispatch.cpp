@@ -27,6 +27,10 @@ void RequestPipeline::dispatch_waiting_requests() {
 }
 
 bool RequestPipeline::dispatch_request(PendingRequest& request) {
+  if (request.route_wait_time) [[unlikely]] {
+    request.retry_duration += proxy_.now - *request.route_wait_time;
+    request.route_wait_time.reset();
+  }
   if (!request.refusing_link_id && proxy_.now < request.retry_time) [[unlikely]] {
     register_as_waiting();
     return false;
@@ -107,30 +111,6 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
     proxy_.streams.push_back(*stream);
   }
   send_request(request, *stream);
-  return true;
-}
-
-bool RequestPipeline::wait_for_route(PendingRequest& request, ShardLinks* shard) {
-  request.deadline = request.deadline.value_or(proxy_.now + proxy_.settings.retry_timeout);
-  const bool is_down = shard != nullptr ? shard->is_down
-                                        : proxy_.now - proxy_.client_statistics.start_time >=
-                                              proxy_.settings.retry_timeout;
-  if (proxy_.now < *request.deadline && !is_down) {
-    register_as_waiting();
-    return false;
-  }
-  ++proxy_.statistics.timed_out_request_count;
-  if (shard == nullptr) {
-    fail_request(request, "-CLUSTERDOWN The proxy has reached no node yet; see its log\r\n");
-    return true;
-  }
-  shard->is_down = true;
-  const std::string_view cause = request.last_error;
-  fail_request(
-      request,
-      encode_error(format_text(
-          "CLUSTERDOWN Shard {} accepts no requests: {}", format_identifier(shard->id),
-          cause.empty() ? "its primary does not answer" : cause.substr(1, cause.size() - 3))));
   return true;
 }
 

@@ -22,6 +22,7 @@ struct ShardLinks {
   // A request has timed out since the primary last served one, so others do not wait.
   bool is_down = false;
   NodeLink* primary = nullptr;
+  std::optional<MonotonicTime> unusable_since;  // While the link to the primary takes no request.
   bool is_primary_in_own_zone = false;
   std::vector<Replica> replicas;  // The serving ones, in the order of preference.
   const NodeLink* avoided_replica = nullptr;

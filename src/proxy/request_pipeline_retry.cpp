@@ -1,0 +1,93 @@
+// How long a RequestPipeline retries a request.
+//
+// An unanswered request is on a node, behind an earlier request of its client, or in
+// wait_for_route. It returns from a node only through requeue_request. These two functions add to
+// its `retry_duration`, which never decreases, and fail it at the retry timeout.
+
+#include <algorithm>
+
+#include "proxy/request_pipeline.h"
+
+namespace slotkv {
+namespace {
+
+// A longer retry may be due to an outdated map. Each new source sends the whole map.
+constexpr Duration kMapSourceInterval = 1s;
+
+}  // namespace
+
+bool RequestPipeline::wait_for_route(PendingRequest& request, ShardLinks* shard) {
+  const Duration timeout = proxy_.settings.retry_timeout;
+  if (shard == nullptr) {
+    if (proxy_.now - proxy_.client_statistics.start_time < timeout) {
+      register_as_waiting();
+      return false;
+    }
+    ++proxy_.statistics.timed_out_request_count;
+    fail_request(request, "-CLUSTERDOWN The proxy has reached no node yet; see its log\r\n");
+    return true;
+  }
+  // An outage also counts while the request was behind one for another shard.
+  const Duration outage_duration = proxy_.now - shard->unusable_since.value_or(proxy_.now);
+  request.retry_duration =
+      std::max(request.retry_duration, std::min(outage_duration, proxy_.now - request.queue_time));
+  const bool is_refused = request.refusing_link_id && shard->primary != nullptr &&
+                          !shard->unusable_since &&
+                          shard->primary->get_id() == request.refusing_link_id;
+  if (shard->is_down) {
+    request.retry_duration = std::max(request.retry_duration, timeout);
+  }
+  if (enforce_retry_timeout(
+          request, *shard,
+          is_refused ? request.get_last_error_message() : "its primary does not answer")) {
+    // The request may have spent most of its timeout before the present outage.
+    shard->is_down |= is_refused || outage_duration >= timeout / 2;
+    return true;
+  }
+  if (request.input_offset >= blocked_input_offset_) {
+    blocked_input_offset_ = connection_.input_offset + connection_.input.size();
+    blocked_input_time_ = proxy_.now;
+  }
+  request.route_wait_time = proxy_.now;
+  register_as_waiting();
+  return false;
+}
+
+void RequestPipeline::requeue_request(PendingRequest& request, std::string_view cause) {
+  ShardLinks& shard = request.stream->shard;
+  const bool is_refused_by_primary = request.is_refused && &request.stream->link == shard.primary;
+  ++waiting_count_;
+  request.state = PendingRequest::State::kWaiting;
+  request.stream = nullptr;
+  request.shard = nullptr;
+  request.is_refused = false;
+  request.queue_time = proxy_.now;
+  if (std::exchange(request.is_retried, true)) {
+    // A node that keeps a request for longer has accepted it, as it does with WAIT.
+    request.retry_duration +=
+        std::min(proxy_.now - request.send_time, proxy_.settings.common.unavailable_timeout);
+    if (enforce_retry_timeout(request, shard, cause)) {
+      shard.is_down |= is_refused_by_primary;
+      return;
+    }
+  }
+  ++proxy_.statistics.retried_request_count;
+  is_blocked_ = true;
+}
+
+bool RequestPipeline::enforce_retry_timeout(PendingRequest& request, const ShardLinks& shard,
+                                            std::string_view cause) {
+  const Duration timeout = proxy_.settings.retry_timeout;
+  if (request.retry_duration >= std::min(timeout, kMapSourceInterval)) {
+    proxy_.links.distrust_subscription(kMapSourceInterval);
+  }
+  if (request.retry_duration < timeout) {
+    return false;
+  }
+  ++proxy_.statistics.timed_out_request_count;
+  fail_request(request, encode_error(format_text("CLUSTERDOWN Shard {} accepts no requests: {}",
+                                                 format_identifier(shard.id), cause)));
+  return true;
+}
+
+}  // namespace slotkv

@@ -1,0 +1,75 @@
+#include "unit/proxy/proxy_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+using ProxyRetryTimeoutTest = ProxyTest;
+
+TEST_F(ProxyRetryTimeoutTest, EndsARequestWhoseStreamsAreAllAborted) {
+  ASSERT_EQ(application.run_command({"SET", key, "1"}), "OK");
+  application.send_command({"WAIT", "3", "200"});
+  for (int index = 0; index < 60 && !application.has_reply(); ++index) {
+    world.run_for(100ms);
+    client.run_command({"CLIENT", "KILL", "TYPE", "normal"});
+  }
+  ASSERT_TRUE(application.has_reply());
+  EXPECT_THAT(application.receive_text(),
+              testing::AllOf(StartsWith("-CLUSTERDOWN"), HasSubstr(primary.get_name())));
+}
+
+TEST_F(ProxyRetryTimeoutTest, RunsOnceForAPipelineThatAServingShardRefuses) {
+  ASSERT_EQ(cluster.connect_to(foreign_primary)
+                .run_command({"CLUSTER", "SETSLOT", "1", "IMPORTING", format_node_id(primary)}),
+            "OK");
+  ASSERT_EQ(
+      client.run_command({"CLUSTER", "SETSLOT", "1", "MIGRATING", format_node_id(foreign_primary)}),
+      "OK");
+  const Duration start_time = world.get_elapsed();
+  for (int index = 0; index < 30; ++index) {
+    application.send_command({"INCR", key});
+  }
+  while (world.get_elapsed() - start_time < 6s) {
+    ASSERT_EQ(other_application.run_command({"SET", other_key, "1"}), "OK");
+    world.run_for(20ms);
+  }
+  for (int index = 0; index < 30; ++index) {
+    ASSERT_TRUE(application.has_reply()) << index;
+    EXPECT_THAT(application.receive_text(),
+                testing::AllOf(StartsWith("-CLUSTERDOWN"), HasSubstr("ASK 1 ")));
+  }
+}
+
+TEST_F(ProxyRetryTimeoutTest, RunsOnceForAPipelineOverSeveralUnreachableShards) {
+  for (const Shard& stopped_shard : cluster.get_shards()) {
+    for (Machine* machine : stopped_shard.machines) {
+      machine->kill_process();
+    }
+  }
+  world.run_for(10ms);
+  application.send_command({"INCR", key});
+  application.send_command({"INCR", foreign_key});
+  world.run_for(4900ms);
+  ASSERT_FALSE(application.has_reply());
+  world.run_for(200ms);
+  for (int index = 0; index < 2; ++index) {
+    ASSERT_TRUE(application.has_reply()) << index;
+    EXPECT_THAT(application.receive_text(), StartsWith("-CLUSTERDOWN"));
+  }
+}
+
+TEST_F(ProxyRetryTimeoutTest, WaitingRequestReplacesAnIsolatedSourceOfTheMap) {
+  ProxyMachine stale_proxy(cluster, {.seeds = {replica.get_address().get_client_endpoint()}});
+  BlockingClient buyer = stale_proxy.connect();
+  ASSERT_EQ(buyer.run_command({"INCR", key}), "1");
+  network.isolate_machine(replica);
+  stale_proxy.hold_link(primary);
+  stale_proxy.hold_link(other_replica);
+  migrate_slot(1);
+  primary.kill_process();
+  other_replica.kill_process();
+  world.run_for(6s);  // The proxy pings its idle links.
+  EXPECT_EQ(buyer.run_command({"INCR", key}), "2");
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
