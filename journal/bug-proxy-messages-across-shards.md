@@ -9,8 +9,8 @@
 | A replica read missed the change that a message had announced, 925 of 1,000 times | The proxy advanced only the position of the shard that carried the message | A connection that has subscribed reads from the primaries |
 
 **Which scripts wait.** If all did, a multiplexed client would run one script for each commit, whether or not it uses messages. So `ScriptClassifier`
-looks for the word in the source and the arguments, and asks a node for a source that the proxy lacks. It misses a script that assembles the
-command's name from parts, and `test_message_of_an_assembled_command_name_follows_a_write_on_another_shard` is expected to fail.
+looks for the word in the source and the arguments, and asks a node for a source that the proxy lacks. It missed a script that
+[assembles the command's name](bug-assembled-publish.md).
 
 **Cost.** A pipeline that publishes between writes to other shards takes one commit for each change of shard. `READONLY` has no effect after a
 subscription.

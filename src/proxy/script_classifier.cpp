@@ -1,29 +1,19 @@
 #include "proxy/script_classifier.h"
 
+#include "proxy/script_scanner.h"
+
 namespace slotkv {
 namespace {
 
-constexpr std::string_view kCommandName = "publish";
 constexpr size_t kDigestBytes = 40;
 constexpr size_t kMaxResultCount = 16'384;
-
-bool contains_command_name(std::string_view source) {
-  return !std::ranges::search(source, kCommandName, {}, to_lower_ascii).empty();
-}
-
-bool is_command_name(std::string_view argument) {
-  return argument.size() <= kCommandName.size() + 1 && contains_command_name(argument);
-}
 
 }  // namespace
 
 bool ScriptClassifier::may_publish(const Request& request, ScriptCache& cache,
                                    size_t credential_index) {
-  if (std::ranges::any_of(request.arguments.subspan(2), is_command_name)) {
-    return true;
-  }
   if (!request.command->name.starts_with("evalsha")) {
-    return contains_command_name(request.arguments[1]);
+    return may_script_publish(request.arguments[1]);
   }
   const std::string_view digest = request.arguments[1];
   if (const auto result = results_.find(digest); result != results_.end()) [[likely]] {
@@ -31,7 +21,7 @@ bool ScriptClassifier::may_publish(const Request& request, ScriptCache& cache,
   }
   if (const Script* script = cache.find_by_digest(digest)) {
     store_result(std::string(digest), script->source);
-    return contains_command_name(script->source);
+    return may_script_publish(script->source);
   }
   if (!source_request_ && digest.size() == kDigestBytes) {
     request_source(request, credential_index);
@@ -43,7 +33,7 @@ void ScriptClassifier::store_result(std::string digest, std::string_view source)
   if (results_.size() >= kMaxResultCount) {
     results_.clear();
   }
-  results_.emplace(std::move(digest), contains_command_name(source));
+  results_.emplace(std::move(digest), may_script_publish(source));
 }
 
 void ScriptClassifier::request_source(const Request& request, size_t credential_index) {

@@ -9,7 +9,7 @@
 
 namespace slotkv {
 
-// Decides whether a script may publish, by the word "publish" in its source or as an argument.
+// Applies may_script_publish to the script of a request, and caches the results.
 class ScriptClassifier final : private StreamReceiver {
  public:
   explicit ScriptClassifier(LinkTable& links) : links_(links) {}

@@ -60,6 +60,7 @@ TEST_F(ProxyPubSubTest, MessageOfAScriptOrTransactionFollowsAWriteOnAnotherShard
            {{"EVALSHA", digest, "1", foreign_key}},
            {{"EVAL", script, "1", foreign_key}},
            {{"EVAL", "return redis.call(ARGV[1], 'news', 'a')", "1", foreign_key, "PUBLISH"}},
+           {{"EVAL", "return redis.call('PUB' .. 'LISH', 'news', 'a')", "1", foreign_key}},
            {{"MULTI"}, {"SET", foreign_key, "a"}, {"PUBLISH", "news", "a"}, {"EXEC"}}}) {
     replica.stall_disk(200ms);
     other_replica.stall_disk(200ms);
