@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "util/result.h"
 #include "util/text.h"
@@ -22,6 +23,7 @@ class PubSubChecker {
       check_messages(subscriber);
       check_expiries(subscriber);
       check_completeness(subscriber);
+      check_gaps(subscriber);
     }
     for (const uint64_t number : history_.committed_transactions) {
       if (history_.is_complete && !history_.renewed_holds.contains(number) &&
@@ -78,6 +80,18 @@ class PubSubChecker {
         require(std::ranges::count(subscriber.transaction_messages, number) > 0, subscriber,
                 "missed a committed message", number);
       }
+    }
+  }
+
+  void check_gaps(const SubscriberHistory& subscriber) {
+    const auto is_promised = [&](uint64_t number) {
+      return subscriber.first_gapless_number != 0 && number >= subscriber.first_gapless_number;
+    };
+    auto committed = history_.committed_transactions | std::views::filter(is_promised);
+    auto received = subscriber.transaction_messages | std::views::filter(is_promised);
+    if (const auto [expected, actual] = std::ranges::mismatch(committed, received);
+        expected != committed.end()) {
+      require(actual == received.end(), subscriber, "stayed connected across a gap", *expected);
     }
   }
 

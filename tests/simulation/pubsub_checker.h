@@ -20,6 +20,9 @@ struct SubscriberHistory {
   // Unless it is zero, the subscriber must have received each committed message from this number
   // on.
   uint64_t first_required_number = 0;
+  // Unless it is zero, those from this number on must arrive in order and without a gap for as long
+  // as the connection lasts.
+  uint64_t first_gapless_number = 0;
 };
 
 struct PubSubHistory {

@@ -78,6 +78,8 @@ void PubSubClient::record_push(size_t history_index, const Reply& push) {
   delivery_count_ += kind.ends_with("message") ? 1 : 0;
   if (kind == "subscribe") {
     subscriber.first_required_number = next_number_;
+    subscriber.first_gapless_number =
+        !subscriber.shard_id && has_started_upgraded_ ? next_number_ : 0;
   } else if (kind == "message") {
     subscriber.transaction_messages.push_back(std::stoull(payload));
   } else if (kind == "smessage") {

@@ -35,6 +35,7 @@ class PubSubClient final : public Actor {
   std::string make_name(std::string_view name) const { return get_hash_tag(slot_).append(name); }
 
   Slot slot_;
+  const bool has_started_upgraded_ = cluster_.is_upgraded();
   uint64_t next_number_ = 1;
   uint64_t delivery_count_ = 0;
   std::map<size_t, Connection> connections_;  // By machine index.

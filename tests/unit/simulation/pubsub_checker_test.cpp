@@ -45,6 +45,14 @@ TEST_F(PubSubCheckerTest, DetectsAMissingMessage) {
   expect_violation("missed");
 }
 
+TEST_F(PubSubCheckerTest, DetectsAGapButAcceptsAClosedConnection) {
+  first.first_gapless_number = std::exchange(first.first_required_number, 0);
+  first.transaction_messages = {2, 1};
+  EXPECT_THAT(check_pubsub_history(history), testing::IsEmpty());
+  first.transaction_messages = {2, 4};
+  expect_violation("gap");
+}
+
 TEST_F(PubSubCheckerTest, DetectsTheExpiryOfARenewedHold) {
   first.expired_holds.push_back(2);
   expect_violation("renewed");
