@@ -27,8 +27,6 @@ primary closed nobody, which they now do.
 **Cost.** For a minute after a handoff, each batch is about 60 bytes larger, and 30 more for each further source. If a recipient cannot reach the
 source's primary, all messages of the target are up to 2 s late, once for each handoff. On a cut-off replica of the source that is 10 s.
 
-**Limit.** A recipient that is still behind the source when the target first publishes, over a minute after the handoff, gets no dependency.
-Keeping dependencies for ever would enlarge every batch, and let any former source that is down delay a new recipient. That case of the test is
-expected to fail.
+The limit of one minute was [removed later](bug-message-dependencies-expire.md).
 
 **Tests.** `tests/unit/proxy/handoff_order_test.cpp` and `test_messages_of_a_proxy_connection_keep_their_order_across_a_migration`.

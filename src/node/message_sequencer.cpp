@@ -12,7 +12,7 @@ constexpr size_t kMaxHeldBytes = 32 * kMiB;
 
 }  // namespace
 
-void MessageSequencer::begin_batch(const MessageOrigin& origin, MessageDependencies dependencies) {
+void MessageSequencer::begin_batch(const MessageOrigin& origin, SharedDependencies dependencies) {
   next_batch_ = Batch{origin, std::move(dependencies), now_};
   open_batch_ = nullptr;
 }
@@ -21,12 +21,12 @@ void MessageSequencer::deliver_message(const PublishedMessage& message) {
   if (next_batch_) {
     std::deque<Batch>& held_batches = streams_[next_batch_->origin.shard_id].held_batches;
     if (held_batches.empty() &&
-        std::ranges::all_of(next_batch_->dependencies,
+        std::ranges::all_of(list_new_dependencies(*next_batch_),
                             std::bind_front(&MessageSequencer::is_satisfied, this))) [[likely]] {
       admit_batch(*next_batch_);
     } else {
       open_batch_ = &held_batches.emplace_back(*std::move(next_batch_));
-      held_bytes_ += sizeof(Batch) + open_batch_->dependencies.size() * sizeof(MessageDependency);
+      held_bytes_ += sizeof(Batch);
     }
     next_batch_.reset();
   }
@@ -41,6 +41,14 @@ void MessageSequencer::deliver_message(const PublishedMessage& message) {
 void MessageSequencer::record_progress(ShardId shard_id, LogPosition position) {
   LogPosition& received_position = streams_[shard_id].received_position;
   received_position = std::max(received_position, position);
+}
+
+std::span<const MessageDependency> MessageSequencer::list_new_dependencies(const Batch& batch) {
+  if (!batch.dependencies ||
+      batch.dependencies == streams_[batch.origin.shard_id].admitted_dependencies) {
+    return {};
+  }
+  return *batch.dependencies;
 }
 
 bool MessageSequencer::is_satisfied(const MessageDependency& dependency) {
@@ -65,10 +73,16 @@ void MessageSequencer::admit_batch(const Batch& batch) {
     }
     dispatcher_.close_subscribers();
     streams_[shard_id].overtaken_position = {};
+    for (auto& [id, stream] : streams_) {
+      stream.admitted_dependencies.reset();
+    }
   }
-  for (const MessageDependency& dependency : batch.dependencies) {
+  for (const MessageDependency& dependency : list_new_dependencies(batch)) {
     LogPosition& overtaken_position = streams_[dependency.source_id].overtaken_position;
     overtaken_position = std::max(overtaken_position, get_source_position(dependency));
+  }
+  if (batch.dependencies) {
+    streams_[shard_id].admitted_dependencies = batch.dependencies;
   }
 }
 
@@ -79,15 +93,15 @@ bool MessageSequencer::release_first_batch(ShardStream& stream, ShardId own_shar
            now_ - batch.receive_time <
                (dependency.source_id == own_shard_id ? kOwnLogTimeout : kDependencyTimeout);
   };
-  if (held_bytes_ <= kMaxHeldBytes && std::ranges::any_of(batch.dependencies, is_awaited)) {
+  if (held_bytes_ <= kMaxHeldBytes &&
+      std::ranges::any_of(list_new_dependencies(batch), is_awaited)) {
     return false;
   }
   admit_batch(batch);
   visit_notifications(batch.effects.get_view(), [this](const Effect& effect, std::string_view) {
     dispatcher_.deliver_message(get_effect_message(effect));
   });
-  held_bytes_ -=
-      sizeof(Batch) + batch.dependencies.size() * sizeof(MessageDependency) + batch.effects.size();
+  held_bytes_ -= sizeof(Batch) + batch.effects.size();
   stream.held_batches.pop_front();
   return true;
 }
@@ -109,7 +123,7 @@ MonotonicTime MessageSequencer::release_batches(PubSubRouter& router, ShardId ow
     if (stream.held_batches.empty()) {
       continue;
     }
-    for (const MessageDependency& dependency : stream.held_batches.front().dependencies) {
+    for (const MessageDependency& dependency : list_new_dependencies(stream.held_batches.front())) {
       MonotonicTime& request_time = streams_[dependency.source_id].request_time;
       if (dependency.source_id != own_shard_id && !is_satisfied(dependency) &&
           request_time <= now_ - kProgressRequestInterval) {

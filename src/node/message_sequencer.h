@@ -17,7 +17,7 @@ class MessageSequencer {
       : map_(map), now_(now), dispatcher_(dispatcher) {}
 
   // Precedes the messages of one entry, or unlogged ones.
-  void begin_batch(const MessageOrigin& origin, MessageDependencies dependencies);
+  void begin_batch(const MessageOrigin& origin, SharedDependencies dependencies);
   void deliver_message(const PublishedMessage& message);
   // No further message of that shard's log through `position` is expected.
   void record_progress(ShardId shard_id, LogPosition position);
@@ -30,17 +30,19 @@ class MessageSequencer {
  private:
   struct Batch {
     MessageOrigin origin;
-    MessageDependencies dependencies;
+    SharedDependencies dependencies;
     MonotonicTime receive_time;
     ByteBuffer effects;
   };
   struct ShardStream {
     LogPosition received_position;
-    LogPosition overtaken_position;  // Messages that depend on it were delivered.
+    LogPosition overtaken_position;            // Messages that depend on it were delivered.
+    SharedDependencies admitted_dependencies;  // The overtaken positions include them.
     std::deque<Batch> held_batches;
     MonotonicTime request_time = MonotonicTime::min();
   };
 
+  std::span<const MessageDependency> list_new_dependencies(const Batch& batch);
   bool is_satisfied(const MessageDependency& dependency);
   // Precedes the delivery of the messages of `batch`.
   void admit_batch(const Batch& batch);

@@ -2,6 +2,7 @@
 
 #include "pubsub/event_settings.h"
 #include "pubsub/feed_batch.h"
+#include "transfer/transfer_environment.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -75,15 +76,14 @@ void Notifier::deliver_committed_entry(const LogEntry& entry, Term own_term) {
       entry.get_header().shard_time + kMaxInheritedMessageAge > log.get_shard_time();
   MessageForwarder& forwarder = get_router().get_forwarder();
   const MessageOrigin origin{log.get_shard_id(), entry.get_position(), /*is_logged=*/true};
-  const UnixTime time = entry.get_header().shard_time;
-  MessageDependencies dependencies = list_dependencies(origin.position.index, time);
-  if (!dependencies.empty() && !has_cluster_wide_message(entry.get_payload())) {
-    dependencies.clear();  // A node gets no other notifications from two shards.
-  }
+  const DependencySelector::Selection& selection = select_entry_dependencies(origin.position.index);
+  // A node gets no other notifications from two shards.
+  const bool has_dependencies =
+      selection.dependencies && has_cluster_wide_message(entry.get_payload());
   ByteBuffer forwarded_messages;
-  forwarded_messages.append(encode_dependency_effect(dependencies));
+  forwarded_messages.append(has_dependencies ? selection.effect : std::string_view());
   const size_t dependency_bytes = forwarded_messages.size();
-  sequencer_.begin_batch(origin, std::move(dependencies));
+  sequencer_.begin_batch(origin, has_dependencies ? selection.dependencies : nullptr);
   visit_notifications(entry.get_payload(), [&](const Effect& effect, std::string_view encoded) {
     const bool is_copy = is_message_effect(effect) && get_effect_message(effect).is_replica_copy;
     if (!is_copy || !is_own_entry) {
@@ -94,7 +94,7 @@ void Notifier::deliver_committed_entry(const LogEntry& entry, Term own_term) {
       forwarded_messages.append(encoded);
     }
   });
-  flush_feeds(origin, time);
+  flush_feeds(origin);
   if (entry.get_payload().size() >= kMinMassExpiryEntryBytes) {
     update_consumption();
   }
@@ -148,7 +148,7 @@ void Notifier::deliver_immediate(std::string_view effects) {
 
 void Notifier::flush_immediate_messages() {
   const MessageOrigin origin{node_.log.get_shard_id(), last_position_};
-  flush_feeds({origin.shard_id, node_.notified_position}, node_.log.get_shard_time());
+  flush_feeds({origin.shard_id, node_.notified_position});
   if (!unforwarded_messages_.empty()) {
     get_router().get_forwarder().forward_messages(
         std::exchange(unforwarded_messages_, {}).get_view(), origin,
@@ -156,19 +156,28 @@ void Notifier::flush_immediate_messages() {
   }
 }
 
-MessageDependencies Notifier::list_dependencies(LogIndex index, UnixTime time) const {
-  return select_dependencies(read_dependencies(keyspace_.get_records()), index.value, time);
+const DependencySelector::Selection& Notifier::select_entry_dependencies(LogIndex index) {
+  const auto record = keyspace_.get_records().find(kDependencyRecordName);
+  return dependency_selector_.select_for_entry(
+      record != keyspace_.get_records().end() ? record->second : std::string_view(), index);
+}
+
+Notifier::FeedState& Notifier::get_feed_state(ClientId client_id) {
+  if (const auto& feeds = subscriptions_.get_feeds(); feed_states_.size() > feeds.size()) {
+    std::erase_if(feed_states_, [&](const auto& entry) { return !feeds.contains(entry.first); });
+  }
+  return feed_states_[client_id];
 }
 
 // Only one feed's batch exists at a time, and only once the output limits have admitted it.
-void Notifier::flush_feeds(const MessageOrigin& origin, UnixTime time) {
+void Notifier::flush_feeds(const MessageOrigin& origin) {
   if (feed_messages_.empty()) {
     return;
   }
   const ByteBuffer messages = std::exchange(feed_messages_, {});
   // A primary serves a slot before its activation commits.
-  const std::string dependency_effect = encode_dependency_effect(
-      list_dependencies(origin.is_logged ? origin.position.index : LogIndex{UINT64_MAX}, time));
+  const DependencySelector::Selection& selection =
+      select_entry_dependencies(origin.is_logged ? origin.position.index : LogIndex{UINT64_MAX});
   std::vector<std::string_view> matches;
   for (const auto& [client_id, filter] : subscriptions_.get_feeds()) {
     matches.clear();
@@ -185,13 +194,25 @@ void Notifier::flush_feeds(const MessageOrigin& origin, UnixTime time) {
       continue;
     }
     ByteBuffer buffer;
-    buffer.append(dependency_effect);
+    if (std::exchange(get_feed_state(client_id).dependency_digest, selection.digest) !=
+        selection.digest) {
+      buffer.append(selection.effect);
+    }
     for (const std::string_view encoded : matches) {
       buffer.append(encoded);
     }
     const std::string batch = encode_value(FeedBatch{origin, buffer.get_view()});
     buffer = {};
     write_feed_batch(connection, batch);
+  }
+}
+
+void Notifier::end_feeds() {
+  for (const auto& [client_id, filter] : subscriptions_.get_feeds()) {
+    if (!std::exchange(get_feed_state(client_id).has_ended, true)) {
+      write_feed_batch(clients_.get_connection(client_id),
+                       encode_feed_end(node_.log.get_shard_id(), node_.notified_position));
+    }
   }
 }
 
@@ -219,6 +240,9 @@ void Notifier::update_congested_feeds() {
 }
 
 void Notifier::handle_record_change(std::string_view name) {
+  if (name == kRetiredRecordName) {
+    is_retired_ = keyspace_.get_records().contains(name);
+  }
   if (name != kEventClassesRecordName) {
     return;
   }
@@ -245,7 +269,10 @@ void Notifier::handle_peer_message(const Endpoint& sender, std::string_view mess
   const MessageBatch batch = router.handle_message(sender, message).value_or(MessageBatch{});
   const std::string_view effects = batch.effects;
   if (!effects.empty() && dispatcher_.has_subscribers()) {
-    sequencer_.begin_batch(batch.origin, decode_dependency_effect(effects));
+    sequencer_.begin_batch(batch.origin,
+                           batch.origin.is_logged
+                               ? router.get_receiver().get_dependencies(batch.origin.shard_id)
+                               : nullptr);
     visit_notifications(effects, [this](const Effect& effect, std::string_view /*encoded*/) {
       if (is_message_effect(effect)) {
         sequencer_.deliver_message(get_effect_message(effect));
@@ -303,9 +330,12 @@ void Notifier::flush_output() {
   if (!unforwarded_messages_.empty() || !feed_messages_.empty()) {
     flush_immediate_messages();
   }
+  const ShardId shard_id = node_.log.get_shard_id();
+  if (is_retired_ && node_.cluster_map.is_shard_removed(shard_id)) [[unlikely]] {
+    end_feeds();
+  }
   update_congested_feeds();
   dispatcher_.begin_slice();
-  const ShardId shard_id = node_.log.get_shard_id();
   if (deferred_entries_.empty()) {
     sequencer_.record_progress(shard_id, node_.notified_position);
   }

@@ -38,7 +38,7 @@ class Notifier {
   void flush_if_due() {
     if (node_.now.monotonic >= get_next_wakeup() ||
         node_.settings.keyspace_event_flags != event_flags_ || subscriptions_.has_clients() ||
-        had_subscribers_ || sequencer_.has_held_batches() || has_events_ ||
+        had_subscribers_ || sequencer_.has_held_batches() || has_events_ || is_retired_ ||
         !deferred_entries_.empty() || !subscriptions_.get_congested_feeds().empty()) [[unlikely]] {
       flush_output();
     }
@@ -51,12 +51,20 @@ class Notifier {
   bool are_expiry_subscribers_behind();
 
  private:
+  struct FeedState {
+    uint64_t dependency_digest = 0;  // Of the last dependencies that were sent.
+    bool has_ended = false;
+  };
+
   void flush_output();
   PubSubRouter& get_router();
   void deliver_notification(const Effect& effect, bool is_for_feeds);
   void flush_immediate_messages();
-  MessageDependencies list_dependencies(LogIndex index, UnixTime time) const;
-  void flush_feeds(const MessageOrigin& origin, UnixTime time);
+  const DependencySelector::Selection& select_entry_dependencies(LogIndex index);
+  void flush_feeds(const MessageOrigin& origin);
+  // Tells the proxies that they have all messages of a removed shard.
+  void end_feeds();
+  FeedState& get_feed_state(ClientId client_id);
   void write_feed_batch(ClientConnection& connection, std::string_view encoded_batch);
   void update_congested_feeds();
   // Keeps `entry` until the membership is confirmed, or else closes those who would miss it.
@@ -81,6 +89,8 @@ class Notifier {
   size_t deferred_bytes_ = 0;
   std::map<Slot, SlotEpoch> subscription_epochs_;  // When the slot got its first shard channel.
   ExpiryWindow expiry_window_;
+  DependencySelector dependency_selector_;
+  std::map<ClientId, FeedState> feed_states_;
 
   // The inputs and results of the last flush_output.
   MonotonicTime next_wakeup_ = MonotonicTime::max();
@@ -94,6 +104,7 @@ class Notifier {
   bool had_subscribers_ = false;
   bool has_events_ = false;
   bool is_removed_ = false;
+  bool is_retired_ = false;  // The shard has the record of its removal.
 };
 
 }  // namespace slotkv

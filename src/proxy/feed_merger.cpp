@@ -40,6 +40,12 @@ bool is_batch_overtaken(const NodeFeed::QueuedBatch& batch, LogPosition position
   return has_shard_message;
 }
 
+bool may_have_more_batches(const NodeFeed& feed, MonotonicTime start_time, MonotonicTime now) {
+  return feed.find_first_batch() != nullptr ||
+         (feed.get_confirmed_version() != 0 &&
+          now - std::max(start_time, feed.get_last_batch_time()) < kSilentFeedGapTimeout);
+}
+
 }  // namespace
 
 void FeedMerger::update_feeds() {
@@ -64,6 +70,7 @@ void FeedMerger::update_feeds() {
         }
       }
     }
+    end_removed_shards();
     update_filters();
     has_input_ = false;
   }
@@ -103,6 +110,32 @@ void FeedMerger::require_shards() {
   }
 }
 
+void FeedMerger::end_removed_shards() {
+  for (const auto& [shard_id, shard] : links_.get_routes().get_shards()) {
+    ShardProgress& progress = shard_progress_[shard_id];
+    if (shard->primary != nullptr) {
+      progress.primary_endpoint = shard->primary->get_endpoint();
+    }
+    if (!shard->is_removed || progress.has_ended) {
+      continue;
+    }
+    next_wakeup_ = std::min(next_wakeup_, now_ + kFeedTimerInterval);
+    progress.removal_time = progress.removal_time.value_or(now_);
+    const NodeFeed* feed = find_primary_feed(shard_id);
+    // A node of format version 2 reports no end.
+    if (has_confirmed_subscriber_ &&
+        (feed == nullptr || !(feed->has_ended() || feed->is_version2()))) {
+      if (feed != nullptr && may_have_more_batches(*feed, *progress.removal_time, now_)) {
+        continue;
+      }
+      log_warning("closing all subscribers: the removed shard {} has not sent its last messages",
+                  format_identifier(shard_id));
+      close_subscribers();
+    }
+    progress.has_ended = true;
+  }
+}
+
 void FeedMerger::update_filters() {
   const CountingFilter& filter = subscriptions_.get_filter();
   auto& links = links_.get_links();
@@ -112,7 +145,10 @@ void FeedMerger::update_filters() {
     return feeds_.clear();
   }
   if (feeds_.size() > links.size()) {
-    std::erase_if(feeds_, [&](const auto& entry) { return !links.contains(entry.first); });
+    std::erase_if(feeds_, [&](const auto& entry) {
+      return !links.contains(entry.first) && entry.second.find_first_batch() == nullptr;
+    });
+    next_wakeup_ = std::min(next_wakeup_, now_ + kFeedTimerInterval);
   }
   confirmed_version_ = links_.get_routes().is_complete() ? filter.get_version() : 0;
   auto position = feeds_.begin();
@@ -151,7 +187,14 @@ NodeFeed* FeedMerger::find_primary_feed(ShardId shard_id) {
   const auto& shards = links_.get_routes().get_shards();
   const auto shard = shards.find(shard_id);
   if (shard == shards.end() || shard->second->primary == nullptr) {
-    return nullptr;
+    const std::optional<Endpoint>& endpoint = shard_progress_[shard_id].primary_endpoint;
+    const auto feed = endpoint ? feeds_.find(*endpoint) : feeds_.end();
+    if (feed == feeds_.end()) {
+      return nullptr;
+    }
+    // The address may have been reused.
+    const ShardId sender_id = feed->second.get_last_origin().shard_id;
+    return !sender_id || sender_id == shard_id ? &feed->second : nullptr;
   }
   const auto feed = feeds_.find(shard->second->primary->get_endpoint());
   return feed != feeds_.end() ? &feed->second : nullptr;
@@ -182,12 +225,21 @@ void FeedMerger::deliver_batches(NodeFeed& feed) {
   }
 }
 
+std::span<const MessageDependency> FeedMerger::list_new_dependencies(
+    const NodeFeed::QueuedBatch& batch) {
+  if (!batch.dependencies ||
+      batch.dependencies == shard_progress_[batch.origin.shard_id].delivered_dependencies) {
+    return {};
+  }
+  return *batch.dependencies;
+}
+
 bool FeedMerger::awaits_dependencies(const NodeFeed& feed, const NodeFeed::QueuedBatch& batch) {
   const Duration delay = now_ - batch.receive_time;
   if (delay >= kBacklogTimeout || feed.get_queued_bytes() >= kMaxQueuedFeedBytes) {
     return false;
   }
-  return std::ranges::count_if(decode_dependency_effect(batch.effects),
+  return std::ranges::count_if(list_new_dependencies(batch),
                                [&](const MessageDependency& dependency) {
                                  return awaits_dependency(dependency, delay);
                                }) > 0;
@@ -196,10 +248,7 @@ bool FeedMerger::awaits_dependencies(const NodeFeed& feed, const NodeFeed::Queue
 bool FeedMerger::awaits_dependency(const MessageDependency& dependency, Duration delay) {
   const LogPosition position = get_source_position(dependency);
   const ShardProgress& progress = shard_progress_[dependency.source_id];
-  const auto& shards = links_.get_routes().get_shards();
-  const auto shard = shards.find(dependency.source_id);
-  if (position <= progress.overtaken_position ||
-      (shard != shards.end() && shard->second->is_removed)) {
+  if (position <= progress.overtaken_position || progress.has_ended) {
     return false;
   }
   const auto is_source = [&](const NodeFeed& feed) {
@@ -328,11 +377,15 @@ void FeedMerger::deliver_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batc
                 batch.origin.position.index.value, format_identifier(batch.origin.shard_id));
     close_subscribers();
     overtaken_position = {};
+    for (auto& [shard_id, progress] : shard_progress_) {
+      progress.delivered_dependencies.reset();
+    }
   }
-  for (const MessageDependency& dependency : decode_dependency_effect(batch.effects)) {
+  for (const MessageDependency& dependency : list_new_dependencies(batch)) {
     LogPosition& position = shard_progress_[dependency.source_id].overtaken_position;
     position = std::max(position, get_source_position(dependency));
   }
+  shard_progress_[batch.origin.shard_id].delivered_dependencies = batch.dependencies;
   size_t expiry_count = 0;
   visit_notifications(batch.effects, [&](const Effect& effect, std::string_view /*encoded*/) {
     if (is_message_effect(effect)) {

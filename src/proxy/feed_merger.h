@@ -15,7 +15,8 @@ namespace slotkv {
 // feed is preferred, because it orders them among the messages that bypass the log.
 //
 // A logged message is delivered only when the feeds have covered all earlier entries of its shard.
-// If no feed can cover them, the subscribers are closed.
+// If no feed can cover them, the subscribers are closed. A removed shard has no later entry, so
+// the feed of its last primary must report its end.
 class FeedMerger {
  public:
   FeedMerger(const ProxySettings& settings, LinkTable& links, ClientTable& clients,
@@ -53,6 +54,10 @@ class FeedMerger {
     bool is_required = false;  // A confirmed subscriber has been entitled to its messages.
     std::optional<MonotonicTime>
         gap_time;  // Since when a batch waits for covered_position to move.
+    SharedDependencies delivered_dependencies;  // The overtaken positions include them.
+    std::optional<Endpoint> primary_endpoint;   // It outlasts the shard's removal from the map.
+    std::optional<MonotonicTime> removal_time;
+    bool has_ended = false;  // It is removed, and no subscriber awaits any of its messages.
 
     void advance_covered_position(LogPosition position) {
       if (position > covered_position) {
@@ -67,7 +72,10 @@ class FeedMerger {
   void update_filters();
   // Delays the first confirmation until each shard has a feed, and afterwards sets is_required.
   void require_shards();
+  // Closes the subscribers if the last messages of a removed shard can no longer arrive.
+  void end_removed_shards();
   void close_subscribers();
+  std::span<const MessageDependency> list_new_dependencies(const NodeFeed::QueuedBatch& batch);
   void deliver_batches(NodeFeed& feed);
   // Whether `batch` must wait for messages of the former owners of its shard's slots.
   bool awaits_dependencies(const NodeFeed& feed, const NodeFeed::QueuedBatch& batch);

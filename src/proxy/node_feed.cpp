@@ -19,7 +19,10 @@ void NodeFeed::update_filter(NodeLink& link, const CountingFilter& filter) {
   }
   const bool is_position_due = (std::exchange(needs_position_, false) || is_overtaken()) &&
                                now_ - request_time_ >= kMinPositionRequestInterval;
-  const bool has_new_filter = sent_version_ != filter.get_version();
+  // A refusal also follows the backlog, while the link reports a denied credential at once.
+  const bool has_new_filter =
+      sent_version_ != filter.get_version() ||
+      (!requests_.empty() && link.denies_reads(requests_.back().credential_index));
   const bool is_request_due = requests_.empty()
                                   ? has_new_filter || is_position_due || is_behind_ != was_behind_
                                   : has_new_filter && is_receiving() &&
@@ -27,12 +30,12 @@ void NodeFeed::update_filter(NodeLink& link, const CountingFilter& filter) {
   if (stream_ != nullptr && is_request_due) {
     request_time_ = now_;
     sent_version_ = filter.get_version();
-    requests_.push_back({sent_version_, now_});
     credential_index_ %= count_credentials();
     for (size_t count = 0; count < count_credentials() && link.denies_reads(credential_index_);
          ++count) {
       credential_index_ = (credential_index_ + 1) % count_credentials();
     }
+    requests_.push_back({sent_version_, now_, credential_index_});
     was_behind_ = is_behind_;
     const std::string encoded_filter = encode_value(filter.get_filter());
     link.send_data(*stream_, {.user_index = static_cast<uint16_t>(credential_index_)},
@@ -88,11 +91,7 @@ Result<size_t> NodeFeed::receive_frame(std::string_view input) {
     receive_reply(input.substr(1, line_bytes - 1));
     return line_bytes + 2;
   }
-  // The node continues with the previous filter while the next credential is tried.
-  if (input.front() == '-' && ++refusal_count_ < count_credentials()) {
-    ++credential_index_;
-    requests_.pop_front();
-    sent_version_ = 0;
+  if (input.front() == '-' && receive_refusal()) {
     return line_bytes + 2;
   }
   const std::optional<int64_t> size = parse_int64(input.substr(1, line_bytes - 1));
@@ -109,7 +108,13 @@ Result<size_t> NodeFeed::receive_frame(std::string_view input) {
   if (!batch) {
     return Error{"the batch is malformed"};
   }
-  if (batch->is_restart()) {
+  if (SharedDependencies dependencies = decode_dependency_effect(batch->effects)) {
+    dependencies_ = std::move(dependencies);
+  }
+  if (batch->is_end()) {
+    has_received_end_ = true;
+    queue_batch({.origin = batch->origin});
+  } else if (batch->is_restart()) {
     if (start_position_ != kNoStartPosition) {
       start_position_ = batch->origin.position;
     }
@@ -122,6 +127,17 @@ Result<size_t> NodeFeed::receive_frame(std::string_view input) {
     overtaken_position_ = {};  // Later subscribers have not received the overtaking messages.
   }
   return frame_bytes;
+}
+
+// The node continues with the previous filter while the next credential is tried.
+bool NodeFeed::receive_refusal() {
+  if (requests_.front().credential_index == credential_index_) {
+    ++refusal_count_;
+    ++credential_index_;
+    sent_version_ = 0;
+  }
+  requests_.pop_front();
+  return refusal_count_ < count_credentials();
 }
 
 void NodeFeed::receive_reply(std::string_view reply) {
@@ -140,6 +156,7 @@ void NodeFeed::receive_reply(std::string_view reply) {
   if (has_new_filter) {
     start_position_ = std::min(start_position_, origin.position);
   }
+  has_received_end_ &= origin.shard_id == last_origin_.shard_id;
   if (origin.shard_id) {
     queue_batch({.origin = origin});
   }
@@ -149,7 +166,8 @@ void NodeFeed::queue_batch(const FeedBatch& batch) {
   if (batch.origin.is_logged) {
     last_origin_ = batch.origin;
   }
-  batches_.push_back({batch.origin, std::string(batch.effects), now_, start_position_});
+  batches_.push_back({batch.origin, std::string(batch.effects), now_, start_position_,
+                      batch.effects.empty() ? nullptr : dependencies_});
   queued_bytes_ += sizeof(QueuedBatch) + batch.effects.size();
 }
 
@@ -162,6 +180,7 @@ void NodeFeed::handle_stream_closed(bool /*is_clean*/) {
   refusal_count_ = 0;
   start_position_ = kNoStartPosition;
   overtaken_position_ = {};
+  dependencies_.reset();
   retry_time_ = now_ + kFeedRetryDelay;
   input_ = {};
 }

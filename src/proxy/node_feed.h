@@ -4,6 +4,7 @@
 #include <string>
 
 #include "proxy/node_link.h"
+#include "pubsub/batch_dependencies.h"
 #include "pubsub/feed_batch.h"
 #include "pubsub/filter_advertiser.h"
 
@@ -19,6 +20,7 @@ class NodeFeed final : private StreamReceiver {
     std::string effects;  // Empty if the batch only reports the node's position.
     MonotonicTime receive_time;
     LogPosition start_position;  // The feed has no gap between it and this batch.
+    SharedDependencies dependencies;
   };
 
   // `has_input` is set whenever something arrives.
@@ -47,6 +49,8 @@ class NodeFeed final : private StreamReceiver {
   // too late, or the node has closed the feed.
   bool take_loss_flag() { return std::exchange(has_lost_messages_, false); }
   bool is_version2() const { return confirmed_version_ != 0 && !is_version3_; }
+  // Whether the node has sent all messages of its removed shard, and their batches were popped.
+  bool has_ended() const { return has_received_end_ && batches_.empty(); }
   bool is_receiving() const {
     return confirmed_version_ != 0 && now_ - last_batch_time_ < kFilterConfirmationTimeout;
   }
@@ -89,6 +93,7 @@ class NodeFeed final : private StreamReceiver {
   struct SentRequest {
     uint64_t filter_version = 0;
     MonotonicTime send_time;
+    size_t credential_index = 0;
   };
 
   void handle_stream_data(LinkStream& stream, std::string_view bytes,
@@ -96,6 +101,8 @@ class NodeFeed final : private StreamReceiver {
   void handle_stream_closed(bool is_clean) override;
   // Returns the size of the reply or batch at the start of `input`, or zero if it is incomplete.
   Result<size_t> receive_frame(std::string_view input);
+  // Returns false once the node has refused every credential.
+  bool receive_refusal();
   void receive_reply(std::string_view reply);
   void queue_batch(const FeedBatch& batch);
   bool is_overtaken() const { return last_origin_.position < overtaken_position_; }
@@ -109,7 +116,7 @@ class NodeFeed final : private StreamReceiver {
   bool& has_input_;
   LinkStream* stream_ = nullptr;
   size_t credential_index_ = 0;  // It advances until the node permits the command.
-  size_t refusal_count_ = 0;     // Since the last reply.
+  size_t refusal_count_ = 0;     // Of credentials, since the last reply.
   // Of the last reply.
   LinkId link_id_;
   uint64_t unlogged_count_ = 0;
@@ -127,6 +134,8 @@ class NodeFeed final : private StreamReceiver {
   LogPosition discarded_position_;
   LogPosition overtaken_position_;
   MessageOrigin last_origin_;
+  SharedDependencies dependencies_;  // The last that the stream has carried.
+  bool has_received_end_ = false;
   ByteBuffer input_;
   MonotonicTime last_batch_time_;
   std::deque<QueuedBatch> batches_;

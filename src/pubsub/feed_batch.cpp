@@ -2,7 +2,29 @@
 
 #include <sstream>
 
+#include "storage/effects/effect.h"
+#include "util/serialization.h"
+
 namespace slotkv {
+namespace {
+
+// A proxy of format version 2 skips it.
+std::string_view get_end_effect() {
+  static const ByteBuffer kEffect = [] {
+    ByteBuffer output;
+    encode_effect({.kind = EffectKind::kSetRecord, .name = "pubsub/feed-end"}, output);
+    return output;
+  }();
+  return kEffect.get_view();
+}
+
+}  // namespace
+
+bool FeedBatch::is_end() const { return effects == get_end_effect(); }
+
+std::string encode_feed_end(ShardId shard_id, LogPosition position) {
+  return encode_value(FeedBatch{{shard_id, position, /*is_logged=*/true}, get_end_effect()});
+}
 
 std::string format_feed_reply(const FeedReply& reply) {
   const MessageOrigin& origin = reply.origin;

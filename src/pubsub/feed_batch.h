@@ -17,7 +17,11 @@ struct FeedBatch {
 
   // The node has skipped entries, and continues after `origin.position`.
   bool is_restart() const { return effects.empty(); }
+  // The shard is removed, and the node has sent the messages that preceded the removal.
+  bool is_end() const;
 };
+
+std::string encode_feed_end(ShardId shard_id, LogPosition position);
 
 // The reply to each PUBSUB FEED names a log position. The connection's batches of entries up to it
 // precede the reply. Those of all later entries follow, until a batch restarts the feed.

@@ -94,23 +94,25 @@ bool MessageForwarder::may_reach_own_shard(const PublishedMessage& message) cons
 
 void MessageForwarder::forward_messages(std::string_view effects, const MessageOrigin& origin,
                                         bool includes_own_shard) {
+  const uint64_t digest = compute_dependency_digest(get_dependency_effect(effects));
   bool has_unknown_filter = false;
   for (auto& [endpoint, peer] : peers_) {
     if (includes_own_shard || peer.shard_id != environment_.shard_id) {
       has_unknown_filter |= !peer.filter;
-      send_matching_messages(endpoint, peer, effects, origin);
+      send_matching_messages(endpoint, peer, effects, digest, origin);
     }
   }
   update_congestion();
   if (has_unknown_filter) {
-    backlog_.push_back({std::string(effects), origin, includes_own_shard, environment_.now});
+    backlog_.push_back(
+        {std::string(effects), digest, origin, includes_own_shard, environment_.now});
     backlog_bytes_ += sizeof(BacklogBatch) + effects.size();
     trim_backlog();
   }
 }
 
 void MessageForwarder::send_matching_messages(const Endpoint& endpoint, Peer& peer,
-                                              std::string_view effects,
+                                              std::string_view effects, uint64_t dependency_digest,
                                               const MessageOrigin& origin) {
   if (!peer.filter || peer.filter->is_empty()) {
     return;
@@ -118,7 +120,9 @@ void MessageForwarder::send_matching_messages(const Endpoint& endpoint, Peer& pe
   const ChannelFilter& filter = *peer.filter;
   const bool is_own_shard = peer.shard_id == environment_.shard_id;
   ByteBuffer matches;
-  matches.append(get_dependency_effect(effects));
+  if (dependency_digest != peer.dependency_digest) {
+    matches.append(get_dependency_effect(effects));
+  }
   uint64_t message_count = 0;
   visit_notifications(effects, [&](const Effect& effect, std::string_view encoded) {
     const PublishedMessage message = get_effect_message(effect);
@@ -183,13 +187,14 @@ void MessageForwarder::handle_update(const Endpoint& endpoint, uint64_t run_id,
       peer.filter ? get_backlog_end() : std::max(peer.backlog_index, backlog_begin_);
   if (run_id != peer.filter_id.run_id || update.version > peer.filter_id.version) {
     peer.filter = update.filter;
+    peer.dependency_digest = 0;
     peer.filter_id = {run_id, update.version, update.lease_number};
   }
   request_filter(endpoint, peer);
   for (uint64_t index = first_missed_index; index < get_backlog_end(); ++index) {
     const BacklogBatch& batch = backlog_[index - backlog_begin_];
     if (batch.includes_own_shard || peer.shard_id != environment_.shard_id) {
-      send_matching_messages(endpoint, peer, batch.effects, batch.origin);
+      send_matching_messages(endpoint, peer, batch.effects, batch.dependency_digest, batch.origin);
     }
   }
 }
@@ -206,6 +211,15 @@ void MessageForwarder::handle_acknowledgement(const Endpoint& endpoint,
   peer.progress_time = environment_.now;
   if (is_congested()) {
     update_congestion();
+  }
+}
+
+void MessageForwarder::handle_receipt(const Endpoint& endpoint, uint64_t run_id,
+                                      const DependencyReceipt& receipt) {
+  const auto position = peers_.find(endpoint);
+  if (position != peers_.end() && position->second.filter_id.run_id == run_id &&
+      receipt.shard_id == environment_.shard_id) {
+    position->second.dependency_digest = receipt.digest;
   }
 }
 

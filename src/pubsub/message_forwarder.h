@@ -67,6 +67,7 @@ class MessageForwarder {
   void handle_update(const Endpoint& endpoint, uint64_t run_id, const FilterUpdate& update);
   void handle_acknowledgement(const Endpoint& endpoint,
                               const BatchAcknowledgement& acknowledgement);
+  void handle_receipt(const Endpoint& endpoint, uint64_t run_id, const DependencyReceipt& receipt);
   void handle_disconnect(const Endpoint& endpoint);
   void run_timers();
   MonotonicTime get_next_wakeup() const { return next_wakeup_; }
@@ -82,6 +83,7 @@ class MessageForwarder {
     uint64_t sent_offset = 0;
     uint64_t acknowledged_offset = 0;
     MonotonicTime progress_time;
+    uint64_t dependency_digest = 0;  // Of the last receipt from the process in `filter_id`.
 
     // The bytes for which an acknowledgement is overdue.
     uint64_t get_queued_bytes() const {
@@ -90,6 +92,7 @@ class MessageForwarder {
   };
   struct BacklogBatch {
     std::string effects;
+    uint64_t dependency_digest = 0;
     MessageOrigin origin;
     bool includes_own_shard = false;
     MonotonicTime time;
@@ -101,7 +104,7 @@ class MessageForwarder {
   void request_filter(const Endpoint& endpoint, Peer& peer);
   MonotonicTime get_request_deadline(const Peer& peer) const;
   void send_matching_messages(const Endpoint& endpoint, Peer& peer, std::string_view effects,
-                              const MessageOrigin& origin);
+                              uint64_t dependency_digest, const MessageOrigin& origin);
   void update_congestion();
   void trim_backlog();
   uint64_t get_backlog_end() const { return backlog_begin_ + backlog_.size(); }

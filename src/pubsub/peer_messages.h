@@ -8,6 +8,7 @@
 //   S -> P  BatchAcknowledgement for flow control only. Nothing is sent twice
 //   S -> P  ProgressRequest      while S holds messages that depend on the log of P's shard
 //   P -> S  ProgressReport       from a primary, after the batches of the entries that it covers
+//   S -> P  DependencyReceipt    for a batch with dependencies, which P then stops repeating
 
 #include <variant>
 
@@ -78,10 +79,14 @@ struct ProgressReport {
   ShardId shard_id;
   LogPosition position;
 };
+struct DependencyReceipt {
+  ShardId shard_id;
+  uint64_t digest = 0;
+};
 
 struct PubSubPeerMessage {
   using Body = std::variant<FilterRequest, FilterUpdate, MessageBatch, BatchAcknowledgement,
-                            EventRequest, ProgressRequest, ProgressReport>;
+                            EventRequest, ProgressRequest, ProgressReport, DependencyReceipt>;
 
   ClusterId cluster_id;
   uint64_t run_id = 0;  // Of the sending process.

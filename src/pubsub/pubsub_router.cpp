@@ -32,6 +32,8 @@ std::optional<MessageBatch> PubSubRouter::handle_message(const Endpoint& sender,
     forwarder_.handle_update(sender, decoded->run_id, *update);
   } else if (const auto* acknowledgement = std::get_if<BatchAcknowledgement>(&body)) {
     forwarder_.handle_acknowledgement(sender, *acknowledgement);
+  } else if (const auto* receipt = std::get_if<DependencyReceipt>(&body)) {
+    forwarder_.handle_receipt(sender, decoded->run_id, *receipt);
   } else if (const auto* query = std::get_if<ProgressRequest>(&body)) {
     if (query->shard_id == environment_.shard_id && environment_.forwarded_position &&
         !forwarder_.has_backlog(sender)) {

@@ -15,6 +15,7 @@ class PubSubRouter {
 
   void set_environment(const PubSubEnvironment& environment) { environment_ = environment; }
   MessageForwarder& get_forwarder() { return forwarder_; }
+  const BatchReceiver& get_receiver() const { return receiver_; }
   EventDemand& get_event_demand() { return event_demand_; }
   uint64_t get_confirmed_filter_version() const { return advertiser_.get_confirmed_version(); }
   // The classes of the keyspace events that any member of the shard publishes.

@@ -8,14 +8,8 @@
 namespace slotkv {
 namespace {
 
-// Each batch of messages carries the dependencies for this long.
-constexpr Duration kDependencyLifetime = 60s;
 // A lagging member still needs the dependencies that later ones have superseded.
 constexpr size_t kMaxSupersededCount = 32;
-
-bool is_expired(const MessageDependency& dependency, UnixTime time) {
-  return dependency.handoff_time <= time - kDependencyLifetime;
-}
 
 bool precedes(const MessageDependency& first, const MessageDependency& second) {
   return std::pair(first.source_term, first.source_index) <
@@ -24,11 +18,10 @@ bool precedes(const MessageDependency& first, const MessageDependency& second) {
 
 }  // namespace
 
-MessageDependencies select_dependencies(const MessageDependencies& dependencies, uint64_t index,
-                                        UnixTime time) {
+MessageDependencies select_dependencies(const MessageDependencies& dependencies, uint64_t index) {
   std::map<ShardId, MessageDependency> latest;
   for (const MessageDependency& dependency : dependencies) {
-    if (dependency.first_index <= index && !is_expired(dependency, time)) {
+    if (dependency.first_index <= index) {
       latest[dependency.source_id] = dependency;
     }
   }
@@ -40,8 +33,7 @@ MessageDependencies select_dependencies(const MessageDependencies& dependencies,
 }
 
 void merge_dependencies(MessageDependencies& dependencies, const MessageDependencies& added,
-                        uint64_t first_index, UnixTime time) {
-  std::erase_if(dependencies, [&](const auto& dependency) { return is_expired(dependency, time); });
+                        uint64_t first_index) {
   std::map<ShardId, MessageDependency> latest;
   for (const MessageDependency& dependency : dependencies) {
     latest[dependency.source_id] = dependency;

@@ -3,7 +3,6 @@
 #include <string_view>
 #include <vector>
 
-#include "util/clock.h"
 #include "util/identifiers.h"
 
 namespace slotkv {
@@ -17,17 +16,16 @@ struct MessageDependency {
   ShardId source_id;
   uint64_t source_term = 0;
   uint64_t source_index = 0;
-  UnixTime handoff_time;
   uint64_t first_index = 0;  // In the target's log.
 };
 using MessageDependencies = std::vector<MessageDependency>;  // Oldest first.
 
-// Returns, for each source, the latest dependency of the entry with that `index` and `time`.
-MessageDependencies select_dependencies(const MessageDependencies& dependencies, uint64_t index,
-                                        UnixTime time);
-// Appends `added` from `first_index` on, and removes what is outdated at `time`.
+// Returns, for each source, the latest dependency of the entry with that `index`.
+MessageDependencies select_dependencies(const MessageDependencies& dependencies, uint64_t index);
+// Appends `added` from `first_index` on. The latest dependency on a source never expires, because a
+// recipient can lag by any time.
 void merge_dependencies(MessageDependencies& dependencies, const MessageDependencies& added,
-                        uint64_t first_index, UnixTime time);
+                        uint64_t first_index);
 
 // Returns nothing for a missing or malformed value.
 MessageDependencies decode_dependencies(std::string_view value);

@@ -164,11 +164,10 @@ void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome 
     }
     if (context_.environment.format_version >= kFormatVersion3) {
       const TransferEnvironment& environment = context_.environment;
-      slot_records.message_dependencies = select_dependencies(
-          read_dependencies(context_.keyspace.get_records()), UINT64_MAX, environment.shard_time);
-      slot_records.message_dependencies.push_back({environment.shard_id, environment.primary_term,
-                                                   environment.next_log_index,
-                                                   environment.shard_time});
+      slot_records.message_dependencies =
+          select_dependencies(read_dependencies(context_.keyspace.get_records()), UINT64_MAX);
+      slot_records.message_dependencies.push_back(
+          {environment.shard_id, environment.primary_term, environment.next_log_index});
       derive_import_origins(context_.jobs, job.slots, slot_records.import_origins);
     }
   } else {

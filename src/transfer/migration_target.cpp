@@ -54,7 +54,7 @@ void store_dependencies(TransferContext& context, MessageDependencies added) {
   });
   if (!added.empty()) {
     MessageDependencies dependencies = read_dependencies(context.keyspace.get_records());
-    merge_dependencies(dependencies, added, environment.next_log_index, environment.shard_time);
+    merge_dependencies(dependencies, added, environment.next_log_index);
     context.keyspace.set_record(kDependencyRecordName, encode_value(dependencies));
   }
 }

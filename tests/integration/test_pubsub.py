@@ -297,12 +297,7 @@ def test_node_serves_while_one_long_channel_is_matched(start_cluster, subscribe)
     assert channels == [f"__keyspace@0__:{key}" for key in keys]
 
 
-EXPIRED_DEPENDENCY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a handoff orders messages for only 60 s"
-)
-
-
-@pytest.mark.parametrize("delay_seconds", [0, pytest.param(61, marks=EXPIRED_DEPENDENCY)])
+@pytest.mark.parametrize("delay_seconds", [0, 61])
 def test_messages_of_a_proxy_connection_keep_their_order_across_a_migration(
     start_cluster, start_proxy, subscribe, delay_seconds
 ):
@@ -342,7 +337,6 @@ def test_idle_proxy_subscriber_outlasts_the_upgrade_of_the_nodes(
     assert all(message[-1] == "a" for message in read_until_pong(subscriber))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the proxy looks for the word in the source")
 def test_message_of_an_assembled_command_name_follows_a_write_on_another_shard(
     start_cluster, start_proxy, subscribe
 ):
@@ -359,7 +353,6 @@ def test_message_of_an_assembled_command_name_follows_a_write_on_another_shard(
         assert not has_reply(subscriber, timeout=0.3) or has_reply(client, timeout=0.1)
 
 
-@pytest.mark.xfail(reason="only a later batch of a shard reveals its gap")
 def test_proxy_subscriber_learns_of_the_lost_messages_of_a_removed_shard(
     start_cluster, start_proxy, subscribe
 ):

@@ -232,6 +232,59 @@ TEST_F(FeedMergerTest, SubscriptionBehindASlowFeedIsNoGap) {
   EXPECT_TRUE(subscriber.get_socket().is_open());
 }
 
+// The parameter is the number of filters that the proxy sends before it learns of the new role.
+class FeedRefusalTest : public ProxyTest, public testing::WithParamInterface<int> {
+ protected:
+  FeedRefusalTest() : ProxyTest(make_proxy_settings()) {}
+
+  static ProxySettings make_proxy_settings() {
+    ProxySettings settings;
+    settings.common.credentials = {{"demoted", &get_admin_role(), "secret"},
+                                   {"kept", &get_admin_role(), "secret"}};
+    return settings;
+  }
+  void read_replica_link_slowly(int step_count) {
+    for (int count = 0; count < step_count; ++count) {
+      proxy.set_link_reading(replica, true);
+      world.run_for(300us);
+      proxy.set_link_reading(replica, false);
+      world.run_for(50ms);
+    }
+  }
+};
+
+TEST_P(FeedRefusalTest, RefusalBehindABacklogLosesNoMessage) {
+  const auto connect = [&] { return RecordingSubscriber(world, proxy, "AUTH kept secret"); };
+  std::array subscribers{connect(), connect(), connect()};
+  subscribers.back().send_request("SUBSCRIBE seats");
+  world.run_for(100ms);
+  proxy.set_link_reading(replica, false);
+  for (int count = 0; count < 12; ++count) {
+    client.run_transaction({{"PUBLISH", "seats", std::string(kMiB, 'x')}});
+  }
+  read_replica_link_slowly(1);
+  replica.pause_process(300ms);
+  replica.post_input([](Node& node) {
+    NodeSettings settings = node.get_services().settings;
+    settings.credentials = make_proxy_settings().common.credentials;
+    settings.credentials.front().role =
+        &*std::ranges::find(get_user_roles(), "monitor", &UserRole::name);
+    node.replace_credentials(settings);
+  });
+  for (int index = 0; index < GetParam(); ++index) {
+    subscribers[index].send_request(format_text("SUBSCRIBE news{}", index));
+    world.run_for(120ms);
+  }
+  read_replica_link_slowly(20);
+  ASSERT_THAT(subscribers.front().take_texts(), ElementsAre("[subscribe, news0, 1]"));
+  ASSERT_EQ(replica_client.run_command({"PUBLISH", "news0", "a"}), "0");
+  proxy.set_link_reading(replica, true);
+  EXPECT_THAT(subscribers.front().take_texts(2s), ElementsAre("[message, news0, a]"));
+  EXPECT_TRUE(subscribers.back().get_socket().is_open());
+}
+
+INSTANTIATE_TEST_SUITE_P(FilterCounts, FeedRefusalTest, testing::Values(1, 2));
+
 using FirstSubscriberTest = ProxyTest;
 
 TEST_F(FirstSubscriberTest, IsClosedIfAShardWasUnreachableAtItsConfirmation) {

@@ -167,5 +167,124 @@ TEST_F(HandoffOrderTest, FailoverOfTheSourceClosesNoSubscriber) {
   }
 }
 
+TEST_F(HandoffOrderTest, SourceReplicaAwaitsItsLogMinutesAfterTheHandoff) {
+  RecordingSubscriber subscriber(world, replica, "SUBSCRIBE orders");
+  network.cut_link(primary, replica);
+  publish_on_owner(1, "held");
+  move_slot(1);
+  world.run_for(130s);
+  publish_on_owner(1, "sold");
+  EXPECT_THAT(subscriber.take_texts(3s), IsEmpty());
+  network.restore_all_links();
+  EXPECT_THAT(subscriber.take_texts(2s), match_both_messages());
+}
+
+TEST_F(HandoffOrderTest, ProxyAwaitsABacklogThatLastsForOverAMinute) {
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE orders");
+  const RecordingSubscriber other_subscriber(world, proxy, "SUBSCRIBE seats");
+  set_source_links_reading(false);
+  for (int count = 0; count < 12; ++count) {
+    client.run_transaction({{"PUBLISH", "seats", std::string(2 * kMiB, 'x')}});
+  }
+  publish_on_owner(1, "held");
+  move_slot(1);
+  for (int count = 0; count < 80; ++count) {
+    world.run_for(800ms);
+    set_source_links_reading(true);
+    world.run_for(300us);
+    set_source_links_reading(false);
+  }
+  publish_on_owner(1, "sold");
+  EXPECT_THAT(subscriber.take_texts(), IsEmpty());
+  set_source_links_reading(true);
+  EXPECT_THAT(subscriber.take_texts(1s), match_both_messages());
+}
+
+TEST_F(HandoffOrderTest, NewSubscriberAwaitsTheDependenciesOfAnUndeliveredBatch) {
+  RecordingSubscriber former_subscriber(world, replica, "SUBSCRIBE orders");
+  publish_on_owner(kForeignSlot, "opened");
+  network.cut_link(primary, replica);
+  publish_on_owner(1, "held");
+  move_slot(1);
+  former_subscriber.send_request("UNSUBSCRIBE");
+  publish_on_owner(kForeignSlot, "closed");
+  world.run_for(20ms);
+  RecordingSubscriber subscriber(world, replica, "SUBSCRIBE orders");
+  publish_on_owner(1, "sold");
+  EXPECT_THAT(subscriber.take_texts(), IsEmpty());
+  network.restore_all_links();
+  EXPECT_THAT(subscriber.take_texts(2s), match_both_messages());
+}
+
+class ShardRemovalTest : public HandoffOrderTest {
+ protected:
+  void move_all_slots() {
+    ASSERT_EQ(client.run_command({"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "0", "8191", "NODE",
+                                  format_node_id(foreign_primary)}),
+              "OK");
+    world.run_for(1s);
+  }
+  void retire_shard() {
+    ASSERT_EQ(client.run_command({"CLUSTER", "RETIRESHARD"}), "OK");
+    world.run_for(300ms);
+  }
+  void stop_source_nodes() {
+    for (Machine* machine : shard.machines) {
+      machine->kill_process();
+    }
+  }
+
+  RecordingSubscriber subscriber{world, proxy, "SUBSCRIBE orders"};
+};
+
+TEST_F(ShardRemovalTest, ClosesNoSubscriberOfACurrentProxy) {
+  publish_on_owner(1, "held");
+  move_all_slots();
+  retire_shard();
+  stop_source_nodes();
+  publish_on_owner(1, "sold");
+  EXPECT_THAT(subscriber.take_texts(), match_both_messages());
+  world.run_for(12s);
+  EXPECT_TRUE(subscriber.get_socket().is_open());
+}
+
+TEST_F(ShardRemovalTest, ProxyAwaitsTheBacklogOfTheLastPrimary) {
+  move_all_slots();
+  proxy.set_link_reading(primary, false);
+  client.run_command({"PUBLISH", "orders", "held"});
+  client.run_transaction({{"PUBLISH", "orders", "sold"}});
+  retire_shard();
+  proxy.set_link_reading(primary, true);
+  EXPECT_THAT(subscriber.take_texts(12s), match_both_messages());
+  EXPECT_TRUE(subscriber.get_socket().is_open());
+}
+
+TEST_F(ShardRemovalTest, LostLoggedMessageClosesOnlyThePresentSubscribers) {
+  set_source_links_reading(false);
+  publish_on_owner(1, std::string(kMiB, 'x'));
+  move_all_slots();
+  retire_shard();
+  stop_source_nodes();
+  set_source_links_reading(true);
+  EXPECT_THAT(subscriber.take_texts(2s), IsEmpty());
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+
+  RecordingSubscriber new_subscriber(world, proxy, "SUBSCRIBE orders");
+  publish_on_owner(1, "sold");
+  EXPECT_THAT(new_subscriber.take_texts(), ElementsAre("[message, orders, sold]"));
+  world.run_for(12s);
+  EXPECT_TRUE(new_subscriber.get_socket().is_open());
+}
+
+TEST_F(ShardRemovalTest, LostUnloggedMessageClosesTheSubscriber) {
+  move_all_slots();
+  proxy.set_link_reading(primary, false);
+  client.run_command({"PUBLISH", "orders", std::string(kMiB, 'x')});
+  retire_shard();
+  stop_source_nodes();
+  EXPECT_THAT(subscriber.take_texts(8s), IsEmpty());
+  EXPECT_FALSE(subscriber.get_socket().is_open());
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
