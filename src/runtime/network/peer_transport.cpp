@@ -358,7 +358,7 @@ void PeerTransport::adopt_new_secrets() {
   std::tie(options_.credentials.cluster_secret, options_.credentials.accepted_secret) =
       new_secrets_;
   has_new_secrets_ = false;
-  withdrawal_time_ = now_ + kWithdrawalInterval;
+  withdrawal_time_ = std::min(withdrawal_time_, now_ + kWithdrawalInterval);
   schedule_timers(withdrawal_time_);
 }
 
@@ -371,7 +371,11 @@ void PeerTransport::close_withdrawn_links() {
         entries.push_back(&entry);
       }
     }
-    withdrawal_time_ = entries.empty() ? MonotonicTime::max() : now_ + kWithdrawalInterval;
+    // A running handshake may yet complete with the secret of its start.
+    const bool is_finished = entries.empty() && std::ranges::all_of(links_, [](const auto& entry) {
+      return entry.second.link.get_handshake().is_complete();
+    });
+    withdrawal_time_ = is_finished ? MonotonicTime::max() : now_ + kWithdrawalInterval;
     std::ranges::partition(entries, [](const LinkEntry* entry) {
       return entry->link.get_handshake().get_channel() != PeerChannel::kReplication;
     });

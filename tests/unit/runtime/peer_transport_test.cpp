@@ -270,6 +270,31 @@ TEST_F(PeerTransportTest, ClosesAQuarterOfTheLinksOfAWithdrawnSecretAtATime) {
   }
 }
 
+TEST_F(PeerTransportTest, RepeatedReloadsDoNotKeepTheLinksOfAWithdrawnSecret) {
+  ASSERT_TRUE(deliver_message(first, second, "message"));
+  for (int index = 0; index < 3; ++index) {
+    first.transport.replace_secrets("new secret", "");
+    first.run_iteration(now);
+    now += 1s;
+  }
+  EXPECT_EQ(first.transport.count_links(), 0);
+}
+
+TEST_F(PeerTransportTest, ClosesALinkWhoseSecretWasWithdrawnDuringItsHandshake) {
+  second.send_to(first, "message");
+  for (TestPeer* peer : {&second, &second, &second, &first, &first, &first}) {
+    peer->run_iteration(now);
+  }
+  first.transport.replace_secrets("new secret", "");
+  first.run_iteration(now);
+  now += 2s;
+  first.run_iteration(now);
+  ASSERT_TRUE(run_until([&] { return !first.messages.empty() || !second.disconnects.empty(); }));
+  now += 2s;
+  first.run_iteration(now);
+  EXPECT_EQ(first.transport.count_links(), 0);
+}
+
 TEST_F(PeerTransportTest, SilentConnectionsTimeOutAndDoNotExcludePeers) {
   std::vector<FileDescriptor> sockets(40);
   for (FileDescriptor& socket : sockets) {
