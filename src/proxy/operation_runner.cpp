@@ -52,8 +52,14 @@ OperationRunner::Progress OperationRunner::run_round(ReplyWriter& reply) {
   }
   if (!has_started_) {
     replies_.clear();
-    if (!proxy_.routes.is_complete()) {
-      submit_round({{encode_command({"PING"})}, {Slot{}}});  // It waits for the map.
+    // Every slot has an owner, but the map of a node that has just restarted may omit it. Only WAIT
+    // needs none but the written slots.
+    const bool needs_all_slots = route_.reads_keys || operation_->has_effects();
+    const std::optional<Slot> unknown_slot =
+        needs_all_slots ? proxy_.routes.find_slot_without_owner() : std::nullopt;
+    if (!proxy_.routes.is_complete() || unknown_slot) {
+      // It waits for the map.
+      submit_round({{encode_command({"PING"})}, {unknown_slot.value_or(Slot{})}});
       return Progress::kRunning;
     }
     if (queue_position_ && (*queue_position_ != proxy_.collecting_client_ids.begin() ||

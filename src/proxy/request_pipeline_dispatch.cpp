@@ -36,7 +36,8 @@ bool RequestPipeline::dispatch_request(PendingRequest& request) {
     return false;
   }
   const RoutingTable& routes = proxy_.routes;
-  if (!routes.is_complete()) [[unlikely]] {
+  const auto lacks_owner = [&](Slot slot) { return routes.find_owner(slot) == nullptr; };
+  if (!routes.is_complete() || request.route.has_slot_that(lacks_owner)) [[unlikely]] {
     return wait_for_route(request, nullptr);
   }
   if (request.route.may_publish && !request.route.slot && !request.route.has_script &&
@@ -49,8 +50,7 @@ bool RequestPipeline::dispatch_request(PendingRequest& request) {
   if (ShardLinks* shard = routes.find_owner(slot)) [[likely]] {
     return dispatch_to_shard(request, *shard);
   }
-  fail_request(request, "-CLUSTERDOWN Hash slot not served\r\n");
-  return true;
+  return wait_for_route(request, nullptr);
 }
 
 bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& shard) {

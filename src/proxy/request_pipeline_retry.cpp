@@ -18,13 +18,16 @@ constexpr Duration kMapSourceInterval = 1s;
 
 bool RequestPipeline::wait_for_route(PendingRequest& request, ShardLinks* shard) {
   const Duration timeout = proxy_.settings.retry_timeout;
-  if (shard == nullptr) {
+  if (shard == nullptr) {  // The proxy has waited for the owner since its start.
+    proxy_.links.distrust_subscription(kMapSourceInterval);
     if (proxy_.now - proxy_.client_statistics.start_time < timeout) {
       register_as_waiting();
       return false;
     }
     ++proxy_.statistics.timed_out_request_count;
-    fail_request(request, "-CLUSTERDOWN The proxy has reached no node yet; see its log\r\n");
+    fail_request(request, proxy_.routes.is_complete()
+                              ? "-CLUSTERDOWN Hash slot not served\r\n"
+                              : "-CLUSTERDOWN The proxy has reached no node yet; see its log\r\n");
     return true;
   }
   // An outage also counts while the request was behind one for another shard.

@@ -39,6 +39,9 @@ Status RoutingTable::merge_update(const MapUpdate& update) {
        const AssignedRange& range : update.delta.assignments) {
     merge_assignment(range, new_version);
   }
+  while (first_unowned_index_ < kSlotCount && owner_indexes_[first_unowned_index_] != 0) {
+    ++first_unowned_index_;
+  }
   return {};
 }
 

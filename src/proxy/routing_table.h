@@ -61,6 +61,11 @@ class RoutingTable {
   uint64_t get_version() const { return version_; }
   void increase_version() { ++version_; }
   ShardLinks* find_owner(Slot slot) const { return shards_[owner_indexes_[slot.value]].get(); }
+  // A slot that has an owner never loses it.
+  std::optional<Slot> find_slot_without_owner() const {
+    return first_unowned_index_ < kSlotCount ? std::optional(make_slot(first_unowned_index_))
+                                             : std::nullopt;
+  }
   // Returns the target of the migration of `slot` that its primary has announced, or null.
   ShardLinks* find_next_owner(Slot slot) const;
   SlotSet list_owned_slots(const ShardLinks* owner) const;
@@ -85,6 +90,7 @@ class RoutingTable {
 
   std::array<uint16_t, kSlotCount> owner_indexes_{};
   std::vector<std::unique_ptr<ShardLinks>> shards_;  // The first is null.
+  size_t first_unowned_index_ = 0;
   uint64_t version_ = 0;
   bool is_complete_ = false;
   ClusterId cluster_id_;

@@ -373,8 +373,8 @@ void PeerTransport::close_withdrawn_links() {
     }
     // A running handshake may yet complete with the secret of its start.
     const bool is_finished = entries.empty() && std::ranges::all_of(links_, [](const auto& entry) {
-      return entry.second.link.get_handshake().is_complete();
-    });
+                               return entry.second.link.get_handshake().is_complete();
+                             });
     withdrawal_time_ = is_finished ? MonotonicTime::max() : now_ + kWithdrawalInterval;
     std::ranges::partition(entries, [](const LinkEntry* entry) {
       return entry->link.get_handshake().get_channel() != PeerChannel::kReplication;

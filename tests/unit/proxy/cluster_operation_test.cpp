@@ -73,6 +73,46 @@ TEST_F(ProxyOperationTest, ScanReplacesAnIsolatedSourceOfTheMap) {
   EXPECT_THAT(sweeper.run_command({"SCAN", "0"}), HasSubstr(first_key));
 }
 
+// A restarted node withholds the migrated slots from its map until its membership is confirmed.
+TEST_F(ProxyOperationTest, WaitsUntilTheMapHasAnOwnerForEverySlot) {
+  ASSERT_EQ(application.run_command({"SET", key, "1"}), "OK");
+  ASSERT_EQ(client.run_command({"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "0", "8191", "NODE",
+                                format_node_id(foreign_primary)}),
+            "OK");
+  world.run_for(2s);
+  ASSERT_EQ(cluster.connect_to(foreign_primary)
+                .run_command({"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "8192", "16383", "NODE",
+                              format_node_id(primary)}),
+            "OK");
+  const auto run_during_restart = [&](const Command& command) {
+    world.run_for(10s);  // The primaries store the map.
+    proxy.kill_process();
+    for (const Shard& restarted_shard : cluster.get_shards()) {
+      for (Machine* machine : restarted_shard.machines) {
+        machine->kill_process();
+      }
+    }
+    primary.start_process();
+    world.run_for(500ms);
+    proxy.start_process();
+    world.run_for(100ms);
+    BlockingClient sweeper = proxy.connect();
+    sweeper.send_command(command);
+    world.run_for(500ms);
+    for (const Shard& restarted_shard : cluster.get_shards()) {
+      for (Machine* machine : restarted_shard.machines) {
+        machine->start_process();
+      }
+    }
+    return sweeper.receive_text();
+  };
+  EXPECT_EQ(run_during_restart({"DBSIZE"}), "1");
+  EXPECT_EQ(run_during_restart({"KEYS", "*"}), "[" + key + "]");
+  EXPECT_EQ(run_during_restart({"RANDOMKEY"}), key);
+  EXPECT_EQ(run_during_restart({"FLUSHALL"}), "OK");
+  EXPECT_EQ(run_during_restart({"EXISTS", key}), "0");
+}
+
 TEST_F(ProxyOperationTest, WaitCountsTheReplicasOfAWrittenSlotsNewOwner) {
   ASSERT_EQ(application.run_command({"SET", key, "1"}), "OK");
   cluster.get_shards()[1].machines[1]->kill_process();
