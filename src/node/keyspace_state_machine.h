@@ -34,7 +34,8 @@ class KeyspaceStateMachine : public StateMachine {
   std::unique_ptr<SnapshotSource> open_snapshot(FormatVersion format_version) override;
   void clear_state() override;
   Status apply_snapshot_chunk(std::string_view chunk) override;
-  void finish_snapshot() override {
+  void finish_snapshot(LogPosition position) override {
+    has_skipped_entry_ |= std::exchange(applied_position_, position) != position;
     has_snapshot_event_ |= std::exchange(is_replacing_state_, false);
   }
 

@@ -251,7 +251,7 @@ Status LocalLog::install_snapshot(const CheckpointMetadata& metadata) {
   commit_ = metadata.position;
   commit_time_ = metadata.shard_time;
   has_state_ = true;
-  state_machine_.finish_snapshot();
+  state_machine_.finish_snapshot(commit_);
   return {};
 }
 

@@ -50,7 +50,7 @@ class StateMachine {
   virtual void clear_state() = 0;
   virtual Status apply_snapshot_chunk(std::string_view chunk) = 0;
   // The state is now that of the snapshot or checkpoint whose chunks were applied.
-  virtual void finish_snapshot() {}
+  virtual void finish_snapshot(LogPosition /*position*/) {}
 };
 
 }  // namespace slotkv

@@ -216,6 +216,26 @@ TEST_F(HandoffOrderTest, NewSubscriberAwaitsTheDependenciesOfAnUndeliveredBatch)
   EXPECT_THAT(subscriber.take_texts(2s), match_both_messages());
 }
 
+TEST_F(HandoffOrderTest, SnapshotOfAnIdleSourceDelaysNoMessage) {
+  network.cut_link(primary, replica);
+  move_slot(1);
+  for (size_t byte_count = 0; byte_count < 2 * NodeSettings().replication.max_backlog_bytes;
+       byte_count += kMiB) {
+    client.run_command({"SET", other_key, std::string(kMiB, 'x')});
+  }
+  world.run_for(12s);
+  const auto get_commit_index = [](const Machine& machine) {
+    return machine.get_services().log.get_commit_index();
+  };
+  network.restore_all_links();
+  ASSERT_TRUE(world.run_until([&] { return get_commit_index(replica) == get_commit_index(primary); }, 5s));
+  world.run_for(10ms);
+  EXPECT_EQ(replica.get_services().notified_position.index, get_commit_index(replica));
+  RecordingSubscriber subscriber(world, replica, "SUBSCRIBE orders");
+  publish_on_owner(1, "sold");
+  EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, orders, sold]"));
+}
+
 class ShardRemovalTest : public HandoffOrderTest {
  protected:
   void move_all_slots() {
