@@ -371,3 +371,17 @@ def test_proxy_subscriber_learns_of_the_lost_messages_of_a_removed_shard(
         kept_shard.wait_for_primary().execute("EVAL", "redis.call('PUBLISH', 'orders', 'end')", 0)
         payloads = list(iter(lambda: subscriber.read_reply()[-1], "end"))
         assert len(payloads) == 100
+
+
+def test_proxy_subscriber_outlasts_the_removal_of_a_shard(start_cluster, start_proxy, subscribe):
+    cluster = start_cluster(2)
+    removed_shard, kept_shard = cluster.shards
+    subscriber = subscribe(start_proxy(cluster), "SUBSCRIBE", "orders")
+    command = ["EVAL", "redis.call('PUBLISH', 'orders', ARGV[1])", 1, make_key(0, "order")]
+    removed_shard.wait_for_primary().execute(*command, "held")
+    run_operation(cluster, "remove-shard", "--shard", removed_shard.nodes[0].address)
+    for node in removed_shard.nodes:
+        node.terminate()
+    kept_shard.wait_for_primary().execute(*command, "sold")
+    assert read_payloads(subscriber, 2) == ["held", "sold"]
+    assert read_until_pong(subscriber) == []

@@ -228,7 +228,8 @@ TEST_F(HandoffOrderTest, SnapshotOfAnIdleSourceDelaysNoMessage) {
     return machine.get_services().log.get_commit_index();
   };
   network.restore_all_links();
-  ASSERT_TRUE(world.run_until([&] { return get_commit_index(replica) == get_commit_index(primary); }, 5s));
+  ASSERT_TRUE(
+      world.run_until([&] { return get_commit_index(replica) == get_commit_index(primary); }, 5s));
   world.run_for(10ms);
   EXPECT_EQ(replica.get_services().notified_position.index, get_commit_index(replica));
   RecordingSubscriber subscriber(world, replica, "SUBSCRIBE orders");
