@@ -65,6 +65,12 @@ Admission Executor::admit_in_view(const AdmissionRequirements& requirements,
   }
   if (const std::optional<Slot> slot = find_unexpected_slot(admission_state_, requirements, view)) {
     session.refused_slots.insert_slot(*slot);
+    // The proxy would take the slot of a redirect for that of a script's undeclared key.
+    if (requirements.keys.empty()) {
+      return {.refusal =
+                  make_error("CLUSTERDOWN The proxy's map is outdated for slot {}", slot->value)
+                      .with_code(ErrorCode::kUnavailable)};
+    }
     return {.refusal = make_error("MOVED {} {}", slot->value,
                                   format_endpoint(node_.settings.address.get_client_endpoint()))
                            .with_code(ErrorCode::kRedirect)};

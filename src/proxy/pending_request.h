@@ -115,7 +115,8 @@ struct PendingRequest {
   std::vector<std::string> script_digests;
 
   LinkId refusing_link_id;
-  std::string last_error;  // From a node.
+  std::string last_error;             // From a node.
+  std::optional<Slot> redirect_slot;  // That the last refusal of a script has named.
   MonotonicTime retry_time;
   MonotonicTime queue_time;                      // When it arrived, or last returned from a node.
   std::optional<MonotonicTime> route_wait_time;  // Of the last dispatch, if that found no node.

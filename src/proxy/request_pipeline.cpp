@@ -277,8 +277,9 @@ void RequestPipeline::handle_refusal(PendingRequest& request, std::string_view r
   // The redirect may name the slot of a script's undeclared key.
   if (!request.route.slot || request.route.has_script) {
     const std::string_view arguments = reply.substr(reply.find(' ') + 1);
-    if (const std::optional<Slot> slot = parse_slot(arguments.substr(0, arguments.find(' ')))) {
-      request.route.add_slot(*slot);
+    request.redirect_slot = parse_slot(arguments.substr(0, arguments.find(' ')));
+    if (request.redirect_slot) {
+      request.route.add_slot(*request.redirect_slot);
     }
   }
 }

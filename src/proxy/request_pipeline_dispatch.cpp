@@ -82,7 +82,12 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
   }
   if (link->get_id() == request.refusing_link_id) [[unlikely]] {
     // The map alone does not decide this, because it may show only a part of a group's move.
-    if (is_split || request.last_error.starts_with("-CROSSSLOT")) {
+    // A script's route can also have a slot that an earlier redirect has named arbitrarily.
+    const bool is_split_confirmed =
+        is_split &&
+        (!request.route.has_script ||
+         (request.redirect_slot && proxy_.routes.find_owner(*request.redirect_slot) != &shard));
+    if (is_split_confirmed || request.last_error.starts_with("-CROSSSLOT")) {
       fail_request(request, encode_error(describe_split_keys(request)));
       return true;
     }

@@ -66,6 +66,19 @@ TEST_F(ProxyRoutingTest, TransactionWithAnUndeclaredKeyOfAnotherShardGetsCrossSl
   EXPECT_EQ(application.run_command({"DBSIZE"}), "0");
 }
 
+TEST_F(ProxyRoutingTest, ScriptThatSamplesItsShardIsNotTiedToAGainedSlot) {
+  ASSERT_EQ(application.run_command({"SET", foreign_key, "1"}), "OK");
+  hold_seed_links();
+  migrate_slot(1);
+  proxy.set_link_reading(foreign_primary, false);
+  application.send_command({"EVAL", "return redis.call('RANDOMKEY')", "1", foreign_key});
+  world.run_for(10ms);
+  migrate_slot(1);
+  proxy.set_link_reading(foreign_primary, true);
+  EXPECT_EQ(application.receive_text(), foreign_key);
+  EXPECT_GT(get_statistics().retried_request_count, 0);
+}
+
 TEST_F(ProxyRoutingTest, PipelinedWritesSurviveALeadershipTransfer) {
   replica_client.send_command({"CLUSTER", "FAILOVER"});
   for (int index = 0; index < 1000; ++index) {
