@@ -13,8 +13,8 @@ off no slot until all have answered and no dispute remains. A rule on epochs alo
 A primary of format version 2 cannot answer, and is skipped.
 
 The recovered shard also acknowledged writes to that slot, and dropped them later. It cannot tell this from a target that is merely down, so
-its writes wait for the same survey. Reads do not: the operator has accepted an outdated state. After two dead hosts, writes thus resume
-once the last shard is recovered or recreated. `CLUSTER RECOVER` on the primary accepts the risk instead.
+its writes wait for the same survey. After two dead hosts, writes thus resume once the last shard is recovered or recreated.
+[Later fixes](bug-handoff-survey-gaps.md) closed the gaps of that first version.
 
 **Tests.** `test_recovered_shard_migrates_nothing_until_every_shard_has_answered`,
 `test_recovered_shard_takes_no_write_for_a_slot_that_it_has_handed_off`.

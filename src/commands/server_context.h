@@ -49,6 +49,8 @@ class NodeControl : public ClientDirectory {
                                                    std::string_view encoded_map) = 0;
   // See ReplicatedLog. In a shard that has a primary, it only ends a pending membership check.
   virtual Status force_recovery(std::vector<NodeId> running_ids, bool is_fenced) = 0;
+  // See HandoffSurvey::allow_requests.
+  virtual Status skip_handoff_survey() = 0;
   // Says why this node serves no data. Empty if it does.
   virtual std::string describe_unavailability() const = 0;
 };

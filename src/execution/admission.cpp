@@ -185,18 +185,15 @@ Admission admit_flush(const AdmissionState& state, const RequestProgress& progre
   return {};
 }
 
-Admission admit_write(const AdmissionState& state, const AdmissionRequirements& requirements,
-                      const RequestProgress& progress) {
+// A sole voter refuses a write at once, because the survey's end would not admit it.
+bool needs_handoff_survey(const AdmissionState& state, const AdmissionRequirements& requirements) {
+  return state.awaits_handoff_survey != nullptr && *state.awaits_handoff_survey &&
+         !requirements.changes_membership && !(requirements.is_write && state.has_single_voter);
+}
+
+Admission admit_write(const AdmissionState& state, const AdmissionRequirements& requirements) {
   if (state.has_single_voter && !requirements.changes_membership) [[unlikely]] {
     return refuse_request("NOREPLICAS Not enough good replicas to write.");
-  }
-  if (state.awaits_handoff_survey != nullptr && *state.awaits_handoff_survey &&
-      !requirements.changes_membership) [[unlikely]] {
-    return progress.waited < state.settings.unavailable_timeout
-               ? Admission{WaitReason::kRouting}
-               : refuse_routing(
-                     "CLUSTERDOWN Writes wait until every other shard has answered after a forced "
-                     "recovery");
   }
   Admission admission = admit_write_memory(state, requirements);
   if (!state.has_proposal_capacity && !admission.refusal) {
@@ -282,6 +279,13 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
        (!requirements.keys.empty() && (!requirements.allows_replica_reads || state.is_drained)))) {
     return defer_to_primary(state, requirements, progress);
   }
+  if (needs_handoff_survey(state, requirements)) [[unlikely]] {
+    return progress.waited < state.settings.unavailable_timeout
+               ? Admission{WaitReason::kRouting}
+               : refuse_routing(
+                     "CLUSTERDOWN The shard waits until every other shard has answered after a "
+                     "forced recovery");
+  }
   if (requirements.writes_all_slots && !migrating_slot) [[unlikely]] {
     if (Admission admission = admit_flush(state, progress); !admission.is_granted()) {
       return admission;
@@ -296,7 +300,7 @@ Admission admit_request(const AdmissionState& state, const AdmissionRequirements
   if (is_replica && state.is_lag_unproven) [[unlikely]] {
     return admit_after_barrier(BarrierKind::kReadIndex, state, requirements, progress);
   }
-  return requirements.is_write ? admit_write(state, requirements, progress) : Admission{};
+  return requirements.is_write ? admit_write(state, requirements) : Admission{};
 }
 
 Duration compute_remaining_barrier_wait(const NodeSettings& settings, Duration waited,

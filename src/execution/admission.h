@@ -65,7 +65,7 @@ struct AdmissionState {
   bool is_removed = false;
   bool is_membership_check_pending = false;     // `is_removed` may be out of date after a restart.
   const SlotSet* disputed_slots = nullptr;      // See HandoffVerifier.
-  const bool* awaits_handoff_survey = nullptr;  // See HandoffSurvey::blocks_writes.
+  const bool* awaits_handoff_survey = nullptr;  // See HandoffSurvey::blocks_requests.
   const NodeAddress* remote_primary = nullptr;  // Null if it is unknown or is this node.
   bool is_drained = false;                      // See ClusterMap::is_member_drained.
   bool is_lag_unproven = false;                 // See ReplicatedLog::is_lag_proven.

@@ -10,7 +10,7 @@ namespace {
 
 // The value is the latest recovery epoch whose survey is complete.
 constexpr std::string_view kRecordName = "topology/surveyed-epoch";
-// The value is the latest recovery epoch in which an operator has allowed writes without a survey.
+// The value is the latest recovery epoch in which an operator has waived the survey for requests.
 constexpr std::string_view kWaiverRecordName = "topology/waived-epoch";
 constexpr Duration kQueryInterval = 250ms;
 constexpr uint64_t kWarningQueryCount = 20;
@@ -31,17 +31,39 @@ bool HandoffSurvey::is_complete() const {
   return log_.get_recovery_epoch() == RecoveryEpoch{} || has_record_of_epoch(kRecordName);
 }
 
-// An upgrade must not stop the writes of a shard that was recovered long ago.
-bool HandoffSurvey::blocks_writes() const {
+bool HandoffSurvey::has_all_answers() const {
+  return is_complete() || (query_term_ == log_.get_term().value && list_silent_shards().empty());
+}
+
+// A primary of an earlier release neither runs a survey nor waives it.
+bool HandoffSurvey::blocks_requests() const {
   return !is_complete() && !has_record_of_epoch(kWaiverRecordName) &&
          log_.get_format_version() >= kFormatVersion3;
+}
+
+bool HandoffSurvey::is_member(const Endpoint& endpoint) const {
+  return std::ranges::any_of(log_.list_members(), [&](const Member& member) {
+    return member.address.get_peer_endpoint() == endpoint;
+  });
+}
+
+// The link between the two primaries may be broken. A message is relayed at most once.
+void HandoffSurvey::relay_to_primary(const Endpoint& sender, const GossipMessage::Body& body) {
+  const Member* primary = log_.find_primary();
+  if (primary != nullptr && primary->id != log_.get_node_id() && !is_member(sender)) {
+    peers_.send_message(primary->address.get_peer_endpoint(), PeerChannel::kGossip,
+                        encode_value(GossipMessage{map_.get_cluster_id(), body}));
+  }
 }
 
 void HandoffSurvey::handle_message(const Endpoint& sender, const GossipMessage::Body& body) {
   if (const auto* query = std::get_if<GossipMessage::AssignmentQuery>(&body)) {
     queries_.emplace_back(sender, *query);
-  } else if (const auto* reply = std::get_if<GossipMessage::AssignmentReply>(&body)) {
+    relay_to_primary(sender, body);
+  } else if (const auto* reply = std::get_if<GossipMessage::AssignmentReply>(&body);
+             reply != nullptr && reply->recipient_id == log_.get_shard_id()) {
     record_reply(*reply);
+    relay_to_primary(sender, body);
   }
 }
 
@@ -65,7 +87,8 @@ void HandoffSurvey::record_reply(const GossipMessage::AssignmentReply& reply) {
 // A shard with a prepared slot sends no answer, because a lost decision can still activate it.
 void HandoffSurvey::answer_query(const Endpoint& sender,
                                  const GossipMessage::AssignmentQuery& query) {
-  GossipMessage::AssignmentReply reply{.sender_id = log_.get_shard_id(), .query_term = query.term};
+  GossipMessage::AssignmentReply reply{
+      .sender_id = log_.get_shard_id(), .recipient_id = query.shard_id, .query_term = query.term};
   for (size_t index = 0; index < kSlotCount; ++index) {
     const Slot slot = make_slot(index);
     if (const std::optional<SlotMove> move = transfers_.find_move(slot);
@@ -79,9 +102,15 @@ void HandoffSurvey::answer_query(const Endpoint& sender,
   for (const auto& [id, shard] : map_.get_shards()) {
     reply.known_shard_ids.push_back(id);
   }
-  confirmed_peers_.send_message(
-      sender, PeerChannel::kGossip,
-      encode_value(GossipMessage{map_.get_cluster_id(), std::move(reply)}));
+  const std::string message = encode_value(GossipMessage{map_.get_cluster_id(), std::move(reply)});
+  if (!is_member(sender)) {
+    confirmed_peers_.send_message(sender, PeerChannel::kGossip, message);
+  } else if (const ShardRecord* shard = map_.find_shard(query.shard_id)) {
+    for (const NodeRecord& node : shard->nodes) {
+      confirmed_peers_.send_message(node.address.get_peer_endpoint(), PeerChannel::kGossip,
+                                    message);
+    }
+  }
 }
 
 // Omits a shard whose primary is too old to answer.
@@ -105,13 +134,20 @@ void HandoffSurvey::run_timers(MonotonicTime now, bool is_confirmed_primary,
       answer_query(sender, query);
     }
   }
-  if (std::exchange(is_waiver_requested_, false) && is_confirmed_primary && blocks_writes()) {
-    log_warning("taking writes although a forced recovery may have lost a handoff");
+  initial_epoch_ = initial_epoch_.value_or(log_.get_recovery_epoch());
+  if (std::exchange(is_waiver_requested_, false) && is_confirmed_primary && blocks_requests()) {
+    log_warning("serving although a forced recovery may have lost a handoff");
     write_record_of_epoch(kWaiverRecordName);
   }
   if (!is_confirmed_primary || is_complete()) [[likely]] {
     next_query_time_ = MonotonicTime::max();
     return;
+  }
+  // The end of an upgrade must not stop a shard that has served since an earlier release recovered
+  // it.
+  if (log_.get_format_version() < kFormatVersion3 && initial_epoch_ == log_.get_recovery_epoch() &&
+      !has_record_of_epoch(kWaiverRecordName)) {
+    write_record_of_epoch(kWaiverRecordName);
   }
   if (std::exchange(query_term_, log_.get_term().value) != log_.get_term().value ||
       next_query_time_ == MonotonicTime::max()) {
@@ -134,7 +170,7 @@ void HandoffSurvey::run_timers(MonotonicTime now, bool is_confirmed_primary,
   }
   if (++query_count_ == kWarningQueryCount) {
     log_warning(
-        "writes and migrations wait until shard {} has answered whether it took a lost handoff",
+        "requests and migrations wait until shard {} has answered whether it took a lost handoff",
         format_identifier(silent_shards.front()->id));
   }
   const std::string message = encode_value(GossipMessage{

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <utility>
 #include <vector>
@@ -16,17 +17,18 @@ namespace slotkv {
 //
 // Any slot may have gone to any shard, and gossip gives no proof that none has. So once in each
 // recovery epoch, the primary merges the committed assignments of every other shard into the
-// cluster map, where HandoffVerifier finds the lost ones. Until then the shard hands off no slot,
-// and takes no write unless an operator allows that.
+// cluster map, where HandoffVerifier finds the lost ones. Until then the shard neither hands off
+// nor reclaims a slot, and serves no read, write or backup unless an operator allows that.
 class HandoffSurvey {
  public:
   // `confirmed_peers` holds each message until its batch is committed.
   HandoffSurvey(Keyspace& keyspace, const ReplicatedLog& log, ClusterMap& map,
-                const TransferManager& transfers, PeerSender& confirmed_peers)
+                const TransferManager& transfers, PeerSender& peers, PeerSender& confirmed_peers)
       : keyspace_(keyspace),
         log_(log),
         map_(map),
         transfers_(transfers),
+        peers_(peers),
         confirmed_peers_(confirmed_peers) {}
 
   // Takes each message of PeerChannel::kGossip after Gossip has merged it.
@@ -36,13 +38,17 @@ class HandoffSurvey {
   MonotonicTime get_next_wakeup() const { return next_query_time_; }
   // Whether the log has every handoff of the earlier recovery epochs.
   bool is_complete() const;
-  bool blocks_writes() const;
-  // On a primary: accepts that writes to a slot with a lost handoff will be dropped.
-  void allow_writes() { is_waiver_requested_ = true; }
+  // Whether the cluster map has them.
+  bool has_all_answers() const;
+  bool blocks_requests() const;
+  // On a primary: accepts outdated reads and dropped writes in a slot with a lost handoff.
+  void allow_requests() { is_waiver_requested_ = true; }
 
  private:
   bool has_record_of_epoch(std::string_view name) const;
   void write_record_of_epoch(std::string_view name);
+  bool is_member(const Endpoint& endpoint) const;
+  void relay_to_primary(const Endpoint& sender, const GossipMessage::Body& body);
   void answer_query(const Endpoint& sender, const GossipMessage::AssignmentQuery& query);
   void record_reply(const GossipMessage::AssignmentReply& reply);
   std::vector<const ShardRecord*> list_silent_shards() const;
@@ -51,12 +57,14 @@ class HandoffSurvey {
   const ReplicatedLog& log_;
   ClusterMap& map_;
   const TransferManager& transfers_;
+  PeerSender& peers_;
   PeerSender& confirmed_peers_;
 
   std::vector<std::pair<Endpoint, GossipMessage::AssignmentQuery>> queries_;
   std::set<ShardId> answered_ids_;
   uint64_t query_term_ = 0;  // Of `answered_ids_` and `query_count_`.
   uint64_t query_count_ = 0;
+  std::optional<RecoveryEpoch> initial_epoch_;  // When this process started.
   bool is_waiver_requested_ = false;
   MonotonicTime next_query_time_ = MonotonicTime::max();
 };

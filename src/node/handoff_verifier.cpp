@@ -86,7 +86,7 @@ SlotSet HandoffVerifier::select_disputed_slots(
   return selected_slots;
 }
 
-void HandoffVerifier::send_queries() {
+void HandoffVerifier::send_queries(bool is_map_complete) {
   std::map<ShardId, std::vector<AssignedRange>> assignments_by_owner;
   for (const Slot slot : disputed_slots_.list_slots()) {
     const SlotAssignment assignment = map_.get_assignment(slot);
@@ -103,13 +103,15 @@ void HandoffVerifier::send_queries() {
       for (const NodeRecord& node : owner->nodes) {
         send_body(node.address.get_peer_endpoint(), GossipMessage::OwnershipQuery{assignments});
       }
-    } else if (map_.is_shard_removed(owner_id) && query_count_ > kMaxRemovedOwnerQueryCount) {
+    } else if (is_map_complete && map_.is_shard_removed(owner_id) &&
+               query_count_ > kMaxRemovedOwnerQueryCount) {
       transfers_.revoke_lost_handoffs(select_disputed_slots(assignments));
     }
   }
 }
 
-bool HandoffVerifier::run_timers(MonotonicTime now, bool is_confirmed_primary) {
+bool HandoffVerifier::run_timers(MonotonicTime now, bool is_confirmed_primary,
+                                 bool is_map_complete) {
   const auto replies = std::exchange(replies_, {});
   for (const auto& [sender, query] : std::exchange(queries_, {})) {
     if (is_confirmed_primary) {
@@ -131,10 +133,12 @@ bool HandoffVerifier::run_timers(MonotonicTime now, bool is_confirmed_primary) {
     }
     for (const GossipMessage::OwnershipReply& reply : replies) {
       transfers_.restore_lost_handoffs(select_disputed_slots(reply.activated_assignments));
-      transfers_.revoke_lost_handoffs(select_disputed_slots(reply.unknown_assignments));
+      if (is_map_complete) {
+        transfers_.revoke_lost_handoffs(select_disputed_slots(reply.unknown_assignments));
+      }
     }
     if (now >= next_query_time_) {
-      send_queries();
+      send_queries(is_map_complete);
       next_query_time_ = now + kQueryInterval;
     }
     update_disputed_slots();

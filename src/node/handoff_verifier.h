@@ -32,7 +32,10 @@ class HandoffVerifier {
   void handle_message(const Endpoint& sender, const GossipMessage::Body& body);
   // Precedes the client requests of each batch, on every node. On a confirmed primary it may add to
   // the open batch. Returns whether the disputed slots have changed.
-  bool run_timers(MonotonicTime now, bool is_confirmed_primary);
+  //
+  // A recovered target may have forgotten that it passed a slot on. So no handoff is revoked unless
+  // `is_map_complete` (HandoffSurvey::has_all_answers).
+  bool run_timers(MonotonicTime now, bool is_confirmed_primary, bool is_map_complete);
   MonotonicTime get_next_wakeup() const { return next_query_time_; }
   const SlotSet& get_disputed_slots() const { return disputed_slots_; }
 
@@ -42,7 +45,7 @@ class HandoffVerifier {
   void answer_query(const Endpoint& sender, const GossipMessage::OwnershipQuery& query);
   // Returns the slots that are disputed because of exactly these assignments.
   SlotSet select_disputed_slots(const std::vector<AssignedRange>& assignments) const;
-  void send_queries();
+  void send_queries(bool is_map_complete);
   void send_body(const Endpoint& recipient, GossipMessage::Body body);
 
   const Keyspace& keyspace_;

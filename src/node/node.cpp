@@ -19,6 +19,7 @@
 #include "scripting/interpreter_factory.h"
 #include "storage/expiry/expiry_reclaimer.h"
 #include "topology/gossip.h"
+#include "topology/handoff_survey_reason.h"
 #include "util/log.h"
 
 namespace slotkv {
@@ -93,10 +94,6 @@ struct Node::Components final : NodeControl {
     if (repairer.is_replaced() || log.find_removal_record()) {
       return make_error("ERR {}", describe_unavailability());
     }
-    if (is_confirmed_primary() && handoff_survey.blocks_writes()) {
-      handoff_survey.allow_writes();
-      return {};
-    }
     if (membership_check.is_pending() && log.find_primary() != nullptr) {
       membership_check.confirm_membership();
       return {};
@@ -109,6 +106,13 @@ struct Node::Components final : NodeControl {
     }
     return log.force_recovery(std::move(request));
   }
+  Status skip_handoff_survey() override {
+    if (!is_confirmed_primary()) {
+      return make_error("ERR this node is not serving as the primary of its shard");
+    }
+    handoff_survey.allow_requests();
+    return {};
+  }
   std::string describe_unavailability() const override {
     if (spare.is_spare()) {
       return "this node is a spare";
@@ -119,8 +123,12 @@ struct Node::Components final : NodeControl {
     if (std::string reason = log.describe_unavailability(); !reason.empty()) {
       return reason;
     }
-    return membership_check.is_pending() ? membership_check.describe_missing_answers()
-                                         : health.describe_write_stall(services.now.monotonic);
+    if (membership_check.is_pending()) {
+      return membership_check.describe_missing_answers();
+    }
+    const std::string reason = health.describe_write_stall(services.now.monotonic);
+    return reason.empty() && services.awaits_handoff_survey ? std::string(kHandoffSurveyReason)
+                                                            : reason;
   }
 
   // Returns the owners of the slots whose status has changed since the last call.
@@ -147,14 +155,15 @@ struct Node::Components final : NodeControl {
     }
   }
   void verify_handoffs() {
-    if (handoff_verifier.run_timers(services.now.monotonic, is_confirmed_primary())) [[unlikely]] {
+    if (handoff_verifier.run_timers(services.now.monotonic, is_confirmed_primary(),
+                                    handoff_survey.has_all_answers())) [[unlikely]] {
       services.disputed_slots = handoff_verifier.get_disputed_slots();
       wait_queue.handle_slot_change();
     }
     handoff_survey.run_timers(services.now.monotonic, is_confirmed_primary(),
                               !services.disputed_slots.is_empty());
-    if (const bool blocks_writes = handoff_survey.blocks_writes();
-        std::exchange(services.awaits_handoff_survey, blocks_writes) != blocks_writes) {
+    if (const bool blocks_requests = handoff_survey.blocks_requests();
+        std::exchange(services.awaits_handoff_survey, blocks_requests) != blocks_requests) {
       wait_queue.handle_slot_change();
     }
   }
@@ -209,7 +218,7 @@ struct Node::Components final : NodeControl {
   TopologyPublisher topology{advisor, statistics,  settings.profile, keyspace,
                              log,     cluster_map, membership_check};
   HandoffVerifier handoff_verifier{keyspace, log, cluster_map, transfers, pipeline};
-  HandoffSurvey handoff_survey{keyspace, log, cluster_map, transfers, pipeline};
+  HandoffSurvey handoff_survey{keyspace, log, cluster_map, transfers, peers, pipeline};
   SpareNode spare{settings, log, cluster_map, peers, statistics.run_id};
   ShardRepairer repairer{settings.repair, statistics, keyspace, log, cluster_map, peers};
   MemberLocator locator{settings, log, cluster_map, peers};

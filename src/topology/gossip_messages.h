@@ -92,6 +92,7 @@ struct GossipMessage {
   };
   struct AssignmentReply {
     ShardId sender_id;
+    ShardId recipient_id;
     uint64_t query_term = 0;
     std::vector<AssignedRange> assignments;  // All that the sender's log has committed.
     std::vector<ShardId> known_shard_ids;

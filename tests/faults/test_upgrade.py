@@ -7,7 +7,7 @@ import pytest
 
 from faults.conftest import LOG_SETTINGS
 from harness import convert_to_dict, make_key, run_program, wait_until
-from harness.operations import run_restart
+from harness.operations import get_node_state, run_restart
 from harness.programs import find_release_directory, get_program
 from harness.transfers import get_migration_states, start_migration
 
@@ -242,3 +242,26 @@ def test_backup_succeeds_through_an_upgraded_seed(old_cluster, old_version, clus
 
     run_program("slotkv", "import", "--from", tmp_path, "--to", cluster.get_seed().address)
     assert [cluster.execute("GET", key) for key in keys] == ["sold", "sold"]
+
+
+def test_upgrade_does_not_stop_a_shard_that_was_recovered_earlier(start_cluster):
+    cluster = start_cluster(2, program_directory=find_release_directory(2), host_count=0)
+    shard, other_shard = cluster.shards
+    survivor, replicas = shard.wait_for_primary(), shard.get_replicas()
+    for node in replicas:
+        node.kill()
+        node.wipe_disk()
+    wait_until(lambda: not get_node_state(survivor)["has_primary"], "the shard has no primary")
+    for node in replicas:
+        node.start()
+    old_program = find_release_directory(2) / "slotkv"
+    run_program(old_program, "shard", "recover", "--node", survivor.address, "--fenced")
+    shard.wait_until_replicated()
+    for node in other_shard.nodes:
+        node.kill()
+
+    for node in shard.nodes:
+        upgrade_node(shard, node)
+    wait_for_shard_version(shard)
+
+    assert cluster.execute("SET", make_key(0), "sold") == "OK"

@@ -184,7 +184,7 @@ def test_recovered_shard_keeps_a_slot_that_its_target_never_took(start_cluster, 
         lambda: get_node_state(target.wait_for_primary())["importing_slot_count"] == 0, "abort"
     )
     if informed_nodes:  # The third shard cannot answer.
-        survivor.execute("CLUSTER", "RECOVER")
+        survivor.execute("CLUSTER", "RECOVER", "SKIPSHARDS")
     assert survivor.execute("SET", KEY, "sold") == "OK"
 
     if informed_nodes:
@@ -225,7 +225,7 @@ def test_recovered_shard_migrates_nothing_until_every_shard_has_answered(start_c
     target, third, _ = cluster.shards
     recovered = recover_without_handoff(cluster)
 
-    recovered.wait_for_primary().execute("CLUSTER", "RECOVER")  # This allows only writes.
+    recovered.wait_for_primary().execute("CLUSTER", "RECOVER", "SKIPSHARDS")
     start_migration(recovered, third, [SLOT])
     wait_for_migrations(recovered, third)
     cluster.network.heal_links()
@@ -252,6 +252,126 @@ def test_recovered_shard_takes_no_write_for_a_slot_that_it_has_handed_off(start_
     cluster.network.heal_links()
     assert cluster.execute("SET", make_key(SLOT - 1), "value") == "OK"
     assert cluster.execute("GET", KEY) == "sold"
+
+
+def test_recovered_shard_answers_no_read_of_a_slot_that_it_has_handed_off(start_cluster):
+    cluster = start_cluster(3, fault_injection=True, host_count=9)
+    recovered = recover_without_handoff(cluster)
+
+    for node in recovered.nodes:
+        with node.connect() as client:
+            client.execute("READONLY")
+            for command in [("GET", KEY), ("DBSIZE",), ("BACKUP", "BEGIN")]:
+                assert "after a forced recovery" in str(client.try_execute(*command))
+        assert "--skip-other-shards" in node.get_info("replication")["unavailable_reason"]
+
+    cluster.network.heal_links()
+    assert cluster.execute("GET", make_key(SLOT - 1)) is None
+    assert cluster.execute("GET", KEY) == "sold"
+
+
+def recover_beside_lost_shards(shard, lost_shards):
+    """Returns the sole survivor of `shard`, which awaits `lost_shards`."""
+    survivor = shard.wait_for_primary()
+    kill_nodes([*shard.get_replicas(), *(node for lost in lost_shards for node in lost.nodes)])
+    assert "refuses reads and writes" in run_recover(survivor, "--fenced").stderr
+    return survivor
+
+
+def test_recover_can_skip_a_shard_that_does_not_answer(start_cluster):
+    cluster = start_cluster(2)
+    cluster.execute("SET", KEY, "sold")
+    survivor = recover_beside_lost_shards(cluster.shards[1], cluster.shards[:1])
+
+    with survivor.connect() as client:
+        assert "NOREPLICAS" in str(client.try_execute("SET", KEY, "sold again"))
+        client.execute("CLUSTER", "RECOVER")  # A repeated request is no waiver.
+        assert "after a forced recovery" in str(client.try_execute("GET", KEY))
+        run_recover(survivor, "--skip-other-shards")
+        assert client.execute("GET", KEY) == "sold"
+
+
+def test_recovered_shard_serves_despite_a_broken_link_between_primaries(start_cluster):
+    cluster = start_cluster(2, fault_injection=True, host_count=6)
+    other_primary, survivor = (shard.wait_for_primary() for shard in cluster.shards)
+    [new_node] = cluster.start_spare_nodes(1)
+    cluster.network.cut_links([survivor], [other_primary])
+    cluster.network.cut_links([other_primary], [survivor])
+    kill_nodes(cluster.shards[1].get_replicas())
+
+    run_recover(survivor, "--fenced")
+    run_replace_node(survivor, "--shard", survivor.address, "--new", new_node.address)
+
+    assert cluster.execute("SET", KEY, "sold") == "OK"
+
+
+def test_recovered_shard_reclaims_no_slot_that_its_recovered_target_has_passed_on(start_cluster):
+    cluster = start_cluster(3, fault_injection=True, host_count=9)
+    owner, intermediate, source = cluster.shards
+    survivors = [shard.get_replicas()[0] for shard in (source, intermediate)]
+    source, intermediate = (
+        Shard([node for node in shard.nodes if node not in survivors])
+        for shard in (source, intermediate)
+    )
+    kill_nodes(survivors)
+    migrate_slots(source, intermediate, [SLOT])
+    informed_node = owner.get_replicas()[0]
+    ports = [node.port for node in cluster.shards[1].nodes]
+    wait_until(lambda: find_mapped_owner(informed_node) in ports, "the gossip arrives")
+    cluster.network.isolate_nodes(informed_node)
+    owner = Shard([node for node in owner.nodes if node is not informed_node])
+    migrate_slots(intermediate, owner, [SLOT])
+    assert owner.wait_for_primary().execute("SET", KEY, "sold") == "OK"
+    for node in [*source.nodes, *intermediate.nodes, *owner.nodes]:
+        node.kill()
+        cluster.network.reset_links(node)
+    cluster.network.heal_links()
+    start_nodes(survivors)
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda node: run_recover(node, "--fenced"), survivors))
+
+    start_nodes(owner.nodes)
+
+    wait_until(lambda: not get_node_state(survivors[0])["reason"], "the source serves")
+    assert not get_node_state(survivors[0])["owned_slots"].endswith(str(SLOT))
+    assert cluster.execute("GET", KEY) == "sold"
+
+
+@pytest.mark.xfail(strict=True, reason="no reachable node has a record of the target")
+def test_recovered_shard_serves_no_slot_of_a_shard_that_it_has_never_heard_of(start_cluster):
+    cluster = start_cluster(1)
+    [shard], target = cluster.shards, Shard(cluster.start_spare_nodes(3))
+    primary, (replica, survivor) = shard.wait_for_primary(), shard.get_replicas()
+    cluster.execute("SET", KEY, "on-hold")
+    survivor.wait_until_stored(b"on-hold")
+    survivor.kill()
+    addresses = [node.address for node in target.nodes]
+    run_program("slotkv", "cluster", "add-shard", "--seed", primary.address, *addresses)
+    wait_until_maps_agree([primary, replica, *target.nodes])
+    migrate_slots(Shard([primary, replica]), target, [SLOT])
+    target.wait_for_primary().execute("SET", KEY, "sold")
+    kill_nodes([primary, replica, *target.nodes])
+    survivor.start()
+
+    run_recover(survivor, "--fenced")
+
+    with survivor.connect() as client:
+        assert client.try_execute("GET", KEY) != "on-hold"
+
+
+def test_recovered_shard_serves_once_two_lost_shards_are_recreated(start_cluster):
+    cluster = start_cluster(5)
+    cluster.execute("SET", KEY, "sold")
+    lost_ids = [get_node_state(shard.nodes[0])["shard_id"] for shard in cluster.shards[:2]]
+    new_nodes = cluster.start_spare_nodes(6)
+    survivor = recover_beside_lost_shards(cluster.shards[-1], cluster.shards[:2])
+
+    assert run_recreate(survivor, lost_ids[0], new_nodes[:3], check=False).returncode == 1
+    run_recreate(survivor, lost_ids[1], new_nodes[3:])
+    run_recreate(survivor, lost_ids[0], new_nodes[:3])
+
+    wait_until(lambda: not get_node_state(survivor)["reason"], "the survivor serves")
+    assert survivor.execute("GET", KEY) == "sold"
 
 
 def lose_shard_and_interrupt_recreate(cluster):

@@ -412,9 +412,14 @@ class CommandLine {
   void define_recover(CLI::App& parent) {
     CLI::App& command = add_node_command(
         parent, "recover", "Restart a shard from its reachable members. This can lose writes", 120s,
-        [this](auto& cluster) { return run_recover(cluster, endpoint_, is_fenced_); });
+        [this](auto& cluster) {
+          return run_recover(cluster, endpoint_, is_fenced_, skips_other_shards_);
+        });
     add_endpoint_option(command, "--node", endpoint_, "A member that still has its data");
     add_fenced_flag(command);
+    command.add_flag("--skip-other-shards", skips_other_shards_,
+                     "Serve although other shards do not answer. Confirms that no slot has "
+                     "migrated to them unknown to this member");
   }
 
   void define_recreate(CLI::App& parent) {
@@ -553,6 +558,7 @@ class CommandLine {
   bool is_json_ = false;
   bool is_verbose_ = false;
   bool is_fenced_ = false;
+  bool skips_other_shards_ = false;
   RebalanceOptions rebalance_;
   std::string metric_name_ = "slots";
   int64_t sample_seconds_ = rebalance_.sample_duration / 1s;

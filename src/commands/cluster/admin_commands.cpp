@@ -100,6 +100,9 @@ Status remove_member(ServerContext& context) {
 }
 
 Status force_recovery(ServerContext& context) {
+  if (context.arguments.size() == 3 && equals_ignoring_case(context.arguments[2], "skipshards")) {
+    return context.node.control.skip_handoff_survey();
+  }
   const bool is_fenced =
       context.arguments.size() == 2 || !equals_ignoring_case(context.arguments[2], "unfenced");
   std::vector<NodeId> running_ids;

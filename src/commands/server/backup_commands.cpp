@@ -21,6 +21,9 @@ void execute_backup_begin(ServerContext& context, ReplyWriter& reply) {
   }
   NodeServices& node = context.node;
   context.session.backup.reset();
+  if (node.awaits_handoff_survey || !node.disputed_slots.is_empty()) {
+    return reply.write_error("CLUSTERDOWN The owner of a slot is unknown after a forced recovery");
+  }
   if (const std::shared_ptr<BackupStream> other_backup = node.backup.lock()) {
     if (node.now.monotonic < other_backup->get_last_read_time() + kBackupIdleTimeout) {
       return reply.write_error(kBackupBusyError);

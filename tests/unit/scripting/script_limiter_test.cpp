@@ -27,6 +27,7 @@ class SlowBatchControl final : public NodeControl {
   Status force_recovery(std::vector<NodeId> /*running_ids*/, bool /*is_fenced*/) override {
     return {};
   }
+  Status skip_handoff_survey() override { return {}; }
   std::string describe_unavailability() const override { return {}; }
   void retire_shard() override {}
   Status become_spare(std::string_view /*encoded_map*/) override { return {}; }

@@ -116,7 +116,11 @@ void collect_reported_problems(const ClusterSnapshot& snapshot, const ShardRecor
                                Problems& problems) {
   for (const NodeRecord& node : shard.nodes) {
     if (const NodeState* state = snapshot.find_state(node.id)) {
-      for (const std::string& problem : state->problems) {
+      std::vector<std::string> reported_problems = state->problems;
+      if (state->awaits_other_shards()) {
+        reported_problems.push_back(state->reason);
+      }
+      for (const std::string& problem : reported_problems) {
         problems.push_back(format_text("shard {}: {}: {}", abbreviate_id(shard.id),
                                        format_address(node.address), sanitize_text(problem, kKiB)));
       }

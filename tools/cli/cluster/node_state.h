@@ -5,6 +5,7 @@
 
 #include "client/reply.h"
 #include "placement/shard_planner.h"
+#include "topology/handoff_survey_reason.h"
 #include "util/endpoint.h"
 #include "util/format_version.h"
 #include "util/identifiers.h"
@@ -57,8 +58,11 @@ struct NodeState {
   std::vector<std::string> problems;
   std::vector<MemberState> members;  // Empty unless the node leads its shard.
 
+  bool awaits_other_shards() const { return reason == kHandoffSurveyReason; }
+  // Includes a node that awaits other shards, which admits only the commands of repairs.
   bool is_serving() const {
-    return (role == NodeRole::kPrimary || role == NodeRole::kReplica) && reason.empty();
+    return (role == NodeRole::kPrimary || role == NodeRole::kReplica) &&
+           (reason.empty() || awaits_other_shards());
   }
   const MemberState* find_member(const Endpoint& endpoint) const;
 };

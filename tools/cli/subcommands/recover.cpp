@@ -76,7 +76,7 @@ Result<NodeState> fetch_settled_state(ClusterClient& cluster, const Endpoint& en
     }
     const auto reply = cluster.get_connections().run_command(endpoint, {"DBSIZE"});
     state = cluster.fetch_node_state(endpoint);
-    return reply ? Status() : reply.get_error();
+    return reply || (state && state->awaits_other_shards()) ? Status() : reply.get_error();
   });
   return state;
 }
@@ -93,9 +93,38 @@ void cancel_recreation(ClusterClient& cluster, ShardId shard_id) {
   }
 }
 
+// A silent shard is no error, because it may be the next one to recover.
+Status wait_for_other_shards(ClusterClient& cluster, const Endpoint& endpoint, ShardId shard_id,
+                             bool skips_other_shards) {
+  constexpr Duration kSurveyTimeout = 5s;
+  const auto check_survey_ended = [&]() -> Status {
+    SLOTKV_ASSIGN_OR_RETURN(const NodeState state, cluster.fetch_node_state(endpoint));
+    if (state.awaits_other_shards()) {
+      return make_error("shard {} refuses reads and writes: {}", abbreviate_id(shard_id),
+                        state.reason);
+    }
+    return {};
+  };
+  const Status status =
+      retry_until_success(std::min(kSurveyTimeout, cluster.get_timeout()), check_survey_ended);
+  if (status) {
+    return {};
+  }
+  if (!skips_other_shards) {
+    print_warning("{}", status.get_error().message);
+    return {};
+  }
+  return retry_until_success(cluster.get_timeout(), [&]() -> Status {
+    SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(endpoint));
+    SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(shard_id, {"CLUSTER", "RECOVER", "SKIPSHARDS"}));
+    return check_survey_ended();
+  });
+}
+
 }  // namespace
 
-Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fenced) {
+Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fenced,
+                   bool skips_other_shards) {
   SLOTKV_RETURN_IF_ERROR(cluster.wait_for_nodes({&endpoint, 1}));
   SLOTKV_ASSIGN_OR_RETURN(const NodeState initial_state, fetch_settled_state(cluster, endpoint));
   SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(endpoint));
@@ -104,7 +133,7 @@ Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fen
     cancel_recreation(cluster, initial_state.shard_id);
     print_line("Shard {} has a primary and needs no recovery.",
                abbreviate_id(initial_state.shard_id));
-    return {};
+    return wait_for_other_shards(cluster, endpoint, initial_state.shard_id, skips_other_shards);
   }
   SLOTKV_RETURN_IF_ERROR(check_present_member(cluster.get_map(), initial_state));
   SLOTKV_ASSIGN_OR_RETURN(const client::Command command,
@@ -123,8 +152,7 @@ Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fen
   print_line("If it now has fewer than {} nodes, run 'slotkv cluster replace-node --shard'.",
              kNodesPerShard);
   print_line("With only one node it refuses writes, because a write needs two copies.");
-  print_line("Writes also wait until it has reached a primary of every other shard.");
-  return {};
+  return wait_for_other_shards(cluster, endpoint, initial_state.shard_id, skips_other_shards);
 }
 
 }  // namespace slotkv::cli

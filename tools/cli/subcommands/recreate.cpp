@@ -295,7 +295,7 @@ Status check_tombstone_committed(ClusterClient& cluster, ShardId shard_id, Shard
   if (cluster.get_map().is_shard_removed(shard_id)) {
     return {};
   }
-  SLOTKV_RETURN_IF_ERROR(cluster.fetch_primary_state(shard_id));
+  SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(shard_id));
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
                           cluster.run_on_primary(shard_id, {"CLUSTER", "GETMAP"}));
   ClusterMap map;
@@ -303,8 +303,13 @@ Status check_tombstone_committed(ClusterClient& cluster, ShardId shard_id, Shard
   if (!map.is_shard_removed(lost_id)) {
     return make_error("shard {} has not heard of the removal", abbreviate_id(shard_id));
   }
-  // A primary logs a tombstone at once, and answers a read only after all before it has committed.
-  SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(shard_id, {"DBSIZE"}));
+  // A primary logs a tombstone at once, and answers only after all earlier entries have committed.
+  // One that awaits another lost shard refuses reads, so it repeats the fence instead.
+  const client::Command barrier =
+      primary.awaits_other_shards()
+          ? client::Command{"CLUSTER", "FENCESHARD", format_identifier(lost_id)}
+          : client::Command{"DBSIZE"};
+  SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(shard_id, barrier));
   return {};
 }
 

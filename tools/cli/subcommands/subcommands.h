@@ -73,7 +73,8 @@ enum class FailoverDirection : uint8_t { kToNode, kFromNode };
 
 Status run_failover(ClusterClient& cluster, std::string_view selector, FailoverDirection direction);
 // For both, `is_fenced` is the operator's confirmation that no unreachable member runs.
-Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fenced);
+Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fenced,
+                   bool skips_other_shards);
 Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
                     const std::vector<Endpoint>& endpoints, const SlotSet& reserved_slots,
                     bool is_fenced);
