@@ -20,12 +20,9 @@ void ScriptRegistry::record_request(const Request& request, size_t credential_in
   } else if (name == "script|exists" || name == "script|show") {
     std::ranges::for_each(request.arguments.subspan(2), add_digest);
   } else if (name == "script|load") {
-    const uint64_t previous_id = last_script_id_;
     if (const Script* script = add_script(request.arguments[2])) {
       cache_.pin_script(*script);
-      if (script->id > previous_id) {
-        broadcast_script(*script, credential_index);
-      }
+      broadcast_script(*script, credential_index);
     }
   }
 }
@@ -42,8 +39,12 @@ const Script* ScriptRegistry::add_script(std::string_view source) {
 void ScriptRegistry::broadcast_script(const Script& script, size_t credential_index) {
   const std::string request = encode_command({"SCRIPT", "LOAD", script.source});
   for (auto& [endpoint, link] : links_.get_links()) {
-    if (link.is_usable() && link.count_unsent_bytes() < kStreamWindowBytes) {
-      link.send_data(link.open_stream(*this),
+    if (!link.is_usable() || link.count_unsent_bytes() >= kStreamWindowBytes) {
+      continue;
+    }
+    const LoadKey key{link.get_id(), script.id};
+    if (const auto [entry, is_new] = pending_loads_.try_emplace(key, *this, key); is_new) {
+      link.send_data(link.open_stream(entry->second),
                      {.user_index = static_cast<uint16_t>(credential_index)}, request);
     }
   }

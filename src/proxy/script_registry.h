@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "commands/command_table.h"
 #include "commands/scripts/script_cache.h"
 #include "proxy/script_classifier.h"
@@ -7,7 +9,7 @@
 namespace slotkv {
 
 // Remembers the scripts that pass through a proxy, so that EVALSHA works on every node.
-class ScriptRegistry final : private StreamReceiver {
+class ScriptRegistry {
  public:
   ScriptRegistry(const ScriptLimits& limits, LinkTable& links) : limits_(limits), links_(links) {}
 
@@ -29,20 +31,36 @@ class ScriptRegistry final : private StreamReceiver {
   void flush_scripts() { cache_ = {}; }
 
  private:
+  using LoadKey = std::pair<LinkId, uint64_t>;  // With the Script::id.
+
+  // A broadcast SCRIPT LOAD that one node has yet to answer.
+  struct PendingLoad final : StreamReceiver {
+    PendingLoad(ScriptRegistry& owner, LoadKey load_key)
+        : registry(owner), key(std::move(load_key)) {}
+
+    void handle_stream_data(LinkStream& stream, std::string_view /*bytes*/,
+                            ReadPosition /*position*/) override {
+      stream.link.close_stream(stream);
+      handle_stream_closed(/*is_clean=*/true);
+    }
+    // Destroys this object.
+    void handle_stream_closed(bool /*is_clean*/) override {
+      registry.pending_loads_.erase(LoadKey(key));
+    }
+
+    ScriptRegistry& registry;
+    LoadKey key;
+  };
+
   const Script* add_script(std::string_view source);
   void broadcast_script(const Script& script, size_t credential_index);
-
-  void handle_stream_data(LinkStream& stream, std::string_view /*bytes*/,
-                          ReadPosition /*position*/) override {
-    stream.link.close_stream(stream);
-  }
-  void handle_stream_closed(bool /*is_clean*/) override {}
 
   const ScriptLimits& limits_;
   LinkTable& links_;
   ScriptCache cache_;
   ScriptClassifier classifier_{links_};
   uint64_t last_script_id_ = 0;
+  std::map<LoadKey, PendingLoad> pending_loads_;
 };
 
 }  // namespace slotkv

@@ -102,6 +102,19 @@ TEST_F(ProxyTransactionTest, EvalshaRunsOnEveryShard) {
   EXPECT_EQ(second_proxy.connect().run_command({"EVALSHA", digest, "1", foreign_key}), "3");
 }
 
+TEST_F(ProxyTransactionTest, RepeatedScriptLoadReachesEveryShard) {
+  ProxyMachine second_proxy(cluster);
+  BlockingClient second_application = second_proxy.connect();
+  for (int round = 0; round < 2; ++round) {
+    const std::string digest = application.run_command({"SCRIPT", "LOAD", "return 1"});
+    world.run_for(10ms);
+    for (const std::string& name : {key, foreign_key}) {
+      EXPECT_EQ(second_application.run_command({"EVALSHA", digest, "1", name}), "1");
+    }
+    ASSERT_EQ(second_application.run_command({"SCRIPT", "FLUSH"}), "OK");
+  }
+}
+
 TEST_F(ProxyTransactionTest, ScriptWithUndeclaredKeysFollowsThem) {
   const std::string source = "for _, key in ipairs(ARGV) do redis.call('INCR', key) end return 1";
   EXPECT_EQ(application.run_command({"EVAL", source, "0", key}), "1");
