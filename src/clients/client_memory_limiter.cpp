@@ -85,12 +85,14 @@ void ClientMemoryLimiter::relieve_input_pressure() {
   bool is_large_request_waiting = false;
   for (ClientConnection* connection :
        list_largest_first(connections_, &ClientConnection::input_charge)) {
-    const bool is_stalled =
-        connection->input.size() >= kSmallBufferBytes &&
-        (is_sender_stalled(*connection, now_) || is_receiver_stalled(*connection, now_));
+    // A proxy keeps a complete request in the input until its reply.
+    const bool awaits_input = !connection->has_backlog() && connection->forwarded_bytes == 0;
+    const bool is_stalled = connection->input.size() >= kSmallBufferBytes &&
+                            ((awaits_input && is_sender_stalled(*connection, now_)) ||
+                             is_receiver_stalled(*connection, now_));
     if (input_bytes_ > limits_.max_input_bytes || (has_input_pressure() && is_stalled)) {
       evict_connection(*connection, "input");
-    } else if (!preferred_reader_id_ && !connection->has_backlog()) {
+    } else if (!preferred_reader_id_ && awaits_input) {
       preferred_reader_id_ = connection->session.id;
     }
     is_large_request_waiting |= (connection->wait.reason == WaitReason::kLog ||

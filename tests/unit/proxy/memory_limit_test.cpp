@@ -44,6 +44,25 @@ TEST_F(ProxyMemoryTest, WriteThatGetsAnErrorWasNotForwarded) {
   EXPECT_GT(failure_count, 0);
 }
 
+TEST_F(ProxyMemoryTest, RequestsThatWaitForAShardAreNotEvictedAndDelayNoOther) {
+  hold_seed_links();
+  for (int index = 0; index < 2; ++index) {
+    applications.emplace_back(proxy.connect())
+        .send_command({"SET", key, std::string(280 * kKiB, 'x')});
+    world.run_for(10ms);
+  }
+  world.run_for(500ms);
+  application.send_command({"SET", foreign_key, std::string(200 * kKiB, 'x')});
+  world.run_for(500ms);
+  EXPECT_TRUE(application.has_reply());
+  world.run_for(2s);
+  proxy.release_links();
+  EXPECT_EQ(application.receive_text(), "OK");
+  for (BlockingClient& connection : applications) {
+    EXPECT_EQ(connection.receive_text(), "OK");
+  }
+}
+
 TEST_F(ProxyMemoryTest, OwnReplyHasTheLimitOfANode) {
   Command command = {"COMMAND", "INFO"};
   command.resize(1000, "cluster");
