@@ -40,6 +40,8 @@ void RaftNode::adopt_identity(const ReplicationMessage& message) {
   if (header.recipient_id == initial_node_id_) {
     if (log_.get_last().index == LogIndex{} && (!claimant_id || is_addition_committed)) {
       join_shard(header.shard_id);
+      // In an earlier recovery epoch, it would count as discarded until the map lists it.
+      log_.set_term(Term{get_first_term(get_recovery_epoch(header.term.value))}, NodeId{});
     }
   } else if (!is_addressed_to_this_node(message) && clock_.get_time() >= next_adoption_time_) {
     log_warning("recovering because the data directory is empty and peers know this node as {}",

@@ -72,6 +72,35 @@ class RepairTest : public ShardTest {
   Machine& other_spare = *foreign_shard.machines[3];
 };
 
+TEST_F(RepairTest, SpareJoinsAShardThatHasHadAForcedRecovery) {
+  replica.kill_process();
+  other_replica.kill_process();
+  primary.lose_power();
+  primary.get_settings().repair.delay = 600s;
+  primary.start_process();
+  world.run_for(2s);
+  BlockingClient admin = cluster.connect_to(primary);
+  ASSERT_EQ(admin.run_command({"CLUSTER", "RECOVER"}), "OK");
+  world.run_for(5s);
+  // The spare accepts no entry before it has the sender's address epoch.
+  network.cut_link(spare, primary);
+  network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string&) {
+    return channel != PeerChannel::kGossip;
+  });
+  ASSERT_EQ(admin.run_command({"CLUSTER", "ADDLEARNER", format_node_id(spare),
+                               format_endpoint(spare.get_address().get_client_endpoint()),
+                               std::to_string(spare.get_address().peer_port)}),
+            "OK");
+  world.run_for(200ms);
+  ASSERT_EQ(spare.get_services().log.get_shard_id(), shard.id);
+  const NodeServices& services = spare.get_services();
+  EXPECT_FALSE(services.cluster_map.is_member_discarded(shard.id, services.log.get_node_id(),
+                                                        services.log.get_term().value));
+  network.set_message_filter({});
+  network.restore_all_links();
+  EXPECT_TRUE(world.run_until([&] { return spare.is_serving(); }, 5s));
+}
+
 TEST_F(RepairTest, SpareReplacesADeadVoterAfterTheDelay) {
   ASSERT_EQ(client.run_command({"SET", key, "value"}), "OK");
   replica.lose_power();
