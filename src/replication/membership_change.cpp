@@ -74,7 +74,7 @@ Status request_learner_promotion(RaftLeader& leader, NodeId id) {
   return request_members(leader, std::move(members), id);
 }
 
-Status request_member_removal(RaftLeader& leader, NodeId id) {
+Status request_member_removal(RaftLeader& leader, NodeId id, size_t min_voter_count) {
   Membership target{.members = leader.get_target_membership().members};
   const bool is_voter = target.has_voter(id);
   std::erase_if(target.members, [&](const Member& member) { return member.id == id; });
@@ -86,6 +86,10 @@ Status request_member_removal(RaftLeader& leader, NodeId id) {
   if (is_voter && voter_count < 2) {
     return make_error("ERR removing node {} would leave one voter, and a write needs two copies",
                       format_identifier(id));
+  }
+  if (is_voter && voter_count < min_voter_count) {
+    return make_error("ERR removing node {} would leave {} voters, but min-voters={}",
+                      format_identifier(id), voter_count, min_voter_count);
   }
   if (is_voter && serving_count <= voter_count / 2) {
     return make_error("ERR removing node {} would leave no quorum: {} of {} voters are serving",

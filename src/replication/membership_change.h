@@ -9,7 +9,7 @@ namespace slotkv {
 Status request_learner_addition(RaftLeader& leader, NodeId id, const NodeAddress& address);
 Status request_learner_promotion(RaftLeader& leader, NodeId id);
 // `id` must not be the leader's own.
-Status request_member_removal(RaftLeader& leader, NodeId id);
+Status request_member_removal(RaftLeader& leader, NodeId id, size_t min_voter_count);
 
 // Records that `new_id` replaces the voter `old_id`, and adds it as a learner. This supersedes an
 // earlier replacement. Removing either member, or promoting the learner, cancels it.

@@ -222,12 +222,12 @@ Status ReplicatedLog::promote_learner(NodeId id) {
   return request_learner_promotion(*node_->find_leader(), id);
 }
 
-Status ReplicatedLog::remove_member(NodeId id) {
+Status ReplicatedLog::remove_surplus_member(NodeId id, size_t min_voter_count) {
   SLOTKV_RETURN_IF_ERROR(require_primary(*node_));
   if (id == get_node_id()) {
     return make_error("ERR the primary cannot remove itself: transfer leadership first");
   }
-  return request_member_removal(*node_->find_leader(), id);
+  return request_member_removal(*node_->find_leader(), id, min_voter_count);
 }
 
 Status ReplicatedLog::replace_member(NodeId old_id, NodeId new_id, const NodeAddress& address) {

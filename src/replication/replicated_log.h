@@ -131,7 +131,9 @@ class ReplicatedLog : public StoredStateLoader {
   Status transfer_leadership(NodeId successor);
   Status add_learner(NodeId id, const NodeAddress& address);
   Status promote_learner(NodeId id);
-  Status remove_member(NodeId id);
+  Status remove_member(NodeId id) { return remove_surplus_member(id, /*min_voter_count=*/0); }
+  // Refuses to remove a voter if fewer than `min_voter_count` would remain.
+  Status remove_surplus_member(NodeId id, size_t min_voter_count);
   // Records the replacement of the voter `old_id` in the log. Every later primary continues it.
   Status replace_member(NodeId old_id, NodeId new_id, const NodeAddress& address);
   // The same with MemberReplacement::is_automatic. Requires a kPrimary of format version 2.

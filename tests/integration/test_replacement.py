@@ -4,7 +4,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Shard, assert_shard_contents, get_error_code, wait_until
+from harness import (
+    ReplyError,
+    Shard,
+    assert_shard_contents,
+    convert_to_dict,
+    get_error_code,
+    wait_until,
+)
 from harness.operations import assert_healthy, get_node_state, get_shard_values, run_operation
 
 
@@ -82,6 +89,41 @@ def test_waiting_replace_node_does_not_undo_a_later_change(start_cluster):
 
     assert "superseded or canceled" in first_run.result().stderr
     assert get_member_addresses(cluster) == {primary.address, kept_node.address, new_node.address}
+
+
+def test_replace_node_with_an_outdated_map_removes_no_promoted_learner(start_cluster):
+    cluster = start_cluster(2, fault_injection=True)
+    seed_shard, shard = cluster.shards
+    primary = shard.wait_for_primary()
+    first_old_node, second_old_node = shard.get_replicas()
+    first_node, second_node = cluster.start_spare_nodes(2)
+    first_id = first_node.get_id()
+    first_node.pause()
+    arguments = [first_old_node.get_id(), first_id, first_node.address, first_node.peer_port]
+    assert primary.execute("CLUSTER", "REPLACEMEMBER", *arguments) == "OK"
+    wait_until(
+        lambda: all(first_id in node.execute("CLUSTER", "NODES") for node in seed_shard.nodes),
+        "the seed's shard lists the learner",
+    )
+    cluster.network.cut_links([*shard.nodes, first_node, second_node], seed_shard.nodes)
+    first_node.resume()
+
+    def list_members() -> set[str]:
+        members = get_node_state(primary)["members"]
+        return {convert_to_dict(member)["endpoint"] for member in members}
+
+    expected_members = {primary.address, second_old_node.address, first_node.address}
+    wait_until(lambda: list_members() == expected_members, "the first replacement ends")
+    options = ["--old", second_old_node.address, "--new", second_node.address]
+
+    run_operation(cluster, "replace-node", "--timeout", 2, *options, check=False)
+
+    assert list_members() == expected_members
+    with pytest.raises(ReplyError, match="min-voters=3"):
+        primary.execute("CLUSTER", "REMOVEMEMBER", first_id, 3)
+    cluster.network.heal_links()
+    run_operation(cluster, "replace-node", *options)
+    assert list_members() == {primary.address, first_node.address, second_node.address}
 
 
 def test_replace_node_accepts_a_new_node_at_the_old_address(start_cluster):

@@ -96,7 +96,12 @@ Status promote_learner(ServerContext& context) {
 
 Status remove_member(ServerContext& context) {
   SLOTKV_ASSIGN_OR_RETURN(const NodeId id, parse_node_id(context.arguments[2]));
-  return context.node.log.remove_member(id);
+  const int64_t min_voter_count =
+      context.arguments.size() > 3 ? parse_int64(context.arguments[3]).value_or(-1) : 0;
+  if (context.arguments.size() > 4 || min_voter_count < 0) {
+    return make_error("ERR expected node-id and at most one non-negative integer, min-voters");
+  }
+  return context.node.log.remove_surplus_member(id, min_voter_count);
 }
 
 Status force_recovery(ServerContext& context) {
@@ -196,8 +201,8 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Makes a learner of this shard a voter. Arguments: node-id."},
     {"cluster|recover", -2, execute_operation<force_recovery>, {}, kOnAnyNode,
      "Continues a shard from the newest log that answers. Arguments: [UNFENCED] [node-id ...]."},
-    {"cluster|removemember", 3, execute_operation<remove_member>, {}, kChangesMembership,
-     "Removes a member from this shard. Arguments: node-id."},
+    {"cluster|removemember", -3, execute_operation<remove_member>, {}, kChangesMembership,
+     "Removes a member from this shard. Arguments: node-id [min-voters]."},
     {"cluster|removespare", 3, execute_operation<remove_spare>, {}, kOnAnyNode,
      "Removes a spare from the cluster. Arguments: spare-id."},
     {"cluster|replacemember", 6, execute_operation<replace_member>, {}, kChangesMembership,
