@@ -18,6 +18,10 @@ TickSchedule RelayClient::get_tick_schedule(MonotonicTime now) const {
 }
 
 bool RelayClient::send_segment(ClientId connection_id, std::string_view segment) {
+  if (static_cast<uint16_t>(connection_id.value) != get_attachment_tag()) {
+    return false;
+  }
+  connection_id.value >>= kAttachmentBits;
   const std::string_view encoded_id(reinterpret_cast<const char*>(&connection_id.value),
                                     sizeof(connection_id.value));
   if (!channel_.attachment ||

@@ -24,7 +24,8 @@ class RelayClient final : public SegmentRelay {
     }
     channel_.attachment->proxy_input.read_messages([&](std::string_view message) {
       ByteReader reader(message);
-      const ClientId connection_id{reader.read_fixed<uint64_t>()};
+      const ClientId connection_id{reader.read_fixed<uint64_t>() << kAttachmentBits |
+                                   get_attachment_tag()};
       message = reader.get_remaining();
       if (const std::optional<Segment> segment = take_segment(message)) {
         handle_segment(connection_id, *segment);
@@ -34,6 +35,11 @@ class RelayClient final : public SegmentRelay {
   }
 
  private:
+  // Each agent process numbers its connections from one, so the node's IDs include the attachment.
+  static constexpr int kAttachmentBits = 16;
+
+  uint16_t get_attachment_tag() const { return static_cast<uint16_t>(channel_.attachment_number); }
+
   AgentChannel& channel_;
   const bool& is_ticked_;
 };

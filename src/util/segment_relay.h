@@ -58,7 +58,7 @@ struct TickSchedule {
 class SegmentRelay {
  public:
   virtual TickSchedule get_tick_schedule(MonotonicTime now) const = 0;
-  // `connection_id` is the agent's, and came with a segment. Returns false if it has sent nothing.
+  // `connection_id` came with a segment. Returns false if it has sent nothing.
   virtual bool send_segment(ClientId connection_id, std::string_view segment) = 0;
 
  protected:
