@@ -115,6 +115,7 @@ bool KeyWriter::execute_effect(const SlotKey& key, Effect&& effect) {
   effect.staging_id = get_staging_id();
   effect.key = key.get_name();
   const bool has_added_element = keyspace_.execute_key_effect(effect, key);
+  ++keyspace_.recent_write_count_;
   enforce_limits();
   return has_added_element;
 }
@@ -258,7 +259,9 @@ bool KeyWriter::set_hash_field(const SlotKey& key, std::string_view name, std::s
   const Entry* entry = delete_expired_key(key);
   const bool was_expired =
       entry != nullptr && entry->is_expiring_hash() && record_expired_field(*entry, name);
-  keyspace_.new_field_deadline_count_ += deadline != kNoDeadline;
+  if (deadline != kNoDeadline) {
+    keyspace_.new_field_deadline_count_ += Keyspace::compute_field_weight(key.get_name(), name);
+  }
   const EffectKind kind =
       deadline == kNoDeadline ? EffectKind::kSetElement : EffectKind::kSetExpiringField;
   const bool was_absent = execute_effect(
@@ -277,16 +280,18 @@ bool KeyWriter::record_expired_field(const Entry& hash, std::string_view name) {
 }
 
 void KeyWriter::set_field_deadline(const SlotKey& key, std::string_view name, UnixTime deadline) {
-  ++keyspace_.new_field_deadline_count_;
+  keyspace_.new_field_deadline_count_ += Keyspace::compute_field_weight(key.get_name(), name);
   const auto execute = [&] {
     execute_effect(key, {.kind = EffectKind::kSetFieldDeadline,
                          .type = ValueType::kHash,
                          .name = name,
                          .time = deadline});
   };
-  // A field that has a deadline only moves in the index, where it may split a node.
-  const std::optional<HashField> field = find_hash_field(find_key(key), name);
-  field && field->deadline != kNoDeadline ? run_removal(execute) : execute();
+  // In a large hash, a field that has a deadline only moves in the index, where it may split a
+  // node. A packed hash grows only if the deadline does not fit its encoding.
+  const Entry* entry = find_key(key);
+  const std::optional<HashField> field = find_hash_field(entry, name);
+  field && field->deadline != kNoDeadline && entry->is_large() ? run_removal(execute) : execute();
 }
 
 size_t KeyWriter::set_hash_fields(const SlotKey& key,

@@ -167,9 +167,8 @@ bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count) {
   state_.tables.validate_marks(now);
   bool has_unmarked_keys = !state_.tables.mark_expired_keys(now, max_key_count);
   // Deleting as many fields again as were added lets a backlog shrink under a high write rate.
-  constexpr size_t kMaxExtraFieldCount = 4096;
-  const size_t extra_field_count =
-      std::min(std::exchange(new_field_deadline_count_, 0), kMaxExtraFieldCount);
+  const size_t extra_field_count = std::exchange(new_field_deadline_count_, 0);
+  recent_write_count_ = 0;
   std::vector<const Entry*> hashes;
   size_t slot_count = 0;
   reclaimed_entries_.clear();
@@ -183,7 +182,11 @@ bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count) {
                                      hashes);
     ++slot_count;
   }
+  const size_t max_effect_bytes = open_effects_.size() + kMaxUnitEffectBytes / 8;
   for (const Entry* entry : reclaimed_entries_) {
+    if (open_effects_.size() >= max_effect_bytes) {
+      break;
+    }
     SLOTKV_CHECK(entry->is_expired(now));
     record_expiry(*entry);
     if (entry->get_deadline() != entry->get_key_deadline()) {

@@ -122,6 +122,8 @@ class Keyspace {
   // Deletes up to `max_key_count` expired keys of stable slots, and about as many expired fields.
   // Returns whether more may be due.
   bool reclaim_expired_keys(UnixTime now, size_t max_key_count);
+  // The changes that KeyWriters have made since the last reclaim_expired_keys.
+  uint64_t get_recent_write_count() const { return recent_write_count_; }
   // The hash fields that reclaim_expired_keys has deleted since the last call.
   uint64_t take_reclaimed_field_count() { return std::exchange(reclaimed_field_count_, 0); }
   // Returns whether a served key or field that is not known to be expired may be expired at `time`.
@@ -246,6 +248,11 @@ class Keyspace {
   bool has_expired_while_staged(std::string_view key, UnixTime deadline) const;
 
   // Each of `hashes` is live and has expired fields.
+  // Each deletion logs its key and name, so long ones count as several fields.
+  static size_t compute_field_weight(std::string_view key, std::string_view name) {
+    constexpr size_t kBytesPerField = 256;
+    return 1 + (key.size() + name.size()) / kBytesPerField;
+  }
   void reclaim_expired_fields(std::span<const Entry* const> hashes, UnixTime now,
                               size_t max_field_count);
   void delete_hash_fields(const SlotKey& key, std::span<const CollectionElement> fields);
@@ -274,7 +281,8 @@ class Keyspace {
   StreamRegistry streams_;
   std::map<Slot, UnixTime> import_times_;        // See suppress_staged_expiries.
   std::vector<const Entry*> reclaimed_entries_;  // Kept for its capacity.
-  size_t new_field_deadline_count_ = 0;          // Since the last reclaim_expired_keys.
+  uint64_t recent_write_count_ = 0;
+  size_t new_field_deadline_count_ = 0;  // Since the last reclaim_expired_keys.
   uint64_t reclaimed_field_count_ = 0;
 };
 

@@ -10,8 +10,12 @@
 namespace slotkv {
 
 void ImportSupervisor::run_timers() {
-  context_.jobs.imports.visit_records([this](const ImportJob& job) {
-    if (job.is_committing) {
+  // The end of a job can take milliseconds, so only one ends in each iteration.
+  const size_t job_count = context_.jobs.imports.count_records();
+  context_.jobs.imports.visit_records([&](const ImportJob& job) {
+    if (context_.jobs.imports.count_records() < job_count) {
+      context_.request_wakeup(context_.environment.now);
+    } else if (job.is_committing) {
       advance_commit(job);
     } else {
       check_leases(job);

@@ -38,6 +38,7 @@ class LargeString {
   void splice_range(size_t offset, size_t count, std::string_view bytes);
   // Releases capacity that write_range would not have reserved for `new_size`.
   void truncate_to(size_t new_size);
+  void shrink_to_fit();
   // Moves the buffer if that helps to empty a slab.
   void compact_buffer();
 

@@ -26,7 +26,7 @@ enum class EffectKind : uint8_t {
   kSetCollection = 2,
   kDeleteKey = 3,
   kSetDeadline = 4,
-  kWriteStringRange = 5,
+  kWriteStringRange = 5,  // With no bytes at offset 0, releases the string's spare capacity.
   kSetElement = 6,
   kDeleteElement = 7,
   kInsertListItem = 8,

@@ -314,6 +314,9 @@ class KeyMutation {
     const auto write_range = [&](Entry& entry) {
       std::string old_bytes(overwritten);
       entry.get_large_string().write_range(offset, effect_.value);
+      if (offset == 0 && effect_.value.empty()) {
+        entry.get_large_string().shrink_to_fit();
+      }
       return [offset, old_size, old_bytes = std::move(old_bytes)](Entry& changed) {
         changed.get_large_string().write_range(offset, old_bytes);
         changed.get_large_string().truncate_to(old_size);

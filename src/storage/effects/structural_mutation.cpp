@@ -24,10 +24,8 @@ void set_slot_status(KeyspaceState& state, Slot slot, const SlotStatus& status) 
 }
 
 void drop_staging(KeyspaceState& state, StagingId staging_id) {
-  for (const TableId id : state.tables.list_staged_tables()) {
-    if (id.staging_id == staging_id) {
-      drop_table(state, id);
-    }
+  for (const Slot slot : state.tables.list_staged_slots(staging_id)) {
+    drop_table(state, {slot, staging_id});
   }
 }
 

@@ -147,7 +147,13 @@ bool LargeValueEncoder::encode_string_piece(const Entry& entry, Effect effect, s
   effect.value = entry.get_string().substr(cursor_, target_bytes);
   encode_effect(effect, output);
   cursor_ += effect.value.size();
-  return cursor_ == entry.get_string().size();
+  const bool is_complete = cursor_ == entry.get_string().size();
+  if (is_complete && effect.kind == EffectKind::kWriteStringRange) {
+    effect.index = 0;
+    effect.value = {};
+    encode_effect(effect, output);  // Releases the capacity that the pieces have left.
+  }
+  return is_complete;
 }
 
 bool LargeValueEncoder::encode_list_piece(const Entry& entry, Effect effect, size_t target_bytes,

@@ -29,8 +29,10 @@ uint64_t ExpiryReclaimer::reclaim_keys(MonotonicTime now, UnixTime shard_time, b
   // Deleting as many keys again as were added lets a backlog shrink under a high write rate.
   const uint64_t added_count = subtract_saturating(old_counters.expiring_key_count,
                                                    backlog_expiring_count_.value_or(UINT64_MAX));
+  // A step may take as long as the writes since the last one. A publication adds keys much faster.
+  const uint64_t max_key_count = kMaxKeysPerStep + keyspace_.get_recent_write_count();
   const bool has_backlog = keyspace_.reclaim_expired_keys(
-      shard_time, std::min(kBacklogKeysPerStep + added_count, kMaxKeysPerStep));
+      shard_time, std::min(kBacklogKeysPerStep + added_count, max_key_count));
   const KeyCounters counters = keyspace_.get_served_counters();
   if (has_backlog) {
     next_wakeup_ = next_step_time_ = now + kBacklogInterval;

@@ -8,8 +8,6 @@ namespace slotkv {
 
 void Keyspace::reclaim_expired_fields(std::span<const Entry* const> hashes, UnixTime now,
                                       size_t max_field_count) {
-  // Each deletion logs its key and name, so long ones count as several fields.
-  constexpr size_t kBytesPerField = 256;
   std::vector<HashField> fields;
   std::vector<CollectionElement> elements;
   for (const Entry* entry : hashes) {
@@ -20,8 +18,8 @@ void Keyspace::reclaim_expired_fields(std::span<const Entry* const> hashes, Unix
     for (auto field = fields.begin(); field != fields.end() && max_field_count > 0; ++field) {
       elements.push_back({field->name, {}});
       last_deadline = std::max(last_deadline, field->deadline);
-      const size_t byte_count = entry->get_key().size() + field->name.size();
-      max_field_count = subtract_saturating(max_field_count, 1 + byte_count / kBytesPerField);
+      max_field_count =
+          subtract_saturating(max_field_count, compute_field_weight(entry->get_key(), field->name));
     }
     if (elements.empty()) {
       return;

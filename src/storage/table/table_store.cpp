@@ -61,6 +61,18 @@ std::vector<TableId> TableStore::list_staged_tables() const {
   return ids;
 }
 
+std::vector<Slot> TableStore::list_staged_slots(StagingId staging_id) const {
+  std::vector<Slot> slots;
+  if (const auto staged = staged_slots_.find(staging_id); staged != staged_slots_.end()) {
+    for (size_t index = 0; slots.size() < staged->second.table_count; ++index) {
+      if (staged->second.has_table[index]) {
+        slots.push_back(make_slot(index));
+      }
+    }
+  }
+  return slots;
+}
+
 KeyCounters TableStore::get_staging_counters(StagingId staging_id) const {
   const auto iterator = staging_counters_.find(staging_id);
   return iterator == staging_counters_.end() ? KeyCounters{} : iterator->second;
@@ -151,6 +163,9 @@ void TableStore::link_table(TableId id, EntryTable& table) {
   if (id.staging_id) {
     staged_tables_.resize(kSlotCount);
     staged_tables_[id.slot.value].emplace(id.staging_id, &table);
+    StagedSlots& staged = staged_slots_[id.staging_id];
+    staged.has_table.set(id.slot.value);
+    ++staged.table_count;
   } else {
     set_served_table(id.slot, &table);
   }
@@ -165,6 +180,11 @@ EntryTable* TableStore::detach_table(TableId id) {
   update_counters(id.staging_id, table->get_counters(), {});
   if (id.staging_id) {
     staged_tables_[id.slot.value].erase(id.staging_id);
+    StagedSlots& staged = staged_slots_.at(id.staging_id);
+    staged.has_table.reset(id.slot.value);
+    if (--staged.table_count == 0) {
+      staged_slots_.erase(id.staging_id);
+    }
   } else {
     set_served_table(id.slot, nullptr);
   }

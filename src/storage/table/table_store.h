@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <list>
 #include <map>
 #include <ranges>
@@ -50,6 +51,7 @@ class TableStore {
     prefetch_line(&states_[slot.value]);
   }
   std::vector<TableId> list_staged_tables() const;
+  std::vector<Slot> list_staged_slots(StagingId staging_id) const;
   // Returns the staged table of id.slot with the next higher staging ID.
   std::optional<TableId> find_next_staged_table(TableId id) const;
 
@@ -188,6 +190,11 @@ class TableStore {
   mutable PatternIndexCache pattern_indexes_{served_tables_};
 
   std::vector<std::map<StagingId, EntryTable*>> staged_tables_;  // By slot. Empty until first used.
+  struct StagedSlots {
+    std::bitset<kSlotCount> has_table;
+    size_t table_count = 0;
+  };
+  std::map<StagingId, StagedSlots> staged_slots_;
   std::map<StagingId, KeyCounters> staging_counters_;
   uint64_t staged_bytes_ = 0;
 

@@ -310,6 +310,16 @@ TEST_F(MemoryLimitsTest, FullShardChangesTheDeadlinesOfFields) {
   EXPECT_THAT(client.run_command({"HSET", key, "new", "cart"}), StartsWith("-OOM "));
 }
 
+TEST_F(MemoryLimitsTest, FullShardRefusesFieldDeadlinesThatUnpackAHash) {
+  ASSERT_EQ(client.run_command({"HSETEX", key, "EX", "600", "FIELDS", "1", "seat", "A12"}), "1");
+  fill_shard(2 * kServingBytes + kOvershootBytes);
+  set_max_memory(2 * kMiB);
+
+  EXPECT_THAT(client.run_command({"HPEXPIREAT", key, "9007199254740991", "FIELDS", "1", "seat"}),
+              StartsWith("-OOM "));
+  EXPECT_EQ(client.run_command({"HEXPIRE", key, "31536000", "FIELDS", "1", "seat"}), "[1]");
+}
+
 TEST_F(MemoryLimitsTest, KeyspaceEventsCountAsLogData) {
   ASSERT_EQ(client.run_command({"CONFIG", "SET", "notify-keyspace-events", "KEAn"}), "OK");
   primary.get_services().settings.clients.max_queued_transaction_bytes = 64 * kMiB;

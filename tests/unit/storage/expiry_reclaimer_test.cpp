@@ -36,7 +36,36 @@ TEST_F(ExpiryReclaimerTest, BacklogShrinksWhileKeysAreAdded) {
   write_keys("{a}added", 3000, kDeadline);
   EXPECT_EQ(reclaim_keys(1ms), 3512);
   write_keys("{a}burst", 9000, kDeadline);
-  EXPECT_EQ(reclaim_keys(2ms), 4096);
+  EXPECT_EQ(reclaim_keys(2ms), 9512);
+}
+
+TEST_F(ExpiryReclaimerTest, PublishedKeysAreReclaimedInBoundedSteps) {
+  write_keys("{a}hold", 2000, kDeadline);
+  for (int index = 0; index < 9000; ++index) {
+    staging_writer.set_string(make_key(format_text("{{b}}{}", index)), "v", kDeadline);
+  }
+  EXPECT_EQ(reclaim_keys(0ms), 512);
+  keyspace.publish_staged_slot(staging_writer.get_staging_id(), compute_slot("b"),
+                               MergePolicy::kKeepLiveKeys, kStartTime, nullptr);
+  EXPECT_EQ(reclaim_keys(1ms), 4096);
+}
+
+TEST_F(ExpiryReclaimerTest, FieldBacklogShrinksWhileFieldsAreAdded) {
+  writer.set_hash_field(make_key("seats"), "permanent", "v");
+  for (int index = 0; index < 9000; ++index) {
+    writer.set_hash_field(make_key("seats"), std::to_string(index), "v", kDeadline);
+  }
+  reclaim_keys(0ms);
+  EXPECT_EQ(keyspace.take_reclaimed_field_count(), 9000);
+}
+
+TEST_F(ExpiryReclaimerTest, StepOfLongKeysWritesBoundedLogData) {
+  write_keys("{a}" + std::string(60'000, 'k'), 2000, kDeadline);
+  reclaim_keys(0ms);
+  write_keys("{a}added", 2000, kDeadline + 1s);
+  commit_batch(keyspace);
+  EXPECT_GT(reclaim_keys(1ms), 0);
+  EXPECT_LT(keyspace.get_open_effects().size(), 40 * kMiB);
 }
 
 TEST_F(ExpiryReclaimerTest, SuspendedBacklogRequestsNoWakeup) {

@@ -38,6 +38,19 @@ TEST_F(SlotStreamTest, SplitsLargeValuesIntoBoundedChunks) {
   EXPECT_TRUE(is_ok(receiver.verify_invariants()));
 }
 
+TEST_F(SlotStreamTest, CopyOfALargeStringTakesNoMoreMemory) {
+  writer.set_string(make_key("string"), std::string(kMiB, 'v'), kNoDeadline);
+  commit_batch(keyspace);
+
+  Keyspace receiver(/*hash_seed=*/1);
+  for (SlotStream stream(keyspace, kMiB); !stream.is_caught_up();) {
+    ASSERT_TRUE(is_ok(receiver.apply_effects(read_chunk(stream, 4096))));
+  }
+  EXPECT_EQ(receiver.compute_digest(), keyspace.compute_digest());
+  EXPECT_EQ(receiver.get_served_counters().memory_bytes,
+            keyspace.get_served_counters().memory_bytes);
+}
+
 TEST_F(SlotStreamTest, CopiesKeyThatIsEmptiedAndChangesTypeWhileItIsCopied) {
   const std::string bytes(1000, 'v');
   for (size_t index = 0; index < 10; ++index) {

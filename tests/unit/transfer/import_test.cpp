@@ -375,6 +375,20 @@ TEST_F(ImportTest, RollsBackAfterGracePeriodAndLeavesOnlyHistory) {
                                    testing::Key("transfer/last_number")));
 }
 
+TEST_F(ImportTest, JobsThatExpireTogetherRollBackInSeparateIterations) {
+  constexpr size_t kJobCount = 20;
+  for (size_t index = 0; index < kJobCount; ++index) {
+    ASSERT_EQ(begin_import(std::to_string(index), 0, 0), "OK");
+    ASSERT_EQ(apply_append(std::to_string(index), 1, owned_key, "v"), "OK");
+  }
+  shard.get_transfers().handle_client_closed(kClient);
+
+  run_until_closed("0");
+  EXPECT_EQ(get_summary(std::to_string(kJobCount - 1)).state, "open");
+  EXPECT_LE(run_until_closed(std::to_string(kJobCount - 1)), 20ms);
+  ASSERT_TRUE(cluster.run_until_idle());
+}
+
 TEST_F(ImportTest, PingIsProgressButReconnectingAndRepeatingAreNot) {
   ASSERT_EQ(begin_import("job", 0, 0), "OK");
   cluster.run_for(20s);

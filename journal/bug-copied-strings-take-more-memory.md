@@ -1,0 +1,10 @@
+# A restart enlarged large strings
+
+**Found by** an independent tester (a model). A rolling restart took a shard of 4 MiB strings from 88% to 109% of its serving memory.
+
+**Cause.** Checkpoints, snapshots and migrations copy a string in pieces. Its buffer grows by 25% each time, and the rest stayed.
+
+**Fix.** An empty write at offset 0 follows the last piece, and releases the spare capacity. Earlier versions apply it without effect,
+so the format is unchanged. A checkpoint of an earlier version still loads with spare capacity.
+
+**Test.** `SlotStreamTest.CopyOfALargeStringTakesNoMoreMemory`.
