@@ -102,7 +102,7 @@ class Executor {
     bool reads_replicated_state;         // Besides what `requirements` says.
     Savepoint savepoint;
     Admission outcome;  // Unless it is granted at the end, the unit is rolled back.
-    std::optional<Duration> script_start_time;
+    Duration script_duration{};
     bool needs_script_source = false;  // The proxy may have the script that this node lacks.
     bool has_computed_error_code = false;
   };

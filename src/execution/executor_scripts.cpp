@@ -91,12 +91,9 @@ class Executor::ScriptCommandRunner final : public ScriptHost {
 
 void Executor::run_script(const Request& request, Unit& unit, Attempt& attempt,
                           ReplyWriter& reply) {
-  if (!unit.script_start_time) {
-    unit.script_start_time = node_.control.read_batch_duration();
-  }
+  const Duration start_time = node_.control.read_batch_duration() - unit.script_duration;
   ScriptCommandRunner runner(*this, unit, attempt);
-  ScriptContext context{request.arguments, attempt.session,        node_, runner,
-                        random_,           *unit.script_start_time};
+  ScriptContext context{request.arguments, attempt.session, node_, runner, random_, start_time};
   const size_t reply_offset = attempt.output.size();
   if (const Status status = std::get<ScriptHandler>(request.command->handler)(context, reply);
       !status) {
@@ -107,6 +104,7 @@ void Executor::run_script(const Request& request, Unit& unit, Attempt& attempt,
                                attempt.session.transaction.count_watches() == 0 &&
                                status.get_error().message.starts_with("NOSCRIPT");
   }
+  unit.script_duration = node_.control.read_batch_duration() - start_time;
   if (const std::string_view text = attempt.output.get_view().substr(reply_offset);
       text.starts_with('-') && !context.source.empty()) {
     const std::string_view code = ErrorStatistics::extract_code(text.substr(1));

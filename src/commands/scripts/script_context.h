@@ -23,8 +23,8 @@ struct ScriptContext {
   NodeServices& node;
   ScriptHost& host;
   Random& random;
-  // The batch duration at which the request's first script began. All scripts of a transaction
-  // share one timeout.
+  // The batch duration at the start, less the duration of the transaction's earlier scripts. All
+  // its scripts share one timeout.
   Duration start_time;
   std::string_view source;  // Of the script that has run.
 };

@@ -53,7 +53,8 @@ void StreamPacer::record_batch(const BatchSample& batch) {
     min_stall_timeout_ = extend_stall_timeout(min_stall_timeout_, batch.duration);
   }
   detect_stalled_reader(batch);
-  if (batch.duration >= kMinLongBatchDuration) {
+  // Heavy writers have waited during a batch in reserved time, so slow readers must not extend it.
+  if (batch.duration >= kMinLongBatchDuration && (is_bulk_write || !has_reserved_time_)) {
     const int factor = is_bulk_write ? kBulkReservedTimeFactor : kReservedTimeFactor;
     const Duration reserved_time = std::min(factor * batch.duration, kMaxReservedTime);
     reserved_until_ = std::max(reserved_until_, batch.end_time + reserved_time);

@@ -127,6 +127,16 @@ TEST_F(FairnessTest, PipelineCatchesUpBetweenRequestsThatInterruptTheShardClock)
   EXPECT_TRUE(wait_for_other_clients());
 }
 
+TEST_F(FairnessTest, CommandsBetweenScriptsDoNotCountAsScriptTime) {
+  const Command script = {"EVAL", "for i = 1, 9999 do end return redis.call('EXISTS', KEYS[1])",
+                          "1", key};
+  std::vector<Command> commands(3000, {"SINTERCARD", "1", key});
+  commands.front() = commands.back() = script;
+
+  const std::string reply = client.run_transaction(commands);
+  EXPECT_TRUE(reply.starts_with("[0")) << reply;
+}
+
 // Simulated syncs take up to 30 ms. One above `slow_threshold` would start an exchange of health
 // reports, which adds about 100 batches to whichever measurement it overlaps.
 class BatchCountTest : public FairnessTest {

@@ -312,8 +312,7 @@ TEST_F(MemoryLimitsTest, FullShardChangesTheDeadlinesOfFields) {
 
 TEST_F(MemoryLimitsTest, FullShardRefusesFieldDeadlinesThatUnpackAHash) {
   ASSERT_EQ(client.run_command({"HSETEX", key, "EX", "600", "FIELDS", "1", "seat", "A12"}), "1");
-  fill_shard(2 * kServingBytes + kOvershootBytes);
-  set_max_memory(2 * kMiB);
+  fill_shard(3 * kServingBytes + kOvershootBytes);
 
   EXPECT_THAT(client.run_command({"HPEXPIREAT", key, "9007199254740991", "FIELDS", "1", "seat"}),
               StartsWith("-OOM "));

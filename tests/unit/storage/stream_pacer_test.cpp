@@ -42,6 +42,15 @@ TEST_F(StreamPacerTest, ReservesTimeOnlyAfterLongBatch) {
   EXPECT_FALSE(run_batch(1ms));
 }
 
+TEST_F(StreamPacerTest, WritersGetTurnsBetweenSlowReads) {
+  int free_batch_count = 0;
+  for (int count = 0; count < 30; ++count) {
+    pacer.record_read(kKiB, /*is_caught_up=*/false);
+    free_batch_count += run_batch(50ms, 50ms) ? 0 : 1;
+  }
+  EXPECT_EQ(free_batch_count, 10);
+}
+
 TEST_F(StreamPacerTest, StalledReaderDelaysNoWriterUntilItReadsAgain) {
   pacer.record_write(10 * kMiB);
   EXPECT_EQ(measure_backlogged_time(), 500ms);
