@@ -104,7 +104,9 @@ void Executor::run_script(const Request& request, Unit& unit, Attempt& attempt,
                                attempt.session.transaction.count_watches() == 0 &&
                                status.get_error().message.starts_with("NOSCRIPT");
   }
-  unit.script_duration = node_.control.read_batch_duration() - start_time;
+  if (&request != &unit.request) {  // Only a transaction can have another script.
+    unit.script_duration = node_.control.read_batch_duration() - start_time;
+  }
   if (const std::string_view text = attempt.output.get_view().substr(reply_offset);
       text.starts_with('-') && !context.source.empty()) {
     const std::string_view code = ErrorStatistics::extract_code(text.substr(1));
