@@ -13,6 +13,6 @@ the keys of later commits.
 **Tests.** `test_slots_of_a_later_run_do_not_hide_an_emptied_rehearsal` and
 `test_refilled_slots_do_not_hide_a_flushed_import_of_format_version_2`.
 
-**Open.** `FLUSHALL` leaves the jobs of format version 2, so enough keys of clients still hide it. No record distinguishes those keys.
+**Open then,** and [fixed since](bug-other-keys-hide-emptied-import.md). `FLUSHALL` leaves the jobs of format version 2, so enough keys of clients still hide it. No record distinguishes those keys.
 Refusing every such job would keep any import from resuming across the upgrade.
-`test_client_keys_do_not_hide_a_flushed_import_of_format_version_2` is expected to fail.
+`test_client_keys_do_not_hide_a_flushed_import_of_format_version_2` was expected to fail.

@@ -14,7 +14,7 @@ handoff to format version 2.
 
 **Tests.** From `test_import_of_format_version_2_is_not_repeated_with_a_destination` on, in `tests/faults/test_import_upgrade.py`.
 
-**Open.** If every job of the run was evicted, or was on a removed shard that its slots had left before the upgrade, a run without `--replace`
+**Open then,** and [fixed since](bug-unlisted-old-import-repeated.md). If every job of the run was evicted, or was on a removed shard that its slots had left before the upgrade, a run without `--replace`
 revives deleted keys. The target then equals one that never had the import. The only remaining rule, `--restart` for every import into a
 cluster that has removed a shard, would keep those imports from resuming. The `keep` variants of
-`test_import_is_not_repeated_if_all_jobs_of_format_version_2_are_lost` are expected to fail.
+`test_import_is_not_repeated_if_all_jobs_of_format_version_2_are_lost` were expected to fail.

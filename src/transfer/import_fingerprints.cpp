@@ -218,6 +218,18 @@ Status check_import_not_committed(const Keyspace& keyspace, std::string_view id,
   return make_error("import '{}' is already committed", sanitize_text(id));
 }
 
+SlotSet find_slots_with_fingerprints(const Keyspace& keyspace) {
+  std::vector<bool> has_fingerprint(kSlotCount);
+  for (const auto& [name, page] : find_records_with_prefix(keyspace, kPagePrefix)) {
+    const SlotSet slots = parse_page_slots(name);
+    for (const SlotRange range : slots.ranges) {
+      std::fill(has_fingerprint.begin() + range.first.value,
+                has_fingerprint.begin() + range.last.value + 1, true);
+    }
+  }
+  return filter_all_slots([&](Slot slot) -> bool { return has_fingerprint[slot.value]; });
+}
+
 size_t count_import_fingerprints(const Keyspace& keyspace) {
   size_t count = 0;
   for (const auto& [name, page] : find_records_with_prefix(keyspace, kPagePrefix)) {

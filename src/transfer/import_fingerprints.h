@@ -19,6 +19,8 @@ void restore_import_fingerprints(Keyspace& keyspace, std::span<const EndedImport
 // Fails, without an error code, if one of `slots` has the fingerprint of `id`.
 Status check_import_not_committed(const Keyspace& keyspace, std::string_view id,
                                   const SlotSet& slots);
+// May include slots that the shard no longer owns.
+SlotSet find_slots_with_fingerprints(const Keyspace& keyspace);
 size_t count_import_fingerprints(const Keyspace& keyspace);
 void delete_import_fingerprints(Keyspace& keyspace);
 // Handoffs and earlier releases can leave slot sets beyond their limit. Replaces about `max_bytes`

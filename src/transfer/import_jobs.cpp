@@ -236,7 +236,8 @@ Status ImportJobs::stage_command(const ImportJob& job, ImportSession& session,
 }
 
 Result<StepProgress> ImportJobs::commit_import(std::string_view id, uint64_t command_count,
-                                               const std::optional<ImportOrigin>& origin) {
+                                               const std::optional<ImportOrigin>& origin,
+                                               std::optional<uint64_t> expected_origins_digest) {
   if (origin) {
     SLOTKV_RETURN_IF_ERROR(check_origin(*origin, context_.environment.format_version));
   }
@@ -263,6 +264,7 @@ Result<StepProgress> ImportJobs::commit_import(std::string_view id, uint64_t com
     context_.jobs.imports.modify_record(*job, [&](ImportJob& record) {
       record.is_committing = true;
       record.origin = origin;
+      record.expected_origins_digest = expected_origins_digest;
     });
     context_.budget.reserve_serving_bytes(staged_bytes);
     session.last_progress_time = context_.environment.now;
@@ -311,6 +313,10 @@ std::vector<ImportSummary> ImportJobs::list_imports() const {
     summaries.push_back(summarize_ended_job(job));
   }
   return summaries;
+}
+
+uint64_t ImportJobs::compute_digest(const SlotSet& slots) const {
+  return compute_origins_digest(context_.keyspace, context_.jobs, slots);
 }
 
 StagingId ImportJobs::find_staging_id(std::string_view id) const {

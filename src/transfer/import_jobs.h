@@ -45,8 +45,10 @@ class ImportJobs {
 
   Status begin_import(ClientId client_id, std::string_view id, SlotSet slots, MergePolicy policy);
   Status apply_command(ClientId client_id, const ImportCommand& command);
-  Result<StepProgress> commit_import(std::string_view id, uint64_t command_count,
-                                     const std::optional<ImportOrigin>& origin = std::nullopt);
+  Result<StepProgress> commit_import(
+      std::string_view id, uint64_t command_count,
+      const std::optional<ImportOrigin>& origin = std::nullopt,
+      std::optional<uint64_t> expected_origins_digest = std::nullopt);
   Status abort_import(std::string_view id);
   // Makes the IDs of the committed imports that have left the history usable again.
   void forget_old_imports();
@@ -54,6 +56,8 @@ class ImportJobs {
   Result<ImportSummary> describe_import(std::string_view id) const;
   // Running imports, then ended ones, each newest first.
   std::vector<ImportSummary> list_imports() const;
+  // Of the origins of `slots`.
+  uint64_t compute_digest(const SlotSet& slots) const;
   // Returns zero unless the import is running.
   StagingId find_staging_id(std::string_view id) const;
 

@@ -1,5 +1,7 @@
 #include "transfer/import_origins.h"
 
+#include <xxhash.h>
+
 #include <set>
 
 #include "storage/key_writer.h"
@@ -8,6 +10,12 @@
 
 namespace slotkv {
 namespace {
+
+bool is_cli_job_without_origin(std::string_view id) {
+  return id.starts_with(kCliJobIdPrefix) &&
+         id.find('-', kCliJobIdPrefix.size()) == kCliJobIdPrefix.size() + kCliAliasBytes &&
+         id.find(kCliOriginAnnotation) == std::string_view::npos;
+}
 
 void erase_slots(SlotOrigin& entry, const SlotSet& slots) {
   entry.slots.erase_set(slots);
@@ -135,20 +143,45 @@ bool has_import_origin(const Keyspace& keyspace, const JobTable& jobs, const Slo
                              [&](const SlotOrigin& entry) { return entry.slots.overlaps(slots); });
 }
 
-Status check_import_not_superseded(const Keyspace& keyspace,
+uint64_t compute_origins_digest(const Keyspace& keyspace, const JobTable& jobs,
+                                const SlotSet& slots) {
+  std::string bytes = encode_value(slots);
+  for (const SlotOrigin& entry : read_import_origins(keyspace)) {
+    if (entry.slots.overlaps(slots)) {
+      bytes += encode_value(select_slots(entry, slots));
+    }
+  }
+  for (const EndedImport& job : jobs.ended_imports.get_records()) {
+    if (job.is_committed && is_cli_job_without_origin(job.id) && job.slots.overlaps(slots)) {
+      bytes += job.id;
+    }
+  }
+  return XXH3_64bits(bytes.data(), bytes.size()) >> 1;
+}
+
+Status check_import_not_superseded(const Keyspace& keyspace, const JobTable& jobs,
+                                   std::string_view job_id, const SlotSet& slots,
                                    const std::optional<ImportOrigin>& origin,
-                                   const SlotSet& slots) {
-  if (!origin) {
+                                   std::optional<uint64_t> expected_digest) {
+  if (!origin && !is_cli_job_without_origin(job_id)) {
     return {};
   }
-  const std::vector<std::string_view> aliases = sort_aliases(origin->name);
+  const std::vector<std::string_view> aliases =
+      origin ? sort_aliases(origin->name) : std::vector<std::string_view>{};
   for (const SlotOrigin& entry : read_import_origins(keyspace)) {
-    if (entry.origin.sequence >= origin->sequence && has_any_alias(entry, aliases) &&
-        entry.slots.overlaps(slots)) {
-      return make_error("another run has finished slots {} with origin sequence {}",
+    // A derived origin has sequence zero.
+    const bool supersedes_job =
+        origin ? entry.origin.sequence >= origin->sequence && has_any_alias(entry, aliases)
+               : entry.origin.sequence > 0;
+    if (supersedes_job && entry.slots.overlaps(slots)) {
+      return make_error("another run has finished slots {} with origin sequence {}{}",
                         sanitize_text(format_slot_set(intersect_slots(entry.slots, slots))),
-                        entry.origin.sequence);
+                        entry.origin.sequence,
+                        origin ? "" : ": upgrade slotkv and all shards to import them again");
     }
+  }
+  if (expected_digest && *expected_digest != compute_origins_digest(keyspace, jobs, slots)) {
+    return Error{"the origins or the owner of its slots have changed since they were read"};
   }
   return {};
 }
@@ -209,9 +242,8 @@ std::vector<SlotOrigin> extract_import_origins(Keyspace& keyspace, const SlotSet
 void derive_import_origins(const JobTable& jobs, const SlotSet& slots,
                            std::vector<SlotOrigin>& entries) {
   for (const EndedImport& job : jobs.ended_imports.get_records()) {
-    if (job.is_committed && job.published.key_count > 0 && job.id.starts_with(kCliJobIdPrefix) &&
-        job.id.find('-', kCliJobIdPrefix.size()) == kCliJobIdPrefix.size() + kCliAliasBytes &&
-        job.id.find(kCliOriginAnnotation) == std::string::npos && job.slots.overlaps(slots)) {
+    if (job.is_committed && job.published.key_count > 0 && is_cli_job_without_origin(job.id) &&
+        job.slots.overlaps(slots)) {
       insert_origin(entries, {.origin = {job.id.substr(kCliJobIdPrefix.size(), kCliAliasBytes)},
                               .slots = intersect_slots(job.slots, slots),
                               .is_uncertain = true});

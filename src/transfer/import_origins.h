@@ -27,9 +27,19 @@ inline constexpr std::string_view kCliOriginAnnotation = "+origin";
 std::vector<SlotOrigin> read_import_origins(const Keyspace& keyspace);
 // Includes the origins that a handoff would derive from `jobs`.
 bool has_import_origin(const Keyspace& keyspace, const JobTable& jobs, const SlotSet& slots);
-// Fails if one of `slots` has an origin with an alias of `origin`, and at least its sequence.
-Status check_import_not_superseded(const Keyspace& keyspace,
-                                   const std::optional<ImportOrigin>& origin, const SlotSet& slots);
+// Changes whenever `slotkv import`, or another commit with an origin, publishes one of `slots`. It
+// covers `slots` itself, and fits in a RESP integer.
+uint64_t compute_origins_digest(const Keyspace& keyspace, const JobTable& jobs,
+                                const SlotSet& slots);
+// The owner of `slots` calls this in the step in which it publishes them, or starts to hand them to
+// the job's shard. Fails if their origins differ from those on which the job's loader has relied:
+// - They do not have `expected_digest`.
+// - One has an alias of `origin`, and at least its sequence.
+// - They have any, and the job is one of `slotkv import` that neither reads nor stores origins.
+Status check_import_not_superseded(const Keyspace& keyspace, const JobTable& jobs,
+                                   std::string_view job_id, const SlotSet& slots,
+                                   const std::optional<ImportOrigin>& origin,
+                                   std::optional<uint64_t> expected_digest);
 // Precedes the publication of `job`. Its origin, if any, becomes the only certain one with any of
 // its aliases for the job's slots. Origins whose keys the job may overwrite also become uncertain.
 void add_import_origin(Keyspace& keyspace, const ImportJob& job);

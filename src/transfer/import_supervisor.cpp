@@ -53,7 +53,10 @@ void ImportSupervisor::advance_commit(const ImportJob& job) {
       !status) {
     return roll_back_job(job, status.get_error().message);
   }
-  if (const Status status = check_import_not_superseded(context_.keyspace, job.origin, job.slots);
+  // The owner of foreign slots compares the digest, which differs unless it has all of the slots.
+  if (const Status status = check_import_not_superseded(
+          context_.keyspace, context_.jobs, job.id, job.slots, job.origin,
+          foreign_slots.is_empty() ? job.expected_origins_digest : std::nullopt);
       !status) {
     return roll_back_job(job, status.get_error().message);
   }

@@ -156,7 +156,9 @@ struct ImportJob {
   bool is_committing = false;
   uint64_t command_count = 0;
   uint64_t source_name_count = 0;
-  std::optional<ImportOrigin> origin;  // Of IMPORT COMMIT.
+  // The arguments of IMPORT COMMIT.
+  std::optional<ImportOrigin> origin;
+  std::optional<uint64_t> expected_origins_digest;
 
   bool is_valid() const { return policy <= MergePolicy::kReplaceLiveKeys; }
 };

@@ -578,7 +578,9 @@ Status MigrationSource::check_pull_request(const PullRequest& request) const {
   // Both still hold at the handoff, since no import publishes slots that are migrating.
   SLOTKV_RETURN_IF_ERROR(
       check_import_not_committed(context_.keyspace, request.import_id, request.slots));
-  return check_import_not_superseded(context_.keyspace, request.import_origin, request.slots);
+  return check_import_not_superseded(context_.keyspace, context_.jobs, request.import_id,
+                                     request.slots, request.import_origin,
+                                     request.expected_origins_digest);
 }
 
 void MigrationSource::handle_message(const TransferSender& sender, const PullRequest& request) {

@@ -33,6 +33,7 @@ PullRequest make_pull_request(const TransferContext& context, const IncomingMigr
   if (job.import_number) {
     const ImportJob& import_job = *context.jobs.imports.find_by_number(*job.import_number);
     request.import_id = import_job.id;
+    request.expected_origins_digest = import_job.expected_origins_digest;
     if (import_job.origin) {
       request.import_origin = {import_job.origin->name, import_job.origin->sequence};
     }

@@ -99,6 +99,7 @@ struct PullRequest {
   bool is_manual = false;
   std::string import_id;                      // Empty for a manual request.
   std::optional<ImportOrigin> import_origin;  // Without its value.
+  std::optional<uint64_t> expected_origins_digest;
 
   bool is_valid() const { return request_id && !slots.is_empty(); }
 };

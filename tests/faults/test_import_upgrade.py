@@ -161,7 +161,6 @@ def test_refilled_slots_do_not_hide_a_flushed_import_of_format_version_2(start_c
     assert "uncertain whether slots 0 " in run_failing_import(cluster, source.url)
 
 
-@pytest.mark.xfail(strict=True, reason="FLUSHALL leaves the jobs of format version 2")
 def test_client_keys_do_not_hide_a_flushed_import_of_format_version_2(start_cluster, source):
     cluster = start_old_cluster(start_cluster, 1)
     run_old_import(cluster, source, "--slots", 0)
@@ -188,13 +187,15 @@ def test_no_slot_is_unfinished_if_some_jobs_of_format_version_2_are_lost(start_c
     assert_seat_is_sold(cluster)
 
 
-NO_RECORD_REMAINS = pytest.mark.xfail(strict=True, reason="no record of the earlier run remains")
+def evict_jobs(shard):
+    with shard.wait_for_primary().connect() as client:
+        for index in range(1000):
+            begin_command = ["IMPORT", "BEGIN", index, "SLOTSRANGE", 0, 0]
+            client.execute_pipeline([begin_command, ["IMPORT", "COMMIT", index, 0]])
 
 
 @pytest.mark.parametrize("loss", ["evicted_jobs", "removed_shard"])
-@pytest.mark.parametrize(
-    "flags", [pytest.param([], marks=NO_RECORD_REMAINS), ["--replace"]], ids=["keep", "replace"]
-)
+@pytest.mark.parametrize("flags", [[], ["--replace"]], ids=["keep", "replace"])
 def test_import_is_not_repeated_if_all_jobs_of_format_version_2_are_lost(
     start_cluster, source, flags, loss
 ):
@@ -202,10 +203,7 @@ def test_import_is_not_repeated_if_all_jobs_of_format_version_2_are_lost(
     run_old_import(cluster, source, *flags, "--slots", 16383)
     sell_seat(cluster)
     if loss == "evicted_jobs":
-        with cluster.shards[0].wait_for_primary().connect() as client:
-            for index in range(1000):
-                begin_command = ["IMPORT", "BEGIN", index, "SLOTSRANGE", 0, 0]
-                client.execute_pipeline([begin_command, ["IMPORT", "COMMIT", index, 0]])
+        evict_jobs(cluster.shards[0])
     else:
         migrate_slots(cluster.shards[1], cluster.shards[0], range(16383, 16384))
     upgrade_shards(*cluster.shards)
@@ -234,4 +232,63 @@ def test_runs_before_and_after_the_upgrade_publish_once(
     later_run.process.send_signal(signal.SIGCONT)
 
     assert "another run" in later_run.wait_for_exit(1)
+    assert_seat_is_sold(cluster)
+
+
+def test_later_import_does_not_hide_the_lost_jobs_of_format_version_2(
+    start_cluster, source, start_reference
+):
+    cluster = start_old_cluster(start_cluster, 1)
+    run_old_import(cluster, source)
+    sell_seat(cluster)
+    upgrade_shards(*cluster.shards)
+    run_import(cluster, start_reference("valkey").url, "--restart")
+    evict_jobs(cluster.shards[0])
+
+    assert "nothing was copied" in run_failing_import(cluster, source.url, "--slots", 16383)
+
+    assert_seat_is_sold(cluster)
+
+
+@pytest.mark.xfail(strict=True, reason="format version 1 keeps no record of an evicted job")
+def test_import_is_not_repeated_if_format_version_1_has_lost_its_jobs(start_cluster, source):
+    directory = find_release_directory(1)
+    cluster = start_cluster(1, program_directory=directory, host_count=0)
+    arguments = ["import", "--to", cluster.get_seed().address, "--from", source.url]
+    run_program(directory / "slotkv", *arguments, "--slots", 16383)
+    sell_seat(cluster)
+    evict_jobs(cluster.shards[0])
+    upgrade_shards(*cluster.shards)
+
+    run_import(cluster, source.url, "--slots", 16383, check=False)
+
+    assert_seat_is_sold(cluster)
+
+
+@pytest.mark.parametrize("removes_shard", [False, True])
+def test_stalled_run_does_not_publish_after_another_in_format_version_2(
+    start_cluster, source, start_stopped_import, removes_shard
+):
+    cluster = start_old_cluster(start_cluster, 2)
+    run = start_stopped_import(cluster, source, "--slots", 16383)
+    run_import(cluster, source.url, "--replace", "--scan", "--slots", 16383)
+    sell_seat(cluster)
+    if removes_shard:
+        remove_last_shard(cluster)
+
+    run.process.send_signal(signal.SIGCONT)
+
+    assert "another run" in run.wait_for_exit(1)
+    assert_seat_is_sold(cluster)
+
+
+def test_old_program_does_not_publish_slots_that_have_an_origin(cluster, source):
+    run_import(cluster, source.url, "--replace")
+    sell_seat(cluster)
+    arguments = ["import", "--to", cluster.get_seed().address, "--from", source.url]
+
+    program = find_release_directory(2) / "slotkv"
+    result = run_program(program, *arguments, "--timeout", 5, check=False)
+
+    assert result.returncode == 1
     assert_seat_is_sold(cluster)

@@ -417,8 +417,8 @@ def test_slower_replace_does_not_overwrite_an_import_with_other_options(
     assert_run_is_superseded(cluster, run)
 
 
-def test_run_does_not_publish_while_a_replace_may_commit(cluster, source):
-    job_id = f"import-{'0' * 16}-{'0' * 32}+origin+exclusive-0"
+def test_run_does_not_publish_while_a_job_without_an_origin_may_commit(cluster, source):
+    job_id = f"import-{'0' * 16}-{'0' * 32}-0"
     with cluster.shards[0].wait_for_primary().connect() as client:
         client.execute("CONFIG", "SET", "import-idle-timeout-ms", 600_000)
         client.execute("IMPORT", "BEGIN", job_id, "SLOTSRANGE", 0, 0, "REPLACE")
@@ -426,3 +426,57 @@ def test_run_does_not_publish_while_a_replace_may_commit(cluster, source):
         assert job_id in run_failing_import(cluster, source.url, "--slots", 0)
 
     assert cluster.execute("GET", make_key(0)) is None
+
+
+@pytest.mark.parametrize("writer", ["import", "client"])
+@pytest.mark.parametrize("mode", ["file", "snapshot", "scan", "follow"])
+def test_other_keys_do_not_hide_an_emptied_rehearsal(cluster, source, tmp_path, mode, writer):
+    location = source.save_snapshot() if mode == "file" else source.url
+    flags = {"scan": ["--scan"], "follow": ["--follow", "--merge"]}.get(mode, [])
+    run_import(cluster, location, *flags, "--slots", "0-4095")
+    cluster.execute("DEL", make_key(0), make_key(1))
+    command = ["MSET", make_key(0, "other"), 1, make_key(1, "other"), 1]
+    if writer == "import":
+        run_import(cluster, write_log(tmp_path / "other.aof", *command))
+    else:
+        cluster.execute(*command)
+
+    error = run_failing_import(cluster, location, *flags)
+
+    assert "uncertain whether slots 0-4095 " in error and "--restart" in error
+    run_import(cluster, location, *flags, "--restart")
+    assert read_contents(source).items() <= read_cluster_contents(cluster).items()
+
+
+def test_remaining_slots_of_a_run_do_not_hide_an_emptied_one(cluster, source):
+    run_import(cluster, source.url, "--slots", "0-1,16383")
+    cluster.execute("DEL", make_key(0))
+
+    assert "uncertain whether slots 0-1,16383 " in run_failing_import(cluster, source.url)
+
+
+def test_import_resumes_although_its_keys_have_expired(cluster, tmp_path):
+    path = tmp_path / "source.aof"
+    commands = [["SET", make_key(0), 1, "PXAT", 1], ["SET", HOLD_KEY, "cart"]]
+    path.write_bytes(b"".join(map(encode_command, commands)))
+    run_import(cluster, path, "--slots", 0)
+
+    assert "skipping 1 slots" in run_import(cluster, path).stderr
+
+
+def test_replace_does_not_skip_keys_that_another_import_has_recreated(cluster, source, tmp_path):
+    run_import(cluster, source.url, "--replace", "--slots", 0)
+    cluster.execute("DEL", make_key(0))
+    run_import(cluster, write_log(tmp_path / "other.aof", "SET", make_key(0), "other"))
+
+    assert "uncertain whether slots 0 " in run_failing_import(cluster, source.url, "--replace")
+
+
+def test_advised_slots_replace_the_selected_ones(cluster, source):
+    run_import(cluster, source.url, "--slots", 0)
+    cluster.execute("DEL", make_key(0))
+
+    error = run_failing_import(cluster, source.url, "--slots", "0-9")
+
+    assert "use --slots 1-9. Omit any other --slots" in error
+    run_import(cluster, source.url, "--slots", "1-9")

@@ -5,6 +5,7 @@
 #include "commands/reply_fields.h"
 #include "commands/transfer/transfer_command_support.h"
 #include "replication/replicated_log.h"
+#include "transfer/import_fingerprints.h"
 #include "transfer/import_jobs.h"
 #include "transfer/import_origins.h"
 #include "transfer/transfer_manager.h"
@@ -97,25 +98,30 @@ void execute_import_apply(ServerContext& context, ReplyWriter& reply) {
       context.node.transfers.get_imports().apply_command(context.session.id, command));
 }
 
-// IMPORT COMMIT id command_count [ORIGIN name sequence value]
+// IMPORT COMMIT id command_count [ORIGIN name sequence value [digest]]
 void execute_import_commit(ServerContext& context, ReplyWriter& reply) {
   SLOTKV_ASSIGN_OR_REPLY(
       const uint64_t command_count,
       parse_count(context.arguments[3], 0, "ERR command_count must be a non-negative integer"),
       reply);
   std::optional<ImportOrigin> origin;
+  std::optional<uint64_t> digest;
   if (const Arguments option = context.arguments.subspan(4); !option.empty()) {
-    if (option.size() != 4 || !equals_ignoring_case(option[0], "origin")) {
+    if (option.size() < 4 || option.size() > 5 || !equals_ignoring_case(option[0], "origin")) {
       return reply.write_error(kSyntaxError);
     }
     SLOTKV_ASSIGN_OR_REPLY(const uint64_t sequence,
                            parse_count(option[2], 1, "ERR sequence must be a positive integer"),
                            reply);
     origin = {std::string(option[1]), sequence, std::string(option[3])};
+    if (option.size() == 5) {
+      SLOTKV_ASSIGN_OR_REPLY(
+          digest, parse_count(option[4], 0, "ERR digest must be a non-negative integer"), reply);
+    }
   }
   SLOTKV_ASSIGN_OR_REPLY(const StepProgress progress,
-                         context.node.transfers.get_imports().commit_import(context.arguments[2],
-                                                                            command_count, origin),
+                         context.node.transfers.get_imports().commit_import(
+                             context.arguments[2], command_count, origin, digest),
                          reply);
   reply_or_retry(progress, context, reply);
 }
@@ -148,14 +154,27 @@ void execute_import_list(ServerContext& context, ReplyWriter& reply) {
   }
 }
 
-// IMPORT ORIGINS
+// IMPORT ORIGINS [slots]
 void execute_import_origins(ServerContext& context, ReplyWriter& reply) {
+  if (context.arguments.size() > 3) {
+    return reply.write_error(kSyntaxError);
+  }
+  const Result<SlotSet> slots =
+      context.arguments.size() == 3 ? parse_slot_set(context.arguments[2]) : SlotSet{{kAllSlots}};
+  if (!slots) {
+    return reply.write_error(make_error("ERR {}", slots.get_error().message));
+  }
   const Keyspace& keyspace = context.node.keyspace;
-  const SlotSet owned_slots = filter_all_slots(
-      [&](Slot slot) { return keyspace.get_slot_state(slot) != SlotState::kAbsent; });
-  const std::vector<SlotOrigin> entries = read_import_origins(keyspace);
-  reply.write_map_header(2);
+  const SlotSet owned_slots = filter_slots(
+      *slots, [&](Slot slot) { return keyspace.get_slot_state(slot) != SlotState::kAbsent; });
+  std::vector<SlotOrigin> entries = read_import_origins(keyspace);
+  std::erase_if(entries, [&](const SlotOrigin& entry) { return !entry.slots.overlaps(*slots); });
+  reply.write_map_header(4);
   write_field(reply, "owned_slots", format_slot_set(owned_slots));
+  write_field(
+      reply, "committed_slots",
+      format_slot_set(intersect_slots(owned_slots, find_slots_with_fingerprints(keyspace))));
+  write_field(reply, "digest", context.node.transfers.get_imports().compute_digest(owned_slots));
   reply.write_bulk_string("origins");
   reply.write_array_header(entries.size());
   for (const SlotOrigin& entry : entries) {
@@ -183,7 +202,7 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Forgets the IDs of the committed imports that IMPORT LIST no longer shows."},
     {"import|list", 2, execute_import_list, {}, kReadsTransferJobs,
      "Returns the status of the running and recent imports."},
-    {"import|origins", 2, execute_import_origins, {}, kChangesTransferJobs,
+    {"import|origins", -2, execute_import_origins, {}, kChangesTransferJobs,
      "Returns which imports have published the shard's slots."},
     {"import|status", 3, execute_import_status, {}, kReadsTransferJobs,
      "Returns the state and counters of an import."},

@@ -28,14 +28,15 @@ class ImportOriginsTest : public testing::Test {
  protected:
   // Imports one key into the first of `slots`.
   std::string run_import(TestShard& target, const SlotSet& slots, const ImportOrigin& origin,
-                         MergePolicy policy = MergePolicy::kKeepLiveKeys) {
+                         MergePolicy policy = MergePolicy::kKeepLiveKeys,
+                         std::optional<uint64_t> digest = std::nullopt) {
     const std::string id = format_text("job{}", job_count++);
     const ClientId client_id{1};
     EXPECT_TRUE(target.get_imports().begin_import(client_id, id, slots, policy));
     EXPECT_TRUE(target.apply_append(client_id, id, 1,
                                     make_key(slots.ranges.front().first.value, "imported"), id));
     return cluster.run_waiting_command(
-        [&](auto) { return target.get_imports().commit_import(id, 1, origin); });
+        [&](auto) { return target.get_imports().commit_import(id, 1, origin, digest); });
   }
 
   TestCluster cluster{2};
@@ -101,6 +102,34 @@ TEST_F(ImportOriginsTest, SupersededRunPullsNothing) {
               HasSubstr("another run has finished slots 1 "));
   EXPECT_EQ(shard.get_slot_state(1), SlotState::kStable);
   EXPECT_EQ(run_import(other, make_slots(0, 1), {"tour", 2}), "OK");
+}
+
+TEST_F(ImportOriginsTest, CommitNeedsThePresentDigestOfItsSlots) {
+  const SlotSet slots = make_slots(0, 1);
+  const auto run_replace = [&](TestShard& target, uint64_t digest) {
+    return run_import(target, slots, {"late", 1}, MergePolicy::kReplaceLiveKeys, digest);
+  };
+  const uint64_t stale_digest = shard.get_imports().compute_digest(slots);
+  ASSERT_EQ(run_import(shard, make_slots(1, 1), {"tour", 1}), "OK");
+  const uint64_t digest = shard.get_imports().compute_digest(slots);
+  ASSERT_EQ(run_import(shard, make_slots(2, 2), {"tour", 1}), "OK");
+
+  for (TestShard* target : {&shard, &other}) {
+    EXPECT_THAT(run_replace(*target, stale_digest), HasSubstr("have changed"));
+  }
+
+  EXPECT_EQ(shard.get_slot_state(0), SlotState::kStable);
+  EXPECT_EQ(shard.find_string(make_key(0, "imported")), std::nullopt);
+  EXPECT_EQ(run_replace(other, digest), "OK");
+}
+
+TEST_F(ImportOriginsTest, DigestCoversCommitsWhoseOriginsHaveExceededTheLimit) {
+  const uint64_t digest = shard.get_imports().compute_digest(make_slots(0, 0));
+  for (size_t index = 0; index < 300; ++index) {
+    const size_t slot = index == 0 ? 0 : 1;
+    ASSERT_EQ(run_import(shard, make_slots(slot, slot), {format_text("{:04000}", index), 1}), "OK");
+    ASSERT_NE(shard.get_imports().compute_digest(make_slots(0, 0)), digest);
+  }
 }
 
 TEST_F(ImportOriginsTest, ReplaceMakesOnlyOriginsWithKeysInItsSlotsUncertain) {

@@ -5,10 +5,6 @@
 namespace slotkv::cli {
 namespace {
 
-// Clients and an operator who empties the slots both delete keys one by one.
-constexpr std::string_view kEmptiedSlotsCause =
-    "most of its keys have been deleted or have expired";
-
 bool is_job_history_complete(const ImportHistory& history, const ClusterMap& map) {
   return !history.may_have_evicted_jobs && map.get_removed_shard_ids().empty();
 }
@@ -21,7 +17,7 @@ SlotSet find_slots_with_committed_keys(const ImportHistory& history, const Clust
   }
   SlotSet imported_slots;
   for (const StoredOrigin& origin : history.origins) {
-    imported_slots.insert_set(origin.is_uncertain ? origin.slots : origin.populated_slots);
+    imported_slots.insert_set(origin.get_possibly_populated_slots());
   }
   for (const ListedJob& job : history.jobs) {
     if (job.lacks_origin() && job.key_count > 0) {
@@ -31,6 +27,23 @@ SlotSet find_slots_with_committed_keys(const ImportHistory& history, const Clust
   return history.find_populated_slots(intersect_slots(slots, imported_slots));
 }
 
+// Those of `origin` for which `history` does not have it.
+SlotSet find_new_slots(const StoredOrigin& origin, const ImportHistory& history) {
+  SlotSet slots = origin.slots;
+  for (const StoredOrigin& other : history.origins) {
+    if (other.name == origin.name && other.sequence == origin.sequence &&
+        (origin.is_uncertain || other.value == origin.value)) {
+      slots.erase_set(other.slots);
+    }
+  }
+  for (const ListedJob& job : history.jobs) {
+    if (origin.is_derived() && job.lacks_origin() && job.parsed_id.digest == origin.name) {
+      slots.erase_set(job.slots);
+    }
+  }
+  return slots;
+}
+
 // The first finding for a slot counts.
 class SlotClassifier {
  public:
@@ -38,7 +51,7 @@ class SlotClassifier {
                  SlotSet slots)
       : history_(history), map_(map), identity_(identity), remaining_slots_(std::move(slots)) {}
 
-  EarlierRuns classify_slots(bool overwrites_keys) {
+  EarlierRuns classify_slots() {
     remaining_slots_.erase_set(history_.reserved_slots);
     classify_by_origins();
     classify_by_jobs();
@@ -56,17 +69,12 @@ class SlotClassifier {
       } else if (match == OriginMatch::kPossible) {
         add_uncertain_slots(origin.slots,
                             "its source had this address, path or replication ID, but has "
-                            "restarted, failed over or changed since, or --to-shard differs");
+                            "restarted, failed over or changed since, or its options differ");
       }
     }
     classify_by_unidentified_commits();
-    // Any earlier source may be this one under another identity.
-    if (overwrites_keys &&
-        !find_slots_with_committed_keys(history_, map_, remaining_slots_).is_empty()) {
-      add_uncertain_slots(SlotSet(remaining_slots_),
-                          "--replace would overwrite keys in slots that an import may already have "
-                          "published, possibly from this source");
-    }
+    runs_.slots_with_imported_keys =
+        find_slots_with_committed_keys(history_, map_, remaining_slots_);
     return std::move(runs_);
   }
 
@@ -76,13 +84,19 @@ class SlotClassifier {
       if (origin.is_uncertain || identity_.match_origin(origin.name) != OriginMatch::kCertain) {
         continue;
       }
-      const SlotSet& slots = origin.populated_slots;
-      if (2 * history_.find_populated_slots(slots).count_slots() < slots.count_slots()) {
-        add_uncertain_slots(origin.slots, kEmptiedSlotsCause);
-      } else {
-        add_finished_slots(origin.slots, parse_drained_offsets(origin.value));
+      if (identity_.replaces_keys && has_later_import(origin)) {
+        add_uncertain_slots(origin.slots, "another import has published keys in them since");
       }
+      add_finished_slots(origin.slots, origin.populated_slots, parse_drained_offsets(origin.value));
     }
+  }
+
+  // Such an import may have recreated deleted keys of `origin` with other values.
+  bool has_later_import(const StoredOrigin& origin) const {
+    return std::ranges::any_of(history_.origins, [&](const StoredOrigin& other) {
+      return other.sequence > origin.sequence &&
+             other.get_possibly_populated_slots().overlaps(origin.populated_slots);
+    });
   }
 
   void classify_by_jobs() {
@@ -100,9 +114,6 @@ class SlotClassifier {
     std::ranges::sort(jobs, std::greater(),
                       [](const ListedJob* job) { return job->parsed_id.generation; });
     for (const ListedJob* job : jobs) {
-      if (2 * history_.count_keys(find_slots_without_later_commit(*job)) < job->key_count) {
-        add_uncertain_slots(job->slots, kEmptiedSlotsCause);
-      }
       if (job->key_count > 0 && !map_.get_removed_shard_ids().empty()) {
         const auto has_moved = [&](Slot slot) {
           return map_.get_assignment(slot).owner != job->shard_id;
@@ -110,47 +121,25 @@ class SlotClassifier {
         add_uncertain_slots(filter_slots(job->slots, has_moved),
                             "they have moved since, and a shard has been removed or recreated");
       }
-      add_finished_slots(job->slots, offsets_by_run[job->parsed_id.run_id]);
+      add_finished_slots(job->slots, job->key_count > 0 ? job->slots : SlotSet{},
+                         offsets_by_run[job->parsed_id.run_id]);
     }
-  }
-
-  // The keys of a later commit are no evidence that those of `job` remain.
-  SlotSet find_slots_without_later_commit(const ListedJob& job) const {
-    SlotSet slots = job.slots;
-    for (const StoredOrigin& origin : history_.origins) {
-      if (!origin.is_derived()) {
-        slots.erase_set(origin.slots);
-      }
-    }
-    for (const ListedJob& other : history_.jobs) {
-      const bool may_be_later = other.parsed_id.stores_origin ||
-                                !identity_.is_same_import(other.parsed_id) ||
-                                other.parsed_id.generation > job.parsed_id.generation;
-      if (other.state == "committed" && other.key_count > 0 && may_be_later) {
-        slots.erase_set(other.slots);
-      }
-    }
-    return slots;
   }
 
   // A commit without an origin has one digest of its source and options, and no hints. So it may
   // be of this source even if the digest differs, and its run may have had jobs that are now lost.
   void classify_by_unidentified_commits() {
-    SlotSet slots;
     bool has_commit = false;
     for (const ListedJob& job : history_.jobs) {
       has_commit |= job.lacks_origin() && identity_.is_same_import(job.parsed_id);
-      if (job.lacks_origin() && job.key_count > 0) {
-        slots.insert_set(job.slots);
-      }
     }
     for (const StoredOrigin& origin : history_.origins) {
-      if (origin.is_derived()) {
-        has_commit |= identity_.match_origin(origin.name) != OriginMatch::kNone;
-        slots.insert_set(origin.slots);
-      }
+      has_commit |=
+          origin.is_derived() && identity_.match_origin(origin.name) != OriginMatch::kNone;
     }
-    add_uncertain_slots(slots, "it preceded format version 3, and may have had this source");
+    add_uncertain_slots(
+        find_slots_of_unidentified_commits(history_, map_),
+        "it has left no origin, as before format version 3, and may have had this source");
     if (has_commit && !is_job_history_complete(history_, map_)) {
       add_uncertain_slots(SlotSet(remaining_slots_), "the target no longer lists all of its jobs");
     }
@@ -163,13 +152,16 @@ class SlotClassifier {
   }
 
   // Equal offsets are verified once.
-  void add_finished_slots(const SlotSet& slots, const ReplicationOffsets& drained_offsets) {
+  void add_finished_slots(const SlotSet& slots, const SlotSet& populated_slots,
+                          const ReplicationOffsets& drained_offsets) {
     auto position =
         std::ranges::find(runs_.finished, drained_offsets, &FinishedSlots::drained_offsets);
     if (position == runs_.finished.end()) {
       position = runs_.finished.insert(position, {.drained_offsets = drained_offsets});
     }
-    position->slots.insert_set(take_slots(slots));
+    const SlotSet taken_slots = take_slots(slots);
+    position->slots.insert_set(taken_slots);
+    runs_.published.push_back({taken_slots, intersect_slots(taken_slots, populated_slots)});
   }
 
   void add_uncertain_slots(const SlotSet& slots, std::string_view cause) {
@@ -189,9 +181,46 @@ class SlotClassifier {
 }  // namespace
 
 EarlierRuns find_earlier_runs(const ImportHistory& history, const ClusterMap& map,
-                              const RunIdentity& identity, const SlotSet& slots,
-                              bool overwrites_keys) {
-  return SlotClassifier(history, map, identity, slots).classify_slots(overwrites_keys);
+                              const RunIdentity& identity, const SlotSet& slots) {
+  return SlotClassifier(history, map, identity, slots).classify_slots();
+}
+
+SlotSet find_slots_of_unidentified_commits(const ImportHistory& history, const ClusterMap& map) {
+  SlotSet slots;
+  if (!is_job_history_complete(history, map)) {
+    slots = history.committed_slots;
+    for (const StoredOrigin& origin : history.origins) {
+      if (!origin.may_have_annotation(kOverlapsUnidentifiedAnnotation)) {
+        slots.erase_set(origin.slots);
+      }
+    }
+  }
+  for (const ListedJob& job : history.jobs) {
+    if (job.lacks_origin() && job.key_count > 0) {
+      slots.insert_set(job.slots);
+    }
+  }
+  for (const StoredOrigin& origin : history.origins) {
+    if (origin.is_derived()) {
+      slots.insert_set(origin.slots);
+    }
+  }
+  return slots;
+}
+
+SlotSet find_superseded_slots(const ImportHistory& initial_history, const ImportHistory& history,
+                              const RunIdentity& identity, const SlotSet& populated_slots) {
+  SlotSet superseded_slots;
+  for (const StoredOrigin& origin : history.origins) {
+    const SlotSet slots = find_new_slots(origin, initial_history);
+    if (origin.is_derived() || identity.match_origin(origin.name) != OriginMatch::kNone) {
+      superseded_slots.insert_set(slots);
+    } else if (identity.is_exclusive || origin.may_have_annotation(kExclusiveAnnotation)) {
+      superseded_slots.insert_set(intersect_slots(
+          slots, intersect_slots(origin.get_possibly_populated_slots(), populated_slots)));
+    }
+  }
+  return superseded_slots;
 }
 
 SlotSet find_slots_with_imported_keys(const ImportHistory& history, const ClusterMap& map,

@@ -1,6 +1,7 @@
 #include "cli/import/import_context.h"
 
 #include "cli/console.h"
+#include "util/slot_filter.h"
 
 namespace slotkv::cli {
 
@@ -20,6 +21,11 @@ Status ImportContext::report_incomplete(std::string_view message) const {
   }
   print_warning("{}", message);
   return {};
+}
+
+SlotSet ImportContext::find_spooled_slots(const SlotSet& selected_slots) const {
+  return filter_slots(selected_slots,
+                      [this](Slot slot) { return spool.estimate_staged_bytes(slot) > 0; });
 }
 
 std::vector<SlotSet> ImportContext::list_job_units(const SlotSet& selected_slots) const {

@@ -4,6 +4,7 @@
 #include "cli/import/import_options.h"
 #include "cli/import/key_sample.h"
 #include "cli/import/replication_offsets.h"
+#include "cli/import/source_keys.h"
 #include "cli/task_group.h"
 #include "client/reply.h"
 #include "placement/slot_group.h"
@@ -42,6 +43,8 @@ struct ImportContext {
   Status report_unsupported(std::string_view subject, std::string_view description);
   // Fails with `message`, which says why the copy may lack writes, or warns if that is allowed.
   Status report_incomplete(std::string_view message) const;
+  // Returns those of `selected_slots` that have commands in `spool`.
+  SlotSet find_spooled_slots(const SlotSet& selected_slots) const;
   // Splits `selected_slots` into the smallest sets that a job can publish: slots and moving groups.
   std::vector<SlotSet> list_job_units(const SlotSet& selected_slots) const;
 
@@ -50,6 +53,7 @@ struct ImportContext {
   SlotSet slots;                         // Those of the options that no earlier run has finished.
   std::vector<SlotGroup> moving_groups;  // Those that --to-shard takes from another shard.
   CommandSpool spool;
+  SourceKeys source_keys;  // Unlike `spool`, it covers the finished slots.
   ImportCounters counters;
   ConflictReport conflicts;
   TaskGroup tasks;

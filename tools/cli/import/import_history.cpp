@@ -35,15 +35,6 @@ SlotSet ImportHistory::find_populated_slots(const SlotSet& slots) const {
   });
 }
 
-uint64_t ImportHistory::count_keys(const SlotSet& slots) const {
-  uint64_t key_count = 0;
-  for (const Slot slot : slots.list_slots()) {
-    const auto position = key_counts.find(slot);
-    key_count += position == key_counts.end() ? 0 : position->second;
-  }
-  return key_count;
-}
-
 Result<ImportHistory> fetch_import_history(ClusterClient& cluster, const SlotSet& slots) {
   SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
   ImportHistory history;
@@ -52,13 +43,16 @@ Result<ImportHistory> fetch_import_history(ClusterClient& cluster, const SlotSet
     SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(shard_id));
     // The jobs come first, so that one which commits meanwhile is seen at least once.
     SLOTKV_RETURN_IF_ERROR(fetch_listed_jobs(cluster, shard_id, history));
-    if (primary.shard_format_version >= kFormatVersion3) {
-      SLOTKV_RETURN_IF_ERROR(fetch_origins(cluster, shard_id, unread_slots, history.origins));
-    } else {
-      history.can_store_origins = false;
-      unread_slots.erase_set(primary.owned_slots);
+    const bool stores_origins = primary.shard_format_version >= kFormatVersion3;
+    if (stores_origins) {
+      SLOTKV_RETURN_IF_ERROR(fetch_origins(cluster, shard_id, unread_slots, history));
     }
     SLOTKV_RETURN_IF_ERROR(fetch_key_counts(cluster, primary, history));
+    if (!stores_origins) {
+      history.can_store_origins = false;
+      history.committed_slots.insert_set(history.find_populated_slots(primary.owned_slots));
+      unread_slots.erase_set(primary.owned_slots);
+    }
   }
   SLOTKV_RETURN_IF_ERROR(check_all_slots_read(unread_slots));
   return history;
@@ -84,12 +78,19 @@ Status fetch_listed_jobs(ClusterClient& cluster, ShardId shard_id, ImportHistory
   return {};
 }
 
-Status fetch_origins(ClusterClient& cluster, ShardId shard_id, SlotSet& unread_slots,
-                     std::vector<StoredOrigin>& origins) {
-  SLOTKV_ASSIGN_OR_RETURN(const auto reply,
-                          cluster.run_on_primary(shard_id, {"IMPORT", "ORIGINS"}));
-  SLOTKV_ASSIGN_OR_RETURN(const SlotSet owned_slots, parse_slot_field(reply, "owned_slots"));
-  const SlotSet read_slots = intersect_slots(owned_slots, unread_slots);
+Result<int64_t> fetch_origins(ClusterClient& cluster, ShardId shard_id, SlotSet& unread_slots,
+                              ImportHistory& history) {
+  if (unread_slots.is_empty()) {
+    return 0;
+  }
+  std::vector<StoredOrigin>& origins = history.origins;
+  SLOTKV_ASSIGN_OR_RETURN(
+      const auto reply,
+      cluster.run_on_primary(shard_id, {"IMPORT", "ORIGINS", format_slot_set(unread_slots)}));
+  SLOTKV_ASSIGN_OR_RETURN(const SlotSet read_slots, parse_slot_field(reply, "owned_slots"));
+  SLOTKV_ASSIGN_OR_RETURN(const SlotSet committed_slots,
+                          parse_slot_field(reply, "committed_slots"));
+  history.committed_slots.insert_set(committed_slots);
   for (const client::Reply& element : reply.get_field("origins").elements) {
     const StoredOrigin run{element.get_field("name").text, element.get_field("sequence").integer,
                            element.get_field("value").text,
@@ -106,7 +107,7 @@ Status fetch_origins(ClusterClient& cluster, ShardId shard_id, SlotSet& unread_s
     origin.populated_slots.insert_set(intersect_slots(populated_slots, read_slots));
   }
   unread_slots.erase_set(read_slots);
-  return {};
+  return reply.get_field("digest").integer;
 }
 
 Status check_all_slots_read(const SlotSet& unread_slots) {

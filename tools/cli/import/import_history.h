@@ -18,6 +18,13 @@ struct StoredOrigin {
 
   // Whether a handoff has derived it from a commit without an origin.
   bool is_derived() const { return sequence == 0 && is_uncertain; }
+  // An uncertain origin has lost its value and its populated slots.
+  bool may_have_annotation(std::string_view annotation) const {
+    return is_uncertain || value.find(annotation) != std::string::npos;
+  }
+  const SlotSet& get_possibly_populated_slots() const {
+    return is_uncertain ? slots : populated_slots;
+  }
 };
 
 // A job of `slotkv import` in IMPORT LIST.
@@ -37,13 +44,13 @@ struct ListedJob {
 struct ImportHistory {
   // The share of `slots` that has keys. A slot that is moving counts as having them.
   SlotSet find_populated_slots(const SlotSet& slots) const;
-  uint64_t count_keys(const SlotSet& slots) const;
 
   std::vector<StoredOrigin> origins;  // One for each run, with the slots of all shards.
   std::vector<ListedJob> jobs;
   std::vector<std::string> other_job_ids;  // Those that parse_job_id does not accept.
   std::map<Slot, uint64_t> key_counts;     // Lacks the slots that are moving.
   SlotSet reserved_slots;
+  SlotSet committed_slots;  // Those that any loader may have committed, even if no job is listed.
   bool can_store_origins = true;
   bool may_have_evicted_jobs = false;
 };
@@ -54,10 +61,11 @@ Result<ImportHistory> fetch_import_history(ClusterClient& cluster, const SlotSet
 // Fills only the fields of the jobs.
 Status fetch_listed_jobs(ClusterClient& cluster, ShardId shard_id, ImportHistory& history);
 
-// Adds the origins of the slots of `unread_slots` that the shard owns, and erases those slots from
-// `unread_slots`. The shard must have format version 3.
-Status fetch_origins(ClusterClient& cluster, ShardId shard_id, SlotSet& unread_slots,
-                     std::vector<StoredOrigin>& origins);
+// Adds the origins and the committed slots among those of `unread_slots` that the shard owns, and
+// erases the owned slots from `unread_slots`. Returns the digest of their origins. The shard must
+// have format version 3.
+Result<int64_t> fetch_origins(ClusterClient& cluster, ShardId shard_id, SlotSet& unread_slots,
+                              ImportHistory& history);
 Status check_all_slots_read(const SlotSet& unread_slots);
 
 }  // namespace slotkv::cli

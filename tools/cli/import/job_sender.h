@@ -27,7 +27,8 @@ class JobSender {
   // Stages the commands spooled since the last call, and waits for their acknowledgements. Sends
   // PING now and then if there are none.
   Status stage_commands();
-  Status commit_job(const ReplicationOffsets& drained_offsets);
+  // `origins_digest` is that of TargetCluster::check_not_superseded.
+  Status commit_job(int64_t origins_digest, const ReplicationOffsets& drained_offsets);
 
   // After a failure.
   JobRecovery get_recovery() const { return recovery_; }

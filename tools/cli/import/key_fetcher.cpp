@@ -112,10 +112,13 @@ Status KeyFetcher::scan_keyspace() {
     cursor = page.elements[0].text;
     std::vector<std::string> keys;
     for (client::Reply& key : page.elements[1].elements) {
-      if (context_.slots.contains(compute_slot(key.text))) {
+      if (const Slot slot = compute_slot(key.text); context_.slots.contains(slot)) {
         keys.push_back(std::move(key.text));
       } else {
         ++context_.counters.read_key_count;
+        if (key.text.size() <= kMaxKeyBytes) {
+          context_.source_keys.add_key(slot, key.text);
+        }
       }
     }
     SLOTKV_RETURN_IF_ERROR(fetch_keys(keys));

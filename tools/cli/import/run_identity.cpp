@@ -15,7 +15,6 @@ namespace {
 constexpr size_t kHexadecimalIdLength = kCliAliasBytes;
 // One that the source still has is enough to recognize it.
 constexpr size_t kMaxStoredNameCount = 64;
-constexpr std::string_view kExclusiveAnnotation = "+exclusive";
 
 std::string make_random_id() {
   std::random_device random;
@@ -49,8 +48,7 @@ std::optional<ParsedJobId> parse_job_id(const std::string& id) {
   ParsedJobId job{.digest = id.substr(kCliJobIdPrefix.size(), kHexadecimalIdLength),
                   .run_id = id.substr(kRunIdOffset, kHexadecimalIdLength),
                   .generation = parse_int64(id.substr(id.rfind('-') + 1)).value_or(0),
-                  .stores_origin = id.find(kCliOriginAnnotation) != std::string::npos,
-                  .is_exclusive = id.find(kExclusiveAnnotation) != std::string::npos};
+                  .stores_origin = id.find(kCliOriginAnnotation) != std::string::npos};
   parse_drained_offset(id, job.drained_offsets);
   return job;
 }
@@ -65,18 +63,25 @@ ReplicationOffsets parse_drained_offsets(const std::string& origin_value) {
 }
 
 RunIdentity::RunIdentity(const SourceIdentity& source, uint64_t destination_id,
-                         std::string_view options)
-    : run_id_(make_random_id()), options_(options) {
-  const std::string all_options = format_text("{} {}", destination_id, options);
-  job_digest_ = compute_source_digest(source.job_name, all_options);
-  if (!source.former_job_name.empty()) {
-    former_job_digest_ = compute_source_digest(source.former_job_name, all_options);
+                         const ImportOptions& options)
+    : replaces_keys(options.replaces_keys),
+      is_exclusive(options.replaces_keys || (options.follows_source && !options.merges_imports)),
+      run_id_(make_random_id()),
+      follows_source_(options.follows_source) {
+  // A followed source is identified by its replication IDs instead, so that its restart cannot
+  // hide the slots that were published before.
+  const SourceIdentity identity = follows_source_ ? SourceIdentity{.names = {""}} : source;
+  const std::string option_text =
+      format_text("{} {} {}", destination_id, options.follows_source, options.replaces_keys);
+  job_digest_ = compute_source_digest(identity.job_name, option_text);
+  if (!identity.former_job_name.empty()) {
+    former_job_digest_ = compute_source_digest(identity.former_job_name, option_text);
+  }
+  for (const std::string& name : identity.names) {
+    name_digests_.insert(compute_source_digest(name, option_text));
   }
   for (const std::string& name : source.names) {
-    name_digests_.insert(compute_source_digest(name, all_options));
-    if (destination_id != 0 && !name.empty()) {
-      add_hint(name + " 0");  // The name's digest without a destination.
-    }
+    source_digests_.insert(compute_source_digest(name, /*options=*/""));
   }
   for (const std::string& hint : source.hints) {
     add_hint(hint);
@@ -84,7 +89,7 @@ RunIdentity::RunIdentity(const SourceIdentity& source, uint64_t destination_id,
 }
 
 void RunIdentity::add_hint(std::string_view hint) {
-  hint_digests_.insert(compute_source_digest(hint, options_));
+  hint_digests_.insert(compute_source_digest(hint, /*options=*/""));
 }
 
 bool RunIdentity::is_same_import(const ParsedJobId& job) const {
@@ -99,7 +104,9 @@ OriginMatch RunIdentity::match_origin(const std::string& origin_name) const {
     if (name_digests_.contains(word)) {
       return OriginMatch::kCertain;
     }
-    if (hint_digests_.contains(word) || word == former_job_digest_) {
+    // --follow only stores these, for other runs. See find_slots_with_imported_keys.
+    if (!follows_source_ && (source_digests_.contains(word) || hint_digests_.contains(word) ||
+                             word == former_job_digest_)) {
       match = OriginMatch::kPossible;
     }
   }
@@ -107,8 +114,7 @@ OriginMatch RunIdentity::match_origin(const std::string& origin_name) const {
 }
 
 std::string RunIdentity::make_job_id() const {
-  return format_job_id(format_text("{}{}", stores_origins ? kCliOriginAnnotation : "",
-                                   is_exclusive ? kExclusiveAnnotation : ""));
+  return format_job_id(stores_origins ? kCliOriginAnnotation : "");
 }
 
 std::string RunIdentity::make_offset_job_id(std::string_view replication_id, int64_t offset) const {
@@ -122,7 +128,7 @@ std::string RunIdentity::format_job_id(std::string_view annotation) const {
 
 std::string RunIdentity::make_origin_name() const {
   std::string name;
-  for (const std::set<std::string>* digests : {&name_digests_, &hint_digests_}) {
+  for (const std::set<std::string>* digests : {&name_digests_, &source_digests_, &hint_digests_}) {
     for (const std::string& digest : *digests | std::views::take(kMaxStoredNameCount)) {
       name += digest + ' ';
     }
@@ -133,6 +139,8 @@ std::string RunIdentity::make_origin_name() const {
 
 std::string RunIdentity::make_origin_value(const ReplicationOffsets& drained_offsets) const {
   std::string value = run_id_;
+  value += is_exclusive ? kExclusiveAnnotation : "";
+  value += overlaps_unidentified_commit ? kOverlapsUnidentifiedAnnotation : "";
   for (const auto& [replication_id, offset] : drained_offsets) {
     value += format_text(" @{}@{}", replication_id, offset);
   }

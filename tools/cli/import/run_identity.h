@@ -2,20 +2,19 @@
 
 #include <set>
 
+#include "cli/import/import_options.h"
 #include "cli/import/replication_offsets.h"
 #include "cli/import/source_identity.h"
 
 namespace slotkv::cli {
 
 // The parts of a job ID of `slotkv import`:
-// import-<digest>-<run ID><random ID>[[+origin][+exclusive] | @<replication ID>@<offset>]-
-// <generation>
+// import-<digest>-<run ID><random ID>[+origin | @<replication ID>@<offset>]-<generation>
 struct ParsedJobId {
   std::string digest;
   std::string run_id;
   int64_t generation = 0;
   bool stores_origin = false;
-  bool is_exclusive = false;
   ReplicationOffsets drained_offsets;
 };
 
@@ -24,14 +23,18 @@ std::string compute_source_digest(std::string_view name, std::string_view option
 std::optional<ParsedJobId> parse_job_id(const std::string& id);
 ReplicationOffsets parse_drained_offsets(const std::string& origin_value);
 
+// The words of an origin's value that store the fields of RunIdentity with these names.
+inline constexpr std::string_view kExclusiveAnnotation = " +exclusive";
+inline constexpr std::string_view kOverlapsUnidentifiedAnnotation = " +overlaps-unidentified";
+
 enum class OriginMatch : uint8_t { kNone, kPossible, kCertain };
 
 // Writes the job IDs and the origin of one run, and recognizes those of earlier runs with the same
 // source and options.
 class RunIdentity {
  public:
-  // With a `destination_id`, the runs that have another or none are possible matches.
-  RunIdentity(const SourceIdentity& source, uint64_t destination_id, std::string_view options);
+  // The runs of `source` with another `destination_id` or other `options` are possible matches.
+  RunIdentity(const SourceIdentity& source, uint64_t destination_id, const ImportOptions& options);
 
   void add_hint(std::string_view hint);
 
@@ -47,24 +50,28 @@ class RunIdentity {
   std::string make_origin_value(const ReplicationOffsets& drained_offsets) const;
   const std::string& get_run_id() const { return run_id_; }
 
-  // Set if the run overwrites keys, but must not overwrite those of any other import.
+  bool replaces_keys = false;
+  // Set if the run makes its keys equal to the source's, instead of only adding absent ones. It
+  // therefore shares no populated slot with a concurrent run.
   bool is_exclusive = false;
 
   // The target's state determines these before the first job.
   bool stores_origins = false;  // Needs format version 3 on every shard.
-  // The slots' owner refuses a commit unless this exceeds the sequence of each matching origin. So
-  // only --restart raises it.
-  int64_t origin_sequence = 1;
-  int64_t generation = 0;  // Orders the runs that store no origin.
+  // Set if a commit without an origin may have published keys in the run's slots.
+  bool overlaps_unidentified_commit = false;
+  int64_t origin_sequence = 1;  // Exceeds that of every origin that the run has read.
+  int64_t generation = 0;       // Orders the runs that store no origin.
 
  private:
   std::string format_job_id(std::string_view annotation) const;
 
   std::string run_id_;
-  std::string options_;
+  bool follows_source_;
   std::string job_digest_;
   std::string former_job_digest_;
   std::set<std::string> name_digests_;
+  // These two do not depend on the options.
+  std::set<std::string> source_digests_;
   std::set<std::string> hint_digests_;
 };
 

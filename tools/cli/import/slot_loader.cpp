@@ -88,14 +88,18 @@ Status SlotLoader::run_job(JobSender& job, const JobPlan& plan) {
     SLOTKV_RETURN_IF_ERROR(record_drained_offsets(plan));
   }
   SLOTKV_RETURN_IF_ERROR(job.stage_commands());
-  SLOTKV_RETURN_IF_ERROR(
-      target_.check_no_overlapping_run(plan.shard_id, plan.slots, context_.tasks));
+  // A cut-over also promises the absence of the keys that the source has deleted.
+  const SlotSet populated_slots =
+      cutover_ != nullptr ? plan.slots : context_.find_spooled_slots(plan.slots);
+  SLOTKV_ASSIGN_OR_RETURN(
+      const int64_t origins_digest,
+      target_.check_not_superseded(plan.slots, populated_slots, context_.tasks));
   if (cutover_ == nullptr) {
-    return job.commit_job(/*drained_offsets=*/{});
+    return job.commit_job(origins_digest, /*drained_offsets=*/{});
   }
   SLOTKV_RETURN_IF_ERROR(cutover_->authorize_commit(plan.slots));
   // Equal offsets for all jobs let a shard store them as one origin.
-  return job.commit_job(cutover_->get_drained_offsets(context_.slots));
+  return job.commit_job(origins_digest, cutover_->get_drained_offsets(context_.slots));
 }
 
 Status SlotLoader::follow_until_cutover(JobSender& job) {

@@ -17,6 +17,28 @@ SlotSet find_slots_with_origin(const std::vector<StoredOrigin>& origins,
   return slots;
 }
 
+Result<SlotSet> fetch_slots_without_keys(client::Connection& connection, const SlotSet& slots,
+                                         const SourceKeys& source_keys) {
+  const std::vector<Slot> slot_list = slots.list_slots();
+  std::vector<client::Command> commands;
+  for (const Slot slot : slot_list) {
+    client::Command& command = commands.emplace_back(source_keys.get_names(slot));
+    command.insert(command.begin(), "EXISTS");
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const auto replies, connection.run_pipeline(commands));
+  SlotSet found_slots;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (replies[index].is_error()) {
+      return make_error("EXISTS failed for the finished slot {}: {}", slot_list[index].value,
+                        sanitize_text(replies[index].text));
+    }
+    if (replies[index].integer == 0) {
+      found_slots.insert_slot(slot_list[index]);
+    }
+  }
+  return found_slots;
+}
+
 Error describe_running_job(const ListedJob& job) {
   return make_error("another run of this import has the {} job {}", job.state,
                     sanitize_text(job.id));
@@ -36,8 +58,6 @@ Result<EarlierRuns> TargetCluster::resolve_earlier_runs(const ImportOptions& opt
                                                         const TaskGroup& tasks) {
   const SlotSet& slots = options.slots;
   is_restart_ = options.repeats_finished_slots;
-  // --follow has a stricter rule: see find_slots_with_imported_keys.
-  const bool overwrites_keys = options.replaces_keys && !options.follows_source;
   const std::scoped_lock lock(mutex_);
   ImportHistory history;
   SLOTKV_RETURN_IF_ERROR(retry_until_success(
@@ -47,17 +67,18 @@ Result<EarlierRuns> TargetCluster::resolve_earlier_runs(const ImportOptions& opt
         return is_read_only_ ? Status{} : end_running_jobs(history, slots);
       },
       [&] { return tasks.check_cancellation(); }));
-  other_job_ids_ = std::move(history.other_job_ids);
+  removed_shard_count_ = cluster_.get_map().get_removed_shard_ids().size();
   for (const ListedJob& job : history.jobs) {
     if (job.state == "committed") {
       earlier_job_ids_.insert(job.id);
     }
   }
-  identity_.is_exclusive = overwrites_keys && !is_restart_;
+  identity_.overlaps_unidentified_commit =
+      find_slots_of_unidentified_commits(history, cluster_.get_map()).overlaps(slots);
   complete_identity(history);
-  const EarlierRuns runs = is_restart_ ? EarlierRuns{}
-                                       : find_earlier_runs(history, cluster_.get_map(), identity_,
-                                                           slots, overwrites_keys);
+  const EarlierRuns runs = is_restart_
+                               ? EarlierRuns{}
+                               : find_earlier_runs(history, cluster_.get_map(), identity_, slots);
   if (identity_.stores_origins) {
     origin_slots_ = slots;
     for (const FinishedSlots& finished : runs.finished) {
@@ -65,6 +86,7 @@ Result<EarlierRuns> TargetCluster::resolve_earlier_runs(const ImportOptions& opt
     }
     origin_slots_.insert_set(find_slots_with_origin(history.origins, identity_));
   }
+  initial_history_ = std::move(history);
   return runs;
 }
 
@@ -86,9 +108,7 @@ Status TargetCluster::end_running_jobs(const ImportHistory& history, const SlotS
 void TargetCluster::complete_identity(const ImportHistory& history) {
   identity_.stores_origins = history.can_store_origins;
   for (const StoredOrigin& origin : history.origins) {
-    if (is_restart_ && identity_.match_origin(origin.name) != OriginMatch::kNone) {
-      identity_.origin_sequence = std::max(identity_.origin_sequence, origin.sequence + 1);
-    }
+    identity_.origin_sequence = std::max(identity_.origin_sequence, origin.sequence + 1);
   }
   for (const ListedJob& job : history.jobs) {
     if (identity_.is_same_import(job.parsed_id)) {
@@ -108,17 +128,50 @@ Result<SlotSet> TargetCluster::fetch_slots_with_imported_keys(const SlotSet& slo
   return find_slots_with_imported_keys(history, cluster_.get_map(), identity_, slots);
 }
 
-Status TargetCluster::check_no_overlapping_run(ShardId shard_id, const SlotSet& slots,
-                                               const TaskGroup& tasks) {
+Result<SlotSet> TargetCluster::find_emptied_slots(const SlotSet& slots,
+                                                  const SourceKeys& source_keys,
+                                                  const TaskGroup& tasks) {
+  SlotSet unread_slots =
+      filter_slots(slots, [&](Slot slot) { return !source_keys.get_names(slot).empty(); });
+  SlotSet emptied_slots;
+  const auto read_slots = [&]() -> Status {
+    SLOTKV_ASSIGN_OR_RETURN(const auto slots_by_owner, group_by_owner(unread_slots));
+    for (const auto& [shard_id, owned_slots] : slots_by_owner) {
+      SLOTKV_ASSIGN_OR_RETURN(client::Connection connection, connect_to_primary(shard_id));
+      SLOTKV_ASSIGN_OR_RETURN(const SlotSet found_slots,
+                              fetch_slots_without_keys(connection, owned_slots, source_keys));
+      emptied_slots.insert_set(found_slots);
+      unread_slots.erase_set(owned_slots);
+    }
+    return {};
+  };
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster_.get_timeout(), read_slots,
+                                             [&] { return tasks.check_cancellation(); }));
+  return emptied_slots;
+}
+
+Result<int64_t> TargetCluster::check_not_superseded(const SlotSet& slots,
+                                                    const SlotSet& populated_slots,
+                                                    const TaskGroup& tasks) {
   ImportHistory history;
+  int64_t origins_digest = 0;
+  bool has_lost_job_history = false;
   SLOTKV_RETURN_IF_ERROR(retry_until_success(
       cluster_.get_timeout(),
       [&]() -> Status {
         const std::scoped_lock lock(mutex_);
-        SLOTKV_ASSIGN_OR_RETURN(history, fetch_recent_history(shard_id, slots));
+        history = {};
+        SLOTKV_ASSIGN_OR_RETURN(origins_digest, fetch_recent_history(slots, history));
+        has_lost_job_history =
+            cluster_.get_map().get_removed_shard_ids().size() != removed_shard_count_;
         return {};
       },
       [&] { return tasks.check_cancellation(); }));
+  if (has_lost_job_history && !identity_.stores_origins) {
+    return Error{
+        "a shard has been removed during the import. Before format version 3, that can hide "
+        "the commits of another run"};
+  }
   for (const ListedJob& job : history.jobs) {
     if (job.slots.overlaps(slots) && is_conflicting_job(job)) {
       if (identity_.is_same_import(job.parsed_id)) {
@@ -129,62 +182,58 @@ Status TargetCluster::check_no_overlapping_run(ShardId shard_id, const SlotSet& 
                         sanitize_text(job.id));
     }
   }
-  for (const StoredOrigin& origin : history.origins) {
-    if (!is_restart_ && origin.is_derived() && origin.slots.overlaps(slots)) {
-      return make_error("another run has finished slots {}",
-                        sanitize_text(format_slot_set(origin.slots)));
-    }
+  const SlotSet superseded_slots =
+      find_superseded_slots(initial_history_, history, identity_, populated_slots);
+  if (!superseded_slots.is_empty()) {
+    return make_error(
+        "another run has finished slots {} since this one began. Run such imports one at a time",
+        sanitize_text(format_slot_set(superseded_slots)));
   }
-  return {};
+  return origins_digest;
 }
 
-// Most runs ask only the shards that their job involves, so that no other shard delays them.
-Result<ImportHistory> TargetCluster::fetch_recent_history(ShardId job_shard_id,
-                                                          const SlotSet& slots) {
+// With origins, the owner has every record of a slot. Without them, any shard can have a job.
+Result<int64_t> TargetCluster::fetch_recent_history(const SlotSet& slots, ImportHistory& history) {
   SLOTKV_ASSIGN_OR_RETURN(const auto slots_by_owner, fetch_owners(slots));
-  std::vector<ShardId> shard_ids;
-  for (const auto& [shard_id, shard] : cluster_.get_map().get_shards()) {
-    if (!identity_.stores_origins || identity_.is_exclusive || shard_id == job_shard_id ||
-        slots_by_owner.contains(shard_id)) {
-      shard_ids.push_back(shard_id);
+  int64_t origins_digest = 0;
+  if (!identity_.stores_origins) {
+    for (const auto& [shard_id, shard] : cluster_.get_map().get_shards()) {
+      SLOTKV_RETURN_IF_ERROR(fetch_listed_jobs(cluster_, shard_id, history));
     }
+    return origins_digest;
   }
-  ImportHistory history;
+  // If the slots have been divided, the digest covers only a part, and the job is repeated.
   SlotSet unread_slots = slots;
-  for (const ShardId shard_id : shard_ids) {
+  for (const auto& [shard_id, owned_slots] : slots_by_owner) {
+    // The digest comes first, since it also covers the listed commits without an origin.
+    SLOTKV_ASSIGN_OR_RETURN(origins_digest,
+                            fetch_origins(cluster_, shard_id, unread_slots, history));
     SLOTKV_RETURN_IF_ERROR(fetch_listed_jobs(cluster_, shard_id, history));
-    if (identity_.stores_origins && slots_by_owner.contains(shard_id)) {
-      SLOTKV_RETURN_IF_ERROR(fetch_origins(cluster_, shard_id, unread_slots, history.origins));
-    }
   }
-  return history;
+  SLOTKV_RETURN_IF_ERROR(check_all_slots_read(unread_slots));
+  return origins_digest;
 }
 
+// Of two runs without origins, at least one sees the other's job while its own is open.
 bool TargetCluster::is_conflicting_job(const ListedJob& job) const {
-  const ParsedJobId& other = job.parsed_id;
-  if (other.run_id == identity_.get_run_id() || job.state == "aborted" ||
-      earlier_job_ids_.contains(job.id)) {
-    return false;
-  }
-  if (identity_.is_same_import(other)) {
-    return !identity_.stores_origins || !other.stores_origin;
-  }
-  return identity_.is_exclusive || (other.is_exclusive && job.state != "committed");
+  return !(identity_.stores_origins && job.parsed_id.stores_origin) &&
+         job.parsed_id.run_id != identity_.get_run_id() && job.state != "aborted" &&
+         !earlier_job_ids_.contains(job.id);
 }
 
 Status TargetCluster::verify_origins() {
   const std::scoped_lock lock(mutex_);
-  std::vector<StoredOrigin> origins;
+  ImportHistory history;
   SlotSet unread_slots = origin_slots_;
   SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster_.get_timeout(), [&]() -> Status {
     SLOTKV_ASSIGN_OR_RETURN(const auto slots_by_owner, fetch_owners(unread_slots));
     for (const auto& [shard_id, slots] : slots_by_owner) {
-      SLOTKV_RETURN_IF_ERROR(fetch_origins(cluster_, shard_id, unread_slots, origins));
+      SLOTKV_RETURN_IF_ERROR(fetch_origins(cluster_, shard_id, unread_slots, history));
     }
     return check_all_slots_read(unread_slots);
   }));
   SlotSet lost_slots = origin_slots_;
-  lost_slots.erase_set(find_slots_with_origin(origins, identity_));
+  lost_slots.erase_set(find_slots_with_origin(history.origins, identity_));
   if (!lost_slots.is_empty()) {
     return make_error(
         "slots {} no longer have the origin of this import, as after FLUSHALL or the loss of their "

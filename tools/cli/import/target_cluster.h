@@ -23,10 +23,15 @@ class TargetCluster {
   Result<EarlierRuns> resolve_earlier_runs(const ImportOptions& options, const TaskGroup& tasks);
   // See the function in earlier_runs.h.
   Result<SlotSet> fetch_slots_with_imported_keys(const SlotSet& slots);
-  // A shard refuses the later commit of two overlapping runs only if both have origins with a
-  // common alias. So this precedes each commit, while its job is open on `shard_id`, and fails if
-  // another run has a conflicting job on `slots`. Of two such runs, at least one sees the other.
-  Status check_no_overlapping_run(ShardId shard_id, const SlotSet& slots, const TaskGroup& tasks);
+  // Returns those of `slots` for which `source_keys` has names, none of which the target has.
+  Result<SlotSet> find_emptied_slots(const SlotSet& slots, const SourceKeys& source_keys,
+                                     const TaskGroup& tasks);
+  // Precedes each commit, while its job is open. Fails if a conflicting run has published one of
+  // `slots` since resolve_earlier_runs: see find_superseded_slots. Returns the digest of the
+  // origins that it has checked. The slots' owner refuses the commit unless they still have that
+  // digest.
+  Result<int64_t> check_not_superseded(const SlotSet& slots, const SlotSet& populated_slots,
+                                       const TaskGroup& tasks);
   // Fails if the present owner of a slot that this run has published or skipped has lost its
   // origin.
   Status verify_origins();
@@ -35,7 +40,9 @@ class TargetCluster {
   // Precedes the first job.
   void add_source_hint(std::string_view hint) { identity_.add_hint(hint); }
   // As resolve_earlier_runs has read them.
-  const std::vector<std::string>& get_other_job_ids() const { return other_job_ids_; }
+  const std::vector<std::string>& get_other_job_ids() const {
+    return initial_history_.other_job_ids;
+  }
 
   // Refreshes the map, and partitions `slots` by owner.
   Result<std::map<ShardId, SlotSet>> group_by_owner(const SlotSet& slots);
@@ -48,7 +55,8 @@ class TargetCluster {
   // These need `mutex_`.
   Status end_running_jobs(const ImportHistory& history, const SlotSet& slots);
   void complete_identity(const ImportHistory& history);
-  Result<ImportHistory> fetch_recent_history(ShardId job_shard_id, const SlotSet& slots);
+  // Returns the digest of the origins.
+  Result<int64_t> fetch_recent_history(const SlotSet& slots, ImportHistory& history);
   Result<std::map<ShardId, SlotSet>> fetch_owners(const SlotSet& slots);
 
   std::mutex mutex_;
@@ -56,8 +64,10 @@ class TargetCluster {
   RunIdentity identity_;
   bool is_read_only_;
   bool is_restart_ = false;
-  std::vector<std::string> other_job_ids_;
-  std::set<std::string> earlier_job_ids_;  // The commits that resolve_earlier_runs has seen.
+  // What resolve_earlier_runs has read.
+  ImportHistory initial_history_;
+  std::set<std::string> earlier_job_ids_;  // Of its commits.
+  size_t removed_shard_count_ = 0;
   SlotSet origin_slots_;  // Those that have an origin of this import once the run has succeeded.
 };
 

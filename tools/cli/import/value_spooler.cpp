@@ -34,6 +34,10 @@ Status ValueSpooler::begin_value(const RdbKey& key, ValueType type) {
   key_ = key;
   slot_ = compute_slot(key.name);
   type_ = type;
+  if (key.database_index == 0 && key.name.size() <= kMaxKeyBytes &&
+      (key.deadline == kNoDeadline || key.deadline > read_clocks().wall)) {
+    context_.source_keys.add_key(slot_, key.name);
+  }
   if (!context_.slots.contains(slot_)) {
     return {};
   }

@@ -37,11 +37,14 @@ class Importer {
     SLOTKV_RETURN_IF_ERROR(context_.spool.open_file(options_.spool_directory));
 
     client::install_stop_signal_handler();
-    const Status status = spool_source();
+    Status status = spool_source();
     if (reads_files && status) {
       SLOTKV_RETURN_IF_ERROR(context_.tasks.join_tasks());
       SLOTKV_RETURN_IF_ERROR(
           plan_import(identify_file_sources(file_sources_, options_.replaces_keys)));
+    }
+    if (status) {
+      status = check_earlier_runs();
     }
     if (options_.is_dry_run) {
       context_.tasks.report_status(status);
@@ -69,7 +72,8 @@ class Importer {
     create_readers();
     if (options_.follows_source) {
       cutover_.emplace(options_, readers_,
-                       SourceMembers(context_, topology_, source_options_, *target_), finished_);
+                       SourceMembers(context_, topology_, source_options_, *target_),
+                       earlier_runs_.finished);
       SLOTKV_RETURN_IF_ERROR(cutover_->verify_source());
       SLOTKV_RETURN_IF_ERROR(check_no_earlier_copy());
       warn_of_unselected_fenced_slots();
@@ -162,24 +166,19 @@ class Importer {
   }
 
   Status skip_finished_slots(const SourceIdentity& source_identity) {
-    // A followed source is identified by its replication IDs instead, so that its restart cannot
-    // hide the slots that were published before.
-    const RunIdentity identity(
-        options_.follows_source ? SourceIdentity{.names = {""}} : source_identity,
-        destination_id_.value,
-        format_text("{} {}", options_.follows_source, options_.replaces_keys));
-    target_.emplace(cluster_, identity, options_.is_dry_run);
-    SLOTKV_ASSIGN_OR_RETURN(const EarlierRuns runs,
-                            target_->resolve_earlier_runs(options_, context_.tasks));
-    finished_ = runs.finished;
-    for (const FinishedSlots& finished : finished_) {
+    target_.emplace(cluster_, RunIdentity(source_identity, destination_id_.value, options_),
+                    options_.is_dry_run);
+    SLOTKV_ASSIGN_OR_RETURN(earlier_runs_, target_->resolve_earlier_runs(options_, context_.tasks));
+    for (const FinishedSlots& finished : earlier_runs_.finished) {
       context_.slots.erase_set(finished.slots);
       for (const Slot slot : finished.slots.list_slots()) {
         context_.spool.clear_slot(slot);  // Files have been spooled by now.
       }
     }
-    if (!runs.uncertain_slots.is_empty()) {
-      return describe_uncertain_slots(runs);
+    // Advice that omits finished slots has to wait for check_earlier_runs.
+    if (!earlier_runs_.uncertain_slots.is_empty() &&
+        (options_.follows_source || context_.slots == options_.slots)) {
+      return describe_uncertain_slots(earlier_runs_);
     }
     // Only --follow can verify that the source has not changed since.
     if (context_.slots.is_empty() && !options_.follows_source) {
@@ -192,6 +191,39 @@ class Importer {
           "copy the keys that the target lacks, or --restart --replace to also overwrite its keys. "
           "Neither deletes a key: for an exact copy, empty those slots first",
           options_.slots.count_slots());
+    }
+    return {};
+  }
+
+  // The part of the decision about earlier runs that needs the source's keys.
+  Status check_earlier_runs() {
+    EarlierRuns& runs = earlier_runs_;
+    // Any earlier source may be this one under another identity. --follow has a stricter rule.
+    if (options_.replaces_keys && !options_.follows_source &&
+        !context_.find_spooled_slots(runs.slots_with_imported_keys).is_empty()) {
+      runs.uncertain_slots.insert_set(context_.slots);
+      runs.uncertainty_cause =
+          "--replace would overwrite keys in slots that an import may already have "
+          "published, possibly from this source";
+    }
+    SlotSet populated_slots;
+    for (const PublishedSlots& published : runs.published) {
+      populated_slots.insert_set(published.populated_slots);
+    }
+    SLOTKV_ASSIGN_OR_RETURN(
+        const SlotSet emptied_slots,
+        target_->find_emptied_slots(populated_slots, context_.source_keys, context_.tasks));
+    // Clients and an operator who undoes a run both delete keys one by one. In the run's other
+    // slots, a key with a name of the source may have been written since.
+    for (const PublishedSlots& published : runs.published) {
+      if (published.slots.overlaps(emptied_slots)) {
+        runs.uncertain_slots.insert_set(published.slots);
+        runs.uncertainty_cause = format_text("the target lacks the source's keys in slots {}",
+                                             sanitize_text(format_slot_set(emptied_slots)));
+      }
+    }
+    if (!runs.uncertain_slots.is_empty()) {
+      return describe_uncertain_slots(runs);
     }
     if (context_.slots != options_.slots) {
       print_warning(
@@ -217,14 +249,17 @@ class Importer {
     }
     SlotSet unfinished_slots = context_.slots;
     unfinished_slots.erase_set(runs.uncertain_slots);
+    SlotSet restart_slots = context_.slots;
+    restart_slots.insert_set(runs.uncertain_slots);
+    const bool restarts_all_slots = restart_slots == options_.slots;
     return make_error(
         "{}. Add --restart{} to import them again, which also revives keys that clients have "
-        "deleted{}",
-        problem,
-        context_.slots == options_.slots ? "" : " --slots " + format_slot_set(context_.slots),
+        "deleted{}{}",
+        problem, restarts_all_slots ? "" : " --slots " + format_slot_set(restart_slots),
         unfinished_slots.is_empty() ? ""
-                                    : ". To import only the unfinished slots, add --slots " +
-                                          format_slot_set(unfinished_slots));
+                                    : ". To import only the unfinished slots, use --slots " +
+                                          format_slot_set(unfinished_slots),
+        restarts_all_slots && unfinished_slots.is_empty() ? "" : ". Omit any other --slots");
   }
 
   // A key of an earlier copy would hide the source's later write or, even with --replace, survive
@@ -245,10 +280,11 @@ class Importer {
         slots.count_slots(), sanitize_text(format_slot_set(slots)));
   }
 
-  // A cut-over also pauses and follows the source shards whose slots are all finished.
+  // The source shards whose slots are all finished are read too, for check_earlier_runs. A cut-over
+  // also pauses and follows them.
   void create_readers() {
     for (const SourceShard& shard : topology_.shards) {
-      if (shard.slots.overlaps(options_.follows_source ? options_.slots : context_.slots)) {
+      if (shard.slots.overlaps(options_.slots)) {
         read_shards_.push_back(shard);
         readers_.emplace_back(context_, shard, read_shards_, source_options_);
       }
@@ -425,7 +461,7 @@ class Importer {
   std::deque<ShardReader> readers_;
   std::atomic<size_t> pending_snapshot_count_ = 0;
   std::atomic<bool> should_stop_following_ = false;
-  std::vector<FinishedSlots> finished_;
+  EarlierRuns earlier_runs_;
   std::optional<Cutover> cutover_;
 
   ShardId destination_id_;

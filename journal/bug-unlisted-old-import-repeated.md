@@ -1,0 +1,15 @@
+# An import of format version 2 was repeated once no job of it was listed
+
+**Found by** an independent tester (a model), and [left open](bug-import-of-format-2-repeated.md). The repetition revived deleted keys.
+
+**Cause.** The target seemed to have no record of the import. But the fingerprints of its job IDs move with the slots, and are never evicted.
+
+**Fix.** `IMPORT ORIGINS` reports the slots that have fingerprints. If the job history is incomplete, those without a certain origin are uncertain. A
+run that is forced over such slots marks its origin, so that it does not account for their fingerprints.
+
+**Cost.** After a shard's removal or 1,000 commits, `--restart` is also needed for slots that were imported and flushed, or imported by another loader.
+
+**Tests.** `test_import_is_not_repeated_if_all_jobs_of_format_version_2_are_lost` and `test_later_import_does_not_hide_the_lost_jobs_of_format_version_2`.
+
+**Open.** Format version 1 has no fingerprints, so a job that it has lost leaves no record.
+`test_import_is_not_repeated_if_format_version_1_has_lost_its_jobs` is expected to fail.
