@@ -13,11 +13,13 @@ and both served. A shard that had not heard of the added one could always do tha
 witness, and `recreate` refuses if no surviving shard has a slot. Owning them all at present is not enough, as another tester showed: a
 recovered source that has lost its handoff counts as such a survivor (`ShardThatHasReceivedEveryOtherSlotNeedsAWitness`).
 
-**Open.** A new shard that has published with two members is a witness, and waits after a power loss for its empty third. Beside two
-old shards, or one whose slots have moved, that stops them until `add-shard` is repeated. Not counting a shard without slots is unsafe:
-it may have got some since the map was stored, and have recreated the shard that ignores it.
+A new shard that had published with two members was a witness, and waited after a power loss for its empty third. Not counting a shard
+without slots is unsafe: it may have got some since the map was stored, and have recreated the shard that ignores it. So the new shard
+itself withholds its first record until every member has a durable log, or it has a slot, another primary or another membership. A shard
+that owns every slot, and knows only such planned shards, counts as the only shard, as it did before `add-shard`.
 
-**Cost.** Such a cluster has lost all its data, and must be created again.
+**Cost.** A cluster in which no surviving shard has a slot must be created again. A member that never joins is not marked as down, so
+no spare replaces it: `add-shard` times out, and `replace-node` works (`test_member_that_never_joined_an_added_shard_can_be_replaced`).
 
 **Tests.** `test_power_loss_during_add_shard_stops_no_other_shard`, `test_create_finishes_a_founding_that_a_power_loss_has_interrupted`,
 `test_power_loss_before_a_new_member_has_joined_stops_no_old_shard`, `test_recreate_refuses_a_shard_that_had_every_slot`.

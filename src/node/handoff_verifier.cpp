@@ -31,6 +31,12 @@ bool HandoffVerifier::is_disputed(Slot slot) const {
   return has_earlier_ownership(keyspace_.get_slot_status(slot), map_.get_assignment(slot));
 }
 
+void HandoffVerifier::handle_slot_change(Slot slot) {
+  if (is_disputed(slot)) {
+    checked_map_version_and_role_ = {};
+  }
+}
+
 void HandoffVerifier::update_disputed_slots() {
   const std::pair inputs{map_.get_version(), log_.get_serving_role()};
   if (std::exchange(checked_map_version_and_role_, inputs) == inputs) [[likely]] {

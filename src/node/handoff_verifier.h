@@ -30,6 +30,8 @@ class HandoffVerifier {
 
   // Takes each message of PeerChannel::kGossip after Gossip has merged it.
   void handle_message(const Endpoint& sender, const GossipMessage::Body& body);
+  // A recovered shard can activate a slot that it has already passed on.
+  void handle_slot_change(Slot slot);
   // Precedes the client requests of each batch, on every node. On a confirmed primary it may add to
   // the open batch. Returns whether the disputed slots have changed.
   //

@@ -224,9 +224,15 @@ std::vector<Member> MembershipCheck::list_silent_members() const {
 }
 
 // A former owner may believe that it still has a slot, if a forced recovery has lost the handoff.
+// An added shard publishes a record with its first slot, and cannot recreate another before that.
 bool MembershipCheck::is_sole_owner() const {
+  const std::set<ShardId> planned_ids =
+      has_current_state() && keyspace_.count_slots(SlotState::kAbsent) == 0
+          ? map_.list_planned_additions()
+          : std::set<ShardId>{};
   const bool is_only_shard = std::ranges::all_of(map_.get_shards(), [&](const auto& entry) {
-    return entry.first == log_.get_shard_id() || stored_map_.is_shard_removed(entry.first);
+    return entry.first == log_.get_shard_id() || stored_map_.is_shard_removed(entry.first) ||
+           planned_ids.contains(entry.first);
   });
   const auto has_never_moved = [this](size_t index) {
     const SlotStatus& status = keyspace_.get_slot_status(make_slot(index));

@@ -100,6 +100,7 @@ struct Node::Components final : NodeControl {
     }
     ForcedRecovery request{.running_ids = std::move(running_ids), .is_fenced = is_fenced};
     if (const ShardRecord* shard = cluster_map.find_shard(log.get_shard_id())) {
+      request.published_term = Term{shard->term};
       for (const NodeRecord& node : shard->nodes) {
         request.published_members.push_back({node.id, node.address, node.is_voter});
       }
@@ -138,6 +139,7 @@ struct Node::Components final : NodeControl {
       return updates;
     }
     for (const Slot slot : keyspace.take_changed_slots()) {
+      handoff_verifier.handle_slot_change(slot);
       wait_queue.handle_slot_change();
       if (const SlotStatus& status = keyspace.get_slot_status(slot); status.owner) {
         updates.push_back({slot, {status.epoch, status.owner}});

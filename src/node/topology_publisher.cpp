@@ -171,6 +171,22 @@ void TopologyPublisher::report_withdrawals(const ShardRecord& record) {
   }
 }
 
+// After a power loss, a shard with an empty member waits for `add-shard`. Other shards would wait
+// with it, because a record makes it their witness (MembershipCheck).
+bool TopologyPublisher::is_unfinished_addition(const ShardRecord& planned) const {
+  const std::vector<MemberProgress> members = log_.list_member_progress();
+  const auto is_planned = [&](const MemberProgress& progress) {
+    return planned.find_node(progress.member.id) != nullptr;
+  };
+  const auto has_joined = [this](const MemberProgress& progress) {
+    return progress.is_serving &&
+           progress.match_index >= log_.get_committed_membership().position.index;
+  };
+  return planned.primary_id == log_.get_node_id() && members.size() == planned.nodes.size() &&
+         std::ranges::all_of(members, is_planned) && !std::ranges::all_of(members, has_joined) &&
+         keyspace_.count_slots(SlotState::kAbsent) == kSlotCount;
+}
+
 // Every record reaches every node, so a new shard publishes one, and not one per joining member.
 bool TopologyPublisher::should_delay_record(const ShardRecord& record, MonotonicTime now) {
   const ShardRecord* planned = cluster_map_.find_shard(record.id);
@@ -178,7 +194,8 @@ bool TopologyPublisher::should_delay_record(const ShardRecord& record, Monotonic
     return false;
   }
   first_record_deadline_ = std::min(first_record_deadline_, now + kMaxFirstRecordDelay);
-  return now < first_record_deadline_ && !std::ranges::all_of(record.nodes, &NodeRecord::is_up);
+  return is_unfinished_addition(*planned) ||
+         (now < first_record_deadline_ && !std::ranges::all_of(record.nodes, &NodeRecord::is_up));
 }
 
 void TopologyPublisher::publish_members(MonotonicTime now) {

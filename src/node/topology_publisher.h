@@ -55,6 +55,7 @@ class TopologyPublisher {
   bool has_shard_retired() const;
   NodeRecord make_node_record(const MemberProgress& progress) const;
   void report_withdrawals(const ShardRecord& record);
+  bool is_unfinished_addition(const ShardRecord& planned) const;
   bool should_delay_record(const ShardRecord& record, MonotonicTime now);
   void publish_members(MonotonicTime now);
   void publish_retirement();

@@ -67,6 +67,8 @@ class LocalLog {
   // Adds the `entries` that follow `previous` in another log, replacing a conflicting suffix. Fails
   // if this log lacks `previous`, if a committed entry conflicts, or if there is no state.
   bool merge_entries(LogPosition previous, std::span<LogEntry> entries);
+  // Truncates the log before its first uncommitted handoff. Returns whether there was one.
+  bool discard_uncommitted_handoffs();
   // Frees a bounded number of entries that are committed and durable: those through `trim_index`,
   // and later ones while the log occupies more than `max_bytes` besides its middle entry.
   void trim_entries(LogIndex trim_index, size_t max_bytes);

@@ -17,6 +17,8 @@ constexpr Duration kMaxFetchTimeout = 5s;
 bool has_report(std::span<const RecoveryReport> reports, NodeId id) {
   return std::ranges::find(reports, id, &RecoveryReport::node_id) != reports.end();
 }
+// The discarded members must have an earlier epoch, even after recoveries that the survivor missed.
+constexpr uint64_t kDiscardEpochStep = 16;
 
 }  // namespace
 
@@ -91,7 +93,8 @@ void LogRecovery::remove_silent_members() {
   }
   log_warning("forced recovery found no quorum and removed the silent members: voter_count={}",
               members.size());
-  log_.set_term(log_.get_term() + 1, log_.get_node_id());
+  log_.set_term(Term{get_first_term(get_recovery_epoch(log_.get_term().value) + kDiscardEpochStep)},
+                log_.get_node_id());
   shard_clock_.advance_to(log_.get_last_time());
   log_.append_membership(shard_clock_.get_time(),
                          {.members = std::move(members),
@@ -116,7 +119,9 @@ void LogRecovery::force_completion(std::span<const RecoveryReport> reports) {
   is_forced_locally_ = true;
   log_warning("recovery was forced: acknowledged writes may be lost");
   floor_.reset();
-  const Term highest_term = std::ranges::max_element(reports, {}, &RecoveryReport::term)->term;
+  const Term highest_term =
+      std::max(force_request_->published_term,
+               std::ranges::max_element(reports, {}, &RecoveryReport::term)->term);
   handle_forced_probe(log_.get_node_id(),
                       Term{get_first_term(get_recovery_epoch(highest_term.value) + 1)});
 }
@@ -277,6 +282,13 @@ void LogRecovery::update_floor() {
     }
     set_status(floor.get_error().message);
     return;
+  }
+  // Without a quorum, the tail may be one that a later primary has replaced. No member copies it
+  // before this node has a floor.
+  const auto is_other_node = [this](NodeId id) { return id != log_.get_node_id(); };
+  if (is_forced_locally_ && !floor_ && !has_quorum_of_logs(reports) &&
+      has_quorum(log_, is_other_node) && log_.discard_uncommitted_handoffs()) {
+    return update_floor();
   }
   if (!acquire_epoch(reports)) {
     return set_status("fencing earlier processes of this member");

@@ -30,6 +30,7 @@ struct ForcedRecovery {
   std::vector<NodeId> running_ids;
   // The shard's record in the cluster map, which may be newer than the log.
   std::vector<Member> published_members;
+  Term published_term;
   // Every member that does not answer has stopped, so those that answer need not be a quorum.
   bool is_fenced = true;
 };

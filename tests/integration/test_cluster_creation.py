@@ -1,11 +1,13 @@
 """`slotkv cluster create`, `status` and `check`."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from harness import ReplyError, make_key, run_program, wait_until
 from harness.operations import (
+    assert_healthy,
     get_node_state,
     get_shard_values,
     get_status,
@@ -132,14 +134,8 @@ def test_power_loss_during_add_shard_stops_no_other_shard(start_cluster, shard_c
     )
 
 
-NEEDS_WITNESS = pytest.mark.xfail(strict=True, reason="the new shard is a witness, and waits")
-
-
-@pytest.mark.parametrize("shard_count", [1, pytest.param(2, marks=NEEDS_WITNESS)])
-def test_power_loss_before_a_new_member_has_joined_stops_no_old_shard(start_cluster, shard_count):
-    cluster = start_cluster(shard_count, fault_injection=True)
-    old_nodes = list(cluster.nodes)
-    new_nodes = cluster.start_spare_nodes(3)
+def add_shard_without_third_member(cluster, new_nodes):
+    """Returns the node that has not joined."""
     addresses = [node.address for node in new_nodes]
     cluster.network.cut_links(new_nodes, new_nodes)
 
@@ -151,16 +147,38 @@ def test_power_loss_before_a_new_member_has_joined_stops_no_old_shard(start_clus
     member = next(node for node in new_nodes if node is not founder)
     cluster.network.heal_links_among([founder, member])
 
-    def has_published(node):
-        rows = [line.split() for line in node.execute("CLUSTER", "NODES").splitlines()]
-        return any(founder.address in row[1] and int(row[6]) > 0 for row in rows)
+    wait_until(lambda: get_node_state(member)["role"] == "replica", "the second member serves")
+    time.sleep(2)  # Other shards publish a record after 1 s, even if a member is missing.
+    return next(node for node in new_nodes if node not in (founder, member))
 
-    wait_until(lambda: all(map(has_published, old_nodes)), "the new shard has a term in each map")
+
+def test_member_that_never_joined_an_added_shard_can_be_replaced(start_cluster):
+    cluster = start_cluster(1, fault_injection=True)
+    *new_nodes, replacement = cluster.start_spare_nodes(4)
+    missing_node = add_shard_without_third_member(cluster, new_nodes)
+    missing_node.kill()
+
+    run_operation(
+        cluster, "replace-node", "--old", missing_node.address, "--new", replacement.address
+    )
+
+    assert_healthy(cluster)
+
+
+@pytest.mark.parametrize(("shard_count", "removed_count"), [(1, 0), (2, 0), (1, 1)])
+def test_power_loss_before_a_new_member_has_joined_stops_no_old_shard(
+    start_cluster, shard_count, removed_count
+):
+    cluster = start_cluster(shard_count + removed_count, fault_injection=True)
+    for _ in range(removed_count):
+        run_operation(cluster, "remove-shard", cluster.shards.pop().nodes[0].address)
+    new_nodes = cluster.start_spare_nodes(3)
+    add_shard_without_third_member(cluster, new_nodes)
     cluster.execute("SET", "seat", "sold")
     reboot_cluster(cluster)
 
     assert cluster.execute("GET", "seat") == "sold"
-    run_operation(cluster, "add-shard", *addresses)
+    run_operation(cluster, "add-shard", *(node.address for node in new_nodes))
     assert [len(members) for members in get_shard_values(cluster, "nodes")] == [3] * (
         shard_count + 1
     )

@@ -1,0 +1,164 @@
+#include "transfer/transfer_messages.h"
+#include "unit/node/shard_fixture.h"
+#include "util/serialization.h"
+
+namespace slotkv::simulation {
+namespace {
+
+class RecoveredShardTest : public testing::Test {
+ protected:
+  static std::string format_node_id(const Machine& machine) {
+    return format_identifier(machine.get_services().log.get_node_id());
+  }
+  static RecoveryEpoch get_epoch(const Machine& machine) {
+    return machine.get_services().log.get_recovery_epoch();
+  }
+
+  std::string run_command(Machine& machine, const Command& command) {
+    return cluster.connect_to(machine).run_command(command);
+  }
+
+  void recover_shard(Machine& survivor) {
+    world.run_for(2s);
+    ASSERT_EQ(run_command(survivor, {"CLUSTER", "RECOVER"}), "OK");
+    world.run_for(5s);
+  }
+
+  // `third` stays down.
+  void recover_without_loss() {
+    ASSERT_EQ(run_command(first, {"SET", key, "sold"}), "OK");
+    world.run_for(1s);
+    for (Machine* machine : {&first, &second, &third}) {
+      machine->lose_power();
+    }
+    first.start_process();
+    second.start_process();
+    recover_shard(first);
+  }
+
+  static void restart_with_empty_disk(Machine& machine) {
+    machine.get_disk() = MemoryFileSystem(/*random_seed=*/1);
+    machine.start_process();
+  }
+
+  void migrate_slot(const std::string& slot, Machine& source, const Machine& target) {
+    ASSERT_EQ(run_command(source, {"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", slot, slot, "NODE",
+                                   format_node_id(target)}),
+              "OK");
+    world.run_for(500ms);
+  }
+
+  template <typename Body>
+  void drop_transfer_messages() {
+    network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string& bytes) {
+      return channel != PeerChannel::kTransfer ||
+             !std::holds_alternative<Body>(decode_value<TransferMessage>(bytes)->body);
+    });
+  }
+
+  // Only `first` survives. Its log ends with a handoff of slot 1 that its successor rolled back.
+  void abandon_handoff() {
+    const std::string target_id = format_node_id(neighbor);
+    ASSERT_EQ(run_command(first, {"SET", key, "sold"}), "OK");
+    ASSERT_EQ(run_command(first, {"CLUSTER", "SETSLOT", "1", "MIGRATING", target_id}), "OK");
+    network.isolate_machine(first);
+    ASSERT_THAT(run_command(first, {"CLUSTER", "SETSLOT", "1", "NODE", target_id}),
+                StartsWith("-"));
+    ASSERT_EQ(run_command(*Cluster::find_primary(shard), {"CLUSTER", "SETSLOT", "1", "STABLE"}),
+              "OK");
+    world.run_for(1s);
+    for (Machine* machine : {&first, &second, &third}) {
+      machine->kill_process();
+    }
+    network.restore_all_links();
+    first.start_process();
+  }
+
+  Cluster cluster{{.shard_count = 3}};
+  World& world = cluster.get_world();
+  Network& network = cluster.get_network();
+  const Shard& shard = cluster.get_shards()[0];
+  Machine& first = *shard.machines[0];
+  Machine& second = *shard.machines[1];
+  Machine& third = *shard.machines[2];
+  Machine& neighbor = *cluster.get_shards()[1].machines[0];
+  Machine& other_neighbor = *cluster.get_shards()[2].machines[0];
+  const std::string key = get_hash_tag(Slot{1});
+};
+
+TEST_F(RecoveredShardTest, SurvivorDiscardsTheMembersOfARecoveryThatItHasNotHeardOf) {
+  recover_without_loss();
+  first.kill_process();
+  second.kill_process();
+  network.isolate_machine(third);
+  third.start_process();
+
+  recover_shard(third);
+
+  network.restore_all_links();
+  first.start_process();
+  second.start_process();
+  world.run_for(5s);
+  EXPECT_TRUE(first.get_services().log.find_removal_record());
+  EXPECT_TRUE(second.get_services().log.find_removal_record());
+}
+
+TEST_F(RecoveredShardTest, EpochExceedsThatOfTheClusterMap) {
+  recover_without_loss();
+  const RecoveryEpoch published_epoch = get_epoch(first);
+  for (Machine* machine : {&first, &second}) {
+    machine->kill_process();
+    restart_with_empty_disk(*machine);
+  }
+  third.start_process();
+
+  recover_shard(third);
+
+  EXPECT_GT(get_epoch(third), published_epoch);
+}
+
+TEST_F(RecoveredShardTest, RepeatedDecisionActivatesNoSlotThatHasMovedOn) {
+  const Slot slot = cluster.get_initial_slots(1).first;
+  const std::string slot_text = std::to_string(slot.value);
+  drop_transfer_messages<DecisionNotice>();
+  migrate_slot(slot_text, neighbor, first);
+  third.kill_process();
+  drop_transfer_messages<DecisionConfirmation>();
+  world.run_for(1s);
+  migrate_slot(slot_text, first, other_neighbor);
+  ASSERT_EQ(run_command(other_neighbor, {"SET", get_hash_tag(slot), "sold"}), "OK");
+  drop_transfer_messages<DecisionNotice>();
+  for (Machine* machine : {&first, &second}) {
+    machine->kill_process();
+    restart_with_empty_disk(*machine);
+  }
+  third.start_process();
+  recover_shard(third);
+
+  network.set_message_filter({});
+  world.run_for(3s);
+
+  EXPECT_THAT(run_command(*Cluster::find_primary(shard), {"SET", get_hash_tag(slot), "resold"}),
+              StartsWith("-MOVED"));
+}
+
+TEST_F(RecoveredShardTest, SoleSurvivorCommitsNoAbandonedHandoff) {
+  abandon_handoff();
+
+  recover_shard(first);
+
+  EXPECT_EQ(run_command(first, {"GET", key}), "sold");
+}
+
+TEST_F(RecoveredShardTest, EmptiedMembersCopyNoAbandonedHandoff) {
+  abandon_handoff();
+  restart_with_empty_disk(second);
+  restart_with_empty_disk(third);
+
+  recover_shard(first);
+
+  EXPECT_EQ(run_command(*Cluster::find_primary(shard), {"GET", key}), "sold");
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
