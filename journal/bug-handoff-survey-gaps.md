@@ -16,6 +16,9 @@ Letting the target withhold its answer until its own survey is complete would de
 `shard recreate` used a read as its barrier, so it needed another for a shard that awaits a second lost one
 (`test_recovered_shard_serves_once_two_lost_shards_are_recreated`).
 
+The simulator counted a cluster as converged while a write still waited for the survey, and that write then ran during the final reads
+(seed 720271). Convergence now includes the survey.
+
 **Cost.** While another shard has no reachable primary, a recovered shard serves no reads either, and `/readyz` fails. Ending that wait takes
 `shard recover --skip-other-shards`. A slot whose target never took it stays disputed until all shards have answered, even with that flag.
 
