@@ -390,6 +390,32 @@ def lose_shard_and_interrupt_recreate(cluster):
     return shard_id, first_nodes
 
 
+def create_fenced_substitute(cluster):
+    """Leaves the state of a `recreate` that a concurrent one has fenced before its BOOTSTRAP."""
+    shard_id, nodes = lose_shard_and_interrupt_recreate(cluster)
+    substitute_id = get_node_state(nodes[0])["shard_id"]
+    cluster.shards[0].wait_for_primary().execute("CLUSTER", "FENCESHARD", substitute_id)
+    cluster.network.heal_links()
+    return shard_id, nodes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fence may mark an abandonment")
+def test_recreate_finishes_with_the_nodes_of_a_fenced_substitute(start_cluster):
+    cluster = start_cluster(2, fault_injection=True)
+    shard_id, nodes = create_fenced_substitute(cluster)
+    assert run_recreate(cluster.shards[0].nodes[0], shard_id, nodes, check=False).returncode == 0
+
+
+def test_recreate_explains_how_to_replace_a_fenced_substitute(start_cluster):
+    cluster = start_cluster(2, fault_injection=True)
+    seed = cluster.shards[0].nodes[0]
+    shard_id, nodes = create_fenced_substitute(cluster)
+    assert "stop its nodes" in run_recreate(seed, shard_id, nodes, check=False).stderr
+    kill_nodes(nodes)
+    run_recreate(seed, shard_id, cluster.start_spare_nodes(3))
+    assert_healthy(cluster)
+
+
 def test_recreate_with_other_nodes_discards_the_earlier_substitute(start_cluster):
     cluster = start_cluster(2, fault_injection=True)
     seed, second_nodes = cluster.shards[0].nodes[0], cluster.start_spare_nodes(3)
@@ -536,7 +562,7 @@ def test_recreate_replaces_two_lost_shards_in_turn(start_cluster):
     refusal = run_recreate(kept.nodes[0], shard_ids[0], first_nodes, check=False)
     assert "if it is lost too" in refusal.stderr
     run_recreate(kept.nodes[0], shard_ids[1], cluster.start_spare_nodes(3))
-    run_recreate(kept.nodes[0], shard_ids[0], first_nodes)
+    assert "may still be running" in run_recreate(kept.nodes[0], shard_ids[0], first_nodes).stdout
 
     assert_healthy(cluster)
     assert cluster.execute("SET", KEY, "new") == "OK"

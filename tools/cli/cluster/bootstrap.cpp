@@ -91,6 +91,16 @@ Random make_id_generator() {
   return Random(std::uniform_int_distribution<uint64_t>()(device));
 }
 
+// The number of tombstones prevents the reuse of the ID of a planned shard that was removed.
+Random derive_id_generator(std::span<const NodeRecord> nodes, const ClusterMap& map,
+                           PlacementPolicy policy) {
+  uint64_t seed = Random(map.get_removed_shard_ids().size())() + static_cast<uint64_t>(policy);
+  for (const NodeRecord& node : nodes) {
+    seed += Random(node.id.value)();
+  }
+  return Random(seed);
+}
+
 Status bootstrap_shards(ClusterClient& cluster, ClusterMap map, std::span<const NodeState> nodes,
                         const SlotSet& reserved_slots) {
   std::map<NodeAddress, NodeId> unconfigured_ids;
@@ -161,7 +171,7 @@ Result<ClusterMap> fetch_or_plan_map(ClusterClient& cluster, std::span<const End
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeRecord> records, make_node_records(nodes));
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeRecord> members,
                           select_members(records, {}, policy));
-  Random random = make_id_generator();
+  Random random = derive_id_generator(members, {}, policy);
   return plan_cluster(members, random, policy);
 }
 

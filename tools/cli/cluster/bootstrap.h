@@ -24,6 +24,10 @@ std::vector<Endpoint> list_surplus_endpoints(const ClusterMap& map,
 
 // A generator for new IDs, seeded by the operating system.
 Random make_id_generator();
+// One that is seeded by the random IDs of the unconfigured `nodes`, so that concurrent commands
+// which add them to `map` plan the same shards.
+Random derive_id_generator(std::span<const NodeRecord> nodes, const ClusterMap& map,
+                           PlacementPolicy policy);
 
 // Creates each shard of `map` that has never had a primary and whose members are all among the
 // unconfigured `nodes`.

@@ -50,7 +50,7 @@ Result<ClusterMap> extend_map(ClusterMap map, std::vector<NodeState> nodes,
     return map;  // An earlier run has left these nodes out.
   }
   SLOTKV_RETURN_IF_ERROR(members);
-  Random random = make_id_generator();
+  Random random = derive_id_generator(*members, map, policy);
   map.merge_delta({.shards = plan_shards(*members, random)});
   return map;
 }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
 #include "cli/cluster/bootstrap.h"
 #include "cli/cluster/health.h"
@@ -21,6 +22,9 @@ namespace {
 
 // Exceeds the epoch of every handoff that only the lost shard has heard of.
 constexpr uint64_t kSubstituteEpochStep = uint64_t{1} << 40;
+
+// For another attempt to get from the registration of its substitute to the BOOTSTRAP.
+constexpr Duration kConcurrentAttemptDelay = 3s;
 
 // The shards that an attempt needs, and those that it does without.
 struct ShardPartition {
@@ -157,6 +161,11 @@ Result<ClusterMap> fence_former_owners(ClusterClient& cluster, std::span<const S
                                        ShardId lost_id, const ShardRecord& new_shard) {
   SLOTKV_ASSIGN_OR_RETURN(ClusterMap substitutes,
                           register_substitute(cluster, witness_ids, lost_id, nullptr));
+  if (substitutes.find_shard_of_node(new_shard.primary_id) != nullptr) {
+    print_line("Waiting {} s, because an earlier attempt with these nodes may still be running.",
+               kConcurrentAttemptDelay / 1s);
+    std::this_thread::sleep_for(kConcurrentAttemptDelay);
+  }
   SLOTKV_RETURN_IF_ERROR(check_substitutes_stopped(cluster, substitutes));
   SLOTKV_RETURN_IF_ERROR(fence_shard(cluster, witness_ids, lost_id));
   for (const auto& [id, shard] : substitutes.get_shards()) {
@@ -243,10 +252,38 @@ Status check_other_losses_accepted(ClusterClient& cluster, const ShardPartition&
   return {};
 }
 
+// An unconfirmed substitute can be in the map without slots. It is discarded, and not recreated.
+Status exclude_stopped_substitutes(ClusterClient& cluster, ShardId lost_id,
+                                   ShardPartition& partition) {
+  if (partition.other_lost_ids.empty()) {
+    return {};
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const ClusterMap substitutes,
+                          register_substitute(cluster, partition.witness_ids, lost_id, nullptr));
+  std::map<ShardId, SlotSet> slots_by_owner = cluster.get_map().group_slots_by_owner();
+  std::erase_if(partition.other_lost_ids, [&](ShardId id) {
+    return substitutes.find_shard(id) != nullptr && slots_by_owner[id].is_empty();
+  });
+  return {};
+}
+
 Result<ShardId> create_substitute(ClusterClient& cluster, ShardId lost_id,
                                   const ShardPartition& partition,
                                   const std::vector<NodeState>& nodes,
                                   const SlotSet& reserved_slots) {
+  if (const ShardId id = nodes.front().shard_id) {
+    std::vector<ShardId> other_ids = partition.witness_ids;
+    std::erase(other_ids, id);
+    SLOTKV_ASSIGN_OR_RETURN(const ClusterMap substitutes,
+                            register_substitute(cluster, other_ids, lost_id, nullptr));
+    if (substitutes.find_shard(id) != nullptr) {
+      return make_error(
+          "an earlier attempt has created shard {} on these nodes, but the other shards have not "
+          "confirmed it. If they can reach it, stop its nodes, empty their data directories, and "
+          "repeat this command",
+          abbreviate_id(id));
+    }
+  }
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeRecord> records, make_node_records(nodes));
   Random random = make_id_generator();
   const ShardRecord new_shard = plan_shards(records, random).front();
@@ -334,9 +371,10 @@ Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
   if (!is_removed) {
     SLOTKV_ASSIGN_OR_RETURN(missing_members, check_shard_lost(cluster, lost_id));
   }
-  const ShardPartition partition = partition_shards(cluster, lost_id, missing_members);
+  ShardPartition partition = partition_shards(cluster, lost_id, missing_members);
   if (!is_removed) {
     SLOTKV_RETURN_IF_ERROR(check_fenced(missing_members, is_fenced));
+    SLOTKV_RETURN_IF_ERROR(exclude_stopped_substitutes(cluster, lost_id, partition));
     const Result<ShardId> created_id =
         create_substitute(cluster, lost_id, partition, nodes, reserved_slots);
     if (!created_id) {
