@@ -8,3 +8,6 @@
 so the format is unchanged. A checkpoint of an earlier version still loads with spare capacity.
 
 **Test.** `SlotStreamTest.CopyOfALargeStringTakesNoMoreMemory`.
+
+**Variant.** The next tester found that a rolled-back `APPEND` kept its capacity, so one refused transaction filled a primary. The undo
+record now restores the capacity (`MemoryLimitsTest.RolledBackAppendKeepsNoMemory`).

@@ -10,15 +10,30 @@
 namespace slotkv {
 
 void ImportSupervisor::run_timers() {
-  // The end of a job can take milliseconds, so only one ends in each iteration.
-  const size_t job_count = context_.jobs.imports.count_records();
+  // The jobs that end in one iteration take a few milliseconds: about a step for each slot of a
+  // commit, and for each table of a rollback.
+  constexpr uint64_t kStepsPerJob = 64;
+  uint64_t step_count = 0;
+  const std::set<JobNumber> next_commits = preparer_.list_next_commits();
   context_.jobs.imports.visit_records([&](const ImportJob& job) {
-    if (context_.jobs.imports.count_records() < job_count) {
-      context_.request_wakeup(context_.environment.now);
-    } else if (job.is_committing) {
-      advance_commit(job);
-    } else {
+    if (step_count >= kSlotCount) {
+      return context_.request_wakeup(context_.environment.now);
+    }
+    const size_t job_count = context_.jobs.imports.count_records();
+    const uint64_t job_step_count =
+        job.is_committing
+            ? job.slots.count_slots()
+            : context_.keyspace.get_staging_counters(get_staging_id(job.number)).key_count;
+    if (!job.is_committing) {
       check_leases(job);
+    } else if (const IncomingMigration* migration = context_.jobs.find_incoming(job.slots)) {
+      check_awaited_migration(job, *migration);
+    } else if (next_commits.contains(job.number)) {
+      advance_commit(job);
+    }
+    if (context_.jobs.imports.count_records() < job_count) {
+      step_count += kStepsPerJob + job_step_count;
+      context_.request_wakeup(context_.environment.now);  // Another import may have waited.
     }
   });
   sessions_.remove_ended_sessions();
@@ -39,9 +54,6 @@ void ImportSupervisor::check_leases(const ImportJob& job) {
 }
 
 void ImportSupervisor::advance_commit(const ImportJob& job) {
-  if (const IncomingMigration* migration = context_.jobs.find_incoming(job.slots)) {
-    return check_awaited_migration(job, *migration);
-  }
   SlotSet foreign_slots = filter_slots(job.slots, [this](Slot slot) {
     return context_.keyspace.get_slot_status(slot).state == SlotState::kAbsent;
   });
@@ -64,8 +76,7 @@ void ImportSupervisor::advance_commit(const ImportJob& job) {
     if (advance_replacement_deletions(context_, job) == StepProgress::kPending) {
       return;
     }
-    publish_import(context_, job);
-    return context_.request_wakeup(context_.environment.now);  // Another import may have waited.
+    return publish_import(context_, job);
   }
   const ShardId owner = context_.find_common_owner(foreign_slots);
   if (!owner) {

@@ -9,6 +9,7 @@ constexpr uint64_t kIndexBytesPerKey = 16;
 constexpr uint64_t kMinBytesPerKey = 32;
 // The primary gives its replicas this fraction of its own preparation time in addition.
 constexpr int kReplicaMarginDivisor = 2;
+constexpr size_t kMaxExaminedSlotCount = 4 * kSlotCount;
 
 }  // namespace
 
@@ -29,10 +30,12 @@ bool PublicationPreparer::is_obsolete(const PreparationId& id) const {
 }
 
 bool PublicationPreparer::should_prepare(const ImportJob& job) const {
-  if (std::ranges::count(prepared_pulls_, make_id(job)) > 0) {
+  const Keyspace& keyspace = context_.keyspace;
+  if (keyspace.get_staging_counters(get_staging_id(job.number)).key_count <=
+          context_.config.max_unprepared_key_count ||
+      std::ranges::count(prepared_pulls_, make_id(job)) > 0) {
     return false;
   }
-  const Keyspace& keyspace = context_.keyspace;
   const IncomingMigration* pull = find_offered_pull(job);
   uint64_t moved_key_count = 0;
   uint64_t indexed_key_count = 0;
@@ -52,6 +55,22 @@ bool PublicationPreparer::should_prepare(const ImportJob& job) const {
          context_.budget.check_serving_headroom(indexed_key_count * kIndexBytesPerKey);
 }
 
+std::set<JobNumber> PublicationPreparer::list_next_commits() const {
+  std::set<JobNumber> numbers;
+  size_t slot_count = 0;
+  for (const ImportJob& job : context_.jobs.imports.get_records()) {
+    if (slot_count < kMaxExaminedSlotCount && job.is_committing &&
+        !context_.jobs.find_incoming(job.slots)) {
+      numbers.insert(job.number);
+      slot_count += job.slots.count_slots();
+    }
+  }
+  if (preparation_) {
+    numbers.insert(preparation_->id.import_number);
+  }
+  return numbers;
+}
+
 void PublicationPreparer::select_preparation() {
   const JobTable& jobs = context_.jobs;
   std::erase_if(prepared_pulls_, [this](const PreparationId& id) { return is_obsolete(id); });
@@ -63,8 +82,10 @@ void PublicationPreparer::select_preparation() {
     prepared_pulls_.push_back(preparation_->id);
   }
   preparation_.reset();
+  const std::set<JobNumber> next_commits = list_next_commits();
   const ImportJob* job = jobs.imports.find_record([&](const ImportJob& other) {
-    return other.is_committing && (find_offered_pull(other) || !jobs.find_incoming(other.slots)) &&
+    return other.is_committing &&
+           (find_offered_pull(other) || next_commits.contains(other.number)) &&
            should_prepare(other);
   });
   if (job) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "transfer/transfer_context.h"
@@ -19,6 +20,10 @@ class PublicationPreparer {
 
   // Performs a bounded amount of work.
   void advance_preparation();
+  // Of the committing imports that wait for no migration, the oldest few and the one in
+  // preparation. Examining an import takes time for each of its slots, so the others wait for their
+  // turn.
+  std::set<JobNumber> list_next_commits() const;
   // Returns whether the primary should publish the committing `job` now.
   bool is_ready(const ImportJob& job);
   // Returns whether the primary should keep the queued `migration` from starting. Never for long.

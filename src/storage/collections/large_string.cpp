@@ -77,14 +77,14 @@ void LargeString::splice_range(size_t offset, size_t count, std::string_view byt
 void LargeString::truncate_to(size_t new_size) {
   modify_contents(new_size, size_, [&] { size_ = new_size; });
   if (capacity_ > size_ + size_ / 4) {
-    shrink_to_fit();
+    limit_capacity(0);
   }
 }
 
-void LargeString::shrink_to_fit() {
-  if (capacity_ > size_) {
+void LargeString::limit_capacity(size_t max_capacity) {
+  if (const size_t capacity = std::max({size_, max_capacity, size_t{1}}); capacity < capacity_) {
     LargeString previous(allocator_);
-    modify_contents(0, 0, [&] { reallocate_buffer(std::max<size_t>(size_, 1), previous); });
+    modify_contents(0, 0, [&] { reallocate_buffer(capacity, previous); });
   }
 }
 

@@ -18,6 +18,7 @@ class LargeString {
   ~LargeString();
 
   std::string_view get_view() const { return {data_, size_}; }
+  size_t get_capacity() const { return capacity_; }
   size_t get_memory_bytes() const {
     return sizeof(LargeString) + SlabAllocator::get_block_bytes(capacity_);
   }
@@ -38,7 +39,8 @@ class LargeString {
   void splice_range(size_t offset, size_t count, std::string_view bytes);
   // Releases capacity that write_range would not have reserved for `new_size`.
   void truncate_to(size_t new_size);
-  void shrink_to_fit();
+  // Releases the capacity beyond both the contents and `max_capacity`.
+  void limit_capacity(size_t max_capacity);
   // Moves the buffer if that helps to empty a slab.
   void compact_buffer();
 

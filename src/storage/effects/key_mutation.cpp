@@ -313,13 +313,15 @@ class KeyMutation {
         entry_->get_string().substr(std::min(offset, old_size), effect_.value.size());
     const auto write_range = [&](Entry& entry) {
       std::string old_bytes(overwritten);
+      const size_t old_capacity = entry.get_large_string().get_capacity();
       entry.get_large_string().write_range(offset, effect_.value);
       if (offset == 0 && effect_.value.empty()) {
-        entry.get_large_string().shrink_to_fit();
+        entry.get_large_string().limit_capacity(0);
       }
-      return [offset, old_size, old_bytes = std::move(old_bytes)](Entry& changed) {
+      return [offset, old_size, old_capacity, old_bytes = std::move(old_bytes)](Entry& changed) {
         changed.get_large_string().write_range(offset, old_bytes);
         changed.get_large_string().truncate_to(old_size);
+        changed.get_large_string().limit_capacity(old_capacity);
       };
     };
     return modify_in_place(write_range, overwritten.size());
@@ -347,11 +349,13 @@ class KeyMutation {
     }
     const auto splice_range = [&](Entry& entry) {
       std::string old_bytes(entry.get_string().substr(offset, effect_.count));
+      const size_t old_capacity = entry.get_large_string().get_capacity();
       entry.get_large_string().splice_range(offset, effect_.count, effect_.value);
-      return
-          [offset, count = effect_.value.size(), old_bytes = std::move(old_bytes)](Entry& changed) {
-            changed.get_large_string().splice_range(offset, count, old_bytes);
-          };
+      return [offset, count = effect_.value.size(), old_capacity,
+              old_bytes = std::move(old_bytes)](Entry& changed) {
+        changed.get_large_string().splice_range(offset, count, old_bytes);
+        changed.get_large_string().limit_capacity(old_capacity);
+      };
     };
     return modify_in_place(splice_range, effect_.count);
   }

@@ -319,6 +319,16 @@ TEST_F(MemoryLimitsTest, FullShardRefusesFieldDeadlinesThatUnpackAHash) {
   EXPECT_EQ(client.run_command({"HEXPIRE", key, "31536000", "FIELDS", "1", "seat"}), "[1]");
 }
 
+TEST_F(MemoryLimitsTest, RolledBackAppendKeepsNoMemory) {
+  set_max_memory(16 * kMiB);
+  ASSERT_EQ(client.run_command({"SET", key, std::string(100'000, 'v')}), "OK");
+  const uint64_t old_bytes = get_served_bytes();
+
+  EXPECT_THAT(client.run_transaction({{"APPEND", key, "x"}, {"INCR", key}}),
+              StartsWith("-EXECABORT"));
+  EXPECT_EQ(get_served_bytes(), old_bytes);
+}
+
 TEST_F(MemoryLimitsTest, KeyspaceEventsCountAsLogData) {
   ASSERT_EQ(client.run_command({"CONFIG", "SET", "notify-keyspace-events", "KEAn"}), "OK");
   primary.get_services().settings.clients.max_queued_transaction_bytes = 64 * kMiB;

@@ -376,7 +376,7 @@ TEST_F(ImportTest, RollsBackAfterGracePeriodAndLeavesOnlyHistory) {
 }
 
 TEST_F(ImportTest, JobsThatExpireTogetherRollBackInSeparateIterations) {
-  constexpr size_t kJobCount = 20;
+  constexpr size_t kJobCount = 1000;
   for (size_t index = 0; index < kJobCount; ++index) {
     ASSERT_EQ(begin_import(std::to_string(index), 0, 0), "OK");
     ASSERT_EQ(apply_append(std::to_string(index), 1, owned_key, "v"), "OK");
@@ -384,6 +384,7 @@ TEST_F(ImportTest, JobsThatExpireTogetherRollBackInSeparateIterations) {
   shard.get_transfers().handle_client_closed(kClient);
 
   run_until_closed("0");
+  EXPECT_NE(get_summary("100").state, "open");
   EXPECT_EQ(get_summary(std::to_string(kJobCount - 1)).state, "open");
   EXPECT_LE(run_until_closed(std::to_string(kJobCount - 1)), 20ms);
   ASSERT_TRUE(cluster.run_until_idle());
