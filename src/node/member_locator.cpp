@@ -11,6 +11,12 @@ constexpr size_t kRendezvousShardCount = 2;
 // If the whole cluster has moved, the seed is the only valid gossip neighbor at first.
 constexpr Duration kSeedGossipDuration = 10s;
 
+bool has_member_at(const ClusterMap& map, const Endpoint& endpoint) {
+  return std::ranges::any_of(map.list_members(), [&](const NodeRecord& node) {
+    return node.address.get_peer_endpoint() == endpoint;
+  });
+}
+
 }  // namespace
 
 void MemberLocator::send_body(const Endpoint& recipient, GossipMessage::Body body) {
@@ -60,7 +66,7 @@ void MemberLocator::send_queries() {
   if (shard != nullptr && shard->find_node(log_.get_node_id()) != nullptr) {
     for (const NodeRecord& published : shard->nodes) {
       if (const Member* member = known.find_member(published.id);
-          member == nullptr || member->address != published.address) {
+          member == nullptr || !member->is_voter || member->address != published.address) {
         log_.query_member_at(published.id, published.address.get_peer_endpoint());
       }
     }
@@ -87,7 +93,8 @@ void MemberLocator::run_timers() {
   if (log_.find_primary() == nullptr) {
     send_queries();
   }
-  if (settings_.rejoin_seed && now < seed_gossip_end_time_) {
+  if (settings_.rejoin_seed && (now < seed_gossip_end_time_ ||
+                                !has_member_at(map_, settings_.rejoin_seed->get_peer_endpoint()))) {
     send_body(settings_.rejoin_seed->get_peer_endpoint(),
               GossipMessage::RootDigest{map_.get_digest().get_root()});
   }

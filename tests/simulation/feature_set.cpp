@@ -94,10 +94,14 @@ constexpr auto kConflicts = std::to_array<std::pair<Feature, Feature>>({
     // So do spares and new addresses.
     {kRepair, kUpgrade},
     {kChangeAddress, kUpgrade},
-    // Each changes the membership, and uses the empty machines.
+    // Their operators would undo each other's changes of the membership.
+    {kForcedRecovery, kReplaceNode},
+});
+
+// An operator races with automatic repairs only if a selection requires both.
+constexpr auto kUndrawnPairs = std::to_array<std::pair<Feature, Feature>>({
     {kForcedRecovery, kRepair},
     {kReplaceNode, kRepair},
-    {kForcedRecovery, kReplaceNode},
 });
 
 bool requires_agent(Feature feature) { return feature >= kKillAgent; }
@@ -143,10 +147,12 @@ bool FeatureSet::is_compatible(Feature feature) const {
   if (requires_agent(feature) && !contains(kAgent)) {
     return false;
   }
-  return std::ranges::none_of(kConflicts, [&](const auto& conflict) {
+  const auto is_conflict = [&](const auto& conflict) {
     return (conflict.first == feature && contains(conflict.second)) ||
            (conflict.second == feature && contains(conflict.first));
-  });
+  };
+  return std::ranges::none_of(kConflicts, is_conflict) &&
+         std::ranges::none_of(kUndrawnPairs, is_conflict);
 }
 
 std::string_view get_feature_name(Feature feature) {

@@ -116,7 +116,9 @@ void ForcedRecovery::add_next_node() {
   } else {
     discarded_machines_.pop_back();
   }
-  if (discarded_machines_.empty()) {
+  // The discarded machines can include the spare of an unfinished repair.
+  if (discarded_machines_.empty() ||
+      get_membership(*primary).count_voters() == Cluster::kFounderCount) {
     phase_ = Phase::kFinished;
   } else {
     schedule_step(kMaxStepInterval);

@@ -243,8 +243,10 @@ class Scenario {
     }
     observe_cluster(cluster_, history_);
     if (features_.contains(Feature::kRepair)) {
-      for (const Shard& shard : std::span(cluster_.get_shards())
-                                    .first(1 + random_.draw_below(cluster_.get_shards().size()))) {
+      spare_count_ = features_.contains(Feature::kReplaceNode)
+                         ? 1
+                         : 1 + random_.draw_below(cluster_.get_shards().size());
+      for (const Shard& shard : std::span(cluster_.get_shards()).first(spare_count_)) {
         Cluster::add_spare(*shard.machines.back(), *shard.machines.front());
         // No shard may claim this spare, because it may have a member with a wrong clock already.
         if (features_.contains(Feature::kStepWallClock) &&
@@ -298,9 +300,9 @@ class Scenario {
     operator_.emplace(cluster_, end_time, history_.groups,
                       features_.contains(Feature::kManualMove));
     if (features_.contains(Feature::kReplaceNode)) {
-      for (const Shard& shard : cluster_.get_shards()) {
-        const bool uses_separate_steps =
-            !features_.contains(Feature::kSingleFault) && random_.draw_boolean(0.3);
+      for (const Shard& shard : std::span(cluster_.get_shards()).subspan(spare_count_)) {
+        const bool uses_separate_steps = !features_.contains(Feature::kSingleFault) &&
+                                         spare_count_ == 0 && random_.draw_boolean(0.3);
         replacements_.emplace_back(cluster_, end_time, shard, uses_separate_steps);
       }
     }
@@ -403,6 +405,7 @@ class Scenario {
   std::optional<ExpiryProbe> expiry_probe_;
   std::optional<Operator> operator_;
   std::deque<NodeReplacement> replacements_;
+  size_t spare_count_ = 0;  // The empty machines of the first shards become spares.
   std::optional<LivenessProbe> probe_;
   std::optional<FaultInjector> injector_;
   std::optional<FaultScheduler> scheduler_;

@@ -457,26 +457,74 @@ TEST(MovedMemberTest, FindsAPrimaryThatHasJoinedMeanwhile) {
   EXPECT_TRUE(world.run_until([&] { return moved.is_serving(); }, 5s));
 }
 
-TEST_F(AddressChangeTest, NewSeedJoinsServingShardsThatHaveLostEachOther) {
-  const std::vector<Machine*> members = cluster.list_members(primary);
-  const std::vector<Machine*> foreign_members = cluster.list_members(foreign_primary);
-  for (const Machine* member : members) {
-    for (const Machine* foreign_member : foreign_members) {
-      network.cut_link(*member, *foreign_member);
-      network.cut_link(*foreign_member, *member);
+TEST(MovedMemberTest, FindsAPrimaryThatItKnowsAsALearner) {
+  Cluster cluster({.shard_count = 3});
+  World& world = cluster.get_world();
+  const std::vector<Machine*>& machines = cluster.get_shards()[0].machines;
+  Machine& moved = *machines[1];
+  Machine& learner = *machines[3];
+  learner.start_process();
+  cluster.get_network().isolate_machine(learner);
+  const std::string old_id = format_identifier(machines[2]->get_services().log.get_node_id());
+  ASSERT_EQ(cluster.connect_to(*machines[0])
+                .run_command(append_identity({"CLUSTER", "REPLACEMEMBER", old_id}, learner)),
+            "OK");
+  world.run_for(500ms);
+  moved.lose_power();
+  moved.change_address();
+  cluster.get_network().restore_all_links();
+  world.run_for(2s);
+  ASSERT_EQ(cluster.connect_to(learner).run_command({"CLUSTER", "FAILOVER"}), "OK");
+  world.run_for(1s);
+
+  moved.start_process();
+
+  EXPECT_TRUE(world.run_until([&] { return moved.is_serving(); }, 5s));
+}
+
+class SplitClusterTest : public AddressChangeTest {
+ protected:
+  void move_shards_behind_partition() {
+    const std::vector<Machine*> members = cluster.list_members(primary);
+    const std::vector<Machine*> foreign_members = cluster.list_members(foreign_primary);
+    for (const Machine* member : members) {
+      for (const Machine* foreign_member : foreign_members) {
+        network.cut_link(*member, *foreign_member);
+        network.cut_link(*foreign_member, *member);
+      }
     }
+    for (size_t index = 0; index < members.size(); ++index) {
+      move_machines({members[index], foreign_members[index]});
+      world.run_for(5s);
+    }
+    world.run_for(15s);
   }
-  for (size_t index = 0; index < members.size(); ++index) {
-    move_machines({members[index], foreign_members[index]});
-    world.run_for(5s);
+
+  void set_seed() {
+    const std::string seed = format_text("{}:7000@{}", foreign_primary.get_name(),
+                                         foreign_primary.get_address().peer_port);
+    ASSERT_EQ(cluster.connect_to(primary).run_command({"CONFIG", "SET", "rejoin-seed", seed}),
+              "OK");
   }
+};
+
+TEST_F(SplitClusterTest, SeedThatWasUnreachableAtFirstJoinsTheShards) {
+  move_shards_behind_partition();
+  set_seed();
   world.run_for(15s);
+  network.restore_all_links();
+
+  set_seed();
+
+  EXPECT_TRUE(wait_until_rejoined());
+}
+
+TEST_F(SplitClusterTest, NewSeedJoinsServingShardsThatHaveLostEachOther) {
+  move_shards_behind_partition();
   network.restore_all_links();
   ASSERT_FALSE(wait_until_rejoined());
 
-  const std::string seed = format_text("{}:7000@{}", foreign_primary.get_name(),
-                                       foreign_primary.get_address().peer_port);
-  ASSERT_EQ(cluster.connect_to(primary).run_command({"CONFIG", "SET", "rejoin-seed", seed}), "OK");
+  set_seed();
 
   EXPECT_TRUE(wait_until_rejoined());
 }

@@ -41,6 +41,18 @@ TEST(ScenarioTest, SelectedFeaturesTakeEffect) {
   EXPECT_GT(measure_coverage({kForcedRecovery}).forced_recovery_count, 0);
 }
 
+TEST(ScenarioTest, OperatorsRaceWithAutomaticRepairs) {
+  for (const Feature feature : {Feature::kReplaceNode, Feature::kForcedRecovery}) {
+    Coverage total;
+    for (uint64_t seed = 1; seed <= 4; ++seed) {
+      const ScenarioResult result = run_scenario(seed, {.required = {Feature::kRepair, feature}});
+      EXPECT_EQ(result.violations, std::vector<std::string>{}) << "seed=" << seed;
+      total += result.coverage;
+    }
+    EXPECT_GT(total.replacement_count + total.forced_recovery_count, 0);
+  }
+}
+
 TEST(ScenarioTest, AgentSeedsReplayExactlyAndShareTheirWork) {
   const auto measure_coverage = [](Feature feature) {
     const FeatureSelection selection{.required = {feature}, .draws_others = false};
