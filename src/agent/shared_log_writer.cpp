@@ -33,13 +33,22 @@ Status SharedLogWriter::add_record(const StreamRecord& record, std::string_view 
 
 void SharedLogWriter::evict_streams(const std::function<bool(SharedStreamId)>& is_attached) {
   constexpr size_t kMinStreamBytes = 256;
-  const std::vector<SharedStreamId> ids = contents_.streams.list_stream_ids();
+  const SharedStreamTable& streams = contents_.streams;
+  std::vector<SharedStreamId> ids = streams.list_stream_ids();
+  // An emptied directory never closes its stream, so each node's latest stream is kept longest.
+  std::map<NodeId, SharedStreamId> latest_ids;
+  for (const SharedStreamId id : ids) {
+    latest_ids[streams.find_stream(id)->owner.node_id] = id;
+  }
+  std::ranges::stable_partition(ids, [&](SharedStreamId id) {
+    return latest_ids.at(streams.find_stream(id)->owner.node_id) != id;
+  });
   uint64_t kept_bytes = 0;
   for (const SharedStreamId id : std::views::reverse(ids)) {
     if (is_attached(id)) {
       continue;
     }
-    kept_bytes += std::max(contents_.streams.find_stream(id)->bytes.size(), kMinStreamBytes);
+    kept_bytes += std::max(streams.find_stream(id)->bytes.size(), kMinStreamBytes);
     if (kept_bytes > std::max<uint64_t>(file_bytes_ / 3, kMiB)) {
       log_warning("dropping stream {:x} from the shared log, because its node has not returned",
                   id.value);

@@ -152,5 +152,18 @@ TEST(SharedLogWriterTest, EvictsOnlyTheOldestStreamsOfAbsentNodes) {
             (std::vector{kStreamId, SharedStreamId{3}, SharedStreamId{4}}));
 }
 
+TEST(SharedLogWriterTest, EvictsSupersededStreamsBeforeTheLatestOfANode) {
+  TestLog log;
+  for (const uint64_t id : {2, 3, 4, 5}) {
+    const std::string owner = encode_value(StreamOwner{NodeId{id == 2 ? 7U : 8U}});
+    const StreamRecord record{StreamOperation::kOpen, SharedStreamId{id}, 0, owner};
+    ASSERT_TRUE(log.writer->add_record(record, encode_value(record)));
+    ASSERT_TRUE(log.append_bytes(std::string(kMaxSharedStreamBytes, 'b'), SharedStreamId{id}));
+  }
+  log.writer->evict_streams([](SharedStreamId id) { return id == kStreamId || id.value == 5; });
+  EXPECT_EQ(log.writer->get_streams().list_stream_ids(),
+            (std::vector{kStreamId, SharedStreamId{2}, SharedStreamId{4}, SharedStreamId{5}}));
+}
+
 }  // namespace
 }  // namespace slotkv
