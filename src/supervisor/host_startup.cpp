@@ -1,5 +1,8 @@
 #include "supervisor/host_startup.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "runtime/process.h"
@@ -21,6 +24,25 @@ Status check_ports_free(const NodeSettings& settings) {
     }
   }
   return {};
+}
+
+// Whether this process has written the PID file. It must have the agent's directory open.
+bool is_own_agent(const LocalAgent& files) {
+  const std::optional<ServerProcess> agent = ServerProcess::find_agent(files);
+  return agent && agent->get_id() == ::getpid();
+}
+
+// Nodes derive the agent's run ID from the modification time of the PID file. A restart changes
+// only that, which works on a full disk.
+Status record_start(const LocalAgent& files, const ProcessIdsByPort& started_ids) {
+  const std::string path = files.get_pid_path();
+  if (is_own_agent(files)) {
+    return ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0) == 0
+               ? Status()
+               : make_system_error("cannot update " + path);
+  }
+  SLOTKV_RETURN_IF_ERROR(write_started_nodes(files, started_ids));
+  return write_pid_file(path);
 }
 
 class HostLauncher {
@@ -57,8 +79,7 @@ class HostLauncher {
       SLOTKV_RETURN_IF_ERROR(prepare_nodes(has_predecessor(host.files)));
     }
     ProcessIdsByPort process_ids = forked_nodes.get_process_ids();
-    SLOTKV_RETURN_IF_ERROR(write_started_nodes(host.files, process_ids));
-    SLOTKV_RETURN_IF_ERROR(write_pid_file(host.files.get_pid_path()));
+    SLOTKV_RETURN_IF_ERROR(record_start(host.files, process_ids));
     forked_nodes.release_nodes();
     for (const PlannedNode& node : nodes_) {
       host.supervisor.add_node(node.files, node.settings.data_directory,
@@ -163,9 +184,7 @@ class HostLauncher {
 
   // Whether this process has restarted itself, or succeeds an agent whose nodes still run.
   bool has_predecessor(const LocalAgent& files) const {
-    const std::optional<ServerProcess> agent = ServerProcess::find_agent(files);
-    return (agent && agent->get_id() == ::getpid()) ||
-           !std::ranges::all_of(nodes_, &PlannedNode::is_starting);
+    return is_own_agent(files) || !std::ranges::all_of(nodes_, &PlannedNode::is_starting);
   }
 
   // If `is_resuming`, a node whose port is busy is left to the supervisor, which retries.
@@ -198,6 +217,32 @@ Status check_host_settings(const AgentOptions& options) {
 
 Result<StartedHost> start_host(const AgentOptions& options) {
   return HostLauncher(options).start_host();
+}
+
+Result<StartedHost> resume_supervision(const AgentOptions& options) {
+  SLOTKV_ASSIGN_OR_RETURN(const auto directory, resolve_directory(options.directory));
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, list_local_nodes(directory));
+  const bool is_managing_nodes = options.start_policy == StartPolicy::kAlways;
+  StartedHost host{.supervisor = NodeSupervisor(is_managing_nodes)};
+  for (const LocalNode& node : nodes) {
+    const bool is_planned =
+        node.port >= options.base_port && node.port < options.base_port + options.node_count;
+    Result<ServerConfig> config = read_server_config(node.get_config_path());
+    if (!config || (is_managing_nodes && !is_planned)) {
+      continue;
+    }
+    const LocalAgent files{directory, (*config)["agent-dir"]};
+    FileDescriptor descriptor(::open(files.directory.c_str(), O_PATH | O_CLOEXEC));
+    if (is_own_agent(files)) {
+      host.files = files;
+      host.directory = std::move(descriptor);
+      host.supervisor.add_node(node, (*config)["data-dir"], /*started_id=*/0);
+    }
+  }
+  if (!host.directory) {
+    return make_error("this process is not the agent of any node in {}", directory.native());
+  }
+  return host;
 }
 
 }  // namespace slotkv

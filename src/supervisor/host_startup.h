@@ -22,14 +22,19 @@ struct AgentOptions {
 
 struct StartedHost {
   LocalAgent files;
-  NodeSettings settings;  // Those of the first node, which the agent uses too.
-  std::unique_ptr<AgentService> service;
+  NodeSettings settings;                  // Those of the first node, which the agent uses too.
+  std::unique_ptr<AgentService> service;  // Null after resume_supervision.
   NodeSupervisor supervisor;
+  FileDescriptor directory;  // Without a service, lets ServerProcess::find_agent find this process.
 };
 
 // Opens the agent's service, and starts or adopts its nodes. The process must have one thread. A
 // failure leaves no new process behind.
 Result<StartedHost> start_host(const AgentOptions& options);
+
+// For an agent that has restarted itself, but cannot start again. Supervises the nodes with their
+// present configuration files, without a service. Fails unless this process is their agent.
+Result<StartedHost> resume_supervision(const AgentOptions& options);
 
 // Fails if start_host would reject the settings. Changes nothing.
 Status check_host_settings(const AgentOptions& options);

@@ -14,6 +14,7 @@ namespace slotkv {
 namespace {
 
 constexpr size_t kMaxNodeCount = 4096;
+constexpr unsigned kRestartRetrySeconds = 5;
 
 void define_flags(CLI::App& app, AgentOptions& options) {
   static const std::map<std::string, StartPolicy> policies = {{"always", StartPolicy::kAlways},
@@ -49,7 +50,7 @@ void define_flags(CLI::App& app, AgentOptions& options) {
       "the credentials and TLS certificates of all.");
 }
 
-enum class NextStep : uint8_t { kExit, kRestartAgent, kRestartWithNodes };
+enum class NextStep : uint8_t { kExit, kRestartAgent, kRestartWithNodes, kRetryRestart };
 
 signalfd_siginfo read_signal(const FileDescriptor& signals) {
   signalfd_siginfo signal_info{};
@@ -85,6 +86,9 @@ void reload_files(StartedHost& host) {
   for (const ServerProcess& process : host.supervisor.list_processes()) {
     process.send_signal(SIGHUP);
   }
+  if (!host.service) {
+    return;
+  }
   if (host.service->get_tls_contexts().clients.is_enabled()) {
     reload_certificates(host.settings, host.service->get_tls_contexts());
   }
@@ -96,43 +100,32 @@ void reload_files(StartedHost& host) {
   log_credential_reload(status);
 }
 
-// Returns the signal that ends the service.
-signalfd_siginfo supervise_host(StartedHost& host, const FileDescriptor& signals) {
+// Returns the signal that stops or restarts the agent. An agent without a service retries its
+// restart at each SIGALRM.
+signalfd_siginfo wait_for_final_signal(StartedHost& host, const FileDescriptor& signals) {
   while (true) {
+    ::alarm(host.service ? 0 : kRestartRetrySeconds);
     host.supervisor.run_until_readable(signals);
     const signalfd_siginfo signal_info = read_signal(signals);
-    if (const Status status = signal_info.ssi_signo == SIGUSR2 ? check_own_command() : Status();
-        !status) {
-      log_error("received SIGUSR2: not restarting: {}", status.get_error().message);
-      continue;
-    }
-    if (signal_info.ssi_signo != SIGHUP) {
+    if (signal_info.ssi_signo == SIGTERM || signal_info.ssi_signo == SIGINT) {
       return signal_info;
     }
-    reload_files(host);
+    if (signal_info.ssi_signo == SIGHUP) {
+      reload_files(host);
+    } else if (const Status status = check_own_command(); !status) {
+      log_error("not restarting the agent: {}", status.get_error().message);
+    } else {
+      return signal_info;
+    }
   }
 }
 
-Result<NextStep> serve_host(const AgentOptions& options) {
-  std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard exit statuses.
-  const sigset_t signal_set =
-      make_signal_set({SIGTERM, SIGINT, SIGHUP, SIGUSR2, get_restart_notice_signal()});
-  ::pthread_sigmask(SIG_BLOCK, &signal_set, nullptr);
-  const FileDescriptor signals(::signalfd(-1, &signal_set, SFD_CLOEXEC));
-  if (!signals) {
-    return make_system_error("signalfd");
-  }
-  SLOTKV_ASSIGN_OR_RETURN(StartedHost host, start_host(options));
-  start_allocator_thread();
-  const std::jthread service_thread(
-      std::bind_front(&AgentService::run_until_stopped, host.service.get()));
-  log_info("slotkv-agent {} is running: pid={} agent-dir={}", SLOTKV_VERSION, ::getpid(),
-           host.settings.agent_directory);
-
-  const signalfd_siginfo signal_info = supervise_host(host, signals);
-  if (signal_info.ssi_signo == SIGUSR2) {
-    log_info("received SIGUSR2: restarting the agent while its nodes keep running");
-    return NextStep::kRestartAgent;
+Result<NextStep> supervise_host(StartedHost& host, const FileDescriptor& signals) {
+  const signalfd_siginfo signal_info = wait_for_final_signal(host, signals);
+  ::alarm(0);
+  if (signal_info.ssi_signo == SIGUSR2 || signal_info.ssi_signo == SIGALRM) {
+    log_info("restarting the agent while its nodes keep running");
+    return host.service ? NextStep::kRestartAgent : NextStep::kRetryRestart;
   }
   const std::vector<ServerProcess> processes = host.supervisor.list_processes();
   if (static_cast<int>(signal_info.ssi_signo) == get_restart_notice_signal()) {
@@ -147,23 +140,62 @@ Result<NextStep> serve_host(const AgentOptions& options) {
   return NextStep::kExit;
 }
 
+// An exit would leave the running nodes without a supervisor.
+Result<NextStep> supervise_after_failed_restart(const AgentOptions& options, const Error& error,
+                                                const FileDescriptor& signals) {
+  Result<StartedHost> host = resume_supervision(options);
+  if (!host) {
+    return error;
+  }
+  log_error("the agent only supervises its nodes, and retries its restart in {} s: {}",
+            kRestartRetrySeconds, error.message);
+  return supervise_host(*host, signals);
+}
+
+Result<NextStep> serve_host(const AgentOptions& options, bool is_restart,
+                            const FileDescriptor& signals) {
+  Result<StartedHost> host = start_host(options);
+  if (!host && is_restart) {
+    return supervise_after_failed_restart(options, host.get_error(), signals);
+  }
+  SLOTKV_RETURN_IF_ERROR(host);
+  start_allocator_thread();
+  const std::jthread service_thread(
+      std::bind_front(&AgentService::run_until_stopped, host->service.get()));
+  log_info("slotkv-agent {} is running: pid={} agent-dir={}", SLOTKV_VERSION, ::getpid(),
+           host->settings.agent_directory);
+  return supervise_host(*host, signals);
+}
+
 Status run_agent(const AgentOptions& options, std::vector<std::string> command) {
   if (options.is_check) {
     return check_host_settings(options);
   }
-  SLOTKV_ASSIGN_OR_RETURN(const NextStep next_step, serve_host(options));
-  if (next_step == NextStep::kExit) {
-    return {};
+  std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard exit statuses.
+  const sigset_t signal_set =
+      make_signal_set({SIGTERM, SIGINT, SIGHUP, SIGUSR2, SIGALRM, get_restart_notice_signal()});
+  sigset_t inherited_set;
+  ::pthread_sigmask(SIG_BLOCK, &signal_set, &inherited_set);
+  const FileDescriptor signals(::signalfd(-1, &signal_set, SFD_CLOEXEC));
+  if (!signals) {
+    return make_system_error("signalfd");
   }
-  command.front() = get_sibling_program("slotkv-agent");
-  if (options.start_policy != StartPolicy::kAlways) {
-    std::erase_if(command,
-                  [](const std::string& word) { return word.starts_with("--start-nodes="); });
-    command.emplace_back(next_step == NextStep::kRestartWithNodes ? "--start-nodes=once"
-                                                                  : "--start-nodes=never");
+  // The agents of all releases keep their signals blocked across a restart.
+  const bool is_restart = ::sigismember(&inherited_set, SIGUSR2) == 1;
+  SLOTKV_ASSIGN_OR_RETURN(NextStep next_step, serve_host(options, is_restart, signals));
+  while (next_step != NextStep::kExit) {
+    command.front() = get_sibling_program("slotkv-agent");
+    if (options.start_policy != StartPolicy::kAlways && next_step != NextStep::kRetryRestart) {
+      std::erase_if(command,
+                    [](const std::string& word) { return word.starts_with("--start-nodes="); });
+      command.emplace_back(next_step == NextStep::kRestartWithNodes ? "--start-nodes=once"
+                                                                    : "--start-nodes=never");
+    }
+    ::execv(command.front().c_str(), make_argument_pointers(command).data());
+    const Error error = make_system_error("cannot start " + command.front());
+    SLOTKV_ASSIGN_OR_RETURN(next_step, supervise_after_failed_restart(options, error, signals));
   }
-  ::execv(command.front().c_str(), make_argument_pointers(command).data());
-  return make_system_error("cannot start " + command.front());
+  return {};
 }
 
 }  // namespace

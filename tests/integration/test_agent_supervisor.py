@@ -337,6 +337,64 @@ def test_new_agent_keeps_running_beside_a_busy_port(host, signal_number):
     wait_for_process_id(host.nodes[0])
 
 
+def test_agent_restarts_without_writing_its_files(host):
+    agent = host.start_agent()
+    host.nodes[0].wait_until_attached()
+    for name in ("agent.pid.tmp", "started-nodes.tmp"):
+        (host.directory / "agent" / name).mkdir()  # Fails the write, as a full disk does.
+
+    agent.send_signal(signal.SIGUSR2)
+
+    host.nodes[0].wait_until_attached(2)
+
+
+def test_agent_supervises_and_retries_after_a_failed_restart(host, tmp_path, reserve_ports):
+    [port] = reserve_ports(1)
+    config_path = tmp_path / "shared.conf"
+    config_path.touch()
+    agent = host.start_agent("--config", config_path)
+    host.nodes[0].wait_until_attached()
+    config_path.write_text(f"agent-port = {port}\n")
+
+    with socket.create_server(("127.0.0.1", port)):
+        agent.send_signal(signal.SIGUSR2)
+        host.wait_for_log("only supervises")
+        agent.send_signal(signal.SIGHUP)
+        kill_and_wait_for_restart(host.nodes[1])
+
+    host.nodes[0].wait_until_attached(2)
+    stop_agent(agent)
+
+
+def test_local_stop_stops_an_agent_whose_restart_has_failed(host):
+    agent = host.start_agent()
+    host.list_process_ids()
+    [socket_path] = filter(Path.is_socket, (host.directory / "agent").iterdir())
+    socket_path.unlink()
+    socket_path.mkdir()
+    agent.send_signal(signal.SIGUSR2)
+    host.wait_for_log("only supervises")
+
+    run_program("slotkv", "local", "stop", "--dir", host.directory)
+
+    assert agent.poll() == 0
+    assert find_process_ids(host.directory) == []
+
+
+def test_node_restart_keeps_an_agent_with_an_invalid_configuration(host, tmp_path):
+    config_path = tmp_path / "shared.conf"
+    config_path.touch()
+    agent = host.start_agent("--config", config_path)
+    process_id = host.list_process_ids()[0]
+    config_path.write_text("maxclients = many\n")
+
+    host.nodes[0].execute("CLUSTER", "RESTART", host.nodes[0].execute("CLUSTER", "PROCESSSTATE")[1])
+
+    wait_for_process_id(host.nodes[0], process_id)
+    host.wait_for_log("not restarting")
+    stop_agent(agent)
+
+
 def test_agent_does_not_restart_with_an_invalid_certificate(host, tmp_path):
     settings = create_certificate(tmp_path, "old")
     agent = host.start_agent(*(f"--{name}={path}" for name, path in settings.items()))
