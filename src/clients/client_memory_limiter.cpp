@@ -7,6 +7,19 @@ namespace {
 
 // A connection that waits for a barrier reads this far ahead, so that the next one covers more.
 constexpr size_t kMaxBarrierBacklogBytes = kMiB;
+constexpr Duration kMinIdleDuration = kPressureCheckInterval / 2;
+
+// A proxy keeps a complete request in the input until its reply.
+bool awaits_input(const ClientConnection& connection) {
+  return connection.input.size() >= kSmallBufferBytes && !connection.has_backlog() &&
+         connection.forwarded_bytes == 0;
+}
+
+bool has_large_waiting_write(const ClientConnection* connection) {
+  return (connection->wait.reason == WaitReason::kLog ||
+          connection->wait.reason == WaitReason::kStreams) &&
+         connection->input.size() >= kSmallBufferBytes;
+}
 
 }  // namespace
 
@@ -81,29 +94,70 @@ void ClientMemoryLimiter::start_pressure_timer() {
 }
 
 void ClientMemoryLimiter::relieve_input_pressure() {
-  preferred_reader_id_ = {};
-  bool is_large_request_waiting = false;
-  for (ClientConnection* connection :
-       list_largest_first(connections_, &ClientConnection::input_charge)) {
-    // A proxy keeps a complete request in the input until its reply.
-    const bool awaits_input = !connection->has_backlog() && connection->forwarded_bytes == 0;
-    const bool is_stalled = connection->input.size() >= kSmallBufferBytes &&
-                            ((awaits_input && is_sender_stalled(*connection, now_)) ||
-                             is_receiver_stalled(*connection, now_));
-    if (input_bytes_ > limits_.max_input_bytes || (has_input_pressure() && is_stalled)) {
+  const std::vector<ClientConnection*> largest_first =
+      list_largest_first(connections_, &ClientConnection::input_charge);
+  evict_stalled_connections(largest_first);
+  for (ClientConnection* connection : largest_first) {
+    if (input_bytes_ > limits_.max_input_bytes && connection->input_charge.get_bytes() > 0) {
       evict_connection(*connection, "input");
-    } else if (!preferred_reader_id_ && awaits_input) {
-      preferred_reader_id_ = connection->session.id;
     }
-    is_large_request_waiting |= (connection->wait.reason == WaitReason::kLog ||
-                                 connection->wait.reason == WaitReason::kStreams) &&
-                                connection->input.size() >= kSmallBufferBytes;
     control_.schedule_update(*connection);
   }
-  // Further requests would queue behind it until they reach the limit and are evicted.
-  if (is_large_request_waiting) {
-    preferred_reader_id_ = {};
+  preferred_reader_id_ = select_reader(largest_first);
+}
+
+// A client may await a reply before it continues.
+bool ClientMemoryLimiter::is_sender_idle(const ClientConnection& connection,
+                                         Duration duration) const {
+  const MonotonicTime start_time =
+      connection.is_reading ? connection.last_input_time
+                            : std::max(connection.last_input_time, connection.last_send_time);
+  return awaits_input(connection) && now_ - start_time >= duration &&
+         !control_.has_unread_input(connection);
+}
+
+void ClientMemoryLimiter::evict_stalled_connections(
+    std::span<ClientConnection* const> largest_first) {
+  for (ClientConnection* connection : largest_first) {
+    if (!has_input_pressure()) {
+      return;
+    }
+    const bool is_urgent = input_bytes_ > limits_.max_input_bytes && now_ < stall_search_deadline_;
+    if (is_sender_idle(*connection, is_urgent ? kMinIdleDuration : kClientStallTimeout)) {
+      stall_search_deadline_ = now_ + kClientStallTimeout;
+      evict_connection(*connection, "input");
+    } else if (connection->input.size() >= kSmallBufferBytes &&
+               is_receiver_stalled(*connection, now_)) {
+      evict_connection(*connection, "input");
+    }
   }
+}
+
+ClientId ClientMemoryLimiter::select_reader(
+    std::span<ClientConnection* const> largest_first) const {
+  // Further requests would queue behind it until they reach the limit and are evicted.
+  if (std::ranges::any_of(largest_first, has_large_waiting_write)) {
+    return {};
+  }
+  const ClientConnection* latest_sender = nullptr;  // The least likely to have stalled.
+  for (const ClientConnection* connection : largest_first) {
+    if (!awaits_input(*connection)) {
+      continue;
+    }
+    if (now_ >= stall_search_deadline_) {
+      return connection->session.id;
+    }
+    if (is_sender_idle(*connection, kMinIdleDuration)) {
+      continue;
+    }
+    if (connection->session.id == preferred_reader_id_) {
+      return preferred_reader_id_;
+    }
+    if (latest_sender == nullptr || connection->last_input_time > latest_sender->last_input_time) {
+      latest_sender = connection;
+    }
+  }
+  return latest_sender != nullptr ? latest_sender->session.id : ClientId{};
 }
 
 void ClientMemoryLimiter::relieve_output_pressure() {

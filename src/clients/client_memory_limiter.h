@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "clients/connection_control.h"
 #include "config/node_settings.h"
 
@@ -90,6 +92,10 @@ class ClientMemoryLimiter {
   void start_pressure_timer();
   size_t get_allowance_under_pressure(const ClientConnection& connection) const;
   void relieve_input_pressure();
+  // Whether `connection`, which may be paused, has sent none of its large request for `duration`.
+  bool is_sender_idle(const ClientConnection& connection, Duration duration) const;
+  void evict_stalled_connections(std::span<ClientConnection* const> largest_first);
+  ClientId select_reader(std::span<ClientConnection* const> largest_first) const;
   void relieve_output_pressure();
   void evict_connection(ClientConnection& connection, std::string_view buffer_kind);
 
@@ -104,6 +110,9 @@ class ClientMemoryLimiter {
 
   // Under input pressure, the one connection that may continue to receive a large request.
   ClientId preferred_reader_id_;
+  // Senders often stall together. So after one has, and until this time, an idle sender loses its
+  // turn and is the first to be closed at the limit. Their timeouts then run concurrently.
+  MonotonicTime stall_search_deadline_ = MonotonicTime::min();
   std::optional<MonotonicTime> next_pressure_check_;
 };
 

@@ -168,16 +168,15 @@ void ClientTable::resume_sending(ClientId id) {
 void ClientTable::record_hangup(ClientId id) {
   ClientConnection& connection = get_connection(id);
   connection.has_hung_up = true;
-  schedule_update(connection);
-}
-
-void ClientTable::end_input(ClientId id) {
-  ClientConnection& connection = get_connection(id);
-  connection.has_hung_up = connection.has_ended_input = true;
   if (connection.wait.reason == WaitReason::kHandler) {
     wake_connection(connection);  // Its wait now has a limit.
   }
   schedule_update(connection);
+}
+
+void ClientTable::end_input(ClientId id) {
+  get_connection(id).has_ended_input = true;
+  record_hangup(id);
 }
 
 void ClientTable::abort_connection(ClientId id) {

@@ -116,6 +116,9 @@ class ClientTable final : private ConnectionControl {
   void send_output_parts(ClientConnection& connection);
   void update_buffers(ClientConnection& connection);
   void release_capacity(ByteBuffer& buffer, size_t expected_bytes = 0) const;
+  bool has_unread_input(const ClientConnection& connection) override {
+    return !connection.is_closed && io_.has_unread_input(connection.session.id);
+  }
   void evict_unauthenticated(ClientConnection& connection);
   void evict_connection(ClientConnection& connection, std::string_view buffer_kind,
                         std::string_view error) override;

@@ -48,6 +48,7 @@ void LinkServer::receive_segment(ClientId relay_connection_id, const Segment& se
 }
 
 void LinkServer::finish_input(Link& link, bool is_valid) {
+  link.last_input_time = state_.now;
   if (link.channel.needs_socket()) [[unlikely]] {
     schedule_flush(link);
   }
@@ -266,6 +267,17 @@ void LinkServer::set_client_reading(ClientId id, bool is_enabled) {
   const StreamAddress address = get_address(id);
   address.get_stream().is_reading = is_enabled;
   return_credit(address);
+}
+
+// A proxy forwards only complete requests, so a paused stream stalls only if its link does.
+bool LinkServer::has_unread_input(ClientId id) {
+  if (!is_stream_id(id)) {
+    return sockets_.has_unread_input(id);
+  }
+  const StreamAddress address = get_address(id);
+  const Stream& stream = address.get_stream();
+  return !stream.is_reading && (stream.uncredited_bytes >= kMinCreditBytes ||
+                                state_.now - address.link.last_input_time < kClientStallTimeout);
 }
 
 void LinkServer::return_credit(StreamAddress address) {

@@ -52,6 +52,7 @@ class LinkServer final : public ClientIo {
   size_t send_to_client(ClientId id, std::string_view bytes) override;
   size_t send_parts_to_client(ClientId id, std::span<const std::string_view> parts) override;
   void set_client_reading(ClientId id, bool is_enabled) override;
+  bool has_unread_input(ClientId id) override;
   void close_client(ClientId id) override;
 
  private:
@@ -75,6 +76,7 @@ class LinkServer final : public ClientIo {
     size_t index = 0;  // In `links_`.
     std::string remote_address;
     LinkChannel channel;
+    MonotonicTime last_input_time;
     uint64_t token = 0;
     LinkIdentity identity;                  // Invalid with link version 1.
     std::shared_ptr<const ProxyView> view;  // The latest.

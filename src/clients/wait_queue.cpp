@@ -41,7 +41,7 @@ void WaitQueue::park_connection(ClientConnection& connection, WaitReason reason,
   } else if (reason == WaitReason::kLogEntryBarrier) {
     await_barrier(connection, BarrierKind::kLogEntry, end_offset);
   }
-  if (reason == WaitReason::kHandler && connection.has_ended_input &&
+  if (reason == WaitReason::kHandler && connection.has_hung_up &&
       now - wait.start_time >= kMaxWaitAfterEndOfInput) {
     connection.session.is_closing = true;
   }
@@ -99,9 +99,9 @@ MonotonicTime WaitQueue::select_retry_time(ClientConnection& connection) const {
     return node_.transfers.find_import_resume_time().value_or(now);
   }
   if (wait.condition.event == WaitEvent::kReplication) {
-    return std::min(connection.session.replication_wait->deadline,
-                    connection.has_ended_input ? wait.start_time + kMaxWaitAfterEndOfInput
-                                               : MonotonicTime::max());
+    return std::min(
+        connection.session.replication_wait->deadline,
+        connection.has_hung_up ? wait.start_time + kMaxWaitAfterEndOfInput : MonotonicTime::max());
   }
   if (is_barrier_wait(wait.reason)) {
     return now + compute_remaining_barrier_wait(node_.settings, now - wait.start_time,

@@ -7,6 +7,7 @@ namespace {
 constexpr Duration kBusyMaintenanceInterval = 4ms;
 constexpr Duration kIdleMaintenanceInterval = 50ms;
 constexpr Duration kMaxWaitAfterEndOfInput = 10s;
+constexpr Duration kEndedClientCheckInterval = 250ms;
 constexpr Duration kShutdownTimeout = 2s;
 
 }  // namespace
@@ -44,8 +45,16 @@ void Proxy::handle_client_end_of_input(ClientId id) {
     return;
   }
   client.end_input();
-  ended_clients_.emplace_back(now_ + kMaxWaitAfterEndOfInput, id);
+  handle_client_hangup(id);
   connections_.wake_connection(client.get_connection());
+}
+
+void Proxy::handle_client_hangup(ClientId id) {
+  if (ProxyClient& client = *clients_.at(id); !client.get_connection().has_hung_up) {
+    connections_.record_hangup(id);
+    client.restart_operation_timer();
+    ended_clients_.emplace_back(now_ + kEndedClientCheckInterval, id);
+  }
 }
 
 // The requests that have arrived still run, as on a node, and their replies are discarded.
@@ -124,10 +133,11 @@ void Proxy::check_ended_clients() {
   while (!ended_clients_.empty() && ended_clients_.front().first <= now_) {
     const auto entry = clients_.find(ended_clients_.front().second);
     ended_clients_.pop_front();
-    if (entry != clients_.end() && entry->second->has_cluster_operation()) {
+    if (entry != clients_.end() &&
+        entry->second->get_operation_duration() >= kMaxWaitAfterEndOfInput) {
       connections_.abort_connection(entry->first);
     } else if (entry != clients_.end()) {
-      ended_clients_.emplace_back(now_ + kMaxWaitAfterEndOfInput, entry->first);
+      ended_clients_.emplace_back(now_ + kEndedClientCheckInterval, entry->first);
     }
   }
 }

@@ -28,6 +28,7 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
   void handle_client_input(ClientId id, std::string_view bytes) override;
   void handle_client_writable(ClientId id) override { connections_.resume_sending(id); }
   void handle_client_end_of_input(ClientId id) override;
+  void handle_client_hangup(ClientId id) override;
   void handle_client_error(ClientId id) override;
   LinkReceiver& get_link_receiver() { return links_; }
 
@@ -63,6 +64,9 @@ class Proxy final : public ClientReceiver, private ClientIo, private ClientDirec
     if (!disconnected_client_ids_.contains(id)) {
       sockets_.set_client_reading(id, is_enabled);
     }
+  }
+  bool has_unread_input(ClientId id) override {
+    return !disconnected_client_ids_.contains(id) && sockets_.has_unread_input(id);
   }
   void close_client(ClientId id) override;
   std::vector<ClientSummary> list_clients() const override { return connections_.list_clients(); }

@@ -159,6 +159,7 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
     case CommandPolicy::kClusterWide:
       operation_ =
           std::make_unique<OperationRunner>(request, connection_.session, proxy_, pipeline_);
+      restart_operation_timer();
       pipeline_.charge_operation_bytes(request_bytes);
       break;
     case CommandPolicy::kPublish:

@@ -19,7 +19,11 @@ class ProxyClient {
   // Returns false if requests remain that must wait for replies or for the client to read.
   // `requests` and `scratch` are working memory.
   bool run_requests(RequestList& requests, ByteBuffer& scratch);
-  bool has_cluster_operation() const { return operation_ != nullptr; }
+  // Zero unless a cluster-wide command is running.
+  Duration get_operation_duration() const {
+    return operation_ ? proxy_.now - operation_start_time_ : Duration{};
+  }
+  void restart_operation_timer() { operation_start_time_ = proxy_.now; }
   void end_input() { has_ended_input_ = true; }
   bool has_ended_input() const { return has_ended_input_; }
   // For a client in ProxyServices::yielded_client_ids, which the caller removes from there.
@@ -61,6 +65,7 @@ class ProxyClient {
   std::unique_ptr<PendingRequest> transaction_;  // From MULTI on, unless it has failed.
   std::shared_ptr<WatchState> watch_;
   std::unique_ptr<OperationRunner> operation_;
+  MonotonicTime operation_start_time_;
   std::unique_ptr<NodeBroadcast> broadcast_;
   RequestPipeline pipeline_;
 };

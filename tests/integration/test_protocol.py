@@ -65,6 +65,22 @@ def test_request_larger_than_the_input_memory_gets_an_error(start_cluster):
     assert_shard_contents(shard, {})
 
 
+def test_stalled_senders_do_not_block_a_large_request(start_cluster):
+    [shard] = start_cluster(1, {"max-input-memory": "32mb"}).shards
+    primary = shard.wait_for_primary()
+    value = "x" * 200_000
+    partial_request = encode_command(["SET", "cart", value])[:70_000]
+    senders = [primary.connect() for _ in range(400)]
+    for sender in senders:
+        sender.socket.sendall(partial_request)
+
+    def count_clients() -> int:
+        return int(primary.get_info("clients")["connected_clients"])
+
+    wait_until(lambda: count_clients() < 260, "the stalled senders are closed")
+    assert primary.connect().execute("SET", "order", value) == "OK"
+
+
 def test_random_bytes_on_the_client_and_peer_ports_disturb_nothing(shard):
     generator = random.Random(1)
     primary = shard.wait_for_primary()

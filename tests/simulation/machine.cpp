@@ -180,6 +180,10 @@ void Machine::set_client_reading(ClientId id, bool is_enabled) {
   process_->sockets.at(id)->set_server_reading(is_enabled);
 }
 
+bool Machine::has_unread_input(ClientId id) {
+  return process_->sockets.at(id)->count_unread_bytes() > 0;
+}
+
 void Machine::close_client(ClientId id) {
   process_->sockets.at(id)->close_from_server();
   process_->sockets.erase(id);

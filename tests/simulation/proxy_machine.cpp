@@ -133,6 +133,10 @@ void ProxyMachine::set_client_reading(ClientId id, bool is_enabled) {
   process_->sockets.at(id)->set_server_reading(is_enabled);
 }
 
+bool ProxyMachine::has_unread_input(ClientId id) {
+  return process_->sockets.at(id)->count_unread_bytes() > 0;
+}
+
 void ProxyMachine::close_client(ClientId id) {
   process_->sockets.extract(id).mapped()->close_from_server();
 }

@@ -1,5 +1,7 @@
 #include "runtime/network/client_transport.h"
 
+#include <sys/ioctl.h>
+
 #include <algorithm>
 #include <tuple>
 
@@ -96,6 +98,12 @@ size_t ClientTransport::send_parts_to_client(ClientId id, std::span<const std::s
 void ClientTransport::set_client_reading(ClientId id, bool is_enabled) {
   Connection& connection = connections_.at(id);
   set_interest_flag(id, connection, EPOLLIN, is_enabled && !connection.has_input_ended);
+}
+
+bool ClientTransport::has_unread_input(ClientId id) {
+  int byte_count = 0;
+  ::ioctl(connections_.at(id).stream.get_socket().get(), FIONREAD, &byte_count);
+  return byte_count > 0;
 }
 
 void ClientTransport::close_client(ClientId id) {

@@ -47,6 +47,26 @@ TEST_F(ClientLimitsTest, HalfClosedConnectionGetsItsReplies) {
   EXPECT_TRUE(world.run_until([&] { return !client.get_socket().is_open(); }, 1s));
 }
 
+TEST_F(ClientLimitsTest, EndlessWaitEndsAfterAHangupBehindUnreadRequests) {
+  client.send_command({"WAIT", "3", "0"});
+  client.send_command({"SET", key, large_value});
+  world.run_for(100ms);
+  client.get_socket().end_output();
+  world.run_for(11s);
+  EXPECT_FALSE(client.get_socket().is_open());
+  EXPECT_EQ(get_buffer_bytes(), 0);
+}
+
+TEST_F(ClientLimitsTest, UnreadRequestsRunAfterAHangup) {
+  for (int count = 0; count < 4; ++count) {
+    client.send_command({"WAIT", "3", "4000"});
+  }
+  client.send_command({"SET", key, large_value});
+  client.get_socket().end_output();
+  world.run_for(17s);
+  EXPECT_EQ(cluster.connect_to(primary).run_command({"EXISTS", key}), "1");
+}
+
 TEST_F(ClientLimitsTest, ClientsThatNeverReadAreBoundedAndThenClosed) {
   ASSERT_EQ(client.run_command({"SET", key, large_value}), "OK");
   std::vector<BlockingClient> stalled_clients;

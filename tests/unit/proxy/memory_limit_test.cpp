@@ -63,6 +63,29 @@ TEST_F(ProxyMemoryTest, RequestsThatWaitForAShardAreNotEvictedAndDelayNoOther) {
   }
 }
 
+TEST_F(ProxyMemoryTest, EndlessWaitEndsAfterAHangupBehindUnreadRequests) {
+  application.send_command({"WAIT", "3", "0"});
+  application.send_command({"SET", key, std::string(300 * kKiB, 'x')});
+  world.run_for(100ms);
+  application.get_socket().end_output();
+  world.run_for(11s);
+  EXPECT_FALSE(application.get_socket().is_open());
+  EXPECT_EQ(primary.get_services().control.get_client_totals().waiting_client_count, 0);
+}
+
+TEST_F(ProxyMemoryTest, RequestsBehindSeveralShortWaitsRunAfterAHangup) {
+  for (const size_t value_bytes : {kKiB, 300 * kKiB}) {
+    BlockingClient writer = proxy.connect();
+    for (int count = 0; count < 4; ++count) {
+      writer.send_command({"WAIT", "3", "4000"});
+    }
+    writer.send_command({"SET", key, std::string(value_bytes, 'x')});
+    writer.get_socket().end_output();
+    world.run_for(18s);
+    EXPECT_EQ(application.run_command({"STRLEN", key}), std::to_string(value_bytes));
+  }
+}
+
 TEST_F(ProxyMemoryTest, OwnReplyHasTheLimitOfANode) {
   Command command = {"COMMAND", "INFO"};
   command.resize(1000, "cluster");

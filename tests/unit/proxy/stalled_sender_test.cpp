@@ -1,0 +1,78 @@
+#include "unit/proxy/proxy_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+class StalledSenderTest : public ProxyTest {
+ protected:
+  static constexpr size_t kMaxInputBytes = 32 * kMiB;
+
+  StalledSenderTest() : ProxyTest(make_settings()) {}
+
+  static ProxySettings make_settings() {
+    ProxySettings settings;
+    settings.common.clients.max_input_bytes = kMaxInputBytes;
+    return settings;
+  }
+
+  size_t get_buffer_bytes() const { return proxy.get_services().clients.get_totals().buffer_bytes; }
+
+  // Sends a SET up to the start of its value.
+  BlockingClient& start_request(size_t value_bytes) {
+    BlockingClient& sender = senders.emplace_back(proxy.connect());
+    sender.send_bytes(
+        format_text("*3\r\n$3\r\nSET\r\n${}\r\n{}\r\n${}\r\n", key.size(), key, value_bytes), 1);
+    return sender;
+  }
+
+  void stall_senders(size_t unread_bytes) {
+    while (get_buffer_bytes() < kMaxInputBytes / 8 * 7) {
+      start_request(kMiB).send_bytes(std::string(64 * kKiB, 'x'), 0);
+      world.run_for(1ms);
+    }
+    for (BlockingClient& sender : senders) {
+      sender.send_bytes(std::string(unread_bytes, 'x'), 0);
+    }
+  }
+
+  void expect_large_request_to_succeed() {
+    application.send_command({"SET", key, std::string(200 * kKiB, 'x')});
+    ASSERT_TRUE(world.run_until([&] { return application.has_reply(); }, 3s));
+    EXPECT_EQ(application.receive_text(), "OK");
+  }
+
+  std::vector<BlockingClient> senders;
+};
+
+TEST_F(StalledSenderTest, PausedSendersTimeOutTogether) {
+  stall_senders(/*unread_bytes=*/0);
+  expect_large_request_to_succeed();
+  EXPECT_TRUE(world.run_until([&] { return get_buffer_bytes() < kMaxInputBytes / 2; }, 1s));
+}
+
+TEST_F(StalledSenderTest, SendersWithUnreadInputTimeOutConcurrently) {
+  stall_senders(/*unread_bytes=*/100 * kKiB);
+  expect_large_request_to_succeed();
+  world.run_for(1500ms);  // The unread input has filled the buffers by now.
+  expect_large_request_to_succeed();
+  EXPECT_TRUE(world.run_until([&] { return get_buffer_bytes() < kMaxInputBytes / 2; }, 15s));
+}
+
+TEST_F(StalledSenderTest, SlowSendersTakeTurnsAndAreNotClosed) {
+  constexpr size_t kPartCount = 10;
+  for (int count = 0; count < 4; ++count) {
+    start_request(kPartCount * kMiB);
+  }
+  for (size_t index = 0; index <= kPartCount; ++index) {
+    for (BlockingClient& sender : senders) {
+      sender.send_bytes(index < kPartCount ? std::string(kMiB, 'x') : "\r\n", 0);
+    }
+    world.run_for(1s);
+  }
+  for (BlockingClient& sender : senders) {
+    EXPECT_EQ(sender.receive_text(), "OK");
+  }
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
