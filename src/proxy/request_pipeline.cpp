@@ -110,7 +110,8 @@ void RequestPipeline::append_output(std::string_view bytes) {
   if (is_empty()) {
     return connection_.output.append(bytes);
   }
-  if (last_request_->state != State::kAnswered) {
+  // repeat_later_reads may discard the reply of a node.
+  if (last_request_->state != State::kAnswered || last_request_->shard != nullptr) {
     auto request = std::make_unique_for_overwrite<PendingRequest>();
     request->state = State::kAnswered;
     submit_request(std::move(request));
@@ -218,10 +219,11 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
     joined_parts = take_reply(request);
     reply = joined_parts.get_view();
   }
+  ShardStream& stream = *request.stream;
   if (request.has_partial_reply) [[unlikely]] {
+    stream.last_answer_time = proxy_.now;
     return finish_request(request, reply);
   }
-  ShardStream& stream = *request.stream;
   stream.link.record_latency(proxy_.now - request.send_time);
   if (reply.front() == kRefusalMarker) [[unlikely]] {
     return handle_refusal(request, reply);
@@ -231,6 +233,7 @@ void RequestPipeline::handle_reply(PendingRequest& request, std::string_view las
     request.is_refused = true;
     return;
   }
+  stream.last_answer_time = proxy_.now;
   if (request.watch && !request.ends_watch && reply.starts_with("-OOM")) [[unlikely]] {
     // As on a node, the watch begins, and its keys count as changed.
     request.watch->stream_number = stream.number;
@@ -332,7 +335,10 @@ void RequestPipeline::resume_streams() {
   for (const ShardState& state : shards_) {
     for (const std::unique_ptr<ShardStream>& stream : state.streams) {
       if (stream && !stream->is_reading()) {
-        stream->set_reading(should_read(*stream));
+        if (should_read(*stream)) {
+          stream->set_reading(true);
+          stream->resume_time = proxy_.now;
+        }
         stream->last_progress_time = proxy_.now;
         has_paused_stream_ |= !stream->is_reading();
       }

@@ -19,10 +19,10 @@ inline bool uses_replicas(const Session& session) {
 // at its first refusal. A request that needs another member of the shard waits until that stream is
 // idle.
 //
-// A request is never sent where a later one has run, and gets TRYAGAIN instead. So that this is
-// rare, each unanswered request *reserves* the shards to which the map or an announced migration
-// may yet send it. Later requests for those are *held*, while the ones for other shards go on. Any
-// other wait *blocks* all later requests.
+// A request is never sent where a later one has run. It gets TRYAGAIN instead, unless the later
+// ones are reads that can be repeated. So that this is rare, each unanswered request *reserves* the
+// shards to which the map or an announced migration may yet send it. Later requests for those are
+// *held*, while the ones for other shards go on. Any other wait *blocks* all later requests.
 class RequestPipeline {
  public:
   RequestPipeline(ProxyServices& proxy, ClientConnection& connection);
@@ -66,6 +66,9 @@ class RequestPipeline {
     std::array<std::unique_ptr<ShardStream>, 2> streams;
     uint64_t last_sent_number = 0;    // The highest PendingRequest::number.
     uint64_t reservation_number = 0;  // It is reserved while this is `reservation_number_`.
+    // The client's input before it was pipelined behind a request that the primary refused until
+    // its timeout.
+    uint64_t timed_out_input_offset = 0;
     bool has_written = false;
     // Only a reply of the primary shows that such a write cannot still take effect.
     bool has_unknown_write = false;
@@ -97,6 +100,9 @@ class RequestPipeline {
   // request_pipeline_retry.cpp. Each bool function returns true if it has failed the request.
   bool wait_for_route(PendingRequest& request, ShardLinks* shard);
   void requeue_request(PendingRequest& request, std::string_view cause);
+  void mark_as_waiting(PendingRequest& request);
+  void record_refusal_timeout(const PendingRequest& request, ShardLinks& shard);
+  bool is_behind_timed_out_request(const PendingRequest& request, const ShardLinks& shard);
   bool enforce_retry_timeout(PendingRequest& request, const ShardLinks& shard,
                              std::string_view cause);
 
@@ -104,6 +110,11 @@ class RequestPipeline {
   // Returns a later request that has run or is sent where `request` must precede it, or null.
   const PendingRequest* find_overtaking_request(const PendingRequest& request,
                                                 const ShardLinks& shard);
+  // Whether all later requests that have been sent are reads that may run again.
+  static bool can_repeat_later_reads(const PendingRequest& request);
+  // Discards their replies and streams. Requires that `request` is the first unanswered one.
+  void repeat_later_reads(const PendingRequest& request);
+  bool is_first_unanswered(const PendingRequest& request) const;
   // The reservations cover the requests that were passed to reserve_shards since they were cleared.
   void clear_reservations();
   void reserve_shards(const PendingRequest& request);

@@ -66,6 +66,13 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
     return !request.route.may_publish && (!request.watch || request.ends_watch);  // It is held.
   }
   if (const PendingRequest* later = find_overtaking_request(request, shard)) [[unlikely]] {
+    if (can_repeat_later_reads(request)) {
+      if (!is_first_unanswered(request)) {
+        return false;
+      }
+      repeat_later_reads(request);
+      return dispatch_to_shard(request, shard);
+    }
     if (later->stream != nullptr) {  // The node may yet refuse it.
       later->stream->is_awaited = true;
       return false;
@@ -91,7 +98,7 @@ bool RequestPipeline::dispatch_to_shard(PendingRequest& request, ShardLinks& sha
       fail_request(request, encode_error(describe_split_keys(request)));
       return true;
     }
-    if (proxy_.now < request.retry_time) {
+    if (proxy_.now < request.retry_time || is_behind_timed_out_request(request, shard)) {
       return wait_for_route(request, &shard);
     }
   }

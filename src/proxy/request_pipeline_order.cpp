@@ -43,6 +43,32 @@ const PendingRequest* RequestPipeline::find_overtaking_request(const PendingRequ
   return nullptr;
 }
 
+// A write on any shard excludes it, because its slot may have moved since an earlier read.
+bool RequestPipeline::can_repeat_later_reads(const PendingRequest& request) {
+  for (const PendingRequest* later = request.next.get(); later != nullptr;
+       later = later->next.get()) {
+    if (later->shard != nullptr && (later->route.may_write || later->watch ||
+                                    (later->stream != nullptr && later->stream->watch))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void RequestPipeline::repeat_later_reads(const PendingRequest& request) {
+  for (PendingRequest* later = request.next.get(); later != nullptr; later = later->next.get()) {
+    if (later->shard == nullptr) {
+      continue;
+    }
+    if (later->state == State::kSent) {
+      get_state(*later->shard).get_stream(/*is_internal=*/false).reset();
+    }
+    take_reply(*later);
+    mark_as_waiting(*later);
+    ++proxy_.statistics.retried_request_count;
+  }
+}
+
 void RequestPipeline::clear_reservations() {
   ++reservation_number_;
   reservation_map_version_ = proxy_.routes.get_version();
@@ -80,14 +106,15 @@ bool RequestPipeline::may_message_overtake_write(const ShardLinks& shard) const 
 }
 
 bool RequestPipeline::has_exclusive_conflict(const PendingRequest& request) const {
-  if (!request.is_exclusive) [[likely]] {
-    return exclusive_request_ != nullptr;
-  }
+  return request.is_exclusive ? !is_first_unanswered(request) : exclusive_request_ != nullptr;
+}
+
+bool RequestPipeline::is_first_unanswered(const PendingRequest& request) const {
   const PendingRequest* first_unanswered = first_request_.get();
   while (first_unanswered->state == State::kAnswered) {
     first_unanswered = first_unanswered->next.get();
   }
-  return first_unanswered != &request;
+  return first_unanswered == &request;
 }
 
 // A WATCH that is unanswered elsewhere can still end up on `shard`, unannounced.

@@ -2,7 +2,8 @@
 //
 // An unanswered request is on a node, behind an earlier request of its client, or in
 // wait_for_route. It returns from a node only through requeue_request. These two functions add to
-// its `retry_duration`, which never decreases, and fail it at the retry timeout.
+// its `retry_duration`, and fail it at the retry timeout. The duration restarts only when a node
+// answers an earlier request of the same stream, and their number is finite.
 
 #include <algorithm>
 
@@ -13,6 +14,11 @@ namespace {
 
 // A longer retry may be due to an outdated map. Each new source sends the whole map.
 constexpr Duration kMapSourceInterval = 1s;
+
+bool concerns_whole_shard(std::string_view refusal) {
+  return refusal.starts_with("-CLUSTERDOWN") && !refusal.starts_with("-CLUSTERDOWN Slot ") &&
+         refusal.find(" slot ") == std::string_view::npos;
+}
 
 }  // namespace
 
@@ -37,14 +43,17 @@ bool RequestPipeline::wait_for_route(PendingRequest& request, ShardLinks* shard)
   const bool is_refused = request.refusing_link_id && shard->primary != nullptr &&
                           !shard->unusable_since &&
                           shard->primary->get_id() == request.refusing_link_id;
-  if (shard->is_down) {
+  if (shard->is_down || (is_refused && is_behind_timed_out_request(request, *shard))) {
     request.retry_duration = std::max(request.retry_duration, timeout);
   }
   if (enforce_retry_timeout(
           request, *shard,
           is_refused ? request.get_last_error_message() : "its primary does not answer")) {
     // The request may have spent most of its timeout before the present outage.
-    shard->is_down |= is_refused || outage_duration >= timeout / 2;
+    shard->is_down |= outage_duration >= timeout / 2;
+    if (is_refused) {
+      record_refusal_timeout(request, *shard);
+    }
     return true;
   }
   if (request.input_offset >= blocked_input_offset_) {
@@ -57,25 +66,48 @@ bool RequestPipeline::wait_for_route(PendingRequest& request, ShardLinks* shard)
 }
 
 void RequestPipeline::requeue_request(PendingRequest& request, std::string_view cause) {
-  ShardLinks& shard = request.stream->shard;
-  const bool is_refused_by_primary = request.is_refused && &request.stream->link == shard.primary;
+  const ShardStream& stream = *request.stream;
+  ShardLinks& shard = stream.shard;
+  const bool is_refused_by_primary = request.is_refused && &stream.link == shard.primary;
+  mark_as_waiting(request);
+  if (stream.last_answer_time > request.send_time) {
+    request.retry_duration = {};
+  }
+  if (std::exchange(request.is_retried, true)) {
+    const MonotonicTime start_time =
+        std::max({request.send_time, stream.last_answer_time, stream.resume_time});
+    // A node that keeps a request for longer has accepted it, as it does with WAIT.
+    request.retry_duration +=
+        std::min(proxy_.now - start_time, proxy_.settings.common.unavailable_timeout);
+    if (enforce_retry_timeout(request, shard, cause)) {
+      if (is_refused_by_primary) {
+        record_refusal_timeout(request, shard);
+      }
+      return;
+    }
+  }
+  ++proxy_.statistics.retried_request_count;
+  is_blocked_ = true;
+}
+
+void RequestPipeline::mark_as_waiting(PendingRequest& request) {
   ++waiting_count_;
   request.state = PendingRequest::State::kWaiting;
   request.stream = nullptr;
   request.shard = nullptr;
   request.is_refused = false;
   request.queue_time = proxy_.now;
-  if (std::exchange(request.is_retried, true)) {
-    // A node that keeps a request for longer has accepted it, as it does with WAIT.
-    request.retry_duration +=
-        std::min(proxy_.now - request.send_time, proxy_.settings.common.unavailable_timeout);
-    if (enforce_retry_timeout(request, shard, cause)) {
-      shard.is_down |= is_refused_by_primary;
-      return;
-    }
-  }
-  ++proxy_.statistics.retried_request_count;
-  is_blocked_ = true;
+}
+
+// A refusal that concerns only some slots fails no other client's request.
+void RequestPipeline::record_refusal_timeout(const PendingRequest& request, ShardLinks& shard) {
+  shard.is_down |= concerns_whole_shard(request.last_error);
+  get_state(shard).timed_out_input_offset = connection_.input_offset + connection_.input.size();
+}
+
+bool RequestPipeline::is_behind_timed_out_request(const PendingRequest& request,
+                                                  const ShardLinks& shard) {
+  return request.input_offset < get_state(shard).timed_out_input_offset;
 }
 
 bool RequestPipeline::enforce_retry_timeout(PendingRequest& request, const ShardLinks& shard,

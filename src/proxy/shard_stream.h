@@ -41,6 +41,8 @@ class ShardStream final : public AutoUnlinkHook, private StreamReceiver {
   bool is_awaited = false;     // A request waits for its replies, so it is read in any case.
   MonotonicTime sticky_until;  // Until then, reads follow the earlier requests to this node.
   MonotonicTime last_progress_time;
+  MonotonicTime last_answer_time;  // Of the last reply that was no refusal.
+  MonotonicTime resume_time;       // When the proxy's backpressure last ended.
   std::shared_ptr<WatchState> watch;
   std::unique_ptr<SizeProbe> size_probe;  // Of the keys of its late requests.
 

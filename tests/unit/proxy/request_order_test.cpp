@@ -126,5 +126,20 @@ TEST_F(ProxyOrderTest, ReceivedRequestsRunAfterTheClientHasClosed) {
   EXPECT_EQ(proxy.get_services().clients.get_totals().client_count, 1);
 }
 
+TEST_F(ProxyOrderTest, ReadThatHasOvertakenARedirectedRequestIsRepeated) {
+  hold_seed_links();
+  application.send_command({"GET", key});
+  application.send_command({"GET", foreign_key});
+  migrate_slot(1);
+  application.send_command({"ECHO", "local"});
+  ASSERT_EQ(
+      cluster.connect_to(foreign_primary).run_command({"MSET", key, "sold", foreign_key, "paid"}),
+      "OK");
+  proxy.release_links();
+  for (const char* expected : {"sold", "paid", "local"}) {
+    EXPECT_EQ(application.receive_text(), expected);
+  }
+}
+
 }  // namespace
 }  // namespace slotkv::simulation

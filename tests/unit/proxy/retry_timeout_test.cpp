@@ -3,7 +3,17 @@
 namespace slotkv::simulation {
 namespace {
 
-using ProxyRetryTimeoutTest = ProxyTest;
+class ProxyRetryTimeoutTest : public ProxyTest {
+ protected:
+  void start_manual_migration() {
+    ASSERT_EQ(cluster.connect_to(foreign_primary)
+                  .run_command({"CLUSTER", "SETSLOT", "1", "IMPORTING", format_node_id(primary)}),
+              "OK");
+    ASSERT_EQ(client.run_command(
+                  {"CLUSTER", "SETSLOT", "1", "MIGRATING", format_node_id(foreign_primary)}),
+              "OK");
+  }
+};
 
 TEST_F(ProxyRetryTimeoutTest, EndsARequestWhoseStreamsAreAllAborted) {
   ASSERT_EQ(application.run_command({"SET", key, "1"}), "OK");
@@ -18,12 +28,7 @@ TEST_F(ProxyRetryTimeoutTest, EndsARequestWhoseStreamsAreAllAborted) {
 }
 
 TEST_F(ProxyRetryTimeoutTest, RunsOnceForAPipelineThatAServingShardRefuses) {
-  ASSERT_EQ(cluster.connect_to(foreign_primary)
-                .run_command({"CLUSTER", "SETSLOT", "1", "IMPORTING", format_node_id(primary)}),
-            "OK");
-  ASSERT_EQ(
-      client.run_command({"CLUSTER", "SETSLOT", "1", "MIGRATING", format_node_id(foreign_primary)}),
-      "OK");
+  start_manual_migration();
   const Duration start_time = world.get_elapsed();
   for (int index = 0; index < 30; ++index) {
     application.send_command({"INCR", key});
@@ -69,6 +74,37 @@ TEST_F(ProxyRetryTimeoutTest, WaitingRequestReplacesAnIsolatedSourceOfTheMap) {
   other_replica.kill_process();
   world.run_for(6s);  // The proxy pings its idle links.
   EXPECT_EQ(buyer.run_command({"INCR", key}), "2");
+}
+
+TEST_F(ProxyRetryTimeoutTest, SlowlyReadPipelineSurvivesManyMigrations) {
+  constexpr size_t kKeyCount = 12;
+  constexpr size_t kRepliesPerMigration = 8 * kKeyCount;
+  const std::string value(100 * kKiB, 'x');
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    ASSERT_EQ(application.run_command({"SET", make_key(index), value}), "OK");
+  }
+  application.get_socket().set_client_reading(false);
+  for (size_t index = 0; index < kKeyCount * kRepliesPerMigration; ++index) {
+    application.send_command({"GET", make_key(index % kKeyCount)});
+  }
+  for (size_t slot_index = 0; slot_index < kKeyCount; ++slot_index) {
+    application.get_socket().set_client_reading(false);
+    migrate_slot(slot_index);
+    world.run_for(500ms);
+    application.get_socket().set_client_reading(true);
+    for (size_t count = 0; count < kRepliesPerMigration; ++count) {
+      const std::string reply = application.receive_text();
+      ASSERT_TRUE(reply == value) << reply;
+    }
+  }
+}
+
+TEST_F(ProxyRetryTimeoutTest, RefusedSlotDoesNotMarkItsShardAsDown) {
+  start_manual_migration();
+  ASSERT_THAT(application.run_command({"INCR", key}), StartsWith("-CLUSTERDOWN"));
+  proxy.reset_link(primary);
+  world.run_for(1ms);
+  EXPECT_EQ(other_application.run_command({"INCR", other_key}), "1");
 }
 
 }  // namespace
