@@ -162,7 +162,7 @@ class RequestPipeline {
   bool has_paused_stream_ = false;
   bool is_registered_as_waiting_ = false;
   Slot home_slot_;                       // For requests without keys.
-  ShardLinks* message_shard_ = nullptr;  // For those of them that publish.
+  ShardLinks* message_shard_ = nullptr;  // Of the last of them that publishes.
   // A write has had to wait for a read on a replica, so reads stay on the primary for a while.
   MonotonicTime prefers_primary_until_;
   std::vector<ShardState> shards_;  // By ShardLinks::index.

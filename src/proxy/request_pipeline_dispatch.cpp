@@ -40,8 +40,7 @@ bool RequestPipeline::dispatch_request(PendingRequest& request) {
   if (!routes.is_complete() || request.route.has_slot_that(lacks_owner)) [[unlikely]] {
     return wait_for_route(request, nullptr);
   }
-  if (request.route.may_publish && !request.route.slot && !request.route.has_script &&
-      !request.route.reads_keys) [[unlikely]] {
+  if (request.route.is_keyless_message()) [[unlikely]] {
     if (ShardLinks* shard = select_message_shard()) {
       return dispatch_to_shard(request, *shard);
     }
@@ -150,15 +149,15 @@ bool RequestPipeline::is_shard_usable(const ShardLinks& shard) {
          (shard.primary != nullptr && shard.primary->serves_shard(shard.id));
 }
 
-// The messages of different shards have no order, so it stays the same also when slots move.
+// The messages of different shards have no order, and a reply does not show that a message has
+// arrived. So only a removal changes the shard of a connection that has sent a message.
 ShardLinks* RequestPipeline::select_message_shard() {
-  if (message_shard_ == nullptr || message_shard_->is_removed ||
-      !is_shard_usable(*message_shard_)) {
-    message_shard_ = write_shard_ != nullptr && !write_shard_->is_removed
-                         ? write_shard_
-                         : proxy_.routes.find_owner(select_home_slot());
+  if (message_shard_ != nullptr && !message_shard_->is_removed) {
+    return message_shard_;
   }
-  return message_shard_;
+  return write_shard_ != nullptr && !write_shard_->is_removed
+             ? write_shard_
+             : proxy_.routes.find_owner(select_home_slot());
 }
 
 // It stays the same while it works, so that a client's requests without keys keep their order.
@@ -228,6 +227,9 @@ void RequestPipeline::send_request(PendingRequest& request, ShardStream& stream)
   exclusive_request_ = request.is_exclusive ? &request : nullptr;
   if (request.route.may_write) {
     record_write(request.route, state);
+  }
+  if (request.route.is_keyless_message()) [[unlikely]] {
+    message_shard_ = &stream.shard;
   }
   if (!request.route.allows_replica) {
     stream.sticky_until = proxy_.now + kStickyDuration;

@@ -199,5 +199,35 @@ TEST_F(ProxyPubSubTest, ConfigSetReportsTheErrorOfTheNodesAndRefusesOtherSetting
               HasSubstr("not available through a proxy"));
 }
 
+TEST_F(ProxyPubSubTest, MessagesKeepTheirShardWhileItsPrimaryIsSilent) {
+  RecordingSubscriber subscriber(world, replica, "SUBSCRIBE orders");
+  application.send_bytes(format_text("SET {} 1\r\nPUBLISH orders 0\r\n", key), 2);
+  ASSERT_EQ(application.receive_text(), "OK");
+  ASSERT_EQ(application.receive_text(), "0");
+  network.cut_link(primary, replica);
+  ASSERT_EQ(application.run_command({"PUBLISH", "orders", "1"}), "0");
+  proxy.set_link_reading(primary, false);
+  other_application.send_command({"GET", key});
+  world.run_for(100ms);
+  application.send_command({"PUBLISH", "orders", "2"});
+  world.run_for(100ms);
+  proxy.set_link_reading(primary, true);
+  network.restore_all_links();
+  EXPECT_EQ(application.receive_text(), "0");
+  EXPECT_THAT(
+      subscriber.take_texts(2s),
+      testing::ElementsAre("[message, orders, 0]", "[message, orders, 1]", "[message, orders, 2]"));
+}
+
+TEST_F(ProxyPubSubTest, FirstMessageOfAConnectionAvoidsAStoppedShard) {
+  for (Machine* machine : shard.machines) {
+    machine->kill_process();
+  }
+  world.run_for(10ms);
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_EQ(proxy.connect().run_command({"PUBLISH", "orders", "1"}), "0");
+  }
+}
+
 }  // namespace
 }  // namespace slotkv::simulation
