@@ -40,8 +40,9 @@ void SharedLogWriter::evict_streams(const std::function<bool(SharedStreamId)>& i
   for (const SharedStreamId id : ids) {
     latest_ids[streams.find_stream(id)->owner.node_id] = id;
   }
-  std::ranges::stable_partition(ids, [&](SharedStreamId id) {
-    return latest_ids.at(streams.find_stream(id)->owner.node_id) != id;
+  std::ranges::sort(ids, {}, [&](SharedStreamId id) {
+    const SharedStream& stream = *streams.find_stream(id);
+    return std::pair(latest_ids.at(stream.owner.node_id) == id, stream.open_order);
   });
   uint64_t kept_bytes = 0;
   for (const SharedStreamId id : std::views::reverse(ids)) {
