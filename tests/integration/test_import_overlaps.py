@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from harness import encode_command, make_key, wait_until
+from harness import ReplyError, convert_to_dict, encode_command, make_key, wait_until
 from harness.datasets import read_cluster_contents
 from harness.imports import run_failing_import, run_import
 from harness.operations import run_operation
@@ -76,6 +76,21 @@ def test_stalled_replace_does_not_publish_after_the_removal_of_a_shard(
     assert_run_is_superseded(cluster, run)
 
 
+def test_open_replace_job_does_not_commit_after_a_later_run(cluster, log_path):
+    with cluster.shards[-1].wait_for_primary().connect() as client:
+        client.execute("CONFIG", "SET", "import-idle-timeout-ms", 600_000)
+        client.execute("IMPORT", "BEGIN", "job", "SLOTSRANGE", 16383, 16383, "REPLACE")
+        client.execute("IMPORT", "APPLY", "job", "source", 1, *SOURCE_COMMAND)
+        digest = convert_to_dict(client.execute("IMPORT", "ORIGINS", 16383))["digest"]
+        run_import(cluster, log_path, "--slots", 16383)
+        sell_seat(cluster)
+
+        with pytest.raises(ReplyError, match="have changed"):
+            client.execute("IMPORT", "COMMIT", "job", 1, "ORIGIN", "late", 1, "", digest)
+
+    assert cluster.execute("MGET", HOLD_KEY, COUNTER_KEY) == [None, "11"]
+
+
 def test_delayed_commit_does_not_pull_what_a_later_run_has_published(
     start_cluster, source, log_path, start_import
 ):
@@ -116,3 +131,20 @@ def test_independent_sources_are_imported_concurrently(
     run_import(cluster, sources[-1].url, *flags)
 
     assert set(read_cluster_contents(cluster)) == set(keys)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="each run can be the first on another shard")
+def test_one_of_concurrent_replacing_runs_succeeds(
+    start_cluster, start_reference, start_stopped_import
+):
+    cluster = start_cluster(4)
+    sources = [start_reference("valkey") for _ in range(3)]
+    for server in sources:
+        for slot in range(0, 16384, 4096):
+            server.execute("SET", make_key(slot, str(server.port)), 1)
+    runs = [start_stopped_import(cluster, server, "--replace") for server in sources]
+
+    for run in runs:
+        run.process.send_signal(signal.SIGCONT)
+
+    assert 0 in [run.process.wait(120) for run in runs]

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "transfer/transfer_messages.h"
 #include "unit/node/shard_fixture.h"
 #include "util/serialization.h"
@@ -103,6 +105,27 @@ TEST_F(RecoveredShardTest, SurvivorDiscardsTheMembersOfARecoveryThatItHasNotHear
   EXPECT_TRUE(second.get_services().log.find_removal_record());
 }
 
+// Expected to fail: see the known issues in README.md.
+TEST_F(RecoveredShardTest, EpochExceedsThoseOfSeventeenMissedRecoveries) {
+  for (int count = 0; count < 17; ++count) {
+    for (Machine* machine : {&first, &second, &third}) {
+      machine->lose_power();
+    }
+    first.start_process();
+    second.start_process();
+    recover_shard(first);
+  }
+  const RecoveryEpoch missed_epoch = get_epoch(first);
+  first.kill_process();
+  second.kill_process();
+  network.isolate_machine(third);
+  third.start_process();
+
+  recover_shard(third);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_epoch(third), missed_epoch), "missed_epoch");
+}
+
 TEST_F(RecoveredShardTest, EpochExceedsThatOfTheClusterMap) {
   recover_without_loss();
   const RecoveryEpoch published_epoch = get_epoch(first);
@@ -148,6 +171,18 @@ TEST_F(RecoveredShardTest, SoleSurvivorCommitsNoAbandonedHandoff) {
   recover_shard(first);
 
   EXPECT_EQ(run_command(first, {"GET", key}), "sold");
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(RecoveredShardTest, RecoveryOnAnEmptiedMemberCommitsNoAbandonedHandoff) {
+  abandon_handoff();
+  restart_with_empty_disk(second);
+  restart_with_empty_disk(third);
+
+  recover_shard(second);
+
+  const std::string reply = run_command(*Cluster::find_primary(shard), {"GET", key});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "sold"), "MOVED");
 }
 
 TEST_F(RecoveredShardTest, EmptiedMembersCopyNoAbandonedHandoff) {

@@ -245,6 +245,21 @@ TEST_F(ReplicaExpiryTest, CutOffReplicaWithAFastClockReturnsAnAccurateTtl) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ttl_ms, 55'000, 100), "ttl_ms");
 }
 
+// Expected to fail: see the known issues in README.md.
+TEST_F(ReplicaExpiryTest, TimeInAScriptDoesNotGoBackwardAfterAPromotion) {
+  const auto read_time_ms = [&] {
+    return std::stoll(replica_client.run_command(
+        {"EVAL", "local time = redis.call('TIME') return time[1] * 1000 + time[2] / 1000", "0"}));
+  };
+  world.run_for(1s);
+  replica.advance_monotonic_clock(150ms);  // Too short for a gap.
+  const int64_t replica_time_ms = read_time_ms();
+  ASSERT_EQ(replica_client.run_command({"CLUSTER", "FAILOVER"}), "OK");
+  ASSERT_TRUE(world.run_until([&] { return replica.has_role(ServingRole::kPrimary); }, 1s, 1ms));
+  const int64_t primary_time_ms = read_time_ms();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(primary_time_ms, replica_time_ms), "primary_time_ms");
+}
+
 using PrimaryExpiryTest = ReplicaExpiryTest;
 
 TEST_F(PrimaryExpiryTest, RequestAtTheInstantOfAClockJumpSeesTheHold) {
