@@ -118,12 +118,21 @@ class Auditor {
 
   void audit_keys() {
     for (const KeyGroup& group : history_.groups) {
-      const size_t operation_count = history_.operations.size();
-      if (!audit_group(group)) {
-        // A write whose client has timed out was still waiting for its shard.
-        history_.operations.resize(operation_count);
-        history_.final_journals.pop_back();
-        audit_group(group);
+      history_.final_journals.push_back(run_read({"GET", group.make_journal_key()}).text);
+      if (group.is_table_driven) {
+        history_.final_time_journal = run_read({"GET", group.make_time_journal_key()}).text;
+      }
+      for (const Command& command :
+           group.is_table_driven ? list_table_key_reads(group) : list_key_reads(group)) {
+        Operation operation{{.start_time = cluster_.get_world().get_elapsed()},
+                            history_.operations.size(),
+                            group.index};
+        operation.outcome = Outcome::kSucceeded;
+        operation.commands = {command};
+        operation.replies = {run_read(command)};
+        operation.version = history_.final_journals.back().size() / kJournalRecordBytes;
+        operation.end_time = cluster_.get_world().get_elapsed();
+        history_.operations.push_back(std::move(operation));
       }
     }
     for (Import& job : history_.imports) {
@@ -136,27 +145,6 @@ class Auditor {
   }
 
  private:
-  // Returns whether the group's journal was the same before and after the reads.
-  bool audit_group(const KeyGroup& group) {
-    history_.final_journals.push_back(run_read({"GET", group.make_journal_key()}).text);
-    if (group.is_table_driven) {
-      history_.final_time_journal = run_read({"GET", group.make_time_journal_key()}).text;
-    }
-    for (const Command& command :
-         group.is_table_driven ? list_table_key_reads(group) : list_key_reads(group)) {
-      Operation operation{{.start_time = cluster_.get_world().get_elapsed()},
-                          history_.operations.size(),
-                          group.index};
-      operation.outcome = Outcome::kSucceeded;
-      operation.commands = {command};
-      operation.replies = {run_read(command)};
-      operation.version = history_.final_journals.back().size() / kJournalRecordBytes;
-      operation.end_time = cluster_.get_world().get_elapsed();
-      history_.operations.push_back(std::move(operation));
-    }
-    return run_read({"GET", group.make_journal_key()}).text == history_.final_journals.back();
-  }
-
   Reply run_read(const Command& command) {
     // A primary whose stall has just ended can be judged slow, and then transfers leadership.
     const Slot slot = compute_slot(command[1]);
