@@ -12,6 +12,6 @@ commit, and after the last, each must answer, name the same owners and have no m
 **Cost.** A dead source node fails the import until it is removed from the source, or `--allow-incomplete` is given. The pause includes
 two rounds of requests to all nodes.
 
-**Limit.** A standalone primary keeps no record of a replica that disconnected before the run began, so nothing can find it.
+**Limit.** A standalone primary keeps no record of a replica that disconnected before the run began, so only [an earlier run's record](bug-repeated-follow-misses-failover.md) finds it.
 
 **Tests.** The first five of `tests/integration/test_import_cutover.py`.

@@ -25,5 +25,8 @@ The simulator counted a cluster as converged while a write still waited for the 
 **Open.** A survivor that has missed `add-shard` asks only the shards that it knows and those that they list. If none of them knows the
 new shard, the survey completes without it (`test_recovered_shard_serves_no_slot_of_a_shard_that_it_has_never_heard_of`, expected to
 fail). Its disk and all its messages equal those of a cluster that never grew, so no rule on the node or in the CLI can tell the two apart.
-Refusing a handoff until every member has stored the target's record would stop a rebalance at one dead replica, and an old disk would
-still defeat it.
+That excludes only detection during the recovery. Two fixes are left to try:
+
+- A handoff waits until every voter of its source has stored the target's record. One dead replica would stop a rebalance to a new shard until
+  its replacement. Only a third fault, an old disk on the survivor, would defeat it.
+- `shard recover --fenced` requires the expected number of shards, and refuses a survivor that knows fewer.

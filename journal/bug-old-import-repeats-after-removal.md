@@ -7,6 +7,7 @@
 **Fix.** A handoff gives its slots an uncertain origin for each listed commit of `slotkv import` that has none. Its alias is the digest in
 the job ID. Refusing every populated slot after any removal would instead have refused all new sources.
 
-**Limit.** A record that was evicted, or that the slots had left behind before the upgrade, still ends with its shard.
+**Limit.** A record that was evicted, or that the slots had left behind before the upgrade, ended with its shard. That is
+[fixed since](bug-unlisted-old-import-repeated.md), except for format version 1.
 
 **Test.** `test_import_of_format_version_2_is_not_repeated_after_its_shard_is_removed`.

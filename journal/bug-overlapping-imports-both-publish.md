@@ -15,7 +15,8 @@ lists while its job is open, so at least one of two runs sees the other.
 A run that differs only in `--to-shard` was a new import, and now needs
 `--restart`. `test_restore_recreates_slot_groups` has such a run, and passes that flag.
 
-**Limit.** If the upgrade ends between the starts of two overlapping runs, the later one does not see the earlier one's further commits.
+**Limit.** If the upgrade ends between the starts of two overlapping runs, the later one did not see the earlier one's further commits.
+That is fixed since (`test_runs_before_and_after_the_upgrade_publish_once`).
 
 **Tests.** `test_later_run_does_not_publish_what_an_overlapping_one_has_finished` and the next three of
 `tests/integration/test_import_finished_slots.py`, `test_overlapping_runs_publish_once_in_format_version_2`, and `ImportOriginsTest`.

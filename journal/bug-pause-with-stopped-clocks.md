@@ -18,7 +18,7 @@ acknowledges nothing until a round trip has confirmed the time, and steps down i
 
 **Still open.** A write that arrives before any sign runs at the old time and is replicated, so it can take effect. No client has
 seen the key expire by then, so no seat is sold twice. Neither the primary nor a replica can tell this write from one that ran just
-before the pause, so only these two designs exclude it. Both were worked out, and neither was built:
+before the pause, but a fix is possible. Two are left to try. Their costs are estimates, since neither was built:
 
 - A round trip between the receipt of each write and its execution. Every write pays that.
 - A replica rejects entries whose time is 250 ms behind its own, until the primary has checked its time, and the primary

@@ -13,3 +13,4 @@ So a recovery that removes members adds 16. A survivor that has missed such a re
 recoveries, and reaches no other shard, still gets too low an epoch.
 
 **Tests.** `RecoveredShardTest.SurvivorDiscardsTheMembersOfARecoveryThatItHasNotHeardOf` and `EpochExceedsThatOfTheClusterMap`.
+`EpochExceedsThoseOfSeventeenMissedRecoveries` is expected to fail.

@@ -11,7 +11,8 @@ so a read of a key with a deadline waits for the primary. The check is on in eve
 
 **Still open.** A replica that hears no primary extrapolates by its own clock, whatever its rate
 (`CutOffReplicaWithAFastClockReturnsAnAccurateTtl` is expected to fail). Stopping every replica's time 250 ms after its last echo would need no message, but one cut link or failover would then make
-TTLs too long, or refuse them.
+TTLs too long, or refuse them. An accurate answer is impossible without a second node, but that refusal is left to try: `TTL`, `PTTL` and
+`TIME` would wait for the primary. It conflicts with the promise that every replica within its lag runs read-only transactions.
 
 **Cost.** During such a wait, a replica serves only keys without a deadline.
 

@@ -23,3 +23,6 @@ fail once.
 **Tests.** `tests/integration/test_import_overlaps.py`, the last two of `tests/faults/test_import_upgrade.py`, and the two of
 `ImportOriginsTest` on digests. The test of an open exclusive job now uses a job without an origin.
 `test_delayed_commit_does_not_pull_what_a_later_run_has_published` covers its former case, in which the later commit now fails.
+So does `test_open_replace_job_does_not_commit_after_a_later_run`, on one shard.
+
+**Open.** `test_one_of_concurrent_replacing_runs_succeeds` is expected to fail. No fix was tried. Such runs could commit on the shards in one order.

@@ -11,5 +11,7 @@ run that is forced over such slots marks its origin, so that it does not account
 
 **Tests.** `test_import_is_not_repeated_if_all_jobs_of_format_version_2_are_lost` and `test_later_import_does_not_hide_the_lost_jobs_of_format_version_2`.
 
-**Open.** Format version 1 has no fingerprints, so a job that it has lost leaves no record.
+**Open.** Format version 1 has no fingerprints, so a job that it has lost leaves no record, and exact detection is impossible. A conservative
+rule is left to try: once the job history is incomplete, every slot without a certain origin needs `--restart`. That would also refuse
+each first import into such a cluster.
 `test_import_is_not_repeated_if_format_version_1_has_lost_its_jobs` is expected to fail.

@@ -410,3 +410,19 @@ def test_follow_is_refused_without_psync_or_pause(start_cluster, start_reference
     assert "--follow needs PSYNC" in run_failing_import(cluster, source.url, "--follow")
     source.execute("ACL", "SETUSER", "default", "-client|pause")
     assert "client|pause" in run_failing_import(cluster, source.url, "--follow")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job cannot fetch a refused key")
+def test_command_whose_changes_exceed_the_log_limit_is_followed(
+    cluster, start_reference, start_following, cutover_path
+):
+    source = start_reference("valkey")
+    source.execute("SADD", "{fans}all", *range(5000))
+    key = "{fans}".ljust(60_000, "k")
+    run = start_following(cluster, source)
+    source.execute("SUNIONSTORE", key, "{fans}all")
+
+    cutover_path.touch()
+
+    run.wait_for_exit()
+    assert cluster.execute("SCARD", key) == 5000
