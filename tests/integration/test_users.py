@@ -7,13 +7,15 @@ from pathlib import Path
 
 import pytest
 
-from harness import Client, ReplyError, get_error_code, run_program, wait_until
+from harness import Client, ReplyError, encode_command, get_error_code, run_program, wait_until
 from harness.metrics import fetch_path
+from harness.waiting import has_reply
 
 pytestmark = pytest.mark.sanitize
 
 DEFAULT_PASSWORD = "s3cr3t-default"
 ROLES = {"ops": "admin", "shop": "application", "reports": "read-only", "exporter": "monitor"}
+START_SHARD_CHANNEL_FEED = ["PUBSUB", "FEED", "\0\0\1"]
 INSPECTING_COMMANDS = {
     *("acl|list", "acl|users", "client|list", "cluster|getslotmigrations", "config|get"),
     *("cluster|getgroups", "import|list", "import|status", "latency|histogram", "latency|latest"),
@@ -316,3 +318,25 @@ def test_monitor_sees_no_value_that_a_script_returns_as_its_error(connect_as):
         "count=1",
         "count=1",
     ]
+
+
+@pytest.mark.parametrize("command", [["SSUBSCRIBE", "orders"], START_SHARD_CHANNEL_FEED])
+def test_subscriber_cannot_become_a_monitor(connect_as, command):
+    client = connect_as("reports")
+    commands = [["HELLO", "3"], command, ["AUTH", "exporter", get_password("exporter")], ["QUIT"]]
+
+    client.socket.sendall(b"".join(map(encode_command, commands)))
+
+    with client.socket.makefile("rb") as replies:
+        assert b"-NOPERM This connection has subscriptions" in replies.read()
+
+
+def test_reset_ends_a_feed(connect_as):
+    client, control_client = connect_as("reports"), connect_as("reports")
+    assert client.execute_pipeline([START_SHARD_CHANNEL_FEED, ["RESET"]])[1] == "RESET"
+    control_client.execute(*START_SHARD_CHANNEL_FEED)
+
+    connect_as("shop").execute("SPUBLISH", "orders", "order-17")
+
+    assert has_reply(control_client, 30)
+    assert client.execute("AUTH", "exporter", get_password("exporter")) == "OK"

@@ -26,6 +26,11 @@ Status authenticate_session(ConnectionContext& context, const Credentials& given
   if (credential == nullptr) {
     return Error{"WRONGPASS invalid username-password pair or user is disabled."};
   }
+  if ((context.session.subscriber != nullptr || context.session.is_feed) &&
+      !credential->role->permissions.contains(Permission::kRead)) {
+    return make_error("NOPERM This connection has subscriptions, and user {} may not subscribe",
+                      credential->user_name);
+  }
   context.session.user_name = credential->user_name;
   context.session.credential_index = credential - credentials.data();
   context.session.permissions = credential->role->permissions;
@@ -143,6 +148,8 @@ void execute_reset(ConnectionContext& context, ReplyWriter& reply) {
   Session& session = context.session;
   session.transaction.reset();
   session.subscriber.reset();
+  session.is_feed = session.is_feed_behind = false;
+  context.clients.get_subscriptions().get_feeds().erase(session.id);
   session.resp_version = RespVersion::kResp2;
   session.reset_user(context.settings.credentials);
   session.allows_replica_reads = false;
