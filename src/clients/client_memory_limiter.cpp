@@ -1,6 +1,7 @@
 #include "clients/client_memory_limiter.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace slotkv {
 namespace {
@@ -104,6 +105,36 @@ void ClientMemoryLimiter::relieve_input_pressure() {
     control_.schedule_update(*connection);
   }
   preferred_reader_id_ = select_reader(largest_first);
+  checked_input_bytes_ = input_bytes_;
+  next_reader_ids_.clear();
+  if (preferred_reader_id_ && has_input_pressure() && now_ >= stall_search_deadline_) {
+    for (const ClientConnection* connection : std::views::reverse(largest_first)) {
+      next_reader_ids_.push_back(connection->session.id);
+    }
+  }
+}
+
+bool ClientMemoryLimiter::advance_reader() {
+  // Complete requests that wait for a log or a shard must not accumulate up to the limit.
+  if (next_reader_ids_.empty() ||
+      input_bytes_ > std::max(checked_input_bytes_, limits_.max_input_bytes / 16 * 9)) [[likely]] {
+    return false;
+  }
+  if (const auto reader = connections_.find(preferred_reader_id_);
+      reader != connections_.end() && reader->second->input.size() >= kSmallBufferBytes &&
+      reader->second->forwarded_bytes == 0) {
+    return false;
+  }
+  while (!next_reader_ids_.empty()) {
+    const auto next = connections_.find(next_reader_ids_.back());
+    next_reader_ids_.pop_back();
+    if (next != connections_.end() && awaits_input(*next->second)) {
+      preferred_reader_id_ = next->first;
+      control_.schedule_update(*next->second);
+      return true;
+    }
+  }
+  return false;
 }
 
 // A client may await a reply before it continues.

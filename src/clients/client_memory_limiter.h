@@ -77,6 +77,9 @@ class ClientMemoryLimiter {
 
   // Relieves input and output pressure, if a check is due.
   void run_pressure_check();
+  // Prefers the next reader if the present one has completed its request, and returns whether it
+  // has scheduled an update. The charges must be current.
+  bool advance_reader();
   // Must follow the last change of the charges in an iteration.
   void schedule_pressure_check();
   MonotonicTime get_next_wakeup() const {
@@ -110,6 +113,8 @@ class ClientMemoryLimiter {
 
   // Under input pressure, the one connection that may continue to receive a large request.
   ClientId preferred_reader_id_;
+  std::vector<ClientId> next_reader_ids_;  // As of the last check. Taken from the back.
+  size_t checked_input_bytes_ = 0;         // `input_bytes_` after the last check.
   // Senders often stall together. So after one has, and until this time, an idle sender loses its
   // turn and is the first to be closed at the limit. Their timeouts then run concurrently.
   MonotonicTime stall_search_deadline_ = MonotonicTime::min();

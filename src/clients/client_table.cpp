@@ -225,6 +225,9 @@ std::vector<ClientId> ClientTable::flush_connections() {
   }
   std::vector<ClientId> closed_sources;
   update_connections(closed_sources);
+  if (memory_.advance_reader()) {
+    update_connections(closed_sources);
+  }
   while (import_flow_.needs_source_selection()) {
     import_flow_.select_sources();
     update_connections(closed_sources);

@@ -58,6 +58,21 @@ TEST_F(StalledSenderTest, SendersWithUnreadInputTimeOutConcurrently) {
   EXPECT_TRUE(world.run_until([&] { return get_buffer_bytes() < kMaxInputBytes / 2; }, 15s));
 }
 
+TEST_F(StalledSenderTest, CompleteRequestPassesTheTurnAtOnce) {
+  constexpr size_t kValueBytes = 80 * kKiB;
+  while (get_buffer_bytes() < kMaxInputBytes / 8 * 7) {
+    start_request(kValueBytes).send_bytes(std::string(kValueBytes, 'x'), 0);
+    world.run_for(1ms);
+  }
+  for (BlockingClient& sender : senders) {
+    sender.send_bytes("\r\n", 0);
+  }
+  EXPECT_TRUE(world.run_until([&] { return get_buffer_bytes() == 0; }, 2s));
+  for (BlockingClient& sender : senders) {
+    ASSERT_EQ(sender.receive_text(), "OK");
+  }
+}
+
 TEST_F(StalledSenderTest, SlowSendersTakeTurnsAndAreNotClosed) {
   constexpr size_t kPartCount = 10;
   for (int count = 0; count < 4; ++count) {
