@@ -14,4 +14,7 @@ which its holder is idle, to the latest sender. That can fill the buffers, so id
 **Cost.** In those 2 s, slow senders interleave, and one that pauses for 10 ms can be closed at the limit. Stalled senders with unread
 input are found at 50 per second. A sender that never pauses for 2 s still keeps its turn, however slow it is.
 
+**Open.** Such slow senders block other large requests (`SlowSendersDoNotBlockALargeRequest`, an expected failure). No fix was built.
+A minimum rate would close healthy clients on slow links, and a second reader needs memory reserved for the first one's request.
+
 **Tests.** `tests/unit/proxy/stalled_sender_test.cpp` and `test_stalled_senders_do_not_block_a_large_request`.

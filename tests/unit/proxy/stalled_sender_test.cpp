@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/proxy/proxy_fixture.h"
 
 namespace slotkv::simulation {
@@ -71,6 +73,19 @@ TEST_F(StalledSenderTest, CompleteRequestPassesTheTurnAtOnce) {
   for (BlockingClient& sender : senders) {
     ASSERT_EQ(sender.receive_text(), "OK");
   }
+}
+
+// Expected failure: see the README's known issues.
+TEST_F(StalledSenderTest, SlowSendersDoNotBlockALargeRequest) {
+  stall_senders(/*unread_bytes=*/0);
+  application.send_command({"SET", key, std::string(200 * kKiB, 'x')});
+  for (int second = 0; second < 20; ++second) {
+    for (BlockingClient& sender : senders) {
+      sender.send_bytes("x", 0);
+    }
+    world.run_for(1s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(application.has_reply()), "has_reply");
 }
 
 TEST_F(StalledSenderTest, SlowSendersTakeTurnsAndAreNotClosed) {
