@@ -7,4 +7,7 @@
 **Fix.** `CLUSTER REMOVEMEMBER` takes `min-voters`, which the primary checks against its latest membership. `replace-node` passes 3 with every removal, and
 continues once its map is current. A primary of 0.2.0 lacks the argument, so the command checks its `NODESTATE`, which leaves a window of one round trip.
 
+An independent tester (a model) then found that a format 1 shard of two voters could never remove the old one. For that removal the minimum is now
+one less than the map's voters, and at most 3 (`test_replace_node_finishes_in_a_version_1_shard_of_two_voters`).
+
 **Test.** `test_replace_node_with_an_outdated_map_removes_no_promoted_learner`.

@@ -18,8 +18,12 @@ without slots is unsafe: it may have got some since the map was stored, and have
 itself withholds its first record until every member has a durable log, or it has a slot, another primary or another membership. A shard
 that owns every slot, and knows only such planned shards, counts as the only shard, as it did before `add-shard`.
 
-**Cost.** A cluster in which no surviving shard has a slot must be created again. A member that never joins is not marked as down, so
-no spare replaces it: `add-shard` times out, and `replace-node` works (`test_member_that_never_joined_an_added_shard_can_be_replaced`).
+**Cost.** A cluster in which no surviving shard has a slot must be created again. While a member has not joined, `CLUSTER NODES` shows
+the whole new shard as failed, and `replace-node` works.
+
+An independent tester (a model) showed that no spare replaced such a member, because a repair needs the record. With a spare in the map, the
+shard now publishes after 5 s of a member's silence (`test_spare_replaces_a_member_that_never_joined_an_added_shard`). A power loss before
+that repair ends is a second fault, and can need an operator.
 
 **Tests.** `test_power_loss_during_add_shard_stops_no_other_shard`, `test_create_finishes_a_founding_that_a_power_loss_has_interrupted`,
 `test_power_loss_before_a_new_member_has_joined_stops_no_old_shard`, `test_recreate_refuses_a_shard_that_had_every_slot`.

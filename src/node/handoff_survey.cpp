@@ -4,6 +4,7 @@
 
 #include "util/log.h"
 #include "util/serialization.h"
+#include "util/slot_filter.h"
 
 namespace slotkv {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 constexpr std::string_view kRecordName = "topology/surveyed-epoch";
 // The value is the latest recovery epoch in which an operator has waived the survey for requests.
 constexpr std::string_view kWaiverRecordName = "topology/waived-epoch";
+// The value is a recovery epoch, a space, and the only slots whose survey is incomplete.
+constexpr std::string_view kUnsettledRecordName = "topology/unsettled-slots";
 constexpr Duration kQueryInterval = 250ms;
 constexpr uint64_t kWarningQueryCount = 20;
 
@@ -38,7 +41,42 @@ bool HandoffSurvey::has_all_answers() const {
 // A primary of an earlier release neither runs a survey nor waives it.
 bool HandoffSurvey::blocks_requests() const {
   return !is_complete() && !has_record_of_epoch(kWaiverRecordName) &&
-         log_.get_format_version() >= kFormatVersion3;
+         log_.get_format_version() >= kFormatVersion3 && !read_unsettled_slots();
+}
+
+std::optional<SlotSet> HandoffSurvey::read_unsettled_slots() const {
+  const auto record = keyspace_.get_records().find(kUnsettledRecordName);
+  const std::string prefix = std::to_string(log_.get_recovery_epoch().value) + " ";
+  if (record == keyspace_.get_records().end() || !record->second.starts_with(prefix)) {
+    return std::nullopt;
+  }
+  const Result<SlotSet> slots = parse_slot_set(record->second.substr(prefix.size()));
+  SLOTKV_CHECK(slots);
+  return *slots;
+}
+
+SlotSet HandoffSurvey::get_unsettled_slots() const {
+  return is_complete() || has_record_of_epoch(kWaiverRecordName)
+             ? SlotSet{}
+             : read_unsettled_slots().value_or(SlotSet{});
+}
+
+void HandoffSurvey::record_result() {
+  SlotSet slots;
+  for (const auto& [id, prepared_slots] : answers_) {
+    if (map_.find_shard(id) != nullptr) {
+      slots.insert_set(prepared_slots);
+    }
+  }
+  if (slots.is_empty()) {
+    log_info("every other shard has answered since the forced recovery: migrations may finish");
+    write_record_of_epoch(kRecordName);
+  } else if (read_unsettled_slots() != slots) {
+    log_warning("slots {} wait until their migration ends, which needs two voters",
+                format_slot_set(slots));
+    keyspace_.set_record(kUnsettledRecordName, format_text("{} {}", log_.get_recovery_epoch().value,
+                                                           format_slot_set(slots)));
+  }
 }
 
 bool HandoffSurvey::is_member(const Endpoint& endpoint) const {
@@ -77,14 +115,17 @@ void HandoffSurvey::record_reply(const GossipMessage::AssignmentReply& reply) {
     return map_.find_shard(id) != nullptr || map_.is_shard_removed(id);
   };
   if (reply.query_term == query_term_ && std::ranges::all_of(reply.known_shard_ids, is_known)) {
-    answered_ids_.insert(reply.sender_id);
-    if (next_query_time_ != MonotonicTime::max() && list_silent_shards().empty()) {
+    const auto [answer, is_new] = answers_.try_emplace(reply.sender_id, reply.prepared_slots);
+    answer->second = filter_slots(answer->second, [&](Slot slot) {
+      return reply.prepared_slots.contains(slot) &&
+             keyspace_.get_slot_state(slot) != SlotState::kAbsent;
+    });
+    if (is_new && next_query_time_ != MonotonicTime::max() && list_silent_shards().empty()) {
       next_query_time_ = MonotonicTime::min();
     }
   }
 }
 
-// A shard with a prepared slot sends no answer, because a lost decision can still activate it.
 void HandoffSurvey::answer_query(const Endpoint& sender,
                                  const GossipMessage::AssignmentQuery& query) {
   GossipMessage::AssignmentReply reply{
@@ -93,7 +134,7 @@ void HandoffSurvey::answer_query(const Endpoint& sender,
     const Slot slot = make_slot(index);
     if (const std::optional<SlotMove> move = transfers_.find_move(slot);
         move && move->phase == MovePhase::kPrepared && move->peer_shard_id == query.shard_id) {
-      return;
+      reply.prepared_slots.insert_slot(slot);
     }
     if (const SlotStatus& status = keyspace_.get_slot_status(slot); status.owner) {
       append_assignment(reply.assignments, slot, {status.epoch, status.owner});
@@ -119,7 +160,7 @@ std::vector<const ShardRecord*> HandoffSurvey::list_silent_shards() const {
   for (const auto& [id, shard] : map_.get_shards()) {
     const std::optional<FormatVersion> version =
         confirmed_peers_.find_peer_version(shard.get_primary().address.get_peer_endpoint());
-    if (id != log_.get_shard_id() && !answered_ids_.contains(id) &&
+    if (id != log_.get_shard_id() && !answers_.contains(id) &&
         version.value_or(kFormatVersion3) >= kFormatVersion3) {
       shards.push_back(&shard);
     }
@@ -134,7 +175,10 @@ void HandoffSurvey::run_timers(MonotonicTime now, bool is_confirmed_primary,
       answer_query(sender, query);
     }
   }
-  initial_epoch_ = initial_epoch_.value_or(log_.get_recovery_epoch());
+  if (!pre_upgrade_epoch_) [[unlikely]] {
+    pre_upgrade_epoch_ =
+        log_.get_format_version() < kFormatVersion3 ? log_.get_recovery_epoch() : RecoveryEpoch{};
+  }
   if (std::exchange(is_waiver_requested_, false) && is_confirmed_primary && blocks_requests()) {
     log_warning("serving although a forced recovery may have lost a handoff");
     write_record_of_epoch(kWaiverRecordName);
@@ -145,13 +189,12 @@ void HandoffSurvey::run_timers(MonotonicTime now, bool is_confirmed_primary,
   }
   // The end of an upgrade must not stop a shard that has served since an earlier release recovered
   // it.
-  if (log_.get_format_version() < kFormatVersion3 && initial_epoch_ == log_.get_recovery_epoch() &&
-      !has_record_of_epoch(kWaiverRecordName)) {
+  if (pre_upgrade_epoch_ == log_.get_recovery_epoch() && !has_record_of_epoch(kWaiverRecordName)) {
     write_record_of_epoch(kWaiverRecordName);
   }
   if (std::exchange(query_term_, log_.get_term().value) != log_.get_term().value ||
       next_query_time_ == MonotonicTime::max()) {
-    answered_ids_.clear();
+    answers_.clear();
     query_count_ = 0;
     next_query_time_ = now;
   }
@@ -159,23 +202,25 @@ void HandoffSurvey::run_timers(MonotonicTime now, bool is_confirmed_primary,
     return;
   }
   next_query_time_ = now + kQueryInterval;
-  const std::vector<const ShardRecord*> silent_shards = list_silent_shards();
-  if (silent_shards.empty()) {
-    // A dispute is only in memory, so a later primary would have to find it again.
-    if (!has_disputed_slots) {
-      log_info("every other shard has answered since the forced recovery: migrations may finish");
-      write_record_of_epoch(kRecordName);
-    }
-    return;
+  std::vector<const ShardRecord*> shards = list_silent_shards();
+  // A dispute is only in memory, so a later primary would have to find it again.
+  if (shards.empty() && !has_disputed_slots) {
+    record_result();
   }
-  if (++query_count_ == kWarningQueryCount) {
+  if (!shards.empty() && ++query_count_ == kWarningQueryCount) {
     log_warning(
         "requests and migrations wait until shard {} has answered whether it took a lost handoff",
-        format_identifier(silent_shards.front()->id));
+        format_identifier(shards.front()->id));
+  }
+  for (const auto& [id, prepared_slots] : answers_) {
+    if (const ShardRecord* shard = map_.find_shard(id);
+        shard != nullptr && !prepared_slots.is_empty()) {
+      shards.push_back(shard);
+    }
   }
   const std::string message = encode_value(GossipMessage{
       map_.get_cluster_id(), GossipMessage::AssignmentQuery{log_.get_shard_id(), query_term_}});
-  for (const ShardRecord* shard : silent_shards) {
+  for (const ShardRecord* shard : shards) {
     for (const NodeRecord& node : shard->nodes) {
       confirmed_peers_.send_message(node.address.get_peer_endpoint(), PeerChannel::kGossip,
                                     message);

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 #include <utility>
 #include <vector>
 
@@ -41,11 +41,15 @@ class HandoffSurvey {
   // Whether the cluster map has them.
   bool has_all_answers() const;
   bool blocks_requests() const;
+  // Returns the slots that a target has prepared. They wait, although the others are served.
+  SlotSet get_unsettled_slots() const;
   // On a primary: accepts outdated reads and dropped writes in a slot with a lost handoff.
   void allow_requests() { is_waiver_requested_ = true; }
 
  private:
   bool has_record_of_epoch(std::string_view name) const;
+  std::optional<SlotSet> read_unsettled_slots() const;
+  void record_result();
   void write_record_of_epoch(std::string_view name);
   bool is_member(const Endpoint& endpoint) const;
   void relay_to_primary(const Endpoint& sender, const GossipMessage::Body& body);
@@ -61,10 +65,11 @@ class HandoffSurvey {
   PeerSender& confirmed_peers_;
 
   std::vector<std::pair<Endpoint, GossipMessage::AssignmentQuery>> queries_;
-  std::set<ShardId> answered_ids_;
-  uint64_t query_term_ = 0;  // Of `answered_ids_` and `query_count_`.
+  std::map<ShardId, SlotSet> answers_;  // The slots that were prepared in each reply of a shard.
+  uint64_t query_term_ = 0;             // Of `answers_` and `query_count_`.
   uint64_t query_count_ = 0;
-  std::optional<RecoveryEpoch> initial_epoch_;  // When this process started.
+  // The epoch at the start of this process, or zero if the shard had format version 3 by then.
+  std::optional<RecoveryEpoch> pre_upgrade_epoch_;
   bool is_waiver_requested_ = false;
   MonotonicTime next_query_time_ = MonotonicTime::max();
 };

@@ -116,7 +116,7 @@ void HandoffVerifier::send_queries(bool is_map_complete) {
   }
 }
 
-bool HandoffVerifier::run_timers(MonotonicTime now, bool is_confirmed_primary,
+void HandoffVerifier::run_timers(MonotonicTime now, bool is_confirmed_primary,
                                  bool is_map_complete) {
   const auto replies = std::exchange(replies_, {});
   for (const auto& [sender, query] : std::exchange(queries_, {})) {
@@ -128,7 +128,8 @@ bool HandoffVerifier::run_timers(MonotonicTime now, bool is_confirmed_primary,
   if (!is_confirmed_primary && log_.get_recovery_epoch() == RecoveryEpoch{}) {
     next_query_time_ = MonotonicTime::max();
     checked_map_version_and_role_ = {};
-    return !std::exchange(disputed_slots_, {}).is_empty();
+    disputed_slots_ = {};
+    return;
   }
   const SlotSet previous_slots = disputed_slots_;
   update_disputed_slots();
@@ -151,7 +152,6 @@ bool HandoffVerifier::run_timers(MonotonicTime now, bool is_confirmed_primary,
   } else {
     next_query_time_ = MonotonicTime::max();
   }
-  return disputed_slots_ != previous_slots;
 }
 
 }  // namespace slotkv

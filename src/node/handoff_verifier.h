@@ -33,11 +33,11 @@ class HandoffVerifier {
   // A recovered shard can activate a slot that it has already passed on.
   void handle_slot_change(Slot slot);
   // Precedes the client requests of each batch, on every node. On a confirmed primary it may add to
-  // the open batch. Returns whether the disputed slots have changed.
+  // the open batch.
   //
   // A recovered target may have forgotten that it passed a slot on. So no handoff is revoked unless
   // `is_map_complete` (HandoffSurvey::has_all_answers).
-  bool run_timers(MonotonicTime now, bool is_confirmed_primary, bool is_map_complete);
+  void run_timers(MonotonicTime now, bool is_confirmed_primary, bool is_map_complete);
   MonotonicTime get_next_wakeup() const { return next_query_time_; }
   const SlotSet& get_disputed_slots() const { return disputed_slots_; }
 

@@ -157,13 +157,16 @@ struct Node::Components final : NodeControl {
     }
   }
   void verify_handoffs() {
-    if (handoff_verifier.run_timers(services.now.monotonic, is_confirmed_primary(),
-                                    handoff_survey.has_all_answers())) [[unlikely]] {
-      services.disputed_slots = handoff_verifier.get_disputed_slots();
+    handoff_verifier.run_timers(services.now.monotonic, is_confirmed_primary(),
+                                handoff_survey.has_all_answers());
+    SlotSet disputed_slots = handoff_verifier.get_disputed_slots();
+    handoff_survey.run_timers(services.now.monotonic, is_confirmed_primary(),
+                              !disputed_slots.is_empty());
+    disputed_slots.insert_set(handoff_survey.get_unsettled_slots());
+    if (disputed_slots != services.disputed_slots) [[unlikely]] {
+      services.disputed_slots = std::move(disputed_slots);
       wait_queue.handle_slot_change();
     }
-    handoff_survey.run_timers(services.now.monotonic, is_confirmed_primary(),
-                              !services.disputed_slots.is_empty());
     if (const bool blocks_requests = handoff_survey.blocks_requests();
         std::exchange(services.awaits_handoff_survey, blocks_requests) != blocks_requests) {
       wait_queue.handle_slot_change();

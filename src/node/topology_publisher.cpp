@@ -14,6 +14,7 @@ constexpr std::string_view kMapRecordName = "topology/map";
 constexpr Duration kPublishInterval = 10ms;
 constexpr Duration kMinDownSilence = 250ms;
 constexpr Duration kMaxFirstRecordDelay = 1s;
+constexpr Duration kMaxJoinSilence = 5s;
 constexpr Duration kMinStoreInterval = 2s;
 // Both the map's size and its rate of change grow with the cluster. Only the list of nodes must be
 // stored promptly, since a restarted node gets everything else from them.
@@ -182,6 +183,11 @@ bool TopologyPublisher::is_unfinished_addition(const ShardRecord& planned) const
     return progress.is_serving &&
            progress.match_index >= log_.get_committed_membership().position.index;
   };
+  // ShardRepairer needs the record.
+  if (!cluster_map_.get_spares().empty() &&
+      std::ranges::max(members, {}, &MemberProgress::silence).silence >= kMaxJoinSilence) {
+    return false;
+  }
   return planned.primary_id == log_.get_node_id() && members.size() == planned.nodes.size() &&
          std::ranges::all_of(members, is_planned) && !std::ranges::all_of(members, has_joined) &&
          keyspace_.count_slots(SlotState::kAbsent) == kSlotCount;

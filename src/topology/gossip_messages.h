@@ -96,6 +96,7 @@ struct GossipMessage {
     uint64_t query_term = 0;
     std::vector<AssignedRange> assignments;  // All that the sender's log has committed.
     std::vector<ShardId> known_shard_ids;
+    SlotSet prepared_slots;  // A lost decision of the recipient can still activate them.
   };
   using Body = std::variant<MapDelta, RootDigest, BucketDigests, BucketContents, ClockReport,
                             MembershipQuery, MembershipReply, SpareClaim, SpareReply, LocationQuery,

@@ -244,7 +244,8 @@ def test_backup_succeeds_through_an_upgraded_seed(old_cluster, old_version, clus
     assert [cluster.execute("GET", key) for key in keys] == ["sold", "sold"]
 
 
-def test_upgrade_does_not_stop_a_shard_that_was_recovered_earlier(start_cluster):
+@pytest.mark.parametrize("is_rolling", [True, False])
+def test_upgrade_does_not_stop_a_shard_that_was_recovered_earlier(start_cluster, is_rolling):
     cluster = start_cluster(2, program_directory=find_release_directory(2), host_count=0)
     shard, other_shard = cluster.shards
     survivor, replicas = shard.wait_for_primary(), shard.get_replicas()
@@ -260,8 +261,31 @@ def test_upgrade_does_not_stop_a_shard_that_was_recovered_earlier(start_cluster)
     for node in other_shard.nodes:
         node.kill()
 
-    for node in shard.nodes:
-        upgrade_node(shard, node)
-    wait_for_shard_version(shard)
+    if is_rolling:
+        for node in shard.nodes:
+            upgrade_node(shard, node)
+        wait_for_shard_version(shard)
+    else:
+        for node in shard.nodes:
+            node.kill()
+        for node in shard.nodes:
+            node.program = get_program("slotkv-server")
+            node.start()
+        wait_for_shard_version(shard)
+        survivor.execute("CLUSTER", "RECOVER")  # Replaces the other shard as a witness.
 
     assert cluster.execute("SET", make_key(0), "sold") == "OK"
+
+
+def test_replace_node_finishes_in_a_version_1_shard_of_two_voters(start_cluster):
+    cluster = start_cluster(1, program_directory=find_release_directory(1), host_count=None)
+    [shard], [new_node] = cluster.shards, cluster.start_spare_nodes(1)
+    primary, (old_node, removed_node) = shard.wait_for_primary(), shard.get_replicas()
+    primary.execute("CLUSTER", "REMOVEMEMBER", removed_node.get_id())
+    wait_until(lambda: removed_node.address not in primary.execute("CLUSTER", "NODES"), "removal")
+
+    options = ["--seed", primary.address, "--old", old_node.address, "--new", new_node.address]
+    run_program("slotkv", "cluster", "replace-node", *options, "--timeout", 20)
+
+    assert len(get_node_state(primary)["members"]) == 2
+    assert get_node_state(new_node)["has_primary"]

@@ -152,6 +152,17 @@ def add_shard_without_third_member(cluster, new_nodes):
     return next(node for node in new_nodes if node not in (founder, member))
 
 
+def test_spare_replaces_a_member_that_never_joined_an_added_shard(start_cluster):
+    cluster = start_cluster(2, {"repair-delay-ms": 1000}, fault_injection=True, host_count=0)
+    *new_nodes, spare = cluster.start_spare_nodes(4)
+    run_operation(cluster, "add-spare", spare.address)
+
+    add_shard_without_third_member(cluster, new_nodes).kill()
+
+    wait_until(lambda: get_node_state(spare)["has_primary"], "the spare joins")
+    assert_healthy(cluster)
+
+
 def test_member_that_never_joined_an_added_shard_can_be_replaced(start_cluster):
     cluster = start_cluster(1, fault_injection=True)
     *new_nodes, replacement = cluster.start_spare_nodes(4)

@@ -76,7 +76,9 @@ Result<NodeState> fetch_settled_state(ClusterClient& cluster, const Endpoint& en
     }
     const auto reply = cluster.get_connections().run_command(endpoint, {"DBSIZE"});
     state = cluster.fetch_node_state(endpoint);
-    return reply || (state && state->awaits_other_shards()) ? Status() : reply.get_error();
+    return reply || reply.get_error().message.ends_with("after a forced recovery")
+               ? Status()
+               : reply.get_error();
   });
   return state;
 }

@@ -16,6 +16,7 @@
 #include "cli/console.h"
 #include "cli/retry.h"
 #include "cli/subcommands/subcommands.h"
+#include "util/recovery_epoch.h"
 
 namespace slotkv::cli {
 namespace {
@@ -341,9 +342,10 @@ Status check_tombstone_committed(ClusterClient& cluster, ShardId shard_id, Shard
     return make_error("shard {} has not heard of the removal", abbreviate_id(shard_id));
   }
   // A primary logs a tombstone at once, and answers only after all earlier entries have committed.
-  // One that awaits another lost shard refuses reads, so it repeats the fence instead.
+  // A recovered one may refuse reads, so it repeats the fence instead.
   const client::Command barrier =
-      primary.awaits_other_shards()
+      get_recovery_epoch(primary.term) != RecoveryEpoch{} &&
+              primary.shard_format_version >= kFormatVersion2
           ? client::Command{"CLUSTER", "FENCESHARD", format_identifier(lost_id)}
           : client::Command{"DBSIZE"};
   SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(shard_id, barrier));

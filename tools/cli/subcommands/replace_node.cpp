@@ -116,15 +116,16 @@ Status request_change(ClusterClient& cluster, ShardId shard_id, const client::Co
 
 // The map may be outdated, so the primary decides whether the shard can spare the member. One of
 // an older format version cannot, and its last state decides.
-Status request_removal(ClusterClient& cluster, const NodeState& primary, NodeId id) {
+Status request_removal(ClusterClient& cluster, const NodeState& primary, NodeId id,
+                       size_t min_voter_count) {
   client::Command command{"CLUSTER", "REMOVEMEMBER", format_identifier(id)};
   const auto is_removed_voter = [&](const MemberState& member) {
     return member.id == id && member.is_voter;
   };
   const size_t voter_count = std::ranges::count_if(primary.members, &MemberState::is_voter);
   if (primary.format_version >= kFormatVersion3) {
-    command.push_back(std::to_string(kNodesPerShard));
-  } else if (voter_count <= kNodesPerShard &&
+    command.push_back(std::to_string(min_voter_count));
+  } else if (voter_count <= min_voter_count &&
              std::ranges::any_of(primary.members, is_removed_voter)) {
     return make_error("the map is outdated: node {} is one of only {} voters", abbreviate_id(id),
                       voter_count);
@@ -157,7 +158,9 @@ Status request_single_change(ClusterClient& cluster, const Replacement& plan,
     SLOTKV_RETURN_IF_ERROR(request_failover(cluster, successor));
     return make_error("{} is still the primary", format_address(primary.address));
   }
-  return request_removal(cluster, primary, plan.old_member->id);
+  return request_removal(
+      cluster, primary, plan.old_member->id,
+      std::min<size_t>(kNodesPerShard, count_voters(cluster.get_map(), plan.shard_id) - 1));
 }
 
 Status request_replacement(ClusterClient& cluster, const Replacement& plan,
@@ -216,7 +219,7 @@ Status advance_replacement(ClusterClient& cluster, const Replacement& plan,
   progress.has_seen_new_member = new_member != nullptr;
   const bool is_surplus = is_complete && !new_member->is_voter;
   if (const NodeRecord* learner = is_surplus ? new_member : other_learner) {
-    return request_removal(cluster, primary, learner->id);
+    return request_removal(cluster, primary, learner->id, kNodesPerShard);
   }
   if (has_old_member && primary.shard_format_version >= kFormatVersion2) {
     return request_replacement(cluster, plan, primary,

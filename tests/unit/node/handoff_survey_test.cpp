@@ -1,0 +1,105 @@
+#include <gtest/gtest-spi.h>
+
+#include "unit/node/shard_fixture.h"
+
+namespace slotkv::simulation {
+namespace {
+
+// The other shard has prepared the slot of `other_key`.
+class PreparedSlotSurveyTest : public ShardTest {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(client.run_command({"MSET", key, "sold", other_key, "sold"}), "OK");
+    ASSERT_EQ(client.run_command(
+                  {"CLUSTER", "SETSLOT", "2", "MIGRATING", format_node_id(foreign_primary)}),
+              "OK");
+    world.run_for(1s);
+  }
+
+  // `primary` must be cut off. Its successor rolls the handoff back, and then both replicas stop.
+  void abandon_handoff() {
+    ASSERT_THAT(
+        client.run_command({"CLUSTER", "SETSLOT", "2", "NODE", format_node_id(foreign_primary)}),
+        StartsWith("-"));
+    ASSERT_EQ(cluster.connect_to(wait_for_new_primary())
+                  .run_command({"CLUSTER", "SETSLOT", "2", "STABLE"}),
+              "OK");
+    world.run_for(1s);
+    for (Machine* machine : {&primary, &replica, &other_replica}) {
+      machine->lose_power();
+    }
+    network.restore_all_links();
+    primary.start_process();
+  }
+
+  // Returns a client of the new primary.
+  BlockingClient recover_shard() {
+    world.run_for(2s);
+    EXPECT_EQ(cluster.connect_to(primary).run_command({"CLUSTER", "RECOVER"}), "OK");
+    world.run_for(5s);
+    return cluster.connect_to(*Cluster::find_primary(shard));
+  }
+};
+
+TEST_F(PreparedSlotSurveyTest, SoleSurvivorServesAllOtherSlots) {
+  replica.kill_process();
+  other_replica.kill_process();
+
+  BlockingClient reader = recover_shard();
+
+  EXPECT_EQ(reader.run_command({"GET", key}), "sold");
+  EXPECT_THAT(reader.run_command({"GET", other_key}), StartsWith("-CLUSTERDOWN"));
+}
+
+TEST_F(PreparedSlotSurveyTest, OperatorCanRollTheMigrationBack) {
+  for (Machine* machine : {&primary, &replica, &other_replica}) {
+    machine->lose_power();
+  }
+  primary.start_process();
+  replica.start_process();
+  BlockingClient admin = recover_shard();
+  BlockingClient reader =
+      cluster.connect_to(primary.has_role(ServingRole::kPrimary) ? replica : primary);
+  ASSERT_EQ(reader.run_command({"READONLY"}), "OK");
+  EXPECT_EQ(reader.run_command({"GET", key}), "sold");
+  EXPECT_THAT(reader.run_command({"GET", other_key}), StartsWith("-CLUSTERDOWN"));
+
+  ASSERT_EQ(admin.run_command({"CLUSTER", "SETSLOT", "2", "STABLE"}), "OK");
+
+  EXPECT_EQ(reader.run_command({"GET", other_key}), "sold");
+}
+
+TEST_F(PreparedSlotSurveyTest, LearnerContributesNoAbandonedHandoff) {
+  Machine& learner = *shard.machines.back();
+  learner.start_process();
+  ASSERT_EQ(client.run_command(append_identity({"CLUSTER", "ADDLEARNER"}, learner)), "OK");
+  world.run_for(1s);
+  for (const Machine* inside : {&primary, &learner}) {
+    for (const Machine* outside : {&replica, &other_replica}) {
+      network.cut_link(*inside, *outside);
+      network.cut_link(*outside, *inside);
+    }
+  }
+  abandon_handoff();
+
+  BlockingClient admin = recover_shard();
+
+  admin.run_command({"CLUSTER", "SETSLOT", "2", "STABLE"});
+  EXPECT_EQ(admin.run_command({"GET", other_key}), "sold");
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(PreparedSlotSurveyTest, RecoveryBesideAnOldDiskCommitsNoAbandonedHandoff) {
+  const MemoryFileSystem old_disk = replica.get_disk();
+  network.isolate_machine(primary);
+  abandon_handoff();
+  replica.get_disk() = old_disk;
+  replica.start_process();
+
+  const std::string reply = recover_shard().run_command({"GET", other_key});
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "sold"), "MOVED");
+}
+
+}  // namespace
+}  // namespace slotkv::simulation
