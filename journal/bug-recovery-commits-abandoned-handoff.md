@@ -17,4 +17,13 @@ Removing only the handoff would keep the later entries, but they depend on it: o
 **Not covered.** If the command names an emptied member, that copies the survivor's whole log. The manual says to name the survivor.
 `RecoveryOnAnEmptiedMemberCommitsNoAbandonedHandoff` is expected to fail. No fix was tried. The CLI could send the request to the member with the newest log.
 
+Another independent tester (a model) found two variants:
+
+- A learner that had been cut off with the survivor gave the handoff back. A learner now truncates its own log at a forced probe, which is
+  safe because no commit counts it (`LearnerContributesNoAbandonedHandoff`).
+- **Open.** A second voter returns with an old disk, so the logs are a quorum and nothing is truncated
+  (`RecoveryBesideAnOldDiskCommitsNoAbandonedHandoff`, expected to fail). Those disks equal the ones after one lost disk, a lagging replica and
+  a power loss, where the tail holds acknowledged writes that P1 and P7 protect. So no rule for truncation is right in both cases. A fix
+  must keep a handed-off slot's keys until the target confirms that it activated them, which changes the handoff's effects. It was not built.
+
 **Tests.** `RecoveredShardTest.SoleSurvivorCommitsNoAbandonedHandoff` and `EmptiedMembersCopyNoAbandonedHandoff`.
