@@ -14,8 +14,9 @@ Removing only the handoff would keep the later entries, but they depend on it: o
 
 **Cost.** Writes in and after that entry are lost, as if the survivor had stopped one commit notification earlier.
 
-**Not covered.** If the command names an emptied member, that copies the survivor's whole log. The manual says to name the survivor.
-`RecoveryOnAnEmptiedMemberCommitsNoAbandonedHandoff` is expected to fail. No fix was tried. The CLI could send the request to the member with the newest log.
+**Not covered.** An emptied member that gets `CLUSTER RECOVER` copies the survivor's whole log.
+`RecoveryOnAnEmptiedMemberCommitsNoAbandonedHandoff` is expected to fail. On real processes, `shard recover` refuses such a member, which has no map
+(`test_recover_refuses_an_emptied_member`).
 
 Another independent tester (a model) found two variants:
 

@@ -587,3 +587,23 @@ def test_prepared_target_takes_the_slot_that_a_lost_shard_has_handed_off(start_c
 
     wait_until_transfers_released(cluster)
     assert target.wait_for_primary().execute("GET", KEY) == "sold"
+
+
+def test_recover_refuses_an_emptied_member(start_cluster):
+    shard = start_cluster(2).shards[1]
+    shard.wait_for_primary().execute("SET", KEY, "sold")
+    shard.wait_until_replicated()
+    *emptied_nodes, survivor = shard.nodes
+    kill_nodes(emptied_nodes)
+    for node in emptied_nodes:
+        node.wipe_disk()
+    start_nodes(emptied_nodes)
+    wait_until_without_primary(survivor)
+    for node in emptied_nodes:
+        wait_for_reason(node, "slotkv shard recover")
+
+    result = run_recover(emptied_nodes[0], "--fenced", check=False)
+
+    # Only the node that forces a recovery checks its log for an uncommitted handoff.
+    assert result.returncode == 1 and "has no cluster map" in result.stderr
+    assert not any("recovery was forced" in node.read_log() for node in shard.nodes)
