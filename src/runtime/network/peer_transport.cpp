@@ -10,6 +10,7 @@ constexpr Duration kResolverPollInterval = 2ms;
 // The longest time between two runs of the timers, which also free unused buffers and routes.
 constexpr Duration kSweepInterval = 5s;
 constexpr Duration kWithdrawalInterval = 2s;
+constexpr const char* kWithdrawalReason = "its cluster secret was withdrawn";
 constexpr size_t kMaxUnauthenticatedLinkCount = 512;
 constexpr Duration kBusySignalLifetime = 2s;
 
@@ -127,6 +128,9 @@ void PeerTransport::dial_route(Route& route) {
   if (!address) {
     return schedule_timers(now_ + kResolverPollInterval);
   }
+  if (route.link != nullptr) {
+    detach_link(*route.link);
+  }
   const Status status = *address ? connect_route(route, **address) : address->get_error();
   if (!status) {
     warnings_.write_warning(
@@ -195,6 +199,7 @@ void PeerTransport::detach_link(LinkEntry& entry) {
     return;
   }
   route->link = nullptr;
+  route->needs_new_link = false;
   if (route->channel == PeerChannel::kReplication) {
     const std::lock_guard lock(signal_mutex_);
     std::erase(signal_links_, &entry.link);
@@ -366,8 +371,11 @@ void PeerTransport::close_withdrawn_links() {
   constexpr size_t kClosedLinkDivisor = 4;
   if (now_ >= withdrawal_time_) {
     std::vector<LinkEntry*> entries;
-    for (auto& [id, entry] : links_) {
-      if (entry.link.get_handshake().is_secret_withdrawn()) {
+    for (auto next = links_.begin(); next != links_.end();) {
+      LinkEntry& entry = (next++)->second;
+      if (entry.is_replaced) {
+        fail_link(entry, Error{kWithdrawalReason});
+      } else if (entry.link.get_handshake().is_secret_withdrawn()) {
         entries.push_back(&entry);
       }
     }
@@ -381,13 +389,24 @@ void PeerTransport::close_withdrawn_links() {
     });
     const size_t count = std::max<size_t>(entries.size() / kClosedLinkDivisor, 1);
     for (LinkEntry* entry : entries | std::views::take(count)) {
-      const Error reason{"its cluster secret was withdrawn"};
-      log_info("closing the link to {}: {}", format_endpoint(entry->remote_address),
-               reason.message);
-      fail_link(*entry, reason);
+      withdraw_link(*entry);
     }
   }
   schedule_timers(withdrawal_time_);
+}
+
+void PeerTransport::withdraw_link(LinkEntry& entry) {
+  log_info("closing the link to {}: {}", format_endpoint(entry.remote_address), kWithdrawalReason);
+  if (entry.link.get_handshake().get_channel() != PeerChannel::kReplication) {
+    return fail_link(entry, Error{kWithdrawalReason});
+  }
+  // A replica takes a disconnect for the death of its primary. Neither end reports one for a
+  // superseded link.
+  if (entry.route != nullptr) {
+    entry.route->needs_new_link = true;
+    entry.activity_time = now_;
+  }
+  entry.is_replaced = true;
 }
 
 void PeerTransport::run_link_timers() {
@@ -418,7 +437,7 @@ void PeerTransport::run_route_timers() {
              now_ - route.activity_time > kSweepInterval;
     });
     for (auto& [endpoint, route] : routes) {
-      if (route.link != nullptr || route.backlog.empty()) {
+      if (!route.needs_new_link && (route.link != nullptr || route.backlog.empty())) {
         continue;
       }
       if (now_ < route.backoff.get_retry_time()) {

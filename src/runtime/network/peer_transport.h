@@ -47,7 +47,8 @@ class PeerTransport final : public PeerSender {
   // channel.
   void send_busy_signals();
   // Replaces those of PeerCredentials. Links of other secrets are then closed a quarter at a time,
-  // and those for replication last, so that no shard loses two at once. Any thread may call it.
+  // and those for replication last, each one round after its successor is dialed. Any thread may
+  // call it.
   void replace_secrets(std::string cluster_secret, std::string accepted_secret);
   MonotonicTime get_next_wakeup() const;
 
@@ -64,6 +65,7 @@ class PeerTransport final : public PeerSender {
     ByteBuffer backlog;  // The frames that wait for an authenticated link.
     MonotonicTime activity_time;
     bool has_failed = false;  // Since its last link was authenticated. One failure causes no delay.
+    bool needs_new_link = false;  // `link` serves until the address for its successor is resolved.
     RetryBackoff backoff{10ms, 250ms};
   };
 
@@ -76,6 +78,7 @@ class PeerTransport final : public PeerSender {
     MonotonicTime activity_time;
     std::optional<MonotonicTime> busy_deadline;  // Until then the peer counts as busy.
     bool is_flush_scheduled = false;
+    bool is_replaced = false;  // The next round of close_withdrawn_links closes it.
   };
 
   Route& get_route(const Endpoint& endpoint, PeerChannel channel);
@@ -104,6 +107,7 @@ class PeerTransport final : public PeerSender {
   void run_busy_timer(LinkEntry& entry);
   void adopt_new_secrets();
   void close_withdrawn_links();
+  void withdraw_link(LinkEntry& entry);
   void run_link_timers();
   void run_route_timers();
 

@@ -270,8 +270,39 @@ TEST_F(PeerTransportTest, ClosesAQuarterOfTheLinksOfAWithdrawnSecretAtATime) {
   }
 }
 
-TEST_F(PeerTransportTest, RepeatedReloadsDoNotKeepTheLinksOfAWithdrawnSecret) {
+TEST_F(PeerTransportTest, ReplacesAReplicationLinkOfAWithdrawnSecretWithoutADisconnect) {
+  std::string secret = "secret";
+  for (const bool is_withdrawn_by_both : {false, true}) {
+    ASSERT_TRUE(deliver_message(first, second, "before"));
+    const std::string old_secret = std::exchange(secret, secret + "2");
+    first.transport.replace_secrets(secret, "");
+    second.transport.replace_secrets(secret, is_withdrawn_by_both ? "" : old_secret);
+    for (int index = 0; index < 12; ++index, now += 1s) {
+      first.run_iteration(now);
+      second.run_iteration(now);
+      ASSERT_THAT(first.disconnects, IsEmpty());
+      ASSERT_THAT(second.disconnects, IsEmpty());
+      ASSERT_TRUE(deliver_message(first, second, std::to_string(index)));
+      ASSERT_TRUE(deliver_message(second, first, std::to_string(index)));
+    }
+    ASSERT_TRUE(wait_for_link_count(1));
+  }
+}
+
+TEST_F(PeerTransportTest, ClosesTheReplicationLinkOfAPeerThatLacksTheNewSecret) {
   ASSERT_TRUE(deliver_message(first, second, "message"));
+  first.transport.replace_secrets("new secret", "");
+  first.run_iteration(now);
+  now += 2s;
+  ASSERT_TRUE(wait_for_disconnect_from(second.endpoint));
+  now += 2s;
+  first.run_iteration(now);
+  EXPECT_EQ(first.transport.count_links(), 0);
+}
+
+TEST_F(PeerTransportTest, RepeatedReloadsDoNotKeepTheLinksOfAWithdrawnSecret) {
+  first.transport.send_message(second.endpoint, PeerChannel::kGossip, "message");
+  ASSERT_TRUE(run_until([&] { return !second.messages.empty(); }));
   for (int index = 0; index < 3; ++index) {
     first.transport.replace_secrets("new secret", "");
     first.run_iteration(now);
@@ -281,7 +312,7 @@ TEST_F(PeerTransportTest, RepeatedReloadsDoNotKeepTheLinksOfAWithdrawnSecret) {
 }
 
 TEST_F(PeerTransportTest, ClosesALinkWhoseSecretWasWithdrawnDuringItsHandshake) {
-  second.send_to(first, "message");
+  second.transport.send_message(first.endpoint, PeerChannel::kGossip, "message");
   for (TestPeer* peer : {&second, &second, &second, &first, &first, &first}) {
     peer->run_iteration(now);
   }
