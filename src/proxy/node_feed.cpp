@@ -60,7 +60,7 @@ void NodeFeed::pop_batch() {
 }
 
 void NodeFeed::discard_batch() {
-  discarded_position_ = batches_.front().origin.position;
+  discarded_origin_ = batches_.front().origin;
   pop_batch();
 }
 

@@ -61,8 +61,11 @@ class NodeFeed final : private StreamReceiver {
   const MessageOrigin& get_last_origin() const { return last_origin_; }
   // The queued and future batches have the messages of all entries after it.
   LogPosition get_start_position() const {
-    return std::max(batches_.empty() ? start_position_ : batches_.front().start_position,
-                    discarded_position_);
+    const ShardId shard_id = (batches_.empty() ? last_origin_ : batches_.front().origin).shard_id;
+    // Another shard may have reused the node's address.
+    return std::max(
+        batches_.empty() ? start_position_ : batches_.front().start_position,
+        discarded_origin_.shard_id == shard_id ? discarded_origin_.position : LogPosition{});
   }
   // Whether the batches that the node sent through the entry at `position` have all been popped.
   bool has_passed(LogPosition position) const {
@@ -131,7 +134,7 @@ class NodeFeed final : private StreamReceiver {
   bool was_behind_ = false;  // At the last request.
   MonotonicTime request_time_;
   LogPosition start_position_ = kNoStartPosition;  // Of the batches that arrive from now on.
-  LogPosition discarded_position_;
+  MessageOrigin discarded_origin_;
   LogPosition overtaken_position_;
   MessageOrigin last_origin_;
   SharedDependencies dependencies_;  // The last that the stream has carried.

@@ -38,6 +38,24 @@ TEST_F(FeedMergerTest, ReplicasSupplyTheMessagesBeforeThePrimarysNewFeed) {
   EXPECT_TRUE(subscriber.get_socket().is_open());
 }
 
+TEST_F(FeedMergerTest, DiscardedBatchLeavesNoGapInTheNextShardOfItsFeed) {
+  const ProxyServices& services = proxy.get_services();
+  bool has_input = false;
+  NodeFeed feed(services.settings, services.now, has_input);
+  const auto open_feed = [&](const Machine& machine) {
+    feed.update_filter(services.links.get_links().at(machine.get_address().get_client_endpoint()),
+                       CountingFilter());
+    return world.run_until([&] { return feed.find_first_batch() != nullptr; }, 1s);
+  };
+  publish_for(500ms);
+  ASSERT_TRUE(open_feed(primary));
+  feed.discard_batch();
+  proxy.reset_link(primary);
+  world.run_for(200ms);
+  ASSERT_TRUE(open_feed(foreign_primary));
+  EXPECT_EQ(feed.get_start_position(), feed.get_last_origin().position);
+}
+
 TEST_F(FeedMergerTest, EntriesWithoutMessagesAreNoGap) {
   for (const Machine* machine : shard.machines) {
     proxy.reset_link(*machine);
