@@ -407,7 +407,13 @@ void LinkServer::push_map_changes() {
     pushed_record_ = *record;
     has_own_change = true;
   }
+  const std::set<ShardId>& removed_ids = map_.get_removed_shard_ids();
+  const bool has_removal = removed_ids.size() != pushed_removed_ids_.size();
+  pushed_removed_ids_.assign(removed_ids.begin(), removed_ids.end());
   for (const std::unique_ptr<Link>& link : links_) {
+    if (link && has_removal) {  // It must precede the later messages of a feed.
+      push_own_shard(*link);
+    }
     if (link && (has_own_change || link->subscribed_digest)) {
       link->needs_own_shard |= has_own_change;
       schedule_flush(*link);
@@ -443,7 +449,11 @@ void LinkServer::push_departures(Link& link) {
 
 void LinkServer::push_own_shard(Link& link) {
   const ShardRecord* record = map_.find_shard(state_.shard_id);
-  push_delta(link, record != nullptr ? MapDelta{.shards = {*record}} : MapDelta{});
+  MapDelta delta{.removed_shard_ids = pushed_removed_ids_};
+  if (record != nullptr) {
+    delta.shards.push_back(*record);
+  }
+  push_delta(link, std::move(delta));
 }
 
 void LinkServer::push_changed_buckets(Link& link) {

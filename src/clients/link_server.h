@@ -145,6 +145,7 @@ class LinkServer final : public ClientIo {
   uint64_t pushed_map_version_ = 0;
   ShardId pushed_shard_id_;
   ShardRecord pushed_record_;
+  std::vector<ShardId> pushed_removed_ids_;
   std::vector<SlotDeparture> departures_;
 
   std::vector<std::unique_ptr<Link>> links_;  // Null where an index is free.

@@ -5,6 +5,7 @@
 #include "pubsub/event_settings.h"
 #include "pubsub/pubsub_router.h"
 #include "pubsub/subscription_replies.h"
+#include "transfer/transfer_environment.h"
 
 namespace slotkv {
 
@@ -75,6 +76,13 @@ Admission Executor::admit_message(const PublishedMessage& message, bool is_logge
   if (writer_ && format_version_ < kFormatVersion2) {
     return {.refusal = Error{"ERR publishing needs format version 2 on every member of the shard: "
                              "finish the upgrade first"}};
+  }
+  // Recipients expect no message of a shard after its removal.
+  if (keyspace_.get_records().contains(kRetiredRecordName) ||
+      node_.cluster_map.is_shard_removed(admission_state_.shard_id)) {
+    return {.refusal =
+                Error{"CLUSTERDOWN This node's shard is removed, so it publishes no messages",
+                      ErrorCode::kUnavailable}};
   }
   if (const Status status = node_.control.get_subscriptions().check_matching_cost(message);
       !status) {

@@ -8,6 +8,7 @@ namespace {
 // A broken link loses the messages of other shards, but only delays those of the node's own log.
 constexpr Duration kOwnLogTimeout = 10s;
 constexpr Duration kProgressRequestInterval = 50ms;
+constexpr Duration kRemovedShardSilence = 250ms;
 constexpr size_t kMaxHeldBytes = 32 * kMiB;
 
 }  // namespace
@@ -19,13 +20,17 @@ void MessageSequencer::begin_batch(const MessageOrigin& origin, SharedDependenci
 
 void MessageSequencer::deliver_message(const PublishedMessage& message) {
   if (next_batch_) {
-    std::deque<Batch>& held_batches = streams_[next_batch_->origin.shard_id].held_batches;
-    if (held_batches.empty() &&
+    record_map_removals();
+    ShardStream& stream = streams_[next_batch_->origin.shard_id];
+    if (stream.drain_count) [[unlikely]] {
+      drain_deadline_ = now_ + kRemovedShardSilence;
+    }
+    if (stream.held_batches.empty() && !awaits_removed_shard(stream) &&
         std::ranges::all_of(list_new_dependencies(*next_batch_),
                             std::bind_front(&MessageSequencer::is_satisfied, this))) [[likely]] {
       admit_batch(*next_batch_);
     } else {
-      open_batch_ = &held_batches.emplace_back(*std::move(next_batch_));
+      open_batch_ = &stream.held_batches.emplace_back(*std::move(next_batch_));
       held_bytes_ += sizeof(Batch);
     }
     next_batch_.reset();
@@ -43,6 +48,20 @@ void MessageSequencer::record_progress(ShardId shard_id, LogPosition position) {
   received_position = std::max(received_position, position);
 }
 
+void MessageSequencer::record_removal(ShardId shard_id) {
+  if (ShardStream& stream = streams_[shard_id]; !std::exchange(stream.is_removed, true)) {
+    stream.drain_count = admitted_count_;
+    drain_deadline_ = now_ + kRemovedShardSilence;
+  }
+}
+
+void MessageSequencer::record_map_removals() {
+  const auto& shard_ids = map_.get_removed_shard_ids();
+  if (std::exchange(map_removal_count_, shard_ids.size()) != shard_ids.size()) [[unlikely]] {
+    std::ranges::for_each(shard_ids, std::bind_front(&MessageSequencer::record_removal, this));
+  }
+}
+
 std::span<const MessageDependency> MessageSequencer::list_new_dependencies(const Batch& batch) {
   if (!batch.dependencies ||
       batch.dependencies == streams_[batch.origin.shard_id].admitted_dependencies) {
@@ -57,7 +76,7 @@ bool MessageSequencer::is_satisfied(const MessageDependency& dependency) {
   if (position <= stream.overtaken_position) {
     return true;
   }
-  // The first held batch of a stream is a logged one.
+  // The first held batch of a stream is a logged one, except while a removed shard is awaited.
   if (!stream.held_batches.empty()) {
     return position < stream.held_batches.front().origin.position;
   }
@@ -66,13 +85,18 @@ bool MessageSequencer::is_satisfied(const MessageDependency& dependency) {
 
 void MessageSequencer::admit_batch(const Batch& batch) {
   const auto& [shard_id, position, is_logged] = batch.origin;
-  if (is_logged && position <= streams_[shard_id].overtaken_position) [[unlikely]] {
+  ShardStream& source = streams_[shard_id];
+  const bool is_late = source.drain_count && *source.drain_count != admitted_count_;
+  ++admitted_count_;
+  source.drain_count =
+      source.drain_count && !is_late ? std::optional(admitted_count_) : std::nullopt;
+  if (is_late || (is_logged && position <= source.overtaken_position)) [[unlikely]] {
     if (dispatcher_.has_subscribers()) {
       log_warning("closing all subscribers: later messages have overtaken entry {} of shard {}",
                   position.index.value, format_identifier(shard_id));
     }
     dispatcher_.close_subscribers();
-    streams_[shard_id].overtaken_position = {};
+    source.overtaken_position = {};
     for (auto& [id, stream] : streams_) {
       stream.admitted_dependencies.reset();
     }
@@ -94,7 +118,8 @@ bool MessageSequencer::release_first_batch(ShardStream& stream, ShardId own_shar
                (dependency.source_id == own_shard_id ? kOwnLogTimeout : kDependencyTimeout);
   };
   if (held_bytes_ <= kMaxHeldBytes &&
-      std::ranges::any_of(list_new_dependencies(batch), is_awaited)) {
+      ((awaits_removed_shard(stream) && now_ - batch.receive_time < kDependencyTimeout) ||
+       std::ranges::any_of(list_new_dependencies(batch), is_awaited))) {
     return false;
   }
   admit_batch(batch);

@@ -267,6 +267,9 @@ void Notifier::handle_peer_message(const Endpoint& sender, std::string_view mess
   PubSubRouter& router = get_router();
   const bool was_congested = router.get_forwarder().is_congested();
   const MessageBatch batch = router.handle_message(sender, message).value_or(MessageBatch{});
+  for (const ShardId shard_id : router.take_removed_shard_ids()) {
+    sequencer_.record_removal(shard_id);
+  }
   const std::string_view effects = batch.effects;
   if (!effects.empty() && dispatcher_.has_subscribers()) {
     sequencer_.begin_batch(batch.origin,
@@ -336,6 +339,7 @@ void Notifier::flush_output() {
   }
   update_congested_feeds();
   dispatcher_.begin_slice();
+  sequencer_.record_map_removals();
   if (deferred_entries_.empty()) {
     sequencer_.record_progress(shard_id, node_.notified_position);
   }

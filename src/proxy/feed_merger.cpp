@@ -61,6 +61,7 @@ void FeedMerger::update_feeds() {
         close_subscribers();
       }
     }
+    update_draining_shards();
     for (const bool is_primary_pass : {true, false}) {
       for (auto& [endpoint, feed] : feeds_) {
         const NodeFeed::QueuedBatch* batch = feed.find_first_batch();
@@ -89,6 +90,7 @@ void FeedMerger::update_feeds() {
 
 void FeedMerger::close_subscribers() {
   dispatcher_.close_subscribers();
+  draining_shard_ids_.clear();
   has_confirmed_subscriber_ = false;
 }
 
@@ -106,6 +108,15 @@ void FeedMerger::require_shards() {
       shard_progress_[shard_id].is_required = true;
     } else if (std::ranges::none_of(shard->record.nodes, has_feed)) {
       confirmed_version_ = 0;
+    }
+  }
+}
+
+void FeedMerger::update_draining_shards() {
+  draining_shard_ids_.clear();
+  for (const auto& [shard_id, shard] : links_.get_routes().get_shards()) {
+    if (shard->is_removed && has_confirmed_subscriber_ && !shard_progress_[shard_id].has_ended) {
+      draining_shard_ids_.insert(shard_id);
     }
   }
 }
@@ -238,6 +249,10 @@ bool FeedMerger::awaits_dependencies(const NodeFeed& feed, const NodeFeed::Queue
   const Duration delay = now_ - batch.receive_time;
   if (delay >= kBacklogTimeout || feed.get_queued_bytes() >= kMaxQueuedFeedBytes) {
     return false;
+  }
+  if (!draining_shard_ids_.empty() && !draining_shard_ids_.contains(batch.origin.shard_id) &&
+      !batch.effects.empty()) {
+    return true;
   }
   return std::ranges::count_if(list_new_dependencies(batch),
                                [&](const MessageDependency& dependency) {
@@ -372,7 +387,15 @@ void FeedMerger::deliver_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batc
     return find_primary_feed(batch.origin.shard_id) == &feed || owner == nullptr ||
            owner->id != batch.origin.shard_id;
   };
-  if (is_batch_overtaken(batch, overtaken_position, may_have_moved)) {
+  bool is_overtaken = is_batch_overtaken(batch, overtaken_position, may_have_moved);
+  if (!batch.effects.empty()) {
+    for (const ShardId shard_id : draining_shard_ids_) {
+      ShardProgress& progress = shard_progress_[shard_id];
+      is_overtaken |= shard_id == batch.origin.shard_id && progress.is_overtaken;
+      progress.is_overtaken |= shard_id != batch.origin.shard_id;
+    }
+  }
+  if (is_overtaken) {
     log_warning("closing all subscribers: later messages have overtaken entry {} of shard {}",
                 batch.origin.position.index.value, format_identifier(batch.origin.shard_id));
     close_subscribers();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "clients/message_dispatcher.h"
 #include "proxy/link_table.h"
@@ -16,7 +17,8 @@ namespace slotkv {
 //
 // A logged message is delivered only when the feeds have covered all earlier entries of its shard.
 // If no feed can cover them, the subscribers are closed. A removed shard has no later entry, so
-// the feed of its last primary must report its end.
+// the feed of its last primary must report its end. Until then it is *draining*, and the messages
+// of other shards wait, because its publishers continue there.
 class FeedMerger {
  public:
   FeedMerger(const ProxySettings& settings, LinkTable& links, ClientTable& clients,
@@ -57,7 +59,8 @@ class FeedMerger {
     SharedDependencies delivered_dependencies;  // The overtaken positions include them.
     std::optional<Endpoint> primary_endpoint;   // It outlasts the shard's removal from the map.
     std::optional<MonotonicTime> removal_time;
-    bool has_ended = false;  // It is removed, and no subscriber awaits any of its messages.
+    bool is_overtaken = false;  // Another shard's message was delivered while it was draining.
+    bool has_ended = false;     // It is removed, and no subscriber awaits any of its messages.
 
     void advance_covered_position(LogPosition position) {
       if (position > covered_position) {
@@ -74,10 +77,12 @@ class FeedMerger {
   void require_shards();
   // Closes the subscribers if the last messages of a removed shard can no longer arrive.
   void end_removed_shards();
+  void update_draining_shards();
   void close_subscribers();
   std::span<const MessageDependency> list_new_dependencies(const NodeFeed::QueuedBatch& batch);
   void deliver_batches(NodeFeed& feed);
-  // Whether `batch` must wait for messages of the former owners of its shard's slots.
+  // Whether `batch` must wait for messages of the former owners of its shard's slots, or of a
+  // draining shard.
   bool awaits_dependencies(const NodeFeed& feed, const NodeFeed::QueuedBatch& batch);
   bool awaits_dependency(const MessageDependency& dependency, Duration delay);
   BatchAction admit_logged_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batch);
@@ -103,6 +108,7 @@ class FeedMerger {
       false;  // A node's reply to the filter follows batches that still arrive.
   bool has_confirmed_subscriber_ = false;
   std::map<ShardId, ShardProgress> shard_progress_;
+  std::set<ShardId> draining_shard_ids_;
   std::map<Endpoint, NodeFeed> feeds_;
 };
 

@@ -416,6 +416,8 @@ Status NodeLink::handle_map_frame(std::string_view payload) {
     return make_error("it sent a malformed map");
   }
   SLOTKV_RETURN_IF_ERROR(environment_.observer.handle_map_update(*update));
+  removed_shard_ids_.insert(update->delta.removed_shard_ids.begin(),
+                            update->delta.removed_shard_ids.end());
   const bool has_new_shard =
       std::exchange(shard_id_, update->sender_shard_id) != update->sender_shard_id;
   if (std::exchange(state_, State::kReady) != State::kReady || has_new_shard) {
@@ -483,6 +485,7 @@ void NodeLink::disconnect(std::string_view reason) {
   view_version_ = {};
   denied_user_indexes_.clear();
   departures_.clear();
+  removed_shard_ids_.clear();
   channel_ = {};
   handshake_input_ = {};
   handshake_output_ = {};

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "protocol/link_channel.h"
@@ -114,6 +115,10 @@ class NodeLink {
 
   // The running migrations from the node's shard.
   const std::vector<SlotDeparture>& get_departures() const { return departures_; }
+  // Whether the node may not know yet that `shard_id` is removed. One of link version 1 never says.
+  bool may_lack_removal(ShardId shard_id) const {
+    return supports_views_ && !removed_shard_ids_.contains(shard_id);
+  }
   // False if the last connection had link version 1.
   bool supports_views() const { return supports_views_; }
   const ViewVersion& get_view_version() const { return view_version_; }
@@ -221,6 +226,7 @@ class NodeLink {
   ByteBuffer handshake_input_;  // An incomplete reply.
   ByteBuffer handshake_output_;
   std::string input_error_;
+  std::set<ShardId> removed_shard_ids_;  // That the node has named on this connection.
   int64_t requested_version_ = kLinkVersion;
   size_t missing_reply_count_ = 0;  // Of the handshake.
   RetryBackoff backoff_{10ms, 500ms};

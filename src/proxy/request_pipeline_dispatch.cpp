@@ -42,6 +42,11 @@ bool RequestPipeline::dispatch_request(PendingRequest& request) {
   }
   if (request.route.is_keyless_message()) [[unlikely]] {
     if (ShardLinks* shard = select_message_shard()) {
+      // The node tells its recipients of the removal, so that they await the earlier messages.
+      if (message_shard_ != nullptr && message_shard_->is_removed && shard->primary != nullptr &&
+          shard->primary->may_lack_removal(message_shard_->id)) {
+        return wait_for_route(request, shard);
+      }
       return dispatch_to_shard(request, *shard);
     }
   }

@@ -142,6 +142,10 @@ void MessageForwarder::send_matching_messages(const Endpoint& endpoint, Peer& pe
     statistics_.dropped_message_count += message_count;
     return;
   }
+  if (const auto& ids = map_.get_removed_shard_ids();
+      std::exchange(peer.removed_shard_count, ids.size()) != ids.size()) {
+    sender_.send_message(endpoint, RemovedShards{{ids.begin(), ids.end()}});
+  }
   if (queued_bytes == 0) {
     peer.progress_time = environment_.now;
   }
@@ -188,6 +192,7 @@ void MessageForwarder::handle_update(const Endpoint& endpoint, uint64_t run_id,
   if (run_id != peer.filter_id.run_id || update.version > peer.filter_id.version) {
     peer.filter = update.filter;
     peer.dependency_digest = 0;
+    peer.removed_shard_count = 0;
     peer.filter_id = {run_id, update.version, update.lease_number};
   }
   request_filter(endpoint, peer);

@@ -84,6 +84,7 @@ class MessageForwarder {
     uint64_t acknowledged_offset = 0;
     MonotonicTime progress_time;
     uint64_t dependency_digest = 0;  // Of the last receipt from the process in `filter_id`.
+    size_t removed_shard_count = 0;  // In the last RemovedShards for that process.
 
     // The bytes for which an acknowledgement is overdue.
     uint64_t get_queued_bytes() const {

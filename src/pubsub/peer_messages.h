@@ -9,6 +9,7 @@
 //   S -> P  ProgressRequest      while S holds messages that depend on the log of P's shard
 //   P -> S  ProgressReport       from a primary, after the batches of the entries that it covers
 //   S -> P  DependencyReceipt    for a batch with dependencies, which P then stops repeating
+//   P -> S  RemovedShards        before the first batch after P has learned of a removal
 
 #include <variant>
 
@@ -83,10 +84,14 @@ struct DependencyReceipt {
   ShardId shard_id;
   uint64_t digest = 0;
 };
+struct RemovedShards {
+  std::vector<ShardId> shard_ids;
+};
 
 struct PubSubPeerMessage {
-  using Body = std::variant<FilterRequest, FilterUpdate, MessageBatch, BatchAcknowledgement,
-                            EventRequest, ProgressRequest, ProgressReport, DependencyReceipt>;
+  using Body =
+      std::variant<FilterRequest, FilterUpdate, MessageBatch, BatchAcknowledgement, EventRequest,
+                   ProgressRequest, ProgressReport, DependencyReceipt, RemovedShards>;
 
   ClusterId cluster_id;
   uint64_t run_id = 0;  // Of the sending process.

@@ -34,6 +34,9 @@ std::optional<MessageBatch> PubSubRouter::handle_message(const Endpoint& sender,
     forwarder_.handle_acknowledgement(sender, *acknowledgement);
   } else if (const auto* receipt = std::get_if<DependencyReceipt>(&body)) {
     forwarder_.handle_receipt(sender, decoded->run_id, *receipt);
+  } else if (const auto* removed = std::get_if<RemovedShards>(&body)) {
+    removed_shard_ids_.insert(removed_shard_ids_.end(), removed->shard_ids.begin(),
+                              removed->shard_ids.end());
   } else if (const auto* query = std::get_if<ProgressRequest>(&body)) {
     if (query->shard_id == environment_.shard_id && environment_.forwarded_position &&
         !forwarder_.has_backlog(sender)) {

@@ -27,6 +27,8 @@ class PubSubRouter {
   // Returns the batch for this node's subscribers, which points into `message`, and is empty for a
   // ProgressReport. Drops a malformed or foreign message.
   std::optional<MessageBatch> handle_message(const Endpoint& sender, std::string_view message);
+  // Returns the shards that peers have reported as removed since the last call.
+  std::vector<ShardId> take_removed_shard_ids() { return std::exchange(removed_shard_ids_, {}); }
   void request_progress(ShardId shard_id);
   void handle_disconnect(const Endpoint& peer);
   // Must follow each of those, and each change of the filter or of `local_request`.
@@ -43,6 +45,7 @@ class PubSubRouter {
   MessageForwarder forwarder_;
   BatchReceiver receiver_{sender_};
   EventDemand event_demand_{map_, environment_, sender_};
+  std::vector<ShardId> removed_shard_ids_;
   MonotonicTime next_wakeup_ = MonotonicTime::max();
 };
 
