@@ -8,7 +8,7 @@
 
 namespace slotkv {
 
-inline constexpr size_t kMaxOriginNameBytes = 4 * kKiB;
+inline constexpr size_t kMaxOriginNameBytes = 8 * kKiB;
 inline constexpr size_t kMaxOriginValueBytes = 64 * kKiB;
 // Limits a shard's certain origins, and separately its uncertain ones. Beyond it, the oldest
 // certain origins become uncertain, and the oldest uncertain ones merge into one with all of their

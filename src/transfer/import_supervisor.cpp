@@ -65,7 +65,10 @@ void ImportSupervisor::advance_commit(const ImportJob& job) {
       !status) {
     return roll_back_job(job, status.get_error().message);
   }
-  // The owner of foreign slots compares the digest, which differs unless it has all of the slots.
+  // Only a shard that owns all of the slots can compare their digest.
+  if (job.expected_origins_digest && !foreign_slots.is_empty() && foreign_slots != job.slots) {
+    return roll_back_job(job, "its slots no longer have one owner");
+  }
   if (const Status status = check_import_not_superseded(
           context_.keyspace, context_.jobs, job.id, job.slots, job.origin,
           foreign_slots.is_empty() ? job.expected_origins_digest : std::nullopt);

@@ -480,3 +480,27 @@ def test_advised_slots_replace_the_selected_ones(cluster, source):
 
     assert "use --slots 1-9. Omit any other --slots" in error
     run_import(cluster, source.url, "--slots", "1-9")
+
+
+def test_snapshot_of_a_followed_source_is_no_new_source(cluster, source):
+    run_import(cluster, source.url, "--follow")
+    sell_seat(cluster)
+
+    assert_repeat_revives_nothing(cluster, wait_until(source.save_snapshot, "no child remains"))
+
+
+@pytest.mark.parametrize("imports_file_first", [False, True])
+def test_cluster_and_the_snapshot_of_a_node_are_one_source(
+    cluster, start_reference, imports_file_first
+):
+    seed, owner = (start_reference("valkey", "--cluster-enabled", "yes") for _ in range(2))
+    form_reference_cluster([seed, owner])
+    owner.execute("MSET", HOLD_KEY, "cart", COUNTER_KEY, 10)
+    # Only a server with a replication backlog saves its replication ID.
+    run_import(cluster, seed.url, *(["--dry-run"] if imports_file_first else []))
+    path = wait_until(owner.save_snapshot, "no child remains")
+    if imports_file_first:
+        run_import(cluster, path)
+    sell_seat(cluster)
+
+    assert_repeat_revives_nothing(cluster, seed.url if imports_file_first else path)

@@ -53,6 +53,7 @@ class SlotClassifier {
 
   EarlierRuns classify_slots() {
     remaining_slots_.erase_set(history_.reserved_slots);
+    const SlotSet restarted_slots = take_restarted_slots();
     classify_by_origins();
     classify_by_jobs();
     for (const StoredOrigin& origin : history_.origins) {
@@ -73,12 +74,37 @@ class SlotClassifier {
       }
     }
     classify_by_unidentified_commits();
+    remaining_slots_.insert_set(restarted_slots);
     runs_.slots_with_imported_keys =
         find_slots_with_committed_keys(history_, map_, remaining_slots_);
     return std::move(runs_);
   }
 
  private:
+  // Returns the slots that a run with --restart has selected, and that no run of this import has
+  // published since. They are unfinished, whichever records they have from before that run.
+  SlotSet take_restarted_slots() {
+    SlotSet restarted_slots;
+    for (const StoredOrigin& origin : history_.origins) {
+      SlotSet slots = parse_restart_slots(origin.value);
+      if (slots.is_empty() || identity_.match_origin(origin.name) != OriginMatch::kCertain) {
+        continue;
+      }
+      for (const StoredOrigin& other : history_.origins) {
+        if (other.name.empty() ||
+            (other.sequence >= origin.sequence && identity_.may_share_source(other.name))) {
+          slots.erase_set(other.slots);
+        }
+      }
+      restarted_slots.insert_set(slots);
+    }
+    if (!identity_.follows_source) {  // That has find_slots_with_imported_keys instead.
+      add_uncertain_slots(history_.find_populated_slots(restarted_slots),
+                          "a run with --restart has stopped before them, and they have keys");
+    }
+    return take_slots(restarted_slots);
+  }
+
   void classify_by_origins() {
     for (const StoredOrigin& origin : history_.origins) {
       if (origin.is_uncertain || identity_.match_origin(origin.name) != OriginMatch::kCertain) {
@@ -87,7 +113,8 @@ class SlotClassifier {
       if (identity_.replaces_keys && has_later_import(origin)) {
         add_uncertain_slots(origin.slots, "another import has published keys in them since");
       }
-      add_finished_slots(origin.slots, origin.populated_slots, parse_drained_offsets(origin.value));
+      add_finished_slots(origin.slots, origin.populated_slots, parse_drained_offsets(origin.value),
+                         parse_source_summary(origin.value));
     }
   }
 
@@ -153,7 +180,8 @@ class SlotClassifier {
 
   // Equal offsets are verified once.
   void add_finished_slots(const SlotSet& slots, const SlotSet& populated_slots,
-                          const ReplicationOffsets& drained_offsets) {
+                          const ReplicationOffsets& drained_offsets,
+                          std::optional<SourceSummary> source_summary = {}) {
     auto position =
         std::ranges::find(runs_.finished, drained_offsets, &FinishedSlots::drained_offsets);
     if (position == runs_.finished.end()) {
@@ -161,7 +189,8 @@ class SlotClassifier {
     }
     const SlotSet taken_slots = take_slots(slots);
     position->slots.insert_set(taken_slots);
-    runs_.published.push_back({taken_slots, intersect_slots(taken_slots, populated_slots)});
+    runs_.published.push_back(
+        {taken_slots, intersect_slots(taken_slots, populated_slots), source_summary});
   }
 
   void add_uncertain_slots(const SlotSet& slots, std::string_view cause) {
@@ -213,9 +242,9 @@ SlotSet find_superseded_slots(const ImportHistory& initial_history, const Import
   SlotSet superseded_slots;
   for (const StoredOrigin& origin : history.origins) {
     const SlotSet slots = find_new_slots(origin, initial_history);
-    if (origin.is_derived() || identity.match_origin(origin.name) != OriginMatch::kNone) {
+    if (origin.is_derived() || identity.may_share_source(origin.name)) {
       superseded_slots.insert_set(slots);
-    } else if (identity.is_exclusive || origin.may_have_annotation(kExclusiveAnnotation)) {
+    } else if (identity.is_exclusive || origin.may_be_exclusive()) {
       superseded_slots.insert_set(intersect_slots(
           slots, intersect_slots(origin.get_possibly_populated_slots(), populated_slots)));
     }

@@ -8,6 +8,7 @@ namespace slotkv::cli {
 struct PublishedSlots {
   SlotSet slots;
   SlotSet populated_slots;  // Those in which it may have published keys.
+  std::optional<SourceSummary> source_summary;
 };
 
 // What earlier runs of an import have done to the selected slots. Skipping a slot that lacks the

@@ -1,6 +1,7 @@
 #include "cli/import/import_history.h"
 
 #include "cli/rebalance/slot_usage.h"
+#include "cli/retry.h"
 #include "transfer/job_table.h"
 #include "util/slot_filter.h"
 
@@ -37,7 +38,7 @@ SlotSet ImportHistory::find_populated_slots(const SlotSet& slots) const {
 
 Result<ImportHistory> fetch_import_history(ClusterClient& cluster, const SlotSet& slots) {
   SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
-  ImportHistory history;
+  ImportHistory history{.removed_shard_count = cluster.get_map().get_removed_shard_ids().size()};
   SlotSet unread_slots = slots;
   for (const auto& [shard_id, shard] : cluster.get_map().get_shards()) {
     SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(shard_id));
@@ -55,6 +56,15 @@ Result<ImportHistory> fetch_import_history(ClusterClient& cluster, const SlotSet
     }
   }
   SLOTKV_RETURN_IF_ERROR(check_all_slots_read(unread_slots));
+  return history;
+}
+
+Result<ImportHistory> wait_for_import_history(ClusterClient& cluster, const SlotSet& slots) {
+  ImportHistory history;
+  SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
+    SLOTKV_ASSIGN_OR_RETURN(history, fetch_import_history(cluster, slots));
+    return {};
+  }));
   return history;
 }
 

@@ -22,6 +22,9 @@ struct StoredOrigin {
   bool may_have_annotation(std::string_view annotation) const {
     return is_uncertain || value.find(annotation) != std::string::npos;
   }
+  bool may_be_exclusive() const {
+    return name.empty() || name.find(kExclusiveAliasPrefix) != std::string::npos;
+  }
   const SlotSet& get_possibly_populated_slots() const {
     return is_uncertain ? slots : populated_slots;
   }
@@ -51,12 +54,15 @@ struct ImportHistory {
   std::map<Slot, uint64_t> key_counts;     // Lacks the slots that are moving.
   SlotSet reserved_slots;
   SlotSet committed_slots;  // Those that any loader may have committed, even if no job is listed.
+  size_t removed_shard_count = 0;
   bool can_store_origins = true;
   bool may_have_evicted_jobs = false;
 };
 
 // Fails if a primary does not answer, or if one of `slots` is between two owners.
 Result<ImportHistory> fetch_import_history(ClusterClient& cluster, const SlotSet& slots);
+// Retries fetch_import_history until the timeout of `cluster`.
+Result<ImportHistory> wait_for_import_history(ClusterClient& cluster, const SlotSet& slots);
 
 // Fills only the fields of the jobs.
 Status fetch_listed_jobs(ClusterClient& cluster, ShardId shard_id, ImportHistory& history);

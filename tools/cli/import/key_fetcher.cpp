@@ -87,7 +87,7 @@ Result<client::Reply> KeyFetcher::read_transaction(client::Connection& connectio
 
 Status KeyFetcher::spool_key(const RdbKey& key, const client::Reply& payload) {
   if (payload.is_null()) {
-    return key.name.size() > kMaxKeyBytes
+    return key.name.size() > kMaxKeyBytes || !context_.slots.contains(compute_slot(key.name))
                ? Status{}
                : context_.spool.append_command(compute_slot(key.name), {"DEL", key.name});
   }
@@ -112,12 +112,14 @@ Status KeyFetcher::scan_keyspace() {
     cursor = page.elements[0].text;
     std::vector<std::string> keys;
     for (client::Reply& key : page.elements[1].elements) {
-      if (const Slot slot = compute_slot(key.text); context_.slots.contains(slot)) {
+      const Slot slot = compute_slot(key.text);
+      if (context_.slots.contains(slot) ||
+          (context_.options.slots.contains(slot) && !context_.source_keys.is_sample_final(slot))) {
         keys.push_back(std::move(key.text));
       } else {
         ++context_.counters.read_key_count;
         if (key.text.size() <= kMaxKeyBytes) {
-          context_.source_keys.add_key(slot, key.text);
+          context_.source_keys.add_to_summary(slot, key.text, kNoDeadline);
         }
       }
     }

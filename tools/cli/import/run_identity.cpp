@@ -15,6 +15,22 @@ namespace {
 constexpr size_t kHexadecimalIdLength = kCliAliasBytes;
 // One that the source still has is enough to recognize it.
 constexpr size_t kMaxStoredNameCount = 64;
+// The file of a node has the hint of only its own shard.
+constexpr size_t kMaxStoredHintCount = 340;
+static_assert((2 * kMaxStoredNameCount + kMaxStoredHintCount + 1) * (kCliAliasBytes + 1) +
+                  kExclusiveAliasPrefix.size() <=
+              kMaxOriginNameBytes);
+
+// In an origin's value, each precedes the words of a field.
+constexpr std::string_view kRestartAnnotation = " +restart ";
+constexpr std::string_view kSourceAnnotation = " +source ";
+
+// Returns the words after `annotation`, or none.
+std::istringstream find_annotated_words(const std::string& value, std::string_view annotation) {
+  const size_t index = value.find(annotation);
+  return std::istringstream(index == std::string::npos ? ""
+                                                       : value.substr(index + annotation.size()));
+}
 
 std::string make_random_id() {
   std::random_device random;
@@ -62,15 +78,32 @@ ReplicationOffsets parse_drained_offsets(const std::string& origin_value) {
   return offsets;
 }
 
+SlotSet parse_restart_slots(const std::string& origin_value) {
+  std::string text;
+  find_annotated_words(origin_value, kRestartAnnotation) >> text;
+  const Result<SlotSet> slots = parse_slot_set(text);
+  return slots ? *slots : SlotSet{};
+}
+
+std::optional<SourceSummary> parse_source_summary(const std::string& origin_value) {
+  uint64_t digest = 0;
+  int64_t deadline_ms = 0;
+  if (find_annotated_words(origin_value, kSourceAnnotation) >> digest >> deadline_ms) {
+    return SourceSummary{digest, deadline_ms};
+  }
+  return std::nullopt;
+}
+
 RunIdentity::RunIdentity(const SourceIdentity& source, uint64_t destination_id,
                          const ImportOptions& options)
     : replaces_keys(options.replaces_keys),
+      follows_source(options.follows_source),
       is_exclusive(options.replaces_keys || (options.follows_source && !options.merges_imports)),
       run_id_(make_random_id()),
-      follows_source_(options.follows_source) {
+      restart_slots_(options.repeats_finished_slots ? options.slots : SlotSet{}) {
   // A followed source is identified by its replication IDs instead, so that its restart cannot
   // hide the slots that were published before.
-  const SourceIdentity identity = follows_source_ ? SourceIdentity{.names = {""}} : source;
+  const SourceIdentity identity = follows_source ? SourceIdentity{.names = {""}} : source;
   const std::string option_text =
       format_text("{} {} {}", destination_id, options.follows_source, options.replaces_keys);
   job_digest_ = compute_source_digest(identity.job_name, option_text);
@@ -98,19 +131,26 @@ bool RunIdentity::is_same_import(const ParsedJobId& job) const {
 }
 
 OriginMatch RunIdentity::match_origin(const std::string& origin_name) const {
-  OriginMatch match = OriginMatch::kNone;
   std::istringstream words(origin_name);
   for (std::string word; words >> word;) {
     if (name_digests_.contains(word)) {
       return OriginMatch::kCertain;
     }
-    // --follow only stores these, for other runs. See find_slots_with_imported_keys.
-    if (!follows_source_ && (source_digests_.contains(word) || hint_digests_.contains(word) ||
-                             word == former_job_digest_)) {
-      match = OriginMatch::kPossible;
+  }
+  // --follow has a stricter rule for earlier runs: see find_slots_with_imported_keys.
+  return !follows_source && may_share_source(origin_name) ? OriginMatch::kPossible
+                                                          : OriginMatch::kNone;
+}
+
+bool RunIdentity::may_share_source(const std::string& origin_name) const {
+  std::istringstream words(origin_name);
+  for (std::string word; words >> word;) {
+    if (name_digests_.contains(word) || source_digests_.contains(word) ||
+        hint_digests_.contains(word) || word == former_job_digest_) {
+      return true;
     }
   }
-  return match;
+  return false;
 }
 
 std::string RunIdentity::make_job_id() const {
@@ -129,9 +169,13 @@ std::string RunIdentity::format_job_id(std::string_view annotation) const {
 std::string RunIdentity::make_origin_name() const {
   std::string name;
   for (const std::set<std::string>* digests : {&name_digests_, &source_digests_, &hint_digests_}) {
-    for (const std::string& digest : *digests | std::views::take(kMaxStoredNameCount)) {
+    const size_t max_count = digests == &hint_digests_ ? kMaxStoredHintCount : kMaxStoredNameCount;
+    for (const std::string& digest : *digests | std::views::take(max_count)) {
       name += digest + ' ';
     }
+  }
+  if (is_exclusive) {  // The digest keeps unrelated imports from sharing the alias.
+    name += format_text("{}{} ", kExclusiveAliasPrefix, *name_digests_.begin());
   }
   name.pop_back();
   return name;
@@ -139,7 +183,13 @@ std::string RunIdentity::make_origin_name() const {
 
 std::string RunIdentity::make_origin_value(const ReplicationOffsets& drained_offsets) const {
   std::string value = run_id_;
-  value += is_exclusive ? kExclusiveAnnotation : "";
+  if (!restart_slots_.is_empty()) {
+    value += format_text("{}{}", kRestartAnnotation, format_slot_set(restart_slots_));
+  }
+  if (source_summary) {
+    value += format_text("{}{} {}", kSourceAnnotation, source_summary->digest,
+                         source_summary->last_deadline_ms);
+  }
   value += overlaps_unidentified_commit ? kOverlapsUnidentifiedAnnotation : "";
   for (const auto& [replication_id, offset] : drained_offsets) {
     value += format_text(" @{}@{}", replication_id, offset);

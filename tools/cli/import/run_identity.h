@@ -5,6 +5,7 @@
 #include "cli/import/import_options.h"
 #include "cli/import/replication_offsets.h"
 #include "cli/import/source_identity.h"
+#include "cli/import/source_keys.h"
 
 namespace slotkv::cli {
 
@@ -22,9 +23,13 @@ std::string compute_source_digest(std::string_view name, std::string_view option
 // Returns nothing for the job of another loader.
 std::optional<ParsedJobId> parse_job_id(const std::string& id);
 ReplicationOffsets parse_drained_offsets(const std::string& origin_value);
+// Returns the selected slots of a run with --restart, or else none.
+SlotSet parse_restart_slots(const std::string& origin_value);
+std::optional<SourceSummary> parse_source_summary(const std::string& origin_value);
 
-// The words of an origin's value that store the fields of RunIdentity with these names.
-inline constexpr std::string_view kExclusiveAnnotation = " +exclusive";
+// An alias stores RunIdentity::is_exclusive, since an uncertain origin keeps only its name.
+inline constexpr std::string_view kExclusiveAliasPrefix = "+exclusive:";
+// The word of an origin's value that stores RunIdentity::overlaps_unidentified_commit.
 inline constexpr std::string_view kOverlapsUnidentifiedAnnotation = " +overlaps-unidentified";
 
 enum class OriginMatch : uint8_t { kNone, kPossible, kCertain };
@@ -40,6 +45,8 @@ class RunIdentity {
 
   bool is_same_import(const ParsedJobId& job) const;
   OriginMatch match_origin(const std::string& origin_name) const;
+  // Whether the origin has a name or hint of this run's source, with any options.
+  bool may_share_source(const std::string& origin_name) const;
 
   std::string make_job_id() const;
   // The ID of an empty job that records where this run has drained a source shard.
@@ -51,6 +58,7 @@ class RunIdentity {
   const std::string& get_run_id() const { return run_id_; }
 
   bool replaces_keys = false;
+  bool follows_source = false;
   // Set if the run makes its keys equal to the source's, instead of only adding absent ones. It
   // therefore shares no populated slot with a concurrent run.
   bool is_exclusive = false;
@@ -62,11 +70,13 @@ class RunIdentity {
   int64_t origin_sequence = 1;  // Exceeds that of every origin that the run has read.
   int64_t generation = 0;       // Orders the runs that store no origin.
 
+  std::optional<SourceSummary> source_summary;  // Of a source that can change between runs.
+
  private:
   std::string format_job_id(std::string_view annotation) const;
 
   std::string run_id_;
-  bool follows_source_;
+  SlotSet restart_slots_;
   std::string job_digest_;
   std::string former_job_digest_;
   std::set<std::string> name_digests_;

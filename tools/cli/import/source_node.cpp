@@ -77,6 +77,15 @@ Result<client::Reply> SourceNode::run_checked_command(const client::Command& com
   return reply;
 }
 
+void add_replication_hints(const std::string& info, SourceIdentity& identity) {
+  for (const char* name : {"master_replid", "master_replid2"}) {
+    const std::string_view id = client::find_info_field(info, name).value_or("");
+    if (id.find_first_not_of('0') != std::string_view::npos) {
+      identity.hints.emplace_back(id);
+    }
+  }
+}
+
 Result<SourceTopology> SourceNode::fetch_topology() {
   SLOTKV_ASSIGN_OR_RETURN(SourceTopology topology, fetch_unchecked_topology());
   const std::string run_id(client::find_info_field(topology.info, "run_id").value_or(""));
@@ -97,13 +106,7 @@ Result<SourceTopology> SourceNode::fetch_unchecked_topology() {
     topology.shards = {{endpoint_, {{kAllSlots}}}};
     identity.job_name = client::find_info_field(info.text, "run_id").value_or(address);
     identity.names = {identity.job_name};
-    // Servers that have since diverged can share a replication ID.
-    for (const char* name : {"master_replid", "master_replid2"}) {
-      const std::string_view id = client::find_info_field(info.text, name).value_or("");
-      if (id.find_first_not_of('0') != std::string_view::npos) {
-        identity.hints.emplace_back(id);
-      }
-    }
+    add_replication_hints(info.text, identity);
     return topology;
   }
   SLOTKV_ASSIGN_OR_RETURN(topology.nodes, fetch_cluster_nodes());

@@ -36,6 +36,9 @@ struct SourceTopology {
   SourceIdentity identity;
 };
 
+// Adds the replication IDs in `info`, a reply to INFO. Servers that have diverged can share one.
+void add_replication_hints(const std::string& info, SourceIdentity& identity);
+
 using SourceVersion = std::pair<int, int>;  // Major and minor. Valkey reports 7.2.
 std::optional<SourceVersion> parse_source_version(std::string_view text);
 

@@ -54,8 +54,9 @@ std::map<ShardId, SlotSet> group_slots_by_owner(const ClusterMap& map, const Slo
   return groups;
 }
 
-Result<EarlierRuns> TargetCluster::resolve_earlier_runs(const ImportOptions& options,
-                                                        const TaskGroup& tasks) {
+Result<EarlierRuns> TargetCluster::resolve_earlier_runs(
+    const ImportOptions& options, std::optional<ImportHistory> initial_history,
+    const TaskGroup& tasks) {
   const SlotSet& slots = options.slots;
   is_restart_ = options.repeats_finished_slots;
   const std::scoped_lock lock(mutex_);
@@ -67,8 +68,8 @@ Result<EarlierRuns> TargetCluster::resolve_earlier_runs(const ImportOptions& opt
         return is_read_only_ ? Status{} : end_running_jobs(history, slots);
       },
       [&] { return tasks.check_cancellation(); }));
-  removed_shard_count_ = cluster_.get_map().get_removed_shard_ids().size();
-  for (const ListedJob& job : history.jobs) {
+  initial_history_ = std::move(initial_history).value_or(history);
+  for (const ListedJob& job : initial_history_.jobs) {
     if (job.state == "committed") {
       earlier_job_ids_.insert(job.id);
     }
@@ -86,7 +87,6 @@ Result<EarlierRuns> TargetCluster::resolve_earlier_runs(const ImportOptions& opt
     }
     origin_slots_.insert_set(find_slots_with_origin(history.origins, identity_));
   }
-  initial_history_ = std::move(history);
   return runs;
 }
 
@@ -120,11 +120,7 @@ void TargetCluster::complete_identity(const ImportHistory& history) {
 
 Result<SlotSet> TargetCluster::fetch_slots_with_imported_keys(const SlotSet& slots) {
   const std::scoped_lock lock(mutex_);
-  ImportHistory history;
-  SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster_.get_timeout(), [&]() -> Status {
-    SLOTKV_ASSIGN_OR_RETURN(history, fetch_import_history(cluster_, slots));
-    return {};
-  }));
+  SLOTKV_ASSIGN_OR_RETURN(const ImportHistory history, wait_for_import_history(cluster_, slots));
   return find_slots_with_imported_keys(history, cluster_.get_map(), identity_, slots);
 }
 
@@ -162,12 +158,12 @@ Result<int64_t> TargetCluster::check_not_superseded(const SlotSet& slots,
         const std::scoped_lock lock(mutex_);
         history = {};
         SLOTKV_ASSIGN_OR_RETURN(origins_digest, fetch_recent_history(slots, history));
-        has_lost_job_history =
-            cluster_.get_map().get_removed_shard_ids().size() != removed_shard_count_;
+        has_lost_job_history = cluster_.get_map().get_removed_shard_ids().size() !=
+                               initial_history_.removed_shard_count;
         return {};
       },
       [&] { return tasks.check_cancellation(); }));
-  if (has_lost_job_history && !identity_.stores_origins) {
+  if (has_lost_job_history && !(identity_.stores_origins && initial_history_.can_store_origins)) {
     return Error{
         "a shard has been removed during the import. Before format version 3, that can hide "
         "the commits of another run"};

@@ -19,8 +19,10 @@ class TargetCluster {
 
   // Aborts the jobs on the selected slots that earlier runs have left open, and waits for those
   // that are committing, unless `tasks` is cancelled. Precedes all other calls. Finds no runs with
-  // --restart.
-  Result<EarlierRuns> resolve_earlier_runs(const ImportOptions& options, const TaskGroup& tasks);
+  // --restart. `initial_history` is the history from before the source was read, if it has been.
+  Result<EarlierRuns> resolve_earlier_runs(const ImportOptions& options,
+                                           std::optional<ImportHistory> initial_history,
+                                           const TaskGroup& tasks);
   // See the function in earlier_runs.h.
   Result<SlotSet> fetch_slots_with_imported_keys(const SlotSet& slots);
   // Returns those of `slots` for which `source_keys` has names, none of which the target has.
@@ -37,7 +39,8 @@ class TargetCluster {
   Status verify_origins();
 
   const RunIdentity& get_identity() const { return identity_; }
-  // Precedes the first job.
+  // Both precede the first job.
+  void set_source_summary(SourceSummary summary) { identity_.source_summary = summary; }
   void add_source_hint(std::string_view hint) { identity_.add_hint(hint); }
   // As resolve_earlier_runs has read them.
   const std::vector<std::string>& get_other_job_ids() const {
@@ -64,10 +67,9 @@ class TargetCluster {
   RunIdentity identity_;
   bool is_read_only_;
   bool is_restart_ = false;
-  // What resolve_earlier_runs has read.
+  // The state from before the run read its source.
   ImportHistory initial_history_;
   std::set<std::string> earlier_job_ids_;  // Of its commits.
-  size_t removed_shard_count_ = 0;
   SlotSet origin_slots_;  // Those that have an origin of this import once the run has succeeded.
 };
 

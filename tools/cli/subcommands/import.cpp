@@ -86,6 +86,8 @@ class Importer {
     if (options_.follows_source || options_.uses_scan) {
       return Error{"--follow and --scan need a server: --from redis://HOST:PORT"};
     }
+    // Files have an identity only once they are read, and another run can publish meanwhile.
+    SLOTKV_ASSIGN_OR_RETURN(initial_history_, wait_for_import_history(cluster_, options_.slots));
     SLOTKV_ASSIGN_OR_RETURN(SourceListing listing, open_file_sources(context_));
     file_sources_ = std::move(listing.sources);
     for (const FileSource& source : file_sources_) {
@@ -109,6 +111,12 @@ class Importer {
     SlotSet unowned_slots = options_.slots;
     for (const SourceShard& shard : topology_.shards) {
       unowned_slots.erase_set(shard.slots);
+      if (!topology_.nodes.empty() && shard.slots.overlaps(options_.slots)) {
+        SLOTKV_ASSIGN_OR_RETURN(
+            const client::Reply info,
+            SourceNode(shard.endpoint, source_options_).run_checked_command({"INFO"}));
+        add_replication_hints(info.text, topology_.identity);
+      }
     }
     if (!unowned_slots.is_empty()) {
       return make_error("no node of the source owns slots {}. Select the others with --slots",
@@ -168,7 +176,9 @@ class Importer {
   Status skip_finished_slots(const SourceIdentity& source_identity) {
     target_.emplace(cluster_, RunIdentity(source_identity, destination_id_.value, options_),
                     options_.is_dry_run);
-    SLOTKV_ASSIGN_OR_RETURN(earlier_runs_, target_->resolve_earlier_runs(options_, context_.tasks));
+    SLOTKV_ASSIGN_OR_RETURN(
+        earlier_runs_, target_->resolve_earlier_runs(options_, std::exchange(initial_history_, {}),
+                                                     context_.tasks));
     for (const FinishedSlots& finished : earlier_runs_.finished) {
       context_.slots.erase_set(finished.slots);
       for (const Slot slot : finished.slots.list_slots()) {
@@ -195,6 +205,9 @@ class Importer {
     return {};
   }
 
+  // Between two runs of one import. The content identifies files, and --follow verifies offsets.
+  bool can_source_change() const { return !readers_.empty() && !options_.follows_source; }
+
   // The part of the decision about earlier runs that needs the source's keys.
   Status check_earlier_runs() {
     EarlierRuns& runs = earlier_runs_;
@@ -211,12 +224,15 @@ class Importer {
       populated_slots.insert_set(published.populated_slots);
     }
     SLOTKV_ASSIGN_OR_RETURN(
-        const SlotSet emptied_slots,
+        const SlotSet slots_without_keys,
         target_->find_emptied_slots(populated_slots, context_.source_keys, context_.tasks));
     // Clients and an operator who undoes a run both delete keys one by one. In the run's other
     // slots, a key with a name of the source may have been written since.
     for (const PublishedSlots& published : runs.published) {
-      if (published.slots.overlaps(emptied_slots)) {
+      const SlotSet emptied_slots = context_.source_keys.find_slots_with_deletions(
+          published.populated_slots, slots_without_keys, can_source_change(),
+          published.source_summary);
+      if (!emptied_slots.is_empty()) {
         runs.uncertain_slots.insert_set(published.slots);
         runs.uncertainty_cause = format_text("the target lacks the source's keys in slots {}",
                                              sanitize_text(format_slot_set(emptied_slots)));
@@ -386,9 +402,13 @@ class Importer {
 
   Status load_spool() {
     // The first PSYNC of a server changes its replication ID.
-    if (!cutover_ && topology_.nodes.empty() && !readers_.empty() &&
-        !readers_.front().get_replication_id().empty()) {
-      target_->add_source_hint(readers_.front().get_replication_id());
+    for (const ShardReader& reader : readers_) {
+      if (!reader.get_replication_id().empty()) {
+        target_->add_source_hint(reader.get_replication_id());
+      }
+    }
+    if (can_source_change()) {
+      target_->set_source_summary(context_.source_keys.compute_summary());
     }
     SLOTKV_RETURN_IF_ERROR(restore_groups_before_keys());
     for (const auto& [owner_id, slots] : slots_by_owner_) {
@@ -461,6 +481,7 @@ class Importer {
   std::deque<ShardReader> readers_;
   std::atomic<size_t> pending_snapshot_count_ = 0;
   std::atomic<bool> should_stop_following_ = false;
+  std::optional<ImportHistory> initial_history_;  // From open_files until plan_import.
   EarlierRuns earlier_runs_;
   std::optional<Cutover> cutover_;
 

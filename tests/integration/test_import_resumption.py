@@ -1,0 +1,122 @@
+"""An interrupted `slotkv import` resumes despite expiry, a changing source and a rehearsal."""
+
+import time
+
+import pytest
+
+from harness import make_key, wait_until
+from harness.datasets import read_cluster_contents, read_contents
+from harness.imports import run_failing_import, run_import, unfence_source
+from harness.operations import run_operation
+
+SMALL_KEY, LARGE_KEY = make_key(0), make_key(16383)
+
+
+@pytest.fixture
+def source(start_reference):
+    return start_reference("valkey")
+
+
+def set_import_budget(cluster, budget: str) -> None:
+    for node in cluster.shards[0].nodes:
+        node.execute("CONFIG", "SET", "import-budget", budget)
+
+
+def run_partial_restart(cluster, source, *flags: str) -> None:
+    """The run publishes SMALL_KEY, and fails because LARGE_KEY exceeds the import budget."""
+    source.execute("SET", SMALL_KEY, "new")
+    source.execute("DEL", LARGE_KEY)
+    source.execute("RPUSH", LARGE_KEY, *["x" * 1000] * 4000)
+    set_import_budget(cluster, "2mb")
+    assert "does not fit" in run_failing_import(cluster, source.url, "--restart", *flags)
+    assert cluster.execute("GET", SMALL_KEY) == "new"
+    set_import_budget(cluster, "64mb")
+
+
+@pytest.mark.parametrize("flags", [[], ["--follow"]], ids=["snapshot", "follow"])
+@pytest.mark.parametrize("command", [["DEL", SMALL_KEY, LARGE_KEY], ["FLUSHALL"]])
+def test_restart_after_an_emptied_rehearsal_resumes(cluster, source, command, flags):
+    run_operation(cluster, "remove-shard", cluster.shards.pop().nodes[0].address)
+    source.execute("MSET", SMALL_KEY, "old", LARGE_KEY, "old")
+    run_import(cluster, source.url, *flags)
+    unfence_source(source)
+    cluster.shards[0].wait_for_primary().execute(*command)
+    run_partial_restart(cluster, source, *flags)
+
+    run_import(cluster, source.url, *flags)
+
+    assert read_cluster_contents(cluster) == read_contents(source)
+
+
+def test_resumed_restart_does_not_skip_the_values_of_a_rehearsal(start_cluster, source):
+    cluster = start_cluster(1)
+    source.execute("MSET", SMALL_KEY, "old", LARGE_KEY, "old")
+    run_import(cluster, source.url, "--replace", "--slots", "0,16383")
+    run_partial_restart(cluster, source, "--replace", "--slots", "0,16383")
+
+    error = run_failing_import(cluster, source.url, "--replace")
+
+    assert "Add --restart --slots 1-16383 " in error
+    assert cluster.execute("GET", LARGE_KEY) == "old"
+
+
+@pytest.mark.parametrize("mode", ["file", "snapshot", "scan"])
+def test_import_resumes_after_all_fields_of_a_hash_have_expired(cluster, source, mode):
+    source.execute("DEBUG", "SET-ACTIVE-EXPIRE", 0)
+    source.execute("HSETEX", SMALL_KEY, "PX", 2000, "FIELDS", 1, "seat", "cart")
+    location = source.save_snapshot() if mode == "file" else source.url
+    flags = ["--scan"] if mode == "scan" else []
+    run_import(cluster, location, *flags, "--slots", 0)
+    wait_until(lambda: not cluster.execute("EXISTS", SMALL_KEY), "the hash expires")
+
+    assert "skipping 1 slots" in run_import(cluster, location, *flags).stderr
+
+
+def test_import_resumes_while_holds_expire(cluster, source):
+    start_ms = int(time.time() * 1000)
+    source.execute_all(
+        [["SET", f"hold:{index}", 1, "PXAT", start_ms + index] for index in range(10_000)]
+    )
+    path = source.save_snapshot()
+    run_import(cluster, path, "--slots", "0-16000")
+
+    assert "skipping 16001 slots" in run_import(cluster, path).stderr
+
+
+def add_holds(source, slots: range, name: str) -> None:
+    source.execute_all([["SET", make_key(slot, name), 1, "EX", 600] for slot in slots])
+
+
+@pytest.mark.parametrize("flags", [[], ["--scan"]], ids=["snapshot", "scan"])
+@pytest.mark.parametrize(("replaced_count", "cart_options"), [(100, []), (15, ["EX", 86400])])
+def test_import_resumes_after_the_source_has_replaced_holds(
+    cluster, source, flags, replaced_count, cart_options
+):
+    source.execute("SET", make_key(100), "cart", *cart_options)
+    add_holds(source, range(100), "old")
+    run_import(cluster, source.url, *flags, "--slots", "0-100")
+    source.execute("DEL", *[make_key(slot, "old") for slot in range(replaced_count)])
+    add_holds(source, range(replaced_count), "new")
+
+    assert "skipping 101 slots" in run_import(cluster, source.url, *flags).stderr
+
+
+@pytest.mark.parametrize(("deleted_count", "added_count"), [(1, 0), (25, 100)])
+def test_deleted_holds_of_a_rehearsal_are_not_skipped(cluster, source, deleted_count, added_count):
+    add_holds(source, range(100), "old")
+    run_import(cluster, source.url, "--slots", "0-99")
+    cluster.execute("DEL", *[make_key(slot, "old") for slot in range(deleted_count)])
+    add_holds(source, range(added_count), "new")
+
+    assert "uncertain whether slots 0-99 " in run_failing_import(cluster, source.url)
+
+
+def test_new_holds_do_not_hide_the_deleted_carts_of_one_slot(cluster, source):
+    cart_keys = [make_key(0, f"cart{index}") for index in range(40)]
+    source.execute_all([["SET", key, 1] for key in cart_keys])
+    add_holds(source, range(1, 100), "old")
+    run_import(cluster, source.url, "--slots", "0-99")
+    cluster.execute("DEL", *cart_keys)
+    add_holds(source, range(100), "new")
+
+    assert "lacks the source's keys in slots 0." in run_failing_import(cluster, source.url)
