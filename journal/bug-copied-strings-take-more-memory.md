@@ -15,3 +15,5 @@ record now restores the capacity (`MemoryLimitsTest.RolledBackAppendKeepsNoMemor
 **Open.** That tester also migrated a string of 51 MiB with a staging limit of 56 MiB. The target checks its reservation before the last piece
 releases the spare capacity, so the migration rolls back. Allocating the whole copy first was rejected: forwarded partial writes assume that the receiver
 has only the sent prefix. `test_large_string_that_fits_the_import_budget_migrates` is expected to fail.
+
+**Cost.** Each rolled-back write that enlarges a string's buffer copies the string twice: 30 ms at 32 MiB.
