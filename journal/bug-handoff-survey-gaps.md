@@ -10,7 +10,7 @@ back only writes and handoffs. The rule is now that a recovered shard claims no 
 | A repeated `shard recover` lost five later writes | `CLUSTER RECOVER` was also the waiver | The waiver is `RECOVER SKIPSHARDS` | `test_recover_can_skip_a_shard_that_does_not_answer` |
 | Two shards owned a slot at the same epoch | A recovered target had forgotten that it passed the slot on, so the source revoked its handoff | A revocation needs the answers of all shards, which show the later owner | `test_recovered_shard_reclaims_no_slot_that_its_recovered_target_has_passed_on` |
 | One broken link stopped the survey, and `cluster check` passed | Only the primaries exchanged messages, and the wait was only logged | Replicas relay both messages. The wait is the `unavailable_reason` | `test_recovered_shard_serves_despite_a_broken_link_between_primaries` |
-| An upgrade stopped a shard that 0.2.0 had recovered | That release stores no survey | A primary waives the survey of the epoch in which its process started, if the shard then had an earlier format | `test_upgrade_does_not_stop_a_shard_that_was_recovered_earlier` |
+| An upgrade stopped a shard that 0.2.0 had recovered | That release stores no survey | An automatic waiver, since [removed](bug-automatic-survey-waiver.md) | `test_upgrade_surveys_a_shard_that_was_recovered_earlier` |
 
 Letting the target withhold its answer until its own survey is complete would deadlock two shards that dispute slots with each other.
 `shard recreate` used a read as its barrier, so it needed another for a shard that awaits a second lost one

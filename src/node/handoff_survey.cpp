@@ -175,22 +175,14 @@ void HandoffSurvey::run_timers(MonotonicTime now, bool is_confirmed_primary,
       answer_query(sender, query);
     }
   }
-  if (!pre_upgrade_epoch_) [[unlikely]] {
-    pre_upgrade_epoch_ =
-        log_.get_format_version() < kFormatVersion3 ? log_.get_recovery_epoch() : RecoveryEpoch{};
-  }
-  if (std::exchange(is_waiver_requested_, false) && is_confirmed_primary && blocks_requests()) {
+  if (std::exchange(is_waiver_requested_, false) && is_confirmed_primary &&
+      (blocks_requests() || !get_unsettled_slots().is_empty())) {
     log_warning("serving although a forced recovery may have lost a handoff");
     write_record_of_epoch(kWaiverRecordName);
   }
   if (!is_confirmed_primary || is_complete()) [[likely]] {
     next_query_time_ = MonotonicTime::max();
     return;
-  }
-  // The end of an upgrade must not stop a shard that has served since an earlier release recovered
-  // it.
-  if (pre_upgrade_epoch_ == log_.get_recovery_epoch() && !has_record_of_epoch(kWaiverRecordName)) {
-    write_record_of_epoch(kWaiverRecordName);
   }
   if (std::exchange(query_term_, log_.get_term().value) != log_.get_term().value ||
       next_query_time_ == MonotonicTime::max()) {

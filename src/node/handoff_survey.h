@@ -44,6 +44,7 @@ class HandoffSurvey {
   // Returns the slots that a target has prepared. They wait, although the others are served.
   SlotSet get_unsettled_slots() const;
   // On a primary: accepts outdated reads and dropped writes in a slot with a lost handoff.
+  // Only an operator's command may call it.
   void allow_requests() { is_waiver_requested_ = true; }
 
  private:
@@ -68,8 +69,6 @@ class HandoffSurvey {
   std::map<ShardId, SlotSet> answers_;  // The slots that were prepared in each reply of a shard.
   uint64_t query_term_ = 0;             // Of `answers_` and `query_count_`.
   uint64_t query_count_ = 0;
-  // The epoch at the start of this process, or zero if the shard had format version 3 by then.
-  std::optional<RecoveryEpoch> pre_upgrade_epoch_;
   bool is_waiver_requested_ = false;
   MonotonicTime next_query_time_ = MonotonicTime::max();
 };

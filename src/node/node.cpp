@@ -127,9 +127,14 @@ struct Node::Components final : NodeControl {
     if (membership_check.is_pending()) {
       return membership_check.describe_missing_answers();
     }
-    const std::string reason = health.describe_write_stall(services.now.monotonic);
-    return reason.empty() && services.awaits_handoff_survey ? std::string(kHandoffSurveyReason)
-                                                            : reason;
+    if (std::string reason = health.describe_write_stall(services.now.monotonic); !reason.empty()) {
+      return reason;
+    }
+    if (services.awaits_handoff_survey) {
+      return std::string(kHandoffSurveyReason);
+    }
+    return handoff_survey.get_unsettled_slots().is_empty() ? ""
+                                                           : std::string(kUnsettledSlotsReason);
   }
 
   // Returns the owners of the slots whose status has changed since the last call.

@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -245,7 +246,10 @@ def test_backup_succeeds_through_an_upgraded_seed(old_cluster, old_version, clus
 
 
 @pytest.mark.parametrize("is_rolling", [True, False])
-def test_upgrade_does_not_stop_a_shard_that_was_recovered_earlier(start_cluster, is_rolling):
+@pytest.mark.parametrize("is_other_shard_down", [True, False])
+def test_upgrade_surveys_a_shard_that_was_recovered_earlier(
+    start_cluster, is_rolling, is_other_shard_down
+):
     cluster = start_cluster(2, program_directory=find_release_directory(2), host_count=0)
     shard, other_shard = cluster.shards
     survivor, replicas = shard.wait_for_primary(), shard.get_replicas()
@@ -258,12 +262,17 @@ def test_upgrade_does_not_stop_a_shard_that_was_recovered_earlier(start_cluster,
     old_program = find_release_directory(2) / "slotkv"
     run_program(old_program, "shard", "recover", "--node", survivor.address, "--fenced")
     shard.wait_until_replicated()
-    for node in other_shard.nodes:
-        node.kill()
+    if is_other_shard_down:
+        for node in other_shard.nodes:
+            node.kill()
 
     if is_rolling:
-        for node in shard.nodes:
+        *first_nodes, last_node = shard.nodes
+        for node in first_nodes:
             upgrade_node(shard, node)
+        last_node.terminate()
+        last_node.program = get_program("slotkv-server")
+        last_node.start()
         wait_for_shard_version(shard)
     else:
         for node in shard.nodes:
@@ -272,9 +281,34 @@ def test_upgrade_does_not_stop_a_shard_that_was_recovered_earlier(start_cluster,
             node.program = get_program("slotkv-server")
             node.start()
         wait_for_shard_version(shard)
-        survivor.execute("CLUSTER", "RECOVER")  # Replaces the other shard as a witness.
+        if is_other_shard_down:
+            survivor.execute("CLUSTER", "RECOVER")  # Replaces the other shard as a witness.
 
+    if is_other_shard_down:
+        flag = "--skip-other-shards"
+        wait_until(lambda: flag in get_node_state(survivor)["reason"], "the shard reports its wait")
+        run_program("slotkv", "shard", "recover", "--node", survivor.address, flag)
     assert cluster.execute("SET", make_key(0), "sold") == "OK"
+
+
+def test_replacements_with_the_same_new_node_keep_three_voters_in_version_1(start_cluster):
+    cluster = start_cluster(
+        1, program_directory=find_release_directory(1), host_count=None, fault_injection=True
+    )
+    [shard], [new_node] = cluster.shards, cluster.start_spare_nodes(1)
+    primary, replicas = shard.wait_for_primary(), shard.get_replicas()
+    cluster.network.isolate_nodes(new_node)
+    command = ["slotkv", "cluster", "replace-node", "--seed", primary.address, "--timeout", 10]
+
+    with ThreadPoolExecutor() as executor:
+        for node in replicas:
+            options = ["--old", node.address, "--new", new_node.address]
+            executor.submit(run_program, *command, *options, check=False)
+        wait_until(lambda: len(get_node_state(primary)["members"]) == 4, "the learner is added")
+        time.sleep(1)  # Lets the second command plan before the promotion.
+        cluster.network.heal_links()
+
+    assert len(get_node_state(shard.wait_for_primary())["members"]) >= 3
 
 
 def test_replace_node_finishes_in_a_version_1_shard_of_two_voters(start_cluster):

@@ -152,6 +152,29 @@ def add_shard_without_third_member(cluster, new_nodes):
     return next(node for node in new_nodes if node not in (founder, member))
 
 
+@pytest.mark.xfail(strict=False, reason="the other members join the shard before they have a map")
+def test_add_shard_can_be_repeated_after_the_founder_has_lost_its_disk(start_cluster):
+    cluster = start_cluster(1, fault_injection=True)
+    new_nodes = cluster.start_spare_nodes(3)
+    addresses = [node.address for node in new_nodes]
+    cluster.network.delay_links(new_nodes, new_nodes, 0.1)
+
+    def have_all_joined() -> bool:
+        return all(get_node_state(node)["role"] != "unconfigured" for node in new_nodes)
+
+    interrupt_operation(cluster, "add-shard", *addresses, condition=have_all_joined)
+    cluster.network.cut_links(new_nodes, new_nodes)
+    founder = max(new_nodes, key=lambda node: get_node_state(node)["commit_index"])
+    founder.kill()
+    founder.wipe_disk()
+    cluster.network.heal_links()
+    founder.start()
+
+    run_operation(cluster, "add-shard", *addresses, "--timeout", 5)
+
+    assert_healthy(cluster)
+
+
 def test_spare_replaces_a_member_that_never_joined_an_added_shard(start_cluster):
     cluster = start_cluster(2, {"repair-delay-ms": 1000}, fault_injection=True, host_count=0)
     *new_nodes, spare = cluster.start_spare_nodes(4)

@@ -291,6 +291,48 @@ def test_recover_can_skip_a_shard_that_does_not_answer(start_cluster):
         assert client.execute("GET", KEY) == "sold"
 
 
+def test_member_that_restarts_before_its_copy_waives_no_survey(start_cluster):
+    cluster = start_cluster(2, fault_injection=True, host_count=0)
+    other_shard, shard = cluster.shards
+    survivor, (member, other_member) = shard.wait_for_primary(), shard.get_replicas()
+    cluster.execute("SET", KEY, "x" * 2_000_000)  # Extends the copy on a delayed link.
+    kill_nodes([member, other_member, *other_shard.nodes])
+    wait_until_without_primary(survivor)
+    for node in (member, other_member):
+        node.wipe_disk()
+        node.start()
+    cluster.network.delay_links([survivor], [member], 0.1)
+    survivor.execute("CLUSTER", "RECOVER")
+    wait_until(lambda: get_node_state(member)["term"] >= 1 << 20, "it has a term of the recovery")
+
+    member.terminate()
+    member.start()
+    cluster.network.heal_links()
+    wait_for_reason(member, "--skip-other-shards")
+    run_program("slotkv", "cluster", "failover", "--seed", survivor.address, "--to", member.address)
+
+    with member.connect() as client:
+        assert "after a forced recovery" in str(client.try_execute("STRLEN", KEY))
+
+
+def test_recover_can_skip_a_lost_target_that_has_prepared_a_slot(start_cluster):
+    cluster = start_cluster(2, {"unavailable-timeout-ms": 1000})
+    target, source = cluster.shards
+    cluster.execute("SET", KEY, "sold")
+    set_slot_migrating(source, target, SLOT)
+    survivor = source.wait_for_primary()
+    kill_nodes(source.get_replicas())
+    wait_until_without_primary(survivor)
+    survivor.execute("CLUSTER", "RECOVER")
+    wait_until(lambda: "until their migration ends" in survivor.read_log(), "the target answers")
+    kill_nodes(target.nodes)
+    wait_for_reason(survivor, "only migrating slots")
+
+    run_recover(survivor, "--skip-other-shards")
+
+    assert survivor.execute("GET", KEY) == "sold"
+
+
 def test_recovered_shard_serves_despite_a_broken_link_between_primaries(start_cluster):
     cluster = start_cluster(2, fault_injection=True, host_count=6)
     other_primary, survivor = (shard.wait_for_primary() for shard in cluster.shards)

@@ -58,7 +58,9 @@ struct NodeState {
   std::vector<std::string> problems;
   std::vector<MemberState> members;  // Empty unless the node leads its shard.
 
-  bool awaits_other_shards() const { return reason == kHandoffSurveyReason; }
+  bool awaits_other_shards() const {
+    return reason == kHandoffSurveyReason || reason == kUnsettledSlotsReason;
+  }
   // Includes a node that awaits other shards, which admits only the commands of repairs.
   bool is_serving() const {
     return (role == NodeRole::kPrimary || role == NodeRole::kReplica) &&

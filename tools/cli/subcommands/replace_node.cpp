@@ -17,6 +17,8 @@ struct Replacement {
   ShardId shard_id;
   std::optional<NodeRecord> old_member;  // Empty if the shard is already missing a voter.
   NodeState new_node;
+  // Fixed at planning time, so that a concurrent removal cannot lower it.
+  size_t min_voter_count = kNodesPerShard;
 
   // The new node then takes over the identity of the old one, and the membership does not change.
   bool reuses_address() const { return old_member && old_member->address == new_node.address; }
@@ -102,6 +104,8 @@ Result<Replacement> plan_replacement(ClusterClient& cluster, const ReplaceNodeOp
     return make_error("shard {} already has {} voters; pass one of them as --old",
                       abbreviate_id(plan.shard_id), kNodesPerShard);
   }
+  plan.min_voter_count =
+      std::min<size_t>(kNodesPerShard, count_voters(cluster.get_map(), plan.shard_id));
   if (!new_member) {
     SLOTKV_RETURN_IF_ERROR(check_placement(cluster.get_map(), plan, options.policy));
   }
@@ -158,9 +162,7 @@ Status request_single_change(ClusterClient& cluster, const Replacement& plan,
     SLOTKV_RETURN_IF_ERROR(request_failover(cluster, successor));
     return make_error("{} is still the primary", format_address(primary.address));
   }
-  return request_removal(
-      cluster, primary, plan.old_member->id,
-      std::min<size_t>(kNodesPerShard, count_voters(cluster.get_map(), plan.shard_id) - 1));
+  return request_removal(cluster, primary, plan.old_member->id, plan.min_voter_count);
 }
 
 Status request_replacement(ClusterClient& cluster, const Replacement& plan,
