@@ -26,17 +26,19 @@ Status check_ports_free(const NodeSettings& settings) {
   return {};
 }
 
-// Whether this process has written the PID file. It must have the agent's directory open.
-bool is_own_agent(const LocalAgent& files) {
+// Whether this process has written the PID file. It must have the agent's directory open. The ID
+// alone does not tell, because it repeats in a restarted container.
+bool is_own_agent(const AgentOptions& options, const LocalAgent& files) {
   const std::optional<ServerProcess> agent = ServerProcess::find_agent(files);
-  return agent && agent->get_id() == ::getpid();
+  return options.is_restart && agent && agent->get_id() == ::getpid();
 }
 
 // Nodes derive the agent's run ID from the modification time of the PID file. A restart changes
 // only that, which works on a full disk.
-Status record_start(const LocalAgent& files, const ProcessIdsByPort& started_ids) {
+Status record_start(const AgentOptions& options, const LocalAgent& files,
+                    const ProcessIdsByPort& started_ids) {
   const std::string path = files.get_pid_path();
-  if (is_own_agent(files)) {
+  if (is_own_agent(options, files)) {
     return ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0) == 0
                ? Status()
                : make_system_error("cannot update " + path);
@@ -79,7 +81,7 @@ class HostLauncher {
       SLOTKV_RETURN_IF_ERROR(prepare_nodes(has_predecessor(host.files)));
     }
     ProcessIdsByPort process_ids = forked_nodes.get_process_ids();
-    SLOTKV_RETURN_IF_ERROR(record_start(host.files, process_ids));
+    SLOTKV_RETURN_IF_ERROR(record_start(options_, host.files, process_ids));
     forked_nodes.release_nodes();
     for (const PlannedNode& node : nodes_) {
       host.supervisor.add_node(node.files, node.settings.data_directory,
@@ -184,7 +186,7 @@ class HostLauncher {
 
   // Whether this process has restarted itself, or succeeds an agent whose nodes still run.
   bool has_predecessor(const LocalAgent& files) const {
-    return is_own_agent(files) || !std::ranges::all_of(nodes_, &PlannedNode::is_starting);
+    return is_own_agent(options_, files) || !std::ranges::all_of(nodes_, &PlannedNode::is_starting);
   }
 
   // If `is_resuming`, a node whose port is busy is left to the supervisor, which retries.
@@ -233,7 +235,7 @@ Result<StartedHost> resume_supervision(const AgentOptions& options) {
     }
     const LocalAgent files{directory, (*config)["agent-dir"]};
     FileDescriptor descriptor(::open(files.directory.c_str(), O_PATH | O_CLOEXEC));
-    if (is_own_agent(files)) {
+    if (is_own_agent(options, files)) {
       host.files = files;
       host.directory = std::move(descriptor);
       host.supervisor.add_node(node, (*config)["data-dir"], /*started_id=*/0);
@@ -241,6 +243,9 @@ Result<StartedHost> resume_supervision(const AgentOptions& options) {
   }
   if (!host.directory) {
     return make_error("this process is not the agent of any node in {}", directory.native());
+  }
+  if (options.start_policy == StartPolicy::kOnce) {
+    host.supervisor.request_start_of_stopped_nodes();
   }
   return host;
 }

@@ -18,6 +18,7 @@ struct AgentOptions {
   StartPolicy start_policy = StartPolicy::kAlways;
   ServerArguments server_arguments;
   bool is_check = false;
+  bool is_restart = false;  // This process has inherited the signal mask of an agent.
 };
 
 struct StartedHost {

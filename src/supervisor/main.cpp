@@ -114,6 +114,11 @@ signalfd_siginfo wait_for_final_signal(StartedHost& host, const FileDescriptor& 
       reload_files(host);
     } else if (const Status status = check_own_command(); !status) {
       log_error("not restarting the agent: {}", status.get_error().message);
+      if (static_cast<int>(signal_info.ssi_signo) == get_restart_notice_signal()) {
+        wait_for_restarting_nodes(host.supervisor.list_processes(),
+                                  static_cast<pid_t>(signal_info.ssi_pid));
+        host.supervisor.request_start_of_stopped_nodes();
+      }
     } else {
       return signal_info;
     }
@@ -152,10 +157,9 @@ Result<NextStep> supervise_after_failed_restart(const AgentOptions& options, con
   return supervise_host(*host, signals);
 }
 
-Result<NextStep> serve_host(const AgentOptions& options, bool is_restart,
-                            const FileDescriptor& signals) {
+Result<NextStep> serve_host(const AgentOptions& options, const FileDescriptor& signals) {
   Result<StartedHost> host = start_host(options);
-  if (!host && is_restart) {
+  if (!host) {
     return supervise_after_failed_restart(options, host.get_error(), signals);
   }
   SLOTKV_RETURN_IF_ERROR(host);
@@ -167,7 +171,7 @@ Result<NextStep> serve_host(const AgentOptions& options, bool is_restart,
   return supervise_host(*host, signals);
 }
 
-Status run_agent(const AgentOptions& options, std::vector<std::string> command) {
+Status run_agent(AgentOptions options, std::vector<std::string> command) {
   if (options.is_check) {
     return check_host_settings(options);
   }
@@ -181,18 +185,20 @@ Status run_agent(const AgentOptions& options, std::vector<std::string> command) 
     return make_system_error("signalfd");
   }
   // The agents of all releases keep their signals blocked across a restart.
-  const bool is_restart = ::sigismember(&inherited_set, SIGUSR2) == 1;
-  SLOTKV_ASSIGN_OR_RETURN(NextStep next_step, serve_host(options, is_restart, signals));
+  options.is_restart = ::sigismember(&inherited_set, SIGUSR2) == 1;
+  SLOTKV_ASSIGN_OR_RETURN(NextStep next_step, serve_host(options, signals));
   while (next_step != NextStep::kExit) {
     command.front() = get_sibling_program("slotkv-agent");
     if (options.start_policy != StartPolicy::kAlways && next_step != NextStep::kRetryRestart) {
       std::erase_if(command,
                     [](const std::string& word) { return word.starts_with("--start-nodes="); });
-      command.emplace_back(next_step == NextStep::kRestartWithNodes ? "--start-nodes=once"
-                                                                    : "--start-nodes=never");
+      const bool starts_nodes = next_step == NextStep::kRestartWithNodes;
+      options.start_policy = starts_nodes ? StartPolicy::kOnce : StartPolicy::kNever;
+      command.emplace_back(starts_nodes ? "--start-nodes=once" : "--start-nodes=never");
     }
     ::execv(command.front().c_str(), make_argument_pointers(command).data());
     const Error error = make_system_error("cannot start " + command.front());
+    options.is_restart = true;
     SLOTKV_ASSIGN_OR_RETURN(next_step, supervise_after_failed_restart(options, error, signals));
   }
   return {};

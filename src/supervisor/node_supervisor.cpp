@@ -45,6 +45,13 @@ void NodeSupervisor::add_node(const LocalNode& files, std::string data_directory
   }
 }
 
+void NodeSupervisor::request_start_of_stopped_nodes() {
+  for (SupervisedNode& node : nodes_) {
+    refresh_process(node);
+    node.is_start_requested = !node.process;
+  }
+}
+
 void NodeSupervisor::run_until_readable(const FileDescriptor& descriptor) {
   std::vector<pollfd> interests;
   do {
@@ -75,6 +82,7 @@ std::vector<ServerProcess> NodeSupervisor::list_processes() {
 void NodeSupervisor::watch_process(SupervisedNode& node, const ServerProcess& process,
                                    std::string_view verb) {
   node.process = process;
+  node.is_start_requested = false;
   node.exit_event =
       FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, process.get_id(), 0)));
   node.start_time = read_monotonic_clock();
@@ -112,7 +120,7 @@ void NodeSupervisor::restart_node(SupervisedNode& node) {
 
 Duration NodeSupervisor::supervise_node(SupervisedNode& node) const {
   refresh_process(node);
-  if (!restarts_nodes_) {
+  if (!restarts_nodes_ && !node.is_start_requested) {
     return Duration::max();
   }
   if (const MonotonicTime now = read_monotonic_clock(); now < node.backoff.get_retry_time()) {

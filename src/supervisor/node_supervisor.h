@@ -18,6 +18,8 @@ class NodeSupervisor {
 
   // `started_id` is the process that the agent has just forked for the node, or zero.
   void add_node(const LocalNode& files, std::string data_directory, pid_t started_id);
+  // Makes run_until_readable start each node that is down now, even without `restarts_nodes`.
+  void request_start_of_stopped_nodes();
   void run_until_readable(const FileDescriptor& descriptor);
   std::vector<ServerProcess> list_processes();
 
@@ -31,6 +33,7 @@ class NodeSupervisor {
     FileDescriptor exit_event;  // A pidfd, because an adopted node is not a child.
     MonotonicTime start_time;
     RetryBackoff backoff{100ms, kMaxRestartDelay};
+    bool is_start_requested = false;
   };
 
   static void watch_process(SupervisedNode& node, const ServerProcess& process,

@@ -42,6 +42,27 @@ class Host:
         self.wait_for_log(f"is running: pid={agent.pid} ")
         return agent
 
+    def start_local_cluster(self, program):
+        flags = [
+            "--dir",
+            self.directory,
+            "--shards",
+            len(self.nodes) // 3,
+            "--base-port",
+            self.nodes[0].port,
+        ]
+        run_program(
+            program,
+            "local",
+            "start",
+            *flags,
+            "--hosts",
+            3,
+            "--",
+            "--marker-dir",
+            self.directory.parent,
+        )
+
     def wait_for_log(self, text, count=1):
         wait_until(lambda: self.log_path.read_text().count(text) >= count, f"the log has '{text}'")
 
@@ -393,6 +414,59 @@ def test_node_restart_keeps_an_agent_with_an_invalid_configuration(host, tmp_pat
     wait_for_process_id(host.nodes[0], process_id)
     host.wait_for_log("not restarting")
     stop_agent(agent)
+
+
+def test_new_agent_with_the_former_process_id_lists_its_nodes(host):
+    directory = host.directory / "agent"
+    directory.mkdir(parents=True)
+    script = 'echo $$ > "$0" && exec "$@"'
+
+    host.spawn(
+        "sh", "-c", script, directory / "agent.pid", get_program("slotkv-agent"), *host.flags
+    )
+
+    expected_ids = list(map(str, host.list_process_ids()))
+    assert (directory / "started-nodes").read_text().split()[1::2] == expected_ids
+
+
+def test_local_start_awaits_an_agent_with_the_former_process_id(host, tmp_path):
+    directory = host.directory / "agent-0"
+    directory.mkdir(parents=True)
+    unused_id = 1 << 30
+    (directory / "started-nodes").write_text(f"{host.nodes[0].port} {unused_id}\n")
+    wrapper = tmp_path / "slotkv-agent"
+    wrapper.write_text(  # $5 is the value of --agent-dir.
+        '#!/bin/sh\nexec 9< "$5"\necho $$ > "$5/agent.pid"\nsleep 1\n'
+        f'exec "{get_program("slotkv-agent")}" "$@"\n'
+    )
+    wrapper.chmod(0o755)
+
+    host.start_local_cluster(Path(shutil.copy(get_program("slotkv"), tmp_path)))
+
+    assert (
+        str(wait_for_process_id(host.nodes[0])) in (directory / "started-nodes").read_text().split()
+    )
+
+
+@pytest.mark.parametrize("is_invalid", [True, False])
+def test_local_node_restarts_although_its_agent_cannot(
+    tmp_path, reserve_ports, cleanup, is_invalid
+):
+    host = Host(tmp_path, reserve_ports(6), cleanup)
+    cleanup.callback(host.kill_processes)
+    host.start_local_cluster("slotkv")
+    sibling, node = host.nodes[:2]  # The agent uses the settings of its first node.
+    [port] = reserve_ports(1)
+    process_id = wait_for_process_id(node)
+    with sibling.config_path.open("a") as config:
+        config.write(f"agent-port = {'invalid' if is_invalid else port}\n")
+    node.execute("CLUSTER", "DRAIN")
+    run_id = node.execute("CLUSTER", "PROCESSSTATE")[1]
+
+    with socket.create_server(("127.0.0.1", port)):
+        wait_until(lambda: node.execute("CLUSTER", "RESTART", run_id), "the node is drained")
+
+        wait_for_process_id(node, process_id)
 
 
 def test_agent_does_not_restart_with_an_invalid_certificate(host, tmp_path):

@@ -185,6 +185,11 @@ class ClusterLauncher {
     if (std::error_code error; fs::create_directory(agent.directory, error) && is_new_cluster_) {
       created_directories_.push_back(agent.directory);
     }
+    // The agent may get the ID in a stale PID file, so only a new list shows that it has started.
+    const fs::path list_path = agent.get_started_nodes_path();
+    if (::unlink(list_path.c_str()) != 0 && errno != ENOENT && errno != ENOTDIR) {
+      return make_system_error("cannot delete " + list_path.native());
+    }
     std::vector<std::string> command = {get_sibling_program("slotkv-agent"), "--start-nodes=once"};
     command.insert(command.end(),
                    {"--dir", agent.cluster_directory, "--agent-dir", agent.directory});
@@ -193,7 +198,9 @@ class ClusterLauncher {
     spawned_agents_.push_back(process);
     const std::string name = format_text("the agent in {}", agent.directory.native());
     const auto check_started = [&] {
-      return ServerProcess::find_agent(agent) ? Status() : make_error("{} is still starting", name);
+      return !is_absent(list_path) && ServerProcess::find_agent(agent)
+                 ? Status()
+                 : make_error("{} is still starting", name);
     };
     const auto check_running = [&] {
       return process.is_running()
