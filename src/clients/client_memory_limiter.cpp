@@ -149,16 +149,19 @@ bool ClientMemoryLimiter::is_sender_idle(const ClientConnection& connection,
 
 void ClientMemoryLimiter::evict_stalled_connections(
     std::span<ClientConnection* const> largest_first) {
+  if (!has_input_pressure()) {
+    return;
+  }
+  // Stalled connections that remained just below half of the limit would soon renew the pressure.
   for (ClientConnection* connection : largest_first) {
-    if (!has_input_pressure()) {
-      return;
-    }
     const bool is_urgent = input_bytes_ > limits_.max_input_bytes && now_ < stall_search_deadline_;
-    if (is_sender_idle(*connection, is_urgent ? kMinIdleDuration : kClientStallTimeout)) {
+    if (is_sender_idle(*connection, kClientStallTimeout)) {
       stall_search_deadline_ = now_ + kClientStallTimeout;
       evict_connection(*connection, "input");
-    } else if (connection->input.size() >= kSmallBufferBytes &&
-               is_receiver_stalled(*connection, now_)) {
+    } else if ((is_urgent && is_sender_idle(*connection, kMinIdleDuration)) ||
+               (connection->input.size() >= kSmallBufferBytes &&
+                is_receiver_stalled(*connection, now_))) {
+      // A briefly idle sender may be healthy. If it extended the search, that might never end.
       evict_connection(*connection, "input");
     }
   }

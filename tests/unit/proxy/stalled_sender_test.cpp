@@ -52,12 +52,43 @@ TEST_F(StalledSenderTest, PausedSendersTimeOutTogether) {
   EXPECT_TRUE(world.run_until([&] { return get_buffer_bytes() < kMaxInputBytes / 2; }, 1s));
 }
 
+TEST_F(StalledSenderTest, NoTimedOutSenderRemainsWhenThePressureEnds) {
+  stall_senders(/*unread_bytes=*/0);
+  world.run_for(3s);
+  // The first half of the limit was paused at once, and times out in one check.
+  EXPECT_LT(get_buffer_bytes(), kMaxInputBytes / 16 * 7);
+}
+
 TEST_F(StalledSenderTest, SendersWithUnreadInputTimeOutConcurrently) {
   stall_senders(/*unread_bytes=*/100 * kKiB);
   expect_large_request_to_succeed();
   world.run_for(1500ms);  // The unread input has filled the buffers by now.
   expect_large_request_to_succeed();
   EXPECT_TRUE(world.run_until([&] { return get_buffer_bytes() < kMaxInputBytes / 2; }, 15s));
+}
+
+TEST_F(StalledSenderTest, EvictionOfABrieflyIdleSenderDoesNotExtendTheStallSearch) {
+  start_request(20 * kMiB).send_bytes(std::string(17 * kMiB, 'x'), 0);
+  ASSERT_TRUE(world.run_until([&] { return !senders.front().get_socket().is_open(); }, 5s));
+  const auto start_senders = [&] {
+    for (int count = 0; count < 10; ++count) {
+      start_request(5 * kMiB).send_bytes(std::string(4 * kMiB, 'x'), 0);
+      world.run_for(60ms);
+    }
+  };
+  world.run_for(1200ms);
+  start_senders();  // They exceed the limit just before the search ends.
+  for (BlockingClient& sender : senders) {
+    sender.send_bytes(std::string(kMiB, 'x') + "\r\n", 0);
+  }
+  world.run_for(600ms);
+  const size_t first_index = senders.size();
+
+  start_senders();
+
+  for (BlockingClient& sender : std::span(senders).subspan(first_index)) {
+    EXPECT_TRUE(sender.get_socket().is_open());
+  }
 }
 
 TEST_F(StalledSenderTest, CompleteRequestPassesTheTurnAtOnce) {
