@@ -13,3 +13,10 @@ awaited its commit.
 **Cost.** `PUBLISH` waits for a slow primary or a failover. While the shard is down, it gets `CLUSTERDOWN` until the client reconnects.
 
 **Tests.** `MessagesKeepTheirShardWhileItsPrimaryIsSilent` and `FirstMessageOfAConnectionAvoidsAStoppedShard`.
+
+**Variant.** The next tester found that no reply to `PUBLISH` cleared a shard's `is_down`. So after one outage, a proxy that only published
+failed each message at once during any short silence. For a message, that mark now counts only with a refusal or a present outage of
+half the timeout (`MessageWaitsForASlowPrimaryAfterAnEarlierOutage`).
+
+**Open.** A script without keys still changes its shard (`KeylessScriptsKeepTheirShardWhileItsPrimaryIsSilent`, expected to fail). Left to
+try: route it like `PUBLISH`, which would also make scripts with undeclared keys wait for an unrelated shard.

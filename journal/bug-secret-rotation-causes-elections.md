@@ -13,3 +13,8 @@ link reports no disconnect.
 
 **Tests.** `ReplacesAReplicationLinkOfAWithdrawnSecretWithoutADisconnect` and `ClosesTheReplicationLinkOfAPeerThatLacksTheNewSecret`. The two
 [tests of the timer](bug-reloads-keep-withdrawn-links.md) keep their bounds, and now use a gossip link.
+Two more cover the same cases on a replication link.
+
+**Open.** The next tester found that the other links still close with messages in flight, and that a primary which is busy for over 4 s cannot
+finish the new handshake in time (`WithdrawnSecretBreaksNoMessageLink` and `WithdrawnSecretDisconnectsNoBusyPrimary`, expected to fail).
+Left to try: replace links while both secrets are valid, so that none remains to close at the withdrawal.

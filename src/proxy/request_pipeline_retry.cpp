@@ -43,7 +43,10 @@ bool RequestPipeline::wait_for_route(PendingRequest& request, ShardLinks* shard)
   const bool is_refused = request.refusing_link_id && shard->primary != nullptr &&
                           !shard->unusable_since &&
                           shard->primary->get_id() == request.refusing_link_id;
-  if (shard->is_down || (is_refused && is_behind_timed_out_request(request, *shard))) {
+  // No reply to a message clears is_down, so that may remain from an earlier outage.
+  const bool is_down = shard->is_down && (!request.route.is_keyless_message() || is_refused ||
+                                          outage_duration >= timeout / 2);
+  if (is_down || (is_refused && is_behind_timed_out_request(request, *shard))) {
     request.retry_duration = std::max(request.retry_duration, timeout);
   }
   if (enforce_retry_timeout(

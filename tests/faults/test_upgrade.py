@@ -289,6 +289,7 @@ def test_upgrade_surveys_a_shard_that_was_recovered_earlier(
         wait_until(lambda: flag in get_node_state(survivor)["reason"], "the shard reports its wait")
         run_program("slotkv", "shard", "recover", "--node", survivor.address, flag)
     assert cluster.execute("SET", make_key(0), "sold") == "OK"
+    shard.wait_until_replicated()
 
 
 def test_replacements_with_the_same_new_node_keep_three_voters_in_version_1(start_cluster):

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/recording_subscriber.h"
 #include "unit/proxy/proxy_fixture.h"
 
@@ -217,6 +219,58 @@ TEST_F(ProxyPubSubTest, MessagesKeepTheirShardWhileItsPrimaryIsSilent) {
   EXPECT_THAT(
       subscriber.take_texts(2s),
       testing::ElementsAre("[message, orders, 0]", "[message, orders, 1]", "[message, orders, 2]"));
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(ProxyPubSubTest, KeylessScriptsKeepTheirShardWhileItsPrimaryIsSilent) {
+  RecordingSubscriber subscriber(world, replica, "SUBSCRIBE orders");
+  const std::string script = "return redis.call('PUBLISH', 'orders', ARGV[1])";
+  size_t inversion_count = 0;
+  for (int round = 0; round < 20; ++round) {  // Each connection draws its shard.
+    BlockingClient publisher = proxy.connect();
+    network.cut_link(primary, replica);
+    publisher.run_command({"EVAL", script, "0", "1"});
+    proxy.set_link_reading(primary, false);
+    other_application.send_command({"GET", key});
+    world.run_for(100ms);
+    publisher.send_command({"EVAL", script, "0", "2"});
+    world.run_for(100ms);
+    proxy.set_link_reading(primary, true);
+    network.restore_all_links();
+    const std::vector<std::string> texts = subscriber.take_texts(2s);
+    ASSERT_EQ(texts.size(), 2);
+    inversion_count += texts[0] > texts[1] ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(inversion_count, 0), "inversion_count");
+}
+
+TEST_F(ProxyPubSubTest, MessageWaitsForASlowPrimaryAfterAnEarlierOutage) {
+  application.send_bytes(format_text("SET {} 1\r\nPUBLISH orders 0\r\n", key), 2);
+  ASSERT_EQ(application.receive_text(), "OK");
+  ASSERT_EQ(application.receive_text(), "0");
+  const auto silence_primary = [&] {
+    proxy.set_link_reading(primary, false);
+    other_application.send_command({"SET", key, "2"});
+    world.run_for(100ms);
+  };
+  silence_primary();
+  application.send_command({"PUBLISH", "orders", "1"});
+  world.run_until(
+      [&] {
+        proxy.set_link_reading(primary, false);  // Also on each new link.
+        return false;
+      },
+      12s);
+  ASSERT_THAT(application.receive_text(), testing::StartsWith("-CLUSTERDOWN"));
+  proxy.set_link_reading(primary, true);
+  world.run_for(10s);
+  ASSERT_EQ(application.run_command({"PUBLISH", "orders", "2"}), "0");
+
+  silence_primary();
+  application.send_command({"PUBLISH", "orders", "3"});
+  world.run_for(100ms);
+  proxy.set_link_reading(primary, true);
+  EXPECT_EQ(application.receive_text(), "0");
 }
 
 TEST_F(ProxyPubSubTest, FirstMessageOfAConnectionAvoidsAStoppedShard) {

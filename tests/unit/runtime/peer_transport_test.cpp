@@ -1,6 +1,7 @@
 #include "runtime/network/peer_transport.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <list>
@@ -324,6 +325,61 @@ TEST_F(PeerTransportTest, ClosesALinkWhoseSecretWasWithdrawnDuringItsHandshake) 
   now += 2s;
   first.run_iteration(now);
   EXPECT_EQ(first.transport.count_links(), 0);
+}
+
+TEST_F(PeerTransportTest, RepeatedReloadsDoNotKeepAReplicationLinkOfAWithdrawnSecret) {
+  ASSERT_TRUE(deliver_message(first, second, "message"));
+  for (int index = 0; index < 5; ++index) {
+    now += 1s;
+    first.transport.replace_secrets("new secret", "");
+    first.run_iteration(now);
+  }
+  EXPECT_TRUE(wait_for_link_count(0));
+}
+
+TEST_F(PeerTransportTest, ClosesAReplicationLinkWhoseSecretWasWithdrawnDuringItsHandshake) {
+  second.send_to(first, "message");
+  for (TestPeer* peer : {&second, &second, &second, &first, &first, &first}) {
+    peer->run_iteration(now);
+  }
+  first.transport.replace_secrets("new secret", "");
+  first.run_iteration(now);
+  for (int round = 0; round < 3; ++round) {
+    now += 2s;
+    first.run_iteration(now);
+    ASSERT_TRUE(run_until([&] { return !first.messages.empty() || !second.disconnects.empty(); }));
+  }
+  EXPECT_TRUE(wait_for_link_count(0));
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(PeerTransportTest, WithdrawnSecretBreaksNoMessageLink) {
+  second.transport.send_message(first.endpoint, PeerChannel::kPubSub, "before");
+  ASSERT_TRUE(run_until([&] { return !first.messages.empty(); }));
+  first.transport.replace_secrets("new secret", "");
+  second.transport.replace_secrets("new secret", "secret");
+  first.run_iteration(now);
+  now += 2s;
+  first.run_iteration(now);
+
+  // Whatever `second` sends until it notices the closed link is lost.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(first.transport.count_links(), 0), "count_links");
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(PeerTransportTest, WithdrawnSecretDisconnectsNoBusyPrimary) {
+  ASSERT_TRUE(deliver_message(second, first, "before"));
+  second.transport.replace_secrets("new secret", "secret");
+  first.transport.replace_secrets("new secret", "");
+  for (int index = 0; index < 6; ++index, now += 1s) {
+    first.run_iteration(now);
+  }
+  ASSERT_TRUE(run_until([&] {
+    second.send_to(first, "after");
+    return first.messages.size() > 1;
+  }));
+  const size_t disconnect_count = first.disconnects.size() + second.disconnects.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disconnect_count, 0), "disconnect_count");
 }
 
 TEST_F(PeerTransportTest, SilentConnectionsTimeOutAndDoNotExcludePeers) {
