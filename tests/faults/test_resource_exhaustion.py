@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from faults.checked_load import audit_cluster
 from faults.memory_monitor import read_peak_rss_bytes
 from harness import SLOT_COUNT, ReplyError, get_error_code, make_key, wait_until
 
@@ -55,8 +56,13 @@ def test_huge_transaction_queues_are_refused(start_fault_cluster, start_load, ch
     assert any(str(32 * MIB) in str(error) for error in errors), errors
     assert {get_error_code(client.try_execute("EXEC")) for client in clients} == {"EXECABORT"}
     assert cluster.execute("GET", KEY) is None
-    assert load.finish().onsale_totals["failed_operations"] == 0
+    assert load.check_replies().onsale_totals["failed_operations"] == 0
     assert peak_rss_bytes < MAX_RSS_BYTES
+    # After minutes of load, the audit's list of all keys exceeds the reduced limit.
+    for shard in cluster.shards:
+        for node in shard.nodes:
+            node.execute("CONFIG", "SET", "max-output-memory", "256mb")
+    audit_cluster(cluster)
 
 
 def test_shard_at_maxmemory_keeps_replicating_and_fails_over(
