@@ -14,7 +14,7 @@ awaited its commit.
 
 **Tests.** `MessagesKeepTheirShardWhileItsPrimaryIsSilent` and `FirstMessageOfAConnectionAvoidsAStoppedShard`.
 
-**Variant.** The next tester found that no reply to `PUBLISH` cleared a shard's `is_down`. So after one outage, a proxy that only published
+**Variant.** The next tester found that no reply to `PUBLISH` or `SPUBLISH` cleared a shard's `is_down`. So after one outage, a proxy that only published
 failed each message at once during any short silence. For a message, that mark now counts only with a refusal or a present outage of
 half the timeout (`MessageWaitsForASlowPrimaryAfterAnEarlierOutage`).
 

@@ -1,12 +1,14 @@
 """A run of `slotkv import` detects each conflicting commit since its start, and no other."""
 
 import os
+import re
 import signal
 
 import pytest
 
 from harness import encode_command, make_key, wait_until
 from harness.imports import run_import
+from harness.reference_servers import form_reference_cluster
 from harness.transfers import migrate_slots
 
 
@@ -116,3 +118,25 @@ def test_uncertain_origin_conflicts_only_if_its_run_was_exclusive(
 
     output = run.wait_for_exit(expected_status)
     assert ("another run has finished slots" in output) == bool(expected_status)
+
+
+def test_run_that_waits_for_a_source_shard_revives_nothing(cluster, start_reference, start_import):
+    seed, slow_node = (start_reference("valkey", "--cluster-enabled", "yes") for _ in range(2))
+    form_reference_cluster([seed, slow_node])
+    for node in (seed, slow_node):
+        node.execute("CONFIG", "SET", "cluster-node-timeout", 600_000)
+    seed.execute(*make_source_command(0))
+    seed.execute("CONFIG", "RESETSTAT")
+    process_id = int(re.search(r"process_id:(\d+)", slow_node.execute("INFO", "server"))[1])
+    os.kill(process_id, signal.SIGSTOP)
+    run = start_import(cluster, seed.url, "--restart")
+    wait_until(
+        lambda: "cmdstat_cluster" in seed.execute("INFO", "commandstats"), "the run has started"
+    )
+    run_import(cluster, seed.url, "--restart", "--slots", 0)
+    assert cluster.execute("DEL", make_key(0, "hold")) == 1
+
+    os.kill(process_id, signal.SIGCONT)
+
+    assert "another run has finished slots" in run.wait_for_exit(1)
+    assert cluster.execute("GET", make_key(0, "hold")) is None

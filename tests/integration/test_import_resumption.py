@@ -120,3 +120,29 @@ def test_new_holds_do_not_hide_the_deleted_carts_of_one_slot(cluster, source):
     add_holds(source, range(100), "new")
 
     assert "lacks the source's keys in slots 0." in run_failing_import(cluster, source.url)
+
+
+FEW_DELETIONS = pytest.mark.xfail(strict=True, reason="they count as the deletions of clients")
+
+
+@pytest.mark.parametrize("slot_count", [20, pytest.param(2, marks=FEW_DELETIONS)])
+def test_renewed_deadlines_hide_no_emptied_slots(cluster, source, slot_count):
+    keys = [make_key(slot) for slot in range(20)]
+    source.execute_all([["SET", key, 1, "EX", 3600] for key in keys])
+    run_import(cluster, source.url, "--slots", "0-19")
+    assert cluster.execute("DEL", *keys[:slot_count]) == slot_count
+    source.execute_all([["EXPIRE", key, 7200] for key in keys])
+
+    assert "lacks the source's keys in slots 0-" in run_failing_import(cluster, source.url)
+
+
+def test_slots_that_were_imported_after_a_restart_stay_finished(cluster, source):
+    source.execute("MSET", SMALL_KEY, 1, LARGE_KEY, 1)
+    run_import(cluster, source.url)
+    run_import(cluster, source.url, "--restart")
+    cluster.shards[1].wait_for_primary().execute("FLUSHALL")
+    run_import(cluster, source.url, "--slots", "8192-16383")
+    assert cluster.execute("DEL", LARGE_KEY) == 1
+
+    assert "nothing was copied" in run_failing_import(cluster, source.url)
+    assert cluster.execute("GET", LARGE_KEY) is None

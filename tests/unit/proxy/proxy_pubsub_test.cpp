@@ -244,7 +244,11 @@ TEST_F(ProxyPubSubTest, KeylessScriptsKeepTheirShardWhileItsPrimaryIsSilent) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(inversion_count, 0), "inversion_count");
 }
 
-TEST_F(ProxyPubSubTest, MessageWaitsForASlowPrimaryAfterAnEarlierOutage) {
+class ProxyMessageOutageTest : public ProxyTest, public testing::WithParamInterface<std::string> {};
+
+INSTANTIATE_TEST_SUITE_P(Commands, ProxyMessageOutageTest, testing::Values("PUBLISH", "SPUBLISH"));
+
+TEST_P(ProxyMessageOutageTest, MessageWaitsForASlowPrimaryAfterAnEarlierOutage) {
   application.send_bytes(format_text("SET {} 1\r\nPUBLISH orders 0\r\n", key), 2);
   ASSERT_EQ(application.receive_text(), "OK");
   ASSERT_EQ(application.receive_text(), "0");
@@ -254,7 +258,7 @@ TEST_F(ProxyPubSubTest, MessageWaitsForASlowPrimaryAfterAnEarlierOutage) {
     world.run_for(100ms);
   };
   silence_primary();
-  application.send_command({"PUBLISH", "orders", "1"});
+  application.send_command({GetParam(), key, "1"});
   world.run_until(
       [&] {
         proxy.set_link_reading(primary, false);  // Also on each new link.
@@ -264,10 +268,10 @@ TEST_F(ProxyPubSubTest, MessageWaitsForASlowPrimaryAfterAnEarlierOutage) {
   ASSERT_THAT(application.receive_text(), testing::StartsWith("-CLUSTERDOWN"));
   proxy.set_link_reading(primary, true);
   world.run_for(10s);
-  ASSERT_EQ(application.run_command({"PUBLISH", "orders", "2"}), "0");
+  ASSERT_EQ(application.run_command({GetParam(), key, "2"}), "0");
 
   silence_primary();
-  application.send_command({"PUBLISH", "orders", "3"});
+  application.send_command({GetParam(), key, "3"});
   world.run_for(100ms);
   proxy.set_link_reading(primary, true);
   EXPECT_EQ(application.receive_text(), "0");

@@ -189,6 +189,8 @@ class SlotClassifier {
     }
     const SlotSet taken_slots = take_slots(slots);
     position->slots.insert_set(taken_slots);
+    runs_.empty_slots.insert_set(taken_slots);
+    runs_.empty_slots.erase_set(history_.find_populated_slots(taken_slots));
     runs_.published.push_back(
         {taken_slots, intersect_slots(taken_slots, populated_slots), source_summary});
   }

@@ -17,6 +17,7 @@ struct PublishedSlots {
 struct EarlierRuns {
   std::vector<FinishedSlots> finished;    // Disjoint.
   std::vector<PublishedSlots> published;  // The same slots, by run.
+  SlotSet empty_slots;                    // The finished slots that have no key.
   SlotSet uncertain_slots;
   std::string uncertainty_cause;  // For some of them.
   // The other slots that have keys, and in which any import may have published keys.

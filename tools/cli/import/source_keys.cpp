@@ -75,11 +75,18 @@ SourceSummary SourceKeys::compute_summary() const {
 }
 
 SlotSet SourceKeys::find_slots_with_deletions(
-    const SlotSet& populated_slots, const SlotSet& slots_without_keys, bool can_source_change,
-    const std::optional<SourceSummary>& earlier_summary) const {
+    const SlotSet& populated_slots, const SlotSet& slots_without_keys, const SlotSet& empty_slots,
+    bool can_source_change, const std::optional<SourceSummary>& earlier_summary) const {
   const UnixTime min_deadline = read_clocks().wall + kExpiryMargin;
   // A later deadline has been set since the earlier run.
   const int64_t max_deadline_ms = earlier_summary ? earlier_summary->last_deadline_ms : INT64_MAX;
+  // Keys that were renewed or replaced since would still be there, until the last deadline.
+  if (SlotSet slots =
+          intersect_slots(populated_slots, intersect_slots(slots_without_keys, empty_slots));
+      earlier_summary && max_deadline_ms > to_unix_ms(min_deadline) && !slots.is_empty() &&
+      slots.count_slots() * 100 >= populated_slots.count_slots() * kMinDeletionPercent) {
+    return slots;
+  }
   const SlotSet slots_with_expected_keys = filter_slots(populated_slots, [&](Slot slot) {
     const SlotKeys& keys = slots_[slot.value];
     const std::scoped_lock lock(keys.mutex);

@@ -31,10 +31,11 @@ class SourceKeys {
   SourceSummary compute_summary() const;
 
   // An earlier run has published keys in `populated_slots`, and the target now has no sampled key
-  // in `slots_without_keys`. Returns the slots for which neither expiry nor, if
-  // `can_source_change`, the source's writes since `earlier_summary` explain that.
+  // in `slots_without_keys`, and none at all in `empty_slots`. Returns the slots for which neither
+  // expiry nor, if `can_source_change`, the source's writes since `earlier_summary` explain that.
   SlotSet find_slots_with_deletions(const SlotSet& populated_slots,
-                                    const SlotSet& slots_without_keys, bool can_source_change,
+                                    const SlotSet& slots_without_keys, const SlotSet& empty_slots,
+                                    bool can_source_change,
                                     const std::optional<SourceSummary>& earlier_summary) const;
 
  private:

@@ -44,6 +44,12 @@ Error describe_running_job(const ListedJob& job) {
                     sanitize_text(job.id));
 }
 
+void raise_origin_sequence(const ImportHistory& history, RunIdentity& identity) {
+  for (const StoredOrigin& origin : history.origins) {
+    identity.origin_sequence = std::max(identity.origin_sequence, origin.sequence + 1);
+  }
+}
+
 }  // namespace
 
 std::map<ShardId, SlotSet> group_slots_by_owner(const ClusterMap& map, const SlotSet& slots) {
@@ -77,6 +83,13 @@ Result<EarlierRuns> TargetCluster::resolve_earlier_runs(
   identity_.overlaps_unidentified_commit =
       find_slots_of_unidentified_commits(history, cluster_.get_map()).overlaps(slots);
   complete_identity(history);
+  // The origin of a --restart on other slots can name these slots, so the sequence exceeds that
+  // too.
+  if (const SlotSet all_slots{{kAllSlots}}; slots != all_slots) {
+    SLOTKV_ASSIGN_OR_RETURN(const ImportHistory whole_history,
+                            wait_for_import_history(cluster_, all_slots));
+    raise_origin_sequence(whole_history, identity_);
+  }
   const EarlierRuns runs = is_restart_
                                ? EarlierRuns{}
                                : find_earlier_runs(history, cluster_.get_map(), identity_, slots);
@@ -107,9 +120,7 @@ Status TargetCluster::end_running_jobs(const ImportHistory& history, const SlotS
 
 void TargetCluster::complete_identity(const ImportHistory& history) {
   identity_.stores_origins = history.can_store_origins;
-  for (const StoredOrigin& origin : history.origins) {
-    identity_.origin_sequence = std::max(identity_.origin_sequence, origin.sequence + 1);
-  }
+  raise_origin_sequence(history, identity_);
   for (const ListedJob& job : history.jobs) {
     if (identity_.is_same_import(job.parsed_id)) {
       identity_.generation =

@@ -29,6 +29,8 @@ class Importer {
       SLOTKV_ASSIGN_OR_RETURN(destination_id_,
                               select_shard(cluster_, options_.target_shard_selector));
     }
+    // A source has an identity only once it has answered, and another run can publish meanwhile.
+    SLOTKV_ASSIGN_OR_RETURN(initial_history_, wait_for_import_history(cluster_, options_.slots));
     const bool reads_files = std::ranges::none_of(options_.sources, is_url);
     SLOTKV_RETURN_IF_ERROR(reads_files ? open_files() : discover_servers());
     if (!reads_files) {
@@ -86,8 +88,6 @@ class Importer {
     if (options_.follows_source || options_.uses_scan) {
       return Error{"--follow and --scan need a server: --from redis://HOST:PORT"};
     }
-    // Files have an identity only once they are read, and another run can publish meanwhile.
-    SLOTKV_ASSIGN_OR_RETURN(initial_history_, wait_for_import_history(cluster_, options_.slots));
     SLOTKV_ASSIGN_OR_RETURN(SourceListing listing, open_file_sources(context_));
     file_sources_ = std::move(listing.sources);
     for (const FileSource& source : file_sources_) {
@@ -230,7 +230,7 @@ class Importer {
     // slots, a key with a name of the source may have been written since.
     for (const PublishedSlots& published : runs.published) {
       const SlotSet emptied_slots = context_.source_keys.find_slots_with_deletions(
-          published.populated_slots, slots_without_keys, can_source_change(),
+          published.populated_slots, slots_without_keys, runs.empty_slots, can_source_change(),
           published.source_summary);
       if (!emptied_slots.is_empty()) {
         runs.uncertain_slots.insert_set(published.slots);
@@ -481,7 +481,7 @@ class Importer {
   std::deque<ShardReader> readers_;
   std::atomic<size_t> pending_snapshot_count_ = 0;
   std::atomic<bool> should_stop_following_ = false;
-  std::optional<ImportHistory> initial_history_;  // From open_files until plan_import.
+  std::optional<ImportHistory> initial_history_;  // Until plan_import.
   EarlierRuns earlier_runs_;
   std::optional<Cutover> cutover_;
 
