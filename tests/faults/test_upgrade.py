@@ -324,3 +324,24 @@ def test_replace_node_finishes_in_a_version_1_shard_of_two_voters(start_cluster)
 
     assert len(get_node_state(primary)["members"]) == 2
     assert get_node_state(new_node)["has_primary"]
+
+
+def test_replace_node_resumes_after_the_promotion_in_version_1(start_cluster):
+    cluster = start_cluster(1, program_directory=find_release_directory(1), host_count=None)
+    [shard], [new_node] = cluster.shards, cluster.start_spare_nodes(1)
+    primary, old_node = shard.wait_for_primary(), shard.get_replicas()[0]
+    new_id, peer_port = new_node.get_id(), get_node_state(new_node)["peer_port"]
+    primary.execute("CLUSTER", "ADDLEARNER", new_id, new_node.address, peer_port)
+    with primary.connect() as client:
+        command = ["CLUSTER", "PROMOTELEARNER", new_id]
+        wait_until(lambda: client.try_execute(*command) == "OK", "the learner is promoted")
+    check = ["slotkv", "cluster", "check", "--seed", primary.address]
+    wait_until(
+        lambda: "voter_count=4" in str(run_program(*check, check=False)), "the map has four voters"
+    )
+
+    options = ["--seed", primary.address, "--old", old_node.address, "--new", new_node.address]
+    run_program("slotkv", "cluster", "replace-node", *options, "--timeout", 20)
+
+    assert len(get_node_state(primary)["members"]) == 3
+    assert old_node.address not in primary.execute("CLUSTER", "NODES")

@@ -47,7 +47,8 @@ Status check_new_node(const ClusterMap& map, const Replacement& plan,
   if ((present_shard_id && present_shard_id != plan.shard_id) ||
       is_node_discarded(map, plan.new_node) ||
       (plan.old_member && !plan.reuses_address() && new_member &&
-       new_member->record.address == plan.new_node.address && new_member->record.is_voter)) {
+       new_member->record.address == plan.new_node.address && new_member->record.is_voter &&
+       count_voters(map, plan.shard_id) <= kNodesPerShard)) {
     return make_error("{} already belongs to shard {}; a new node needs an empty data directory",
                       address, abbreviate_id(present_shard_id));
   }
