@@ -15,8 +15,8 @@ awaited its commit.
 **Tests.** `MessagesKeepTheirShardWhileItsPrimaryIsSilent` and `FirstMessageOfAConnectionAvoidsAStoppedShard`.
 
 **Variant.** The next tester found that no reply to `PUBLISH` or `SPUBLISH` cleared a shard's `is_down`. So after one outage, a proxy that only published
-failed each message at once during any short silence. For a message, that mark now counts only with a refusal or a present outage of
-half the timeout (`MessageWaitsForASlowPrimaryAfterAnEarlierOutage`).
+failed each message at once during any short silence. For any request, that mark now counts only with a refusal or a present outage of
+half the timeout (`RequestWaitsForASlowPrimaryAfterAnEarlierOutage`).
 
 **Open.** A script without keys still changes its shard (`KeylessScriptsKeepTheirShardWhileItsPrimaryIsSilent`, expected to fail). Left to
 try: route it like `PUBLISH`, which would also make scripts with undeclared keys wait for an unrelated shard.

@@ -44,9 +44,7 @@ bool RequestPipeline::wait_for_route(PendingRequest& request, ShardLinks* shard)
                           !shard->unusable_since &&
                           shard->primary->get_id() == request.refusing_link_id;
   // No reply to a message clears is_down, so that may remain from an earlier outage.
-  const bool is_down =
-      shard->is_down && (!(request.route.is_keyless_message() || request.receiver_count) ||
-                         is_refused || outage_duration >= timeout / 2);
+  const bool is_down = shard->is_down && (is_refused || outage_duration >= timeout / 2);
   if (is_down || (is_refused && is_behind_timed_out_request(request, *shard))) {
     request.retry_duration = std::max(request.retry_duration, timeout);
   }

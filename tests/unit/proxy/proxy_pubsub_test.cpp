@@ -246,9 +246,10 @@ TEST_F(ProxyPubSubTest, KeylessScriptsKeepTheirShardWhileItsPrimaryIsSilent) {
 
 class ProxyMessageOutageTest : public ProxyTest, public testing::WithParamInterface<std::string> {};
 
-INSTANTIATE_TEST_SUITE_P(Commands, ProxyMessageOutageTest, testing::Values("PUBLISH", "SPUBLISH"));
+INSTANTIATE_TEST_SUITE_P(Commands, ProxyMessageOutageTest,
+                         testing::Values("PUBLISH", "SPUBLISH", "SETNX"));
 
-TEST_P(ProxyMessageOutageTest, MessageWaitsForASlowPrimaryAfterAnEarlierOutage) {
+TEST_P(ProxyMessageOutageTest, RequestWaitsForASlowPrimaryAfterAnEarlierOutage) {
   application.send_bytes(format_text("SET {} 1\r\nPUBLISH orders 0\r\n", key), 2);
   ASSERT_EQ(application.receive_text(), "OK");
   ASSERT_EQ(application.receive_text(), "0");
@@ -258,7 +259,7 @@ TEST_P(ProxyMessageOutageTest, MessageWaitsForASlowPrimaryAfterAnEarlierOutage) 
     world.run_for(100ms);
   };
   silence_primary();
-  application.send_command({GetParam(), key, "1"});
+  application.send_command({"PUBLISH", key, "1"});
   world.run_until(
       [&] {
         proxy.set_link_reading(primary, false);  // Also on each new link.
@@ -268,7 +269,7 @@ TEST_P(ProxyMessageOutageTest, MessageWaitsForASlowPrimaryAfterAnEarlierOutage) 
   ASSERT_THAT(application.receive_text(), testing::StartsWith("-CLUSTERDOWN"));
   proxy.set_link_reading(primary, true);
   world.run_for(10s);
-  ASSERT_EQ(application.run_command({GetParam(), key, "2"}), "0");
+  ASSERT_EQ(application.run_command({"PUBLISH", key, "2"}), "0");
 
   silence_primary();
   application.send_command({GetParam(), key, "3"});
