@@ -145,7 +145,11 @@ def test_clusterscan_misses_no_key_across_a_migration_and_a_failover(cluster):
 
 
 @pytest.mark.parametrize("role", ["primary", "replica"])
-def test_node_paused_while_receiving_does_not_run_later_requests_at_an_old_time(shard, role):
+def test_node_paused_while_receiving_does_not_run_later_requests_at_an_old_time(
+    start_cluster, role
+):
+    # The pauses make the node slow, but it must keep its role.
+    shard = start_cluster(1, {"evict-slow-hosts": "no"}).shards[0]
     primary = shard.wait_for_primary()
     node = primary if role == "primary" else shard.get_replicas()[0]
     clients = [node.connect(readonly=True) for _ in range(200)]
