@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| Half of the keys were missing after an emptied rehearsal | The source had renewed its TTLs, and renewed keys proved nothing | A quarter of the run's slots being empty before its last deadline makes them uncertain | `test_renewed_deadlines_hide_no_emptied_slots` |
+| Half of the keys were missing after an emptied rehearsal | The source had renewed its TTLs, and renewed keys proved nothing | A quarter of the run's slots being empty before its last deadline, if it had one, makes them uncertain | `test_renewed_deadlines_hide_no_emptied_slots` |
 | A run without `--restart` revived keys | A run with `--slots` took its sequence only from those slots, so it seemed older than a `--restart` that named them | The sequence exceeds those of all slots | `test_slots_that_were_imported_after_a_restart_stay_finished` |
 | A run overwrote a later one | It waited for a source shard before it read the target's history | It reads that before any contact with the source | `test_run_that_waits_for_a_source_shard_revives_nothing` |
 

@@ -46,6 +46,7 @@ def create_client(name: str, ports: list[int]) -> Any:
 class Application:
     def __init__(self, client_name: str, ports: list[int]) -> None:
         self._client_name = client_name
+        self._ports = ports
         self._client = create_client(client_name, ports)
         self._cart_numbers = itertools.count()
 
@@ -109,6 +110,7 @@ class Application:
     async def _retry_call(self, call: Callable[[], Any]) -> Any:
         is_async = self._client_name == "redis-py-asyncio"
         while True:
+            client = self._client
             try:
                 return await (call() if is_async else asyncio.to_thread(call))
             except (RedisError, RedisClusterException) as error:
@@ -118,6 +120,13 @@ class Application:
                 if not is_async or error.obj is not None:
                     raise
                 print(repr(error), file=sys.stderr)
+            except IndexError as error:
+                # redis.asyncio keeps each node's first role, so failovers can leave it no primary.
+                if not is_async or client.get_primaries():
+                    raise
+                print(repr(error), file=sys.stderr)
+                if client is self._client:
+                    self._client = create_client(self._client_name, self._ports)
             await asyncio.sleep(0.001 if self._client_name == "redis-py-plain" else 0.02)
 
 

@@ -126,9 +126,10 @@ FEW_DELETIONS = pytest.mark.xfail(strict=True, reason="they count as the deletio
 
 
 @pytest.mark.parametrize("slot_count", [20, pytest.param(2, marks=FEW_DELETIONS)])
-def test_renewed_deadlines_hide_no_emptied_slots(cluster, source, slot_count):
+@pytest.mark.parametrize("options", [[], ["EX", 3600]], ids=["persistent", "expiring"])
+def test_renewed_deadlines_hide_no_emptied_slots(cluster, source, slot_count, options):
     keys = [make_key(slot) for slot in range(20)]
-    source.execute_all([["SET", key, 1, "EX", 3600] for key in keys])
+    source.execute_all([["SET", key, 1, *options] for key in keys])
     run_import(cluster, source.url, "--slots", "0-19")
     assert cluster.execute("DEL", *keys[:slot_count]) == slot_count
     source.execute_all([["EXPIRE", key, 7200] for key in keys])

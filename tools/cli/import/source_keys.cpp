@@ -80,10 +80,11 @@ SlotSet SourceKeys::find_slots_with_deletions(
   const UnixTime min_deadline = read_clocks().wall + kExpiryMargin;
   // A later deadline has been set since the earlier run.
   const int64_t max_deadline_ms = earlier_summary ? earlier_summary->last_deadline_ms : INT64_MAX;
-  // Keys that were renewed or replaced since would still be there, until the last deadline.
+  // Keys that were renewed or replaced since would still be there, until the last deadline, if any.
   if (SlotSet slots =
           intersect_slots(populated_slots, intersect_slots(slots_without_keys, empty_slots));
-      earlier_summary && max_deadline_ms > to_unix_ms(min_deadline) && !slots.is_empty() &&
+      earlier_summary && (max_deadline_ms == 0 || max_deadline_ms > to_unix_ms(min_deadline)) &&
+      !slots.is_empty() &&
       slots.count_slots() * 100 >= populated_slots.count_slots() * kMinDeletionPercent) {
     return slots;
   }
