@@ -15,3 +15,4 @@ A `--restart` that stops before its first commit has stored nothing, so no later
 **Open.** Fewer emptied slots count as the clients' deletions if the source has changed (the first test's second case, expected to fail). It also
 counts as changed if `--slots` selects other source shards, or `--scan` reads other deadlines. Refusing at one slot was tried, and blocked
 ordinary resumption from a source with holds. Left to try: one digest for each source shard, which would cover the unchanged source.
+Renewed deadlines also still hide deletions in slots to which clients have written other keys.

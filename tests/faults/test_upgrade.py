@@ -326,7 +326,11 @@ def test_replace_node_finishes_in_a_version_1_shard_of_two_voters(start_cluster)
     assert get_node_state(new_node)["has_primary"]
 
 
-def test_replace_node_resumes_after_the_promotion_in_version_1(start_cluster):
+REFUSED_VOTER = pytest.mark.xfail(strict=True, reason="REPLACEMEMBER refuses a voter")
+
+
+@pytest.mark.parametrize("is_upgraded", [False, pytest.param(True, marks=REFUSED_VOTER)])
+def test_replace_node_resumes_after_the_promotion_in_version_1(start_cluster, is_upgraded):
     cluster = start_cluster(1, program_directory=find_release_directory(1), host_count=None)
     [shard], [new_node] = cluster.shards, cluster.start_spare_nodes(1)
     primary, old_node = shard.wait_for_primary(), shard.get_replicas()[0]
@@ -339,6 +343,12 @@ def test_replace_node_resumes_after_the_promotion_in_version_1(start_cluster):
     wait_until(
         lambda: "voter_count=4" in str(run_program(*check, check=False)), "the map has four voters"
     )
+    if is_upgraded:
+        for node in [*shard.nodes, new_node]:
+            node.terminate()
+            node.program = get_program("slotkv-server")
+            node.start()
+        wait_until(lambda: get_node_state(primary)["shard_format_version"] == 3, "the upgrade ends")
 
     options = ["--seed", primary.address, "--old", old_node.address, "--new", new_node.address]
     run_program("slotkv", "cluster", "replace-node", *options, "--timeout", 20)

@@ -1,6 +1,7 @@
 """`slotkv import` fits its jobs into the budget, and finishes through faults of the target."""
 
 import signal
+from collections import Counter
 
 import pytest
 
@@ -127,7 +128,10 @@ def test_second_run_skips_the_slots_of_a_killed_one(
     run = start_import(cluster, location)
     stop_during_a_job(run, cluster.shards[0])
     run.kill()
-    deleted_key = next(iter(read_cluster_contents(cluster)))
+    # Deleting a slot's only key would make that slot uncertain.
+    keys = list(read_cluster_contents(cluster))
+    key_counts = Counter(map(compute_slot, keys))
+    deleted_key = next(key for key in keys if key_counts[compute_slot(key)] > 1)
     cluster.execute("DEL", deleted_key)
 
     assert "slots that an earlier run has finished" in run_import(cluster, location).stderr
