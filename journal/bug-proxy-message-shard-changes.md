@@ -18,5 +18,6 @@ awaited its commit.
 failed each message at once during any short silence. For any request, that mark now counts only with a refusal or a present outage of
 half the timeout (`RequestWaitsForASlowPrimaryAfterAnEarlierOutage`).
 
-**Open.** A script without keys still changes its shard (`KeylessScriptsKeepTheirShardWhileItsPrimaryIsSilent`, expected to fail). Left to
-try: route it like `PUBLISH`, which would also make scripts with undeclared keys wait for an unrelated shard.
+**Second variant.** That tester also found that a script without keys still changed its shard. One that may publish is now routed like
+`PUBLISH` (`KeylessScriptsKeepTheirShardWhileItsPrimaryIsSilent`). The cost is that it waits for that shard even if its undeclared keys are
+on another. That includes an `EVALSHA` whose source the proxy has yet to learn.

@@ -15,6 +15,19 @@ link reports no disconnect.
 [tests of the timer](bug-reloads-keep-withdrawn-links.md) keep their bounds, and now use a gossip link.
 Two more cover the same cases on a replication link.
 
-**Open.** The next tester found that the other links still close with messages in flight, and that a primary which is busy for over 4 s cannot
-finish the new handshake in time (`WithdrawnSecretBreaksNoMessageLink` and `WithdrawnSecretDisconnectsNoBusyPrimary`, expected to fail).
-Left to try: replace links while both secrets are valid, so that none remains to close at the withdrawal.
+## Lost messages and busy primaries
+
+The next tester found that the other links still closed with pub/sub messages in flight, and that a primary which is busy for over 4 s
+could not finish the new handshake in time.
+
+**Fix.** A rotation closes no link. When a process gets a secret, it proves that on each open link, over the transcript of the link's
+handshake. The peer stores the proofs and verifies them when it withdraws a secret, so the order of the reloads does not matter. The
+accepted secret is proven too, so a node that is busy throughout steps 2 and 3 keeps its links.
+
+**Rejected.** Replacing links while both secrets are valid: the new link's batches can overtake the old one's, which a recipient then drops.
+
+**Cost.** One new frame in format version 3. Links to older nodes close as before. An authenticated peer gets an HMAC of the new secret, with
+which it can test guesses, as any peer that is dialed already could.
+
+**Tests.** `SecretRotationTest` replaces the two expected failures. In those, the busy peer never loaded the new secret, which the
+documented steps exclude: it cannot be told from the holder of a leaked secret.

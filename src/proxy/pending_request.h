@@ -41,7 +41,7 @@ struct RequestRoute {
   bool allows_replica = false;
   bool is_expensive = false;  // It can occupy a node until the execution timeout.
 
-  bool is_keyless_message() const { return may_publish && !slot && !has_script && !reads_keys; }
+  bool is_keyless_message() const { return may_publish && !slot && !reads_keys; }
   void add_slot(Slot added) {
     if (!slot) {
       slot = added;

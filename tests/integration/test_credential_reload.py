@@ -75,8 +75,18 @@ def test_a_node_can_restart_at_every_step_of_a_secret_rotation(start_cluster):
     def has_logged(text):
         return any(text in node.read_log() for node in reloaded_nodes)
 
-    wait_until(lambda: has_logged("its cluster secret was withdrawn"), "an old link is closed")
     cluster.wait_until_replicated()
+    assert not has_logged("its cluster secret was withdrawn")
     secret_path.write_text(old_secret)
     restarted_node.restart()
     wait_until(lambda: has_logged("different cluster secret"), "the old secret is refused")
+
+
+def test_links_of_a_node_without_the_new_secret_are_closed(start_cluster):
+    cluster = start_cluster(1, password="password", host_count=0)
+    cluster.password_path.with_name("cluster-secret").write_text("new")
+    primary = cluster.shards[0].wait_for_primary()
+    reload_credentials([primary])
+    wait_until(
+        lambda: "its cluster secret was withdrawn" in primary.read_log(), "an old link is closed"
+    )

@@ -5,6 +5,8 @@
 #include <openssl/sha.h>
 #include <unistd.h>
 
+#include <utility>
+
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -68,25 +70,45 @@ Result<std::string> PeerHandshake::handle_message(std::string_view message) {
   if (!has_remote_hello()) {
     SLOTKV_RETURN_IF_ERROR(accept_hello(message));
     secret_ = credentials_.cluster_secret;
-    return is_dialer_ ? compute_proof(/*is_from_dialer=*/true) : std::string();
+    return is_dialer_ ? compute_proof(secret_, /*is_from_dialer=*/true) : std::string();
   }
-  if (!is_dialer_ && !credentials_.accepted_secret.empty() && !is_valid_proof(message)) {
+  if (!is_dialer_ && !credentials_.accepted_secret.empty() && !is_valid_proof(secret_, message)) {
     secret_ = credentials_.accepted_secret;
   }
-  if (!is_valid_proof(message)) {
+  if (!is_valid_proof(secret_, message)) {
     return make_error("the peer has a different cluster secret");
   }
   is_complete_ = true;
-  return is_dialer_ ? std::string() : compute_proof(/*is_from_dialer=*/false);
+  return is_dialer_ ? std::string() : compute_proof(secret_, /*is_from_dialer=*/false);
 }
 
 bool PeerHandshake::is_secret_withdrawn() const {
-  return is_complete_ && secret_ != credentials_.cluster_secret &&
-         secret_ != credentials_.accepted_secret;
+  return is_complete_ && !has_peer_proven(credentials_.cluster_secret) &&
+         (credentials_.accepted_secret.empty() || !has_peer_proven(credentials_.accepted_secret));
 }
 
-bool PeerHandshake::is_valid_proof(std::string_view proof) const {
-  const std::string expected_proof = compute_proof(/*is_from_dialer=*/!is_dialer_);
+bool PeerHandshake::has_peer_proven(std::string_view secret) const {
+  const std::string_view renewal = remote_renewal_;
+  return secret == secret_ ||
+         (!renewal.empty() && (is_valid_proof(secret, renewal.substr(0, kProofBytes)) ||
+                               is_valid_proof(secret, renewal.substr(kProofBytes))));
+}
+
+std::string PeerHandshake::take_renewal() {
+  const std::string& first_secret = credentials_.cluster_secret;
+  const std::string& second_secret =
+      credentials_.accepted_secret.empty() ? first_secret : credentials_.accepted_secret;
+  if (!is_complete_ || common_version_ < kFormatVersion3 ||
+      (local_renewal_.empty() && first_secret == secret_ && second_secret == secret_)) {
+    return {};
+  }
+  const std::string renewal =
+      compute_proof(first_secret, is_dialer_) + compute_proof(second_secret, is_dialer_);
+  return std::exchange(local_renewal_, renewal) == renewal ? std::string() : renewal;
+}
+
+bool PeerHandshake::is_valid_proof(std::string_view secret, std::string_view proof) const {
+  const std::string expected_proof = compute_proof(secret, /*is_from_dialer=*/!is_dialer_);
   return proof.size() == expected_proof.size() &&
          CRYPTO_memcmp(proof.data(), expected_proof.data(), proof.size()) == 0;
 }
@@ -111,12 +133,13 @@ Status PeerHandshake::accept_hello(std::string_view message) {
   return {};
 }
 
-std::string PeerHandshake::compute_proof(bool is_from_dialer) const {
+std::string PeerHandshake::compute_proof(std::string_view secret, bool is_from_dialer) const {
+  static_assert(kProofBytes == SHA256_DIGEST_LENGTH);
   const std::string transcript =
       encode_value(is_dialer_ ? Transcript{is_from_dialer, local_hello_, remote_hello_}
                               : Transcript{is_from_dialer, remote_hello_, local_hello_});
   std::string proof(SHA256_DIGEST_LENGTH, '\0');
-  SLOTKV_CHECK(HMAC(EVP_sha256(), secret_.data(), static_cast<int>(secret_.size()),
+  SLOTKV_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
                     reinterpret_cast<const unsigned char*>(transcript.data()), transcript.size(),
                     reinterpret_cast<unsigned char*>(proof.data()), nullptr) != nullptr);
   return proof;

@@ -10,6 +10,8 @@
 namespace slotkv {
 
 inline constexpr size_t kMaxHandshakeMessageBytes = 512;
+inline constexpr size_t kProofBytes = 32;
+inline constexpr size_t kRenewalBytes = 2 * kProofBytes;
 
 // What a node presents to its peers.
 struct PeerCredentials {
@@ -29,6 +31,9 @@ std::string generate_nonce();
 //   acceptor  proof, once it has verified the dialer's
 //
 // So merely connecting to a node yields nothing that depends on the secret.
+//
+// Later, each end sends a renewal whenever its secrets change: its proof for each of the two. So a
+// link outlasts the secret of its handshake.
 class PeerHandshake {
  public:
   // The dialer passes its channel, and the acceptor nullopt. `credentials` must outlive the object.
@@ -43,8 +48,12 @@ class PeerHandshake {
   bool is_dialer() const { return is_dialer_; }
   bool has_remote_hello() const { return !remote_hello_.empty(); }
   bool is_complete() const { return is_complete_; }
-  // Whether the credentials no longer include the secret of this complete handshake.
+  // Whether the handshake is complete, but the credentials have no secret that the peer has proven.
   bool is_secret_withdrawn() const;
+  // Returns the renewal to send, which is empty if the peer has it or cannot read it.
+  std::string take_renewal();
+  // The renewal is verified only when needed, because the peer may get a new secret first.
+  void store_renewal(std::string_view renewal) { remote_renewal_ = renewal; }
 
   // These are authentic once the handshake is complete.
   const Endpoint& get_remote_endpoint() const { return remote_endpoint_; }
@@ -53,8 +62,9 @@ class PeerHandshake {
 
  private:
   Status accept_hello(std::string_view message);
-  std::string compute_proof(bool is_from_dialer) const;
-  bool is_valid_proof(std::string_view proof) const;
+  std::string compute_proof(std::string_view secret, bool is_from_dialer) const;
+  bool is_valid_proof(std::string_view secret, std::string_view proof) const;
+  bool has_peer_proven(std::string_view secret) const;
 
   const PeerCredentials& credentials_;
   bool is_dialer_;
@@ -65,6 +75,8 @@ class PeerHandshake {
   std::string local_hello_;
   std::string remote_hello_;
   std::string secret_;  // Selected when the first proof is computed.
+  std::string local_renewal_;
+  std::string remote_renewal_;
 };
 
 }  // namespace slotkv

@@ -86,6 +86,11 @@ bool PeerLink::send_message(std::span<const std::string_view> parts) {
   return true;
 }
 
+bool PeerLink::enqueue_renewal() {
+  const std::lock_guard lock(*mutex_);
+  return session_.enqueue_renewal();
+}
+
 void PeerLink::mark_writable() {
   const std::lock_guard lock(*mutex_);
   is_socket_full_ = false;

@@ -33,6 +33,8 @@ class PeerLink {
   // Requires a complete handshake. Like enqueue_frame, but a large message is copied only as far as
   // the socket does not accept it at once.
   bool send_message(std::span<const std::string_view> parts);
+  // See PeerSession::enqueue_renewal.
+  bool enqueue_renewal();
   // Sends as much of the session's output as the socket accepts. Once the socket is full, it does
   // nothing until mark_writable.
   Status send_output();

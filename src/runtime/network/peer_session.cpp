@@ -8,6 +8,9 @@ namespace {
 
 // Above the replication window, so that only a stalled peer loses messages.
 constexpr size_t kMaxQueuedBytes = 64 * kMiB;
+// Precedes a renewal instead of a size.
+constexpr uint32_t kRenewalMarker = UINT32_MAX;
+static_assert(kRenewalMarker > kMaxPeerMessageBytes);
 
 }  // namespace
 
@@ -54,7 +57,26 @@ Status PeerSession::advance_handshake() {
 
 Result<std::optional<std::string_view>> PeerSession::take_message() {
   SLOTKV_CHECK(handshake_.is_complete());
+  while (input_.size() >= sizeof(kRenewalMarker) &&
+         load_fixed<uint32_t>(input_.get_view().data()) == kRenewalMarker) [[unlikely]] {
+    const std::string_view renewal =
+        input_.get_view().substr(sizeof(kRenewalMarker), kRenewalBytes);
+    if (renewal.size() < kRenewalBytes) {
+      return {std::nullopt};
+    }
+    handshake_.store_renewal(renewal);
+    input_.consume_front(sizeof(kRenewalMarker) + kRenewalBytes);
+  }
   return take_frame(kMaxPeerMessageBytes);
+}
+
+bool PeerSession::enqueue_renewal() {
+  const std::string renewal = handshake_.take_renewal();
+  if (!renewal.empty()) {
+    append_fixed(output_, kRenewalMarker);
+    output_.append(renewal);
+  }
+  return !renewal.empty();
 }
 
 size_t PeerSession::count_missing_bytes() const {

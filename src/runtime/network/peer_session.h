@@ -31,6 +31,8 @@ class PeerSession {
   // Requires a complete handshake. Returns nullopt if the input has no complete message. A message
   // is valid until the input is appended to.
   Result<std::optional<std::string_view>> take_message();
+  // Appends the handshake's renewal to the output. Returns false if none is due.
+  bool enqueue_renewal();
   // The bytes that the first frame of the input lacks. Zero if its size has not arrived.
   size_t count_missing_bytes() const;
 

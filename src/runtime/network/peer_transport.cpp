@@ -269,6 +269,7 @@ Status PeerTransport::receive_messages(LinkEntry& entry) {
     if (!handshake.is_complete()) {
       return stream_status;
     }
+    entry.link.enqueue_renewal();
     activate_link(entry);
   }
   while (true) {
@@ -363,6 +364,11 @@ void PeerTransport::adopt_new_secrets() {
   std::tie(options_.credentials.cluster_secret, options_.credentials.accepted_secret) =
       new_secrets_;
   has_new_secrets_ = false;
+  for (auto& [id, entry] : links_) {
+    if (entry.link.enqueue_renewal()) {
+      schedule_flush(entry);
+    }
+  }
   withdrawal_time_ = std::min(withdrawal_time_, now_ + kWithdrawalInterval);
   schedule_timers(withdrawal_time_);
 }

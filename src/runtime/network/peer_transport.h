@@ -46,9 +46,9 @@ class PeerTransport final : public PeerSender {
   // thread may call it. It is the only source of empty messages on that
   // channel.
   void send_busy_signals();
-  // Replaces those of PeerCredentials. Links of other secrets are then closed a quarter at a time,
-  // and those for replication last, each one round after its successor is dialed. Any thread may
-  // call it.
+  // Replaces those of PeerCredentials. Links whose peer has proven neither are then closed a
+  // quarter at a time, and those for replication last, each one round after its successor is
+  // dialed. Any thread may call it.
   void replace_secrets(std::string cluster_secret, std::string accepted_secret);
   MonotonicTime get_next_wakeup() const;
 

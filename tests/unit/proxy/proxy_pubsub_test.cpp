@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/recording_subscriber.h"
 #include "unit/proxy/proxy_fixture.h"
 
@@ -221,7 +219,6 @@ TEST_F(ProxyPubSubTest, MessagesKeepTheirShardWhileItsPrimaryIsSilent) {
       testing::ElementsAre("[message, orders, 0]", "[message, orders, 1]", "[message, orders, 2]"));
 }
 
-// Expected to fail: see the known issues in README.md.
 TEST_F(ProxyPubSubTest, KeylessScriptsKeepTheirShardWhileItsPrimaryIsSilent) {
   RecordingSubscriber subscriber(world, replica, "SUBSCRIBE orders");
   const std::string script = "return redis.call('PUBLISH', 'orders', ARGV[1])";
@@ -241,7 +238,7 @@ TEST_F(ProxyPubSubTest, KeylessScriptsKeepTheirShardWhileItsPrimaryIsSilent) {
     ASSERT_EQ(texts.size(), 2);
     inversion_count += texts[0] > texts[1] ? 1 : 0;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(inversion_count, 0), "inversion_count");
+  EXPECT_EQ(inversion_count, 0);
 }
 
 class ProxyMessageOutageTest : public ProxyTest, public testing::WithParamInterface<std::string> {};

@@ -101,6 +101,23 @@ TEST_F(PeerSessionTest, RefusesLargeFrameBeforeAuthentication) {
   EXPECT_FALSE(acceptor.advance_handshake());
 }
 
+TEST_F(PeerSessionTest, SendsARenewalOnceAndOnlyFromFormatVersion3) {
+  for (const FormatVersion version : {kFormatVersion2, kFormatVersion3}) {
+    const PeerCredentials credentials = {{"dialer", 1}, "s3cr3t", version, "new secret"};
+    PeerSession other_dialer = make_dialer(credentials);
+    PeerSession other_acceptor = make_acceptor();
+    ASSERT_TRUE(run_handshake(other_dialer, other_acceptor));
+    EXPECT_EQ(other_dialer.enqueue_renewal(), version == kFormatVersion3);
+    EXPECT_FALSE(other_dialer.enqueue_renewal());
+    enqueue_frame(other_dialer.get_output(), std::to_array<std::string_view>({"message"}));
+    for (const char byte : take_output(other_dialer)) {
+      EXPECT_EQ(*other_acceptor.take_message(), std::nullopt);
+      other_acceptor.get_input().push_back(byte);
+    }
+    EXPECT_EQ(*other_acceptor.take_message(), "message");
+  }
+}
+
 TEST_F(PeerSessionTest, ReturnsMessageOnlyAfterItsLastByte) {
   ASSERT_TRUE(run_handshake(dialer, acceptor));
   enqueue_frame(dialer.get_output(), std::to_array<std::string_view>({"head", "", "tail"}));

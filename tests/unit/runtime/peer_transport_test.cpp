@@ -1,7 +1,6 @@
 #include "runtime/network/peer_transport.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <list>
@@ -352,34 +351,63 @@ TEST_F(PeerTransportTest, ClosesAReplicationLinkWhoseSecretWasWithdrawnDuringIts
   EXPECT_TRUE(wait_for_link_count(0));
 }
 
-// Expected to fail: see the known issues in README.md.
-TEST_F(PeerTransportTest, WithdrawnSecretBreaksNoMessageLink) {
-  second.transport.send_message(first.endpoint, PeerChannel::kPubSub, "before");
-  ASSERT_TRUE(run_until([&] { return !first.messages.empty(); }));
-  first.transport.replace_secrets("new secret", "");
-  second.transport.replace_secrets("new secret", "secret");
-  first.run_iteration(now);
-  now += 2s;
-  first.run_iteration(now);
+class SecretRotationTest : public PeerTransportTest,
+                           public testing::WithParamInterface<PeerChannel> {
+ protected:
+  bool exchange_messages() {
+    const size_t expected_count = first.messages.size() + second.messages.size() + 2;
+    first.run_iteration(now);
+    second.run_iteration(now);
+    second.transport.send_message(first.endpoint, GetParam(), "request");
+    const auto count_messages = [&] { return first.messages.size() + second.messages.size(); };
+    run_until([&] { return count_messages() == expected_count - 1; });
+    first.transport.send_message(second.endpoint, GetParam(), "reply");
+    return run_until([&] { return count_messages() == expected_count; });
+  }
 
-  // Whatever `second` sends until it notices the closed link is lost.
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(first.transport.count_links(), 0), "count_links");
+  // `second` is busy meanwhile, and has an unsent message.
+  void expect_withdrawal_to_keep_link(const std::string& new_secret) {
+    second.transport.send_message(first.endpoint, GetParam(), "in flight");
+    first.transport.replace_secrets(new_secret, "");
+    for (int index = 0; index < 8; ++index, now += 1s) {
+      first.run_iteration(now);
+      ASSERT_EQ(first.transport.count_links(), 1);
+    }
+    ASSERT_TRUE(run_until([&] { return first.messages.back() == "in flight"; }));
+    EXPECT_THAT(first.disconnects, IsEmpty());
+    EXPECT_THAT(second.disconnects, IsEmpty());
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Channels, SecretRotationTest,
+                         testing::Values(PeerChannel::kReplication, PeerChannel::kPubSub));
+
+TEST_P(SecretRotationTest, WithdrawalsBreakNoLinkOfABusyPeer) {
+  ASSERT_TRUE(exchange_messages());
+  for (const std::string old_secret : {"secret", "secret2"}) {
+    first.transport.replace_secrets(old_secret, old_secret + "2");
+    second.transport.replace_secrets(old_secret, old_secret + "2");
+    ASSERT_TRUE(exchange_messages());
+    ASSERT_NO_FATAL_FAILURE(expect_withdrawal_to_keep_link(old_secret + "2"));
+  }
 }
 
-// Expected to fail: see the known issues in README.md.
-TEST_F(PeerTransportTest, WithdrawnSecretDisconnectsNoBusyPrimary) {
-  ASSERT_TRUE(deliver_message(second, first, "before"));
-  second.transport.replace_secrets("new secret", "secret");
+TEST_P(SecretRotationTest, WithdrawalBreaksNoLinkThatWasDialedDuringTheRotation) {
+  first.transport.replace_secrets("new secret", "secret");
+  second.transport.replace_secrets("secret", "new secret");
+  ASSERT_TRUE(exchange_messages());
+  expect_withdrawal_to_keep_link("new secret");
+}
+
+TEST_P(SecretRotationTest, ProofsOfOtherSecretsKeepNoLink) {
+  ASSERT_TRUE(exchange_messages());
+  second.transport.replace_secrets("", "secret");
+  ASSERT_TRUE(exchange_messages());
   first.transport.replace_secrets("new secret", "");
-  for (int index = 0; index < 6; ++index, now += 1s) {
+  for (int index = 0; index < 5; ++index, now += 1s) {
     first.run_iteration(now);
   }
-  ASSERT_TRUE(run_until([&] {
-    second.send_to(first, "after");
-    return first.messages.size() > 1;
-  }));
-  const size_t disconnect_count = first.disconnects.size() + second.disconnects.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disconnect_count, 0), "disconnect_count");
+  EXPECT_TRUE(wait_for_link_count(0));
 }
 
 TEST_F(PeerTransportTest, SilentConnectionsTimeOutAndDoNotExcludePeers) {
