@@ -8,3 +8,13 @@
 | `test_second_run_skips_the_slots_of_a_killed_one` | The key that it deletes was sometimes the only one of its slot, which makes a resumed run ask for `--restart` or `--slots` | It deletes a key of a slot with several |
 
 Their assertions are unchanged.
+
+## Independent review
+
+By a model that wrote none of these changes. It did not review the second row.
+
+| Test | Verdict |
+|---|---|
+| The paused node | A wrong test, and as strict as before. Replacing a primary that stalls twelve times is documented behaviour. The setting is the only difference from the former fixture, and the pauses and replies are unchanged |
+| `redis-py-asyncio` | A fault of the library, confirmed in its source: `set_nodes` keeps the old node object, and `initialize` then indexes an empty list of primaries. No reply of a server could change those roles. But the exemption was too wide: a client without any node has no primary either, so it would have hidden an `IndexError` from a malformed first `CLUSTER SLOTS`. It now also requires known replicas |
+| The resumed import | A wrong test, and as strict as before. The manual promises a refusal for an emptied slot, and nothing is lost or revived by it. `test_deleted_holds_of_a_rehearsal_are_not_skipped[1-0]` asserts that refusal for a live source, so the old test contradicted it whenever it drew such a key |

@@ -122,7 +122,7 @@ class Application:
                 print(repr(error), file=sys.stderr)
             except IndexError as error:
                 # redis.asyncio keeps each node's first role, so failovers can leave it no primary.
-                if not is_async or client.get_primaries():
+                if not is_async or client.get_primaries() or not client.get_replicas():
                     raise
                 print(repr(error), file=sys.stderr)
                 if client is self._client:
