@@ -10,6 +10,11 @@ Two `create` commands made two clusters.
 
 **Test.** `test_concurrent_add_shard_commands_leave_no_planned_shard`.
 
-**Open.** Concurrent commands with different but overlapping nodes, or another placement flag, still conflict.
-`test_add_shard_commands_with_overlapping_nodes_leave_no_planned_shard` is expected to fail. No fix was tried. A command could reserve all its
-nodes, in the order of their addresses, before its first `BOOTSTRAP`.
+**Overlapping nodes.** Commands with different but overlapping nodes, or another placement flag, still conflicted. Each now locks all its nodes
+before it reads their states (`NodeLock`): it names its connections, lists the names, and withdraws if it finds another command's.
+A reservation in the server was rejected, because released servers lack it and it needs an expiry. A connection ends with its process.
+
+**Cost.** Four more round trips to each node. A stalled command blocks others until it is ended. Nodes beyond half of the descriptor
+limit are not locked, since the pool closes their connections.
+
+**Test.** `test_add_shard_commands_with_overlapping_nodes_leave_no_planned_shard`.

@@ -9,5 +9,12 @@ The shard kept four voters, and the repeated command said that the new node alre
 
 **Test.** `test_replace_node_resumes_after_the_promotion_in_version_1`.
 
-**Open.** The next tester found that two concurrent repetitions with different `--old` now leave two voters in 3 of 36 runs, because only
-format version 3 checks the count atomically. After an upgrade, `REPLACEMEMBER` refuses the voter (the test's second case, expected to fail).
+The next tester found two faults of that fix:
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| After an upgrade, the repetition timed out | `REPLACEMEMBER` refuses a voter | If both nodes are voters, the command only removes the old one, in every format | The test's second case |
+| Two repetitions with different `--old` left two voters in 3 of 36 runs | Only format version 3 checks the count atomically | The command [locks](bug-concurrent-add-shard.md) an older primary, waits for its log to commit, counts the voters and removes. The other command then fails at once | `test_concurrently_resumed_replacements_keep_three_voters_in_version_1`, `test_removal_in_version_1_waits_for_the_lock_of_another_command` |
+
+**Limit.** The lock is on one node. A command that stalls between its count and its removal is not excluded if that node loses the primary's
+role, another command removes a voter, and the node regains the role. A released server offers no check against that.

@@ -1,14 +1,16 @@
 """A cluster of an earlier format version is upgraded node by node while it serves."""
 
 import shutil
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
 from faults.conftest import LOG_SETTINGS
 from harness import convert_to_dict, make_key, run_program, wait_until
-from harness.operations import get_node_state, run_restart
+from harness.operations import get_node_state, run_restart, start_command
 from harness.programs import find_release_directory, get_program
 from harness.transfers import get_migration_states, start_migration
 
@@ -326,14 +328,8 @@ def test_replace_node_finishes_in_a_version_1_shard_of_two_voters(start_cluster)
     assert get_node_state(new_node)["has_primary"]
 
 
-REFUSED_VOTER = pytest.mark.xfail(strict=True, reason="REPLACEMEMBER refuses a voter")
-
-
-@pytest.mark.parametrize("is_upgraded", [False, pytest.param(True, marks=REFUSED_VOTER)])
-def test_replace_node_resumes_after_the_promotion_in_version_1(start_cluster, is_upgraded):
-    cluster = start_cluster(1, program_directory=find_release_directory(1), host_count=None)
-    [shard], [new_node] = cluster.shards, cluster.start_spare_nodes(1)
-    primary, old_node = shard.wait_for_primary(), shard.get_replicas()[0]
+def add_fourth_voter(primary, new_node):
+    """Leaves the state of a version 1 replacement that was killed after its promotion."""
     new_id, peer_port = new_node.get_id(), get_node_state(new_node)["peer_port"]
     primary.execute("CLUSTER", "ADDLEARNER", new_id, new_node.address, peer_port)
     with primary.connect() as client:
@@ -343,6 +339,14 @@ def test_replace_node_resumes_after_the_promotion_in_version_1(start_cluster, is
     wait_until(
         lambda: "voter_count=4" in str(run_program(*check, check=False)), "the map has four voters"
     )
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_replace_node_resumes_after_the_promotion_in_version_1(start_cluster, is_upgraded):
+    cluster = start_cluster(1, program_directory=find_release_directory(1), host_count=None)
+    [shard], [new_node] = cluster.shards, cluster.start_spare_nodes(1)
+    primary, old_node = shard.wait_for_primary(), shard.get_replicas()[0]
+    add_fourth_voter(primary, new_node)
     if is_upgraded:
         for node in [*shard.nodes, new_node]:
             node.terminate()
@@ -353,5 +357,46 @@ def test_replace_node_resumes_after_the_promotion_in_version_1(start_cluster, is
     options = ["--seed", primary.address, "--old", old_node.address, "--new", new_node.address]
     run_program("slotkv", "cluster", "replace-node", *options, "--timeout", 20)
 
+    shard.nodes.append(new_node)
+    primary = shard.wait_for_primary(excluded=old_node)
     assert len(get_node_state(primary)["members"]) == 3
     assert old_node.address not in primary.execute("CLUSTER", "NODES")
+
+
+def test_concurrently_resumed_replacements_keep_three_voters_in_version_1(start_cluster):
+    cluster = start_cluster(2, program_directory=find_release_directory(1), host_count=None)
+    (seed_shard, shard), [new_node] = cluster.shards, cluster.start_spare_nodes(1)
+    seed, (first_node, second_node) = seed_shard.wait_for_primary(), shard.get_replicas()
+    add_fourth_voter(shard.wait_for_primary(), new_node)
+    command = ["cluster", "replace-node", "--seed", seed.address, "--new", new_node.address]
+
+    for node in shard.nodes:
+        node.pause()
+    with start_command(*command, "--old", first_node.address) as stalled_run:
+        time.sleep(0.5)  # Its request for the primary's state waits in the socket.
+        stalled_run.send_signal(signal.SIGSTOP)
+        for node in shard.nodes:
+            node.resume()
+        run_program("slotkv", *command, "--old", second_node.address)
+        stalled_run.send_signal(signal.SIGCONT)
+
+        assert stalled_run.wait(timeout=60) == 1
+    shard.nodes.append(new_node)
+    assert len(get_node_state(shard.wait_for_primary(excluded=second_node))["members"]) == 3
+
+
+def test_removal_in_version_1_waits_for_the_lock_of_another_command(start_cluster):
+    cluster = start_cluster(1, program_directory=find_release_directory(1), host_count=None)
+    [shard], [new_node] = cluster.shards, cluster.start_spare_nodes(1)
+    primary, old_node = shard.wait_for_primary(), shard.get_replicas()[0]
+    add_fourth_voter(primary, new_node)
+    command = ["slotkv", "cluster", "replace-node", "--seed", primary.address]
+    command += ["--old", old_node.address, "--new", new_node.address]
+
+    with ExitStack() as clients:
+        for node in [*shard.nodes, new_node]:
+            clients.enter_context(node.connect()).execute("CLIENT", "SETNAME", "slotkv-lock-1")
+        assert run_program(*command, "--timeout", 1, check=False).returncode == 1
+        assert old_node.address in primary.execute("CLUSTER", "NODES")
+
+    run_program(*command)

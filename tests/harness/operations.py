@@ -2,7 +2,8 @@
 
 import json
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from checker.resp import convert_to_dict
@@ -26,14 +27,21 @@ def run_restart(cluster: Cluster, *arguments: object) -> subprocess.CompletedPro
             node.attach_successor()
 
 
-def interrupt_command(*arguments: object, condition: Callable[[], object]) -> None:
-    """Starts `slotkv`, and sends it SIGKILL as soon as `condition` holds."""
+@contextmanager
+def start_command(*arguments: object) -> Iterator[subprocess.Popen[bytes]]:
+    """Starts `slotkv`, and sends it SIGKILL at the end of the context."""
     with subprocess.Popen(list(map(str, [get_program("slotkv"), *arguments]))) as process:
         try:
-            while process.poll() is None and not condition():
-                pass
+            yield process
         finally:
             process.kill()
+
+
+def interrupt_command(*arguments: object, condition: Callable[[], object]) -> None:
+    """Starts `slotkv`, and sends it SIGKILL as soon as `condition` holds."""
+    with start_command(*arguments) as process:
+        while process.poll() is None and not condition():
+            pass
     assert process.returncode <= 0, f"{arguments} exited with status {process.returncode}"
 
 

@@ -46,6 +46,12 @@ Result<std::vector<NodeState>> fetch_distinct_nodes(ClusterClient& cluster,
   return nodes;
 }
 
+Result<NodeLock> wait_for_node_lock(ClusterClient& cluster,
+                                    const std::vector<Endpoint>& endpoints) {
+  SLOTKV_RETURN_IF_ERROR(cluster.wait_for_nodes(endpoints));
+  return NodeLock::acquire_nodes(cluster.get_connections(), endpoints, cluster.get_timeout());
+}
+
 Result<std::vector<NodeRecord>> make_node_records(std::span<const NodeState> nodes) {
   std::vector<NodeRecord> records;
   for (const NodeState& node : nodes) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/cluster/cluster_client.h"
+#include "cli/cluster/node_lock.h"
 #include "cli/cluster/placement.h"
 #include "util/random.h"
 
@@ -14,6 +15,10 @@ namespace slotkv::cli {
 // Fails unless every node answers and no node is named twice.
 Result<std::vector<NodeState>> fetch_distinct_nodes(ClusterClient& cluster,
                                                     std::span<const Endpoint> endpoints);
+
+// Waits until the nodes answer, and locks them. A plan is valid only for states that are fetched
+// under the lock.
+Result<NodeLock> wait_for_node_lock(ClusterClient& cluster, const std::vector<Endpoint>& endpoints);
 
 // Fails unless `nodes` are unconfigured and form whole shards.
 Result<std::vector<NodeRecord>> make_node_records(std::span<const NodeState> nodes);

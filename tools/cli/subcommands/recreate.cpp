@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <set>
-#include <thread>
 
 #include "cli/cluster/bootstrap.h"
 #include "cli/cluster/health.h"
@@ -24,14 +23,31 @@ namespace {
 // Exceeds the epoch of every handoff that only the lost shard has heard of.
 constexpr uint64_t kSubstituteEpochStep = uint64_t{1} << 40;
 
-// For another attempt to get from the registration of its substitute to the BOOTSTRAP.
-constexpr Duration kConcurrentAttemptDelay = 3s;
-
 // The shards that an attempt needs, and those that it does without.
 struct ShardPartition {
   std::vector<ShardId> witness_ids;
   std::set<ShardId> other_lost_ids;
 };
+
+// Concurrent attempts would fence each other's substitutes. Those with different `endpoints` share
+// the lock on the first shard that serves slots. Safety does not depend on the lock.
+Result<NodeLock> lock_attempt(ClusterClient& cluster, ShardId lost_id,
+                              const std::vector<Endpoint>& endpoints) {
+  std::set<Endpoint> locked_endpoints;
+  for (const auto& [id, slots] : cluster.get_map().group_slots_by_owner()) {
+    const ShardRecord* shard = cluster.get_map().find_shard(id);
+    if (id == lost_id || shard == nullptr || !locked_endpoints.empty()) {
+      continue;
+    }
+    for (const NodeRecord& node : shard->nodes) {
+      if (cluster.fetch_node_state(node.address.get_client_endpoint())) {
+        locked_endpoints.insert(node.address.get_client_endpoint());
+      }
+    }
+  }
+  locked_endpoints.insert(endpoints.begin(), endpoints.end());
+  return wait_for_node_lock(cluster, {locked_endpoints.begin(), locked_endpoints.end()});
+}
 
 // Returns the members that do not answer.
 Result<std::vector<std::string>> check_no_surviving_member(ClusterClient& cluster,
@@ -162,11 +178,6 @@ Result<ClusterMap> fence_former_owners(ClusterClient& cluster, std::span<const S
                                        ShardId lost_id, const ShardRecord& new_shard) {
   SLOTKV_ASSIGN_OR_RETURN(ClusterMap substitutes,
                           register_substitute(cluster, witness_ids, lost_id, nullptr));
-  if (substitutes.find_shard_of_node(new_shard.primary_id) != nullptr) {
-    print_line("Waiting {} s, because an earlier attempt with these nodes may still be running.",
-               kConcurrentAttemptDelay / 1s);
-    std::this_thread::sleep_for(kConcurrentAttemptDelay);
-  }
   SLOTKV_RETURN_IF_ERROR(check_substitutes_stopped(cluster, substitutes));
   SLOTKV_RETURN_IF_ERROR(fence_shard(cluster, witness_ids, lost_id));
   for (const auto& [id, shard] : substitutes.get_shards()) {
@@ -361,6 +372,7 @@ Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
     return make_error("new_node_count={}, expected {}", endpoints.size(), kNodesPerShard);
   }
   SLOTKV_ASSIGN_OR_RETURN(const ShardId lost_id, select_shard(cluster, shard_selector));
+  SLOTKV_ASSIGN_OR_RETURN(const NodeLock lock, lock_attempt(cluster, lost_id, endpoints));
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
                           fetch_distinct_nodes(cluster, endpoints));
   cluster.fetch_all_maps();

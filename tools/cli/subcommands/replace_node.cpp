@@ -4,6 +4,7 @@
 
 #include "cli/cluster/health.h"
 #include "cli/cluster/leadership.h"
+#include "cli/cluster/node_lock.h"
 #include "cli/cluster/selector.h"
 #include "cli/console.h"
 #include "cli/retry.h"
@@ -119,21 +120,31 @@ Status request_change(ClusterClient& cluster, ShardId shard_id, const client::Co
   return make_error("shard {} has not applied CLUSTER {}", abbreviate_id(shard_id), command[1]);
 }
 
+bool is_required_voter(const NodeState& primary, NodeId id, size_t min_voter_count) {
+  const size_t voter_count = std::ranges::count_if(primary.members, &MemberState::is_voter);
+  const auto member = std::ranges::find(primary.members, id, &MemberState::id);
+  return voter_count <= min_voter_count && member != primary.members.end() && member->is_voter;
+}
+
 // The map may be outdated, so the primary decides whether the shard can spare the member. One of
-// an older format version cannot, and its last state decides.
+// an older format version cannot, so a lock spans the check of its state and the removal.
 Status request_removal(ClusterClient& cluster, const NodeState& primary, NodeId id,
                        size_t min_voter_count) {
   client::Command command{"CLUSTER", "REMOVEMEMBER", format_identifier(id)};
-  const auto is_removed_voter = [&](const MemberState& member) {
-    return member.id == id && member.is_voter;
-  };
-  const size_t voter_count = std::ranges::count_if(primary.members, &MemberState::is_voter);
   if (primary.format_version >= kFormatVersion3) {
     command.push_back(std::to_string(min_voter_count));
-  } else if (voter_count <= min_voter_count &&
-             std::ranges::any_of(primary.members, is_removed_voter)) {
-    return make_error("the map is outdated: node {} is one of only {} voters", abbreviate_id(id),
-                      voter_count);
+    return request_change(cluster, primary.shard_id, command);
+  }
+  SLOTKV_ASSIGN_OR_RETURN(
+      const NodeLock lock,
+      NodeLock::acquire_nodes(cluster.get_connections(), {primary.address.get_client_endpoint()},
+                              /*timeout=*/{}));
+  // The state lacks an uncommitted removal. A read is answered once all earlier entries commit.
+  SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(primary.shard_id, {"DBSIZE"}));
+  SLOTKV_ASSIGN_OR_RETURN(const NodeState state, cluster.fetch_primary_state(primary.shard_id));
+  if (is_required_voter(state, id, min_voter_count)) {
+    return make_error("the map is outdated: without node {}, fewer than {} voters would remain",
+                      abbreviate_id(id), min_voter_count);
   }
   return request_change(cluster, primary.shard_id, command);
 }
@@ -144,8 +155,8 @@ client::Command append_address(client::Command command, const NodeAddress& addre
   return command;
 }
 
-// For a shard without an old member, or whose format has no replacement record. It promotes before
-// it removes, so the number of voters never falls.
+// For a shard without an old member, or a replacement that began in a format without a replacement
+// record. It promotes before it removes, so the number of voters never falls.
 Status request_single_change(ClusterClient& cluster, const Replacement& plan,
                              const NodeState& primary, const NodeRecord* new_member) {
   if (new_member == nullptr) {
@@ -224,7 +235,14 @@ Status advance_replacement(ClusterClient& cluster, const Replacement& plan,
   if (const NodeRecord* learner = is_surplus ? new_member : other_learner) {
     return request_removal(cluster, primary, learner->id, kNodesPerShard);
   }
-  if (has_old_member && primary.shard_format_version >= kFormatVersion2) {
+  const bool are_both_voters = has_old_member && shard.find_node(old_id)->is_voter &&
+                               new_member != nullptr && new_member->is_voter;
+  if (are_both_voters && is_required_voter(primary, old_id, plan.min_voter_count)) {
+    return progress.conflict =
+               make_error("another change has removed a voter of shard {}, so {} stays a member",
+                          abbreviate_id(plan.shard_id), format_address(plan.old_member->address));
+  }
+  if (has_old_member && !are_both_voters && primary.shard_format_version >= kFormatVersion2) {
     return request_replacement(cluster, plan, primary,
                                new_member != nullptr ? new_member->id : plan.new_node.id,
                                progress.asked_primary);
