@@ -15,16 +15,16 @@ Removing only the handoff would keep the later entries, but they depend on it: o
 **Cost.** Writes in and after that entry are lost, as if the survivor had stopped one commit notification earlier.
 
 **Not covered.** An emptied member that gets `CLUSTER RECOVER` copies the survivor's whole log.
-`RecoveryOnAnEmptiedMemberCommitsNoAbandonedHandoff` is expected to fail. On real processes, `shard recover` refuses such a member, which has no map
+[A later fix](bug-handoff-without-approval.md) covers that. On real processes, `shard recover` refuses such a member, which has no map
 (`test_recover_refuses_an_emptied_member`).
 
 Another independent tester (a model) found two variants:
 
 - A learner that had been cut off with the survivor gave the handoff back. A learner now truncates its own log at a forced probe, which is
   safe because no commit counts it (`LearnerContributesNoAbandonedHandoff`).
-- **Open.** A second voter returns with an old disk, so the logs are a quorum and nothing is truncated
-  (`RecoveryBesideAnOldDiskCommitsNoAbandonedHandoff`, expected to fail). Those disks equal the ones after one lost disk, a lagging replica and
-  a power loss, where the tail holds acknowledged writes that P1 and P7 protect. So no rule for truncation is right in both cases. A fix
-  must keep a handed-off slot's keys until the target confirms that it activated them, which changes the handoff's effects. It was not built.
+- A second voter returns with an old disk, so the logs are a quorum and nothing is truncated
+  (`RecoveryBesideAnOldDiskCommitsNoAbandonedHandoff`). Those disks equal the ones after one lost disk, a lagging replica and
+  a power loss, where the tail holds acknowledged writes that P1 and P7 protect. So no rule for truncation is right in both cases.
+  The later fix covers it too.
 
-**Tests.** `RecoveredShardTest.SoleSurvivorCommitsNoAbandonedHandoff` and `EmptiedMembersCopyNoAbandonedHandoff`.
+**Tests.** `AbandonedHandoffTest.SoleSurvivorCommitsNoAbandonedHandoff` and `EmptiedMembersCopyNoAbandonedHandoff`.

@@ -5,7 +5,7 @@
 // network when that state commits, and stay there for good: so each can arrive at any later time,
 // any number of times, or never. Timeouts can fire at any time, and neither side keeps a history of
 // ended jobs. The slot's contents are a version number. That checks safety, whichever path a message
-// takes.
+// takes. A sealed chunk and its predecessors do not wait for the commit.
 //
 // With -DBROKEN_LINK, the model checks progress instead: see the end of the file.
 //
@@ -34,7 +34,7 @@
 #define GET_VERSION(chunk) ((chunk) / 4)
 #define PREPARED_BIT(attempt, chunk_count) (1 << CHUNK_INDEX(attempt, (chunk_count) - 1))
 
-mtype = { COPYING, FROZEN, HANDED_OFF, ABORTED, NO_JOB, RECEIVING, PREPARED };
+mtype = { COPYING, FROZEN, APPROVED, HANDED_OFF, ABORTED, NO_JOB, RECEIVING, PREPARED };
 
 typedef Source {
   mtype state = COPYING;
@@ -112,6 +112,12 @@ inline release_target_messages() {
 
 inline send_chunk(is_sealed) {
   source.chunks[CHUNK_INDEX(source.attempt, sent_count)] = ENCODE_CHUNK(source.version, is_sealed);
+  if
+  :: is_sealed ->
+       committed_source.chunks[CHUNK_INDEX(source.attempt, sent_count)] =
+           ENCODE_CHUNK(source.version, is_sealed)
+  :: else
+  fi;
   sent_count++;
 }
 
@@ -175,6 +181,11 @@ active proctype run_source() {
        source.state = FROZEN;
        send_chunk(true)
      END_STEP
+  :: SOURCE_STEP(source.state == COPYING && CAN_SEND_CHUNK && source.version < MAX_VERSION)
+       source.version++;  // The seal includes an uncommitted write.
+       source.state = FROZEN;
+       send_chunk(true)
+     END_STEP
   :: SOURCE_STEP(source.state == FROZEN && CAN_SEND_CHUNK)
        source.state = COPYING;
        send_chunk(false)
@@ -188,6 +199,9 @@ active proctype run_source() {
      END_STEP
   // Decide.
   :: SOURCE_STEP(source.state == FROZEN && has_session && (delivered.prepared_bits & ACCEPTED_BITS))
+       source.state = APPROVED
+     END_STEP
+  :: SOURCE_STEP(source.state == APPROVED)
        source.state = HANDED_OFF;
        source.is_owner = false
      END_STEP

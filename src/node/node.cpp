@@ -468,7 +468,8 @@ void Node::begin_batch() {
        .client_request_count = components.request_runner.count_client_requests(),
        .format_version = log.get_format_version(),
        .host = host_sharing_,
-       .next_log_index = log.get_last_position().index.value + 1});
+       .next_log_index = log.get_last_position().index.value + 1,
+       .commit_index = log.get_commit_index().value});
   components.clients.get_import_flow().set_max_buffer_bytes(
       components.transfers.get_max_source_buffer_bytes());
   components.executor.begin_batch();

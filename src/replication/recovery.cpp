@@ -17,6 +17,20 @@ constexpr Duration kMaxFetchTimeout = 5s;
 bool has_report(std::span<const RecoveryReport> reports, NodeId id) {
   return std::ranges::find(reports, id, &RecoveryReport::node_id) != reports.end();
 }
+
+// Whether a handoff in the newest log, which ends in `last_term`, may have been rolled back. From
+// format version 3 only a forced recovery can do that (SourceState::kApproved). A quorum of logs
+// that lacks `published_term` includes an old disk.
+bool may_hold_abandoned_handoff(std::span<const RecoveryReport> reports, Term last_term,
+                                Term published_term) {
+  if (!has_quorum_of_logs(reports)) {
+    return true;
+  }
+  return reports.front().reply.committed_membership.format_version < kFormatVersion3
+             ? published_term > last_term
+             : get_recovery_epoch(published_term.value) > get_recovery_epoch(last_term.value);
+}
+
 // The discarded members must have an earlier epoch, even after recoveries that the survivor missed.
 constexpr uint64_t kDiscardEpochStep = 16;
 
@@ -283,11 +297,11 @@ void LogRecovery::update_floor() {
     set_status(floor.get_error().message);
     return;
   }
-  // Without a quorum, the tail may be one that a later primary has replaced. No member copies it
-  // before this node has a floor.
+  // No member copies the tail before this node has a floor.
   const auto is_other_node = [this](NodeId id) { return id != log_.get_node_id(); };
-  if (is_forced_locally_ && !floor_ && !has_quorum_of_logs(reports) &&
-      has_quorum(log_, is_other_node) && log_.discard_uncommitted_handoffs()) {
+  if (is_forced_locally_ && !floor_ && has_quorum(log_, is_other_node) &&
+      may_hold_abandoned_handoff(reports, floor->position.term, force_request_->published_term) &&
+      log_.discard_uncommitted_handoffs()) {
     return update_floor();
   }
   if (!acquire_epoch(reports)) {

@@ -70,6 +70,9 @@ enum class SourceState : uint8_t {
   kFrozen,    // Writes have stopped and the last chunk is sent.
   kPrepared,  // Frozen, and the target has prepared. Waits for SETSLOT NODE.
   kDecided,   // Waits for the target's confirmation.
+  // From format version 3, precedes a handoff's kDecided. Frozen, and cannot roll back. So no log
+  // holds the deletion of keys whose copy a later primary may tell the target to drop.
+  kApproved,
 };
 
 struct OutgoingMigration {
@@ -89,11 +92,13 @@ struct OutgoingMigration {
   MigrationDecision decision;
   SlotRecords slot_records;  // Their only copy, from the handoff until the target activates.
 
+  bool can_roll_back() const { return state < SourceState::kDecided; }
   bool is_decided() const { return state == SourceState::kDecided; }
   bool is_frozen() const {
-    return state == SourceState::kFrozen || state == SourceState::kPrepared;
+    return state == SourceState::kFrozen || state == SourceState::kPrepared ||
+           state == SourceState::kApproved;
   }
-  bool is_valid() const { return state <= SourceState::kDecided; }
+  bool is_valid() const { return state <= SourceState::kApproved; }
 };
 
 enum class TargetState : uint8_t {

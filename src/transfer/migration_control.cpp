@@ -14,8 +14,9 @@ constexpr Duration kPropagationTimeout = 1s;
 
 // Indexed by MigrationOutcome, SourceState and TargetState.
 constexpr std::array kOutcomeNames = {"success", "failed", "cancelled"};
-constexpr std::array kSourceStateNames = {"waiting-to-snapshot", "snapshotting", "failover-paused",
-                                          "failover-paused", "failover-granted"};
+constexpr std::array kSourceStateNames = {"waiting-to-snapshot", "snapshotting",
+                                          "failover-paused",     "failover-paused",
+                                          "failover-granted",    "failover-granted"};
 constexpr std::array kTargetStateNames = {"waiting-for-ack", "waiting-for-ack",
                                           "waiting-for-budget", "receiving-snapshot",
                                           "failover-requested"};
@@ -78,7 +79,7 @@ Status MigrationControl::start_migrations(std::span<const MigrationRequest> requ
 Status MigrationControl::cancel_migrations() {
   Status status = Error{"No migrations ongoing"};
   for (const OutgoingMigration& job : context_.jobs.outgoing.get_records()) {
-    if (!job.is_decided()) {
+    if (job.can_roll_back()) {
       source_.decide_job(job, MigrationOutcome::kCancelled,
                          "cancelled by CLUSTER CANCELSLOTMIGRATIONS");
       status = {};
@@ -249,7 +250,11 @@ Result<StepProgress> MigrationControl::set_slot_owner(Slot slot, ShardId owner, 
 Result<StepProgress> MigrationControl::set_slot_stable(Slot slot, WaitTime waited) {
   const SlotSet slots = make_slot_set(slot);
   const std::string reason = "cancelled by CLUSTER SETSLOT STABLE";
+  const Error handed_off = make_error("Slot {} was already handed off", slot.value);
   if (const OutgoingMigration* job = context_.jobs.find_outgoing(slots)) {
+    if (!job->can_roll_back()) {
+      return handed_off;
+    }
     source_.decide_job(*job, MigrationOutcome::kCancelled, reason);
     return StepProgress::kPending;
   }
@@ -261,7 +266,6 @@ Result<StepProgress> MigrationControl::set_slot_stable(Slot slot, WaitTime waite
     target_.request_step(*job, RequestedStep::kRollBack);
     return StepProgress::kPending;
   }
-  const Error handed_off = make_error("Slot {} was already handed off", slot.value);
   if (const OutgoingMigration* job = find_unconfirmed_decision(slot)) {
     if (job->decision.is_handoff() && !waited) {
       return handed_off;

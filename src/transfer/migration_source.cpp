@@ -6,6 +6,7 @@
 #include "transfer/import_origins.h"
 #include "util/log.h"
 #include "util/recovery_epoch.h"
+#include "util/serialization.h"
 #include "util/slot_filter.h"
 
 namespace slotkv {
@@ -20,6 +21,21 @@ constexpr Duration kTargetStallTimeout = 2s;
 constexpr unsigned kMaxFreezeTimeoutDoublings = 6;
 // A manual job stops the writes of its slot for at most this long under one primary.
 constexpr Duration kManualHandoffTimeout = 30s;
+constexpr Duration kCommitPollInterval = 1ms;
+
+// The value is the recovery epoch in which the target was last seen prepared, unless that is zero.
+std::string make_epoch_record_name(const OutgoingMigration& job) {
+  return format_text("transfer/prepared-epoch/{}", job.number.value);
+}
+
+// A forced recovery can lose the rollback of a job, at which the target has dropped its copy.
+Status check_preparation_current(const TransferContext& context, const OutgoingMigration& job) {
+  if (read_counter_record(context.keyspace, make_epoch_record_name(job)) !=
+      get_recovery_epoch(context.environment.primary_term).value) {
+    return Error{"the source shard has had a forced recovery"};
+  }
+  return {};
+}
 
 // A small debt is left to the paced copy, so that ordinary writes do not widen its window.
 size_t count_unpaced_bytes(const SlotStream& stream) {
@@ -131,21 +147,34 @@ void MigrationSource::start_attempt(const OutgoingMigration& job) {
 
 void MigrationSource::allow_handoff(const OutgoingMigration& job) {
   if (job.state == SourceState::kPrepared) {
-    hand_off_slots(job);
-  } else if (job.is_manual) {
+    const Status status = check_preparation_current(context_, job);
+    if (status) {
+      return approve_handoff(job);
+    }
+    restart_copy(job, status.get_error().message);
+  }
+  if (job.is_manual) {
     context_.jobs.outgoing.modify_record(
         job, [](OutgoingMigration& record) { record.is_manual = false; });
   }
 }
 
-void MigrationSource::hand_off_slots(const OutgoingMigration& job) {
+void MigrationSource::approve_handoff(const OutgoingMigration& job) {
   if (const Status status = check_slots_undisputed(context_, job); !status) {
     return decide_job(job, MigrationOutcome::kFailed, status.get_error().message);
   }
   if (const Status status = check_fingerprints_fit_handoff(context_.keyspace); !status) {
     return decide_job(job, MigrationOutcome::kFailed, status.get_error().message);
   }
-  decide_job(job, MigrationOutcome::kSuccess, {});
+  if (context_.environment.format_version < kFormatVersion3) {
+    return decide_job(job, MigrationOutcome::kSuccess, {});
+  }
+  context_.jobs.outgoing.modify_record(job, [&](OutgoingMigration& record) {
+    record.state = SourceState::kApproved;
+    record.update_time = context_.environment.shard_time;
+    record.is_manual = false;
+  });
+  replace_session(job);
 }
 
 void MigrationSource::decide_job(const OutgoingMigration& job, MigrationOutcome outcome,
@@ -363,7 +392,15 @@ void MigrationSource::send_new_chunk(const OutgoingMigration& job, Session& sess
     session.retry_timer.restart_timer(context_.environment.now, kMinTransferRetryInterval);
   }
   session.window.append_chunk(std::move(effects), sealed_key_count);
-  send_data(job, session, session.window.get_sent_count() - 1);
+  if (!sealed_key_count || context_.environment.format_version < kFormatVersion3) {
+    return send_data(job, session, session.window.get_sent_count() - 1);
+  }
+  // The target prepares while the freeze commits. Its copy is served only after the approval, which
+  // follows in the same term. Earlier chunks may still be waiting for their commit.
+  const uint64_t sequence = session.window.get_acknowledged_count();
+  context_.messenger.send_speculatively(
+      job.peer_shard_id,
+      MigrationData{job.id, job.attempt, sequence, session.window.list_chunks(sequence)});
 }
 
 void MigrationSource::send_data(const OutgoingMigration& job, const Session& session,
@@ -390,13 +427,24 @@ void MigrationSource::resume_writes(const OutgoingMigration& job, Session& sessi
   ++session.freeze_timeout_count;
 }
 
+void MigrationSource::begin_batch() {
+  for (auto& [number, session] : sessions_) {
+    const OutgoingMigration* job = context_.jobs.outgoing.find_by_number(number);
+    if (job != nullptr && job->state == SourceState::kApproved && !session.approval_index) {
+      session.approval_index = context_.environment.next_log_index - 1;
+    }
+  }
+}
+
 void MigrationSource::run_timers() {
   context_.jobs.outgoing.visit_records([this](const OutgoingMigration& job) {
     if (const Session& session = get_session(job); session.stream && session.stream->is_broken()) {
       restart_copy(job, session.stream->get_status().get_error().message);
     }
-    if (!job.is_decided()) {
+    if (job.can_roll_back()) {
       run_undecided_timers(job);
+    } else if (job.state == SourceState::kApproved) {
+      run_approved_timers(job);
     }
     if (job.is_decided()) {
       run_decided_timers(job);
@@ -438,6 +486,20 @@ void MigrationSource::run_undecided_timers(const OutgoingMigration& job) {
   }
 }
 
+void MigrationSource::run_approved_timers(const OutgoingMigration& job) {
+  const TransferEnvironment& environment = context_.environment;
+  if (context_.cluster_map.is_shard_removed(job.peer_shard_id)) {
+    return decide_job(job, MigrationOutcome::kFailed, "the target shard was removed");
+  }
+  if (const Status status = check_preparation_current(context_, job); !status) {
+    return restart_copy(job, status.get_error().message);
+  }
+  if (environment.commit_index >= get_session(job).approval_index.value_or(UINT64_MAX)) {
+    return decide_job(job, MigrationOutcome::kSuccess, {});
+  }
+  context_.request_wakeup(environment.now + kCommitPollInterval);
+}
+
 void MigrationSource::run_decided_timers(const OutgoingMigration& job) {
   Session& session = get_session(job);
   // A shard is removed only while it has no job, so its removal is a confirmation.
@@ -469,6 +531,7 @@ void MigrationSource::end_job(const OutgoingMigration& job) {
                                               .request_id = job.request_id,
                                               .decision = job.decision});
   sessions_.erase(job.number);
+  context_.keyspace.delete_record(make_epoch_record_name(job));
   context_.jobs.outgoing.erase_record(job.number);
 }
 
@@ -482,7 +545,7 @@ void MigrationSource::handle_message(const TransferSender& sender,
                                               DecisionNotice{progress.id, decision});
   }
   get_session(*job);  // A new primary must not take progress for that of its own attempt.
-  if (job->is_decided()) {
+  if (!job->can_roll_back()) {
     return;
   }
   if (progress.requested_step == RequestedStep::kRollBack) {
@@ -494,7 +557,7 @@ void MigrationSource::handle_message(const TransferSender& sender,
   }
   get_session(*job).target_format_version = sender.format_version;
   handle_acknowledgement(*job, progress);
-  if (progress.requested_step == RequestedStep::kCommit && !job->is_decided()) {
+  if (progress.requested_step == RequestedStep::kCommit && job->can_roll_back()) {
     allow_handoff(*job);
   }
 }
@@ -546,18 +609,22 @@ void MigrationSource::handle_acknowledgement(const OutgoingMigration& job,
   // An empty window shows that the target has prepared the latest seal, not a revoked one.
   if (job.state == SourceState::kFrozen && progress.state == TargetState::kPrepared &&
       window.is_empty()) {
+    if (const RecoveryEpoch epoch = get_recovery_epoch(context_.environment.primary_term);
+        epoch != RecoveryEpoch{} && context_.environment.format_version >= kFormatVersion3) {
+      context_.keyspace.set_record(make_epoch_record_name(job), encode_value(epoch.value));
+    }
     if (job.is_manual) {
       set_state(job, SourceState::kPrepared);
       replace_session(job);
     } else {
-      hand_off_slots(job);
+      approve_handoff(job);
     }
   }
 }
 
 void MigrationSource::handle_message(const TransferSender&, const MigrationRefusal& refusal) {
   const OutgoingMigration* job = context_.jobs.outgoing.find_by_id(refusal.id);
-  if (job && !job->is_decided()) {
+  if (job && job->can_roll_back()) {
     decide_job(*job, MigrationOutcome::kFailed, refusal.reason);
   }
 }

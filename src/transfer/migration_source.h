@@ -39,6 +39,8 @@ class MigrationSource {
 
   // Forgets all volatile state, when the node's role or term changes.
   void reset_sessions() { sessions_.clear(); }
+  // Follows each update of the environment.
+  void begin_batch();
   // Sends a bounded amount of data and freezes the slots whose copy is complete. The open batch
   // must be empty.
   void send_chunks();
@@ -64,6 +66,7 @@ class MigrationSource {
     std::optional<uint64_t> catch_up_chunk_count;
     MonotonicTime freeze_deadline;  // Ends kFrozen or kPrepared.
     unsigned freeze_timeout_count = 0;
+    std::optional<uint64_t> approval_index;  // The log has the entry of kApproved by this index.
   };
 
   void restart_copy(const OutgoingMigration& job, const std::string& reason);
@@ -71,7 +74,7 @@ class MigrationSource {
   Session& get_session(const OutgoingMigration& job);
   Session& replace_session(const OutgoingMigration& job);
   // Fails `job` instead if the records of its slots do not fit in the decision.
-  void hand_off_slots(const OutgoingMigration& job);
+  void approve_handoff(const OutgoingMigration& job);
   void restore_lost_handoff(Slot slot, SlotAssignment assignment);
   // The reasons for refusing `request` that no other job's end can remove.
   Status check_pull_request(const PullRequest& request) const;
@@ -89,6 +92,7 @@ class MigrationSource {
   void resume_writes(const OutgoingMigration& job, Session& session);
   void handle_acknowledgement(const OutgoingMigration& job, const MigrationProgress& progress);
   void run_undecided_timers(const OutgoingMigration& job);
+  void run_approved_timers(const OutgoingMigration& job);
   void run_decided_timers(const OutgoingMigration& job);
   void end_job(const OutgoingMigration& job);
 

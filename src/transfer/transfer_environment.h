@@ -29,6 +29,7 @@ struct TransferEnvironment {
   FormatVersion format_version = kLatestFormatVersion;  // Of this shard.
   HostSharing host;
   uint64_t next_log_index = 0;  // At the start of the batch.
+  uint64_t commit_index = 0;
 };
 
 }  // namespace slotkv

@@ -89,6 +89,7 @@ void TransferManager::begin_batch(const TransferEnvironment& environment) {
     context.request_wakeup(environment.now);
   }
   context.environment = environment;
+  source.begin_batch();
   context.pacer.measure_load(environment.now, environment.client_request_count);
   context.budget.recompute_reservations();
   // A replica can apply a rollback and the next job's data faster than it frees in the background.

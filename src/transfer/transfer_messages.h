@@ -1,7 +1,7 @@
 #pragma once
 
-// The messages of PeerChannel::kTransfer. Each states a committed fact, and handling one is safe
-// however late or often it arrives. docs/transfers.md describes the protocol.
+// The messages of PeerChannel::kTransfer. Each but a sealed chunk states a committed fact, and
+// handling one is safe however late or often it arrives. docs/transfers.md describes the protocol.
 
 #include <optional>
 #include <string_view>

@@ -10,11 +10,19 @@ constexpr size_t kMaxQueuedBytes = 32 * kMiB;
 }  // namespace
 
 void TransferMessenger::send_to_primary(ShardId shard_id, TransferMessageBody body) {
+  send_on_route(confirmed_peers_, shard_id, std::move(body));
+}
+
+void TransferMessenger::send_speculatively(ShardId shard_id, TransferMessageBody body) {
+  send_on_route(peers_, shard_id, std::move(body));
+}
+
+void TransferMessenger::send_on_route(PeerSender& peers, ShardId shard_id,
+                                      TransferMessageBody body) {
   const ShardRoute& route = use_route(shard_id);
   const std::optional<Endpoint>& relay = route.get_outgoing_relay();
   if (const std::optional<Endpoint>& recipient = relay ? relay : route.get_primary()) {
-    send_message(confirmed_peers_, *recipient,
-                 make_message(shard_id, std::move(body), relay.has_value()));
+    send_message(peers, *recipient, make_message(shard_id, std::move(body), relay.has_value()));
   }
 }
 

@@ -27,6 +27,8 @@ class TransferMessenger {
 
   // Sends on the selected path of the shard's ShardRoute. Does nothing if its primary is unknown.
   void send_to_primary(ShardId shard_id, TransferMessageBody body);
+  // The same, without waiting for the commit of the open batch.
+  void send_speculatively(ShardId shard_id, TransferMessageBody body);
   // Also sends to every member in the cluster map, since any of them may be the primary by now.
   void send_to_members(ShardId shard_id, TransferMessageBody body);
   // Also makes every replica relay the message, for one that cannot wait for a path's timeout.
@@ -56,6 +58,7 @@ class TransferMessenger {
   const ShardRoute& use_route(ShardId shard_id);
   std::set<Endpoint> list_members(ShardId shard_id, const ShardRoute& route) const;
   TransferMessage make_message(ShardId shard_id, TransferMessageBody body, bool should_relay) const;
+  void send_on_route(PeerSender& peers, ShardId shard_id, TransferMessageBody body);
   void send_message(PeerSender& peers, const Endpoint& recipient, const TransferMessage& message);
   void relay_message(const Endpoint& sender, std::string_view bytes);
 

@@ -9,6 +9,10 @@ namespace {
 
 class RecoveredShardTest : public testing::Test {
  protected:
+  explicit RecoveredShardTest(FormatVersion version = kLatestFormatVersion)
+      : cluster(
+            {.shard_count = 3, .settings = {.replication = {.initial_format_version = version}}}) {}
+
   static std::string format_node_id(const Machine& machine) {
     return format_identifier(machine.get_services().log.get_node_id());
   }
@@ -76,7 +80,7 @@ class RecoveredShardTest : public testing::Test {
     first.start_process();
   }
 
-  Cluster cluster{{.shard_count = 3}};
+  Cluster cluster;
   World& world = cluster.get_world();
   Network& network = cluster.get_network();
   const Shard& shard = cluster.get_shards()[0];
@@ -165,7 +169,52 @@ TEST_F(RecoveredShardTest, RepeatedDecisionActivatesNoSlotThatHasMovedOn) {
               StartsWith("-MOVED"));
 }
 
-TEST_F(RecoveredShardTest, SoleSurvivorCommitsNoAbandonedHandoff) {
+TEST_F(RecoveredShardTest, OldDiskRevivesNoHandoffThatAMissedRecoveryRolledBack) {
+  ASSERT_EQ(run_command(first, {"SET", key, "sold"}), "OK");
+  const MemoryFileSystem old_disk = second.get_disk();
+  ASSERT_EQ(run_command(first, {"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "1", "1", "NODE",
+                                format_node_id(neighbor)}),
+            "OK");
+  const auto has_handed_off = [&] {
+    return first.get_services().keyspace.get_slot_state(Slot{1}) == SlotState::kAbsent;
+  };
+  network.set_message_filter(
+      [&](const Endpoint&, PeerChannel, std::string&) { return !has_handed_off(); });
+  ASSERT_TRUE(world.run_until(has_handed_off, 5s));
+  world.run_for(50ms);
+  for (Machine* machine : {&first, &second, &third}) {
+    machine->lose_power();
+  }
+  network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string&) {
+    return channel != PeerChannel::kTransfer;
+  });
+  second.start_process();
+  third.start_process();
+  recover_shard(second);
+  ASSERT_EQ(run_command(*Cluster::find_primary(shard), {"CLUSTER", "CANCELSLOTMIGRATIONS"}), "OK");
+  network.set_message_filter({});
+  world.run_for(3s);
+  second.lose_power();
+  third.lose_power();
+  second.get_disk() = old_disk;
+  first.start_process();
+  second.start_process();
+
+  recover_shard(first);
+
+  EXPECT_EQ(run_command(*Cluster::find_primary(shard), {"GET", key}), "sold");
+}
+
+class AbandonedHandoffTest : public RecoveredShardTest,
+                             public testing::WithParamInterface<FormatVersion> {
+ protected:
+  AbandonedHandoffTest() : RecoveredShardTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(FormatVersions, AbandonedHandoffTest,
+                         testing::Values(kFormatVersion2, kFormatVersion3));
+
+TEST_P(AbandonedHandoffTest, SoleSurvivorCommitsNoAbandonedHandoff) {
   abandon_handoff();
 
   recover_shard(first);
@@ -173,8 +222,8 @@ TEST_F(RecoveredShardTest, SoleSurvivorCommitsNoAbandonedHandoff) {
   EXPECT_EQ(run_command(first, {"GET", key}), "sold");
 }
 
-// Expected to fail: see the known issues in README.md.
-TEST_F(RecoveredShardTest, RecoveryOnAnEmptiedMemberCommitsNoAbandonedHandoff) {
+// Expected to fail in format version 2: see the known issues in README.md.
+TEST_P(AbandonedHandoffTest, RecoveryOnAnEmptiedMemberCommitsNoAbandonedHandoff) {
   abandon_handoff();
   restart_with_empty_disk(second);
   restart_with_empty_disk(third);
@@ -182,10 +231,35 @@ TEST_F(RecoveredShardTest, RecoveryOnAnEmptiedMemberCommitsNoAbandonedHandoff) {
   recover_shard(second);
 
   const std::string reply = run_command(*Cluster::find_primary(shard), {"GET", key});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "sold"), "MOVED");
+  if (GetParam() == kFormatVersion2) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "sold"), "MOVED");
+  } else {
+    EXPECT_EQ(reply, "sold");
+  }
 }
 
-TEST_F(RecoveredShardTest, EmptiedMembersCopyNoAbandonedHandoff) {
+TEST_P(AbandonedHandoffTest, SurvivorThatMissedARollbackHandsOffNoDroppedCopy) {
+  const std::string target_id = format_node_id(neighbor);
+  ASSERT_EQ(run_command(first, {"SET", key, "sold"}), "OK");
+  ASSERT_EQ(run_command(first, {"CLUSTER", "SETSLOT", "1", "MIGRATING", target_id}), "OK");
+  world.run_for(1s);
+  third.kill_process();
+  ASSERT_EQ(run_command(first, {"CLUSTER", "SETSLOT", "1", "STABLE"}), "OK");
+  for (Machine* machine : {&first, &second}) {
+    machine->kill_process();
+    restart_with_empty_disk(*machine);
+  }
+  drop_transfer_messages<MigrationRefusal>();
+  third.start_process();
+  recover_shard(third);
+  Machine& primary = *Cluster::find_primary(shard);
+
+  EXPECT_NE(run_command(primary, {"CLUSTER", "SETSLOT", "1", "NODE", target_id}), "OK");
+
+  EXPECT_EQ(run_command(primary, {"GET", key}), "sold");
+}
+
+TEST_P(AbandonedHandoffTest, EmptiedMembersCopyNoAbandonedHandoff) {
   abandon_handoff();
   restart_with_empty_disk(second);
   restart_with_empty_disk(third);

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/node/shard_fixture.h"
 
 namespace slotkv::simulation {
@@ -8,6 +6,9 @@ namespace {
 // The other shard has prepared the slot of `other_key`.
 class PreparedSlotSurveyTest : public ShardTest {
  protected:
+  explicit PreparedSlotSurveyTest(FormatVersion version = kLatestFormatVersion)
+      : ShardTest({.replication = {.initial_format_version = version}}) {}
+
   void SetUp() override {
     ASSERT_EQ(client.run_command({"MSET", key, "sold", other_key, "sold"}), "OK");
     ASSERT_EQ(client.run_command(
@@ -69,7 +70,16 @@ TEST_F(PreparedSlotSurveyTest, OperatorCanRollTheMigrationBack) {
   EXPECT_EQ(reader.run_command({"GET", other_key}), "sold");
 }
 
-TEST_F(PreparedSlotSurveyTest, LearnerContributesNoAbandonedHandoff) {
+class SecondLogRecoveryTest : public PreparedSlotSurveyTest,
+                              public testing::WithParamInterface<FormatVersion> {
+ protected:
+  SecondLogRecoveryTest() : PreparedSlotSurveyTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(FormatVersions, SecondLogRecoveryTest,
+                         testing::Values(kFormatVersion2, kFormatVersion3));
+
+TEST_P(SecondLogRecoveryTest, LearnerContributesNoAbandonedHandoff) {
   Machine& learner = *shard.machines.back();
   learner.start_process();
   ASSERT_EQ(client.run_command(append_identity({"CLUSTER", "ADDLEARNER"}, learner)), "OK");
@@ -88,8 +98,7 @@ TEST_F(PreparedSlotSurveyTest, LearnerContributesNoAbandonedHandoff) {
   EXPECT_EQ(admin.run_command({"GET", other_key}), "sold");
 }
 
-// Expected to fail: see the known issues in README.md.
-TEST_F(PreparedSlotSurveyTest, RecoveryBesideAnOldDiskCommitsNoAbandonedHandoff) {
+TEST_P(SecondLogRecoveryTest, RecoveryBesideAnOldDiskCommitsNoAbandonedHandoff) {
   const MemoryFileSystem old_disk = replica.get_disk();
   network.isolate_machine(primary);
   abandon_handoff();
@@ -98,7 +107,7 @@ TEST_F(PreparedSlotSurveyTest, RecoveryBesideAnOldDiskCommitsNoAbandonedHandoff)
 
   const std::string reply = recover_shard().run_command({"GET", other_key});
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "sold"), "MOVED");
+  EXPECT_EQ(reply, "sold");
 }
 
 }  // namespace

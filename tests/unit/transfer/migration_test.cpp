@@ -81,9 +81,11 @@ TEST_F(MigrationTest, StopsWritesForOneRoundTripUnderContinuousWrites) {
   fill_slot(0, 50'000);
   ASSERT_EQ(start_migration(0, 0), "OK");
   size_t write_count = 0;
-  size_t frozen_step_count = 0;
+  std::map<std::string, size_t> frozen_step_counts;
   ASSERT_TRUE(cluster.run_until([&] {
-    frozen_step_count += source.get_slot_state(0) == SlotState::kMigrating;
+    if (source.get_slot_state(0) == SlotState::kMigrating) {
+      ++frozen_step_counts[std::string(get_latest_migration(source).state)];
+    }
     if (source.get_slot_state(0) == SlotState::kStable) {
       source.set_string(make_key(0, "counter"), std::to_string(++write_count));
     }
@@ -92,7 +94,40 @@ TEST_F(MigrationTest, StopsWritesForOneRoundTripUnderContinuousWrites) {
 
   EXPECT_EQ(target.find_string(make_key(0, "counter")), std::to_string(write_count));
   EXPECT_GT(write_count, 20);
-  EXPECT_EQ(frozen_step_count, 2);
+  // One round trip to the target, and one commit of the approval.
+  EXPECT_EQ(frozen_step_counts,
+            (std::map<std::string, size_t>{{"failover-paused", 2}, {"failover-granted", 2}}));
+}
+
+TEST_F(MigrationTest, KeepsKeysUntilTheApprovalCommits) {
+  fill_slot(0, 10);
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  ASSERT_TRUE(cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kMigrating; }));
+  ASSERT_TRUE(run_until_prepared());
+  cluster.faults.commit_probability = 0;
+
+  cluster.run_for(2 * cluster.config.migration_timeout);
+
+  EXPECT_EQ(get_latest_migration(source).state, "failover-granted");
+  EXPECT_EQ(source.get_keyspace().get_served_counters().key_count, 10);
+}
+
+TEST_F(MigrationTest, NewPrimaryCannotRollBackAHandoffThatItsPredecessorHasLogged) {
+  fill_slot(0, 10);
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  ASSERT_TRUE(
+      cluster.run_until([&] { return get_latest_migration(source).state == "failover-granted"; }));
+  cluster.faults.commit_probability = 0;
+  ASSERT_TRUE(cluster.run_until([&] { return source.get_slot_state(0) == SlotState::kAbsent; }));
+  source.fail_over(0);
+  ASSERT_EQ(source.get_slot_state(0), SlotState::kMigrating);
+
+  EXPECT_FALSE(source.get_migrations().cancel_migrations());
+  EXPECT_FALSE(source.get_migrations().set_slot_stable(kSlot, std::nullopt));
+
+  cluster.faults = {};
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(count_keys(target), 10);
 }
 
 TEST(MigrationFailoverTest, FinishesAfterFailoverOfEitherSideAtEveryStep) {

@@ -9,13 +9,13 @@ namespace {
 
 constexpr UnixTime kStartTime = make_unix_time(1'800'000'000'000);
 
-// Drops probes and relayed messages. tests/unit/node/broken_link_test.cpp covers those.
-PeerSender& get_discarding_sender() {
-  struct DiscardingSender : PeerSender {
-    void send_parts(const Endpoint&, PeerChannel, std::span<const std::string_view>) override {}
-  };
-  static DiscardingSender sender;
-  return sender;
+Packet make_packet(const Endpoint& sender, const Endpoint& recipient,
+                   std::span<const std::string_view> parts) {
+  Packet packet{sender, recipient};
+  for (const std::string_view part : parts) {
+    packet.bytes += part;
+  }
+  return packet;
 }
 
 bool is_idle(const TransferManager& transfers) {
@@ -48,10 +48,11 @@ TransferMessage Packet::decode_message() const {
 }
 
 TestShard::Member::Member(Endpoint endpoint, const TransferConfig& config,
-                          const ClusterMap& cluster_map, PeerSender& peers, Random& random)
+                          const ClusterMap& cluster_map, PeerSender& confirmed_peers,
+                          PeerSender& peers, Random& random)
     : endpoint(std::move(endpoint)),
       keyspace(random()),
-      transfers(config, keyspace, cluster_map, peers, get_discarding_sender(), random()) {}
+      transfers(config, keyspace, cluster_map, confirmed_peers, peers, random()) {}
 
 void TestShard::Member::report_record_changes() {
   for (const std::string& name : keyspace.take_changed_records()) {
@@ -67,7 +68,8 @@ TestShard::TestShard(size_t index, const TransferConfig& config, ClusterMap& clu
   for (std::unique_ptr<Member>* member : {&primary_, &replica_}) {
     const auto port = static_cast<uint16_t>(2 * index + record.nodes.size() + 1);
     record.nodes.push_back({.id = {port}, .address = {"node", port, port}});
-    *member = std::make_unique<Member>(Endpoint{"node", port}, config, cluster_map, peers, random);
+    *member = std::make_unique<Member>(Endpoint{"node", port}, config, cluster_map, peers,
+                                       speculative_sender_, random);
   }
   cluster_map.merge_shard(record);
   begin_batch();
@@ -116,7 +118,7 @@ void TestShard::add_commit_callback(std::function<void()> callback) {
   open_batch_.callbacks.push_back(std::move(callback));
 }
 
-void TestShard::run_iteration(MonotonicTime now) {
+std::vector<Packet> TestShard::run_iteration(MonotonicTime now) {
   get_transfers().finish_client_batch();
   // Running the jobs only when a real node must do so exposes a missing wakeup.
   const bool is_awake =
@@ -133,6 +135,10 @@ void TestShard::run_iteration(MonotonicTime now) {
   now_ = now;
   request_count_ += requests_per_iteration;
   begin_batch();
+  for (Packet& packet : speculative_sender_.packets) {
+    packet.sender = primary_->endpoint;
+  }
+  return std::exchange(speculative_sender_.packets, {});
 }
 
 void TestShard::begin_batch() {
@@ -149,7 +155,9 @@ void TestShard::begin_batch() {
                                    .memory_limits = memory_limits,
                                    .client_request_count = request_count_,
                                    .format_version = format_version,
-                                   .host = host});
+                                   .host = host,
+                                   .next_log_index = commit_index_ + pending_batches_.size() + 1,
+                                   .commit_index = commit_index_});
     EXPECT_LE(member->transfers.get_import_gauges().import_memory_bytes,
               memory_limits.import_budget_bytes);
   }
@@ -168,6 +176,7 @@ void TestShard::seal_batch() {
 std::vector<Packet> TestShard::commit_batch() {
   Batch batch = std::move(pending_batches_.front());
   pending_batches_.pop_front();
+  ++commit_index_;
   get_keyspace().confirm_oldest_batch();
   EXPECT_EQ(describe_result(replica_->keyspace.apply_effects(batch.effects)), "OK");
   replica_->report_record_changes();
@@ -200,9 +209,15 @@ void TestShard::receive_packet(const Packet& packet) {
 
 void TestShard::send_parts(const Endpoint& recipient, PeerChannel,
                            std::span<const std::string_view> parts) {
-  Packet& packet = open_batch_.held_packets.emplace_back(Packet{primary_->endpoint, recipient});
-  for (const std::string_view part : parts) {
-    packet.bytes += part;
+  open_batch_.held_packets.push_back(make_packet(primary_->endpoint, recipient, parts));
+}
+
+void TestShard::SpeculativeSender::send_parts(const Endpoint& recipient, PeerChannel,
+                                              std::span<const std::string_view> parts) {
+  const Packet packet = make_packet({}, recipient, parts);
+  if (const TransferMessage message = packet.decode_message();
+      !message.origin && !std::holds_alternative<RouteProbe>(message.body)) {
+    packets.push_back(packet);
   }
 }
 
@@ -215,7 +230,9 @@ TestCluster::TestCluster(size_t shard_count, uint64_t random_seed) : random_(ran
 void TestCluster::run_step() {
   now_ += 1ms;
   for (const auto& shard : shards_) {
-    shard->run_iteration(now_);
+    for (const Packet& packet : shard->run_iteration(now_)) {
+      send_packet(packet);
+    }
     while (shard->count_pending_batches() > 0 && random_.draw_boolean(faults.commit_probability)) {
       for (const Packet& packet : shard->commit_batch()) {
         send_packet(packet);

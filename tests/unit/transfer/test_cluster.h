@@ -61,7 +61,8 @@ class TestShard : private PeerSender {
   void add_commit_callback(std::function<void()> callback);
 
   // Ends the client batch, runs the jobs and begins the next batch at `now`.
-  void run_iteration(MonotonicTime now);
+  // Returns the messages that wait for no commit.
+  std::vector<Packet> run_iteration(MonotonicTime now);
   size_t count_pending_batches() const { return pending_batches_.size(); }
   // Commits the oldest pending batch and returns the messages that it held.
   std::vector<Packet> commit_batch();
@@ -80,13 +81,20 @@ class TestShard : private PeerSender {
  private:
   struct Member {
     Member(Endpoint endpoint, const TransferConfig& config, const ClusterMap& cluster_map,
-           PeerSender& peers, Random& random);
+           PeerSender& confirmed_peers, PeerSender& peers, Random& random);
 
     void report_record_changes();
 
     Endpoint endpoint;
     Keyspace keyspace;
     TransferManager transfers;
+  };
+  // Drops probes and relayed messages. tests/unit/node/broken_link_test.cpp covers those.
+  struct SpeculativeSender : PeerSender {
+    void send_parts(const Endpoint& recipient, PeerChannel channel,
+                    std::span<const std::string_view> parts) override;
+
+    std::vector<Packet> packets;
   };
   struct Batch {
     std::string effects;
@@ -101,9 +109,11 @@ class TestShard : private PeerSender {
 
   size_t index_;
   ClusterMap& cluster_map_;
+  SpeculativeSender speculative_sender_;
   std::unique_ptr<Member> primary_;
   std::unique_ptr<Member> replica_;
   uint64_t term_ = 1;
+  uint64_t commit_index_ = 0;
   uint64_t request_count_ = 0;
   MonotonicTime now_;
   UnixTime shard_time_;
