@@ -16,16 +16,25 @@ acknowledges nothing until a round trip has confirmed the time, and steps down i
 | A read index request carried no clock, so a replica's barrier returned the time of the pause | It carries the wall clock |
 | The primary stepped down, but released the reply when its successor committed the entry | The reply is `UNKNOWN` |
 
-**Still open.** A write that arrives before any sign runs at the old time and is replicated, so it can take effect. No client has
-seen the key expire by then, so no seat is sold twice. Neither the primary nor a replica can tell this write from one that ran just
-before the pause, but a fix is possible. Two are left to try. Their costs are estimates, since neither was built:
+**Third fix.** A write that arrives before any sign runs at the old time and is replicated, so the successor committed it. Now a primary
+that steps down with such writes starts an election at once. If it wins the directly following term, its first entry replaces all that it
+had not committed. That is safe: only the leader of a term commits in it, this process was that leader, and no term lies in between.
+As an experiment, primaries took this path at random, 14 times in one sampled seed. All of 1,500 simulator seeds passed.
 
-- A round trip between the receipt of each write and its execution. Every write pays that.
-- A replica rejects entries whose time is 250 ms behind its own, until the primary has checked its time, and the primary
-  truncates its log if it has missed a pause. Every slow command on either node makes entries that late, and a busy replica
-  would reject every other window. That ordinary case would pay for a rare one.
+**Still open.** If that primary fails or loses the election, the winner commits the write. No client has seen the key expire by then, so
+no seat is sold twice. No rule of the successor can prevent this. In these two runs all members pause, the replicas
+receive and acknowledge the same entry afterwards, and the primary dies before its next message:
+
+| The primary's clocks | The write arrives | The primary | The successor must |
+|---|---|---|---|
+| Stop | After the pause | Answers nothing | Discard it |
+| Run | Just before the pause | Commits it, and answers | Keep it |
+
+The replicas' states are equal. So a full fix must forbid the second run: either a round trip precedes the execution of every write, or
+no entry that arrives late commits before a second exchange. Neither was built. Every write would pay for the first. Every slow command or
+link makes entries late, and the second also needs a durable mark on them that elections respect.
 
 **Cost.** Requests wait for a round trip after a member's first pre-vote, and after a forward step of its wall clock.
 
-**Tests.** `MissedPauseTest`, `test_checkout_fails_after_a_pause_of_all_members_that_the_primary_missed`, and for the open part
-`test_checkout_after_a_missed_pause_has_no_effect`, which is expected to fail.
+**Tests.** `MissedPauseTest`, `WriteAfterAMissedPauseHasNoEffect`, `test_checkout_fails_after_a_pause_of_all_members_that_the_primary_missed` and
+`test_checkout_after_a_missed_pause_has_no_effect`. `WriteAfterAMissedPauseHasNoEffectIfThePrimaryDies` is expected to fail.

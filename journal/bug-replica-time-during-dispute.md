@@ -9,11 +9,21 @@ still serves.
 **Fix.** The primary's messages say that the time is disputed. The replica then follows the reported time and has no upper bound,
 so a read of a key with a deadline waits for the primary. The check is on in every test, and its switch is deleted.
 
-**Still open.** A replica that hears no primary extrapolates by its own clock, whatever its rate
-(`CutOffReplicaWithAFastClockReturnsAnAccurateTtl` is expected to fail). Stopping every replica's time 250 ms after its last echo would need no message, but one cut link or failover would then make
-TTLs too long, or refuse them. An accurate answer is impossible without a second node, but that refusal is left to try: `TTL`, `PTTL` and
-`TIME` would wait for the primary. It conflicts with the promise that every replica within its lag runs read-only transactions.
-
 **Cost.** During such a wait, a replica serves only keys without a deadline.
 
 **Tests.** `ClockFaultTest.OnAReplicaWithOneMemberDown` with `BothFast` and `BothVeryFast`.
+
+## A cut-off replica
+
+A replica that heard no primary also extrapolated by its own clock: at a rate of 1.083, `PTTL` was 330 ms short after 4 s.
+
+**Fix.** A reply that depends on the present time needs an estimate whose echo is at most 375 ms old, by two local clocks that agree. Otherwise
+the request takes a read index, and uses the primary's time from that. An echo is normally up to two heartbeats old.
+
+**Rejected.** Comparing only the two local clocks: they share an oscillator, so a wrong rate usually affects both. A read index for every `TTL`:
+only that would cover two stopped clocks on a cut-off replica, which the fault model already lists, but every replica read would pay.
+
+**Cost.** `TIME`, and `TTL`, `PTTL`, `HTTL` and `HPTTL` of a deadline, wait on a replica during a failover or a slow command of the primary. A cut-off
+replica refuses them after 1 s, like any read whose barrier gets no answer.
+
+**Tests.** `CutOffReplicaWithFastClocksRefusesOnlyReadsOfThePresentTime` and `TtlOfAReplicaWithAWrongClockRateIsAccurateAroundAPartition`.

@@ -20,6 +20,7 @@ struct CommandContext {
 
 struct ReadContext : CommandContext {
   KeyReader& reader;
+  bool uses_now = false;  // The handler sets it if the reply depends on `now`.
 };
 
 struct WriteContext : CommandContext {

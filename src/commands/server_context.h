@@ -101,6 +101,11 @@ struct ServerContext {
   bool is_retry = false;
   Duration waited{};
   bool should_retry = false;
+
+  UnixTime now;  // As in ReadContext.
+  bool uses_now = false;
+  // Set instead of a reply. The transaction or script is rolled back, and runs again later.
+  bool needs_later_time = false;
 };
 
 }  // namespace slotkv

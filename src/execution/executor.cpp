@@ -103,6 +103,9 @@ void Executor::begin_batch() {
 
   format_version_ = log.get_format_version();
   shard_time_ = log.get_shard_time();
+  is_time_outdated_ =
+      admission_state_.role == ServingRole::kReplica && !log.is_time_estimate_recent();
+  command_time_ = is_time_outdated_ ? log.get_reported_primary_time() : shard_time_;
   state_time_ = log.get_state_time();
   read_position_ = make_read_position(log.get_recovery_epoch(), log.get_commit_index().value);
   max_primary_time_ = log.compute_max_primary_time().value_or(kNoDeadline - 1ms);
@@ -126,6 +129,13 @@ void Executor::begin_batch() {
 
 UnixTime Executor::bound_request_time(const RequestProgress& progress) const {
   return progress.passed_barrier ? node_.log.get_reported_primary_time() : max_primary_time_;
+}
+
+void Executor::require_recent_time(Unit& unit, const Attempt& attempt) const {
+  if (is_time_outdated_) [[unlikely]] {
+    unit.outcome = admit_after_barrier(BarrierKind::kReadIndex, admission_state_, unit.requirements,
+                                       attempt.progress);
+  }
 }
 
 bool Executor::needs_time_entry() const {
@@ -486,12 +496,15 @@ bool Executor::run_handler(const Request& request, Unit& unit, Attempt& attempt,
 bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& attempt,
                                 ReplyWriter& reply, CommandStatistics& statistics) {
   const CommandHandler& handler = request.command->handler;
-  const CommandContext common{request.arguments, request.keys, shard_time_, random_,
+  const CommandContext common{request.arguments, request.keys, command_time_, random_,
                               format_version_};
   if (const auto* read_handler = std::get_if<ReadHandler>(&handler)) {
     ReadContext context{common, get_reader()};
     context.reader.reset_lookup_counts();
     (*read_handler)(context, reply);
+    if (context.uses_now) {
+      require_recent_time(unit, attempt);
+    }
     node_.statistics.keyspace_hit_count += context.reader.get_lookup_counts().hit_count;
     node_.statistics.keyspace_miss_count += context.reader.get_lookup_counts().miss_count;
     if ((node_.settings.keyspace_event_flags & kMissEvents) != 0) [[unlikely]] {
@@ -518,8 +531,14 @@ bool Executor::dispatch_handler(const Request& request, Unit& unit, Attempt& att
         .work_limiter = &work_limiter_,
         .can_wait = !unit.requirements.is_transaction,
         .is_retry = attempt.progress.retry_term.has_value(),
-        .waited = attempt.progress.retry_term ? attempt.progress.waited : Duration{}};
+        .waited = attempt.progress.retry_term ? attempt.progress.waited : Duration{},
+        .now = command_time_};
     (*server_handler)(context, reply);
+    if (context.needs_later_time) {
+      unit.outcome = {WaitReason::kLog};
+    } else if (context.uses_now) {
+      require_recent_time(unit, attempt);
+    }
     if (request.command->flags.is_admin) {
       adopt_event_setting();
     }

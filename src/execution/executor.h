@@ -158,6 +158,8 @@ class Executor {
 
   // On a replica, an upper bound of the primary's time when the request arrived.
   UnixTime bound_request_time(const RequestProgress& progress) const;
+  // Follows a command whose reply depends on `command_time_`.
+  void require_recent_time(Unit& unit, const Attempt& attempt) const;
   KeyReader& get_reader() { return writer_ ? *writer_ : *reader_; }
   CommandStatistics& get_statistics(const CommandSpec& command);
 
@@ -170,6 +172,10 @@ class Executor {
 
   FormatVersion format_version_ = kLatestFormatVersion;
   UnixTime shard_time_;
+  // A replica's estimate is too old. Commands then get the primary's last reported time, which is
+  // current only after a barrier.
+  bool is_time_outdated_ = false;
+  UnixTime command_time_;
   UnixTime state_time_;
   ReadPosition read_position_;
   UnixTime max_primary_time_;

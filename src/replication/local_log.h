@@ -67,6 +67,8 @@ class LocalLog {
   // Adds the `entries` that follow `previous` in another log, replacing a conflicting suffix. Fails
   // if this log lacks `previous`, if a committed entry conflicts, or if there is no state.
   bool merge_entries(LogPosition previous, std::span<LogEntry> entries);
+  // Requires that no later entry is committed or proposed.
+  void truncate_after(LogIndex index);
   // Truncates the log before its first uncommitted handoff. Returns whether there was one.
   bool discard_uncommitted_handoffs();
   // Frees a bounded number of entries that are committed and durable: those through `trim_index`,
@@ -106,7 +108,6 @@ class LocalLog {
   void store_entry(LogEntry entry);
   Status try_commit_through(LogIndex index);
   Status commit_entry(const LogEntry& entry);
-  void truncate_after(LogIndex index);
   void synchronize_addresses();
 
   StateMachine& state_machine_;

@@ -273,6 +273,9 @@ void RaftNode::step_down(std::string_view reason) {
   if (shard_clock_.has_missed_pause() ||
       (shard_clock_.is_pause_suspected() && shard_clock_.is_disputed())) {
     log_.discard_replies();  // A successor may commit their entries.
+    if (was_established && log_.has_proposals()) {
+      outdated_term_ = log_.get_term();
+    }
   }
   leader_.reset();
   follower_.reset_lag();
@@ -364,6 +367,17 @@ void RaftNode::run_leader() {
   leader_->run_timers();
 }
 
+// A new leader must keep an entry only because an earlier one may have committed it. These entries
+// are of the directly preceding term, whose leader was this process, so none has.
+void RaftNode::discard_outdated_entries() {
+  if (outdated_term_ && *outdated_term_ + 1 == log_.get_term()) {
+    log_warning(
+        "discarding the writes that may have followed a pause: commit_index={} last_index={}",
+        log_.get_commit().index.value, log_.get_last().index.value);
+    log_.truncate_after(log_.get_commit().index);
+  }
+}
+
 void RaftNode::run_timers() {
   if (std::exchange(is_clean_stop_requested_, false)) [[unlikely]] {
     record_clean_stop();
@@ -385,6 +399,7 @@ void RaftNode::run_timers() {
     if (election_.has_won()) {
       election_.cancel_campaign();
       fetch_responder_.cancel_snapshots();
+      discard_outdated_entries();
       leader_.emplace(config_, clock_, log_, messenger_, shard_clock_, disk_health_, health_,
                       last_round_);
     }
@@ -394,6 +409,9 @@ void RaftNode::run_timers() {
   }
   if (leader_) {
     run_leader();
+    if (outdated_term_ == log_.get_term() && election_.is_eligible()) [[unlikely]] {
+      election_.start_election();  // Any other successor would commit those proposals.
+    }
   }
 }
 

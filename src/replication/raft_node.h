@@ -113,6 +113,7 @@ class RaftNode {
   // Ends every role in the present term.
   void leave_term(std::string_view reason);
   void run_leader();
+  void discard_outdated_entries();
   void step_down(std::string_view reason);
   bool is_discarded() const { return find_removal_record().has_value(); }
   // Whether the node neither sends nor answers messages.
@@ -167,6 +168,8 @@ class RaftNode {
   Term requested_term_;  // In which an operator has asked this node to lead.
   bool is_clean_stop_requested_ = false;
   QuorumRound last_round_;  // Of the terms in which this node has led before.
+  // The last term that this node has left with proposals that may have run at an outdated time.
+  std::optional<Term> outdated_term_;
 
   CheckpointOutput checkpoint_output_;
   Checkpointer checkpointer_;

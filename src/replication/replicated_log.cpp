@@ -365,6 +365,10 @@ std::optional<UnixTime> ReplicatedLog::compute_max_primary_time() const {
              : bound;
 }
 
+bool ReplicatedLog::is_time_estimate_recent() const {
+  return node_->get_shard_clock().is_estimate_recent();
+}
+
 UnixTime ReplicatedLog::get_reported_primary_time() const {
   return node_->get_shard_clock().get_lower_bound();
 }

@@ -222,6 +222,7 @@ class ReplicatedLog : public StoredStateLoader {
   // On a replica, the latest time that a primary has reported. It is no earlier than the primary's
   // time when a completed barrier was requested, and depends on no local clock.
   UnixTime get_reported_primary_time() const;
+  bool is_time_estimate_recent() const;  // See ShardClock::is_estimate_recent.
   // The shard time of the last entry that the state includes, whether committed or proposed.
   UnixTime get_state_time() const;
   ClockHealth get_clock_health() const;

@@ -93,6 +93,16 @@ std::optional<UnixTime> ShardClock::compute_upper_bound() const {
                lower_bound_ + echo_->round_trip + max_heartbeat_gap_));
 }
 
+bool ShardClock::is_estimate_recent() const {
+  if (!echo_ || !is_tracking_time() || is_disputed_) {
+    return false;
+  }
+  // A reading is echoed by the next heartbeat, and that echo is replaced by the following one.
+  const Duration elapsed = reading_.monotonic - echo_->reading.monotonic;
+  return elapsed <= 3 * max_heartbeat_gap_ &&
+         std::chrono::abs(reading_.wall - echo_->reading.wall - elapsed) <= kMaxWallDisagreement;
+}
+
 ClockReport ShardClock::make_report() const {
   ClockReport report{.monotonic_time = reading_.monotonic,
                      .confirmed_time = lower_bound_,

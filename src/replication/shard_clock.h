@@ -44,6 +44,9 @@ class ShardClock {
   // A time that no leader has passed, provided that either local clock runs at 80% of the true rate
   // or more, or that the leader's messages arrive as punctually as before.
   std::optional<UnixTime> compute_upper_bound() const;
+  // Whether get_time has so little extrapolation that it is within about 100 ms of the leader's
+  // time, provided that either local clock is correct or both run at 80% to 125% of the true rate.
+  bool is_estimate_recent() const;
   ClockReport make_report() const;
   // Takes the time that an established leader reported, and its echo for this process, if any.
   void follow_leader(UnixTime reported_time, const std::optional<ClockEcho>& echo);

@@ -17,10 +17,11 @@ Result<UnixTime> parse_deadline(const CommandContext& context, std::string_view 
   return make_unix_time(std::clamp<int64_t>(unix_ms, 0, to_unix_ms(kNoDeadline) - 1));
 }
 
-int64_t convert_deadline(const CommandContext& context, UnixTime deadline, TimeFormat format) {
+int64_t convert_deadline(ReadContext& context, UnixTime deadline, TimeFormat format) {
   if (deadline == kNoDeadline) {
     return -1;
   }
+  context.uses_now |= format.is_relative;
   const int64_t base_ms = format.is_relative ? to_unix_ms(context.now) : 0;
   const uint64_t time_ms = std::max<int64_t>(to_unix_ms(deadline) - base_ms, 0);
   return static_cast<int64_t>((time_ms + format.unit_ms / 2) / format.unit_ms);

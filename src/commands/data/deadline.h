@@ -27,7 +27,7 @@ Result<UnixTime> parse_deadline(const CommandContext& context, std::string_view 
                                 TimeFormat format, int64_t min_value = 1);
 
 // Returns the reply of TTL and its variants for `deadline`: -1 for kNoDeadline.
-int64_t convert_deadline(const CommandContext& context, UnixTime deadline, TimeFormat format);
+int64_t convert_deadline(ReadContext& context, UnixTime deadline, TimeFormat format);
 
 struct DeadlineCondition {
   bool requires_persistent = false;  // NX

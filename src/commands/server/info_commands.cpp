@@ -317,24 +317,29 @@ void execute_info(ServerContext& context, ReplyWriter& reply) {
   reply.write_verbatim_text(info.get_text());
 }
 
+// TIME. A member reports the shard clock, which is the one that deadlines are compared with.
+//
 // A replica's estimate can be corrected backward, also by its election, so the result is at least
-// the connection's last one. Only a primary's transaction or script gets its exact instant.
-UnixTime select_reported_time(const ServerContext& context) {
+// the connection's last one. A primary's transaction or script needs its exact instant, and waits.
+void execute_time(ServerContext& context, ReplyWriter& reply) {
+  constexpr Duration kMaxWait = 2s;
   const ReplicatedLog& log = context.node.log;
   const ServingRole role = log.get_serving_role();
-  const bool is_serving = role == ServingRole::kPrimary || role == ServingRole::kReplica;
-  const UnixTime time = is_serving ? log.get_shard_time() : log.get_reported_primary_time();
+  context.uses_now = role == ServingRole::kPrimary || role == ServingRole::kReplica;
+  const UnixTime now = context.uses_now ? context.now : log.get_reported_primary_time();
   UnixTime& reported_time = context.session.reported_time;
-  reported_time = std::max(reported_time, time);
-  if (role == ServingRole::kPrimary && !context.can_wait) {
-    return time;
+  if (role == ServingRole::kPrimary && !context.can_wait && now < reported_time) {
+    context.needs_later_time = reported_time - now <= kMaxWait;
+    if (!context.needs_later_time) {
+      reply.write_error(
+          make_error("TRYAGAIN The shard time is {} ms behind the last TIME of this connection",
+                     (reported_time - now).count()));
+    }
+    return;
   }
-  return reported_time > UnixTime{} ? reported_time : context.node.now.wall;
-}
-
-// TIME. A member reports the shard clock, which is the one that deadlines are compared with.
-void execute_time(ServerContext& context, ReplyWriter& reply) {
-  const Duration time = select_reported_time(context).time_since_epoch();
+  reported_time = std::max(reported_time, now);
+  const Duration time =
+      (reported_time > UnixTime{} ? reported_time : context.node.now.wall).time_since_epoch();
   reply.write_array_header(2);
   reply.write_bulk_unsigned(time / 1s);
   reply.write_bulk_unsigned((time % 1s).count());

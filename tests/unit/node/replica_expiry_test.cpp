@@ -204,10 +204,13 @@ TEST_F(ReplicaExpiryTest, LongHoldNeedsNoBarrierWhateverTheReplicaClocksShow) {
 
 TEST_F(ReplicaExpiryTest, TimeNeverGoesBackwardOnOneConnection) {
   Duration last_time{};
-  const auto check_time_for = [&](Duration duration) {
+  const auto check_time_for = [&](Duration duration, bool may_refuse = false) {
     for (Duration elapsed{}; elapsed < duration; elapsed += 5ms, world.run_for(5ms)) {
       replica_client.send_command({"TIME"});
       const Reply reply = replica_client.receive_reply();
+      if (may_refuse && reply.text.starts_with("CLUSTERDOWN")) {
+        continue;
+      }
       const Duration time = std::chrono::seconds(std::stoll(reply.elements.at(0).text)) +
                             Duration(std::stoll(reply.elements.at(1).text));
       ASSERT_GE(time.count(), std::exchange(last_time, time).count());
@@ -218,7 +221,7 @@ TEST_F(ReplicaExpiryTest, TimeNeverGoesBackwardOnOneConnection) {
   replica.set_clock_rates({});
   replica.set_wall_clock_error(1h);
   network.isolate_machine(replica);
-  check_time_for(6s);
+  check_time_for(6s, /*may_refuse=*/true);
   ASSERT_FALSE(replica.is_serving());
   network.restore_all_links();
   check_time_for(2s);
@@ -233,19 +236,51 @@ TEST_F(ReplicaExpiryTest, TimeNeverGoesBackwardOnOneConnection) {
   EXPECT_TRUE(replica.has_role(ServingRole::kPrimary));
 }
 
-// Expected to fail: see the known issues in README.md.
-TEST_F(ReplicaExpiryTest, CutOffReplicaWithAFastClockReturnsAnAccurateTtl) {
+TEST_F(ReplicaExpiryTest, CutOffReplicaWithFastClocksRefusesOnlyReadsOfThePresentTime) {
   ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "60000"}), "OK");
+  ASSERT_EQ(client.run_command({"HSETEX", other_key, "EX", "60", "FIELDS", "1", "seat", "A"}), "1");
+  const std::string deadline = client.run_command({"PEXPIRETIME", key});
   ASSERT_EQ(replica_client.run_command({"READONLY"}), "OK");
-  world.run_for(1s);
-  network.isolate_machine(replica);
-  replica.set_clock_rates({1.083, 1.083});
-  world.run_for(4s);
-  const int64_t ttl_ms = std::stoll(replica_client.run_command({"PTTL", key}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ttl_ms, 55'000, 100), "ttl_ms");
+  for (const Command& command :
+       std::initializer_list<Command>{{"PTTL", key},
+                                      {"HTTL", other_key, "FIELDS", "1", "seat"},
+                                      {"TIME"},
+                                      {"EVAL", "redis.pcall('TIME') return 1", "0"}}) {
+    world.run_for(1s);
+    network.isolate_machine(replica);
+    replica.set_clock_rates({1.083, 1.083});
+    world.run_for(2s);
+    EXPECT_THAT(replica_client.run_command(command), StartsWith("-CLUSTERDOWN")) << command[0];
+    EXPECT_EQ(replica_client.run_command({"GET", key}), "held");
+    EXPECT_EQ(replica_client.run_command({"PEXPIRETIME", key}), deadline);
+    EXPECT_EQ(replica_client.run_command({"TTL", other_key}), "-1");
+    replica.set_clock_rates({});
+    replica.set_wall_clock_error({});
+    network.restore_all_links();
+  }
 }
 
-// Expected to fail: see the known issues in README.md.
+TEST_F(ReplicaExpiryTest, TtlOfAReplicaWithAWrongClockRateIsAccurateAroundAPartition) {
+  ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "60000"}), "OK");
+  const Duration deadline = world.get_elapsed() + 60s;
+  ASSERT_EQ(replica_client.run_command({"READONLY"}), "OK");
+  for (const double rate : {1.083, 0.917}) {
+    for (const Duration partition_duration : {100ms, 300ms, 4000ms}) {
+      world.run_for(1s);
+      network.isolate_machine(replica);
+      replica.set_clock_rates({rate, rate});
+      world.run_for(partition_duration);
+      const Duration send_time = world.get_elapsed();
+      replica_client.send_command({"PTTL", key});
+      world.run_for(10ms);
+      network.restore_all_links();
+      const int64_t ttl_ms = std::stoll(replica_client.receive_text());
+      EXPECT_LE(ttl_ms, (deadline - send_time) / 1ms + 100) << "rate=" << rate;
+      EXPECT_GE(ttl_ms, (deadline - world.get_elapsed()) / 1ms - 100) << "rate=" << rate;
+    }
+  }
+}
+
 TEST_F(ReplicaExpiryTest, TimeInAScriptDoesNotGoBackwardAfterAPromotion) {
   const auto read_time_ms = [&] {
     return std::stoll(replica_client.run_command(
@@ -253,11 +288,23 @@ TEST_F(ReplicaExpiryTest, TimeInAScriptDoesNotGoBackwardAfterAPromotion) {
   };
   world.run_for(1s);
   replica.advance_monotonic_clock(150ms);  // Too short for a gap.
+  replica.set_wall_clock_error(150ms);
   const int64_t replica_time_ms = read_time_ms();
   ASSERT_EQ(replica_client.run_command({"CLUSTER", "FAILOVER"}), "OK");
   ASSERT_TRUE(world.run_until([&] { return replica.has_role(ServingRole::kPrimary); }, 1s, 1ms));
-  const int64_t primary_time_ms = read_time_ms();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(primary_time_ms, replica_time_ms), "primary_time_ms");
+  ASSERT_LT(to_unix_ms(replica.get_services().log.get_shard_time()), replica_time_ms);
+
+  // The attempts that wait leave no write, and the time is the base of the script's deadlines.
+  const int64_t primary_time_ms = std::stoll(replica_client.run_command(
+      {"EVAL",
+       "redis.call('INCR', KEYS[1]) redis.call('PEXPIRE', KEYS[1], 9000) "
+       "local time = redis.call('TIME') return time[1] * 1000 + time[2] / 1000",
+       "1", key}));
+  EXPECT_GE(primary_time_ms, replica_time_ms);
+  EXPECT_GE(read_time_ms(), primary_time_ms);
+  EXPECT_EQ(replica_client.run_command({"GET", key}), "1");
+  EXPECT_EQ(replica_client.run_command({"PEXPIRETIME", key}),
+            std::to_string(primary_time_ms + 9000));
 }
 
 using PrimaryExpiryTest = ReplicaExpiryTest;
@@ -270,6 +317,44 @@ TEST_F(PrimaryExpiryTest, RequestAtTheInstantOfAClockJumpSeesTheHold) {
   EXPECT_EQ(client.run_command({"TTL", key}), "600");
   world.run_for(2s);
   EXPECT_EQ(client.run_command({"TTL", key}), "598");
+}
+
+class MissedPauseExpiryTest : public ReplicaExpiryTest {
+ protected:
+  void persist_key_after_missed_pause() {
+    world.run_for(10s);
+    ASSERT_EQ(client.run_command({"SET", key, "held", "PX", "200"}), "OK");
+    world.run_for(20ms);
+    primary.set_clock_rates({0.001, 0});  // At a rate of zero, the tick counter takes over.
+    for (auto* node : {&primary, &replica, &other_replica}) {
+      node->pause_process(1500ms);
+    }
+    world.run_for(1499ms);
+    client.send_command({"PERSIST", key});
+    primary.set_clock_rates({});
+  }
+};
+
+TEST_F(MissedPauseExpiryTest, WriteAfterAMissedPauseHasNoEffect) {
+  for (int round = 0; round < 3; ++round) {
+    persist_key_after_missed_pause();
+    EXPECT_THAT(client.receive_text(), StartsWith("-UNKNOWN"));
+    primary.set_wall_clock_error({});
+    world.run_for(2s);
+    ASSERT_EQ(replica_client.run_command({"DBSIZE"}), "0");
+  }
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(MissedPauseExpiryTest, WriteAfterAMissedPauseHasNoEffectIfThePrimaryDies) {
+  persist_key_after_missed_pause();
+  const ReplicatedLog& log = replica.get_services().log;
+  ASSERT_TRUE(world.run_until(
+      [&] { return log.get_last_position().index > log.get_commit_index(); }, 1s, 10us));
+  primary.kill_process();
+  world.run_for(2s);
+  const std::string key_count = replica_client.run_command({"DBSIZE"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(key_count, "0"), "key_count");
 }
 
 TEST_F(PrimaryExpiryTest, ClockJumpEndsNoImportLease) {
