@@ -12,8 +12,9 @@ so the format is unchanged. A checkpoint of an earlier version still loads with 
 **Variant.** The next tester found that a rolled-back `APPEND` kept its capacity, so one refused transaction filled a primary. The undo
 record now restores the capacity (`MemoryLimitsTest.RolledBackAppendKeepsNoMemory`).
 
-**Open.** That tester also migrated a string of 51 MiB with a staging limit of 56 MiB. The target checks its reservation before the last piece
-releases the spare capacity, so the migration rolls back. Allocating the whole copy first was rejected: forwarded partial writes assume that the receiver
-has only the sent prefix. `test_large_string_that_fits_the_import_budget_migrates` is expected to fail.
+**Migration.** That tester also migrated a string of 51 MiB with a staging limit of 56 MiB. The target checks its reservation before the last piece
+releases the spare capacity, so the migration rolled back. From format version 3, an effect after each piece but the last reserves the
+original's capacity, which is what the source has offered. The length stays that of the sent prefix, as forwarded partial writes assume. The effect is repeated
+because the original can grow meanwhile (`test_large_string_that_fits_the_import_budget_migrates`).
 
 **Cost.** Each rolled-back write that enlarges a string's buffer copies the string twice: 30 ms at 32 MiB.

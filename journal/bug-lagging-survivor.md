@@ -24,5 +24,15 @@ An independent tester (a model) measured the last two rows. Small writes waited 
 looked like a limit of its rate. Exempting small writes would leave the others waiting for as long. Any rule that keeps a slow voter
 close lets one slow member delay the shard, which is worse than an outage that needs a slow member and a failure.
 
+**Why no policy removes it.** Let clients offer W bytes per second, and let replica B accept R < W. While C is healthy, the primary either
+admits more than R or does not.
+
+- If it does for t seconds, B lacks (W - R) t bytes. When C then fails, a write needs B's disk, and B's copy is of no use without the entries
+  before it. When the primary fails instead, the same holds for its successor C. So writes wait for (W - R) t / R, or for a snapshot at rate R.
+- If it does not, the same (W - R) t bytes wait in the clients, and writes are as late without any failure.
+
+So only the time of the wait can be chosen. Acknowledging from a log with a gap would avoid it, but the write would then not survive the loss of
+the primary.
+
 **Tests.** `LaggingVoterCountsAsBackloggedUntilItCatchesUp`, `OneEntryBeyondTheBacklogLimitCausesNoSnapshot`, and
 `CatchUpTest`, of which `WritesThatOutranAVoterResumeSoonAfterTheOtherFails` is expected to fail.

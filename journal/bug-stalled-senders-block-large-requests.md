@@ -14,7 +14,12 @@ which its holder is idle, to the latest sender. That can fill the buffers, so id
 **Cost.** In those 2 s, slow senders interleave, and one that pauses for 10 ms can be closed at the limit. Stalled senders with unread
 input are found at 50 per second. A sender that never pauses for 2 s still keeps its turn, however slow it is.
 
-**Open.** Such slow senders block other large requests (`SlowSendersDoNotBlockALargeRequest`, an expected failure). No fix was built.
-A minimum rate would close healthy clients on slow links, and a second reader needs memory reserved for the first one's request.
+**Slow senders** therefore blocked all other large requests. Now, once a turn has lasted 2 s and the reader's socket is empty, others are read too if the rest that they
+have announced fits into a sixteenth of the limit, and into half of what the reader's announced rest leaves free. Their bytes count toward that
+share until their request has run. The cost is that a slow request of many arguments can reach the limit 16 MiB sooner.
+
+**Open.** A request that does not fit still waits (`SlowSenderDoesNotBlockARequestBeyondTheExtraShare`, an expected failure). RESP announces
+one argument at a time, so the reader's request may yet grow to 128 MiB, which is all that the default limit leaves under pressure. Any larger share can
+thus close a healthy slow client, and so would a minimum rate. With bounded memory, either one waits or the other is closed.
 
 **Tests.** `tests/unit/proxy/stalled_sender_test.cpp` and `test_stalled_senders_do_not_block_a_large_request`.

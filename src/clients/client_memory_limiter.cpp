@@ -9,6 +9,9 @@ namespace {
 // A connection that waits for a barrier reads this far ahead, so that the next one covers more.
 constexpr size_t kMaxBarrierBacklogBytes = kMiB;
 constexpr Duration kMinIdleDuration = kPressureCheckInterval / 2;
+// Extra readers share this fraction of the input limit. Each is granted at least one full read.
+constexpr size_t kExtraInputDivisor = 16;
+constexpr size_t kMinExtraInputBytes = 128 * kKiB;
 
 // A proxy keeps a complete request in the input until its reply.
 bool awaits_input(const ClientConnection& connection) {
@@ -36,7 +39,8 @@ bool ClientMemoryLimiter::should_read(const ClientConnection& connection) {
   }
   const bool has_backlog = connection.has_backlog();
   if (has_input_pressure() && !connection.is_import_source) {
-    return connection.session.id == preferred_reader_id_ && !has_backlog;
+    return (connection.session.id == preferred_reader_id_ || is_extra_reader(connection)) &&
+           !has_backlog;
   }
   if (is_barrier_wait(connection.wait.reason) &&
       connection.input.size() < kMaxBarrierBacklogBytes) {
@@ -104,7 +108,11 @@ void ClientMemoryLimiter::relieve_input_pressure() {
     }
     control_.schedule_update(*connection);
   }
-  preferred_reader_id_ = select_reader(largest_first);
+  if (const ClientId id = select_reader(largest_first);
+      std::exchange(preferred_reader_id_, id) != id) {
+    turn_start_time_ = now_;
+  }
+  select_extra_readers(largest_first);
   checked_input_bytes_ = input_bytes_;
   next_reader_ids_.clear();
   if (preferred_reader_id_ && has_input_pressure() && now_ >= stall_search_deadline_) {
@@ -130,6 +138,7 @@ bool ClientMemoryLimiter::advance_reader() {
     next_reader_ids_.pop_back();
     if (next != connections_.end() && awaits_input(*next->second)) {
       preferred_reader_id_ = next->first;
+      turn_start_time_ = now_;
       control_.schedule_update(*next->second);
       return true;
     }
@@ -192,6 +201,52 @@ ClientId ClientMemoryLimiter::select_reader(
     }
   }
   return latest_sender != nullptr ? latest_sender->session.id : ClientId{};
+}
+
+// While the preferred reader's sender is slow, other requests proceed if the rest that they
+// have announced fits into a fixed share of the limit. Those that have waited longest go first.
+void ClientMemoryLimiter::select_extra_readers(std::vector<ClientConnection*> connections) {
+  const auto count_missing_bytes = [](const ClientConnection& connection) {
+    return std::max(
+        subtract_saturating(connection.parser.get_announced_bytes(), connection.input.size()),
+        kMinExtraInputBytes);
+  };
+  size_t free_bytes = limits_.max_input_bytes / kExtraInputDivisor;
+  for (const auto& [id, extra] : std::exchange(extra_inputs_, {})) {
+    const auto found = connections_.find(id);
+    if (found != connections_.end() && found->second->input_offset < extra.start_offset) {
+      const uint64_t end_offset = found->second->input_offset + found->second->input.size();
+      free_bytes =
+          subtract_saturating(free_bytes, subtract_saturating(end_offset, extra.start_offset));
+      extra_inputs_[id] = {extra.start_offset};
+    }
+  }
+  const auto reader = connections_.find(preferred_reader_id_);
+  if (!has_input_pressure() || now_ < stall_search_deadline_ || reader == connections_.end() ||
+      now_ - turn_start_time_ < kClientStallTimeout || control_.has_unread_input(*reader->second)) {
+    return;
+  }
+  free_bytes = std::min(free_bytes,
+                        subtract_saturating(limits_.max_input_bytes,
+                                            input_bytes_ + count_missing_bytes(*reader->second)) /
+                            2);
+  std::ranges::stable_sort(connections, {}, &ClientConnection::last_input_time);
+  for (const ClientConnection* connection : connections) {
+    const size_t missing_bytes = count_missing_bytes(*connection);
+    if (missing_bytes <= free_bytes && awaits_input(*connection) &&
+        control_.has_unread_input(*connection)) {
+      const uint64_t offset = connection->input_offset + connection->input.size();
+      extra_inputs_.try_emplace(connection->session.id, ExtraInput{offset})
+          .first->second.end_offset = offset + missing_bytes;
+      free_bytes -= missing_bytes;
+    }
+  }
+}
+
+bool ClientMemoryLimiter::is_extra_reader(const ClientConnection& connection) const {
+  const auto extra = extra_inputs_.find(connection.session.id);
+  return extra != extra_inputs_.end() &&
+         connection.input_offset + connection.input.size() < extra->second.end_offset;
 }
 
 void ClientMemoryLimiter::relieve_output_pressure() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "clients/connection_control.h"
@@ -89,6 +90,12 @@ class ClientMemoryLimiter {
  private:
   static constexpr size_t kMaxPipelinedReplyBytes = 4 * kMiB;
 
+  // Part of a request that is received beside that of the preferred reader. Has input offsets.
+  struct ExtraInput {
+    uint64_t start_offset = 0;
+    uint64_t end_offset = 0;  // The connection is read up to here.
+  };
+
   bool has_input_pressure() const { return input_bytes_ >= limits_.max_input_bytes / 2; }
 
   bool admits_large_push(const ClientConnection& connection, size_t byte_count) const;
@@ -99,6 +106,8 @@ class ClientMemoryLimiter {
   bool is_sender_idle(const ClientConnection& connection, Duration duration) const;
   void evict_stalled_connections(std::span<ClientConnection* const> largest_first);
   ClientId select_reader(std::span<ClientConnection* const> largest_first) const;
+  void select_extra_readers(std::vector<ClientConnection*> connections);
+  bool is_extra_reader(const ClientConnection& connection) const;
   void relieve_output_pressure();
   void evict_connection(ClientConnection& connection, std::string_view buffer_kind);
 
@@ -113,8 +122,10 @@ class ClientMemoryLimiter {
 
   // Under input pressure, the one connection that may continue to receive a large request.
   ClientId preferred_reader_id_;
+  MonotonicTime turn_start_time_;
   std::vector<ClientId> next_reader_ids_;  // As of the last check. Taken from the back.
   size_t checked_input_bytes_ = 0;         // `input_bytes_` after the last check.
+  std::map<ClientId, ExtraInput> extra_inputs_;
   // Senders often stall together. So after one has, and until this time, an idle sender loses its
   // turn and is the first to be closed at the limit. Their timeouts then run concurrently.
   MonotonicTime stall_search_deadline_ = MonotonicTime::min();

@@ -223,7 +223,6 @@ def test_invalid_migration_requests_start_no_job(cluster):
     assert not any(map(get_nonzero_gauges, cluster.nodes))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the staged copy grows by 25%")
 def test_large_string_that_fits_the_import_budget_migrates(start_cluster):
     cluster = start_cluster(2, {"maxmemory": "256mb"})
     cluster.execute("SET", make_key(0), b"x" * 51 * 2**20)

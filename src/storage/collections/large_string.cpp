@@ -81,6 +81,13 @@ void LargeString::truncate_to(size_t new_size) {
   }
 }
 
+void LargeString::reserve_capacity(size_t min_capacity) {
+  if (min_capacity > capacity_) {
+    LargeString previous(allocator_);
+    modify_contents(0, 0, [&] { reallocate_buffer(min_capacity, previous); });
+  }
+}
+
 void LargeString::limit_capacity(size_t max_capacity) {
   if (const size_t capacity = std::max({size_, max_capacity, size_t{1}}); capacity < capacity_) {
     LargeString previous(allocator_);

@@ -39,6 +39,7 @@ class LargeString {
   void splice_range(size_t offset, size_t count, std::string_view bytes);
   // Releases capacity that write_range would not have reserved for `new_size`.
   void truncate_to(size_t new_size);
+  void reserve_capacity(size_t min_capacity);
   // Releases the capacity beyond both the contents and `max_capacity`.
   void limit_capacity(size_t max_capacity);
   // Moves the buffer if that helps to empty a slab.

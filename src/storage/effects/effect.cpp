@@ -56,6 +56,7 @@ constexpr auto kFieldsByKind = std::to_array<uint16_t>({
     kKey | kName | kValue | kType,            // kSetExpiringField
     kKey | kName | kType,                     // kSetFieldDeadline
     kKey | kValue | kType | kCount,           // kAddExpiringFields
+    kKey | kIndex,                            // kReserveString
 });
 
 // Bounds the encoding of an effect, apart from the bytes of its key, name and value.
@@ -133,6 +134,7 @@ bool is_well_formed(const Effect& effect) {
       return effect.type != ValueType::kString &&
              PackedCollection(effect.value).is_valid(effect.type);
     case EffectKind::kWriteStringRange:
+    case EffectKind::kReserveString:
       return effect.index <= kMaxValueBytes - effect.value.size();
     case EffectKind::kSpliceString:
       return !effect.value.empty();  // The prefix that a stream has sent must not become empty.

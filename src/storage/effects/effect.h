@@ -53,6 +53,8 @@ enum class EffectKind : uint8_t {
   kSetExpiringField = 25,   // Like kSetElement. The time is the field's deadline.
   kSetFieldDeadline = 26,   // Of the existing field `name`.
   kAddExpiringFields = 27,  // Like kAddElements, with a deadline after each element.
+  // From format version 3. Raises the capacity of a large string to `index` bytes.
+  kReserveString = 28,
 };
 
 // A decoded effect. Each kind uses a few of the fields. Does not own its bytes.
@@ -72,7 +74,8 @@ struct Effect {
 
   bool has_key() const {
     return kind <= EffectKind::kRenameKey || kind == EffectKind::kAddElements ||
-           kind == EffectKind::kSpliceString || has_field_deadlines();
+           kind == EffectKind::kSpliceString || kind == EffectKind::kReserveString ||
+           has_field_deadlines();
   }
   bool has_field_deadlines() const {
     return kind >= EffectKind::kSetExpiringHash && kind <= EffectKind::kAddExpiringFields;

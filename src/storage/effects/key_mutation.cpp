@@ -162,6 +162,8 @@ class KeyMutation {
         return write_string_range();
       case EffectKind::kSpliceString:
         return splice_string();
+      case EffectKind::kReserveString:
+        return reserve_string();
       case EffectKind::kSetElement:
         return is_expiring_hash() ? set_field({{effect_.name, effect_.value}}) : set_element();
       case EffectKind::kSetExpiringField:
@@ -325,6 +327,19 @@ class KeyMutation {
       };
     };
     return modify_in_place(write_range, overwritten.size());
+  }
+
+  [[gnu::noinline]] MutationOutcome reserve_string() {
+    if (!is_large()) {
+      return kApplied;
+    }
+    return modify_in_place([&](Entry& entry) {
+      const size_t old_capacity = entry.get_large_string().get_capacity();
+      entry.get_large_string().reserve_capacity(effect_.index);
+      return [old_capacity](Entry& changed) {
+        changed.get_large_string().limit_capacity(old_capacity);
+      };
+    });
   }
 
   [[gnu::noinline]] MutationOutcome splice_string() {

@@ -1,6 +1,7 @@
 #include "storage/effects/value_encoder.h"
 
 #include "storage/collections/large_collection.h"
+#include "storage/collections/large_string.h"
 #include "storage/collections/packed_collection.h"
 
 namespace slotkv {
@@ -152,6 +153,13 @@ bool LargeValueEncoder::encode_string_piece(const Entry& entry, Effect effect, s
     effect.index = 0;
     effect.value = {};
     encode_effect(effect, output);  // Releases the capacity that the pieces have left.
+  } else if (!is_complete && entry.is_large() && format_version_ >= kFormatVersion3) {
+    // A copy that grew with each piece would need up to 25% more memory than its original.
+    encode_effect({.kind = EffectKind::kReserveString,
+                   .staging_id = effect.staging_id,
+                   .key = effect.key,
+                   .index = entry.get_large_string().get_capacity()},
+                  output);
   }
   return is_complete;
 }

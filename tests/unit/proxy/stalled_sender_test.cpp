@@ -43,6 +43,15 @@ class StalledSenderTest : public ProxyTest {
     EXPECT_EQ(application.receive_text(), "OK");
   }
 
+  void send_one_byte_per_second(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1s) {
+      for (BlockingClient& sender : senders) {
+        sender.send_bytes("x", 0);
+      }
+      world.run_for(1s);
+    }
+  }
+
   std::vector<BlockingClient> senders;
 };
 
@@ -106,16 +115,38 @@ TEST_F(StalledSenderTest, CompleteRequestPassesTheTurnAtOnce) {
   }
 }
 
-// Expected failure: see the README's known issues.
 TEST_F(StalledSenderTest, SlowSendersDoNotBlockALargeRequest) {
   stall_senders(/*unread_bytes=*/0);
   application.send_command({"SET", key, std::string(200 * kKiB, 'x')});
-  for (int second = 0; second < 20; ++second) {
-    for (BlockingClient& sender : senders) {
-      sender.send_bytes("x", 0);
-    }
-    world.run_for(1s);
+  send_one_byte_per_second(20s);
+  ASSERT_TRUE(application.has_reply());
+  EXPECT_EQ(application.receive_text(), "OK");
+  for (BlockingClient& sender : senders) {
+    ASSERT_TRUE(sender.get_socket().is_open());
   }
+}
+
+TEST_F(StalledSenderTest, RequestsBesideASlowSenderReuseTheirShare) {
+  constexpr int kRequestCount = 10;
+  start_request(20 * kMiB).send_bytes(std::string(17 * kMiB, 'x'), 0);
+  world.run_for(500ms);
+  for (int index = 0; index < kRequestCount; ++index) {
+    application.send_command({"SET", key, std::string(kMiB, 'x')});
+  }
+  send_one_byte_per_second(3s);
+  for (int index = 0; index < kRequestCount; ++index) {
+    ASSERT_TRUE(application.has_reply());
+    EXPECT_EQ(application.receive_text(), "OK");
+  }
+  EXPECT_TRUE(senders.front().get_socket().is_open());
+}
+
+// Expected failure: see the README's known issues.
+TEST_F(StalledSenderTest, SlowSenderDoesNotBlockARequestBeyondTheExtraShare) {
+  start_request(20 * kMiB).send_bytes(std::string(17 * kMiB, 'x'), 0);
+  world.run_for(500ms);
+  application.send_command({"SET", key, std::string(kMaxInputBytes / 8, 'x')});
+  send_one_byte_per_second(20s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(application.has_reply()), "has_reply");
 }
 

@@ -43,8 +43,10 @@ TEST_F(SlotStreamTest, CopyOfALargeStringTakesNoMoreMemory) {
   commit_batch(keyspace);
 
   Keyspace receiver(/*hash_seed=*/1);
-  for (SlotStream stream(keyspace, kMiB); !stream.is_caught_up();) {
+  for (SlotStream stream(keyspace, kMiB, kLatestFormatVersion); !stream.is_caught_up();) {
     ASSERT_TRUE(is_ok(receiver.apply_effects(read_chunk(stream, 4096))));
+    ASSERT_LE(receiver.get_served_counters().memory_bytes,
+              keyspace.get_served_counters().memory_bytes);
   }
   EXPECT_EQ(receiver.compute_digest(), keyspace.compute_digest());
   EXPECT_EQ(receiver.get_served_counters().memory_bytes,
