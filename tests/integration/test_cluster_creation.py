@@ -152,17 +152,15 @@ def add_shard_without_third_member(cluster, new_nodes):
     return next(node for node in new_nodes if node not in (founder, member))
 
 
-@pytest.mark.xfail(strict=False, reason="the other members join the shard before they have a map")
-def test_add_shard_can_be_repeated_after_the_founder_has_lost_its_disk(start_cluster):
-    cluster = start_cluster(1, fault_injection=True)
-    new_nodes = cluster.start_spare_nodes(3)
+def lose_disk_of_founder(cluster, new_nodes, *arguments):
+    """Interrupts a founding after the vote requests, and empties the founder."""
     addresses = [node.address for node in new_nodes]
     cluster.network.delay_links(new_nodes, new_nodes, 0.1)
 
     def have_all_joined() -> bool:
         return all(get_node_state(node)["role"] != "unconfigured" for node in new_nodes)
 
-    interrupt_operation(cluster, "add-shard", *addresses, condition=have_all_joined)
+    interrupt_command(*arguments, *addresses, condition=have_all_joined)
     cluster.network.cut_links(new_nodes, new_nodes)
     founder = max(new_nodes, key=lambda node: get_node_state(node)["commit_index"])
     founder.kill()
@@ -170,9 +168,46 @@ def test_add_shard_can_be_repeated_after_the_founder_has_lost_its_disk(start_clu
     cluster.network.heal_links()
     founder.start()
 
-    run_operation(cluster, "add-shard", *addresses, "--timeout", 5)
+
+def test_add_shard_can_be_repeated_after_the_founder_has_lost_its_disk(start_cluster):
+    cluster = start_cluster(1, fault_injection=True)
+    new_nodes = cluster.start_spare_nodes(3)
+    command = ["cluster", "add-shard", "--seed", cluster.get_seed().address]
+    lose_disk_of_founder(cluster, new_nodes, *command)
+
+    run_operation(cluster, "add-shard", *(node.address for node in new_nodes), "--timeout", 20)
+
+    assert len(get_shard_values(cluster, "nodes")) == 2
+
+
+def test_create_can_be_repeated_after_the_founder_has_lost_its_disk(start_cluster):
+    cluster = start_cluster(0, fault_injection=True)
+    nodes = cluster.start_spare_nodes(3)
+    lose_disk_of_founder(cluster, nodes, "cluster", "create")
+
+    create_cluster(nodes, "--timeout", 20)
 
     assert_healthy(cluster)
+
+
+def test_repeated_recreate_waits_for_a_founder_that_is_recovering(start_cluster):
+    cluster = start_cluster(2, fault_injection=True)
+    (kept_shard, lost_shard), nodes = cluster.shards, cluster.start_spare_nodes(3)
+    command = ["slotkv", "shard", "recreate", "--seed", kept_shard.nodes[0].address, "--fenced"]
+    command += ["--accept-data-loss", "--shard", get_node_state(lost_shard.nodes[0])["shard_id"]]
+    command += [node.address for node in nodes]
+    for node in lost_shard.nodes:
+        node.kill()
+    run_program(*command)
+    cluster.network.isolate_nodes(nodes[0])
+    nodes[0].kill()
+    nodes[0].wipe_disk()
+    nodes[0].start()
+
+    assert "timed out" in run_program(*command, "--timeout", 1, check=False).stderr
+
+    cluster.network.heal_links()
+    run_program(*command)
 
 
 def test_spare_replaces_a_member_that_never_joined_an_added_shard(start_cluster):

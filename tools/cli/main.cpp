@@ -271,7 +271,10 @@ class CommandLine {
   void define_remove_shard(CLI::App& parent) {
     CLI::App& command = add_seeded_command(
         parent, "remove-shard", "Move a shard's slots to the others, then remove it", 120s,
-        [this](auto& cluster) { return run_remove_shard(cluster, selector_, rebalance_); });
+        [this](auto& cluster) {
+          return run_remove_shard(cluster, selector_, rebalance_, is_fenced_);
+        });
+    add_fenced_flag(command);
     command.add_option("shard,--shard", selector_, "The shard, or any of its nodes")
         ->type_name("ID|HOST:PORT")
         ->required();

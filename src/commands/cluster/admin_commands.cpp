@@ -153,6 +153,19 @@ Result<ShardId> parse_other_shard_id(const ServerContext& context) {
   return id;
 }
 
+// Such a shard has no primary that could commit its own retirement.
+Status cancel_planned_shard(ServerContext& context) {
+  SLOTKV_ASSIGN_OR_RETURN(const ShardId id, parse_other_shard_id(context));
+  ClusterMap& map = context.node.cluster_map;
+  if (!map.is_shard_removed(id) &&
+      (!map.list_planned_additions().contains(id) || map.group_slots_by_owner().contains(id))) {
+    return make_error("ERR {} is not the ID of a planned shard without slots",
+                      format_identifier(id));
+  }
+  map.merge_shard_removal(id);
+  return {};
+}
+
 template <bool kIsFenced>
 Status set_shard_fence(ServerContext& context) {
   SLOTKV_ASSIGN_OR_RETURN(const ShardId id, parse_other_shard_id(context));
@@ -193,6 +206,8 @@ constexpr auto kCommands = std::to_array<CommandSpec>({
      "Records a planned substitute of a lost shard. Arguments: shard-id encoded-map."},
     {"cluster|bootstrap", -3, execute_operation<bootstrap_shard>, {}, kOnAnyNode,
      "Creates a shard with this node as its primary. Arguments: encoded-map [RESERVE slots]."},
+    {"cluster|cancelshard", 3, execute_operation<cancel_planned_shard>, {}, kChangesMembership,
+     "Permanently removes another shard that has never formed. Arguments: shard-id."},
     {"cluster|failover", -2, execute_operation<start_failover>, {}, kOnAnyNode,
      "Asks the primary to transfer leadership to this replica."},
     {"cluster|fenceshard", 3, execute_operation<set_shard_fence<true>>, {}, kChangesMembership,

@@ -2,12 +2,18 @@
 
 #include <algorithm>
 #include <random>
+#include <thread>
 
+#include "cli/cluster/maintenance.h"
 #include "cli/cluster/placement.h"
+#include "cli/console.h"
 #include "cli/retry.h"
 
 namespace slotkv::cli {
 namespace {
+
+// For a running founder to get from its vote request to its first append.
+constexpr Duration kFirstAppendDelay = 2s;
 
 bool is_unconfigured(const NodeState& node) { return node.role == NodeRole::kUnconfigured; }
 
@@ -29,6 +35,51 @@ std::optional<ShardRecord> update_node_ids(const ShardRecord& planned,
   return updated;
 }
 
+Result<NodeLock> wait_for_node_lock(ClusterClient& cluster,
+                                    const std::vector<Endpoint>& endpoints) {
+  SLOTKV_RETURN_IF_ERROR(cluster.wait_for_nodes(endpoints));
+  return NodeLock::acquire_nodes(cluster.get_connections(), endpoints, cluster.get_timeout());
+}
+
+// Whether the shard has never published a record, and none of its known members can have a log.
+bool has_lost_founder(const ClusterMap& map, ShardId shard_id, std::span<const NodeState> nodes) {
+  const auto has_log = [&](const NodeState& node) {
+    return node.shard_id == shard_id && (node.cluster_id || node.commit_index > 0);
+  };
+  const auto is_named = [&](const NodeRecord& member) {
+    return std::ranges::count(nodes, member.address, &NodeState::address) > 0;
+  };
+  const ShardRecord* shard = map.find_shard(shard_id);
+  return std::ranges::none_of(nodes, has_log) &&
+         (shard == nullptr || (shard->term == 0 && std::ranges::all_of(shard->nodes, is_named)));
+}
+
+// Nodes join a shard at the founder's vote request, before they get its first entry. Those of an
+// earlier format version cannot leave it.
+Result<std::vector<NodeRecord>> find_members_without_founder(ClusterClient& cluster,
+                                                             std::span<const Endpoint> endpoints) {
+  SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes, cluster.wait_for_nodes(endpoints));
+  const auto lacks_founder = [&](const NodeState& node) {
+    return node.role == NodeRole::kUnavailable && node.format_version >= kFormatVersion3 &&
+           has_lost_founder(cluster.get_map(), node.shard_id, nodes);
+  };
+  if (std::ranges::any_of(nodes, lacks_founder)) {
+    const auto source =
+        std::ranges::find_if(nodes, [](const NodeState& node) { return bool{node.cluster_id}; });
+    if (source != nodes.end()) {
+      SLOTKV_RETURN_IF_ERROR(cluster.fetch_map(source->address.get_client_endpoint()));
+    }
+    cluster.fetch_all_maps();
+  }
+  std::vector<NodeRecord> members;
+  for (const NodeState& node : nodes) {
+    if (lacks_founder(node)) {
+      members.push_back({.id = node.id, .address = node.address});
+    }
+  }
+  return members;
+}
+
 }  // namespace
 
 Result<std::vector<NodeState>> fetch_distinct_nodes(ClusterClient& cluster,
@@ -46,10 +97,23 @@ Result<std::vector<NodeState>> fetch_distinct_nodes(ClusterClient& cluster,
   return nodes;
 }
 
-Result<NodeLock> wait_for_node_lock(ClusterClient& cluster,
-                                    const std::vector<Endpoint>& endpoints) {
-  SLOTKV_RETURN_IF_ERROR(cluster.wait_for_nodes(endpoints));
-  return NodeLock::acquire_nodes(cluster.get_connections(), endpoints, cluster.get_timeout());
+Result<NodeLock> prepare_new_nodes(ClusterClient& cluster, const std::vector<Endpoint>& endpoints) {
+  {
+    SLOTKV_ASSIGN_OR_RETURN(NodeLock lock, wait_for_node_lock(cluster, endpoints));
+    SLOTKV_ASSIGN_OR_RETURN(auto members, find_members_without_founder(cluster, endpoints));
+    if (!members.empty()) {
+      std::this_thread::sleep_for(kFirstAppendDelay);
+      SLOTKV_ASSIGN_OR_RETURN(members, find_members_without_founder(cluster, endpoints));
+    }
+    if (members.empty()) {
+      return lock;
+    }
+    print_line("Restarting {} nodes that have joined a shard but received no data.",
+               members.size());
+    SLOTKV_ASSIGN_OR_RETURN(const auto processes, fetch_process_states(cluster, members));
+    SLOTKV_RETURN_IF_ERROR(restart_processes(cluster, processes, /*should_erase_data=*/true));
+  }
+  return wait_for_node_lock(cluster, endpoints);  // A restart ends a node's lock.
 }
 
 Result<std::vector<NodeRecord>> make_node_records(std::span<const NodeState> nodes) {

@@ -17,8 +17,8 @@ Result<std::vector<NodeState>> fetch_distinct_nodes(ClusterClient& cluster,
                                                     std::span<const Endpoint> endpoints);
 
 // Waits until the nodes answer, and locks them. A plan is valid only for states that are fetched
-// under the lock.
-Result<NodeLock> wait_for_node_lock(ClusterClient& cluster, const std::vector<Endpoint>& endpoints);
+// under the lock. Members without a log whose founder has lost its own become unconfigured.
+Result<NodeLock> prepare_new_nodes(ClusterClient& cluster, const std::vector<Endpoint>& endpoints);
 
 // Fails unless `nodes` are unconfigured and form whole shards.
 Result<std::vector<NodeRecord>> make_node_records(std::span<const NodeState> nodes);

@@ -78,7 +78,7 @@ Result<std::vector<ShardId>> find_added_shards(const ClusterMap& map,
 
 Status run_add_shard(ClusterClient& cluster, const std::vector<Endpoint>& endpoints,
                      PlacementPolicy policy) {
-  SLOTKV_ASSIGN_OR_RETURN(const NodeLock lock, wait_for_node_lock(cluster, endpoints));
+  SLOTKV_ASSIGN_OR_RETURN(const NodeLock lock, prepare_new_nodes(cluster, endpoints));
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
                           fetch_distinct_nodes(cluster, endpoints));
   SLOTKV_RETURN_IF_ERROR(fetch_maps_of_members(cluster, nodes));

@@ -44,7 +44,7 @@ Status wait_until_formed(ClusterClient& cluster) {
 
 Status run_create(ClusterClient& cluster, const std::vector<Endpoint>& endpoints,
                   const SlotSet& reserved_slots, PlacementPolicy policy) {
-  SLOTKV_ASSIGN_OR_RETURN(const NodeLock lock, wait_for_node_lock(cluster, endpoints));
+  SLOTKV_ASSIGN_OR_RETURN(const NodeLock lock, prepare_new_nodes(cluster, endpoints));
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
                           fetch_distinct_nodes(cluster, endpoints));
   SLOTKV_ASSIGN_OR_RETURN(const ClusterMap map,

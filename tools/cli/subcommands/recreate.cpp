@@ -46,7 +46,7 @@ Result<NodeLock> lock_attempt(ClusterClient& cluster, ShardId lost_id,
     }
   }
   locked_endpoints.insert(endpoints.begin(), endpoints.end());
-  return wait_for_node_lock(cluster, {locked_endpoints.begin(), locked_endpoints.end()});
+  return prepare_new_nodes(cluster, {locked_endpoints.begin(), locked_endpoints.end()});
 }
 
 // Returns the members that do not answer.
@@ -376,7 +376,8 @@ Status run_recreate(ClusterClient& cluster, std::string_view shard_selector,
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<NodeState> nodes,
                           fetch_distinct_nodes(cluster, endpoints));
   cluster.fetch_all_maps();
-  ShardId new_id = nodes.front().shard_id;
+  // A member that has lost its disk reports no shard until it has recovered.
+  ShardId new_id = std::ranges::max(nodes, {}, &NodeState::shard_id).shard_id;
   const bool is_removed = cluster.get_map().is_shard_removed(lost_id);
   if (is_removed && (!new_id || cluster.get_map().is_shard_removed(new_id))) {
     return make_error("shard {} is already removed", abbreviate_id(lost_id));

@@ -1,5 +1,7 @@
 #include <limits>
 
+#include "cli/cluster/member_survey.h"
+#include "cli/cluster/node_lock.h"
 #include "cli/cluster/selector.h"
 #include "cli/console.h"
 #include "cli/import/replica_records.h"
@@ -9,9 +11,29 @@
 namespace slotkv::cli {
 namespace {
 
+// Concurrent imports and migrations can move slots back to the shard.
+constexpr int kMaxDrainCount = 5;
+
+// Omits the shards that `add-shard` has only planned.
+std::set<ShardId> list_formed_shards(const ClusterMap& map) {
+  const std::set<ShardId> planned_ids = map.list_planned_additions();
+  const std::map<ShardId, SlotSet> slots_by_owner = map.group_slots_by_owner();
+  std::set<ShardId> ids;
+  for (const auto& [id, shard] : map.get_shards()) {
+    if (!planned_ids.contains(id) || slots_by_owner.contains(id)) {
+      ids.insert(id);
+    }
+  }
+  return ids;
+}
+
+bool is_only_planned(const ClusterMap& map, ShardId id) {
+  return map.find_shard(id) != nullptr && !list_formed_shards(map).contains(id);
+}
+
 // The removed nodes may be stopped only once the tombstone no longer depends on them.
 Status check_tombstone_spread(ClusterClient& cluster, ShardId removed_id) {
-  for (const auto& [id, shard] : cluster.get_map().get_shards()) {
+  for (const ShardId id : list_formed_shards(cluster.get_map())) {
     SLOTKV_ASSIGN_OR_RETURN(const client::Reply reply,
                             cluster.run_on_primary(id, {"CLUSTER", "GETMAP"}));
     ClusterMap map;
@@ -23,29 +45,142 @@ Status check_tombstone_spread(ClusterClient& cluster, ShardId removed_id) {
   return {};
 }
 
-}  // namespace
-
-Status run_remove_shard(ClusterClient& cluster, std::string_view selector,
-                        RebalanceOptions options) {
-  SLOTKV_ASSIGN_OR_RETURN(const ShardId id, select_shard(cluster, selector));
-  if (!cluster.get_map().is_shard_removed(id)) {
-    // No slot moves between the remaining shards for the sake of balance.
-    options.tolerance_percent = std::numeric_limits<double>::max();
-    SLOTKV_RETURN_IF_ERROR(run_rebalance(cluster, options, id));
+// The maps may lack a handoff to a planned shard, but the log of its source does not.
+Status check_formed_shards_own_all_slots(ClusterClient& cluster) {
+  SlotSet other_slots{{kAllSlots}};
+  for (const ShardId id : list_formed_shards(cluster.get_map())) {
+    SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(id));
+    if (!primary.is_serving()) {
+      return make_error("{} is not serving: {}", format_address(primary.address), primary.reason);
+    }
+    if (primary.format_version < kFormatVersion3) {
+      return make_error("{} has format_version={}; finish the upgrade first",
+                        format_address(primary.address), primary.format_version);
+    }
+    if (primary.migrating_slot_count > 0) {
+      return make_error("slots of shard {} are migrating", abbreviate_id(id));
+    }
+    other_slots.erase_set(primary.owned_slots);
   }
-  if (options.is_dry_run) {
+  return other_slots.is_empty()
+             ? Status()
+             : make_error("no other shard owns slots {}", format_slot_set(other_slots));
+}
+
+Status check_planned_shard_stopped(ClusterClient& cluster, ShardId id, bool is_fenced) {
+  if (cluster.get_map().is_shard_removed(id)) {
     return {};
   }
+  if (!is_only_planned(cluster.get_map(), id)) {
+    return make_error("shard {} has formed meanwhile; repeat the command", abbreviate_id(id));
+  }
+  SLOTKV_ASSIGN_OR_RETURN(const MemberSurvey survey,
+                          survey_members(cluster, *cluster.get_map().find_shard(id)));
+  if (!survey.running_members.empty()) {
+    return make_error(
+        "shard {} has not formed, but its member {} is running; stop its members, or repeat "
+        "'slotkv cluster add-shard'",
+        abbreviate_id(id), format_address(survey.running_members.front().address));
+  }
+  if (const Status status = check_fenced(survey.missing_members, is_fenced); !status) {
+    return make_error(
+        "no node knows that shard {} has formed, so its removal copies no data, and {}",
+        abbreviate_id(id), status.get_error().message);
+  }
+  return {};
+}
+
+Status cancel_planned_shard(ClusterClient& cluster, ShardId id, bool is_fenced) {
+  // A concurrent `add-shard` could found the shard on empty nodes at its addresses.
+  std::vector<Endpoint> endpoints;
+  for (const NodeRecord& node : cluster.get_map().find_shard(id)->nodes) {
+    if (cluster.fetch_node_state(node.address.get_client_endpoint())) {
+      endpoints.push_back(node.address.get_client_endpoint());
+    }
+  }
+  SLOTKV_ASSIGN_OR_RETURN(
+      const NodeLock lock,
+      NodeLock::acquire_nodes(cluster.get_connections(), endpoints, cluster.get_timeout()));
+  Status precondition;
+  const auto attempt = [&]() -> Status {
+    SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
+    precondition = check_planned_shard_stopped(cluster, id, is_fenced);
+    SLOTKV_RETURN_IF_ERROR(precondition);
+    if (!cluster.get_map().is_shard_removed(id)) {
+      SLOTKV_RETURN_IF_ERROR(check_formed_shards_own_all_slots(cluster));
+    }
+    for (const ShardId other_id : list_formed_shards(cluster.get_map())) {
+      SLOTKV_RETURN_IF_ERROR(
+          cluster.run_on_primary(other_id, {"CLUSTER", "CANCELSHARD", format_identifier(id)}));
+    }
+    // A primary logs the tombstone after its reply, so only the next reply follows that commit.
+    return cluster.get_map().is_shard_removed(id)
+               ? Status()
+               : make_error("the map still has shard {}", abbreviate_id(id));
+  };
+  return retry_until_success(cluster.get_timeout(), attempt, [&] { return precondition; });
+}
+
+// Returns false if the shard owns slots again.
+Result<bool> retire_drained_shard(ClusterClient& cluster, ShardId id) {
+  bool has_slots = false;
   // The primary refuses while it owns a slot or holds a decision that a target has not confirmed.
   SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
     SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
     if (!cluster.get_map().is_shard_removed(id)) {
+      const Result<NodeState> primary = cluster.fetch_primary_state(id);
+      has_slots = primary && !primary->owned_slots.is_empty();
+      if (has_slots) {
+        return {};
+      }
       SLOTKV_RETURN_IF_ERROR(copy_replica_records(cluster, id));
       SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(id, {"CLUSTER", "RETIRESHARD"}));
     }
     return check_tombstone_spread(cluster, id);
   }));
-  print_line("Shard {} is removed. Its nodes can be stopped.", abbreviate_id(id));
+  return !has_slots;
+}
+
+Status drain_and_retire_shard(ClusterClient& cluster, ShardId id, RebalanceOptions options) {
+  // No slot moves between the remaining shards for the sake of balance.
+  options.tolerance_percent = std::numeric_limits<double>::max();
+  for (int drain_count = 0; drain_count < kMaxDrainCount; ++drain_count) {
+    if (!cluster.get_map().is_shard_removed(id)) {
+      SLOTKV_RETURN_IF_ERROR(run_rebalance(cluster, options, id));
+    }
+    if (options.is_dry_run) {
+      return {};
+    }
+    SLOTKV_ASSIGN_OR_RETURN(const bool is_retired, retire_drained_shard(cluster, id));
+    if (is_retired) {
+      return {};
+    }
+  }
+  return make_error(
+      "slots have moved back to shard {} {} times; end the imports and migrations, and repeat the "
+      "command",
+      abbreviate_id(id), kMaxDrainCount);
+}
+
+}  // namespace
+
+Status run_remove_shard(ClusterClient& cluster, std::string_view selector,
+                        const RebalanceOptions& options, bool is_fenced) {
+  SLOTKV_ASSIGN_OR_RETURN(const ShardId id, select_shard(cluster, selector));
+  if (is_only_planned(cluster.get_map(), id)) {
+    cluster.fetch_all_maps();
+  }
+  // A primary delays its first record while a member is missing.
+  if (!is_only_planned(cluster.get_map(), id) || cluster.fetch_primary_state(id)) {
+    SLOTKV_RETURN_IF_ERROR(drain_and_retire_shard(cluster, id, options));
+  } else if (options.is_dry_run) {
+    print_line("Shard {} has never formed, so no slot would move.", abbreviate_id(id));
+  } else {
+    SLOTKV_RETURN_IF_ERROR(cancel_planned_shard(cluster, id, is_fenced));
+  }
+  if (!options.is_dry_run) {
+    print_line("Shard {} is removed. Its nodes can be stopped.", abbreviate_id(id));
+  }
   return {};
 }
 

@@ -103,7 +103,7 @@ struct RebalanceOptions {
 Status run_rebalance(ClusterClient& cluster, const RebalanceOptions& options,
                      ShardId drained_shard_id = {});
 Status run_remove_shard(ClusterClient& cluster, std::string_view selector,
-                        RebalanceOptions options);
+                        const RebalanceOptions& options, bool is_fenced);
 
 Status run_group_add(ClusterClient& cluster, const SlotGroup& group);
 Status run_group_list(ClusterClient& cluster, bool is_json);
