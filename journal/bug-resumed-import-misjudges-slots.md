@@ -12,7 +12,7 @@ A `--restart` that stops before its first commit has stored nothing, so no later
 
 **Cost.** If a quarter of the finished slots had only holds, and those have expired before the run's last deadline, resuming needs `--slots` or `--restart`.
 
-**Open.** Fewer emptied slots count as the clients' deletions if the source has changed (the first test's second case, expected to fail). It also
+**Open then,** and [fixed since](bug-emptied-slots-were-guessed.md). Fewer emptied slots count as the clients' deletions if the source has changed (the first test's second case, expected to fail). It also
 counts as changed if `--slots` selects other source shards, or `--scan` reads other deadlines. Refusing at one slot was tried, and blocked
 ordinary resumption from a source with holds. Left to try: one digest for each source shard, which would cover the unchanged source.
 Renewed deadlines also still hide deletions in slots to which clients have written other keys.

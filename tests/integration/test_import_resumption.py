@@ -8,6 +8,7 @@ from harness import make_key, wait_until
 from harness.datasets import read_cluster_contents, read_contents
 from harness.imports import run_failing_import, run_import, unfence_source
 from harness.operations import run_operation
+from harness.transfers import migrate_slots
 
 SMALL_KEY, LARGE_KEY = make_key(0), make_key(16383)
 
@@ -122,19 +123,46 @@ def test_new_holds_do_not_hide_the_deleted_carts_of_one_slot(cluster, source):
     assert "lacks the source's keys in slots 0." in run_failing_import(cluster, source.url)
 
 
-FEW_DELETIONS = pytest.mark.xfail(strict=True, reason="they count as the deletions of clients")
-
-
-@pytest.mark.parametrize("slot_count", [20, pytest.param(2, marks=FEW_DELETIONS)])
+@pytest.mark.parametrize("has_client_keys", [False, True])
+@pytest.mark.parametrize("slot_count", [20, 2])
 @pytest.mark.parametrize("options", [[], ["EX", 3600]], ids=["persistent", "expiring"])
-def test_renewed_deadlines_hide_no_emptied_slots(cluster, source, slot_count, options):
+def test_renewed_deadlines_hide_no_emptied_slots(
+    cluster, source, slot_count, options, has_client_keys
+):
     keys = [make_key(slot) for slot in range(20)]
     source.execute_all([["SET", key, 1, *options] for key in keys])
     run_import(cluster, source.url, "--slots", "0-19")
+    for slot in range(20 if has_client_keys else 0):
+        cluster.execute("SET", make_key(slot, "client"), 1)
     assert cluster.execute("DEL", *keys[:slot_count]) == slot_count
     source.execute_all([["EXPIRE", key, 7200] for key in keys])
 
     assert "lacks the source's keys in slots 0-" in run_failing_import(cluster, source.url)
+
+
+@pytest.mark.parametrize("name", ["old", "new"], ids=["renewed", "replaced"])
+def test_import_resumes_after_its_holds_have_expired(cluster, source, name):
+    keys = [make_key(slot, "old") for slot in range(20)]
+    source.execute("SET", make_key(20), "cart", "EX", 86400)
+    source.execute_all([["SET", key, 1, "EX", 3] for key in keys])
+    run_import(cluster, source.url, "--slots", "0-20")
+    wait_until(lambda: cluster.execute("EXISTS", *keys) == 0, "the holds expire")
+    add_holds(source, range(20), name)
+
+    assert "skipping 21 slots" in run_import(cluster, source.url).stderr
+
+
+def test_one_emptied_slot_is_found_after_the_source_has_replaced_all_keys(cluster, source):
+    add_holds(source, range(16383), "old")
+    run_import(cluster, source.url, "--slots", "0-16382")
+    source.execute("FLUSHALL")
+    add_holds(source, range(16383), "new")
+    migrate_slots(*cluster.shards, range(100))
+    assert "skipping 16383 slots" in run_import(cluster, source.url, "--dry-run").stderr
+
+    assert cluster.execute("DEL", make_key(70, "old")) == 1
+
+    assert "lacks the source's keys in slots 70." in run_failing_import(cluster, source.url)
 
 
 def test_slots_that_were_imported_after_a_restart_stay_finished(cluster, source):

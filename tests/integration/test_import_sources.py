@@ -271,3 +271,20 @@ def test_implicit_scan_fails_if_the_source_accepts_writes(cluster, start_referen
 
         output = run.wait_for_exit(expected_status)
         assert ("writes while it was scanned" in output) == (expected_status == 1)
+
+
+@pytest.mark.parametrize("name", ["redis6", "valkey"])
+def test_snapshot_that_began_before_the_import_is_not_used(
+    cluster, start_reference, start_import, name
+):
+    source = start_reference(name)
+    source.execute_script(
+        "CONFIG SET repl-diskless-sync no; CONFIG SET rdb-key-save-delay 3000000; SET hold cart"
+    )
+    start_import(cluster, source.url, "--dry-run")
+    wait_until(lambda: "total_forks:1" in source.execute("INFO"), "the source forks")
+    source.execute_script("CONFIG SET rdb-key-save-delay 0; DEL hold; SET sold 1")
+
+    run_import(cluster, source.url)
+
+    assert read_cluster_contents(cluster) == {"sold": ("string", "1", -1)}

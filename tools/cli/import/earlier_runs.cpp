@@ -114,7 +114,7 @@ class SlotClassifier {
         add_uncertain_slots(origin.slots, "another import has published keys in them since");
       }
       add_finished_slots(origin.slots, origin.populated_slots, parse_drained_offsets(origin.value),
-                         parse_source_summary(origin.value));
+                         SlotWitnesses::decode_bytes(origin.encoded_witnesses));
     }
   }
 
@@ -180,8 +180,7 @@ class SlotClassifier {
 
   // Equal offsets are verified once.
   void add_finished_slots(const SlotSet& slots, const SlotSet& populated_slots,
-                          const ReplicationOffsets& drained_offsets,
-                          std::optional<SourceSummary> source_summary = {}) {
+                          const ReplicationOffsets& drained_offsets, SlotWitnesses witnesses = {}) {
     auto position =
         std::ranges::find(runs_.finished, drained_offsets, &FinishedSlots::drained_offsets);
     if (position == runs_.finished.end()) {
@@ -189,10 +188,8 @@ class SlotClassifier {
     }
     const SlotSet taken_slots = take_slots(slots);
     position->slots.insert_set(taken_slots);
-    runs_.empty_slots.insert_set(taken_slots);
-    runs_.empty_slots.erase_set(history_.find_populated_slots(taken_slots));
     runs_.published.push_back(
-        {taken_slots, intersect_slots(taken_slots, populated_slots), source_summary});
+        {taken_slots, intersect_slots(taken_slots, populated_slots), std::move(witnesses)});
   }
 
   void add_uncertain_slots(const SlotSet& slots, std::string_view cause) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/import/import_history.h"
+#include "cli/import/slot_witnesses.h"
 
 namespace slotkv::cli {
 
@@ -8,7 +9,7 @@ namespace slotkv::cli {
 struct PublishedSlots {
   SlotSet slots;
   SlotSet populated_slots;  // Those in which it may have published keys.
-  std::optional<SourceSummary> source_summary;
+  SlotWitnesses witnesses;
 };
 
 // What earlier runs of an import have done to the selected slots. Skipping a slot that lacks the
@@ -17,7 +18,6 @@ struct PublishedSlots {
 struct EarlierRuns {
   std::vector<FinishedSlots> finished;    // Disjoint.
   std::vector<PublishedSlots> published;  // The same slots, by run.
-  SlotSet empty_slots;                    // The finished slots that have no key.
   SlotSet uncertain_slots;
   std::string uncertainty_cause;  // For some of them.
   // The other slots that have keys, and in which any import may have published keys.

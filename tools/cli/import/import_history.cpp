@@ -102,9 +102,11 @@ Result<int64_t> fetch_origins(ClusterClient& cluster, ShardId shard_id, SlotSet&
                           parse_slot_field(reply, "committed_slots"));
   history.committed_slots.insert_set(committed_slots);
   for (const client::Reply& element : reply.get_field("origins").elements) {
-    const StoredOrigin run{element.get_field("name").text, element.get_field("sequence").integer,
-                           element.get_field("value").text,
-                           element.get_field("state").text != "certain"};
+    StoredOrigin run{.name = element.get_field("name").text,
+                     .sequence = element.get_field("sequence").integer,
+                     .value = element.get_field("value").text,
+                     .is_uncertain = element.get_field("state").text != "certain"};
+    run.encoded_witnesses = extract_encoded_witnesses(run.value);
     SLOTKV_ASSIGN_OR_RETURN(const SlotSet slots, parse_slot_field(element, "slots"));
     SLOTKV_ASSIGN_OR_RETURN(const SlotSet populated_slots,
                             parse_slot_field(element, "populated_slots"));

@@ -118,9 +118,6 @@ Status KeyFetcher::scan_keyspace() {
         keys.push_back(std::move(key.text));
       } else {
         ++context_.counters.read_key_count;
-        if (key.text.size() <= kMaxKeyBytes) {
-          context_.source_keys.add_to_summary(slot, key.text, kNoDeadline);
-        }
       }
     }
     SLOTKV_RETURN_IF_ERROR(fetch_keys(keys));

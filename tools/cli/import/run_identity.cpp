@@ -23,7 +23,7 @@ static_assert((2 * kMaxStoredNameCount + kMaxStoredHintCount + 1) * (kCliAliasBy
 
 // In an origin's value, each precedes the words of a field.
 constexpr std::string_view kRestartAnnotation = " +restart ";
-constexpr std::string_view kSourceAnnotation = " +source ";
+constexpr std::string_view kWitnessesAnnotation = " +witnesses ";
 
 // Returns the words after `annotation`, or none.
 std::istringstream find_annotated_words(const std::string& value, std::string_view annotation) {
@@ -85,13 +85,14 @@ SlotSet parse_restart_slots(const std::string& origin_value) {
   return slots ? *slots : SlotSet{};
 }
 
-std::optional<SourceSummary> parse_source_summary(const std::string& origin_value) {
-  uint64_t digest = 0;
-  int64_t deadline_ms = 0;
-  if (find_annotated_words(origin_value, kSourceAnnotation) >> digest >> deadline_ms) {
-    return SourceSummary{digest, deadline_ms};
+std::string extract_encoded_witnesses(std::string& origin_value) {
+  const size_t index = origin_value.find(kWitnessesAnnotation);
+  if (index == std::string::npos) {
+    return {};
   }
-  return std::nullopt;
+  std::string bytes = origin_value.substr(index + kWitnessesAnnotation.size());
+  origin_value.resize(index);
+  return bytes;
 }
 
 RunIdentity::RunIdentity(const SourceIdentity& source, uint64_t destination_id,
@@ -186,13 +187,15 @@ std::string RunIdentity::make_origin_value(const ReplicationOffsets& drained_off
   if (!restart_slots_.is_empty()) {
     value += format_text("{}{}", kRestartAnnotation, format_slot_set(restart_slots_));
   }
-  if (source_summary) {
-    value += format_text("{}{} {}", kSourceAnnotation, source_summary->digest,
-                         source_summary->last_deadline_ms);
-  }
   value += overlaps_unidentified_commit ? kOverlapsUnidentifiedAnnotation : "";
   for (const auto& [replication_id, offset] : drained_offsets) {
     value += format_text(" @{}@{}", replication_id, offset);
+  }
+  // The absence of witnesses can only make a later run refuse.
+  if (!encoded_witnesses.empty() &&
+      value.size() + kWitnessesAnnotation.size() + encoded_witnesses.size() <=
+          kMaxOriginValueBytes) {
+    value.append(kWitnessesAnnotation).append(encoded_witnesses);
   }
   return value;
 }

@@ -5,7 +5,6 @@
 #include "cli/import/import_options.h"
 #include "cli/import/replication_offsets.h"
 #include "cli/import/source_identity.h"
-#include "cli/import/source_keys.h"
 
 namespace slotkv::cli {
 
@@ -25,7 +24,8 @@ std::optional<ParsedJobId> parse_job_id(const std::string& id);
 ReplicationOffsets parse_drained_offsets(const std::string& origin_value);
 // Returns the selected slots of a run with --restart, or else none.
 SlotSet parse_restart_slots(const std::string& origin_value);
-std::optional<SourceSummary> parse_source_summary(const std::string& origin_value);
+// Removes the binary end of a stored value, which the two parsers do not accept, and returns it.
+std::string extract_encoded_witnesses(std::string& origin_value);
 
 // An alias stores RunIdentity::is_exclusive, since an uncertain origin keeps only its name.
 inline constexpr std::string_view kExclusiveAliasPrefix = "+exclusive:";
@@ -70,7 +70,7 @@ class RunIdentity {
   int64_t origin_sequence = 1;  // Exceeds that of every origin that the run has read.
   int64_t generation = 0;       // Orders the runs that store no origin.
 
-  std::optional<SourceSummary> source_summary;  // Of a source that can change between runs.
+  std::string encoded_witnesses;  // Of a source that can change between runs.
 
  private:
   std::string format_job_id(std::string_view annotation) const;

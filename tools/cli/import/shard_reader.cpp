@@ -9,6 +9,7 @@ namespace {
 
 // Each attempt makes the source fork.
 constexpr size_t kMaxSnapshotAttemptCount = 3;
+constexpr Duration kSavePollInterval = 50ms;
 constexpr const char* kFailoverMessage =
     "the source has failed over or restarted during the import";
 
@@ -41,6 +42,7 @@ Status ShardReader::spool_snapshot() {
     print_line("Reading the shard again: {}", add_endpoint(status).get_error().message);
     for (const Slot slot : shard_.slots.list_slots()) {
       context_.spool.clear_slot(slot);
+      context_.source_keys.clear_slot(slot);
     }
     SLOTKV_RETURN_IF_ERROR(retry_until_success(
         context_.timeout, [this] { return check_topology(); },
@@ -53,6 +55,9 @@ Status ShardReader::try_spool_snapshot() {
   if (context_.options.uses_scan) {
     return scan_keyspace("--scan");
   }
+  if (!context_.options.follows_source) {
+    SLOTKV_RETURN_IF_ERROR(wait_for_earlier_save());
+  }
   SLOTKV_ASSIGN_OR_RETURN(const std::optional<std::string> refusal, link_.request_snapshot());
   if (!refusal) {
     ValueSpooler spooler(context_, shard_.slots, DuplicateKeys::kImpossible,
@@ -64,6 +69,26 @@ Status ShardReader::try_spool_snapshot() {
     return make_error("--follow needs PSYNC, which the source refused: {}", *refusal);
   }
   return scan_keyspace(*refusal);
+}
+
+// A source attaches PSYNC to a running save for another replica, and sends the writes since its
+// start only in the stream. Offsets cannot reveal that, since they do not advance without a
+// backlog.
+Status ShardReader::wait_for_earlier_save() {
+  for (std::optional<std::string> initial_fork_count;;
+       std::this_thread::sleep_for(kSavePollInterval)) {
+    SLOTKV_RETURN_IF_ERROR(context_.tasks.check_cancellation());
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_command({"INFO"}));
+    // A server runs one save at a time, so another fork also shows that the first has ended.
+    const std::string fork_count(client::find_info_field(info.text, "total_forks").value_or(""));
+    if (client::find_info_field(info.text, "rdb_bgsave_in_progress") != "1" ||
+        initial_fork_count.value_or(fork_count) != fork_count) {
+      return {};
+    }
+    if (!std::exchange(initial_fork_count, fork_count)) {
+      print_line("Waiting for the background save of {} to end", format_endpoint(shard_.endpoint));
+    }
+  }
 }
 
 Status ShardReader::scan_keyspace(std::string_view reason) {

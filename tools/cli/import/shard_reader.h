@@ -52,6 +52,7 @@ class ShardReader {
   // Returns the replication ID and offset of the source, which must be a primary.
   Result<std::pair<std::string, int64_t>> fetch_replication_offset();
   Status try_spool_snapshot();
+  Status wait_for_earlier_save();
   Status scan_keyspace(std::string_view reason);
   // Returns a text that every write changes, or an empty one if the source reports no counters.
   Result<std::string> fetch_write_counters();

@@ -39,6 +39,46 @@ Result<SlotSet> fetch_slots_without_keys(client::Connection& connection, const S
   return found_slots;
 }
 
+Result<SlotSet> fetch_slots_with_witness(client::Connection& connection, const SlotSet& slots,
+                                         const SlotWitnesses& witnesses) {
+  constexpr size_t kPipelinedSlotCount = 16;
+  constexpr const char* kMaxNameCount = "100000";
+  const std::vector<Slot> slot_list =
+      filter_slots(slots, [&](Slot slot) { return witnesses.has_witness(slot); }).list_slots();
+  SlotSet found_slots;
+  for (std::span remaining_slots(slot_list); !remaining_slots.empty();) {
+    const auto batch = remaining_slots.first(std::min(remaining_slots.size(), kPipelinedSlotCount));
+    remaining_slots = remaining_slots.subspan(batch.size());
+    for (const Slot slot : batch) {
+      connection.queue_command(
+          {"CLUSTER", "GETKEYSINSLOT", std::to_string(slot.value), kMaxNameCount});
+    }
+    for (const Slot slot : batch) {
+      SLOTKV_ASSIGN_OR_RETURN(const client::Reply names, connection.read_reply());
+      if (names.is_error()) {
+        return make_error("CLUSTER GETKEYSINSLOT failed for the finished slot {}: {}", slot.value,
+                          sanitize_text(names.text));
+      }
+      if (std::ranges::any_of(names.elements, [&](const client::Reply& name) {
+            return witnesses.matches_name(slot, name.text);
+          })) {
+        found_slots.insert_slot(slot);
+      }
+    }
+  }
+  return found_slots;
+}
+
+Result<SlotSet> fetch_emptied_slots(client::Connection& connection, SlotSet slots,
+                                    const SourceKeys& source_keys, const SlotWitnesses& witnesses) {
+  SLOTKV_ASSIGN_OR_RETURN(slots, fetch_slots_without_keys(connection, slots, source_keys));
+  SLOTKV_ASSIGN_OR_RETURN(const SlotSet slots_with_witness,
+                          fetch_slots_with_witness(connection, slots, witnesses));
+  slots.erase_set(slots_with_witness);
+  // Unlike GETKEYSINSLOT, this fails for a slot that has moved meanwhile.
+  return fetch_slots_without_keys(connection, slots, source_keys);
+}
+
 Error describe_running_job(const ListedJob& job) {
   return make_error("another run of this import has the {} job {}", job.state,
                     sanitize_text(job.id));
@@ -135,18 +175,22 @@ Result<SlotSet> TargetCluster::fetch_slots_with_imported_keys(const SlotSet& slo
   return find_slots_with_imported_keys(history, cluster_.get_map(), identity_, slots);
 }
 
-Result<SlotSet> TargetCluster::find_emptied_slots(const SlotSet& slots,
+Result<SlotSet> TargetCluster::find_emptied_slots(const PublishedSlots& run,
                                                   const SourceKeys& source_keys,
                                                   const TaskGroup& tasks) {
-  SlotSet unread_slots =
-      filter_slots(slots, [&](Slot slot) { return !source_keys.get_names(slot).empty(); });
+  const auto expects_key = [&](Slot slot) { return source_keys.expects_key(slot, run.witnesses); };
+  SlotSet unread_slots = filter_slots(run.populated_slots, expects_key);
+  if (unread_slots.is_empty()) {
+    return SlotSet{};
+  }
   SlotSet emptied_slots;
   const auto read_slots = [&]() -> Status {
     SLOTKV_ASSIGN_OR_RETURN(const auto slots_by_owner, group_by_owner(unread_slots));
     for (const auto& [shard_id, owned_slots] : slots_by_owner) {
       SLOTKV_ASSIGN_OR_RETURN(client::Connection connection, connect_to_primary(shard_id));
-      SLOTKV_ASSIGN_OR_RETURN(const SlotSet found_slots,
-                              fetch_slots_without_keys(connection, owned_slots, source_keys));
+      SLOTKV_ASSIGN_OR_RETURN(
+          const SlotSet found_slots,
+          fetch_emptied_slots(connection, owned_slots, source_keys, run.witnesses));
       emptied_slots.insert_set(found_slots);
       unread_slots.erase_set(owned_slots);
     }
@@ -154,7 +198,7 @@ Result<SlotSet> TargetCluster::find_emptied_slots(const SlotSet& slots,
   };
   SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster_.get_timeout(), read_slots,
                                              [&] { return tasks.check_cancellation(); }));
-  return emptied_slots;
+  return filter_slots(emptied_slots, expects_key);  // More keys may have expired by now.
 }
 
 Result<int64_t> TargetCluster::check_not_superseded(const SlotSet& slots,

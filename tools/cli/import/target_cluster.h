@@ -25,8 +25,9 @@ class TargetCluster {
                                            const TaskGroup& tasks);
   // See the function in earlier_runs.h.
   Result<SlotSet> fetch_slots_with_imported_keys(const SlotSet& slots);
-  // Returns those of `slots` for which `source_keys` has names, none of which the target has.
-  Result<SlotSet> find_emptied_slots(const SlotSet& slots, const SourceKeys& source_keys,
+  // Returns the populated slots of `run` in which `source_keys` expects a key, and the target has
+  // neither one of its names nor the run's witness.
+  Result<SlotSet> find_emptied_slots(const PublishedSlots& run, const SourceKeys& source_keys,
                                      const TaskGroup& tasks);
   // Precedes each commit, while its job is open. Fails if a conflicting run has published one of
   // `slots` since resolve_earlier_runs: see find_superseded_slots. Returns the digest of the
@@ -40,7 +41,9 @@ class TargetCluster {
 
   const RunIdentity& get_identity() const { return identity_; }
   // Both precede the first job.
-  void set_source_summary(SourceSummary summary) { identity_.source_summary = summary; }
+  void set_witnesses(const SlotWitnesses& witnesses) {
+    identity_.encoded_witnesses = witnesses.encode_bytes();
+  }
   void add_source_hint(std::string_view hint) { identity_.add_hint(hint); }
   // As resolve_earlier_runs has read them.
   const std::vector<std::string>& get_other_job_ids() const {

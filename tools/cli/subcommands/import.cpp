@@ -205,9 +205,6 @@ class Importer {
     return {};
   }
 
-  // Between two runs of one import. The content identifies files, and --follow verifies offsets.
-  bool can_source_change() const { return !readers_.empty() && !options_.follows_source; }
-
   // The part of the decision about earlier runs that needs the source's keys.
   Status check_earlier_runs() {
     EarlierRuns& runs = earlier_runs_;
@@ -219,19 +216,12 @@ class Importer {
           "--replace would overwrite keys in slots that an import may already have "
           "published, possibly from this source";
     }
-    SlotSet populated_slots;
-    for (const PublishedSlots& published : runs.published) {
-      populated_slots.insert_set(published.populated_slots);
-    }
-    SLOTKV_ASSIGN_OR_RETURN(
-        const SlotSet slots_without_keys,
-        target_->find_emptied_slots(populated_slots, context_.source_keys, context_.tasks));
     // Clients and an operator who undoes a run both delete keys one by one. In the run's other
     // slots, a key with a name of the source may have been written since.
     for (const PublishedSlots& published : runs.published) {
-      const SlotSet emptied_slots = context_.source_keys.find_slots_with_deletions(
-          published.populated_slots, slots_without_keys, runs.empty_slots, can_source_change(),
-          published.source_summary);
+      SLOTKV_ASSIGN_OR_RETURN(
+          const SlotSet emptied_slots,
+          target_->find_emptied_slots(published, context_.source_keys, context_.tasks));
       if (!emptied_slots.is_empty()) {
         runs.uncertain_slots.insert_set(published.slots);
         runs.uncertainty_cause = format_text("the target lacks the source's keys in slots {}",
@@ -407,8 +397,10 @@ class Importer {
         target_->add_source_hint(reader.get_replication_id());
       }
     }
-    if (can_source_change()) {
-      target_->set_source_summary(context_.source_keys.compute_summary());
+    // No other source can change between runs: the content identifies files, and --follow verifies
+    // offsets.
+    if (!readers_.empty() && !options_.follows_source) {
+      target_->set_witnesses(context_.source_keys.make_witnesses(context_.slots));
     }
     SLOTKV_RETURN_IF_ERROR(restore_groups_before_keys());
     for (const auto& [owner_id, slots] : slots_by_owner_) {
