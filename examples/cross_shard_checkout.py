@@ -1,7 +1,7 @@
 """Usage: cross_shard_checkout.py HOST PORT BUYER EVENT SEAT...
 
 Buys seats with a cart that may be on another shard. docs/key-modelling.md explains the steps. Each
-is idempotent, so any process may repeat check_out after a failure, also concurrently.
+is idempotent for one attempt, so any process may repeat its check_out, also concurrently.
 """
 
 import sys
@@ -13,19 +13,22 @@ from redis.cluster import RedisCluster
 FILL_CART_SCRIPT = """
 local state = redis.call('HGET', KEYS[1], 'state')
 if state == 'pending' or state == 'sold' then
-  return 0
+  return {0, tonumber(redis.call('HGET', KEYS[1], 'attempt'))}
 end
 redis.call('HSET', KEYS[1], 'state', 'open', 'seats', ARGV[1])
-return 1
+return {1, redis.call('HINCRBY', KEYS[1], 'attempt', 1)}
 """
 
-# KEYS: the cart.
+# KEYS: the cart. ARGV: the attempt.
 LOCK_CART_SCRIPT = """
-if redis.call('HGET', KEYS[1], 'state') == 'open' then
-  redis.call('HSET', KEYS[1], 'state', 'pending')
-  redis.call('HINCRBY', KEYS[1], 'attempt', 1)
+local state, attempt, seats = unpack(redis.call('HMGET', KEYS[1], 'state', 'attempt', 'seats'))
+if attempt ~= ARGV[1] then
+  return nil
 end
-return redis.call('HMGET', KEYS[1], 'attempt', 'seats')
+if state == 'open' then
+  redis.call('HSET', KEYS[1], 'state', 'pending')
+end
+return seats
 """
 
 # KEYS: the order, then the hold key and the sold key of each seat. ARGV: the buyer.
@@ -60,7 +63,9 @@ end
 class Cart:
     """One buyer's purchase for one event."""
 
-    def __init__(self, client: Any, buyer: str, event: str) -> None:
+    def __init__(self, client: Any, buyer: str, event: str, attempt: int = 0) -> None:
+        """`attempt` names an earlier selection, such as that of a pending cart."""
+        self.attempt = attempt
         self._client = client
         self._buyer = buyer
         self._event_tag = f"{{{event}}}"
@@ -68,15 +73,21 @@ class Cart:
 
     def select_seats(self, seats: list[str]) -> bool:
         """Returns False, and changes nothing, if the cart is pending or sold."""
-        if not self._client.eval(FILL_CART_SCRIPT, 1, self._key, " ".join(seats)):
+        is_open, self.attempt = self._client.eval(FILL_CART_SCRIPT, 1, self._key, " ".join(seats))
+        if not is_open:
             return False
         for seat in seats:
             self._client.set(f"hold:{self._event_tag}:{seat}", self._buyer, nx=True, ex=600)
         return True
 
     def check_out(self) -> str:
-        """Returns "sold" or "unavailable". Requires an earlier select_seats."""
-        attempt, seats = self._client.eval(LOCK_CART_SCRIPT, 1, self._key)
+        """Returns "sold" or "unavailable" for the attempt of this object."""
+        attempt = self.attempt
+        if attempt == 0:
+            raise ValueError("check_out needs an attempt: call select_seats, or pass one to Cart")
+        seats = self._client.eval(LOCK_CART_SCRIPT, 1, self._key, attempt)
+        if seats is None:  # A later selection has replaced it, so it was not sold.
+            return "unavailable"
         keys = [f"order:{self._event_tag}:{self._buyer}:{attempt}"]
         for seat in seats.split():
             keys += [f"hold:{self._event_tag}:{seat}", f"sold:{self._event_tag}:{seat}"]

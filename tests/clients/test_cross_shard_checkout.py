@@ -57,7 +57,9 @@ def test_repetition_finishes_a_checkout_that_lost_any_reply(client):
         cart = Cart(client, BUYER, event)
         assert cart.select_seats(["A1", "A2"])
         with pytest.raises(TimeoutError):
-            Cart(InterruptedClient(client, step_number, drop_reply), BUYER, event).check_out()
+            Cart(
+                InterruptedClient(client, step_number, drop_reply), BUYER, event, cart.attempt
+            ).check_out()
 
         assert not cart.select_seats(["A3"])
         assert cart.check_out() == client.hget(f"cart:{{{BUYER}}}:{event}", "state") == "sold"
@@ -75,8 +77,23 @@ def test_delayed_duplicate_of_a_declined_attempt_changes_nothing(client):
         assert cart.check_out() == "unavailable"
         assert cart.select_seats(["A1", "A2"])
 
-    delayed_cart = Cart(InterruptedClient(client, 1, decline_and_refill_cart), BUYER, event)
+    delayed_cart = Cart(
+        InterruptedClient(client, 1, decline_and_refill_cart), BUYER, event, cart.attempt
+    )
     assert delayed_cart.check_out() == "unavailable"
     assert client.hget(f"cart:{{{BUYER}}}:{event}", "state") == "open"
     assert client.keys("sold:*") == []
     assert cart.check_out() == "sold"
+
+
+def test_repetition_of_a_declined_attempt_does_not_buy_the_next_selection(client):
+    event = EVENTS[0]
+    Cart(client, "rival", event).select_seats(["A1"])
+    cart = Cart(client, BUYER, event)
+    cart.select_seats(["A1"])
+    assert cart.check_out() == "unavailable"
+    assert Cart(client, BUYER, event).select_seats(["A2"])
+
+    assert cart.check_out() == "unavailable"
+    assert client.hget(f"cart:{{{BUYER}}}:{event}", "state") == "open"
+    assert client.keys("sold:*") == []
