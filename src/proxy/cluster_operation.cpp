@@ -290,19 +290,15 @@ class RandomKeyOperation final : public ClusterOperation {
   SlotSet covered_slots_;
 };
 
-// SCRIPT FLUSH, WAIT and WAITAOF. The reply is the smallest one, whose counts have one digit.
+// WAIT and WAITAOF. The reply is the smallest one, whose counts have one digit.
 class BroadcastOperation final : public ClusterOperation {
  public:
-  BroadcastOperation(const Request& request, std::function<std::vector<Slot>()> list_slots)
-      : spec_(*request.command),
-        command_(encode_command(request.arguments)),
-        list_slots_(std::move(list_slots)) {}
-
-  bool has_effects() const override { return spec_.name == "script|flush"; }
+  BroadcastOperation(const Request& request, const RequestPipeline& pipeline)
+      : command_(encode_command(request.arguments)), pipeline_(pipeline) {}
 
   std::optional<Round> plan_round(std::vector<ShardReply> replies, ReplyWriter& reply) override {
     if (replies.empty()) {
-      std::vector<Slot> slots = list_slots_();
+      std::vector<Slot> slots = pipeline_.list_written_shards();
       slots.resize(std::max<size_t>(slots.size(), 1));
       return Round{{command_}, std::move(slots)};
     }
@@ -312,17 +308,15 @@ class BroadcastOperation final : public ClusterOperation {
   }
 
  private:
-  const CommandSpec& spec_;
   std::string command_;
-  std::function<std::vector<Slot>()> list_slots_;
+  const RequestPipeline& pipeline_;
 };
 
 }  // namespace
 
 bool is_cluster_operation(const CommandSpec& command) {
-  constexpr auto kNames =
-      std::to_array<std::string_view>({"dbsize", "flushall", "flushdb", "keys", "randomkey", "scan",
-                                       "script|flush", "wait", "waitaof"});
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"dbsize", "flushall", "flushdb", "keys", "randomkey", "scan", "wait", "waitaof"});
   return std::ranges::count(kNames, command.name) > 0;
 }
 
@@ -340,13 +334,7 @@ std::unique_ptr<ClusterOperation> create_cluster_operation(const Request& reques
     return std::make_unique<RandomKeyOperation>(request, proxy);
   }
   if (name.starts_with("wait")) {
-    return std::make_unique<BroadcastOperation>(
-        request, [&pipeline] { return pipeline.list_written_shards(); });
-  }
-  if (name == "script|flush") {
-    proxy.scripts.flush_scripts();
-    return std::make_unique<BroadcastOperation>(
-        request, [&proxy] { return proxy.routes.select_slot_per_owner({{kAllSlots}}); });
+    return std::make_unique<BroadcastOperation>(request, pipeline);
   }
   return std::make_unique<WholeKeyspaceOperation>(request, proxy.routes);
 }

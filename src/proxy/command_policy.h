@@ -13,7 +13,7 @@ enum class CommandPolicy : uint8_t {
   kLocal,          // The proxy answers it once all earlier requests are answered.
   kClusterWide,    // See ClusterOperation.
   kPublish,
-  kConfigSet,
+  kNodeBroadcast,
   kMulti,
   kExec,
   kDiscard,

@@ -5,6 +5,18 @@ namespace {
 
 constexpr Duration kMaxBroadcastSilence = 500ms;
 
+std::vector<const NodeRecord*> list_members(const RoutingTable& routes) {
+  std::vector<const NodeRecord*> members;
+  for (const auto& [id, shard] : routes.get_shards()) {
+    for (const NodeRecord& node : shard->record.nodes) {
+      if (!shard->is_removed) {
+        members.push_back(&node);
+      }
+    }
+  }
+  return members;
+}
+
 }  // namespace
 
 NodeBroadcast::NodeCall::~NodeCall() {
@@ -15,15 +27,27 @@ NodeBroadcast::NodeCall::~NodeCall() {
 
 NodeBroadcast::NodeBroadcast(ProxyServices& proxy, ClientConnection& connection,
                              Arguments arguments)
-    : proxy_(proxy), connection_(connection) {
+    : proxy_(proxy),
+      connection_(connection),
+      command_(encode_command(arguments)),
+      deadline_(proxy.now + proxy.settings.retry_timeout) {
   proxy.broadcasts.push_back(this);
-  for (auto& [endpoint, link] : proxy.links.get_links()) {
-    if (link.can_open_stream()) {
-      NodeCall& call = calls_.emplace_back();
+  send_missing_calls();
+}
+
+void NodeBroadcast::send_missing_calls() {
+  for (const NodeRecord* member : list_members(proxy_.routes)) {
+    const auto entry = proxy_.links.get_links().find(member->address.get_client_endpoint());
+    if (entry == proxy_.links.get_links().end() || !entry->second.can_open_stream()) {
+      continue;
+    }
+    auto& [endpoint, link] = *entry;
+    if (NodeCall& call = calls_[endpoint]; call.stream == nullptr && !call.has_reply()) {
+      call.reply.clear();
       call.stream = &link.open_stream(call);
       link.send_data(*call.stream,
-                     {.user_index = static_cast<uint16_t>(connection.session.credential_index)},
-                     encode_command(arguments));
+                     {.user_index = static_cast<uint16_t>(connection_.session.credential_index)},
+                     command_);
     }
   }
 }
@@ -31,23 +55,31 @@ NodeBroadcast::NodeBroadcast(ProxyServices& proxy, ClientConnection& connection,
 std::optional<std::string_view> NodeBroadcast::find_reply() const {
   std::string_view reply;
   bool has_succeeded = false;
-  for (const NodeCall& call : calls_) {
-    if (call.reply.ends_with("\r\n")) {
-      reply = reply.starts_with('-') ? reply : call.reply;
-      has_succeeded |= !call.reply.starts_with('-');
-    } else if (call.stream != nullptr && call.stream->link.get_silence() < kMaxBroadcastSilence) {
-      return std::nullopt;
+  bool is_complete = proxy_.routes.is_complete() && !proxy_.routes.find_slot_without_owner();
+  for (const NodeRecord* member : list_members(proxy_.routes)) {
+    const auto entry = calls_.find(member->address.get_client_endpoint());
+    const NodeCall* call = entry == calls_.end() ? nullptr : &entry->second;
+    if (call != nullptr && call->has_reply()) {
+      reply = reply.starts_with('-') ? reply : call->reply;
+      has_succeeded |= !call->reply.starts_with('-');
+    } else if (!member->is_down || (call != nullptr && call->stream != nullptr &&
+                                    call->stream->link.get_silence() < kMaxBroadcastSilence)) {
+      is_complete = false;
     }
+  }
+  if (!is_complete && proxy_.now < deadline_) {
+    return std::nullopt;
   }
   if (calls_.empty()) {
     return "-CLUSTERDOWN No node answers the proxy\r\n";
   }
-  return reply.empty() || (has_succeeded && reply.starts_with('-'))
+  return !is_complete || reply.empty() || (has_succeeded && reply.starts_with('-'))
              ? "-UNKNOWN Not every node has confirmed the command; some may have applied it\r\n"
              : reply;
 }
 
 void NodeBroadcast::check_completion() {
+  send_missing_calls();
   if (find_reply()) {
     proxy_.clients.wake_connection(connection_);
   }

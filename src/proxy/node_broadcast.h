@@ -1,12 +1,13 @@
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "proxy/proxy_services.h"
 
 namespace slotkv {
 
-// Sends one command, whose reply is a single line, to every node that answers.
+// Sends one idempotent command, whose reply is a single line, to every member of every shard. Only
+// a member that its primary reports as down may miss it.
 class NodeBroadcast {
  public:
   NodeBroadcast(ProxyServices& proxy, ClientConnection& connection, Arguments arguments);
@@ -14,9 +15,9 @@ class NodeBroadcast {
   NodeBroadcast& operator=(const NodeBroadcast&) = delete;
   ~NodeBroadcast() { std::erase(proxy_.broadcasts, this); }
 
-  // Returns the common reply, or UNKNOWN, once no node that answers is missing.
+  // Returns the common reply once no member is missing, or an error after the retry timeout.
   std::optional<std::string_view> find_reply() const;
-  // Wakes the connection if there is a reply.
+  // Sends the command over new links, and wakes the connection if there is a reply.
   void check_completion();
 
  private:
@@ -31,14 +32,19 @@ class NodeBroadcast {
       reply += bytes;
     }
     void handle_stream_closed(bool /*is_clean*/) override { stream = nullptr; }
+    bool has_reply() const { return reply.ends_with("\r\n"); }
 
     LinkStream* stream = nullptr;
     std::string reply;
   };
 
+  void send_missing_calls();
+
   ProxyServices& proxy_;
   ClientConnection& connection_;
-  std::deque<NodeCall> calls_;
+  std::string command_;
+  MonotonicTime deadline_;
+  std::map<Endpoint, NodeCall> calls_;
 };
 
 }  // namespace slotkv

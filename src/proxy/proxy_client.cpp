@@ -138,6 +138,11 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
       !pipeline_.is_empty()) {
     return false;
   }
+  // The nodes must have the filter of an earlier subscription before a request can publish.
+  if (connection_.session.awaited_filter_version != 0 && policy != CommandPolicy::kLocal &&
+      policy != CommandPolicy::kStateless) [[unlikely]] {
+    return false;
+  }
   if (watch_ && watch_->is_refused && !transaction.is_open()) [[unlikely]] {
     watch_.reset();
   }
@@ -165,8 +170,8 @@ bool ProxyClient::run_command(const Request& request, size_t request_bytes, Repl
     case CommandPolicy::kPublish:
       run_publish(request, request_bytes, reply);
       break;
-    case CommandPolicy::kConfigSet:
-      return pipeline_.is_empty() && run_config_set(request, reply);
+    case CommandPolicy::kNodeBroadcast:
+      return pipeline_.is_empty() && run_broadcast(request, reply);
     case CommandPolicy::kMulti:
       // A WATCH whose keys are on several shards is about to be refused.
       if (watch_ && pipeline_.has_exclusive_request()) {
@@ -215,13 +220,17 @@ void ProxyClient::run_publish(const Request& request, size_t request_bytes, Repl
   forward_request(std::move(pending));
 }
 
-bool ProxyClient::run_config_set(const Request& request, ReplyWriter& reply) {
-  if (request.arguments.size() != 4 ||
-      !equals_ignoring_case(request.arguments[2], "notify-keyspace-events")) {
+bool ProxyClient::run_broadcast(const Request& request, ReplyWriter& reply) {
+  const bool is_script_flush = request.command->name == "script|flush";
+  if (!is_script_flush && (request.arguments.size() != 4 ||
+                           !equals_ignoring_case(request.arguments[2], "notify-keyspace-events"))) {
     reply.write_error(make_unsupported_error(*request.command));
     return true;
   }
   if (!broadcast_) {
+    if (is_script_flush) {
+      proxy_.scripts.flush_scripts();
+    }
     broadcast_ = std::make_unique<NodeBroadcast>(proxy_, connection_, request.arguments);
     pipeline_.charge_operation_bytes(sizeof(NodeBroadcast));
   }

@@ -39,7 +39,7 @@ class ProxyClient {
   bool run_command(const Request& request, size_t request_bytes, ReplyWriter& reply);
   bool advance_operation(ReplyWriter& reply);
   bool run_watch(const Request& request, size_t request_bytes);
-  bool run_config_set(const Request& request, ReplyWriter& reply);
+  bool run_broadcast(const Request& request, ReplyWriter& reply);
 
   void run_local_command(const Request& request, ReplyWriter& reply);
   void reject_command(const Request& request, const Error& error, ReplyWriter& reply);

@@ -16,6 +16,59 @@ TEST_F(ProxyOperationTest, PartialFlushAnswersUnknown) {
   EXPECT_EQ(application.run_command({"GET", foreign_key}), "nil");
 }
 
+TEST_F(ProxyOperationTest, ConfigSetWaitsForPausedAndUnlinkedMembers) {
+  const auto expect_setting = [&](const std::string& value) {
+    for (Machine* machine : {&primary, &replica, &other_replica, &foreign_primary}) {
+      EXPECT_EQ(
+          cluster.connect_to(*machine).run_command({"CONFIG", "GET", "notify-keyspace-events"}),
+          "[notify-keyspace-events, " + value + "]");
+    }
+  };
+  for (Machine* machine : {&primary, &replica, &other_replica}) {
+    machine->pause_process(800ms);
+  }
+  EXPECT_EQ(application.run_command({"CONFIG", "SET", "notify-keyspace-events", "Ex"}), "OK");
+  expect_setting("xE");
+
+  ProxyMachine new_proxy(cluster);
+  EXPECT_EQ(new_proxy.connect().run_command({"CONFIG", "SET", "notify-keyspace-events", "Kx"}),
+            "OK");
+  expect_setting("xK");
+}
+
+TEST_F(ProxyOperationTest, BroadcastOmitsOnlyMembersThatAPrimaryReportsAsDown) {
+  const std::vector<Command> commands = {{"CONFIG", "SET", "notify-keyspace-events", "Ex"},
+                                         {"SCRIPT", "FLUSH"}};
+  replica.kill_process();
+  for (const Command& command : commands) {
+    EXPECT_EQ(application.run_command(command), "OK");
+  }
+  primary.kill_process();
+  for (const Command& command : commands) {
+    EXPECT_THAT(application.run_command(command), StartsWith("-UNKNOWN"));
+  }
+}
+
+TEST_F(ProxyOperationTest, ScriptFlushReachesReplicas) {
+  const std::string digest = application.run_command({"SCRIPT", "LOAD", "return 1"});
+  world.run_for(10ms);
+  ASSERT_EQ(replica_client.run_command({"SCRIPT", "EXISTS", digest}), "[1]");
+  ASSERT_EQ(application.run_command({"SCRIPT", "FLUSH"}), "OK");
+  EXPECT_EQ(replica_client.run_command({"SCRIPT", "EXISTS", digest}), "[0]");
+}
+
+TEST_F(ProxyOperationTest, RequestWaitsForThePipelinedSubscriptionBeforeIt) {
+  const auto output = std::make_shared<std::string>();
+  Socket& socket = application.get_socket();
+  socket.set_byte_handler([output](std::string_view bytes) { *output += bytes; });
+  for (int index = 0; index < 10; ++index) {
+    socket.send_bytes(format_text("HELLO 3\nSUBSCRIBE c{0}\nPUBLISH c{0} payload{0}\n", index), 0,
+                      {});
+    world.run_for(100ms);
+    EXPECT_THAT(*output, HasSubstr(format_text("payload{}", index)));
+  }
+}
+
 TEST_F(ProxyOperationTest, FlushEmptiesEachSlotOnceWhileOneMoves) {
   ASSERT_EQ(application.run_command({"MSET", key, "old", other_key, "old"}), "OK");
   ASSERT_EQ(application.run_command({"SET", foreign_key, "old"}), "OK");
