@@ -230,7 +230,7 @@ void ClientMemoryLimiter::select_extra_readers(std::vector<ClientConnection*> co
                         subtract_saturating(limits_.max_input_bytes,
                                             input_bytes_ + count_missing_bytes(*reader->second)) /
                             2);
-  std::ranges::stable_sort(connections, {}, &ClientConnection::last_input_time);
+  std::ranges::sort(connections, {}, &ClientConnection::last_input_time);
   for (const ClientConnection* connection : connections) {
     const size_t missing_bytes = count_missing_bytes(*connection);
     if (missing_bytes <= free_bytes && awaits_input(*connection) &&

@@ -227,7 +227,12 @@ void RaftLeader::handle_reply(const ReplicationHeader& header, const AppendReply
     return;
   }
   // After the faster replica fails, the next commit waits until the slower one has caught up.
-  if (old_match_index < std::min(reply.match_index, log_.get_commit().index)) {
+  // A replica that receives a large entry sends replies that have no other cause.
+  const bool is_receiving_entry = !reply.send_time && !reply.is_rejected && reply.is_disk_healthy &&
+                                  reply.last.index == old_match_index &&
+                                  old_match_index <= log_.get_commit().index;
+  if (is_receiving_entry ||
+      old_match_index < std::min(reply.match_index, log_.get_commit().index)) {
     disk_health_.postpone_commit_stall();
   }
   // A member without a state accepts no snapshot older than the state that it had.

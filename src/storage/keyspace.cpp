@@ -144,22 +144,37 @@ bool Keyspace::has_expired_while_staged(std::string_view key, UnixTime deadline)
   return entry != import_times_.end() && deadline <= entry->second;
 }
 
+uint64_t Keyspace::count_unannounced_expiries(const SlotSet& slots, UnixTime now) const {
+  if (!records_events(kExpiredEvents)) {
+    return 0;
+  }
+  state_.tables.validate_marks(now);
+  uint64_t key_count = 0;
+  for (const Slot slot : slots.list_slots()) {
+    state_.tables.mark_expired_keys_in_slot(now, slot);
+    key_count += state_.tables.get_summary_tree().get_summary(slot).reclaimable_key_count;
+  }
+  return key_count;
+}
+
 void Keyspace::suppress_staged_expiries(const SlotSet& slots, UnixTime now) {
   if (!records_events(kExpiredEvents)) {
     return;
   }
   constexpr size_t kKeysPerStep = 512;
-  while (reclaim_expired_keys(now, kKeysPerStep)) {
+  while (count_unannounced_expiries(slots, now) > 0) {
     if (open_effects_.size() >= kMaxUnitEffectBytes / 2) {
       return;
     }
+    reclaim_expired_keys(now, kKeysPerStep, &slots);
   }
   for (const Slot slot : slots.list_slots()) {
     import_times_[slot] = now;
   }
 }
 
-bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count) {
+bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count, const SlotSet* slots) {
+  constexpr size_t kMaxStepEffectBytes = kMaxUnitEffectBytes / 8;
   const SlotSummaryTree& summaries = state_.tables.get_summary_tree();
   const auto is_reclaimable = [](const SlotSummary& summary) {
     return summary.reclaimable_key_count > 0;
@@ -167,7 +182,9 @@ bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count) {
   state_.tables.validate_marks(now);
   bool has_unmarked_keys = !state_.tables.mark_expired_keys(now, max_key_count);
   // Deleting as many fields again as were added lets a backlog shrink under a high write rate.
-  const size_t extra_field_count = std::exchange(new_field_deadline_count_, 0);
+  const size_t extra_field_count =
+      std::min(new_field_deadline_count_, kMaxStepEffectBytes / kBytesPerField);
+  new_field_deadline_count_ -= extra_field_count;
   recent_write_count_ = 0;
   std::vector<const Entry*> hashes;
   size_t slot_count = 0;
@@ -176,13 +193,16 @@ bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count) {
        slot && reclaimed_entries_.size() < max_key_count &&
        slot_count < max_key_count + extra_field_count;
        slot = summaries.find_next_slot(slot->value + 1, is_reclaimable)) {
+    if (slots != nullptr && !slots->contains(*slot)) {
+      continue;
+    }
     state_.tables.find_served_table(*slot)->collect_marked_entries(max_key_count,
                                                                    reclaimed_entries_);
     state_.tables.collect_due_hashes(now, *slot, (max_key_count + 1) / 2 + extra_field_count,
                                      hashes);
     ++slot_count;
   }
-  const size_t max_effect_bytes = open_effects_.size() + kMaxUnitEffectBytes / 8;
+  const size_t max_effect_bytes = open_effects_.size() + kMaxStepEffectBytes;
   for (const Entry* entry : reclaimed_entries_) {
     if (open_effects_.size() >= max_effect_bytes) {
       break;

@@ -120,8 +120,8 @@ class Keyspace {
   void set_record(std::string_view name, std::string_view value);
   void delete_record(std::string_view name);
   // Deletes up to `max_key_count` expired keys of stable slots, and about as many expired fields.
-  // Returns whether more may be due.
-  bool reclaim_expired_keys(UnixTime now, size_t max_key_count);
+  // Unless `slots` is null, only in those. Returns whether more may be due in any slot.
+  bool reclaim_expired_keys(UnixTime now, size_t max_key_count, const SlotSet* slots = nullptr);
   // The changes that KeyWriters have made since the last reclaim_expired_keys.
   uint64_t get_recent_write_count() const { return recent_write_count_; }
   // The hash fields that reclaim_expired_keys has deleted since the last call.
@@ -142,6 +142,8 @@ class Keyspace {
     }
   }
   void record_notification(const Effect& effect);
+  // The expired keys of `slots` whose deletion will record an event.
+  uint64_t count_unannounced_expiries(const SlotSet& slots, UnixTime now) const;
   // Precedes the publication of an import into `slots`. Its keys that are expired at `now` were
   // never visible, so their deletion is not announced. That of the served keys is announced first.
   // If those do not fit in the open batch, nothing is suppressed.
@@ -180,8 +182,10 @@ class Keyspace {
   // While fragmentation takes the memory beyond `byte_count`, apply_effects also compacts.
   void set_max_memory_bytes(uint64_t byte_count) { max_memory_bytes_ = byte_count; }
   // Applies a chunk of a stream of `slots` to a staging area, as primitives of the open batch.
-  // Fails and changes nothing if it is malformed or has a key outside `slots`.
-  Status stage_effects(StagingId staging_id, const SlotSet& slots, std::string_view effects);
+  // Fails and changes nothing if it is malformed or has a key outside `slots`, and with
+  // kUnavailable once a string grows beyond `max_staged_bytes` for all staged and dropped keys.
+  Status stage_effects(StagingId staging_id, const SlotSet& slots, std::string_view effects,
+                       uint64_t max_staged_bytes = UINT64_MAX);
   // Returns to the initial state, without effects. Breaks open streams and signals all watches.
   void clear();
 
@@ -247,12 +251,12 @@ class Keyspace {
   void record_expiry(const Entry& entry);
   bool has_expired_while_staged(std::string_view key, UnixTime deadline) const;
 
-  // Each of `hashes` is live and has expired fields.
+  static constexpr size_t kBytesPerField = 256;
   // Each deletion logs its key and name, so long ones count as several fields.
   static size_t compute_field_weight(std::string_view key, std::string_view name) {
-    constexpr size_t kBytesPerField = 256;
     return 1 + (key.size() + name.size()) / kBytesPerField;
   }
+  // Each of `hashes` is live and has expired fields.
   void reclaim_expired_fields(std::span<const Entry* const> hashes, UnixTime now,
                               size_t max_field_count);
   void delete_hash_fields(const SlotKey& key, std::span<const CollectionElement> fields);

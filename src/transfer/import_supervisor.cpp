@@ -76,6 +76,12 @@ void ImportSupervisor::advance_commit(const ImportJob& job) {
     return roll_back_job(job, status.get_error().message);
   }
   if (foreign_slots.is_empty()) {
+    // The publication announces its slots' expired keys at once, at any pace of the subscribers.
+    constexpr uint64_t kMaxAnnouncedKeyCount = 8192;
+    if (context_.keyspace.count_unannounced_expiries(job.slots, context_.environment.shard_time) >
+        kMaxAnnouncedKeyCount) {
+      return context_.request_wakeup(context_.environment.now + 10ms);
+    }
     if (advance_replacement_deletions(context_, job) == StepProgress::kPending) {
       return;
     }
@@ -108,8 +114,15 @@ void ImportSupervisor::check_awaited_migration(const ImportJob& job,
   ImportSession& session = sessions_.get_session(job);
   const bool has_usage_changed = std::exchange(session.observed_used_bytes,
                                                budget.get_used_bytes()) != budget.get_used_bytes();
+  // The source defers a request while the slots migrate to a third shard. That migration can in
+  // turn wait, through an import there, for one that is queued here.
+  const bool may_await_budget =
+      is_queued || (migration.state == TargetState::kRequested &&
+                    context_.jobs.incoming.find_record([](const IncomingMigration& other) {
+                      return other.state == TargetState::kQueued;
+                    }));
   const bool has_progress =
-      !is_queued || has_usage_changed || preparer_.delays_migration(migration) ||
+      !may_await_budget || has_usage_changed || preparer_.delays_migration(migration) ||
       context_.jobs.incoming.find_record(std::mem_fn(&IncomingMigration::is_in_progress));
   const Duration timeout = context_.config.import_idle_timeout;
   if (has_progress && !migration.is_manual) {

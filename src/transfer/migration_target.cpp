@@ -64,6 +64,14 @@ bool is_import_request(const IncomingMigration& job) {
   return job.state == TargetState::kRequested && job.import_number;
 }
 
+// The commit of such an import frees budget that the younger job `number` may be waiting for.
+bool is_awaited_by_import_before(const JobTable& jobs, const IncomingMigration& migration,
+                                 JobNumber number) {
+  return jobs.imports.find_record([&](const ImportJob& job) {
+    return job.is_committing && job.number < number && job.slots.overlaps(migration.slots);
+  }) != nullptr;
+}
+
 bool is_leased(const IncomingMigration& job) {
   if (job.state == TargetState::kAnnounced) {
     return job.requested_step == RequestedStep::kRollBack;
@@ -198,11 +206,12 @@ Status MigrationTarget::check_offer(const MigrationOffer& offer) const {
 StepProgress MigrationTarget::admit_queued_jobs() {
   TransferBudget& budget = context_.budget;
   StepProgress progress = StepProgress::kDone;
-  bool is_blocked = false;
+  const IncomingMigration* blocked_job = nullptr;  // The oldest.
   bool has_running_job = false;
   context_.jobs.incoming.visit_records([&](const IncomingMigration& job) {
     has_running_job |= job.is_in_progress();
-    if (job.state != TargetState::kQueued || is_blocked) {
+    if (job.state != TargetState::kQueued || progress == StepProgress::kPending ||
+        (blocked_job && !is_awaited_by_import_before(context_.jobs, job, blocked_job->number))) {
       return;
     }
     budget.recompute_reservations();
@@ -212,14 +221,14 @@ StepProgress MigrationTarget::admit_queued_jobs() {
     }
     if (preparer_.delays_migration(job)) {
       progress = StepProgress::kPending;
-      is_blocked = true;
       return;
     }
     // A job does without its full margin only if waiting for older ones would not provide it.
     const uint64_t preferred_bytes = add_growth_margin(job.offered_bytes);
     const uint64_t available_bytes = budget.get_available_bytes();
-    is_blocked = available_bytes < (has_running_job ? preferred_bytes : job.offered_bytes);
-    if (!is_blocked) {
+    if (available_bytes < (has_running_job ? preferred_bytes : job.offered_bytes)) {
+      blocked_job = blocked_job ? blocked_job : &job;
+    } else {
       update_job(job, [&](IncomingMigration& record) {
         record.state = TargetState::kReceiving;
         record.reserved_bytes = std::min(preferred_bytes, available_bytes);
@@ -280,7 +289,12 @@ Result<StepProgress> MigrationTarget::stage_chunk(const IncomingMigration& job,
   const StagingId staging_id = get_staging_id(job.number);
   const Savepoint savepoint = keyspace.get_savepoint();
   const bool is_freeing_memory = context_.budget.is_freeing_memory();
-  SLOTKV_RETURN_IF_ERROR(keyspace.stage_effects(staging_id, job.slots, chunk.effects));
+  const Status status = keyspace.stage_effects(staging_id, job.slots, chunk.effects,
+                                               context_.budget.get_staging_limit());
+  if (!status && status.get_error().code == ErrorCode::kUnavailable && is_freeing_memory) {
+    return StepProgress::kPending;
+  }
+  SLOTKV_RETURN_IF_ERROR(status);
 
   const KeyCounters staged = keyspace.get_staging_counters(staging_id);
   TransferBudget& budget = context_.budget;
@@ -334,6 +348,18 @@ void MigrationTarget::handle_message(const TransferSender&, const PullRefusal& r
     get_session(*job).last_contact_time = context_.environment.now;
   } else {
     abort_job(*job, "the source shard refused: " + refusal.reason);
+  }
+}
+
+void MigrationTarget::handle_partial_message(const Endpoint& sender) {
+  for (auto& [number, session] : sessions_) {
+    const IncomingMigration* job = context_.jobs.incoming.find_by_number(number);
+    const ShardRecord* source = job ? context_.cluster_map.find_shard(job->peer_shard_id) : nullptr;
+    if (source && std::ranges::any_of(source->nodes, [&](const NodeRecord& node) {
+          return node.address.get_peer_endpoint() == sender;
+        })) {
+      session.last_contact_time = context_.environment.now;
+    }
   }
 }
 

@@ -25,14 +25,17 @@ class MigrationTarget {
   // Forgets all volatile state, when the node's role or term changes.
   void reset_sessions() { sessions_.clear(); }
   void run_timers();
-  // Starts queued migrations, oldest first, while the budget has space for them. Returns kPending
-  // if one of them waits for a preparation instead.
+  // Starts queued migrations, oldest first, while the budget has space for them. One that a
+  // committing import awaits has that import's age. Returns kPending if one of them waits for a
+  // preparation instead.
   StepProgress admit_queued_jobs();
 
   void handle_message(const TransferSender& sender, const MigrationOffer& offer);
   void handle_message(const TransferSender& sender, const MigrationData& data);
   void handle_message(const TransferSender& sender, const DecisionNotice& notice);
   void handle_message(const TransferSender& sender, const PullRefusal& refusal);
+  // The source's other messages wait behind a large chunk, so a part of that renews the leases.
+  void handle_partial_message(const Endpoint& sender);
 
  private:
   struct Session {

@@ -65,6 +65,7 @@ void TransferManager::handle_message(const Endpoint& sender, std::string_view me
 
 void TransferManager::handle_partial_message(const Endpoint& sender) {
   components_->context.messenger.handle_partial_message(sender);
+  components_->target.handle_partial_message(sender);
 }
 
 void TransferManager::handle_client_closed(ClientId client_id) {

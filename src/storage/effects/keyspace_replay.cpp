@@ -151,8 +151,8 @@ Status Keyspace::stage_effect(const SlotSet& slots, const Effect& effect,
   return {};
 }
 
-Status Keyspace::stage_effects(StagingId staging_id, const SlotSet& slots,
-                               std::string_view effects) {
+Status Keyspace::stage_effects(StagingId staging_id, const SlotSet& slots, std::string_view effects,
+                               uint64_t max_staged_bytes) {
   SLOTKV_CHECK(staging_id);
   const auto stage_window = [&](std::span<DecodedEffect> window) -> Status {
     for (auto& [effect, key, is_continuation] : window) {
@@ -163,6 +163,15 @@ Status Keyspace::stage_effects(StagingId staging_id, const SlotSet& slots,
     prefetch_keys(replay_prefetcher_, window);
     for (const auto& [effect, key, is_continuation] : window) {
       SLOTKV_RETURN_IF_ERROR(stage_effect(slots, effect, key));
+      if (effect.kind != EffectKind::kWriteStringRange) [[likely]] {
+        continue;
+      }
+      const MemoryUsage usage = get_memory_usage();
+      if (usage.staged_bytes + usage.dropped_staged_bytes > max_staged_bytes) {
+        return make_error("the slots grew beyond staging_limit_bytes={} during the copy",
+                          max_staged_bytes)
+            .with_code(ErrorCode::kUnavailable);
+      }
     }
     return {};
   };

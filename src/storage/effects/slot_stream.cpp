@@ -1,6 +1,41 @@
 #include "storage/effects/slot_stream.h"
 
 namespace slotkv {
+namespace {
+
+// An effect of a few bytes can create a large string, and the receiver of slots keeps a deleted
+// value until its chunk commits. This estimates the memory of those that one chunk leaves behind.
+class DiscardedStringCounter {
+ public:
+  bool is_at_limit() const { return discarded_bytes_ >= 4 * kMiB; }
+
+  void record_effect(const Effect& effect) {
+    if (effect.kind == EffectKind::kWriteStringRange && effect.index >= kKiB) {
+      uint64_t& offset = max_offsets_[effect.key];
+      offset = std::max(offset, effect.index);
+    } else if (effect.kind == EffectKind::kDeleteAllKeys) {
+      for (const auto& [key, offset] : std::exchange(max_offsets_, {})) {
+        discarded_bytes_ += offset;
+      }
+    } else if (effect.kind == EffectKind::kRenameKey) {
+      if (const auto node = max_offsets_.extract(effect.key)) {
+        max_offsets_[effect.name] = node.mapped();
+      }
+    } else if (effect.kind == EffectKind::kDeleteKey || effect.kind == EffectKind::kSetString ||
+               effect.kind == EffectKind::kSetCollection ||
+               effect.kind == EffectKind::kSetExpiringHash) {
+      if (const auto node = max_offsets_.extract(effect.key)) {
+        discarded_bytes_ += node.mapped();
+      }
+    }
+  }
+
+ private:
+  std::map<std::string_view, uint64_t> max_offsets_;
+  uint64_t discarded_bytes_ = 0;
+};
+
+}  // namespace
 
 SlotStream::SlotStream(Keyspace& keyspace, size_t max_backlog_bytes, FormatVersion format_version)
     : keyspace_(keyspace), max_backlog_bytes_(max_backlog_bytes), format_version_(format_version) {
@@ -21,7 +56,8 @@ void SlotStream::read_chunk(size_t target_bytes, ByteBuffer& chunk) {
   SLOTKV_CHECK(keyspace_.get_open_effects().empty());
   const size_t old_size = chunk.size();
   read_backlog(target_bytes, chunk);
-  while (!is_broken() && !has_copied_all_keys() && chunk.size() - old_size < target_bytes) {
+  while (backlog_.empty() && !is_broken() && !has_copied_all_keys() &&
+         chunk.size() - old_size < target_bytes) {
     const size_t remaining_bytes = target_bytes - (chunk.size() - old_size);
     if (!partial_values_.empty()) {
       copy_partial_value(remaining_bytes, chunk);
@@ -48,15 +84,19 @@ void SlotStream::delete_aliases(ByteBuffer& chunk) {
   read_backlog(SIZE_MAX, chunk);
 }
 
-// Leaves a backlog only after appending at least `target_bytes`, so no copied key overtakes it.
 void SlotStream::read_backlog(size_t target_bytes, ByteBuffer& chunk) {
   size_t byte_count = backlog_.size();
-  if (byte_count > target_bytes) {
+  if (byte_count > target_bytes || slots_) {
     ByteReader reader(backlog_.get_view());
     Effect effect;
-    for (byte_count = 0; byte_count < target_bytes;
+    DiscardedStringCounter discarded_strings;
+    for (byte_count = 0;
+         byte_count < std::min(target_bytes, backlog_.size()) && !discarded_strings.is_at_limit();
          byte_count = backlog_.size() - reader.get_remaining().size()) {
       SLOTKV_CHECK(decode_effect(reader, effect));
+      if (slots_) {
+        discarded_strings.record_effect(effect);
+      }
     }
   }
   chunk.append(backlog_.get_view().substr(0, byte_count));

@@ -444,6 +444,19 @@ TEST_F(CatchUpTest, WritesThatOutranAVoterResumeSoonAfterTheOtherFails) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(commit_write_without_replica()), "commit_write");
 }
 
+TEST_F(CatchUpTest, PrimaryStaysWhileItsReplicasReceiveALargeEntry) {
+  shard.cut_link(primary, replica);
+  shard.cut_link(primary, other_replica);
+  const Term term = primary.get_log().get_term();
+  primary.propose_write();
+  for (Duration elapsed{}; elapsed < 8s; elapsed += 20ms, shard.run_for(20ms)) {
+    replica.deliver_partial_message(primary);
+    other_replica.deliver_partial_message(primary);
+  }
+  EXPECT_TRUE(primary.has_role(ServingRole::kPrimary));
+  EXPECT_EQ(primary.get_log().get_term(), term);
+}
+
 TEST_F(CatchUpTest, SlowVoterDelaysNoWrite) {
   other_replica.set_disk_latency(100ms);
   EXPECT_EQ(offer_writes(5s), 5s / kWriteInterval);

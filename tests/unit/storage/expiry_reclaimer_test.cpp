@@ -68,6 +68,19 @@ TEST_F(ExpiryReclaimerTest, StepOfLongKeysWritesBoundedLogData) {
   EXPECT_LT(keyspace.get_open_effects().size(), 40 * kMiB);
 }
 
+TEST_F(ExpiryReclaimerTest, StepOfFieldsOfALongKeyWritesBoundedLogData) {
+  const std::string name = "{a}" + std::string(60'000, 'k');
+  writer.set_hash_field(make_key(name), "permanent", "v");
+  for (int index = 0; index < 1000; ++index) {
+    writer.set_hash_field(make_key(name), std::to_string(index), "v", kDeadline);
+    commit_batch(keyspace);
+  }
+  reclaim_keys(0ms);
+  EXPECT_LT(keyspace.get_open_effects().size(), 40 * kMiB);
+  reclaim_keys(1ms);
+  EXPECT_EQ(keyspace.take_reclaimed_field_count(), 1000);
+}
+
 TEST_F(ExpiryReclaimerTest, SuspendedBacklogRequestsNoWakeup) {
   write_keys("{a}hold", 600, kDeadline);
   EXPECT_EQ(reclaim_keys(0ms), 512);

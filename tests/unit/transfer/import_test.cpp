@@ -615,6 +615,65 @@ TEST_F(ImportTest, CommitRollsBackIfAnIdleImportKeepsTheBudgetForItsSlots) {
   EXPECT_EQ(get_summary("idle").state, "open");
 }
 
+TEST_F(ImportTest, PullPrecedesAYoungerMigrationThatWaitsForTheBudgetOfItsImport) {
+  shard.memory_limits.import_budget_bytes = kMiB;
+  cluster.run_step();
+  other.set_string(make_key(5, "key"), std::string(500'000, 'v'));
+  ASSERT_EQ(begin_import("job", 4, 4), "OK");
+  ASSERT_EQ(stage_values("job", 4, 500), 500);
+  ASSERT_TRUE(start_migration(other, 5, 5, shard));
+  cluster.run_for(1s);
+
+  EXPECT_EQ(commit_import("job", 500), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(shard.get_slot_state(5), SlotState::kStable);
+}
+
+TEST_F(ImportTest, CommitsThatBlockTheMigrationsOfEachOthersSlotsEnd) {
+  TestShard& third = cluster.get_shard(2);
+  const std::string value(500'000, 'v');
+  for (const auto& [target, slot_index] : {std::pair(&shard, 4), std::pair(&third, 6)}) {
+    target->memory_limits.import_budget_bytes = kMiB;
+    cluster.run_step();
+    other.set_string(make_key(slot_index + 1, "key"), value);
+    ASSERT_TRUE(target->get_imports().begin_import(
+        kClient, "job", make_slots(slot_index, slot_index), MergePolicy::kKeepLiveKeys));
+    ASSERT_TRUE(target->apply_append(kClient, "job", 1, make_key(slot_index, "key"), value));
+  }
+  ASSERT_TRUE(start_migration(other, 4, 5, third));
+  ASSERT_TRUE(start_migration(other, 6, 7, shard));
+  cluster.run_for(100ms);
+  ASSERT_TRUE(shard.get_imports().commit_import("job", 1));
+  ASSERT_TRUE(third.get_imports().commit_import("job", 1));
+
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(third.get_slot_state(5), SlotState::kStable);
+  EXPECT_EQ(shard.get_slot_state(7), SlotState::kStable);
+}
+
+TEST_F(ImportTest, CommitLeavesAnExpiryBacklogToThePacedReclaimer) {
+  constexpr size_t kKeyCount = 10'000;
+  Keyspace& keyspace = shard.get_keyspace();
+  keyspace.set_event_classes(kExpiredEvents);
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    shard.set_string(make_key(0, std::to_string(index)), "held", shard.get_shard_time() + 1ms);
+  }
+  shard.set_string(make_key(1, "key"), "held", shard.get_shard_time() + 1ms);
+  cluster.run_for(10ms);
+
+  ASSERT_EQ(begin_import("other slot", 1, 1), "OK");
+  ASSERT_EQ(commit_import("other slot", 0), "OK");
+  ASSERT_EQ(begin_import("same slot", 0, 0), "OK");
+  ASSERT_TRUE(shard.get_imports().commit_import("same slot", 0));
+  cluster.run_for(100ms);
+  EXPECT_EQ(get_summary("same slot").state, "committing");
+  EXPECT_GT(keyspace.get_served_counters().key_count, 9000);  // Each step reclaims a few.
+
+  keyspace.reclaim_expired_keys(shard.get_shard_time(), kKeyCount / 2);
+  EXPECT_EQ(commit_import("same slot", 0), "OK");
+  EXPECT_EQ(keyspace.get_served_counters().key_count, 0);
+}
+
 TEST_F(ImportTest, AbortEndsCommitOnlyUntilSlotsArePrepared) {
   cluster.packet_filter = make_drop_filter<MigrationData>();
   ASSERT_EQ(begin_import("early", 4, 4), "OK");

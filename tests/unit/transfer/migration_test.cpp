@@ -45,6 +45,62 @@ class MigrationTest : public testing::Test {
   TestShard& target = cluster.get_shard(1);
 };
 
+class StalledChunkTest : public MigrationTest {
+ protected:
+  static constexpr size_t kBudgetBytes = 16 * kMiB;
+
+  void SetUp() override {
+    target.memory_limits.import_budget_bytes = kBudgetBytes;
+    fill_slot(0, 50'000);
+    ASSERT_EQ(start_migration(0, 0), "OK");
+    ASSERT_TRUE(cluster.run_until(
+        [&] { return target.get_keyspace().get_memory_usage().staged_bytes > 0; }));
+    cluster.packet_filter = [this](const Packet& packet) {
+      const bool is_from_source = packet.decode_message().sender.shard_id == source.get_id();
+      source_endpoint = is_from_source ? packet.sender : source_endpoint;
+      return !is_from_source;
+    };
+    cluster.run_for(2s);
+  }
+
+  Endpoint source_endpoint;
+};
+
+TEST_F(StalledChunkTest, PartsOfALargeChunkKeepTheJobAlive) {
+  for (Duration elapsed{}; elapsed < 2 * cluster.config.migration_timeout; elapsed += 1s) {
+    target.get_transfers().handle_partial_message(source_endpoint);
+    cluster.run_for(1s);
+  }
+  cluster.packet_filter = {};
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(get_latest_migration(source).state, "success");
+}
+
+TEST_F(StalledChunkTest, BacklogOfTemporaryBitmapsFitsTheBudget) {
+  for (int index = 0; index < 100; ++index, cluster.run_step()) {
+    const std::string key = make_key(0, format_text("bitmap{}", index));
+    source.set_string(key, "");
+    KeyWriter(source.get_keyspace(), source.get_shard_time())
+        .write_string_range(source.get_keyspace().get_hasher().make_key(key), kMiB, "x");
+    source.delete_key(key);
+  }
+  cluster.packet_filter = {};
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(get_latest_migration(source).state, "success");
+}
+
+TEST_F(MigrationTest, StagingStopsInsideAChunkThatExceedsTheLimit) {
+  ByteBuffer effects;
+  const std::string key = make_key(0, "bitmap");
+  encode_effect({.kind = EffectKind::kSetString, .key = key}, effects);
+  encode_effect({.kind = EffectKind::kWriteStringRange, .key = key, .value = "x", .index = kMiB},
+                effects);
+  EXPECT_THAT(describe_result(target.get_keyspace().stage_effects(StagingId{1}, make_slots(0, 0),
+                                                                  effects.get_view(), kMiB)),
+              HasSubstr("staging_limit_bytes"));
+  EXPECT_EQ(target.get_keyspace().get_staging_counters(StagingId{1}).key_count, 0);
+}
+
 TEST_F(MigrationTest, MovesKeysAndRaisesEpoch) {
   fill_slot(0, 5000);
   fill_slot(2, 7);
