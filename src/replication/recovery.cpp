@@ -32,7 +32,7 @@ bool may_hold_abandoned_handoff(std::span<const RecoveryReport> reports, Term la
 }
 
 // The discarded members must have an earlier epoch, even after recoveries that the survivor missed.
-constexpr uint64_t kDiscardEpochStep = 16;
+constexpr uint64_t kDiscardEpochStep = (uint64_t{1} << kEpochSequenceBits) + 16;
 
 }  // namespace
 

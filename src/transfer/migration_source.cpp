@@ -115,7 +115,7 @@ const OutgoingMigration& MigrationSource::create_job(SlotSet slots, ShardId targ
   // A handoff that a forced recovery has lost may still be in a map, and must lose against this
   // one.
   const uint64_t epoch_step =
-      1 + get_first_term(get_recovery_epoch(context_.environment.primary_term));
+      1 + get_first_term(get_epoch_sequence(get_recovery_epoch(context_.environment.primary_term)));
   return context_.jobs.outgoing.store_record({.number = context_.jobs.allocate_number(),
                                               .id = {context_.random() | 1},
                                               .slots = std::move(slots),

@@ -10,7 +10,7 @@ namespace slotkv {
 // A committed prefix of one shard's log. A forced recovery can shorten the log, so a position
 // covers only those of its own recovery epoch.
 struct ReadPosition {
-  static constexpr int kIndexBits = 48;
+  static constexpr int kIndexBits = 64 - kEpochSequenceBits;
 
   uint64_t value = 0;
 

@@ -17,6 +17,14 @@ using RecoveryEpoch = Ordinal<struct RecoveryEpochTag>;
 // Part of the disk and peer formats.
 inline constexpr int kElectionNumberBits = 20;
 
+// Read positions and slot epochs use only these low bits of an epoch, so they bound the number of a
+// shard's recoveries. The higher bits count those that have discarded members.
+inline constexpr int kEpochSequenceBits = 16;
+
+constexpr RecoveryEpoch get_epoch_sequence(RecoveryEpoch epoch) {
+  return {epoch.value % (uint64_t{1} << kEpochSequenceBits)};
+}
+
 constexpr RecoveryEpoch get_recovery_epoch(uint64_t term) { return {term >> kElectionNumberBits}; }
 
 constexpr uint64_t get_first_term(RecoveryEpoch epoch) {

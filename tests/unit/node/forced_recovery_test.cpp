@@ -109,7 +109,6 @@ TEST_F(RecoveredShardTest, SurvivorDiscardsTheMembersOfARecoveryThatItHasNotHear
   EXPECT_TRUE(second.get_services().log.find_removal_record());
 }
 
-// Expected to fail: see the known issues in README.md.
 TEST_F(RecoveredShardTest, EpochExceedsThoseOfSeventeenMissedRecoveries) {
   for (int count = 0; count < 17; ++count) {
     for (Machine* machine : {&first, &second, &third}) {
@@ -127,7 +126,11 @@ TEST_F(RecoveredShardTest, EpochExceedsThoseOfSeventeenMissedRecoveries) {
 
   recover_shard(third);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_epoch(third), missed_epoch), "missed_epoch");
+  EXPECT_GT(get_epoch(third), missed_epoch);
+  network.restore_all_links();
+  first.start_process();
+  world.run_for(5s);
+  EXPECT_TRUE(first.get_services().log.find_removal_record());
 }
 
 TEST_F(RecoveredShardTest, EpochExceedsThatOfTheClusterMap) {
