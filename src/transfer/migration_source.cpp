@@ -540,7 +540,14 @@ void MigrationSource::handle_message(const TransferSender& sender,
   const OutgoingMigration* job = context_.jobs.outgoing.find_by_id(progress.id);
   if (!job) {
     // A handoff is remembered until the target has activated it, so this cannot contradict one.
-    const MigrationDecision decision{.reason = "the source shard has ended the migration"};
+    MigrationDecision decision{.reason = "the source shard has ended the migration"};
+    // The exception is a target whose forced recovery has lost the activation. It has the only
+    // copy.
+    if (const EndedMigration* ended = context_.jobs.ended_migrations.find_by_id(progress.id);
+        ended != nullptr && ended->decision.is_handoff() &&
+        progress.state == TargetState::kPrepared) {
+      decision = ended->decision;
+    }
     return context_.messenger.send_to_primary(sender.shard_id,
                                               DecisionNotice{progress.id, decision});
   }

@@ -62,6 +62,23 @@ class RecoveredShardTest : public testing::Test {
     });
   }
 
+  void activate_slot_without_third(Slot slot) {
+    drop_transfer_messages<DecisionNotice>();
+    migrate_slot(std::to_string(slot.value), neighbor, first);
+    third.kill_process();
+    network.set_message_filter({});
+    world.run_for(2s);
+  }
+
+  void recover_from_third() {
+    for (Machine* machine : {&first, &second}) {
+      machine->kill_process();
+      restart_with_empty_disk(*machine);
+    }
+    third.start_process();
+    recover_shard(third);
+  }
+
   // Only `first` survives. Its log ends with a handoff of slot 1 that its successor rolled back.
   void abandon_handoff() {
     const std::string target_id = format_node_id(neighbor);
@@ -172,6 +189,29 @@ TEST_F(RecoveredShardTest, RepeatedDecisionActivatesNoSlotThatHasMovedOn) {
               StartsWith("-MOVED"));
 }
 
+TEST_F(RecoveredShardTest, TargetThatLostAnActivationKeepsItsPreparedCopy) {
+  const Slot slot = cluster.get_initial_slots(1).first;
+  ASSERT_EQ(run_command(neighbor, {"SET", get_hash_tag(slot), "sold"}), "OK");
+  activate_slot_without_third(slot);
+
+  recover_from_third();
+
+  EXPECT_EQ(run_command(*Cluster::find_primary(shard), {"GET", get_hash_tag(slot)}), "sold");
+}
+
+TEST_F(RecoveredShardTest, TargetThatLostAnActivationServesNoSlotThatHasMovedOn) {
+  const Slot slot = cluster.get_initial_slots(1).first;
+  activate_slot_without_third(slot);
+  migrate_slot(std::to_string(slot.value), first, other_neighbor);
+  ASSERT_EQ(run_command(other_neighbor, {"SET", get_hash_tag(slot), "sold"}), "OK");
+
+  recover_from_third();
+
+  EXPECT_THAT(run_command(*Cluster::find_primary(shard), {"GET", get_hash_tag(slot)}),
+              StartsWith("-MOVED"));
+  EXPECT_EQ(run_command(other_neighbor, {"GET", get_hash_tag(slot)}), "sold");
+}
+
 TEST_F(RecoveredShardTest, OldDiskRevivesNoHandoffThatAMissedRecoveryRolledBack) {
   ASSERT_EQ(run_command(first, {"SET", key, "sold"}), "OK");
   const MemoryFileSystem old_disk = second.get_disk();
@@ -248,13 +288,8 @@ TEST_P(AbandonedHandoffTest, SurvivorThatMissedARollbackHandsOffNoDroppedCopy) {
   world.run_for(1s);
   third.kill_process();
   ASSERT_EQ(run_command(first, {"CLUSTER", "SETSLOT", "1", "STABLE"}), "OK");
-  for (Machine* machine : {&first, &second}) {
-    machine->kill_process();
-    restart_with_empty_disk(*machine);
-  }
   drop_transfer_messages<MigrationRefusal>();
-  third.start_process();
-  recover_shard(third);
+  recover_from_third();
   Machine& primary = *Cluster::find_primary(shard);
 
   EXPECT_NE(run_command(primary, {"CLUSTER", "SETSLOT", "1", "NODE", target_id}), "OK");
