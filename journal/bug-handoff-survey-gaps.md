@@ -22,11 +22,4 @@ The simulator counted a cluster as converged while a write still waited for the 
 **Cost.** While another shard has no reachable primary, a recovered shard serves no reads either, and `/readyz` fails. Ending that wait takes
 `shard recover --skip-other-shards`. A slot whose target never took it stays disputed until all shards have answered, even with that flag.
 
-**Open.** A survivor that has missed `add-shard` asks only the shards that it knows and those that they list. If none of them knows the
-new shard, the survey completes without it (`test_recovered_shard_serves_no_slot_of_a_shard_that_it_has_never_heard_of`, expected to
-fail). Its disk and all its messages equal those of a cluster that never grew, so no rule on the node or in the CLI can tell the two apart.
-That excludes only detection during the recovery. Two fixes are left to try:
-
-- A handoff waits until every voter of its source has stored the target's record. One dead replica would stop a rebalance to a new shard until
-  its replacement. Only a third fault, an old disk on the survivor, would defeat it.
-- `shard recover --fenced` requires the expected number of shards, and refuses a survivor that knows fewer.
+A survivor that had missed `add-shard` needed [a further fix](bug-survivor-misses-added-shard.md).

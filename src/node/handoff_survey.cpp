@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "transfer/discoverable_shards.h"
 #include "util/log.h"
 #include "util/serialization.h"
 #include "util/slot_filter.h"
@@ -143,6 +144,8 @@ void HandoffSurvey::answer_query(const Endpoint& sender,
   for (const auto& [id, shard] : map_.get_shards()) {
     reply.known_shard_ids.push_back(id);
   }
+  reply.discoverable_shard_ids =
+      read_discoverable_shards(keyspace_).value_or(std::vector<ShardId>());
   const std::string message = encode_value(GossipMessage{map_.get_cluster_id(), std::move(reply)});
   if (!is_member(sender)) {
     confirmed_peers_.send_message(sender, PeerChannel::kGossip, message);

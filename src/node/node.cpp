@@ -13,6 +13,7 @@
 #include "node/membership_check.h"
 #include "node/placement_advisor.h"
 #include "node/request_runner.h"
+#include "node/shard_registrar.h"
 #include "node/shard_repairer.h"
 #include "node/spare_node.h"
 #include "node/topology_publisher.h"
@@ -229,6 +230,7 @@ struct Node::Components final : NodeControl {
                              log,     cluster_map, membership_check};
   HandoffVerifier handoff_verifier{keyspace, log, cluster_map, transfers, pipeline};
   HandoffSurvey handoff_survey{keyspace, log, cluster_map, transfers, peers, pipeline};
+  ShardRegistrar registrar{keyspace, log, cluster_map, peers};
   SpareNode spare{settings, log, cluster_map, peers, statistics.run_id};
   ShardRepairer repairer{settings.repair, statistics, keyspace, log, cluster_map, peers};
   MemberLocator locator{settings, log, cluster_map, peers};
@@ -311,6 +313,7 @@ void Node::handle_peer_message(const Endpoint& sender, PeerChannel channel,
         components_->membership_check.handle_message(sender, decoded->body);
         components_->handoff_verifier.handle_message(sender, decoded->body);
         components_->handoff_survey.handle_message(sender, decoded->body);
+        components_->registrar.handle_message(decoded->body);
         components_->repairer.handle_message(sender, decoded->body);
         components_->spare.handle_message(sender, decoded->body, components_->services.now.wall);
         components_->locator.handle_message(sender, decoded->body);
@@ -394,6 +397,8 @@ void Node::run_batch() {
   seal_batch();
   components.pace_streams();
 
+  components.registrar.run_timers(now,
+                                  components.can_propose() && components.is_confirmed_primary());
   components.transfers.run_jobs();
   seal_batch();
 
@@ -469,7 +474,8 @@ void Node::begin_batch() {
        .format_version = log.get_format_version(),
        .host = host_sharing_,
        .next_log_index = log.get_last_position().index.value + 1,
-       .commit_index = log.get_commit_index().value});
+       .commit_index = log.get_commit_index().value,
+       .outdated_member_address = components.registrar.get_outdated_member_address()});
   components.clients.get_import_flow().set_max_buffer_bytes(
       components.transfers.get_max_source_buffer_bytes());
   components.executor.begin_batch();

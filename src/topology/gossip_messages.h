@@ -97,6 +97,7 @@ struct GossipMessage {
     std::vector<AssignedRange> assignments;  // All that the sender's log has committed.
     std::vector<ShardId> known_shard_ids;
     SlotSet prepared_slots;  // A lost decision of the recipient can still activate them.
+    std::vector<ShardId> discoverable_shard_ids;  // For ShardRegistrar, which also sends the query.
   };
   using Body = std::variant<MapDelta, RootDigest, BucketDigests, BucketContents, ClockReport,
                             MembershipQuery, MembershipReply, SpareClaim, SpareReply, LocationQuery,

@@ -1,6 +1,7 @@
 #include "transfer/migration_source.h"
 
 #include "storage/table/entry.h"
+#include "transfer/discoverable_shards.h"
 #include "transfer/group_records.h"
 #include "transfer/import_fingerprints.h"
 #include "transfer/import_origins.h"
@@ -69,6 +70,17 @@ Status check_slots_undisputed(const TransferContext& context, const OutgoingMigr
         "that this shard reaches"};
   }
   return {};
+}
+
+std::string describe_timeout(const TransferContext& context, const OutgoingMigration& job) {
+  if (!is_shard_discoverable(context.keyspace, job.peer_shard_id)) {
+    return format_text(
+        "the member {} has not stored the addition of the target shard: start it or run `slotkv "
+        "cluster replace-node`, and retry",
+        context.environment.outdated_member_address);
+  }
+  return format_text("the target shard did not respond for {} ms",
+                     context.config.migration_timeout / 1ms);
 }
 
 }  // namespace
@@ -461,8 +473,7 @@ void MigrationSource::run_undecided_timers(const OutgoingMigration& job) {
   const bool awaits_operator =
       job.state == SourceState::kAnnounced || job.state == SourceState::kPrepared;
   if (!awaits_operator && context_.poll_deadline(session.last_contact_time + timeout)) {
-    return decide_job(job, MigrationOutcome::kFailed,
-                      format_text("the target shard did not respond for {} ms", timeout / 1ms));
+    return decide_job(job, MigrationOutcome::kFailed, describe_timeout(context_, job));
   }
   if (job.state == SourceState::kPrepared && context_.poll_deadline(session.freeze_deadline)) {
     return decide_job(job, MigrationOutcome::kFailed,
@@ -472,7 +483,8 @@ void MigrationSource::run_undecided_timers(const OutgoingMigration& job) {
   if (job.state == SourceState::kFrozen && context_.poll_deadline(session.freeze_deadline)) {
     resume_writes(job, session);
   }
-  if (session.retry_timer.poll_timer(context_)) {
+  if (session.retry_timer.poll_timer(context_) &&
+      (awaits_operator || is_shard_discoverable(context_.keyspace, job.peer_shard_id))) {
     context_.messenger.send_to_members(
         job.peer_shard_id,
         MigrationOffer{.id = job.id,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <string_view>
 
 #include "util/clock.h"
@@ -30,6 +31,7 @@ struct TransferEnvironment {
   HostSharing host;
   uint64_t next_log_index = 0;  // At the start of the batch.
   uint64_t commit_index = 0;
+  std::string outdated_member_address;  // See ShardRegistrar.
 };
 
 }  // namespace slotkv

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from harness import Shard, make_key, run_program, wait_until
+from harness import Cluster, Node, Shard, make_key, run_program, wait_until
 from harness.operations import assert_healthy, get_node_state, interrupt_command, run_operation
 from harness.programs import find_release_directory
 from harness.transfers import (
@@ -379,10 +379,9 @@ def test_recovered_shard_reclaims_no_slot_that_its_recovered_target_has_passed_o
     assert cluster.execute("GET", KEY) == "sold"
 
 
-@pytest.mark.xfail(strict=True, reason="no reachable node has a record of the target")
-def test_recovered_shard_serves_no_slot_of_a_shard_that_it_has_never_heard_of(start_cluster):
-    cluster = start_cluster(1)
-    [shard], target = cluster.shards, Shard(cluster.start_spare_nodes(3))
+def add_shard_beside_dead_replica(cluster: Cluster) -> tuple[Shard, Node, Shard]:
+    """Returns the running members of the last shard, its dead replica, and the new shard."""
+    shard, target = cluster.shards[-1], Shard(cluster.start_spare_nodes(3))
     primary, (replica, survivor) = shard.wait_for_primary(), shard.get_replicas()
     cluster.execute("SET", KEY, "on-hold")
     survivor.wait_until_stored(b"on-hold")
@@ -390,15 +389,48 @@ def test_recovered_shard_serves_no_slot_of_a_shard_that_it_has_never_heard_of(st
     addresses = [node.address for node in target.nodes]
     run_program("slotkv", "cluster", "add-shard", "--seed", primary.address, *addresses)
     wait_until_maps_agree([primary, replica, *target.nodes])
-    migrate_slots(Shard([primary, replica]), target, [SLOT])
+    return Shard([primary, replica]), survivor, target
+
+
+def test_no_slot_migrates_to_a_shard_of_which_a_survivor_could_not_hear(start_cluster):
+    cluster = start_cluster(1)
+    source, survivor, target = add_shard_beside_dead_replica(cluster)
+
+    start_migration(source, target, [SLOT])
+
+    wait_for_migrations(source)
+    jobs = source.wait_for_primary().execute("CLUSTER", "GETSLOTMIGRATIONS")
+    assert f"{survivor.address} has not stored the addition" in str(jobs)
+    survivor.start()
+    migrate_slots(cluster.shards[0], target, [SLOT])
+    kill_nodes([*source.nodes, *target.nodes])
+    run_recover(survivor, "--fenced")
+    with survivor.connect() as client:
+        assert client.try_execute("GET", KEY) != "on-hold"
+
+
+def test_recovered_shard_serves_no_slot_of_a_shard_that_it_has_never_heard_of(start_cluster):
+    source, survivor, target = add_shard_beside_dead_replica(start_cluster(2))
+    migrate_slots(source, target, [SLOT])
     target.wait_for_primary().execute("SET", KEY, "sold")
-    kill_nodes([primary, replica, *target.nodes])
+    kill_nodes([*source.nodes, *target.nodes])
     survivor.start()
 
     run_recover(survivor, "--fenced")
 
     with survivor.connect() as client:
         assert client.try_execute("GET", KEY) != "on-hold"
+
+
+def test_shard_with_a_dead_member_permits_no_migration_to_a_new_shard(start_cluster):
+    cluster = start_cluster(2, {"migration-timeout-ms": 2000})
+    cluster.shards[0].get_replicas()[0].kill()
+    source, _, target = add_shard_beside_dead_replica(cluster)
+
+    start_migration(source, target, [SLOT])
+
+    wait_for_migrations(source)
+    assert get_migration_states(source) == ["failed"]
 
 
 def test_recovered_shard_serves_once_two_lost_shards_are_recreated(start_cluster):

@@ -32,7 +32,7 @@ class RecoveredShardTest : public testing::Test {
 
   // `third` stays down.
   void recover_without_loss() {
-    ASSERT_EQ(run_command(first, {"SET", key, "sold"}), "OK");
+    ASSERT_EQ(run_command(*Cluster::find_primary(shard), {"SET", key, "sold"}), "OK");
     world.run_for(1s);
     for (Machine* machine : {&first, &second, &third}) {
       machine->lose_power();
@@ -128,12 +128,7 @@ TEST_F(RecoveredShardTest, SurvivorDiscardsTheMembersOfARecoveryThatItHasNotHear
 
 TEST_F(RecoveredShardTest, EpochExceedsThoseOfSeventeenMissedRecoveries) {
   for (int count = 0; count < 17; ++count) {
-    for (Machine* machine : {&first, &second, &third}) {
-      machine->lose_power();
-    }
-    first.start_process();
-    second.start_process();
-    recover_shard(first);
+    recover_without_loss();
   }
   const RecoveryEpoch missed_epoch = get_epoch(first);
   first.kill_process();

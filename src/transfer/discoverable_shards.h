@@ -1,0 +1,18 @@
+#pragma once
+
+// The shards of which the HandoffSurvey of any member would hear, even if that member alone
+// survived. Slots migrate only to these. ShardRegistrar maintains their control record.
+
+#include <optional>
+#include <vector>
+
+#include "storage/keyspace.h"
+
+namespace slotkv {
+
+// Returns nothing before format version 3.
+std::optional<std::vector<ShardId>> read_discoverable_shards(const Keyspace& keyspace);
+void write_discoverable_shards(Keyspace& keyspace, const std::vector<ShardId>& ids);
+bool is_shard_discoverable(const Keyspace& keyspace, ShardId id);
+
+}  // namespace slotkv
