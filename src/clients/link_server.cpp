@@ -92,6 +92,8 @@ bool LinkServer::identify_link(Link& link, std::string_view encoded_identity) {
     }
   }
   link.identity = *identity;
+  send_frame(link, {.kind = FrameKind::kEndpoint},
+             encode_value(settings_.address.get_client_endpoint()));
   link.needs_departures = true;
   schedule_flush(link);
   return true;
@@ -162,6 +164,7 @@ bool LinkServer::handle_frame(Link& link, const Frame& frame) {
       return false;
     case FrameKind::kDepartures:
     case FrameKind::kUserAccess:
+    case FrameKind::kEndpoint:
     case FrameKind::kMap:
     case FrameKind::kSchedule:
     case FrameKind::kSegmentCopy:

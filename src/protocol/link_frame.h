@@ -46,6 +46,7 @@ enum class FrameKind : uint8_t {
   kDepartures,  // From a node: a vector of all SlotDepartures of its shard.
   // From a node, after a kUser and after a change: `value` is one if `user_index` may read.
   kUserAccess,
+  kEndpoint,  // From a node, after a kIdentity: its announced client Endpoint.
 };
 
 struct FrameHeader {

@@ -101,6 +101,7 @@ void LinkTable::maintain_links() {
   if (environment_.now >= next_removal_time_) {
     next_removal_time_ = environment_.now + kRemovalInterval;
     remove_unlisted_links();
+    disconnect_wrong_nodes();
   }
   for (auto& [endpoint, link] : links_) {
     link.run_timers();
@@ -151,6 +152,16 @@ void LinkTable::remove_unlisted_links() {
       link.disconnect("the node has left the cluster");
       std::erase(scheduled_links_, &link);
       entry = links_.erase(entry);
+    }
+  }
+}
+
+// A member's name may have had an outdated address. A seed may have any name.
+void LinkTable::disconnect_wrong_nodes() {
+  for (const NodeRecord* member : routes_.list_members()) {
+    const auto entry = links_.find(member->address.get_client_endpoint());
+    if (entry != links_.end() && entry->second.is_alias()) {
+      entry->second.disconnect("another node has that address");
     }
   }
 }

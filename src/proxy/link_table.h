@@ -56,6 +56,7 @@ class LinkTable final : public LinkReceiver, private LinkObserver {
   NodeLink& get_link(const Endpoint& endpoint);
   void index_link(NodeLink& link);
   void remove_unlisted_links();
+  void disconnect_wrong_nodes();
   void select_subscription();
 
   TickTracker ticks_;

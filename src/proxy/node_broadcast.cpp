@@ -5,18 +5,6 @@ namespace {
 
 constexpr Duration kMaxBroadcastSilence = 500ms;
 
-std::vector<const NodeRecord*> list_members(const RoutingTable& routes) {
-  std::vector<const NodeRecord*> members;
-  for (const auto& [id, shard] : routes.get_shards()) {
-    for (const NodeRecord& node : shard->record.nodes) {
-      if (!shard->is_removed) {
-        members.push_back(&node);
-      }
-    }
-  }
-  return members;
-}
-
 }  // namespace
 
 NodeBroadcast::NodeCall::~NodeCall() {
@@ -36,7 +24,7 @@ NodeBroadcast::NodeBroadcast(ProxyServices& proxy, ClientConnection& connection,
 }
 
 void NodeBroadcast::send_missing_calls() {
-  for (const NodeRecord* member : list_members(proxy_.routes)) {
+  for (const NodeRecord* member : proxy_.routes.list_members()) {
     const auto entry = proxy_.links.get_links().find(member->address.get_client_endpoint());
     if (entry == proxy_.links.get_links().end() || !entry->second.can_open_stream()) {
       continue;
@@ -56,7 +44,7 @@ std::optional<std::string_view> NodeBroadcast::find_reply() const {
   std::string_view reply;
   bool has_succeeded = false;
   bool is_complete = proxy_.routes.is_complete() && !proxy_.routes.find_slot_without_owner();
-  for (const NodeRecord* member : list_members(proxy_.routes)) {
+  for (const NodeRecord* member : proxy_.routes.list_members()) {
     const auto entry = calls_.find(member->address.get_client_endpoint());
     const NodeCall* call = entry == calls_.end() ? nullptr : &entry->second;
     if (call != nullptr && call->has_reply()) {

@@ -349,6 +349,10 @@ Status NodeLink::handle_frame(const Frame& frame) {
   if (frame.header.kind == FrameKind::kDepartures) [[unlikely]] {
     return handle_departures(frame.payload);
   }
+  if (frame.header.kind == FrameKind::kEndpoint) [[unlikely]] {
+    is_alias_ = decode_value<Endpoint>(frame.payload) != endpoint_;
+    return {};
+  }
   if (frame.header.kind == FrameKind::kSchedule) {
     return handle_schedule(frame.payload);
   }
@@ -490,7 +494,7 @@ void NodeLink::disconnect(std::string_view reason) {
   handshake_input_ = {};
   handshake_output_ = {};
   ticked_until_ = {};
-  is_unresponsive_ = is_socket_full_ = false;
+  is_unresponsive_ = is_socket_full_ = is_alias_ = false;
   first_send_time_ = ping_time_ = std::nullopt;
   environment_.observer.handle_usability_change(*this);
 }

@@ -104,6 +104,8 @@ class NodeLink {
   bool can_open_stream() const { return is_ready() && count_open_streams() < kMaxStreamCount; }
   bool serves_shard(ShardId shard_id) const { return is_usable() && shard_id_ == shard_id; }
   ShardId get_shard_id() const { return shard_id_; }
+  // Whether the node has announced another endpoint than that of the link.
+  bool is_alias() const { return is_alias_; }
   // For how much longer than two round trips a ping has gone unanswered.
   Duration get_silence() const;
   // What a healthy node needs for a request, with the waits for ticks.
@@ -193,6 +195,7 @@ class NodeLink {
   bool is_unresponsive_ = false;
   bool is_socket_full_ = false;
   bool supports_views_ = true;
+  bool is_alias_ = false;
   ShardId shard_id_;
   LinkId id_;
   ViewVersion view_version_;  // Of the last view sent on this connection.

@@ -148,6 +148,18 @@ SlotSet RoutingTable::list_owned_slots(const ShardLinks* owner) const {
   return slots;
 }
 
+std::vector<const NodeRecord*> RoutingTable::list_members() const {
+  std::vector<const NodeRecord*> members;
+  for (const auto& [id, shard] : shards_by_id_) {
+    for (const NodeRecord& node : shard->record.nodes) {
+      if (!shard->is_removed) {
+        members.push_back(&node);
+      }
+    }
+  }
+  return members;
+}
+
 SlotSet RoutingTable::list_assigned_slots() const {
   SlotSet assigned{{kAllSlots}};
   assigned.erase_set(list_owned_slots(nullptr));

@@ -74,6 +74,7 @@ class RoutingTable {
   // Returns one of `slots` for each of their owners.
   std::vector<Slot> select_slot_per_owner(const SlotSet& slots) const;
   SlotSet list_assigned_slots() const;
+  std::vector<const NodeRecord*> list_members() const;
   // Includes the removed ones.
   const std::map<ShardId, ShardLinks*>& get_shards() const { return shards_by_id_; }
 

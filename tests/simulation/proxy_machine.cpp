@@ -143,7 +143,8 @@ void ProxyMachine::close_client(ClientId id) {
 
 LinkId ProxyMachine::open_link(const Endpoint& endpoint) {
   const LinkId id{++last_id_};
-  Machine& machine = cluster_.get_machine_at(endpoint.host);
+  Machine& machine = cluster_.get_machine_at(
+      resolved_names_.try_emplace(endpoint.host, endpoint.host).first->second);
   const std::shared_ptr<Socket> socket =
       endpoint.port == kRelayPort
           ? Socket::connect_to(world_, machine.find_host()->get_relay_server())

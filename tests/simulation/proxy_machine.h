@@ -22,6 +22,10 @@ class ProxyMachine final : public SocketServer, ClientIo, LinkIo, ProcessMonitor
   void kill_process();
   // Resets the link to `machine`, whose process continues.
   void reset_link(const Machine& machine);
+  // Later links to the name of `machine` reach `target`.
+  void resolve_name(const Machine& machine, const Machine& target) {
+    resolved_names_[machine.get_name()] = target.get_name();
+  }
   // While disabled, the bytes from `machine` do not arrive.
   void set_link_reading(const Machine& machine, bool is_enabled);
   // Delays all bytes of the present link to `machine`, and loses its close. Later links work.
@@ -70,6 +74,7 @@ class ProxyMachine final : public SocketServer, ClientIo, LinkIo, ProcessMonitor
   uint64_t last_id_ = 0;  // Of clients and links, over all processes.
   std::unique_ptr<Process> process_;
   std::map<LinkId, HeldLink> held_links_;
+  std::map<std::string, std::string> resolved_names_;
 };
 
 }  // namespace slotkv::simulation

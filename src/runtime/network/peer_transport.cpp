@@ -13,6 +13,7 @@ constexpr Duration kWithdrawalInterval = 2s;
 constexpr const char* kWithdrawalReason = "its cluster secret was withdrawn";
 constexpr size_t kMaxUnauthenticatedLinkCount = 512;
 constexpr Duration kBusySignalLifetime = 2s;
+constexpr Duration kAliasLinkLifetime = 2s;
 
 }  // namespace
 
@@ -315,6 +316,9 @@ void PeerTransport::activate_link(LinkEntry& entry) {
     }
     route.link = &entry;
     entry.route = &route;
+  } else if (handshake.get_remote_endpoint() != entry.remote_address) {
+    entry.redial_time = now_ + kAliasLinkLifetime;
+    schedule_timers(entry.redial_time);
   }
   if (entry.route != nullptr) {
     entry.link.get_session().get_output().append(
@@ -419,6 +423,7 @@ void PeerTransport::run_link_timers() {
   for (auto next = links_.begin(); next != links_.end();) {
     LinkEntry& entry = (next++)->second;
     run_busy_timer(entry);
+    now_ < entry.redial_time ? schedule_timers(entry.redial_time) : detach_link(entry);
     const bool is_authenticated = entry.link.get_handshake().is_complete();
     const Duration idle_timeout =
         entry.route != nullptr ? options_.idle_timeout : options_.handshake_timeout;

@@ -77,6 +77,9 @@ class PeerTransport final : public PeerSender {
     MonotonicTime start_time;
     MonotonicTime activity_time;
     std::optional<MonotonicTime> busy_deadline;  // Until then the peer counts as busy.
+    // If the peer announces another endpoint than the dialed one, that was an alias, such as a
+    // seed, or a name with an outdated address. So the link leaves its route at this time.
+    MonotonicTime redial_time = MonotonicTime::max();
     bool is_flush_scheduled = false;
     bool is_replaced = false;  // The next round of close_withdrawn_links closes it.
   };

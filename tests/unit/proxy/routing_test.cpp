@@ -21,6 +21,16 @@ TEST_F(ProxyRoutingTest, RepliesKeepTheirOrderWhenOneShardIsLate) {
   EXPECT_TRUE(world.run_until([&] { return !application.get_socket().is_open(); }, 1s));
 }
 
+TEST_F(ProxyRoutingTest, ResolvesANameAgainThatHasLedToAnotherNode) {
+  for (const Machine* target : {&replica, &foreign_primary}) {
+    proxy.resolve_name(primary, *target);
+    proxy.reset_link(primary);
+    world.run_for(2s);
+    proxy.resolve_name(primary, primary);
+    EXPECT_EQ(application.run_command({"SET", key, "1"}), "OK");
+  }
+}
+
 TEST_F(ProxyRoutingTest, PipelinedWritesApplyOnceAndInOrderWhileTheirSlotMoves) {
   int sent_count = 0;
   for (int round = 0; round < 4; ++round) {

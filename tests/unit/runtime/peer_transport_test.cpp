@@ -114,6 +114,22 @@ TEST_F(PeerTransportTest, DeliversQueuedMessagesInOrderAndRepliesOnSameLink) {
   EXPECT_EQ(first.transport.count_links(), 1);
 }
 
+TEST_F(PeerTransportTest, DialsANameAgainThatHasLedToAnotherNode) {
+  const Endpoint name{"127.1", second.endpoint.port};  // Another spelling of its address.
+  TestPeer& third = add_peer();
+  for (const size_t count : {1, 2}) {
+    first.transport.send_message(name, kChannel, "message");
+    ASSERT_TRUE(run_until([&] { return second.messages.size() == count; }));
+    ASSERT_TRUE(deliver_message(first, third, std::to_string(count)));
+    EXPECT_EQ(second.transport.count_links(), count);
+    EXPECT_EQ(third.transport.count_links(), 1);
+    now += 3s;
+    first.run_iteration(now);
+  }
+  EXPECT_THAT(first.disconnects, IsEmpty());
+  EXPECT_THAT(second.disconnects, IsEmpty());
+}
+
 TEST_F(PeerTransportTest, KeepsOrderWhenSocketAcceptsPartOfLargeMessage) {
   ASSERT_TRUE(deliver_message(first, second, "connected"));
   std::vector<std::string> expected = {"connected"};
