@@ -1,6 +1,7 @@
 #include "placement/rebalance_planner.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 #include <tuple>
 
@@ -206,7 +207,8 @@ std::vector<MigrationJob> plan_rebalance(const RebalanceInput& input) {
   return pack_jobs(input, units);
 }
 
-Result<GatheringPlan> plan_gathering(const RebalanceInput& input, const SlotSet& slots) {
+Result<GatheringPlan> plan_gathering(const RebalanceInput& input, const SlotSet& slots,
+                                     ShardId preferred_owner) {
   std::optional<Slot> pinned_slot;
   for (const Slot slot : slots.list_slots()) {
     if (const SlotUsage& usage = input.slots[slot.value]; usage.is_pinned) {
@@ -219,13 +221,48 @@ Result<GatheringPlan> plan_gathering(const RebalanceInput& input, const SlotSet&
       pinned_slot = slot;
     }
   }
-  const ShardId owner =
-      pinned_slot ? input.slots[pinned_slot->value].owner : make_unit(input, slots).owner;
+  if (std::ranges::count(input.shard_ids, preferred_owner) == 0) {
+    preferred_owner = make_unit(input, slots).owner;
+  }
+  const ShardId owner = pinned_slot ? input.slots[pinned_slot->value].owner : preferred_owner;
   std::vector<Unit> units;
   for (const Slot slot : slots.list_slots()) {
     units.push_back({.slots = {.ranges = {{slot, slot}}}, .owner = owner});
   }
   return GatheringPlan{owner, pack_jobs(input, units)};
+}
+
+std::vector<ShardId> plan_group_owners(const RebalanceInput& input) {
+  std::map<ShardId, uint64_t> weights = compute_shard_weights(input, /*jobs=*/{});
+  std::vector<std::vector<ShardId>> candidate_ids(input.groups.size());
+  std::vector<ShardId> owners(input.groups.size());
+  std::multimap<uint64_t, size_t, std::greater<>> indexes_by_weight;
+  for (size_t index = 0; index < input.groups.size(); ++index) {
+    const Unit unit = make_unit(input, input.groups[index]);
+    std::map<ShardId, uint64_t> bytes_by_owner;
+    for (const Slot slot : unit.slots.list_slots()) {
+      const SlotUsage& usage = input.slots[slot.value];
+      weights[usage.owner] -= usage.weight;
+      bytes_by_owner[usage.owner] += usage.memory_bytes;
+    }
+    for (const auto& [id, byte_count] : bytes_by_owner) {
+      if (2 * byte_count >= bytes_by_owner.at(unit.owner)) {
+        candidate_ids[index].push_back(id);
+      }
+    }
+    if (candidate_ids[index].size() > 1 && unit.weight > 0) {
+      indexes_by_weight.emplace(unit.weight, index);
+    } else {
+      owners[index] = unit.owner;
+      weights[unit.owner] += unit.weight;
+    }
+  }
+  for (const auto& [weight, index] : indexes_by_weight) {
+    owners[index] =
+        std::ranges::min(candidate_ids[index], {}, [&](ShardId id) { return weights[id]; });
+    weights[owners[index]] += weight;
+  }
+  return owners;
 }
 
 Status check_group_fits(const RebalanceInput& input, const SlotGroup& group) {

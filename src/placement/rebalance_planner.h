@@ -49,9 +49,16 @@ struct GatheringPlan {
   std::vector<MigrationJob> jobs;
 };
 
-// Brings `slots` to the shard that has their pinned slots, or else most of their bytes. They need
-// not move in one job. Fails if several shards have pinned ones.
-Result<GatheringPlan> plan_gathering(const RebalanceInput& input, const SlotSet& slots);
+// Brings `slots` to the shard that has their pinned slots, or else to `preferred_owner` if that is
+// among input.shard_ids, or else to the one with most of their bytes. They need not move in one
+// job. Fails if several shards have pinned ones.
+Result<GatheringPlan> plan_gathering(const RebalanceInput& input, const SlotSet& slots,
+                                     ShardId preferred_owner = {});
+
+// Returns a shard for each of the disjoint input.groups, so that gathering them keeps the weights
+// even. It is an owner of the group's slots that has at least half as many of its bytes as any
+// other.
+std::vector<ShardId> plan_group_owners(const RebalanceInput& input);
 
 // Fails if one of input.shard_ids, apart from the owner, cannot receive `group` in one job.
 Status check_group_fits(const RebalanceInput& input, const SlotGroup& group);

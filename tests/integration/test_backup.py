@@ -4,6 +4,7 @@ import itertools
 import json
 import random
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -19,7 +20,7 @@ from harness.datasets import (
 )
 from harness.imports import run_failing_import, run_import
 from harness.keys import execute_in_batches
-from harness.operations import run_operation
+from harness.operations import get_shard_values, run_operation
 from harness.programs import get_program
 from harness.reference_servers import REFERENCE_NAMES
 from harness.transfers import ImportSource, migrate_slots, set_slot_migrating
@@ -210,6 +211,65 @@ def test_restore_recreates_slot_groups(start_cluster, cleanup, tmp_path):
 
     restore_backup("--to-shard", seed, "--restart")
     assert list_groups() == groups | {"taken": "21"}
+
+
+def back_up_groups(source, output_directory, groups, key_count):
+    """Backs up `groups`, with equally many keys in each of their slots."""
+    values = make_strings(key_count, list(itertools.chain(*groups)), value_size=950)
+    with source.shards[0].wait_for_primary().connect() as client:
+        write_strings(client, values)
+    for index, slots in enumerate(groups):
+        run_operation(source, "group add", f"tour{index}", "--slots", ",".join(map(str, slots)))
+    run_backup(source, output_directory)
+
+
+def test_restore_spreads_slot_groups_over_the_shards(start_cluster, tmp_path):
+    groups = [[slot, 9000 + slot] for slot in range(6)]
+    back_up_groups(start_cluster(1), tmp_path, groups, key_count=1200)
+    target = start_cluster(2)
+
+    run_import(target, tmp_path)
+
+    assert get_shard_values(target, "key_count") == [600, 600]
+
+
+def test_dry_run_counts_a_restored_slot_group_on_one_shard(start_cluster, tmp_path):
+    back_up_groups(start_cluster(1), tmp_path, [[0, 9000]], key_count=200)
+
+    result = run_import(start_cluster(2), tmp_path, "--dry-run")
+
+    assert sorted(re.findall(r"  (\d+) keys: ", result.stdout)) == ["0", "200"]
+
+
+def test_refused_resumption_restores_the_groups_of_finished_slots(start_cluster, tmp_path):
+    source, target = start_cluster(1), start_cluster(1)
+    back_up_groups(source, tmp_path, [[0, 1]], key_count=2)
+    run_import(target, tmp_path, "--slots", "0-1")
+    run_operation(target, "group remove", "tour0")  # As if the run had stopped before adding it.
+    target.execute("DEL", next(iter(read_cluster_contents(target))))
+
+    assert "use --slots 2-16383" in run_failing_import(target, tmp_path)
+
+    assert "tour0" in run_operation(target, "group list").stdout
+
+
+def test_repeated_copy_of_a_shard_restarts_the_timeout(cluster, tmp_path):
+    primaries = [shard.wait_for_primary() for shard in cluster.shards]
+    copied_node, busy_node = sorted(
+        primaries, key=lambda node: node.execute("CLUSTER", "MYSHARDID")
+    )
+    with busy_node.connect() as client, ThreadPoolExecutor() as executor:
+        client.execute("BACKUP", "BEGIN")
+        start_time = time.monotonic()
+        run = executor.submit(run_backup, cluster, tmp_path, "--timeout", 7, check=False)
+        wait_until(
+            lambda: "cmdstat_backup|read" in copied_node.get_info("commandstats"), "the copy begins"
+        )
+        time.sleep(2)
+        next(s for s in cluster.shards if copied_node in s.nodes).wait_for_primary().kill()
+
+        # Only a lower bound: the backup still waits for the busy shard after its first timeout.
+        assert run.result().returncode == 0 or time.monotonic() - start_time >= 2 + 7
 
 
 def test_backup_times_out_and_names_the_cause(start_cluster, tmp_path):

@@ -165,3 +165,16 @@ def test_restart_stops_no_node_whose_settings_are_invalid(start_cluster):
     node.update_config({"maxmemory": "300mb"})
     run_restart(cluster, "--host", node.address)
     assert node.get_info("memory")["maxmemory"] == 300 << 20
+
+
+def test_undrain_does_not_wait_for_primaries_with_open_imports(start_cluster, cleanup):
+    cluster = start_cluster(3, SETTINGS | {"evict-slow-hosts": "no"})
+    run_operation(cluster, "drain", "--host", "host-0")
+    clients = [cleanup.enter_context(s.wait_for_primary().connect()) for s in cluster.shards]
+    slots = [shard.get_slots()[0] for shard in cluster.shards]
+    for client, slot in zip(clients, slots, strict=True):
+        client.execute("IMPORT", "BEGIN", "job", "SLOTSRANGE", slot, slot)
+
+    result = run_operation(cluster, "undrain", "--host", "host-0", "--timeout", 20)
+
+    assert "even out once" in result.stdout or get_host_values(cluster, "primary_count") == [1] * 3

@@ -70,7 +70,7 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   const KeyCounters counters = node.keyspace.get_served_counters();
   const ImportGauges gauges = node.transfers.get_import_gauges();
   const ProcessUsage usage = node.control.read_process_usage();
-  reply.write_map_header(33);
+  reply.write_map_header(34);
   write_field(reply, "id", format_identifier(node.log.get_node_id()));
   write_field(reply, "shard_id", format_identifier(node.log.get_shard_id()));
   write_field(reply, "cluster_id", format_identifier(node.cluster_map.get_cluster_id()));
@@ -93,6 +93,8 @@ void execute_nodestate(ServerContext& context, ReplyWriter& reply) {
   write_field(reply, "reserved_slots", format_slots_if(node.keyspace, is_reserved));
   write_field(reply, "migrating_slot_count", gauges.migrating_slots);
   write_field(reply, "importing_slot_count", gauges.importing_slots);
+  write_field(reply, "has_running_job",
+              node.transfers.count_transfers() > 0 || !node.backup.expired());
   write_field(reply, "key_count", counters.key_count);
   write_field(reply, "memory_bytes", counters.memory_bytes);
   write_field(reply, "import_budget_bytes", gauges.import_budget_bytes);

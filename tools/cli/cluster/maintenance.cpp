@@ -250,9 +250,19 @@ Status wait_until_balanced(ClusterClient& cluster, std::span<const NodeRecord> n
   SLOTKV_RETURN_IF_ERROR(wait_until_in_sync(cluster, nodes));
   return retry_until_success(cluster.get_timeout(), [&]() -> Status {
     SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
-    return are_primaries_balanced(cluster.get_map())
-               ? Status()
-               : make_error("the primaries are not even yet; see primary-balance-delay-ms");
+    const ClusterMap& map = cluster.get_map();
+    if (are_primaries_balanced(map)) {
+      return {};
+    }
+    // A primary postpones its move until its jobs have ended, which can take arbitrarily long.
+    for (const auto& [id, successor_id] : plan_primary_moves(map, list_slow_hosts(map))) {
+      if (const Result<NodeState> primary = cluster.fetch_primary_state(id);
+          !primary || !primary->has_running_job) {
+        return make_error("the primaries are not even yet; see primary-balance-delay-ms");
+      }
+    }
+    print_line("The primaries even out once their shards' transfers and backups have ended.");
+    return {};
   });
 }
 

@@ -75,6 +75,7 @@ NodeState parse_node_state(const Reply& reply) {
       .reserved_slots = read_slots(reply, "reserved_slots"),
       .migrating_slot_count = read_count(reply, "migrating_slot_count"),
       .importing_slot_count = read_count(reply, "importing_slot_count"),
+      .has_running_job = read_count(reply, "has_running_job") != 0,
       .key_count = read_count(reply, "key_count"),
       .memory_bytes = read_count(reply, "memory_bytes"),
       .import_budget_bytes = read_count(reply, "import_budget_bytes"),

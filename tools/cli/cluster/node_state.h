@@ -46,6 +46,7 @@ struct NodeState {
   SlotSet reserved_slots;
   uint64_t migrating_slot_count = 0;
   uint64_t importing_slot_count = 0;
+  bool has_running_job = false;  // A transfer or a backup. False before format version 3.
   uint64_t key_count = 0;
   uint64_t memory_bytes = 0;
   uint64_t import_budget_bytes = 0;

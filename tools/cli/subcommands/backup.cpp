@@ -22,6 +22,8 @@ constexpr size_t kInitialPauseAttemptCount = 20;
 constexpr size_t kLongerPauseAttemptCount = 4;
 // --timeout limits the wait for this much of one shard, for the rest of it, or for the cut.
 constexpr uint64_t kCopyStepBytes = 256 * kMiB;
+// This many repeated copies of one shard count as progress, so recurring failures still time out.
+constexpr size_t kMaxRepeatedCopyCount = 3;
 constexpr Duration kMaxChunkTimeout = 10s;
 constexpr Duration kBackupPollInterval = 2ms;
 
@@ -46,6 +48,7 @@ class BackupWriter {
   // Outlasts the attempts to copy one shard.
   struct ShardHistory {
     uint64_t step_count = 0;  // The most that an attempt has completed.
+    size_t reset_count = 0;   // Of step_count.
     RetryBackoff backoff{20ms, 500ms};
     std::string last_error;
   };
@@ -112,7 +115,7 @@ class BackupWriter {
     }
   }
 
-  // A stream that outgrows its shard, or that repeats an earlier attempt, makes no progress.
+  // A stream that outgrows its shard, or that is repeated too often, makes no progress.
   void record_progress(ShardHistory& history, const ShardCopy::Progress& progress) {
     const uint64_t step_count =
         progress.has_caught_up
@@ -126,6 +129,11 @@ class BackupWriter {
 
   void record_copy_failure(ShardId shard_id, const Error& error) {
     ShardHistory& history = histories_[shard_id];
+    if (history.step_count > 0 && history.reset_count < kMaxRepeatedCopyCount) {
+      history.step_count = 0;
+      ++history.reset_count;
+      extend_deadline();
+    }
     history.backoff.record_failure(read_monotonic_clock());
     if (std::exchange(history.last_error, error.message) != error.message) {
       print_line("Copying shard {} again: {}", abbreviate_id(shard_id), error.message);

@@ -28,14 +28,16 @@ Status check_no_conflict(const std::vector<OwnedSlotGroup>& groups, const SlotGr
 }
 
 // Moves the slots of `group` to one shard, and returns that shard.
-Result<ShardId> gather_slots(ClusterClient& cluster, const SlotGroup& group) {
+Result<ShardId> gather_slots(ClusterClient& cluster, const SlotGroup& group,
+                             ShardId preferred_owner) {
   SLOTKV_ASSIGN_OR_RETURN(const std::vector<OwnedSlotGroup> groups, fetch_slot_groups(cluster));
   SLOTKV_RETURN_IF_ERROR(check_no_conflict(groups, group));
   SLOTKV_RETURN_IF_ERROR(check_shards_store_groups(cluster));
   SLOTKV_ASSIGN_OR_RETURN(
       const RebalanceInput input,
       measure_slot_usage(cluster, BalanceMetric::kSlots, /*sample_duration=*/{}, group.slots));
-  SLOTKV_ASSIGN_OR_RETURN(const GatheringPlan plan, plan_gathering(input, group.slots));
+  SLOTKV_ASSIGN_OR_RETURN(const GatheringPlan plan,
+                          plan_gathering(input, group.slots, preferred_owner));
   SLOTKV_RETURN_IF_ERROR(run_migrations(cluster, plan.jobs));
   return plan.owner;
 }
@@ -82,12 +84,12 @@ void print_groups_as_json(const std::vector<OwnedSlotGroup>& groups) {
 
 }  // namespace
 
-Status run_group_add(ClusterClient& cluster, const SlotGroup& group) {
+Status run_group_add(ClusterClient& cluster, const SlotGroup& group, ShardId preferred_owner) {
   // Until the group is stored, another migration can take one of its slots away again.
   Result<ShardId> owner;
   const auto check_gathered = [&] { return owner ? Status() : owner.get_error(); };
   const auto gather_and_store = [&] {
-    owner = gather_slots(cluster, group);
+    owner = gather_slots(cluster, group, preferred_owner);
     return owner ? store_group(cluster, *owner, group) : owner.get_error();
   };
   SLOTKV_RETURN_IF_ERROR(

@@ -6,6 +6,7 @@
 #include "cli/console.h"
 #include "cli/import/file_source.h"
 #include "cli/import/fit_report.h"
+#include "cli/import/group_placement.h"
 #include "cli/import/progress_reporter.h"
 #include "cli/import/slot_loader.h"
 #include "cli/import/source_url.h"
@@ -153,12 +154,12 @@ class Importer {
 
   // Adds the missing groups that have none of `pinned_slots`. That can change the owners of slots.
   Status restore_groups(const SlotSet& pinned_slots) {
-    for (SlotGroup& group : std::exchange(missing_groups_, {})) {
-      if (group.slots.overlaps(pinned_slots)) {
-        missing_groups_.push_back(std::move(group));
-      } else {
-        SLOTKV_RETURN_IF_ERROR(run_group_add(cluster_, group));
-      }
+    SLOTKV_ASSIGN_OR_RETURN(
+        const std::vector<OwnedSlotGroup> groups,
+        plan_restored_groups(cluster_, context_.spool, missing_groups_, pinned_slots));
+    for (const OwnedSlotGroup& group : groups) {
+      SLOTKV_RETURN_IF_ERROR(run_group_add(cluster_, group, group.owner));
+      std::erase(missing_groups_, group);
     }
     return {};
   }
@@ -185,6 +186,10 @@ class Importer {
         context_.spool.clear_slot(slot);  // Files have been spooled by now.
       }
     }
+    // An earlier run may have stopped before adding the groups of the slots that it has finished.
+    if (!options_.is_dry_run) {
+      SLOTKV_RETURN_IF_ERROR(restore_groups(/*pinned_slots=*/context_.slots));
+    }
     // Advice that omits finished slots has to wait for check_earlier_runs.
     if (!earlier_runs_.uncertain_slots.is_empty() &&
         (options_.follows_source || context_.slots == options_.slots)) {
@@ -192,10 +197,6 @@ class Importer {
     }
     // Only --follow can verify that the source has not changed since.
     if (context_.slots.is_empty() && !options_.follows_source) {
-      // The earlier run may have stopped between its last slot and its last group.
-      if (!options_.is_dry_run) {
-        SLOTKV_RETURN_IF_ERROR(restore_groups(/*pinned_slots=*/{}));
-      }
       return make_error(
           "nothing was copied, because an earlier run has finished all {} slots. Add --restart to "
           "copy the keys that the target lacks, or --restart --replace to also overwrite its keys. "
@@ -382,6 +383,12 @@ class Importer {
 
   // Fails if the import would.
   Status report_dry_run() {
+    if (!destination_id_) {
+      SLOTKV_ASSIGN_OR_RETURN(
+          const std::vector<OwnedSlotGroup> groups,
+          plan_restored_groups(cluster_, context_.spool, missing_groups_, reserved_slots_));
+      slots_by_owner_ = apply_group_owners(slots_by_owner_, groups);
+    }
     SLOTKV_RETURN_IF_ERROR(report_import_fit(context_, cluster_, slots_by_owner_, destination_id_));
     if (context_.counters.skipped_count > 0 && !options_.skips_unsupported) {
       return make_error("the source has {} unsupported items. --skip-unsupported omits them",

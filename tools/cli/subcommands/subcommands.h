@@ -105,7 +105,8 @@ Status run_rebalance(ClusterClient& cluster, const RebalanceOptions& options,
 Status run_remove_shard(ClusterClient& cluster, std::string_view selector,
                         const RebalanceOptions& options, bool is_fenced);
 
-Status run_group_add(ClusterClient& cluster, const SlotGroup& group);
+// See plan_gathering for `preferred_owner`.
+Status run_group_add(ClusterClient& cluster, const SlotGroup& group, ShardId preferred_owner = {});
 Status run_group_list(ClusterClient& cluster, bool is_json);
 Status run_group_remove(ClusterClient& cluster, const std::string& name);
 
