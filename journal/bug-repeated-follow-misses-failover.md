@@ -13,9 +13,6 @@ the run. Each shard now stores a copy, and the periodic discovery asks all membe
 **Cost.** A replica that was retired after an earlier run needs `--allow-incomplete`. The record is lost after 1,000 further aborted jobs
 on each shard.
 
-**Open.** A replica that was promoted before any run is not found. The former primary keeps no address. Its `sync_full` counter shows that
-it has had a replica, but also counts each dry run, each `--rdb` backup and each restart of a replica, and its state is the same as after
-a replica's retirement. So exact detection is impossible. A conservative rule is left to try: while `sync_full` exceeds the number of known
-replicas, `--follow` requires a flag that asserts that the source is the present primary. Most imports from a standalone server would need it.
+A promotion before any run is [a separate bug](bug-failover-before-first-follow.md).
 
-**Tests.** `test_repeated_run_verifies_the_replicas_of_an_earlier_one` and the next three. `test_failover_before_the_first_run_fails_it` is expected to fail.
+**Tests.** `test_repeated_run_verifies_the_replicas_of_an_earlier_one` and the next three.

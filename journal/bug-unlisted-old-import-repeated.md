@@ -11,7 +11,10 @@ run that is forced over such slots marks its origin, so that it does not account
 
 **Tests.** `test_import_is_not_repeated_if_all_jobs_of_format_version_2_are_lost` and `test_later_import_does_not_hide_the_lost_jobs_of_format_version_2`.
 
-**Open.** Format version 1 has no fingerprints, so a job that it has lost leaves no record, and exact detection is impossible. A conservative
-rule is left to try: once the job history is incomplete, every slot without a certain origin needs `--restart`. That would also refuse
-each first import into such a cluster.
-`test_import_is_not_repeated_if_format_version_1_has_lost_its_jobs` is expected to fail.
+**Format version 1** has no fingerprints, so a job that it has lost leaves no record. Its listed commits have a null `conflict_count`. If any shard lists one
+and the history is incomplete, every slot without a certain origin is uncertain. A first import into such a cluster thus needs `--restart`, which the error names.
+The test is `test_import_is_not_repeated_if_format_version_1_has_lost_its_jobs`. While expected to fail, it had failed in its setup, on a flag that 0.1.1 lacks.
+
+**Open.** Once no such commit is listed, the CLI has no evidence that the cluster ever had that version (the test's last case, expected to fail). Dropping that
+condition would refuse every first import into any cluster that has removed a shard. Left to try: a primary could store a permanent record when it finds such
+a commit. That would not cover a cluster in which 0.2.0 has evicted the last one.

@@ -187,9 +187,9 @@ def test_no_slot_is_unfinished_if_some_jobs_of_format_version_2_are_lost(start_c
     assert_seat_is_sold(cluster)
 
 
-def evict_jobs(shard):
+def evict_jobs(shard, first_index=0):
     with shard.wait_for_primary().connect() as client:
-        for index in range(1000):
+        for index in range(first_index, first_index + 1000):
             begin_command = ["IMPORT", "BEGIN", index, "SLOTSRANGE", 0, 0]
             client.execute_pipeline([begin_command, ["IMPORT", "COMMIT", index, 0]])
 
@@ -250,19 +250,37 @@ def test_later_import_does_not_hide_the_lost_jobs_of_format_version_2(
     assert_seat_is_sold(cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="format version 1 keeps no record of an evicted job")
-def test_import_is_not_repeated_if_format_version_1_has_lost_its_jobs(start_cluster, source):
-    directory = find_release_directory(1)
-    cluster = start_cluster(1, program_directory=directory, host_count=0)
-    arguments = ["import", "--to", cluster.get_seed().address, "--from", source.url]
-    run_program(directory / "slotkv", *arguments, "--slots", 16383)
-    sell_seat(cluster)
-    evict_jobs(cluster.shards[0])
-    upgrade_shards(*cluster.shards)
+NO_RECORD = pytest.mark.xfail(strict=True, reason="no record of format version 1 remains")
 
-    run_import(cluster, source.url, "--slots", 16383, check=False)
+
+@pytest.mark.parametrize(
+    "loss", ["evicted_jobs", "removed_shard", pytest.param("all_jobs", marks=NO_RECORD)]
+)
+def test_import_is_not_repeated_if_format_version_1_has_lost_its_jobs(
+    start_cluster, source, start_reference, loss
+):
+    directory = find_release_directory(1)
+    shard_count = 2 if loss == "removed_shard" else 1
+    cluster = start_cluster(shard_count, program_directory=directory)
+    command = [directory / "slotkv", "import", "--to", cluster.get_seed().address]
+    run_program(*command, "--from", source.url, "--slots", 16383)
+    sell_seat(cluster)
+    if loss == "removed_shard":
+        run_program(*command, "--from", start_reference("valkey").url, "--slots", 0)
+        migrate_slots(cluster.shards[1], cluster.shards[0], range(16383, 16384))
+    else:
+        evict_jobs(cluster.shards[0])
+    upgrade_shards(*cluster.shards)
+    if loss == "removed_shard":
+        remove_last_shard(cluster)
+    elif loss == "all_jobs":
+        evict_jobs(cluster.shards[0], first_index=1000)
+
+    assert "Add --restart" in run_failing_import(cluster, source.url, "--slots", 16383)
 
     assert_seat_is_sold(cluster)
+    run_import(cluster, source.url, "--slots", 16383, "--restart")
+    assert cluster.execute("GET", HOLD_KEY) == "cart"
 
 
 @pytest.mark.parametrize("removes_shard", [False, True])

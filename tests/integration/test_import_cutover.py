@@ -10,7 +10,7 @@ from harness.datasets import read_cluster_contents
 from harness.imports import run_failing_import, run_import, unfence_source
 from harness.operations import run_operation
 from harness.ports import HOST
-from harness.reference_servers import form_reference_cluster
+from harness.reference_servers import REFERENCE_NAMES, form_reference_cluster
 from harness.transfers import wait_until_transfers_released
 
 CLUSTER_FLAGS = ["--cluster-enabled", "yes"]
@@ -158,13 +158,39 @@ def test_chained_replica_that_connects_during_the_run_is_verified(
     assert "the source has failed over" in run.wait_for_exit(1)
 
 
-@pytest.mark.xfail(strict=True, reason="a standalone primary keeps no address of a former replica")
-def test_failover_before_the_first_run_fails_it(cluster, start_reference):
+NO_COUNTER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restart resets sync_full"
+)
+
+
+@pytest.mark.parametrize("restarts_primary", [False, pytest.param(True, marks=NO_COUNTER)])
+def test_failover_before_the_first_run_fails_it(cluster, start_reference, restarts_primary):
     primary, replica = start_replicated_source(start_reference, is_cluster=False)
     wait_until(lambda: replica.execute("GET", KEY) == "10", "the replica has the key")
     promote_replica(primary, replica)
+    if restarts_primary:
+        primary.restart()
 
-    run_failing_import(cluster, primary.url, "--follow")
+    assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")
+
+
+@pytest.mark.parametrize("name", [*REFERENCE_NAMES, "redis6"])
+def test_only_a_former_replica_requires_confirming_the_primary(cluster, start_reference, name):
+    primary, replica = (start_reference(name) for _ in range(2))
+    replica.replicate_from(primary)
+    primary.execute("ACL", "SETUSER", "default", "-psync")
+    assert "SCAN" in run_import(cluster, primary.url, "--dry-run").stderr
+    primary.execute("ACL", "SETUSER", "default", "+psync")
+    with primary.connect() as backup_client:
+        backup_client.send_commands([["SYNC"]])
+        assert has_reply(backup_client, timeout=60)
+    for flags in ([], ["--follow"], ["--follow"]):
+        run_import(cluster, primary.url, "--dry-run", *flags)
+
+    promote_replica(primary, replica)
+
+    assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")
+    run_import(cluster, primary.url, "--follow", "--confirm-primary")
 
 
 @pytest.mark.parametrize("is_cluster", [False, True], ids=["standalone", "cluster"])
@@ -247,3 +273,28 @@ def test_failing_run_leaves_the_fence_of_another(
         else:
             client.send_commands([["INCR", KEY]])
             assert not has_reply(client, timeout=1)
+
+
+def test_replaced_primary_is_not_imported_without_follow(cluster, start_reference):
+    primary, replica = start_replicated_source(start_reference, is_cluster=True)
+    wait_until(lambda: "slave" in primary.execute("CLUSTER", "NODES"), "the replica is listed")
+    primary.execute("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -2)
+    replica.execute("CLUSTER", "FAILOVER", "TAKEOVER")
+
+    assert "has failed over" in run_failing_import(cluster, primary.url)
+
+    assert read_cluster_contents(cluster) == {}
+
+
+def test_unreachable_replica_fails_a_snapshot_only_if_the_cluster_is_down(cluster, start_reference):
+    primary, replica = start_replicated_source(start_reference, is_cluster=True)
+    wait_until(lambda: "slave" in primary.execute("CLUSTER", "NODES"), "the replica is listed")
+    replica.kill()
+    run_import(cluster, primary.url, "--slots", 1)
+    primary.execute("CLUSTER", "DELSLOTS", 16383)
+    wait_until(lambda: "state:fail" in primary.execute("CLUSTER", "INFO"), "the cluster is down")
+
+    assert "may have failed over" in run_failing_import(cluster, primary.url, "--slots", 0)
+
+    run_import(cluster, primary.url, "--slots", 0, "--allow-incomplete")
+    assert cluster.execute("GET", KEY) == "10"

@@ -123,3 +123,15 @@ def test_source_without_a_fence_accepts_writes_after_the_pause(cluster, start_re
 
     assert "the source is not fenced" in result.stderr
     assert source.execute("SET", "late", 1) == "OK"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a flag overrides the saved fence")
+def test_fence_survives_a_restart_with_its_setting_as_a_flag(cluster, start_reference, tmp_path):
+    config_path = tmp_path / "source.conf"
+    config_path.touch()
+    source = start_reference("valkey", config_path, "--min-replicas-to-write", 0)
+    run_import(cluster, source.url, *FOLLOW_FLAGS)
+
+    source.restart()
+
+    assert_refuses_writes(source)

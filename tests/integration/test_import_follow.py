@@ -412,17 +412,29 @@ def test_follow_is_refused_without_psync_or_pause(start_cluster, start_reference
     assert "client|pause" in run_failing_import(cluster, source.url, "--follow")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job cannot fetch a refused key")
+@pytest.mark.parametrize(
+    "script",
+    [
+        "SADD SHORT ELEMENTS; SUNIONSTORE LONG SHORT; SADD LONG later",
+        "HSET SHORT ELEMENTS; COPY SHORT LONG",
+        "ZADD SHORT ELEMENTS; RENAME SHORT LONG; ZREMRANGEBYRANK LONG 1 -1",
+        "ZADD SHORT ELEMENTS; ZRANGESTORE LONG SHORT 0 -1",
+        "SADD LONG ELEMENTS",
+    ],
+    ids=["sunionstore", "copy", "zremrange", "zrangestore", "sadd"],
+)
 def test_command_whose_changes_exceed_the_log_limit_is_followed(
-    cluster, start_reference, start_following, cutover_path
+    cluster, start_reference, start_following, cutover_path, script
 ):
     source = start_reference("valkey")
-    source.execute("SADD", "{fans}all", *range(5000))
-    key = "{fans}".ljust(60_000, "k")
+    element_count = 10_000 if script.startswith(("HSET", "ZADD")) else 5000
+    script = script.replace("ELEMENTS", " ".join(map(str, range(element_count))))
     run = start_following(cluster, source)
-    source.execute("SUNIONSTORE", key, "{fans}all")
+    source.execute_script(
+        script.replace("SHORT", "{fans}").replace("LONG", "{fans}".ljust(60_000, "k"))
+    )
 
     cutover_path.touch()
 
     run.wait_for_exit()
-    assert cluster.execute("SCARD", key) == 5000
+    assert_equal_contents(read_cluster_contents(cluster), read_contents(source))

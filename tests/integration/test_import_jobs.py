@@ -284,3 +284,23 @@ def test_to_shard_moves_a_slot_group_in_one_job(start_cluster, source):
 
     assert len(destination.execute("IMPORT", "LIST")) > 1
     assert_equal_contents(read_contents(destination), read_contents(source))
+
+
+def test_job_does_not_pull_back_slots_that_left_before_it_began(cluster, source, start_import):
+    former_owner, owner = cluster.shards
+    source.execute("SET", make_key(0), 1)
+    with former_owner.wait_for_primary().connect() as client:
+        for name in ("import-idle-timeout-ms", "import-grace-ms"):
+            client.execute("CONFIG", "SET", name, 600_000)
+        # The limit of running jobs delays IMPORT BEGIN.
+        client.execute_pipeline(
+            [["IMPORT", "BEGIN", index, "SLOTSRANGE", 1, 1] for index in range(1024)]
+        )
+        run = start_import(cluster, source.url, "--slots", 0)
+        run.wait_for_output("Retrying on shard")
+        migrate_slots(former_owner, owner, range(1))
+
+        client.execute("IMPORT", "ABORT", 0)
+
+        run.wait_for_exit()
+    assert owner.wait_for_primary().execute("GET", make_key(0)) == "1"

@@ -493,6 +493,10 @@ class CommandLine {
                   "Confirm that no key of the target is an earlier copy of this source")
         ->needs(follow);
     command
+        .add_flag("--confirm-primary", import_.is_primary_confirmed,
+                  "Confirm that no former replica of a standalone source has been promoted")
+        ->needs(follow);
+    command
         .add_flag("--no-fence", import_.skips_fence,
                   "Let the source accept writes again when its pause ends")
         ->needs(follow);

@@ -216,7 +216,8 @@ EarlierRuns find_earlier_runs(const ImportHistory& history, const ClusterMap& ma
 SlotSet find_slots_of_unidentified_commits(const ImportHistory& history, const ClusterMap& map) {
   SlotSet slots;
   if (!is_job_history_complete(history, map)) {
-    slots = history.committed_slots;
+    slots =
+        history.lists_commit_of_format_version_1 ? SlotSet{{kAllSlots}} : history.committed_slots;
     for (const StoredOrigin& origin : history.origins) {
       if (!origin.may_have_annotation(kOverlapsUnidentifiedAnnotation)) {
         slots.erase_set(origin.slots);

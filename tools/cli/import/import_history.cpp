@@ -75,6 +75,8 @@ Status fetch_listed_jobs(ClusterClient& cluster, ShardId shard_id, ImportHistory
     const std::string& id = job.get_field("id").text;
     const std::string& state = job.get_field("state").text;
     committed_count += state == "committed" ? 1 : 0;
+    history.lists_commit_of_format_version_1 |=
+        state == "committed" && job.get_field("conflict_count").is_null();
     if (const std::optional<ParsedJobId> parsed_id = parse_job_id(id)) {
       SLOTKV_ASSIGN_OR_RETURN(const SlotSet slots, parse_slot_set(job.get_field("slots").text));
       history.jobs.push_back({shard_id, id, *parsed_id, state, slots,

@@ -58,6 +58,8 @@ struct ImportHistory {
   size_t removed_shard_count = 0;
   bool can_store_origins = true;
   bool may_have_evicted_jobs = false;
+  // Its commits have no fingerprints, so `committed_slots` lacks those that it has lost.
+  bool lists_commit_of_format_version_1 = false;
 };
 
 // Fails if a primary does not answer, or if one of `slots` is between two owners.

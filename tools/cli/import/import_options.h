@@ -24,8 +24,9 @@ struct ImportOptions {
   bool is_dry_run = false;
 
   bool follows_source = false;
-  bool merges_imports = false;  // Keys of earlier imports count as the target's own.
-  std::string cutover_file;     // If not empty, the cut-over waits until it exists.
+  bool merges_imports = false;        // Keys of earlier imports count as the target's own.
+  std::string cutover_file;           // If not empty, the cut-over waits until it exists.
+  bool is_primary_confirmed = false;  // No former replica of a standalone source was promoted.
   bool skips_fence = false;
   int64_t pause_seconds = 300;
 };

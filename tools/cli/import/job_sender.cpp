@@ -24,6 +24,10 @@ bool is_routing_error(const client::Reply& reply) {
                              [&](const char* code) { return reply.has_error_code(code); });
 }
 
+bool is_shard_removal_error(std::string_view error) {
+  return contains_text(error, "is being removed") || contains_text(error, "has no shard");
+}
+
 JobRecovery choose_recovery(std::string_view error) {
   if (contains_text(error, "another run has finished")) {
     return JobRecovery::kNone;
@@ -60,6 +64,23 @@ Status JobSender::begin_job() {
     command.emplace_back("REPLACE");
   }
   SLOTKV_RETURN_IF_ERROR(run_control_command(command));
+  if (context_.options.target_shard_selector.empty()) {
+    SLOTKV_RETURN_IF_ERROR(check_slot_ownership());
+  }
+  has_begun_ = true;
+  return {};
+}
+
+// The commit would pull back slots that have left since the plan. None can leave after BEGIN.
+Status JobSender::check_slot_ownership() {
+  SLOTKV_ASSIGN_OR_RETURN(const auto state, run_control_command({"CLUSTER", "NODESTATE"}));
+  SlotSet moved_slots = plan_.slots;
+  moved_slots.erase_set(parse_node_state(state).owned_slots);
+  if (!moved_slots.is_empty()) {
+    recovery_ = JobRecovery::kRepeat;
+    return make_error("shard {} does not own slots {}", abbreviate_id(plan_.shard_id),
+                      sanitize_text(format_slot_set(moved_slots)));
+  }
   return {};
 }
 
@@ -228,6 +249,11 @@ Status JobSender::prepare_retry(const Result<client::Reply>& reply) {
   failure_time_ = failure_time_.value_or(now);
   const Duration elapsed = now - *failure_time_;
 
+  if (!has_begun_ && context_.options.target_shard_selector.empty() &&
+      is_shard_removal_error(error.message)) {
+    recovery_ = JobRecovery::kRepeat;
+    return error;
+  }
   if (!reply || is_routing_error(*reply)) {
     connection_.reset();
   } else if (!reply->has_error_code("IMPORTFULL")) {

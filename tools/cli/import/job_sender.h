@@ -42,6 +42,7 @@ class JobSender {
     uint64_t argument_bytes = 0;
   };
 
+  Status check_slot_ownership();
   void append_request(const SpooledCommand& command, Batch& batch);
   Status send_batch(Batch batch);
   Status wait_for_oldest_batch();
@@ -66,6 +67,7 @@ class JobSender {
 
   std::optional<client::Connection> connection_;
   std::deque<Batch> window_;  // Sent, and not wholly acknowledged.
+  bool has_begun_ = false;
   uint64_t command_count_ = 0;
   uint64_t staged_bytes_ = 0;
   MonotonicTime last_send_time_;

@@ -4,6 +4,7 @@
 
 #include "cli/console.h"
 #include "cli/import/source_commands.h"
+#include "cli/import/source_node.h"
 #include "cli/retry.h"
 
 namespace slotkv::cli {
@@ -14,7 +15,34 @@ constexpr Duration kAcknowledgementInterval = 100ms;
 constexpr Duration kSilenceTimeout = 60s;  // The default repl-timeout. A source pings every 10 s.
 constexpr size_t kMaxLineBytes = 4 * kKiB;
 
+// The source rejects this for its arity, and counts that for as long as it counts `sync_full`. One
+// accompanies each full synchronization of this program.
+client::Command make_sync_marker() { return {"SYNC", "slotkv-import"}; }
+
+// The field of a command in INFO is "calls=N,...,rejected_calls=N,failed_calls=N".
+int64_t parse_call_count(std::string_view info, std::string_view command,
+                         std::string_view counter) {
+  const std::string field = format_text(
+      ",{}", client::find_info_field(info, format_text("cmdstat_{}", command)).value_or(""));
+  const std::string prefix = format_text(",{}=", counter);
+  int64_t count = 0;
+  if (const size_t index = field.find(prefix); index != std::string::npos) {
+    std::istringstream(field.substr(index + prefix.size())) >> count;
+  }
+  return count;
+}
+
 }  // namespace
+
+int64_t count_replica_synchronizations(std::string_view info) {
+  const int64_t import_count = parse_call_count(info, "sync", "rejected_calls") -
+                               parse_call_count(info, "psync", "rejected_calls") -
+                               parse_call_count(info, "psync", "failed_calls");
+  // Only tools such as `redis-cli --rdb` still send SYNC.
+  return parse_int64(client::find_info_field(info, "sync_full").value_or("")).value_or(0) -
+         std::max<int64_t>(import_count, 0) - parse_call_count(info, "sync", "calls") +
+         parse_call_count(info, "sync", "failed_calls");
+}
 
 Result<std::string> ReplicationLink::send_psync(const std::string& replication_id, int64_t offset) {
   SLOTKV_ASSIGN_OR_RETURN(connection_, client::Connection::open(endpoint_, options_));
@@ -24,6 +52,9 @@ Result<std::string> ReplicationLink::send_psync(const std::string& replication_i
                                         {"REPLCONF", "version", "9.1.0"}};
   if (!context_.options.follows_source) {
     settings.push_back({"REPLCONF", "rdb-only", "1"});
+  }
+  if (replication_id == "?") {
+    settings.push_back(make_sync_marker());
   }
   SLOTKV_RETURN_IF_ERROR(connection_->run_pipeline(settings));
   connection_->queue_command({"PSYNC", replication_id, std::to_string(offset)});
@@ -119,6 +150,9 @@ Status ReplicationLink::request_continuation() {
       },
       [this] { return context_.tasks.check_cancellation(); }));
   if (line != "+CONTINUE " + replication_id_) {
+    if (line.starts_with("+FULLRESYNC")) {
+      std::ignore = SourceNode(endpoint_, options_).run_command(make_sync_marker());
+    }
     return make_error(
         "the replication stream cannot resume at offset {}: the source has restarted or failed "
         "over, or its repl-backlog-size or client-output-buffer-limit is too small",

@@ -8,6 +8,10 @@
 
 namespace slotkv::cli {
 
+// Returns the number of full synchronizations that `info`, a reply to INFO ALL, reports for
+// replicas. Those of this program and of backup tools do not count.
+int64_t count_replica_synchronizations(std::string_view info);
+
 // The replica's side of the PSYNC protocol. Only get_offset is thread-safe.
 class ReplicationLink {
  public:

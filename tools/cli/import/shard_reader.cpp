@@ -9,6 +9,7 @@ namespace {
 
 // Each attempt makes the source fork.
 constexpr size_t kMaxSnapshotAttemptCount = 3;
+constexpr Duration kReplicaReplyTimeout = 5s;
 constexpr Duration kSavePollInterval = 50ms;
 constexpr const char* kFailoverMessage =
     "the source has failed over or restarted during the import";
@@ -33,7 +34,8 @@ Status ShardReader::spool_snapshot() {
   for (size_t attempt_count = 1;; ++attempt_count) {
     Status status = try_spool_snapshot();
     if (status) {
-      return check_topology();
+      SLOTKV_RETURN_IF_ERROR(check_topology());
+      return context_.options.follows_source ? Status{} : check_not_replaced();
     }
     const bool is_connected = is_scanning_ ? node_.is_connected() : link_.is_connected();
     if (is_connected || attempt_count == kMaxSnapshotAttemptCount) {
@@ -126,6 +128,37 @@ Status ShardReader::check_topology() {
     return Error{"the source has failed over or moved slots during the import"};
   }
   return topology.check_owners(source_shards_);
+}
+
+// A primary that is cut off does not know of its replica's promotion. Unless that was forced, the
+// primary reports the cluster as down by then, so an unreachable replica alone fails no import.
+Status ShardReader::check_not_replaced() {
+  if (shard_.primary_id.empty()) {
+    return {};
+  }
+  const std::scoped_lock lock(node_mutex_);
+  SLOTKV_ASSIGN_OR_RETURN(const auto nodes, node_.fetch_cluster_nodes());
+  client::ConnectionOptions options = connection_options_;
+  options.reply_timeout = kReplicaReplyTimeout;
+  for (const SourceClusterNode& replica : nodes) {
+    if (replica.primary_id != shard_.primary_id) {
+      continue;
+    }
+    SLOTKV_RETURN_IF_ERROR(context_.tasks.check_cancellation());
+    const auto topology = SourceNode(replica.endpoint, options).fetch_unchecked_topology();
+    if (!topology || topology->nodes.empty() || topology->nodes.front().id != replica.id) {
+      SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, node_.run_command({"CLUSTER", "INFO"}));
+      if (client::find_info_field(info.text, "cluster_state") != "ok") {
+        SLOTKV_RETURN_IF_ERROR(context_.report_incomplete(format_text(
+            "the source may have failed over: its replica {} cannot be verified, and its primary "
+            "does not report cluster_state:ok",
+            sanitize_text(format_endpoint(replica.endpoint)))));
+      }
+    } else if (topology->nodes.front().primary_id != shard_.primary_id) {
+      SLOTKV_RETURN_IF_ERROR(topology->check_owners({shard_}));
+    }
+  }
+  return {};
 }
 
 Status ShardReader::check_follow_support() {

@@ -57,6 +57,8 @@ class ShardReader {
   // Returns a text that every write changes, or an empty one if the source reports no counters.
   Result<std::string> fetch_write_counters();
   Status check_topology();
+  // A cut-over has the stricter SourceMembers::verify_topology instead.
+  Status check_not_replaced();
   Status check_follow_support();
   Result<client::Reply> run_command(const client::Command& command);
 

@@ -1,6 +1,7 @@
 #include "cli/import/source_members.h"
 
 #include "cli/console.h"
+#include "cli/import/replication_link.h"
 #include "cli/import/source_fence.h"
 #include "cli/import/source_replicas.h"
 
@@ -184,6 +185,29 @@ Status SourceMembers::add_connected_replicas(const Endpoint& upstream, std::stri
     }
   }
   return {};
+}
+
+Status SourceMembers::check_no_unknown_replica() const {
+  if (is_cluster_ || context_.options.is_primary_confirmed) {
+    return {};
+  }
+  const Endpoint& primary = followed_shards_.front().endpoint;
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info,
+                          SourceNode(primary, options_).run_checked_command({"INFO", "ALL"}));
+  std::set<Endpoint> replicas = parse_connected_replicas(info.text);
+  for (const auto& [endpoint, member] : members_) {
+    if (member.upstream == primary) {
+      replicas.insert(endpoint);
+    }
+  }
+  const int64_t synchronization_count = count_replica_synchronizations(info.text);
+  if (synchronization_count <= std::ssize(replicas)) {
+    return {};
+  }
+  return context_.report_incomplete(format_text(
+      "{} has served {} full synchronizations, but only {} replicas are known, so a former one may "
+      "have been promoted. If it is the only server that accepts writes, add --confirm-primary",
+      format_endpoint(primary), synchronization_count, replicas.size()));
 }
 
 Status SourceMembers::discover_replicas() {

@@ -21,6 +21,9 @@ class SourceMembers {
   // Finds new members. Fails if one reports another owner of a followed slot, a migration, or its
   // own promotion. Also fails if one cannot be asked, unless the options allow that.
   Status verify_topology();
+  // Follows verify_topology. Fails if a standalone server may have had a replica that is no member,
+  // unless the options allow that.
+  Status check_no_unknown_replica() const;
   // Adds the present direct and chained replicas of a standalone server, which lists none after its
   // promotion.
   Status discover_replicas();

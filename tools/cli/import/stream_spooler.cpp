@@ -7,12 +7,19 @@ namespace slotkv::cli {
 namespace {
 
 constexpr size_t kMaxDirtyKeyBytes = 64 * kMiB;
+constexpr size_t kEffectOverheadBytes = 32;
 constexpr size_t kDirtyKeyOverheadBytes = 80;
 
 // Whether the command stays within the target's default limits, with the prefix of IMPORT APPLY.
 bool fits_in_request(Arguments arguments) {
   return count_request_bytes(arguments) <= kMaxValueBytes &&
          arguments.size() <= RequestLimits{}.max_argument_count / 2;
+}
+
+bool changes_unnamed_elements(std::string_view name, Arguments arguments) {
+  return name.ends_with("store") || name.starts_with("zremrange") ||
+         is_one_of(name, {"copy", "lrem", "zmpop"}) ||
+         (name.starts_with("zpop") && arguments.size() > 2);
 }
 
 // `row` of COMMAND INFO starts with: name, arity, flags, first key index, last key index.
@@ -105,7 +112,7 @@ Status StreamSpooler::handle_write(const std::string& name, Arguments arguments)
           spool_overwrite(arguments[index], {"SET", arguments[index], arguments[index + 1]}));
     }
   } else if (is_within_limits && !name.starts_with("restore") && can_replay_on_keys(name) &&
-             can_replay_arguments(name, arguments)) {
+             fits_in_log_entry(name, arguments) && can_replay_arguments(name, arguments)) {
     // RESTORE is excluded because its payload may have an unsupported type.
     track_field_deadlines(name);
     SLOTKV_ASSIGN_OR_RETURN(const bool is_imported, register_write(keys_[0].get_name()));
@@ -172,6 +179,20 @@ bool StreamSpooler::can_replay_on_keys(std::string_view name) const {
     return key.get_slot() == keys_[0].get_slot() && !dirty_keys_.contains(key.get_name()) &&
            !skipped_key_hashes_.contains(key.get_hash());
   });
+}
+
+// The target logs the key with each changed element. Those are among the command's arguments or,
+// if it copies or removes unnamed ones, among the spooled arguments of its slot.
+bool StreamSpooler::fits_in_log_entry(std::string_view name, Arguments arguments) const {
+  size_t overhead_bytes = 0;
+  for (const SlotKey& key : keys_) {
+    overhead_bytes = std::max(overhead_bytes, key.get_name().size() + kEffectOverheadBytes);
+  }
+  uint64_t max_bytes = count_request_bytes(arguments) + arguments.size() * overhead_bytes;
+  if (changes_unnamed_elements(name, arguments)) {
+    max_bytes += context_.spool.count_slot_bytes(keys_[0].get_slot(), overhead_bytes);
+  }
+  return max_bytes <= kMaxUnitEffectBytes;
 }
 
 void StreamSpooler::track_field_deadlines(std::string_view name) {

@@ -1,0 +1,15 @@
+# An import read a source primary that had been replaced
+
+**Found by** an independent tester (a model). A primary was cut off from its cluster, and its replica was promoted. An import of its slots
+without `--follow` exited 0 with the data from before the failover.
+
+**Cause.** Only the primaries that were read were asked for the topology.
+
+**Fix.** After its snapshot, each shard's replicas are asked too. One that has left the primary and reports another owner fails the import. If one does not
+answer, the primary must report `cluster_state:ok`. Requiring an answer from every node, as `--follow` does, would refuse a source with one failed replica.
+
+**Cost.** A silent replica delays the import by about 10 s. Importing from a cluster that is down and has an unreachable replica needs `--allow-incomplete`.
+
+**Limit.** `CLUSTER FAILOVER TAKEOVER` on a replica that neither the CLI nor the primary's side of the partition reaches is not detected.
+
+**Tests.** `test_replaced_primary_is_not_imported_without_follow` and the next one.
