@@ -504,3 +504,11 @@ def test_cluster_and_the_snapshot_of_a_node_are_one_source(
     sell_seat(cluster)
 
     assert_repeat_revives_nothing(cluster, seed.url if imports_file_first else path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has no replication ID")
+def test_snapshot_of_a_scanned_source_is_no_new_source(cluster, source):
+    run_import(cluster, source.url, "--scan")
+    sell_seat(cluster)
+
+    assert_repeat_revives_nothing(cluster, source.save_snapshot())
