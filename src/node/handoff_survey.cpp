@@ -19,6 +19,15 @@ constexpr std::string_view kUnsettledRecordName = "topology/unsettled-slots";
 constexpr Duration kQueryInterval = 250ms;
 constexpr uint64_t kWarningQueryCount = 20;
 
+// An earlier release drops an AssignmentQuery, but answers mismatched digests with its whole map.
+std::string encode_map_request(ClusterId cluster_id) {
+  GossipMessage::BucketDigests request;
+  for (size_t index = 0; index < kMapBucketCount; ++index) {
+    request.digests.push_back({static_cast<uint8_t>(index), UINT64_MAX});
+  }
+  return encode_value(GossipMessage{cluster_id, std::move(request)});
+}
+
 }  // namespace
 
 bool HandoffSurvey::has_record_of_epoch(std::string_view name) const {
@@ -56,10 +65,27 @@ std::optional<SlotSet> HandoffSurvey::read_unsettled_slots() const {
   return *slots;
 }
 
+bool HandoffSurvey::has_earlier_release(const NodeAddress& address) const {
+  return peers_.find_peer_version(address.get_peer_endpoint()).value_or(kFormatVersion3) <
+         kFormatVersion3;
+}
+
 SlotSet HandoffSurvey::get_unsettled_slots() const {
-  return is_complete() || has_record_of_epoch(kWaiverRecordName)
+  if (is_complete() || has_record_of_epoch(kWaiverRecordName)) {
+    return {};
+  }
+  const Member* primary = log_.find_primary();
+  return primary != nullptr && has_earlier_release(primary->address)
              ? SlotSet{}
              : read_unsettled_slots().value_or(SlotSet{});
+}
+
+// A shard accepts no slot after its retirement. So if it has one, only a forced recovery can have
+// committed that entry.
+void HandoffSurvey::revoke_abandoned_retirement() {
+  if (map_.group_slots_by_owner().contains(log_.get_shard_id())) {
+    keyspace_.delete_record(kRetiredRecordName);
+  }
 }
 
 void HandoffSurvey::record_result() {
@@ -71,6 +97,7 @@ void HandoffSurvey::record_result() {
   }
   if (slots.is_empty()) {
     log_info("every other shard has answered since the forced recovery: migrations may finish");
+    revoke_abandoned_retirement();
     write_record_of_epoch(kRecordName);
   } else if (read_unsettled_slots() != slots) {
     log_warning("slots {} wait until their migration ends, which needs two voters",
@@ -103,6 +130,14 @@ void HandoffSurvey::handle_message(const Endpoint& sender, const GossipMessage::
              reply != nullptr && reply->recipient_id == log_.get_shard_id()) {
     record_reply(*reply);
     relay_to_primary(sender, body);
+  } else if (const auto* contents = std::get_if<GossipMessage::BucketContents>(&body);
+             contents != nullptr && contents->digests.size() == kMapBucketCount) {
+    for (const auto& [id, shard] : map_.get_shards()) {
+      if (const NodeAddress& address = shard.get_primary().address;
+          address.get_peer_endpoint() == sender && has_earlier_release(address)) {
+        answers_.try_emplace(id);
+      }
+    }
   }
 }
 
@@ -157,14 +192,10 @@ void HandoffSurvey::answer_query(const Endpoint& sender,
   }
 }
 
-// Omits a shard whose primary is too old to answer.
 std::vector<const ShardRecord*> HandoffSurvey::list_silent_shards() const {
   std::vector<const ShardRecord*> shards;
   for (const auto& [id, shard] : map_.get_shards()) {
-    const std::optional<FormatVersion> version =
-        confirmed_peers_.find_peer_version(shard.get_primary().address.get_peer_endpoint());
-    if (id != log_.get_shard_id() && !answers_.contains(id) &&
-        version.value_or(kFormatVersion3) >= kFormatVersion3) {
+    if (id != log_.get_shard_id() && !answers_.contains(id)) {
       shards.push_back(&shard);
     }
   }
@@ -216,6 +247,10 @@ void HandoffSurvey::run_timers(MonotonicTime now, bool is_confirmed_primary,
   const std::string message = encode_value(GossipMessage{
       map_.get_cluster_id(), GossipMessage::AssignmentQuery{log_.get_shard_id(), query_term_}});
   for (const ShardRecord* shard : shards) {
+    if (const NodeAddress& address = shard->get_primary().address; has_earlier_release(address)) {
+      peers_.send_message(address.get_peer_endpoint(), PeerChannel::kGossip,
+                          encode_map_request(map_.get_cluster_id()));
+    }
     for (const NodeRecord& node : shard->nodes) {
       confirmed_peers_.send_message(node.address.get_peer_endpoint(), PeerChannel::kGossip,
                                     message);

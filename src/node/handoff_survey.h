@@ -50,6 +50,8 @@ class HandoffSurvey {
  private:
   bool has_record_of_epoch(std::string_view name) const;
   std::optional<SlotSet> read_unsettled_slots() const;
+  bool has_earlier_release(const NodeAddress& address) const;
+  void revoke_abandoned_retirement();
   void record_result();
   void write_record_of_epoch(std::string_view name);
   bool is_member(const Endpoint& endpoint) const;

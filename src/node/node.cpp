@@ -376,7 +376,7 @@ void Node::run_batch() {
     components.advisor.update_advice(components.transfers.count_transfers() > 0 ||
                                      !components.services.backup.expired());
   }
-  components.topology.publish_changes(now);
+  components.topology.publish_changes(now, components.handoff_survey.is_complete());
   components.repairer.run_timers(components.is_confirmed_primary());
   components.locator.run_timers();
   components.verify_handoffs();

@@ -12,7 +12,7 @@ from faults.conftest import LOG_SETTINGS
 from harness import convert_to_dict, make_key, run_program, wait_until
 from harness.operations import get_node_state, run_restart, start_command
 from harness.programs import find_release_directory, get_program
-from harness.transfers import get_migration_states, start_migration
+from harness.transfers import get_migration_states, set_slot_migrating, start_migration
 
 LATEST_VERSION = 3
 
@@ -292,6 +292,32 @@ def test_upgrade_surveys_a_shard_that_was_recovered_earlier(
         run_program("slotkv", "shard", "recover", "--node", survivor.address, flag)
     assert cluster.execute("SET", make_key(0), "sold") == "OK"
     shard.wait_until_replicated()
+
+
+def test_replica_awaits_no_survey_under_a_primary_of_version_2(start_cluster):
+    cluster = start_cluster(2, program_directory=find_release_directory(2), host_count=0)
+    source, target = cluster.shards
+    new_node, _, old_node = source.nodes
+    for node in target.nodes:
+        upgrade_node(target, node)
+    upgrade_node(source, new_node)
+    set_slot_migrating(source, target, 0)
+    source.wait_until_replicated()
+    for node in source.nodes[1:]:
+        node.kill()
+        node.wipe_disk()
+    wait_until(lambda: not get_node_state(new_node)["has_primary"], "the shard has no primary")
+    for node in source.nodes[1:]:
+        node.start()
+    new_node.execute("CLUSTER", "RECOVER")
+    wait_until(lambda: get_node_state(new_node)["has_primary"], "the shard has a primary")
+    make_primary(source, new_node)
+    wait_until(lambda: "only migrating" in get_node_state(new_node)["reason"], "slot 0 waits")
+
+    make_primary(source, old_node)
+    old_node.execute("CLUSTER", "SETSLOT", 0, "STABLE")
+
+    wait_until(lambda: not get_node_state(new_node)["reason"], "the replica serves slot 0")
 
 
 def test_replacements_with_the_same_new_node_keep_three_voters_in_version_1(start_cluster):

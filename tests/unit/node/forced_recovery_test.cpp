@@ -1,5 +1,7 @@
 #include <gtest/gtest-spi.h>
 
+#include "topology/cluster_map.h"
+#include "topology/gossip_messages.h"
 #include "transfer/transfer_messages.h"
 #include "unit/node/shard_fixture.h"
 #include "util/serialization.h"
@@ -241,6 +243,76 @@ TEST_F(RecoveredShardTest, OldDiskRevivesNoHandoffThatAMissedRecoveryRolledBack)
   recover_shard(first);
 
   EXPECT_EQ(run_command(*Cluster::find_primary(shard), {"GET", key}), "sold");
+}
+
+class RecoveredRetirementTest : public RecoveredShardTest {
+ protected:
+  // Only `first` has logged the retirement.
+  void SetUp() override {
+    const std::string last_slot = std::to_string(cluster.get_initial_slots(0).last.value);
+    ASSERT_EQ(run_command(first, {"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "0", last_slot, "NODE",
+                                  format_node_id(neighbor)}),
+              "OK");
+    world.run_for(3s);
+    network.isolate_machine(first);
+    ASSERT_THAT(run_command(first, {"CLUSTER", "RETIRESHARD"}), StartsWith("-UNKNOWN"));
+  }
+
+  void recover_from_first() {
+    second.kill_process();
+    third.kill_process();
+    network.restore_all_links();
+    recover_shard(first);
+  }
+};
+
+TEST_F(RecoveredRetirementTest, RemovesAShardWithoutSlots) {
+  recover_from_first();
+
+  EXPECT_TRUE(neighbor.get_services().cluster_map.is_shard_removed(shard.id));
+}
+
+TEST_F(RecoveredRetirementTest, KeepsAShardThatHasReceivedASlotSince) {
+  migrate_slot("1", neighbor, second);
+
+  recover_from_first();
+
+  const ClusterMap& map = neighbor.get_services().cluster_map;
+  EXPECT_EQ(map.get_assignment(Slot{1}).owner, shard.id);
+  EXPECT_FALSE(map.is_shard_removed(shard.id));
+}
+
+class EarlierTargetTest : public RecoveredShardTest {
+ protected:
+  EarlierTargetTest() : RecoveredShardTest(kFormatVersion2) {}
+};
+
+TEST_F(EarlierTargetTest, SurveyFindsALostHandoffWithoutGossip) {
+  for (Machine* machine : {&first, &second, &third}) {
+    machine->kill_process();
+    machine->set_format_version(kFormatVersion3);
+    machine->start_process();
+    world.run_for(3s);
+  }
+  ASSERT_EQ(run_command(*Cluster::find_primary(shard), {"SET", key, "on-hold"}), "OK");
+  world.run_for(1s);
+  third.kill_process();
+  world.run_for(2s);
+  migrate_slot("1", *Cluster::find_primary(shard), neighbor);
+  ASSERT_EQ(run_command(neighbor, {"SET", key, "sold"}), "OK");
+  network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string& bytes) {
+    const auto message =
+        channel == PeerChannel::kGossip ? decode_value<GossipMessage>(bytes) : std::nullopt;
+    return !message || !(std::holds_alternative<GossipMessage::AssignmentQuery>(message->body) ||
+                         std::holds_alternative<GossipMessage::RootDigest>(message->body) ||
+                         std::holds_alternative<MapDelta>(message->body));
+  });
+
+  recover_from_third();
+
+  Machine& primary = *Cluster::find_primary(shard);
+  EXPECT_THAT(run_command(primary, {"GET", key}), StartsWith("-MOVED"));
+  EXPECT_EQ(run_command(primary, {"SET", get_hash_tag(Slot{2}), "sold"}), "OK");
 }
 
 class AbandonedHandoffTest : public RecoveredShardTest,
