@@ -138,7 +138,12 @@ void Notifier::deliver_immediate(std::string_view effects) {
   ++node_.unlogged_publication_count;
   sequencer_.begin_batch({node_.log.get_shard_id()}, {});
   visit_notifications(effects, [this](const Effect& effect, std::string_view encoded) {
-    deliver_notification(effect, /*is_for_feeds=*/true);
+    deliver_notification(effect, /*is_for_feeds=*/false);
+    // The filters apply after the batch, which may include a PUBSUB FEED that was sent earlier.
+    visit_effect_messages(effect, node_.settings.keyspace_event_flags, channel_buffer_,
+                          [this](const PublishedMessage& message) {
+                            encode_effect(make_message_effect(message), feed_messages_);
+                          });
     if (is_message_effect(effect)) {
       unforwarded_messages_.append(encoded);
     }
@@ -148,6 +153,11 @@ void Notifier::deliver_immediate(std::string_view effects) {
 
 void Notifier::flush_immediate_messages() {
   const MessageOrigin origin{node_.log.get_shard_id(), last_position_};
+  visit_notifications(feed_messages_.get_view(),
+                      [this](const Effect& effect, std::string_view /*encoded*/) {
+                        node_.pubsub.get_publication_history().record_message(
+                            get_effect_message(effect), node_.now.monotonic);
+                      });
   flush_feeds({origin.shard_id, node_.notified_position});
   if (!unforwarded_messages_.empty()) {
     get_router().get_forwarder().forward_messages(

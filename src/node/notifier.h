@@ -83,8 +83,8 @@ class Notifier {
 
   std::string channel_buffer_;
   ByteBuffer unforwarded_messages_;  // The immediate ones of this batch.
-  ByteBuffer feed_messages_;   // Those that pass the filter of any feed, since the last FeedBatch.
-  LogPosition last_position_;  // Of the last entry that this node has forwarded.
+  ByteBuffer feed_messages_;         // The candidates for the next FeedBatch.
+  LogPosition last_position_;        // Of the last entry that this node has forwarded.
   std::vector<std::pair<LogEntry, Term>> deferred_entries_;
   size_t deferred_bytes_ = 0;
   std::map<Slot, SlotEpoch> subscription_epochs_;  // When the slot got its first shard channel.

@@ -48,6 +48,13 @@ bool may_have_more_batches(const NodeFeed& feed, MonotonicTime start_time, Monot
 
 }  // namespace
 
+void FeedMerger::handle_route_change() {
+  has_input_ = true;
+  if (!feeds_.empty()) {
+    send_filters();
+  }
+}
+
 void FeedMerger::update_feeds() {
   dispatcher_.begin_slice();
   const uint64_t change_count = subscriptions_.get_filter().get_change_count();
@@ -75,10 +82,30 @@ void FeedMerger::update_feeds() {
     update_filters();
     has_input_ = false;
   }
+  confirm_subscriptions();
+}
+
+void FeedMerger::confirm_subscriptions() {
   const size_t unconfirmed_count = subscriptions_.get_unconfirmed_clients().size();
+  std::vector<std::pair<const Session*, uint64_t>> awaited_versions;
+  for (const UnconfirmedClient& client : subscriptions_.get_unconfirmed_clients()) {
+    if (const ClientConnection* connection = clients_.find_connection(client.id)) {
+      awaited_versions.emplace_back(&connection->session,
+                                    connection->session.awaited_filter_version);
+    }
+  }
   next_wakeup_ =
       std::min(next_wakeup_, dispatcher_.confirm_subscriptions(
                                  confirmed_version_, now_, /*can_time_out=*/!has_backlogged_feed_));
+  const uint64_t old_promised_version = promised_version_;
+  for (const auto& [session, version] : awaited_versions) {
+    if (session->awaited_filter_version == 0) {
+      promised_version_ = std::max(promised_version_, version);
+    }
+  }
+  if (promised_version_ != old_promised_version && !feeds_.empty()) {
+    send_filters();
+  }
   const size_t subscriber_count = subscriptions_.count_subscribers();
   if (subscriber_count == 0) {
     has_confirmed_subscriber_ = false;
@@ -162,19 +189,15 @@ void FeedMerger::update_filters() {
     next_wakeup_ = std::min(next_wakeup_, now_ + kFeedTimerInterval);
   }
   confirmed_version_ = links_.get_routes().is_complete() ? filter.get_version() : 0;
-  auto position = feeds_.begin();
+  send_filters();
   for (auto& [endpoint, link] : links) {
-    position = feeds_.try_emplace(position, endpoint, settings_, now_, has_input_);
-    NodeFeed& feed = position++->second;
-    if (feed.is_behind()) {
-      feed.set_behind(dispatcher_.measure_expiry_consumption() == ExpiryConsumption::kBehind);
-    }
-    feed.update_filter(link, filter);
+    const NodeFeed& feed = feeds_.at(endpoint);
     if (feed.is_version2()) [[unlikely]] {
       shard_progress_[link.get_shard_id()].has_had_version2_feed = true;
     }
     const bool is_awaited = feed.get_confirmed_version() != filter.get_version() &&
-                            link.is_ready() && link.get_silence() < kFilterConfirmationTimeout;
+                            (link.is_starting() ||
+                             (link.is_ready() && link.get_silence() < kFilterConfirmationTimeout));
     if (is_awaited) {
       // Only a primary's backlog is awaited, because the other feeds are mostly copies.
       const bool is_primary = find_primary_feed(link.get_shard_id()) == &feed;
@@ -187,10 +210,18 @@ void FeedMerger::update_filters() {
     }
   }
   require_shards();
-  for (auto& [endpoint, feed] : feeds_) {
-    if (feed.get_confirmed_version() < confirmed_version_) {
-      feed.mark_incomplete();
+}
+
+void FeedMerger::send_filters() {
+  auto position = feeds_.begin();
+  for (auto& [endpoint, link] : links_.get_links()) {
+    position = feeds_.try_emplace(position, endpoint, settings_, now_, has_input_);
+    NodeFeed& feed = position++->second;
+    if (feed.is_behind()) {
+      feed.set_behind(dispatcher_.measure_expiry_consumption() == ExpiryConsumption::kBehind);
     }
+    feed.record_promise(promised_version_);
+    feed.update_filter(link, subscriptions_.get_filter());
   }
 }
 
@@ -214,8 +245,7 @@ NodeFeed* FeedMerger::find_primary_feed(ShardId shard_id) {
 void FeedMerger::deliver_batches(NodeFeed& feed) {
   while (const NodeFeed::QueuedBatch* batch = feed.find_first_batch()) {
     const MessageOrigin& origin = batch->origin;
-    if (origin.is_logged &&
-        origin.position <= shard_progress_[origin.shard_id].delivered_position) {
+    if (origin.is_logged && shard_progress_[origin.shard_id].is_obsolete(origin.position)) {
       feed.pop_batch();
       continue;
     }
@@ -281,7 +311,14 @@ bool FeedMerger::awaits_dependency(const MessageDependency& dependency, Duration
                       primary_feed->has_passed(position))) {
     return false;
   }
+  // The source's batches may have arrived, and wait for a gap or for their own dependencies.
+  const auto has_waiting_batch = [&](const NodeFeed& feed) {
+    const NodeFeed::QueuedBatch* batch = feed.find_first_batch();
+    return is_source(feed) && batch != nullptr &&
+           batch->origin.position > progress.covered_position;
+  };
   if (delay >= (has_entries ? kPrimaryFeedTimeout : kDependencyTimeout) &&
+      (has_entries || std::ranges::none_of(std::views::values(feeds_), has_waiting_batch)) &&
       (primary_feed == nullptr || !primary_feed->is_receiving())) {
     return false;
   }
@@ -327,10 +364,11 @@ FeedMerger::BatchAction FeedMerger::admit_replica_batch(const NodeFeed& feed,
   const LogPosition position = batch.origin.position;
   const bool is_omitted = primary_feed.find_first_batch() == nullptr &&
                           primary_feed.get_last_origin().position >= position;
-  if (primary_feed.get_start_position() >= position || is_omitted) {
-    return BatchAction::kDeliver;
-  }
   const bool is_full = feed.get_queued_bytes() >= kMaxQueuedFeedBytes;
+  if (primary_feed.get_start_position() >= position || is_omitted) {
+    return !is_full && primary_feed.has_unlogged_batch_before(position) ? BatchAction::kWait
+                                                                        : BatchAction::kDeliver;
+  }
   const Duration silence = now_ - primary_feed.get_last_batch_time();
   if (silence < kMaxPrimaryFeedSilence) {
     return is_full ? BatchAction::kDiscard : BatchAction::kWait;
@@ -361,7 +399,11 @@ bool FeedMerger::cover_entries(ShardId shard_id, LogPosition position, bool can_
       const NodeFeed::QueuedBatch* batch = feed.find_first_batch();
       is_covered = feed.get_start_position() <= covered_position && batch != nullptr &&
                    batch->origin.is_logged && batch->origin.position > position;
-      has_source |= delay < (feed.is_reply_overdue() ? kSilentFeedGapTimeout : kFeedGapTimeout);
+      const bool has_next_entries = batch != nullptr &&
+                                    feed.get_start_position() <= covered_position &&
+                                    feed.get_last_origin().position > covered_position;
+      has_source |= delay < (feed.is_reply_overdue() || has_next_entries ? kSilentFeedGapTimeout
+                                                                         : kFeedGapTimeout);
       feed.request_position();
     }
   }

@@ -26,12 +26,14 @@ class FeedMerger {
              const MonotonicTime& now)
       : settings_(settings),
         links_(links),
+        clients_(clients),
         subscriptions_(clients.get_subscriptions()),
         dispatcher_(clients, statistics, std::move(hold_push)),
         now_(now) {}
 
-  // A link or the map has changed.
-  void handle_route_change() { has_input_ = true; }
+  // A link or the map has changed. Must precede the requests that waited for a link, so that they
+  // follow its feed.
+  void handle_route_change();
   // Runs after the requests of each iteration.
   void update_if_due() {
     if (subscriptions_.has_clients() || !feeds_.empty() || dispatcher_.has_queued_messages())
@@ -62,6 +64,11 @@ class FeedMerger {
     bool is_overtaken = false;  // Another shard's message was delivered while it was draining.
     bool has_ended = false;     // It is removed, and no subscriber awaits any of its messages.
 
+    // Whether the entry's messages are duplicates, or precede the subscriptions and are overtaken.
+    bool is_obsolete(LogPosition position) const {
+      return position <=
+             std::max(delivered_position, std::min(covered_position, overtaken_position));
+    }
     void advance_covered_position(LogPosition position) {
       if (position > covered_position) {
         covered_position = position;
@@ -73,6 +80,9 @@ class FeedMerger {
 
   void update_feeds();
   void update_filters();
+  // Gives each link a feed that has been sent the promised version of the filter.
+  void send_filters();
+  void confirm_subscriptions();
   // Delays the first confirmation until each shard has a feed, and afterwards sets is_required.
   void require_shards();
   // Closes the subscribers if the last messages of a removed shard can no longer arrive.
@@ -96,6 +106,7 @@ class FeedMerger {
 
   const ProxySettings& settings_;
   LinkTable& links_;
+  ClientTable& clients_;
   SubscriptionTable& subscriptions_;
   MessageDispatcher dispatcher_;
   const MonotonicTime& now_;
@@ -104,6 +115,7 @@ class FeedMerger {
   MonotonicTime next_wakeup_;
   uint64_t change_count_ = 0;
   uint64_t confirmed_version_ = 0;
+  uint64_t promised_version_ = 0;  // See NodeFeed.
   bool has_backlogged_feed_ =
       false;  // A node's reply to the filter follows batches that still arrive.
   bool has_confirmed_subscriber_ = false;

@@ -10,11 +10,15 @@ constexpr Duration kFeedRetryDelay = 100ms;
 constexpr Duration kMinPositionRequestInterval = 4ms;
 // A reply follows the backlog of the feed, but the node needs a new filter at once.
 constexpr Duration kMinPipelinedRequestInterval = 100ms;
+// To a silent node. Their filters fit into the window of the stream.
+constexpr size_t kMaxUnansweredRequestCount = 100;
 
 }  // namespace
 
 void NodeFeed::update_filter(NodeLink& link, const CountingFilter& filter) {
-  if (stream_ == nullptr && link.is_usable() && now_ >= retry_time_) {
+  if (stream_ == nullptr && link.can_open_stream() &&
+      (now_ >= retry_time_ || link.get_id() != opened_link_id_)) {
+    opened_link_id_ = link.get_id();
     stream_ = &link.open_stream(*this);
   }
   const bool is_position_due = (std::exchange(needs_position_, false) || is_overtaken()) &&
@@ -25,8 +29,7 @@ void NodeFeed::update_filter(NodeLink& link, const CountingFilter& filter) {
       (!requests_.empty() && link.denies_reads(requests_.back().credential_index));
   const bool is_request_due = requests_.empty()
                                   ? has_new_filter || is_position_due || is_behind_ != was_behind_
-                                  : has_new_filter && is_receiving() &&
-                                        now_ - request_time_ >= kMinPipelinedRequestInterval;
+                                  : has_new_filter && is_pipelined_request_due();
   if (stream_ != nullptr && is_request_due) {
     request_time_ = now_;
     sent_version_ = filter.get_version();
@@ -44,6 +47,23 @@ void NodeFeed::update_filter(NodeLink& link, const CountingFilter& filter) {
   }
 }
 
+bool NodeFeed::is_pipelined_request_due() const {
+  return (is_receiving() || requests_.size() < kMaxUnansweredRequestCount) &&
+         (sent_version_ < promised_version_ ||
+          now_ - request_time_ >= kMinPipelinedRequestInterval);
+}
+
+void NodeFeed::record_promise(uint64_t filter_version) {
+  if (std::exchange(promised_version_, filter_version) == filter_version ||
+      filter_version <= confirmed_version_) {
+    return;
+  }
+  start_position_ = kNoStartPosition;
+  if (stream_ != nullptr) {
+    promises_.push_back({filter_version, now_});
+  }
+}
+
 uint64_t NodeFeed::get_presumed_version() const {
   uint64_t version = confirmed_version_;
   for (const SentRequest& request : requests_) {
@@ -52,6 +72,13 @@ uint64_t NodeFeed::get_presumed_version() const {
     }
   }
   return version;
+}
+
+bool NodeFeed::has_unlogged_batch_before(LogPosition position) const {
+  const auto batch = std::ranges::find_if(batches_, [&](const QueuedBatch& queued) {
+    return !queued.origin.is_logged || queued.origin.position >= position;
+  });
+  return batch != batches_.end() && batch->origin.position < position;
 }
 
 void NodeFeed::pop_batch() {
@@ -147,13 +174,19 @@ void NodeFeed::receive_reply(std::string_view reply) {
   // A node of format version 2 reports nothing.
   const std::optional<FeedReply> fields = parse_feed_reply(reply);
   is_version3_ = fields.has_value();
-  const auto [origin, unlogged_count] = fields.value_or(FeedReply{});
+  const auto [origin, unlogged_count, omission_age] = fields.value_or(FeedReply{});
   const bool is_same_link =
       std::exchange(link_id_, stream_->link.get_id()) == stream_->link.get_id();
   const bool has_published = std::exchange(unlogged_count_, unlogged_count) != unlogged_count;
   has_lost_messages_ |= confirmed_version_ == 0 && is_same_link && (has_published || !fields);
+  has_lost_messages_ |=
+      !promises_.empty() &&
+      (!fields || (omission_age && *omission_age <= now_ - promises_.front().time));
+  while (!promises_.empty() && promises_.front().filter_version <= version) {
+    promises_.pop_front();
+  }
   const bool has_new_filter = std::exchange(confirmed_version_, version) != version;
-  if (has_new_filter) {
+  if (has_new_filter && version >= promised_version_) {
     start_position_ = std::min(start_position_, origin.position);
   }
   has_received_end_ &= origin.shard_id == last_origin_.shard_id;
@@ -176,6 +209,7 @@ void NodeFeed::handle_stream_closed(bool /*is_clean*/) {
   stream_ = nullptr;
   sent_version_ = confirmed_version_ = 0;
   requests_.clear();
+  promises_.clear();
   is_version3_ = is_behind_ = false;
   refusal_count_ = 0;
   start_position_ = kNoStartPosition;

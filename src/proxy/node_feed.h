@@ -11,6 +11,10 @@
 namespace slotkv {
 
 // One stream that has sent PUBSUB FEED to a node. It queues the batches that arrive.
+//
+// A version of the filter is *promised* once a subscription that needs it is confirmed. A node that
+// has an older one may omit messages. Its batches then cover no entries, and its replies say
+// whether it has omitted an unlogged message since the promise.
 class NodeFeed final : private StreamReceiver {
  public:
   static constexpr LogPosition kNoStartPosition{Term{UINT64_MAX}, LogIndex{}};
@@ -36,8 +40,8 @@ class NodeFeed final : private StreamReceiver {
   uint64_t get_confirmed_version() const { return confirmed_version_; }
   // Also counts a filter that was sent long ago to a node whose backlog delays the reply.
   uint64_t get_presumed_version() const;
-  // Until the node confirms a newer filter, its batches may lack messages.
-  void mark_incomplete() { start_position_ = kNoStartPosition; }
+  // The next update_filter sends that version, even if earlier requests are unanswered.
+  void record_promise(uint64_t filter_version);
   // Makes the next update_filter ask for the node's position.
   void request_position() { needs_position_ = true; }
   // For how long the node has left a request unanswered.
@@ -45,8 +49,8 @@ class NodeFeed final : private StreamReceiver {
     return requests_.empty() ? Duration{}
                              : now_ - std::max(requests_.front().send_time, last_batch_time_);
   }
-  // Whether, since the last call, unlogged messages may have been lost on a working link: they came
-  // too late, or the node has closed the feed.
+  // Whether, since the last call, unlogged messages may have been lost on a working link: they or
+  // the filter came too late, or the node has closed the feed.
   bool take_loss_flag() { return std::exchange(has_lost_messages_, false); }
   bool is_version2() const { return confirmed_version_ != 0 && !is_version3_; }
   // Whether the node has sent all messages of its removed shard, and their batches were popped.
@@ -75,6 +79,7 @@ class NodeFeed final : private StreamReceiver {
     const MessageOrigin& origin = batches_.front().origin;
     return origin.is_logged ? position < origin.position : position <= origin.position;
   }
+  bool has_unlogged_batch_before(LogPosition position) const;
   // Unlogged messages that this node published before the entry at `position` would now be late.
   void mark_overtaken(LogPosition position) {
     overtaken_position_ = std::max(overtaken_position_, position);
@@ -99,6 +104,12 @@ class NodeFeed final : private StreamReceiver {
     size_t credential_index = 0;
   };
 
+  struct Promise {
+    uint64_t filter_version = 0;
+    MonotonicTime time;
+  };
+
+  bool is_pipelined_request_due() const;
   void handle_stream_data(LinkStream& stream, std::string_view bytes,
                           ReadPosition position) override;
   void handle_stream_closed(bool is_clean) override;
@@ -124,7 +135,10 @@ class NodeFeed final : private StreamReceiver {
   LinkId link_id_;
   uint64_t unlogged_count_ = 0;
   bool has_lost_messages_ = false;
-  MonotonicTime retry_time_;
+  LinkId opened_link_id_;
+  MonotonicTime retry_time_;  // For another stream on that link.
+  uint64_t promised_version_ = 0;
+  std::deque<Promise> promises_;  // Made while the stream was open, and not confirmed by the node.
   uint64_t sent_version_ = 0;
   uint64_t confirmed_version_ = 0;
   bool needs_position_ = false;

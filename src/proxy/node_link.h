@@ -99,7 +99,10 @@ class NodeLink {
   uint64_t get_token() const { return token_; }
   // Whether the node has accepted the link.
   bool is_ready() const { return state_ == State::kReady; }
-  // Whether it also answers. Requests to a silent node are held, so that they can go elsewhere.
+  // Whether the first attempt to connect has neither succeeded nor failed.
+  bool is_starting() const { return !is_ready() && logged_reason_.empty(); }
+  // Whether it is ready and answers. Requests to a silent node are held, so that they can go
+  // elsewhere.
   bool is_usable() const { return !is_unresponsive_ && can_open_stream(); }
   bool can_open_stream() const { return is_ready() && count_open_streams() < kMaxStreamCount; }
   bool serves_shard(ShardId shard_id) const { return is_usable() && shard_id_ == shard_id; }

@@ -28,8 +28,9 @@ std::string encode_feed_end(ShardId shard_id, LogPosition position) {
 
 std::string format_feed_reply(const FeedReply& reply) {
   const MessageOrigin& origin = reply.origin;
-  return format_text("OK {} {} {} {}", origin.shard_id.value, origin.position.term.value,
-                     origin.position.index.value, reply.unlogged_count);
+  return format_text("OK {} {} {} {}{}", origin.shard_id.value, origin.position.term.value,
+                     origin.position.index.value, reply.unlogged_count,
+                     reply.omission_age ? format_text(" {}", reply.omission_age->count()) : "");
 }
 
 std::optional<FeedReply> parse_feed_reply(std::string_view reply) {
@@ -39,7 +40,14 @@ std::optional<FeedReply> parse_feed_reply(std::string_view reply) {
   std::istringstream fields{std::string(reply)};
   fields >> status >> origin.shard_id.value >> origin.position.term.value >>
       origin.position.index.value >> unlogged_count;
-  return fields ? std::optional(FeedReply{origin, unlogged_count}) : std::nullopt;
+  if (!fields) {
+    return std::nullopt;
+  }
+  FeedReply result{origin, unlogged_count};
+  if (int64_t age_us = 0; fields >> age_us) {
+    result.omission_age = Duration(age_us);
+  }
+  return result;
 }
 
 }  // namespace slotkv

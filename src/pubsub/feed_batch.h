@@ -28,6 +28,8 @@ std::string encode_feed_end(ShardId shard_id, LogPosition position);
 struct FeedReply {
   MessageOrigin origin;
   uint64_t unlogged_count = 0;  // Of the requests that have published without the log.
+  // Of the last unlogged message that the new filter passes, but the feed may have omitted.
+  std::optional<Duration> omission_age;
 };
 
 std::string format_feed_reply(const FeedReply& reply);

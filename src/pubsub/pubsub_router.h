@@ -4,6 +4,7 @@
 #include "pubsub/event_demand.h"
 #include "pubsub/filter_advertiser.h"
 #include "pubsub/message_forwarder.h"
+#include "pubsub/publication_history.h"
 
 namespace slotkv {
 
@@ -17,6 +18,7 @@ class PubSubRouter {
   MessageForwarder& get_forwarder() { return forwarder_; }
   const BatchReceiver& get_receiver() const { return receiver_; }
   EventDemand& get_event_demand() { return event_demand_; }
+  PublicationHistory& get_publication_history() { return publication_history_; }
   uint64_t get_confirmed_filter_version() const { return advertiser_.get_confirmed_version(); }
   // The classes of the keyspace events that any member of the shard publishes.
   KeyEventFlags get_shard_event_classes() const {
@@ -45,6 +47,7 @@ class PubSubRouter {
   MessageForwarder forwarder_;
   BatchReceiver receiver_{sender_};
   EventDemand event_demand_{map_, environment_, sender_};
+  PublicationHistory publication_history_;
   std::vector<ShardId> removed_shard_ids_;
   MonotonicTime next_wakeup_ = MonotonicTime::max();
 };

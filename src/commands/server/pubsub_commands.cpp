@@ -6,6 +6,7 @@
 #include "commands/command_families.h"
 #include "commands/server_context.h"
 #include "pubsub/feed_batch.h"
+#include "pubsub/pubsub_router.h"
 #include "pubsub/subscription_replies.h"
 #include "replication/replicated_log.h"
 #include "util/serialization.h"
@@ -134,12 +135,18 @@ void execute_feed(ServerContext& context, ReplyWriter& reply) {
   if (!filter) {
     return reply.write_error("ERR the channel filter is malformed");
   }
-  context.node.control.get_subscriptions().get_feeds()[context.session.id] = *std::move(filter);
+  ChannelFilter& feed_filter =
+      context.node.control.get_subscriptions().get_feeds()[context.session.id];
+  FeedReply fields{{context.node.log.get_shard_id(), context.node.notified_position},
+                   context.node.unlogged_publication_count};
+  if (const std::optional<MonotonicTime> omission_time =
+          context.node.pubsub.get_publication_history().find_last_omission(feed_filter, *filter)) {
+    fields.omission_age = context.node.now.monotonic - *omission_time;
+  }
+  feed_filter = *std::move(filter);
   context.session.is_feed = true;
   context.session.is_feed_behind = is_behind;
-  reply.write_simple_string(
-      format_feed_reply({{context.node.log.get_shard_id(), context.node.notified_position},
-                         context.node.unlogged_publication_count}));
+  reply.write_simple_string(format_feed_reply(fields));
 }
 
 constexpr KeyPositions kOneChannel{.first = 1, .last = 1};

@@ -250,6 +250,109 @@ TEST_F(FeedMergerTest, SubscriptionBehindASlowFeedIsNoGap) {
   EXPECT_TRUE(subscriber.get_socket().is_open());
 }
 
+TEST_F(FeedMergerTest, FeedPrecedesTheRequestsOnANewLink) {
+  for (const Machine* machine : {&primary, &foreign_primary}) {
+    proxy.reset_link(*machine);
+  }
+  world.run_for(1ms);
+  ASSERT_EQ(application.run_command({"PUBLISH", "seats", "held"}), "1");
+  EXPECT_THAT(subscriber.take_texts(500ms), ElementsAre("[message, seats, held]"));
+}
+
+// Subscriptions are confirmed while the primary has not answered their filters.
+class LateFilterTest : public FeedMergerTest {
+ protected:
+  void subscribe_to_two_channels() {
+    first_subscriber.send_request("SUBSCRIBE first");
+    world.run_for(50ms);
+    second_subscriber.send_request("SUBSCRIBE second");
+    ASSERT_THAT(second_subscriber.take_texts(800ms), ElementsAre("[subscribe, second, 1]"));
+  }
+
+  RecordingSubscriber first_subscriber{world, proxy, "PING"};
+  RecordingSubscriber second_subscriber{world, proxy, "PING"};
+};
+
+TEST_F(LateFilterTest, SilentNodeIsSentEachPromisedFilter) {
+  proxy.set_link_reading(primary, false);
+  subscribe_to_two_channels();
+  const RecordingSubscriber third_subscriber(world, proxy, "SUBSCRIBE third");
+  RecordingSubscriber fourth_subscriber(world, proxy, "SUBSCRIBE fourth");
+  world.run_for(5ms);
+  client.run_command({"PUBLISH", "second", "a"});
+  client.run_command({"PUBLISH", "fourth", "b"});
+  proxy.set_link_reading(primary, true);
+  EXPECT_THAT(second_subscriber.take_texts(), ElementsAre("[message, second, a]"));
+  EXPECT_THAT(fourth_subscriber.take_texts(), ElementsAre("[message, fourth, b]"));
+}
+
+TEST_F(LateFilterTest, FilterAppliesToAllMessagesOfItsBatchOfRequests) {
+  replica.pause_process(1s);
+  replica_client.send_command({"PING"});
+  world.run_for(5ms);
+  subscribe_to_two_channels();
+  replica_client.send_command({"PUBLISH", "second", "a"});
+  EXPECT_THAT(second_subscriber.take_texts(1s), ElementsAre("[message, second, a]"));
+}
+
+TEST_F(LateFilterTest, ReplyToAnOutdatedFilterCoversNoEntries) {
+  const ProxyServices& services = proxy.get_services();
+  NodeLink& link = services.links.get_links().at(primary.get_address().get_client_endpoint());
+  bool has_input = false;
+  NodeFeed feed(services.settings, services.now, has_input);
+  CountingFilter filter;
+  feed.update_filter(link, filter);
+  filter.add_name(SubscriptionKind::kChannel, "second");
+  feed.record_promise(filter.get_version());
+  ASSERT_TRUE(world.run_until([&] { return feed.get_confirmed_version() != 0; }, 1s));
+  EXPECT_EQ(feed.get_start_position(), NodeFeed::kNoStartPosition);
+}
+
+TEST_F(LateFilterTest, ReplicasSupplyOmittedMessagesInOrder) {
+  proxy.hold_link(primary);
+  subscribe_to_two_channels();
+  set_replica_links_reading(false);
+  client.run_transaction({{"PUBLISH", "seats", "held"}, {"PUBLISH", "second", "a"}});
+  client.run_command({"PUBLISH", "seats", "paid"});
+  publish_logged_message("sold");
+  proxy.release_links();
+  set_replica_links_reading(true);
+  EXPECT_THAT(second_subscriber.take_texts(), ElementsAre("[message, second, a]"));
+  EXPECT_THAT(
+      subscriber.take_texts(),
+      ElementsAre("[message, seats, held]", "[message, seats, paid]", "[message, seats, sold]"));
+}
+
+TEST_F(LateFilterTest, OmittedUnloggedMessageClosesTheSubscriber) {
+  proxy.hold_link(primary);
+  subscribe_to_two_channels();
+  client.run_command({"PUBLISH", "second", "a"});
+  proxy.release_links();
+  EXPECT_THAT(second_subscriber.take_texts(), ElementsAre());
+  EXPECT_FALSE(second_subscriber.get_socket().is_open());
+}
+
+TEST_F(LateFilterTest, OmissionThatTheNodeHasEvictedClosesTheSubscriber) {
+  proxy.hold_link(primary);
+  subscribe_to_two_channels();
+  client.run_command({"PUBLISH", "second", "a"});
+  client.run_command({"PUBLISH", std::string(64 * kKiB, 'x'), "a"});
+  proxy.release_links();
+  EXPECT_THAT(second_subscriber.take_texts(), ElementsAre());
+  EXPECT_FALSE(second_subscriber.get_socket().is_open());
+}
+
+TEST_F(LateFilterTest, MessagesThatWereNotPromisedCloseNoSubscriber) {
+  proxy.hold_link(primary);
+  client.run_command({"PUBLISH", "second", "a"});
+  subscribe_to_two_channels();
+  client.run_command({"PUBLISH", "other", "b"});
+  client.run_command({"PUBLISH", "seats", "c"});
+  proxy.release_links();
+  EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, seats, c]"));
+  EXPECT_TRUE(second_subscriber.get_socket().is_open());
+}
+
 // The parameter is the number of filters that the proxy sends before it learns of the new role.
 class FeedRefusalTest : public ProxyTest, public testing::WithParamInterface<int> {
  protected:
@@ -316,6 +419,15 @@ TEST_F(FirstSubscriberTest, IsClosedIfAShardWasUnreachableAtItsConfirmation) {
   }
   EXPECT_THAT(subscriber.take_texts(3s), ElementsAre());
   EXPECT_FALSE(subscriber.get_socket().is_open());
+}
+
+TEST_F(FirstSubscriberTest, AwaitsEveryLinkOfAStartingProxy) {
+  proxy.kill_process();
+  replica.pause_process(200ms);
+  proxy.start_process();
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE seats");
+  replica_client.run_command({"PUBLISH", "seats", "held"});
+  EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, seats, held]"));
 }
 
 TEST_F(FirstSubscriberTest, AwaitsTheLinksThatAreConnecting) {

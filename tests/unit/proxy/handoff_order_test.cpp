@@ -118,6 +118,35 @@ TEST_F(HandoffOrderTest, ProxyAwaitsTheBacklogOfASlowSource) {
   EXPECT_THAT(subscriber.take_texts(), match_both_messages());
 }
 
+TEST_F(HandoffOrderTest, ProxyAwaitsSourceMessagesThatWaitForAGap) {
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE orders");
+  proxy.set_link_reading(replica, false);
+  proxy.hold_link(primary);
+  proxy.hold_link(other_replica);
+  publish_on_owner(1, "held");
+  world.run_for(100ms);
+  proxy.reset_link(primary);
+  proxy.reset_link(other_replica);
+  move_slot(1);
+  publish_on_owner(1, "sold");
+  EXPECT_THAT(subscriber.take_texts(3500ms), IsEmpty());
+  proxy.set_link_reading(replica, true);
+  EXPECT_THAT(subscriber.take_texts(), match_both_messages());
+}
+
+TEST_F(HandoffOrderTest, LateCopyOfAMessageBeforeTheSubscriptionClosesNoSubscriber) {
+  network.cut_link(primary, replica);
+  publish_on_owner(1, "held");
+  world.run_for(100ms);
+  RecordingSubscriber subscriber(world, proxy, "SUBSCRIBE orders");
+  move_slot(1);
+  publish_on_owner(1, "sold");
+  ASSERT_THAT(subscriber.take_texts(), ElementsAre("[message, orders, sold]"));
+  network.restore_all_links();
+  EXPECT_THAT(subscriber.take_texts(2s), IsEmpty());
+  EXPECT_TRUE(subscriber.get_socket().is_open());
+}
+
 TEST_F(HandoffOrderTest, LateShardMessageOfAFormerPrimaryClosesTheSubscriber) {
   RecordingSubscriber subscriber(world, proxy, "SSUBSCRIBE " + key);
   proxy.set_link_reading(primary, false);
