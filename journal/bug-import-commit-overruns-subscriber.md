@@ -10,3 +10,7 @@ keys that arrive with pulled slots are still announced at once, because that han
 **Cost.** While `expired` events are on, a commit waits for a mass expiry in its slots.
 
 **Tests.** `CommitLeavesAnExpiryBacklogToThePacedReclaimer`.
+
+**Variant.** With expired fields of small hashes, the same loop took the primary to several times `maxmemory`, because each deletion keeps a
+copy of its hash for undo. A commit now also waits until its slots have no due fields (`CommitLeavesExpiredFieldsToThePacedReclaimer`). For pulled
+slots, the loop's limit of 128 MiB also applies to undo records.

@@ -9,13 +9,14 @@ namespace {
 
 constexpr Duration kReleaseInterval = 100ms;
 // Sources pause while this many iterations' worth of input is uncommitted, so that a client's write
-// never queues behind more.
+// queues behind little more.
 constexpr size_t kMaxPacedIterations = 8;
 // On a node with few other requests, the import continues during a slow log sync.
 constexpr size_t kMaxUnpacedIterations = 32;
 // Keeps the uncommitted writes of other clients from starving a paced import.
 constexpr Duration kMaxPacedPause = 2ms;
-// While a member lags, sources are read once in this interval.
+// While a member lags or the uncommitted log is long, sources are read once in this interval. Other
+// clients can keep the log long indefinitely.
 constexpr Duration kLaggingInterval = 40ms;
 // Sources may have this fraction of maxclients or of the descriptors, whichever is lower.
 constexpr size_t kConnectionShareDivisor = 4;
@@ -96,10 +97,8 @@ MonotonicTime ImportFlowController::compute_grant_time(const ImportLoad& load) c
   const size_t iteration_count = load.paced_iteration_bytes < load.max_iteration_bytes
                                      ? kMaxPacedIterations
                                      : kMaxUnpacedIterations;
-  if (load.uncommitted_bytes >= iteration_count * load.max_iteration_bytes) {
-    return MonotonicTime::max();
-  }
-  if (load.has_lagging_member) {
+  if (load.has_lagging_member ||
+      load.uncommitted_bytes >= iteration_count * load.max_iteration_bytes) {
     return last_grant_time_ + kLaggingInterval;
   }
   const bool must_pause = load.uncommitted_bytes >= iteration_count * load.paced_iteration_bytes;

@@ -91,7 +91,6 @@ class ImportFlowController {
   // The longest paused is first. Omits those that wait for the quota.
   std::vector<ClientConnection*> list_paused_sources() const;
   Error describe_full_buffers() const;
-  // Returns the maximum if only a commit can allow the next grant.
   MonotonicTime compute_grant_time(const ImportLoad& load) const;
 
   const ClientLimits& limits_;

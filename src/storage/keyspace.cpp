@@ -157,13 +157,25 @@ uint64_t Keyspace::count_unannounced_expiries(const SlotSet& slots, UnixTime now
   return key_count;
 }
 
+// The number of due fields is unknown, but the reclaimer leaves none at the end of a backlog.
+bool Keyspace::has_expiry_event_backlog(const SlotSet& slots, UnixTime now) const {
+  constexpr uint64_t kMaxAnnouncedKeyCount = 8192;
+  const uint64_t key_count = count_unannounced_expiries(slots, now);
+  return key_count > kMaxAnnouncedKeyCount ||
+         (key_count > 0 && std::ranges::any_of(slots.list_slots(), [this](Slot slot) {
+            const EntryTable* table = state_.tables.find_served_table(slot);
+            return table != nullptr && table->has_due_fields();
+          }));
+}
+
 void Keyspace::suppress_staged_expiries(const SlotSet& slots, UnixTime now) {
   if (!records_events(kExpiredEvents)) {
     return;
   }
   constexpr size_t kKeysPerStep = 512;
   while (count_unannounced_expiries(slots, now) > 0) {
-    if (open_effects_.size() >= kMaxUnitEffectBytes / 2) {
+    if (open_effects_.size() >= kMaxUnitEffectBytes / 2 ||
+        get_undo_bytes() >= kMaxUnitEffectBytes / 2) {
       return;
     }
     reclaim_expired_keys(now, kKeysPerStep, &slots);

@@ -142,8 +142,8 @@ class Keyspace {
     }
   }
   void record_notification(const Effect& effect);
-  // The expired keys of `slots` whose deletion will record an event.
-  uint64_t count_unannounced_expiries(const SlotSet& slots, UnixTime now) const;
+  // Whether suppress_staged_expiries may have to delete many keys or fields at once.
+  bool has_expiry_event_backlog(const SlotSet& slots, UnixTime now) const;
   // Precedes the publication of an import into `slots`. Its keys that are expired at `now` were
   // never visible, so their deletion is not announced. That of the served keys is announced first.
   // If those do not fit in the open batch, nothing is suppressed.
@@ -249,6 +249,8 @@ class Keyspace {
   void record_field_expiry(std::string_view key, UnixTime deadline);
   // Precedes the deletion or replacement of the served, expired `entry`.
   void record_expiry(const Entry& entry);
+  // The expired keys of `slots` whose deletion will record an event.
+  uint64_t count_unannounced_expiries(const SlotSet& slots, UnixTime now) const;
   bool has_expired_while_staged(std::string_view key, UnixTime deadline) const;
 
   static constexpr size_t kBytesPerField = 256;

@@ -77,9 +77,7 @@ void ImportSupervisor::advance_commit(const ImportJob& job) {
   }
   if (foreign_slots.is_empty()) {
     // The publication announces its slots' expired keys at once, at any pace of the subscribers.
-    constexpr uint64_t kMaxAnnouncedKeyCount = 8192;
-    if (context_.keyspace.count_unannounced_expiries(job.slots, context_.environment.shard_time) >
-        kMaxAnnouncedKeyCount) {
+    if (context_.keyspace.has_expiry_event_backlog(job.slots, context_.environment.shard_time)) {
       return context_.request_wakeup(context_.environment.now + 10ms);
     }
     if (advance_replacement_deletions(context_, job) == StepProgress::kPending) {

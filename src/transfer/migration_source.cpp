@@ -17,6 +17,8 @@ constexpr size_t kMaxBacklogBytes = 2 * kMaxValueBytes;
 constexpr uint64_t kMaxAttemptCount = 16;
 // One full chunk of backlog restores half of the default window.
 constexpr size_t kWindowBytesPerBacklogByte = 8;
+// A backlog adds up to this many windows. The total is half of what the target queues.
+constexpr size_t kMaxExcessWindowCount = 3;
 // A target delays its acknowledgements while one of its members lags.
 constexpr Duration kTargetStallTimeout = 2s;
 constexpr unsigned kMaxFreezeTimeoutDoublings = 6;
@@ -37,6 +39,37 @@ Status check_preparation_current(const TransferContext& context, const OutgoingM
   }
   return {};
 }
+
+// Each handoff can carry all of the shard's import fingerprints, so many of those allow few at
+// once.
+class HandoffLimiter {
+ public:
+  explicit HandoffLimiter(const TransferContext& context) : keyspace_(context.keyspace) {
+    for (const OutgoingMigration& job : context.jobs.outgoing.get_records()) {
+      if (job.is_decided() && job.decision.is_handoff()) {
+        ++unconfirmed_counts_[job.peer_shard_id];
+      } else if (job.is_frozen() && !job.is_manual) {
+        add_frozen_job();
+      }
+    }
+  }
+
+  void add_frozen_job() { ++frozen_count_; }
+  bool admits_handoff(ShardId target_id) {
+    constexpr size_t kMaxFingerprintCount = kMiB / sizeof(uint64_t);
+    const size_t handoff_count = frozen_count_ + unconfirmed_counts_[target_id];
+    if (handoff_count > 0 && !fingerprint_count_) {
+      fingerprint_count_ = count_import_fingerprints(keyspace_);
+    }
+    return handoff_count * fingerprint_count_.value_or(0) < kMaxFingerprintCount;
+  }
+
+ private:
+  const Keyspace& keyspace_;
+  size_t frozen_count_ = 0;
+  std::map<ShardId, size_t> unconfirmed_counts_;  // A target that is down delays no other.
+  std::optional<size_t> fingerprint_count_;
+};
 
 // A small debt is left to the paced copy, so that ordinary writes do not widen its window.
 size_t count_unpaced_bytes(const SlotStream& stream) {
@@ -326,13 +359,20 @@ void MigrationSource::send_chunks() {
   const size_t max_sent_bytes = context_.config.max_bytes_per_iteration;
   size_t sent_bytes = 0;
   std::vector<const OutgoingMigration*> sealed_jobs;
+  HandoffLimiter handoffs(context_);
   for (const auto& [job, session] : copying_jobs) {
     size_t& window_bytes = window_bytes_by_target[job->peer_shard_id];
     // Pacing applies to the copy alone, so that the copy advances under any rate of forwarded
     // writes.
     const TransferPacer& pacer = context_.pacer;
     const size_t backlog_bytes = session->stream ? count_unpaced_bytes(*session->stream) : 0;
-    if (window_bytes >= std::min(context_.config.max_window_bytes,
+    // Many light writers can outrun both limits together, and nothing makes those wait.
+    const size_t forwarded_bytes = session->stream ? session->stream->get_backlog_bytes() : 0;
+    const size_t excess_bytes =
+        forwarded_bytes < max_sent_bytes
+            ? 0
+            : std::min(forwarded_bytes, kMaxExcessWindowCount * context_.config.max_window_bytes);
+    if (window_bytes >= std::min(context_.config.max_window_bytes + excess_bytes,
                                  pacer.get_window_bytes(session->is_target_busy) +
                                      kWindowBytesPerBacklogByte * backlog_bytes)) {
       continue;
@@ -353,7 +393,11 @@ void MigrationSource::send_chunks() {
         backlog_bytes + std::min(pacer.get_iteration_bytes(session->is_target_busy),
                                  RateLimiter::compute_burst_bytes(
                                      bytes_per_second, context_.environment.host.tick_duration));
-    if (send_next_chunk(*job, *session, std::min(paced_bytes, max_sent_bytes - sent_bytes))) {
+    const size_t max_chunk_bytes =
+        max_sent_bytes - sent_bytes + std::min(excess_bytes, context_.config.max_window_bytes);
+    if (send_next_chunk(*job, *session, std::min(paced_bytes, max_chunk_bytes),
+                        handoffs.admits_handoff(job->peer_shard_id))) {
+      handoffs.add_frozen_job();
       sealed_jobs.push_back(job);
     }
     const size_t chunk_bytes = session->window.get_unacknowledged_bytes() - previous_bytes;
@@ -370,7 +414,7 @@ void MigrationSource::send_chunks() {
 }
 
 bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& session,
-                                      size_t target_bytes) {
+                                      size_t target_bytes, bool may_seal) {
   if (!session.stream) {
     session.stream = std::make_unique<SlotStream>(context_.keyspace, job.slots, kMaxBacklogBytes,
                                                   session.target_format_version);
@@ -385,7 +429,7 @@ bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& ses
     if (!session.catch_up_chunk_count) {
       session.catch_up_chunk_count = window.get_sent_count();
     }
-    if (window.get_acknowledged_count() >= *session.catch_up_chunk_count) {
+    if (may_seal && window.get_acknowledged_count() >= *session.catch_up_chunk_count) {
       session.stream->delete_aliases(effects);
       sealed_key_count = sum_slot_counters(context_.keyspace, job.slots).key_count;
     }

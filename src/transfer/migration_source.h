@@ -84,7 +84,8 @@ class MigrationSource {
   void change_slot_states(const SlotSet& slots, SlotState from, SlotState to);
 
   // Returns whether the chunk is sealed, in which case the caller must freeze the slots.
-  bool send_next_chunk(const OutgoingMigration& job, Session& session, size_t target_bytes);
+  bool send_next_chunk(const OutgoingMigration& job, Session& session, size_t target_bytes,
+                       bool may_seal);
   void send_new_chunk(const OutgoingMigration& job, Session& session, ByteBuffer effects,
                       std::optional<uint64_t> sealed_key_count);
   void send_data(const OutgoingMigration& job, const Session& session, uint64_t first_sequence);

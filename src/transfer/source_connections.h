@@ -1,7 +1,7 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <vector>
 
 #include "transfer/job_records.h"
 
@@ -19,9 +19,25 @@ class SourceConnections {
   size_t count_sources(JobNumber number) const;
 
  private:
-  // Neither holds an empty set.
-  std::map<ClientId, std::set<JobNumber>> jobs_by_client_;
-  std::map<JobNumber, std::set<ClientId>> clients_by_job_;
+  struct JobEntry {
+    size_t bit_index = 0;  // Reused after the job's removal.
+    size_t source_count = 0;
+  };
+  // One bit for each job, because thousands of connections can each use a thousand jobs.
+  struct JobSet {
+    std::vector<bool> bits;
+    size_t job_count = 0;
+
+    bool contains(const JobEntry& job) const {
+      return job.bit_index < bits.size() && bits[job.bit_index];
+    }
+  };
+
+  JobEntry& get_job(JobNumber number);
+
+  std::map<ClientId, JobSet> jobs_by_client_;  // Holds no empty set.
+  std::map<JobNumber, JobEntry> jobs_;
+  std::vector<size_t> free_bit_indexes_;
 };
 
 }  // namespace slotkv

@@ -68,6 +68,19 @@ TEST_F(ImportSourceTest, PartialRequestsOfAnEndedJobTakeNoInputMemoryOfOtherClie
   EXPECT_LT(world.get_elapsed() - start_time, 100ms);
 }
 
+TEST_F(ImportSourceTest, SourceIsReadWhileOtherClientsKeepTheUncommittedLogLong) {
+  BlockingClient source = cluster.connect_to(primary);
+  ASSERT_EQ(source.run_command(begin_command), "OK");
+  primary.stall_disk(800ms);
+  for (int index = 0; index < 20; ++index) {
+    client.send_command({"SET", other_key, std::string(512 * kKiB, 'v')});
+  }
+  world.run_for(100ms);
+  source.send_command(make_apply_command(0, kMiB));
+  world.run_for(500ms);
+  EXPECT_GE(primary.get_services().keyspace.get_memory_usage().staged_bytes, kMiB);
+}
+
 TEST_F(ImportSourceTest, SourcesHaveTheirOwnShareOfConnections) {
   for (size_t count = 0; count < kMaxSourceCount; ++count) {
     ASSERT_EQ(cluster.connect_to(primary).run_command(begin_command), "OK");

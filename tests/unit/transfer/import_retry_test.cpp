@@ -43,6 +43,22 @@ TEST_F(ImportRetryTest, RefusesEveryCommittedIdAfterEvictionAndFailover) {
   EXPECT_LT(shard.get_keyspace().get_records().size(), kMaxEndedJobCount + job_count / 100);
 }
 
+TEST_F(ImportRetryTest, HandoffsWithManyFingerprintsRunInTurn) {
+  std::vector<ImportFingerprintPage> pages{{make_slots(0, 3), {}}};
+  for (size_t index = 0; index < kMiB / 8; ++index) {
+    pages[0].fingerprints += format_text("{:08}", index);
+  }
+  merge_import_fingerprints(shard.get_keyspace(), pages);
+  cluster.run_for(10ms);
+  shard.max_batch_bytes = 0;
+  for (size_t index = 0; index <= 3; ++index) {
+    ASSERT_EQ(TestCluster::start_migration(shard, make_slots(index, index), other), "OK");
+  }
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(count_import_fingerprints(shard.get_keyspace()), 0);
+  EXPECT_LT(shard.max_batch_bytes, 2 * kMiB);
+}
+
 TEST_F(ImportRetryTest, RefusesRetryOnNewOwnerAndOnShardThatWouldPull) {
   commit_imports(300);
   shard.set_string(key, "sold");

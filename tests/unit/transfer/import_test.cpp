@@ -674,6 +674,25 @@ TEST_F(ImportTest, CommitLeavesAnExpiryBacklogToThePacedReclaimer) {
   EXPECT_EQ(keyspace.get_served_counters().key_count, 0);
 }
 
+TEST_F(ImportTest, CommitLeavesExpiredFieldsToThePacedReclaimer) {
+  constexpr size_t kFieldCount = 1000;
+  Keyspace& keyspace = shard.get_keyspace();
+  keyspace.set_event_classes(kExpiredEvents);
+  KeyWriter writer(keyspace, shard.get_shard_time());
+  const SlotKey key = keyspace.get_hasher().make_key(owned_key);
+  writer.set_hash_field(key, "owner", "cart");
+  for (size_t index = 0; index < kFieldCount; ++index) {
+    writer.set_hash_field(key, std::to_string(index), "held", shard.get_shard_time() + 5ms);
+  }
+  cluster.run_for(10ms);
+
+  ASSERT_EQ(begin_import("job", 0, 0), "OK");
+  ASSERT_TRUE(shard.get_imports().commit_import("job", 0));
+  cluster.run_for(10ms);
+  EXPECT_LT(keyspace.take_reclaimed_field_count(), kFieldCount / 2);
+  EXPECT_EQ(commit_import("job", 0), "OK");
+}
+
 TEST_F(ImportTest, AbortEndsCommitOnlyUntilSlotsArePrepared) {
   cluster.packet_filter = make_drop_filter<MigrationData>();
   ASSERT_EQ(begin_import("early", 4, 4), "OK");

@@ -101,6 +101,19 @@ TEST_F(MigrationTest, StagingStopsInsideAChunkThatExceedsTheLimit) {
   EXPECT_EQ(target.get_keyspace().get_staging_counters(StagingId{1}).key_count, 0);
 }
 
+TEST_F(MigrationTest, OutrunsWritesOfMoreThanOneBatchPerIteration) {
+  fill_slot(0, 10'000);
+  ASSERT_EQ(start_migration(0, 0), "OK");
+  const std::string value(cluster.config.max_bytes_per_iteration / 32, 'v');
+  for (int step = 0; step < 200 && source.get_slot_state(0) == SlotState::kStable; ++step) {
+    for (int index = 0; index < 48; ++index) {
+      source.set_string(make_key(0, std::to_string(index)), value);
+    }
+    cluster.run_step();
+  }
+  EXPECT_EQ(source.get_slot_state(0), SlotState::kMigrating);
+}
+
 TEST_F(MigrationTest, MovesKeysAndRaisesEpoch) {
   fill_slot(0, 5000);
   fill_slot(2, 7);
