@@ -115,9 +115,11 @@ void ShardRepairer::pace_copy(const ShardRecord& shard) {
 }
 
 // A spare removes its own record when it joins, unless its process ends before it has sent that.
+// A member that has only moved to a spare's former address is not that spare.
 void ShardRepairer::remove_used_spares(const ShardRecord& shard) {
   for (const NodeRecord& node : shard.nodes) {
-    if (const SpareRecord* spare = node.is_serving ? map_.find_spare_at(node.address) : nullptr) {
+    if (const SpareRecord* spare = node.is_serving ? map_.find_spare_at(node.address) : nullptr;
+        spare != nullptr && (spare->node.id == node.id || spare->claimant_id == shard.id)) {
       map_.merge_spare_removal(spare->id);
     }
   }

@@ -253,6 +253,42 @@ def test_refused_resumption_restores_the_groups_of_finished_slots(start_cluster,
     assert "tour0" in run_operation(target, "group list").stdout
 
 
+@pytest.mark.parametrize("later_value", ["sold", "refunded"])
+def test_restore_refuses_a_file_of_another_backup(start_cluster, tmp_path, later_value):
+    source, target = start_cluster(1), start_cluster(1)
+    for name, value in (("earlier", "held"), ("later", later_value)):
+        source.execute("SET", "seat", value)
+        run_backup(source, tmp_path / name)
+    [path] = (tmp_path / "earlier").glob("*.rdb")
+    path.replace(tmp_path / "later" / path.name)
+
+    assert "from another backup" in run_failing_import(target, tmp_path / "later")
+    assert read_cluster_contents(target) == {}
+
+
+def test_no_command_uses_another_cluster_at_the_address_of_a_primary(start_cluster, tmp_path):
+    cluster = start_cluster(2, host_count=0)
+    kept_shard, lost_shard = cluster.shards
+    seed = kept_shard.nodes[0].address
+    cluster.execute("SET", make_key(16383), "sold")
+    run_backup(cluster, tmp_path / "first")
+    for node in lost_shard.nodes:
+        node.kill()
+    for node in lost_shard.nodes:
+        node.wipe_disk()
+        node.start()
+    run_program("slotkv", "cluster", "create", *(node.address for node in lost_shard.nodes))
+
+    for command in (
+        ["backup", "--seed", seed, "--dir", tmp_path / "second"],
+        ["import", "--to", seed, "--from", tmp_path / "first"],
+    ):
+        result = run_program("slotkv", *command, "--timeout", 2, check=False)
+        assert result.returncode == 1, result.stdout
+
+    assert lost_shard.wait_for_primary().execute("DBSIZE") == 0
+
+
 def test_repeated_copy_of_a_shard_restarts_the_timeout(cluster, tmp_path):
     primaries = [shard.wait_for_primary() for shard in cluster.shards]
     copied_node, busy_node = sorted(

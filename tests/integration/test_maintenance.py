@@ -7,6 +7,7 @@ import pytest
 
 from checker.resp import convert_to_dict
 from harness import ReplyError, wait_until
+from harness.clocks import ClockFault, NodeClocks
 from harness.operations import (
     assert_healthy,
     get_status,
@@ -178,3 +179,24 @@ def test_undrain_does_not_wait_for_primaries_with_open_imports(start_cluster, cl
     result = run_operation(cluster, "undrain", "--host", "host-0", "--timeout", 20)
 
     assert "even out once" in result.stdout or get_host_values(cluster, "primary_count") == [1] * 3
+
+
+def test_restart_does_not_resume_a_run_that_began_hours_ago(start_cluster):
+    cluster = start_cluster(1, SETTINGS, host_count=0)
+    [spare] = cluster.start_spare_nodes(1)
+    clocks = NodeClocks(spare)
+    spare.execute("CLUSTER", "MARKRESTART")
+    clocks.inject_faults(monotonic=ClockFault(step_seconds=7200))
+    run_operation(cluster, "add-spare", spare.address)
+    old_run_ids = list_run_ids(cluster.shards[0].nodes)
+
+    run_restart(cluster)
+
+    assert set(list_run_ids(cluster.shards[0].nodes)).isdisjoint(old_run_ids)
+
+
+def test_drain_accepts_a_node_address_in_brackets(start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    node = cluster.nodes[1]
+    run_operation(cluster, "drain", "--host", f"[127.0.0.1]:{node.port}")
+    assert is_drained(node)

@@ -1,10 +1,11 @@
 """Spares, automatic repair, and nodes that return at a new address or beside a dead voter."""
 
 import signal
+import time
 
 import pytest
 
-from harness import Shard, assert_shard_contents, wait_until
+from harness import Shard, assert_shard_contents, run_program, wait_until
 from harness.operations import assert_healthy, get_node_state, run_operation
 
 
@@ -130,3 +131,21 @@ def test_shard_survives_a_clean_reboot_beside_a_dead_node(start_cluster):
     primary.start()
 
     assert cluster.execute("GETSET", "seat", "free") == "sold"
+
+
+def test_member_at_the_former_address_of_a_spare_does_not_remove_it(start_cluster):
+    cluster = start_cluster(1, host_count=0)
+    primary, member = cluster.shards[0].wait_for_primary(), cluster.shards[0].get_replicas()[0]
+    [spare] = cluster.start_spare_nodes(1)
+    run_operation(cluster, "add-spare", spare.address)
+    moved_spare = move_node(cluster, spare, {})
+    member.kill()
+    member.data_directory.rename(spare.data_directory)
+    spare.start()
+    run_program("slotkv", "cluster", "check", "--seed", primary.address, "--timeout", 30)
+    time.sleep(1)  # Lets the primary look for used spares.
+
+    moved_spare.start()
+
+    command = ["slotkv", "cluster", "list-spares", "--seed", primary.address]
+    wait_until(lambda: moved_spare.address in run_program(*command).stdout, "the spare is listed")

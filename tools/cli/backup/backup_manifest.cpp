@@ -1,5 +1,6 @@
 #include "cli/backup/backup_manifest.h"
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "util/text_file.h"
@@ -8,8 +9,42 @@ namespace slotkv::cli {
 namespace {
 
 constexpr int kManifestVersion = 1;
+constexpr size_t kRdbChecksumBytes = 8;
+
+// All backups of a cluster have the same file names. A manifest of an earlier release has no
+// checksum. The import itself reports a missing file, and compares the checksum with the contents.
+Status check_file_matches(const std::filesystem::path& path, const nlohmann::json& entry) {
+  std::error_code error;
+  const uint64_t byte_count = std::filesystem::file_size(path, error);
+  if (error) {
+    return {};
+  }
+  std::string last_bytes(kRdbChecksumBytes, '\0');
+  std::ifstream(path, std::ios::binary)
+      .seekg(-std::ssize(last_bytes), std::ios::end)
+      .read(last_bytes.data(), std::ssize(last_bytes));
+  const std::string checksum = format_rdb_checksum(last_bytes);
+  const uint64_t expected_byte_count = entry.value("bytes", byte_count);
+  const std::string expected_checksum = entry.value("checksum", checksum);
+  if (byte_count != expected_byte_count || checksum != expected_checksum) {
+    return make_error(
+        "{} is unreadable, damaged or from another backup: it has bytes={} checksum={}, but {} "
+        "expects bytes={} checksum={}",
+        path.string(), byte_count, checksum, kBackupManifestName, expected_byte_count,
+        sanitize_text(expected_checksum));
+  }
+  return {};
+}
 
 }  // namespace
+
+std::string format_rdb_checksum(std::string_view last_bytes) {
+  std::string text;
+  for (const char byte : last_bytes.substr(last_bytes.size() - kRdbChecksumBytes)) {
+    text += format_text("{:02x}", static_cast<uint8_t>(byte));
+  }
+  return text;
+}
 
 Status write_backup_manifest(FileSystem& directory, std::span<const BackupFile> files,
                              std::span<const SlotGroup> slot_groups) {
@@ -20,7 +55,8 @@ Status write_backup_manifest(FileSystem& directory, std::span<const BackupFile> 
                                  {"slots", format_slot_set(file.slots)},
                                  {"snapshot_time_ms", to_unix_ms(file.snapshot_time)},
                                  {"key_count", file.key_count},
-                                 {"bytes", file.byte_count}});
+                                 {"bytes", file.byte_count},
+                                 {"checksum", file.checksum}});
   }
   for (const SlotGroup& group : slot_groups) {
     manifest["slot_groups"][group.name] = format_slot_set(group.slots);
@@ -54,6 +90,7 @@ Result<BackupManifest> read_backup_manifest(const std::filesystem::path& directo
     BackupManifest result;
     for (const nlohmann::json& file : manifest.at("files")) {
       result.file_names.push_back(file.at("name").get<std::string>());
+      SLOTKV_RETURN_IF_ERROR(check_file_matches(directory / result.file_names.back(), file));
     }
     for (const auto& [name, text] :
          manifest.value("slot_groups", std::map<std::string, std::string>())) {

@@ -20,7 +20,11 @@ struct BackupFile {
   UnixTime snapshot_time;
   uint64_t key_count = 0;
   uint64_t byte_count = 0;
+  std::string checksum;  // See format_rdb_checksum.
 };
+
+// Returns the CRC-64 at the end of `last_bytes`, which end an RDB file, as hexadecimal bytes.
+std::string format_rdb_checksum(std::string_view last_bytes);
 
 // What a restore needs.
 struct BackupManifest {
@@ -30,6 +34,7 @@ struct BackupManifest {
 
 Status write_backup_manifest(FileSystem& directory, std::span<const BackupFile> files,
                              std::span<const SlotGroup> slot_groups);
+// Fails if a file in `directory` has another size or checksum than the manifest lists.
 Result<BackupManifest> read_backup_manifest(const std::filesystem::path& directory);
 
 }  // namespace slotkv::cli

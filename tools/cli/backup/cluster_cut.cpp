@@ -154,8 +154,7 @@ Result<BackupFile> write_shard_file(FileSystem& directory, ShardId shard_id, con
   SLOTKV_ASSIGN_OR_RETURN(const auto output,
                           directory.open_file(file.name, {.should_create = true}));
   RdbWriter writer(spool.has_field_deadlines());
-  const auto flush_output = [&] {
-    const ByteBuffer bytes = writer.take_output();
+  const auto append_output = [&](const ByteBuffer& bytes) {
     return output->write_at(std::exchange(file.byte_count, file.byte_count + bytes.size()),
                             bytes.get_view());
   };
@@ -169,7 +168,7 @@ Result<BackupFile> write_shard_file(FileSystem& directory, ShardId shard_id, con
       for (const Entry* entry : entries) {
         writer.append_entry(reader, *entry);
         if (writer.count_buffered_bytes() >= kMiB) {
-          SLOTKV_RETURN_IF_ERROR(flush_output());
+          SLOTKV_RETURN_IF_ERROR(append_output(writer.take_output()));
         }
       }
     }
@@ -177,7 +176,9 @@ Result<BackupFile> write_shard_file(FileSystem& directory, ShardId shard_id, con
   };
   SLOTKV_RETURN_IF_ERROR(spool.visit_partitions(cut.offset, write_partition));
   writer.finish_snapshot();
-  SLOTKV_RETURN_IF_ERROR(flush_output());
+  const ByteBuffer last_bytes = writer.take_output();
+  file.checksum = format_rdb_checksum(last_bytes.get_view());
+  SLOTKV_RETURN_IF_ERROR(append_output(last_bytes));
   SLOTKV_RETURN_IF_ERROR(output->sync_data());
   return file;
 }

@@ -14,9 +14,10 @@ constexpr Duration kFollowInterval = 100ms;
 
 }  // namespace
 
-ShardCopy::ShardCopy(client::ConnectionOptions options, Endpoint primary,
+ShardCopy::ShardCopy(client::ConnectionOptions options, ShardId shard_id, Endpoint primary,
                      std::filesystem::path spool_directory, Duration reply_timeout)
     : options_(std::move(options)),
+      shard_id_(shard_id),
       primary_(std::move(primary)),
       spool_directory_(std::move(spool_directory)),
       reply_timeout_(reply_timeout),
@@ -48,6 +49,7 @@ Status ShardCopy::copy_stream(const std::stop_token& stop_token) {
                           control_connection.run_checked_command({"CLUSTER", "NODESTATE"}));
   control_connection_ = std::make_unique<client::Connection>(std::move(control_connection));
   const NodeState node = parse_node_state(state);
+  SLOTKV_RETURN_IF_ERROR(check_member_of_shard(node, shard_id_));
   if (node.format_version < kFormatVersion2) {
     return make_error(
         "{} has format_version={}: finish the upgrade first, or use its own slotkv with it as "

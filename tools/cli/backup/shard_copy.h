@@ -21,7 +21,7 @@ class ShardCopy {
     bool has_spool_error = false;  // The cause of a failure is local, so a retry is futile.
   };
 
-  ShardCopy(client::ConnectionOptions options, Endpoint primary,
+  ShardCopy(client::ConnectionOptions options, ShardId shard_id, Endpoint primary,
             std::filesystem::path spool_directory, Duration reply_timeout);
 
   Progress get_progress() const;
@@ -43,6 +43,7 @@ class ShardCopy {
   Status record_spool_status(Status status);
 
   client::ConnectionOptions options_;
+  ShardId shard_id_;
   Endpoint primary_;
   std::filesystem::path spool_directory_;
   Duration reply_timeout_;

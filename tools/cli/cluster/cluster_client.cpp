@@ -164,7 +164,12 @@ Result<client::Reply> ClusterClient::run_on_primary(ShardId shard_id,
   if (shard == nullptr) {
     return make_error("the cluster has no shard {}", abbreviate_id(shard_id));
   }
-  return connections_.run_command(shard->get_primary().address.get_client_endpoint(), command);
+  const Endpoint endpoint = shard->get_primary().address.get_client_endpoint();
+  if (command != make_state_command()) {
+    SLOTKV_ASSIGN_OR_RETURN(const NodeState state, fetch_node_state(endpoint));
+    SLOTKV_RETURN_IF_ERROR(check_member_of_shard(state, shard_id));
+  }
+  return connections_.run_command(endpoint, command);
 }
 
 Result<NodeState> ClusterClient::fetch_primary_state(ShardId shard_id) {

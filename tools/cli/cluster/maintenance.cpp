@@ -152,8 +152,10 @@ Result<std::vector<NodeRecord>> select_host_nodes(ClusterClient& cluster,
   if (selector.empty()) {
     return nodes;
   }
-  const auto named_node = std::ranges::find(
-      nodes, selector, [](const NodeRecord& node) { return format_address(node.address); });
+  const Result<Endpoint> endpoint = parse_endpoint(selector);
+  const auto named_node = std::ranges::find_if(nodes, [&](const NodeRecord& node) {
+    return endpoint && *endpoint == node.address.get_client_endpoint();
+  });
   const std::string host(named_node != nodes.end() ? named_node->get_host() : selector);
   std::erase_if(nodes, [&](const NodeRecord& node) {
     return node.get_host() != host && !equals_ignoring_case(node.address.host, host);
@@ -252,6 +254,7 @@ Status wait_until_balanced(ClusterClient& cluster, std::span<const NodeRecord> n
     SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());
     const ClusterMap& map = cluster.get_map();
     if (are_primaries_balanced(map)) {
+      print_line("The primaries are even.");
       return {};
     }
     // A primary postpones its move until its jobs have ended, which can take arbitrarily long.

@@ -93,6 +93,13 @@ NodeState parse_node_state(const Reply& reply) {
   return state;
 }
 
+Status check_member_of_shard(const NodeState& node, ShardId shard_id) {
+  return node.shard_id == shard_id
+             ? Status()
+             : make_error("{} is not a member of shard {}", format_address(node.address),
+                          abbreviate_id(shard_id));
+}
+
 std::string format_address(const NodeAddress& address) {
   return format_endpoint(address.get_client_endpoint());
 }

@@ -72,6 +72,9 @@ struct NodeState {
 
 NodeState parse_node_state(const client::Reply& reply);
 
+// Another node, even of another cluster, may have the address that a map lists for a member.
+Status check_member_of_shard(const NodeState& node, ShardId shard_id);
+
 // The client endpoint as "HOST:PORT".
 std::string format_address(const NodeAddress& address);
 

@@ -313,7 +313,13 @@ Result<client::Connection> TargetCluster::connect_to_primary(ShardId shard_id) {
   }
   const Endpoint endpoint = shard->get_primary().address.get_client_endpoint();
   lock.unlock();
-  return client::Connection::open(endpoint, cluster_.get_connections().get_options());
+  SLOTKV_ASSIGN_OR_RETURN(
+      client::Connection connection,
+      client::Connection::open(endpoint, cluster_.get_connections().get_options()));
+  SLOTKV_ASSIGN_OR_RETURN(const client::Reply state,
+                          connection.run_checked_command({"CLUSTER", "NODESTATE"}));
+  SLOTKV_RETURN_IF_ERROR(check_member_of_shard(parse_node_state(state), shard_id));
+  return connection;
 }
 
 Result<client::Reply> TargetCluster::run_on_primary(ShardId shard_id,

@@ -173,7 +173,7 @@ class BackupWriter {
           (!awaits_other_backup_ || shard_id == *required_shard_ids_.begin()) &&
           read_monotonic_clock() >= histories_[shard_id].backoff.get_retry_time()) {
         const ShardRecord& shard = *cluster_.get_map().find_shard(shard_id);
-        copies_.try_emplace(shard_id, cluster_.get_connections().get_options(),
+        copies_.try_emplace(shard_id, cluster_.get_connections().get_options(), shard_id,
                             shard.get_primary().address.get_client_endpoint(),
                             options_.output_directory,
                             std::min(cluster_.get_timeout(), kMaxChunkTimeout));

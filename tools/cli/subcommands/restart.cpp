@@ -13,12 +13,18 @@ namespace {
 
 using NodeList = std::vector<NodeRecord>;
 
+// A later run may apply other programs or settings than the one that has left older marks.
+constexpr Duration kMaxRestartMarkAge = 3600s;
+
 // A process without a mark that is older than the oldest mark was missed by an interrupted marking.
 // Without marks, nothing shows whether the interrupted run covered more than the host that it
 // drained.
 NodeList select_remaining_nodes(const NodeList& nodes, std::span<const ProcessState> states) {
   const std::optional<Duration> restart_age =
       std::ranges::max(states, {}, &ProcessState::restart_mark_age).restart_mark_age;
+  if (restart_age > kMaxRestartMarkAge) {
+    return nodes;
+  }
   NodeList remaining_nodes;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const ProcessState& state = states[index];
@@ -134,7 +140,6 @@ Status run_restart(ClusterClient& cluster, const MaintenanceOptions& options) {
   }
   print_line("Restarted {} nodes.", remaining_nodes->size());
   SLOTKV_RETURN_IF_ERROR(wait_until_balanced(cluster, nodes));
-  print_line("The primaries are even.");
   return {};
 }
 
