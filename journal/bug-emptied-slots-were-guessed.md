@@ -28,3 +28,7 @@ with probability 2^-15, and deadlines are rounded down by up to 4% of the TTL. A
 without `--slots` once the source has replaced all sampled keys of one slot.
 
 **Tests.** `test_renewed_deadlines_hide_no_emptied_slots`, the next two, and `SlotWitnessesTest`.
+
+**Review** by a developer (a model) who did not write the change. `test_renewed_deadlines_hide_no_emptied_slots` keeps its four cases and its assertion, loses
+its xfail mark and gains four cases: it is stricter. The argument on partial deletion holds. Such a deletion can be detected, but an operator's and a client's
+leave equal states on both sides, so a rule that refuses one refuses the other. Exit status 0 of a resumed run thus means that each slot was published whole, and has not been emptied.

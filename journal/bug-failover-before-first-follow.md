@@ -15,3 +15,6 @@ those are the same as a promotion. Each snapshot adds one error to the source's 
 server's state equals that of one which never had a replica. Only requiring the flag for every standalone source would cover that.
 
 **Tests.** `test_failover_before_the_first_run_fails_it`, whose case with a restart is expected to fail, and the next one.
+
+**Review** by a developer (a model) who did not write the change. `test_failover_before_the_first_run_fails_it` is stricter: its former case must now pass and name
+the flag. Only the added case is expected to fail.

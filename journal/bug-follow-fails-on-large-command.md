@@ -11,3 +11,6 @@ spooled arguments of its slot. Above the limit, its keys are fetched during the 
 **Cost.** In a slot of about 256 MiB or a few million elements, those commands extend the pause by the transfer of their keys, even if their changes are small.
 
 **Test.** `test_command_whose_changes_exceed_the_log_limit_is_followed`.
+
+**Review** by a developer (a model) who did not write the change. The test compares more, for more commands, but it had lost its original case: all elements now
+arrived in the stream, so a bound that ignored the snapshot would have passed. `test_large_copy_of_a_snapshot_key_is_followed` restores that case, and passes.

@@ -10,6 +10,11 @@
 
 **Tests.** `test_snapshot_of_a_followed_source_is_no_new_source`, `test_cluster_and_the_snapshot_of_a_node_are_one_source`.
 
-**Open.** A server without a replication backlog saves no replication ID, and `--scan` creates no backlog. Its file then has nothing that an unrelated
-server with the same keys would not save, and a second source must import without `--restart`. No fix was tried. Left to try: a hint with the path from
-`CONFIG GET`, which covers only a file that was not copied. `test_snapshot_of_a_scanned_source_is_no_new_source` is expected to fail.
+**After `--scan`.** A server without a replication backlog saves no replication ID, and a scan creates no backlog. A scanning run therefore stores the path
+from `CONFIG GET dir` and `dbfilename`, which a later file import matches. A plain hint would relate all servers that save to a default path, so
+the alias also contains the source's digest. It costs two `CONFIG GET` for each scanned shard, and `--restart` for an unrelated file at that path. The tests are
+`test_snapshot_of_a_scanned_source_is_no_new_source` and `test_scanned_sources_with_equal_snapshot_paths_are_unrelated`.
+
+**Open.** The file is not recognized at another path, or if the server forbids `CONFIG`. It then has nothing that an unrelated server with the same keys would not
+save, and a second source must import without `--restart`. Matching key names would refuse such a source. Creating a backlog needs the `PSYNC` that a scan
+avoids, and the server frees it after `repl-backlog-ttl`. `test_moved_snapshot_of_a_scanned_source_is_no_new_source` is expected to fail.

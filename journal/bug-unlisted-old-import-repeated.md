@@ -18,3 +18,6 @@ The test is `test_import_is_not_repeated_if_format_version_1_has_lost_its_jobs`.
 **Open.** Once no such commit is listed, the CLI has no evidence that the cluster ever had that version (the test's last case, expected to fail). Dropping that
 condition would refuse every first import into any cluster that has removed a shard. Left to try: a primary could store a permanent record when it finds such
 a commit. That would not cover a cluster in which 0.2.0 has evicted the last one.
+
+**Review** by a developer (a model) who did not write the change. `test_import_is_not_repeated_if_format_version_1_has_lost_its_jobs` is stricter: it keeps its case, and also
+checks the exit status, the message and `--restart`. Its xfail mark accepted any exception, and now accepts only a failed assertion.

@@ -250,7 +250,9 @@ def test_later_import_does_not_hide_the_lost_jobs_of_format_version_2(
     assert_seat_is_sold(cluster)
 
 
-NO_RECORD = pytest.mark.xfail(strict=True, reason="no record of format version 1 remains")
+NO_RECORD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no record of format version 1 remains"
+)
 
 
 @pytest.mark.parametrize(

@@ -32,6 +32,7 @@ def test_fence_survives_a_restart_and_unfence_restores_the_settings(
     result = run_import(cluster, source.url, *FOLLOW_FLAGS)
 
     assert f"slotkv unfence --from {source.url}" in result.stdout and result.stderr == ""
+    assert "command line has --min-replicas-to-write" in result.stdout
     assert_refuses_writes(source)
     source.kill()
     source = start_reference(name, config_path)

@@ -506,9 +506,42 @@ def test_cluster_and_the_snapshot_of_a_node_are_one_source(
     assert_repeat_revives_nothing(cluster, seed.url if imports_file_first else path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has no replication ID")
 def test_snapshot_of_a_scanned_source_is_no_new_source(cluster, source):
     run_import(cluster, source.url, "--scan")
     sell_seat(cluster)
 
     assert_repeat_revives_nothing(cluster, source.save_snapshot())
+
+
+def test_restarted_snapshot_of_a_scanned_source_resumes(cluster, source):
+    run_import(cluster, source.url, "--scan", "--slots", "1-16383")
+    path = source.save_snapshot()
+    run_import(cluster, path, "--restart", "--slots", "1-16383")
+
+    assert "skipping 16383 slots" in run_import(cluster, path).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has no replication ID")
+def test_moved_snapshot_of_a_scanned_source_is_no_new_source(cluster, source, tmp_path):
+    run_import(cluster, source.url, "--scan")
+    sell_seat(cluster)
+
+    assert_repeat_revives_nothing(cluster, source.save_snapshot().rename(tmp_path / "moved.rdb"))
+
+
+def test_scanned_sources_with_equal_snapshot_paths_are_unrelated(cluster, source, start_reference):
+    other_source = start_reference("valkey", "--dir", source.directory)
+    other_source.execute("SET", "other", 1)
+    run_import(cluster, source.url, "--scan")
+
+    run_import(cluster, other_source.url, "--scan")
+
+    assert cluster.execute("GET", "other") == "1"
+
+
+def test_source_that_forbids_config_is_scanned(cluster, source):
+    source.execute("ACL", "SETUSER", "default", "-config")
+
+    run_import(cluster, source.url, "--scan")
+
+    assert cluster.execute("EXISTS", HOLD_KEY) == 1

@@ -438,3 +438,18 @@ def test_command_whose_changes_exceed_the_log_limit_is_followed(
 
     run.wait_for_exit()
     assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
+
+
+def test_large_copy_of_a_snapshot_key_is_followed(
+    cluster, start_reference, start_following, cutover_path
+):
+    source = start_reference("valkey")
+    source.execute("SADD", "{fans}all", *range(5000))
+    key = "{fans}".ljust(60_000, "k")
+    run = start_following(cluster, source)
+    source.execute("SUNIONSTORE", key, "{fans}all")
+
+    cutover_path.touch()
+
+    run.wait_for_exit()
+    assert cluster.execute("SCARD", key) == 5000

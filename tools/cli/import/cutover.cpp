@@ -169,6 +169,9 @@ void Cutover::print_fence_state() const {
   print_line(
       "The source is fenced: move its clients. To undo that, run: slotkv unfence --from {}://{}",
       url.substr(0, url.find(':')), format_endpoint(readers_.front().get_shard().endpoint));
+  print_line(
+      "If a node's command line has --min-replicas-to-write or --min-replicas-max-lag, remove the "
+      "flag: a restart with it ends its fence");
 }
 
 void Cutover::abandon_cutover(bool has_finished_slots) {

@@ -175,6 +175,9 @@ Status ReplayedDatabase::check_uncertain_fields(std::string_view name, Arguments
       return Error{kUncertainFieldsMessage};
     }
     SLOTKV_RETURN_IF_ERROR(fields.handle_command(name, arguments, entry));
+    if (logs_increment_as_hset_ && may_be_logged_increment(arguments)) {
+      fields.handle_possible_increment(arguments[2], entry);
+    }
     if (fields.is_empty()) {
       uncertain_fields_.erase(position);
     }
@@ -244,6 +247,10 @@ Status ReplayedDatabase::export_keys(uint64_t database_index, RdbHandler& handle
   for (const auto& [name, fields] : std::exchange(uncertain_fields_, {})) {
     if (const Status status = fields.check_final_value(values_.find_key(name)); !status) {
       mark_unsupported(name, describe_logged_result("HPEXPIREAT or HPERSIST", status.get_error()));
+    } else if (fields.may_lack_field_deadline(values_.find_key(name))) {
+      mark_unsupported(
+          name, describe_logged_result(
+                    "HSET", Error{"it may be an HINCRBYFLOAT, which keeps the field's TTL"}));
     }
   }
   for (const auto& [name, description] : unsupported_keys_) {

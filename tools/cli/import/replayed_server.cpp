@@ -128,6 +128,7 @@ Status ReplayedServer::replay_cluster_command(Arguments arguments) {
 
 Status ReplayedServer::replay_keyed_command(const std::string& name, Arguments arguments) {
   ReplayedDatabase& database = *databases_[selected_index_].keys;
+  database.set_logs_increment_as_hset(logs_increment_as_hset_);
   const std::optional<std::string_view> text = find_destination_database(name, arguments);
   if (!text) {
     return database.replay_command(name, arguments);

@@ -21,6 +21,9 @@ static_assert((2 * kMaxStoredNameCount + kMaxStoredHintCount + 1) * (kCliAliasBy
                   kExclusiveAliasPrefix.size() <=
               kMaxOriginNameBytes);
 
+// Precedes the digest of a snapshot hint in an alias.
+constexpr std::string_view kSnapshotAliasPrefix = "+snapshot:";
+
 // In an origin's value, each precedes the words of a field.
 constexpr std::string_view kRestartAnnotation = " +restart ";
 constexpr std::string_view kWitnessesAnnotation = " +witnesses ";
@@ -126,6 +129,10 @@ void RunIdentity::add_hint(std::string_view hint) {
   hint_digests_.insert(compute_source_digest(hint, /*options=*/""));
 }
 
+void RunIdentity::add_snapshot_hint(std::string_view hint) {
+  snapshot_hint_digests_.insert(compute_source_digest(hint, /*options=*/""));
+}
+
 bool RunIdentity::is_same_import(const ParsedJobId& job) const {
   return job.digest == job_digest_ || job.digest == former_job_digest_ ||
          name_digests_.contains(job.digest);
@@ -146,6 +153,9 @@ OriginMatch RunIdentity::match_origin(const std::string& origin_name) const {
 bool RunIdentity::may_share_source(const std::string& origin_name) const {
   std::istringstream words(origin_name);
   for (std::string word; words >> word;) {
+    if (word.starts_with(kSnapshotAliasPrefix)) {
+      word = word.substr(kSnapshotAliasPrefix.size(), kHexadecimalIdLength);
+    }
     if (name_digests_.contains(word) || source_digests_.contains(word) ||
         hint_digests_.contains(word) || word == former_job_digest_) {
       return true;
@@ -177,6 +187,14 @@ std::string RunIdentity::make_origin_name() const {
   }
   if (is_exclusive) {  // The digest keeps unrelated imports from sharing the alias.
     name += format_text("{}{} ", kExclusiveAliasPrefix, *name_digests_.begin());
+  }
+  // Unrelated servers save to equal paths, so these aliases also end with the source's digest.
+  for (const std::string& digest : snapshot_hint_digests_) {
+    const std::string alias =
+        format_text("{}{}{} ", kSnapshotAliasPrefix, digest, *name_digests_.begin());
+    if (name.size() + alias.size() <= kMaxOriginNameBytes) {
+      name += alias;
+    }
   }
   name.pop_back();
   return name;

@@ -28,6 +28,8 @@ Status ShardReader::spool_snapshot() {
   SLOTKV_RETURN_IF_ERROR(check_topology());
   if (context_.options.follows_source) {
     SLOTKV_RETURN_IF_ERROR(check_follow_support());
+    SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_command({"INFO"}));
+    stream_.set_source_version(info.text);
   }
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply key_count, node_.run_command({"DBSIZE"}));
   context_.counters.total_source_key_count += key_count.integer;
@@ -99,6 +101,7 @@ Status ShardReader::scan_keyspace(std::string_view reason) {
       "reading {} with SCAN and DUMP ({}). This is not a snapshot: concurrent writes may be "
       "missed, and transactions may arrive in part",
       format_endpoint(shard_.endpoint), reason);
+  snapshot_path_ = fetch_snapshot_path();
   SLOTKV_ASSIGN_OR_RETURN(const std::string initial_counters, fetch_write_counters());
   SLOTKV_RETURN_IF_ERROR(KeyFetcher(context_, node_, shard_.slots).scan_keyspace());
   SLOTKV_ASSIGN_OR_RETURN(const std::string final_counters, fetch_write_counters());
@@ -109,6 +112,18 @@ Status ShardReader::scan_keyspace(std::string_view reason) {
         "or add --scan to accept a copy that is not a snapshot"};
   }
   return {};
+}
+
+std::string ShardReader::fetch_snapshot_path() {
+  std::filesystem::path path;
+  for (const char* name : {"dir", "dbfilename"}) {
+    const Result<client::Reply> reply = run_command({"CONFIG", "GET", name});
+    if (!reply || reply->get_field(name).text.empty()) {
+      return {};  // Managed servers forbid CONFIG.
+    }
+    path /= reply->get_field(name).text;
+  }
+  return path.string();
 }
 
 Result<std::string> ShardReader::fetch_write_counters() {

@@ -1,6 +1,7 @@
 #include "cli/import/source_commands.h"
 
 #include <algorithm>
+#include <sstream>
 #include <utility>
 
 #include "commands/data/field_list.h"
@@ -73,6 +74,23 @@ bool depends_on_written_fields(std::string_view name, Arguments arguments) {
   const Arguments options =
       arguments.first(find_fields_keyword(arguments, 2).value_or(2)).subspan(2);
   return has_keyword(options, "fnx") || has_keyword(options, "keepttl");
+}
+
+bool logs_increment_as_hset(std::string_view redis_version, std::string_view valkey_version) {
+  std::array<int, 3> version{};
+  char separator = 0;
+  std::istringstream(std::string(valkey_version.empty() ? redis_version : valkey_version)) >>
+      version[0] >> separator >> version[1] >> separator >> version[2];
+  if (!valkey_version.empty()) {
+    return version < std::array{9, 0, 2};
+  }
+  return version < std::array{7, 4, 6} ||
+         (version >= std::array{7, 5, 0} && version < std::array{8, 0, 4}) ||
+         (version >= std::array{8, 1, 0} && version < std::array{8, 2, 0});
+}
+
+bool may_be_logged_increment(Arguments arguments) {
+  return arguments.size() == 4 && arguments[0] == "HSET";
 }
 
 std::optional<std::string_view> find_option_value(Arguments arguments, size_t first_index,

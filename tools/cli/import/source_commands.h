@@ -27,6 +27,12 @@ bool sets_field_values(std::string_view name);
 // For a command that sets field values: whether their earlier state affects the result.
 bool depends_on_written_fields(std::string_view name, Arguments arguments);
 
+// Whether a server logs HINCRBYFLOAT, which keeps the field's deadline, as an HSET, which removes
+// it. `valkey_version` is empty for Redis. True if both versions are unknown.
+bool logs_increment_as_hset(std::string_view redis_version, std::string_view valkey_version);
+// Whether such a server logs HINCRBYFLOAT in this form. A client's HSET keeps its letter case.
+bool may_be_logged_increment(Arguments arguments);
+
 // Returns the argument after the last `keyword` at or after `first_index`.
 std::optional<std::string_view> find_option_value(Arguments arguments, size_t first_index,
                                                   std::string_view keyword);

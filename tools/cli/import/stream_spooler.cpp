@@ -50,6 +50,12 @@ ValueSpooler::KeyHandlers StreamSpooler::make_snapshot_handlers() {
       [this](std::string_view key) { field_deadline_key_hashes_.insert(hasher_.hash_bytes(key)); }};
 }
 
+void StreamSpooler::set_source_version(const std::string& info) {
+  logs_increment_as_hset_ =
+      logs_increment_as_hset(client::find_info_field(info, "redis_version").value_or(""),
+                             client::find_info_field(info, "valkey_version").value_or(""));
+}
+
 Status StreamSpooler::handle_command(Arguments arguments) {
   const std::string name = to_lower_case(arguments[0]);
   if (name == "select") {
@@ -111,8 +117,9 @@ Status StreamSpooler::handle_write(const std::string& name, Arguments arguments)
       SLOTKV_RETURN_IF_ERROR(
           spool_overwrite(arguments[index], {"SET", arguments[index], arguments[index + 1]}));
     }
-  } else if (is_within_limits && !name.starts_with("restore") && can_replay_on_keys(name) &&
-             fits_in_log_entry(name, arguments) && can_replay_arguments(name, arguments)) {
+  } else if (is_within_limits && !name.starts_with("restore") &&
+             can_replay_on_keys(name, arguments) && fits_in_log_entry(name, arguments) &&
+             can_replay_arguments(name, arguments)) {
     // RESTORE is excluded because its payload may have an unsupported type.
     track_field_deadlines(name);
     SLOTKV_ASSIGN_OR_RETURN(const bool is_imported, register_write(keys_[0].get_name()));
@@ -171,8 +178,11 @@ Status StreamSpooler::spool_overwrite(std::string_view key,
   return is_imported ? context_.spool.append_command(compute_slot(key), command) : Status{};
 }
 
-bool StreamSpooler::can_replay_on_keys(std::string_view name) const {
-  if (depends_on_expired_fields(name) && field_deadline_key_hashes_.contains(keys_[0].get_hash())) {
+bool StreamSpooler::can_replay_on_keys(std::string_view name, Arguments arguments) const {
+  const bool depends_on_field_deadlines =
+      depends_on_expired_fields(name) ||
+      (logs_increment_as_hset_ && may_be_logged_increment(arguments));
+  if (depends_on_field_deadlines && field_deadline_key_hashes_.contains(keys_[0].get_hash())) {
     return false;
   }
   return std::ranges::all_of(keys_, [this](const SlotKey& key) {

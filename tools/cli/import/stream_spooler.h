@@ -21,6 +21,8 @@ class StreamSpooler {
 
   // They register the keys of the snapshot on which not every command can be replayed.
   ValueSpooler::KeyHandlers make_snapshot_handlers();
+  // `info` is the source's reply to INFO.
+  void set_source_version(const std::string& info);
   Status handle_command(Arguments arguments);
   // The source must be paused, and all its commands handled.
   Status fetch_dirty_keys();
@@ -33,7 +35,7 @@ class StreamSpooler {
   Result<std::vector<std::string>> fetch_key_names(const std::string& name, Arguments arguments);
   // Spools a command that determines the whole state of its only `key`.
   Status spool_overwrite(std::string_view key, std::initializer_list<std::string_view> command);
-  bool can_replay_on_keys(std::string_view name) const;
+  bool can_replay_on_keys(std::string_view name, Arguments arguments) const;
   bool fits_in_log_entry(std::string_view name, Arguments arguments) const;
   void track_field_deadlines(std::string_view name);
   bool can_replay_arguments(const std::string& name, Arguments arguments);
@@ -47,6 +49,7 @@ class StreamSpooler {
   SourceNode node_;
   KeyFetcher fetcher_{context_, node_, shard_.slots};
 
+  bool logs_increment_as_hset_ = true;
   std::string database_index_ = "0";
   std::set<std::string, std::less<>> reported_databases_;
   std::set<std::string, std::less<>> probed_command_names_;

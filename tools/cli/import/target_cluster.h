@@ -45,6 +45,7 @@ class TargetCluster {
     identity_.encoded_witnesses = witnesses.encode_bytes();
   }
   void add_source_hint(std::string_view hint) { identity_.add_hint(hint); }
+  void add_snapshot_hint(std::string_view hint) { identity_.add_snapshot_hint(hint); }
   // As resolve_earlier_runs has read them.
   const std::vector<std::string>& get_other_job_ids() const {
     return initial_history_.other_job_ids;

@@ -22,6 +22,11 @@ std::vector<std::string_view> list_written_fields(std::string_view name, Argumen
   return fields;
 }
 
+bool may_keep_field_deadlines(std::string_view name, Arguments arguments) {
+  return may_be_logged_increment(arguments) ||
+         (sets_field_values(name) && depends_on_written_fields(name, arguments));
+}
+
 bool is_hash(const Entry* entry) {
   return entry != nullptr && entry->get_type() == ValueType::kHash;
 }
@@ -46,8 +51,14 @@ Status UncertainFields::handle_command(std::string_view name, Arguments argument
   const std::vector<std::string_view> fields = list_written_fields(name, arguments);
   const bool depends_on_existence =
       fields.empty() || (sets_field_values(name) && had_key_deadline_);
-  if (depends_on_existence && !is_empty() && !has_certain_field(entry)) {
+  if (depends_on_existence && (!stored_names_.empty() || !deleted_names_.empty()) &&
+      !has_certain_field(entry)) {
     return Error{kUncertainFieldsMessage};
+  }
+  if (!incremented_names_.empty() && !may_keep_field_deadlines(name, arguments)) {
+    for (const std::string_view field : fields) {
+      incremented_names_.erase(std::string(field));
+    }
   }
   if (!sets_field_values(name)) {
     add_possibly_skipped_fields(name, fields, entry);
@@ -91,6 +102,18 @@ void UncertainFields::add_possibly_skipped_fields(std::string_view name, Argumen
 void UncertainFields::erase_field(std::string_view field) {
   stored_names_.erase(std::string(field));
   deleted_names_.erase(std::string(field));
+}
+
+void UncertainFields::handle_possible_increment(std::string_view field, const Entry* entry) {
+  if (find_field_deadline(entry, field).value_or(kNoDeadline) != kNoDeadline) {
+    incremented_names_.emplace(field);
+  }
+}
+
+bool UncertainFields::may_lack_field_deadline(const Entry* entry) const {
+  return std::ranges::any_of(incremented_names_, [&](const std::string& field) {
+    return find_field_deadline(entry, field).has_value();
+  });
 }
 
 void UncertainFields::handle_copy(const Entry* entry) {

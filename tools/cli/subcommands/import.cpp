@@ -403,6 +403,10 @@ class Importer {
       if (!reader.get_replication_id().empty()) {
         target_->add_source_hint(reader.get_replication_id());
       }
+      // A scan creates no backlog, without which the source saves no replication ID.
+      if (!reader.get_snapshot_path().empty()) {
+        target_->add_snapshot_hint("path " + reader.get_snapshot_path());
+      }
     }
     // No other source can change between runs: the content identifies files, and --follow verifies
     // offsets.

@@ -1,0 +1,18 @@
+# An import dropped a field's TTL after `HINCRBYFLOAT`
+
+**Found by** an independent tester (a model), with Redis 7.4.0. `--follow` and an append-only file both exited 0 with a persistent field.
+
+**Cause.** That version keeps the TTL, but logs the result as `HSET key field value`, which removes it. Redis's release notes list the fix in
+7.4.6, 8.0.4 and 8.2.0. Valkey fixed the same fault in 9.0.2.
+
+**Fix.** As for [expired fields](bug-import-of-expired-hash-fields.md). From those versions, `--follow` fetches a hash that has had field TTLs after an
+upper-case `HSET` of one field. In a file, that command makes a field with a TTL uncertain until a later one sets or removes its TTL, so the usual
+`HSET` and `HEXPIRE` still imports. A hash whose final value has such a field is unsupported. Keeping the TTL instead would expire the result of a real `HSET`.
+
+**Cost.** Those hashes extend the pause, and count toward the 64 MiB of fetched names. A real `HSET` that removes a TTL needs `BGREWRITEAOF` if the
+file's RDB base is from such a version or an older one, or if it has none.
+
+**Limit.** A log has no version of its own: a base from a corrected version is trusted, also after a change from 7.4.6 to 8.0.0. An `HEXPIRE` or `HPERSIST`
+of several fields settles the incremented one, although the source may have skipped it in the 100 ms between its deadline and its active expiry.
+
+**Tests.** `tests/integration/test_import_float_increments.py`, which emulates the log record. Its cases also ran with `HINCRBYFLOAT` on Redis 7.4.0.
