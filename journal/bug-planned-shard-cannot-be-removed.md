@@ -9,7 +9,7 @@ failed indefinitely. A shard with a forced recovery waited for the planned one's
 none of its members runs, and that the other primaries' logs own every slot, with none migrating. Each primary checks its own map again.
 
 The survey still waits for a planned shard: the survivor may have missed both its record and a handoff to it. For the same reason, the
-removal after a forced recovery can discard such a handoff. So it needs `--fenced`, and says that it copies no data.
+removal is [refused during that wait](bug-removal-discards-formed-shard.md).
 
 **Limit.** It waits while another shard is lost, so `shard recreate` comes first.
 

@@ -51,19 +51,26 @@ def test_planned_shards_are_removed_once_their_nodes_are_stopped(start_cluster):
     assert len(get_shard_values(cluster, "nodes")) == 2
 
 
-def test_removal_of_a_planned_shard_ends_the_wait_of_a_recovered_one(start_cluster):
+def test_planned_shard_is_not_removed_while_a_recovered_one_awaits_it(start_cluster):
     cluster = start_cluster(1, fault_injection=True)
     cluster.execute("SET", "seat", "sold")
     nodes, [shard_id] = plan_shards(cluster, 1)
     survivor = cluster.shards[0].wait_for_primary()
     for node in {*nodes, *cluster.shards[0].nodes} - {survivor}:
         node.kill()
-    run_program("slotkv", "shard", "recover", "--node", survivor.address, "--fenced")
+    recovery = ["slotkv", "shard", "recover", "--node", survivor.address]
+    removal = ["slotkv", "cluster", "remove-shard", "--seed", survivor.address, shard_id]
+    run_program(*recovery, "--fenced")
     assert "--skip-other-shards" in get_node_state(survivor)["reason"]
 
-    run_program(
-        "slotkv", "cluster", "remove-shard", "--seed", survivor.address, shard_id, "--fenced"
-    )
+    # The survivor would have the same state if it had missed the founding and a migration.
+    for flag in ("--dry-run", "--fenced"):
+        assert "may have formed" in run_program(*removal, flag, check=False).stderr
+    with pytest.raises(ReplyError, match="may have formed"):
+        survivor.execute("CLUSTER", "CANCELSHARD", shard_id)
+
+    run_program(*recovery, "--skip-other-shards")
+    run_program(*removal, "--fenced")
 
     wait_until(lambda: not get_node_state(survivor)["reason"], "the survivor serves")
     assert survivor.execute("GET", "seat") == "sold"

@@ -7,6 +7,7 @@
 #include "commands/command_families.h"
 #include "commands/server_context.h"
 #include "replication/replicated_log.h"
+#include "topology/handoff_survey_reason.h"
 #include "transfer/transfer_manager.h"
 
 namespace slotkv {
@@ -161,6 +162,10 @@ Status cancel_planned_shard(ServerContext& context) {
       (!map.list_planned_additions().contains(id) || map.group_slots_by_owner().contains(id))) {
     return make_error("ERR {} is not the ID of a planned shard without slots",
                       format_identifier(id));
+  }
+  if (!map.is_shard_removed(id) && context.node.awaits_handoff_survey) {
+    return make_error("ERR shard {} may have formed and taken slots, because this shard is {}",
+                      format_identifier(id), kHandoffSurveyReason);
   }
   map.merge_shard_removal(id);
   return {};

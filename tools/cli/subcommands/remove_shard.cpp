@@ -45,12 +45,13 @@ Status check_tombstone_spread(ClusterClient& cluster, ShardId removed_id) {
   return {};
 }
 
-// The maps may lack a handoff to a planned shard, but the log of its source does not.
+// The maps may lack a handoff to a planned shard, but the log of its source does not, unless a
+// forced recovery has lost it.
 Status check_formed_shards_own_all_slots(ClusterClient& cluster) {
   SlotSet other_slots{{kAllSlots}};
   for (const ShardId id : list_formed_shards(cluster.get_map())) {
     SLOTKV_ASSIGN_OR_RETURN(const NodeState primary, cluster.fetch_primary_state(id));
-    if (!primary.is_serving()) {
+    if (!primary.is_serving() || primary.reason == kHandoffSurveyReason) {
       return make_error("{} is not serving: {}", format_address(primary.address), primary.reason);
     }
     if (primary.format_version < kFormatVersion3) {
@@ -65,6 +66,20 @@ Status check_formed_shards_own_all_slots(ClusterClient& cluster) {
   return other_slots.is_empty()
              ? Status()
              : make_error("no other shard owns slots {}", format_slot_set(other_slots));
+}
+
+Status check_shard_not_awaited(ClusterClient& cluster, ShardId id) {
+  for (const ShardId other_id : list_formed_shards(cluster.get_map())) {
+    if (const Result<NodeState> primary = cluster.fetch_primary_state(other_id);
+        primary && primary->reason == kHandoffSurveyReason) {
+      return make_error(
+          "shard {} may have formed and taken slots that the forced recovery of shard {} has no "
+          "record of; start its nodes, or accept the loss of its data with 'slotkv shard recover "
+          "--node {} --skip-other-shards' and repeat this command",
+          abbreviate_id(id), abbreviate_id(other_id), format_address(primary->address));
+    }
+  }
+  return {};
 }
 
 Status check_planned_shard_stopped(ClusterClient& cluster, ShardId id, bool is_fenced) {
@@ -82,6 +97,7 @@ Status check_planned_shard_stopped(ClusterClient& cluster, ShardId id, bool is_f
         "'slotkv cluster add-shard'",
         abbreviate_id(id), format_address(survey.running_members.front().address));
   }
+  SLOTKV_RETURN_IF_ERROR(check_shard_not_awaited(cluster, id));
   if (const Status status = check_fenced(survey.missing_members, is_fenced); !status) {
     return make_error(
         "no node knows that shard {} has formed, so its removal copies no data, and {}",
@@ -174,6 +190,8 @@ Status run_remove_shard(ClusterClient& cluster, std::string_view selector,
   if (!is_only_planned(cluster.get_map(), id) || cluster.fetch_primary_state(id)) {
     SLOTKV_RETURN_IF_ERROR(drain_and_retire_shard(cluster, id, options));
   } else if (options.is_dry_run) {
+    SLOTKV_RETURN_IF_ERROR(check_shard_not_awaited(cluster, id));
+    SLOTKV_RETURN_IF_ERROR(check_formed_shards_own_all_slots(cluster));
     print_line("Shard {} has never formed, so no slot would move.", abbreviate_id(id));
   } else {
     SLOTKV_RETURN_IF_ERROR(cancel_planned_shard(cluster, id, is_fenced));
