@@ -25,4 +25,4 @@ Both then acknowledge writes, whatever their epochs. Only emptying C's disk brea
 that before the next repair.
 
 **Tests.** `RecoveredShardTest.SurvivorDiscardsTheMembersOfARecoveryThatItHasNotHeardOf`, `EpochExceedsThatOfTheClusterMap` and
-`EpochExceedsThoseOfSeventeenMissedRecoveries`.
+`EpochExceedsThoseOfSeventeenMissedRecoveries`. `EpochExceedsThatOfARecoveryThatHasDiscardedTheSurvivor` is expected to fail.

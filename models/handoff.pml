@@ -5,11 +5,16 @@
 // network when that state commits, and stay there for good: so each can arrive at any later time,
 // any number of times, or never. Timeouts can fire at any time, and neither side keeps a history of
 // ended jobs. The slot's contents are a version number. That checks safety, whichever path a message
-// takes. A sealed chunk and its predecessors do not wait for the commit.
+// takes. No chunk waits for the commit, although the code sends only a sealed chunk and its
+// predecessors early. Forced recoveries are not modelled.
 //
 // With -DBROKEN_LINK, the model checks progress instead: see the end of the file.
 //
 // check passes:
+// check passes: -DFORMAT_VERSION_2
+// check fails: -DBUG_HANDS_OFF_WITHOUT_APPROVAL
+// check fails: -DBUG_ROLLS_BACK_APPROVAL
+// check fails: -DBUG_ADOPTS_SEAL_OF_FORMER_PRIMARY
 // check fails: -DBUG_TARGET_SENDS_BEFORE_COMMIT
 // check fails: -DBUG_PREPARED_TARGET_TIMES_OUT
 // check fails: -DBUG_REFUSAL_CONFIRMS_HANDOFF
@@ -68,6 +73,7 @@ Target target, committed_target;
 TargetMessages held, delivered;
 bool is_source_dirty, is_target_dirty;
 bool is_third_shard_owner;
+bool has_logged_handoff;  // In any member's log, committed or not.
 
 // The source primary's volatile state.
 bool has_session = true;
@@ -112,13 +118,19 @@ inline release_target_messages() {
 
 inline send_chunk(is_sealed) {
   source.chunks[CHUNK_INDEX(source.attempt, sent_count)] = ENCODE_CHUNK(source.version, is_sealed);
-  if
-  :: is_sealed ->
-       committed_source.chunks[CHUNK_INDEX(source.attempt, sent_count)] =
-           ENCODE_CHUNK(source.version, is_sealed)
-  :: else
-  fi;
+#ifndef FORMAT_VERSION_2
+  committed_source.chunks[CHUNK_INDEX(source.attempt, sent_count)] =
+      ENCODE_CHUNK(source.version, is_sealed);
+#endif
   sent_count++;
+}
+
+inline hand_off_slot() {
+  source.state = HANDED_OFF;
+  source.is_owner = false;
+#ifndef FORMAT_VERSION_2
+  has_logged_handoff = true;
+#endif
 }
 
 inline reset_target_job(new_state, new_attempt) {
@@ -135,6 +147,11 @@ inline reset_target_job(new_state, new_attempt) {
 #define END_STEP }
 
 #define IS_UNDECIDED (source.state == COPYING || source.state == FROZEN)
+#ifdef BUG_ROLLS_BACK_APPROVAL
+#define CAN_ROLL_BACK (IS_UNDECIDED || source.state == APPROVED)
+#else
+#define CAN_ROLL_BACK IS_UNDECIDED
+#endif
 #define CAN_SEND_CHUNK (has_session && sent_count < CHUNK_COUNT)
 #define NEXT_CHUNK committed_source.chunks[CHUNK_INDEX(target.attempt, target.chunk_count)]
 
@@ -199,13 +216,20 @@ active proctype run_source() {
      END_STEP
   // Decide.
   :: SOURCE_STEP(source.state == FROZEN && has_session && (delivered.prepared_bits & ACCEPTED_BITS))
+#if defined(FORMAT_VERSION_2) || defined(BUG_HANDS_OFF_WITHOUT_APPROVAL)
+       hand_off_slot()
+#else
+       source.state = APPROVED
+#endif
+     END_STEP
+#ifdef BUG_ADOPTS_SEAL_OF_FORMER_PRIMARY  // Safe only if chunks wait for their commit.
+  :: SOURCE_STEP(IS_UNDECIDED && !has_session && source.attempt == 0 && source.chunks[1] == 0 &&
+                 (delivered.prepared_bits & PREPARED_BIT(0, 1)))
        source.state = APPROVED
      END_STEP
-  :: SOURCE_STEP(source.state == APPROVED)
-       source.state = HANDED_OFF;
-       source.is_owner = false
-     END_STEP
-  :: SOURCE_STEP(IS_UNDECIDED)
+#endif
+  :: SOURCE_STEP(source.state == APPROVED) hand_off_slot() END_STEP
+  :: SOURCE_STEP(CAN_ROLL_BACK)
        source.state = ABORTED;
        source.has_sent_abort = true
      END_STEP
@@ -293,7 +317,9 @@ active proctype check_invariants() {
     assert(committed_source.is_owner + committed_target.is_owner + is_third_shard_owner <= 1);
     // Some shard holds the slot's contents.
     assert(committed_source.is_owner || committed_target.state == PREPARED ||
-           committed_target.has_owned)
+           committed_target.has_owned);
+    // The same would hold if a forced recovery committed any member's log.
+    assert(!has_logged_handoff || committed_target.state == PREPARED || committed_target.has_owned)
   }
 }
 

@@ -11,6 +11,9 @@
 // former identity. The floor must still cover the committed changes. That holds even if the third
 // voter has heard of no change.
 //
+// With DISCARDS_PROPOSALS, a leader that wins the next term truncates what it has not committed, as
+// after a missed pause (RaftNode::discard_outdated_entries).
+//
 // check passes: -DREMOVE_VOTER
 // check passes: -DADD_THEN_REMOVE_VOTER
 // check passes: -DADD_FOURTH_VOTER
@@ -20,6 +23,9 @@
 // check passes: -DSWAP_ONE_OF_THREE_VOTERS -DEMPTIED_ID=2 -DMAX_TERM=1
 // check fails: -DSWAP_ONE_OF_TWO_VOTERS -DEMPTIED_ID=1 -DBUG_COUNTS_EMPTY_VOTER
 // check fails: -DSWAP_ONE_OF_THREE_VOTERS -DEMPTIED_ID=2 -DMAX_TERM=1 -DBUG_COUNTS_EMPTY_VOTER
+// check passes: -DREMOVE_VOTER -DDISCARDS_PROPOSALS
+// check passes: -DREMOVE_VOTER -DDISCARDS_PROPOSALS -DMAX_TERM=3 -DMAX_INDEX=1
+// check fails: -DREMOVE_VOTER -DDISCARDS_PROPOSALS -DMAX_TERM=3 -DMAX_INDEX=1 -DBUG_SKIPS_A_TERM
 // check fails: -DREMOVE_VOTER -DBUG_VOTES_BELOW_FLOOR
 // check fails: -DREMOVE_VOTER -DBUG_VOTES_AGAIN_IN_FLOOR_TERM
 // check fails: -DREMOVE_VOTER -DBUG_PROBES_ONLY_A_MAJORITY
@@ -95,6 +101,15 @@
 #define LATEST_CHANGES(id) nodes[id].change_counts[nodes[id].last_index]
 #define IS_PROBING(id) (recovering_id == (id) && !recovery.has_floor)
 #define IS_COPYING(id) (recovering_id == (id) && recovery.has_floor)
+// The first leader has committed an entry of its term before the model starts.
+#define IS_ESTABLISHED(id) \
+  (nodes[id].term == 1 || nodes[id].terms[nodes[id].commit_index] == nodes[id].term)
+
+#ifdef BUG_SKIPS_A_TERM
+#define FOLLOWS_OUTDATED_TERM(id) true
+#else
+#define FOLLOWS_OUTDATED_TERM(id) (nodes[id].outdated_term + 1 == nodes[id].term)
+#endif
 
 mtype = { FOLLOWER, CANDIDATE, LEADER };
 
@@ -112,6 +127,9 @@ typedef Node {
   mtype role = FOLLOWER;
   byte vote_mask;
   byte match_indexes[NODE_COUNT];
+#ifdef DISCARDS_PROPOSALS
+  byte outdated_term;
+#endif
 };
 
 // What the recovering node has collected.
@@ -226,6 +244,13 @@ inline copy_entry() {
 }
 
 inline start_election() {
+#ifdef DISCARDS_PROPOSALS
+  if
+  :: nodes[self].role == LEADER && IS_ESTABLISHED(self) ->
+    nodes[self].outdated_term = nodes[self].term
+  :: else
+  fi;
+#endif
   become_follower(self);
   nodes[self].term++;
   nodes[self].has_voted = true;
@@ -250,6 +275,13 @@ inline count_votes() {
   :: is_satisfied ->
     assert(!HAS(elected_terms, nodes[self].term));
     elected_terms = elected_terms | BIT(nodes[self].term);
+#ifdef DISCARDS_PROPOSALS
+    if
+    :: nodes[self].outdated_term != 0 && FOLLOWS_OUTDATED_TERM(self) ->
+      truncate_log(self, nodes[self].commit_index)
+    :: else
+    fi;
+#endif
     nodes[self].role = LEADER;
     nodes[self].vote_mask = 0
   :: else
@@ -324,6 +356,9 @@ inline restart_node() {
   nodes[DISK_COPY].commit_index = 0;
   nodes[self].has_voted = true;
   nodes[self].missed_position = 0;
+#ifdef DISCARDS_PROPOSALS
+  nodes[self].outdated_term = 0;
+#endif
   copied_id = NOBODY;
   has_restarted = true;
   recovering_id = self;
@@ -426,9 +461,6 @@ inline complete_recovery() {
 #define HAS_REACHED_FLOOR(id) (LAST(id) >= recovery.floor_position)
 #endif
 
-// The first leader has committed an entry of its term before the model starts.
-#define IS_ESTABLISHED(id) \
-  (nodes[id].term == 1 || nodes[id].terms[nodes[id].commit_index] == nodes[id].term)
 #define CAN_APPEND(id) (nodes[id].role == LEADER && nodes[id].last_index < MAX_INDEX)
 #define CAN_CHANGE_MEMBERSHIP(id) \
   (CAN_APPEND(id) && IS_ESTABLISHED(id) && LATEST_CHANGES(id) == COMMITTED_CHANGES(id) && \

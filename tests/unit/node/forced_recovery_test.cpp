@@ -147,6 +147,21 @@ TEST_F(RecoveredShardTest, EpochExceedsThoseOfSeventeenMissedRecoveries) {
   EXPECT_TRUE(first.get_services().log.find_removal_record());
 }
 
+// Expected to fail: see the known issues in README.md.
+TEST_F(RecoveredShardTest, EpochExceedsThatOfARecoveryThatHasDiscardedTheSurvivor) {
+  second.kill_process();
+  third.kill_process();
+  recover_shard(first);
+  const RecoveryEpoch missed_epoch = get_epoch(first);
+  first.kill_process();
+  network.isolate_machine(third);
+  third.start_process();
+
+  recover_shard(third);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_epoch(third), missed_epoch), "missed_epoch");
+}
+
 TEST_F(RecoveredShardTest, EpochExceedsThatOfTheClusterMap) {
   recover_without_loss();
   const RecoveryEpoch published_epoch = get_epoch(first);
@@ -209,33 +224,43 @@ TEST_F(RecoveredShardTest, TargetThatLostAnActivationServesNoSlotThatHasMovedOn)
   EXPECT_EQ(run_command(other_neighbor, {"GET", get_hash_tag(slot)}), "sold");
 }
 
-TEST_F(RecoveredShardTest, OldDiskRevivesNoHandoffThatAMissedRecoveryRolledBack) {
-  ASSERT_EQ(run_command(first, {"SET", key, "sold"}), "OK");
-  const MemoryFileSystem old_disk = second.get_disk();
-  ASSERT_EQ(run_command(first, {"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "1", "1", "NODE",
-                                format_node_id(neighbor)}),
-            "OK");
-  const auto has_handed_off = [&] {
-    return first.get_services().keyspace.get_slot_state(Slot{1}) == SlotState::kAbsent;
-  };
-  network.set_message_filter(
-      [&](const Endpoint&, PeerChannel, std::string&) { return !has_handed_off(); });
-  ASSERT_TRUE(world.run_until(has_handed_off, 5s));
-  world.run_for(50ms);
-  for (Machine* machine : {&first, &second, &third}) {
-    machine->lose_power();
+class MissedRollbackTest : public RecoveredShardTest {
+ protected:
+  // The log of `first` ends with a handoff that a recovery without it has rolled back.
+  void SetUp() override {
+    ASSERT_EQ(run_command(first, {"SET", key, "sold"}), "OK");
+    old_disk = second.get_disk();
+    ASSERT_EQ(run_command(first, {"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", "1", "1", "NODE",
+                                  format_node_id(neighbor)}),
+              "OK");
+    const auto has_handed_off = [&] {
+      return first.get_services().keyspace.get_slot_state(Slot{1}) == SlotState::kAbsent;
+    };
+    network.set_message_filter(
+        [&](const Endpoint&, PeerChannel, std::string&) { return !has_handed_off(); });
+    ASSERT_TRUE(world.run_until(has_handed_off, 5s));
+    world.run_for(50ms);
+    for (Machine* machine : {&first, &second, &third}) {
+      machine->lose_power();
+    }
+    network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string&) {
+      return channel != PeerChannel::kTransfer;
+    });
+    second.start_process();
+    third.start_process();
+    recover_shard(second);
+    ASSERT_EQ(run_command(*Cluster::find_primary(shard), {"CLUSTER", "CANCELSLOTMIGRATIONS"}),
+              "OK");
+    network.set_message_filter({});
+    world.run_for(3s);
+    second.lose_power();
+    third.lose_power();
   }
-  network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string&) {
-    return channel != PeerChannel::kTransfer;
-  });
-  second.start_process();
-  third.start_process();
-  recover_shard(second);
-  ASSERT_EQ(run_command(*Cluster::find_primary(shard), {"CLUSTER", "CANCELSLOTMIGRATIONS"}), "OK");
-  network.set_message_filter({});
-  world.run_for(3s);
-  second.lose_power();
-  third.lose_power();
+
+  MemoryFileSystem old_disk = second.get_disk();
+};
+
+TEST_F(MissedRollbackTest, OldDiskRevivesNoHandoffThatAMissedRecoveryRolledBack) {
   second.get_disk() = old_disk;
   first.start_process();
   second.start_process();
@@ -243,6 +268,19 @@ TEST_F(RecoveredShardTest, OldDiskRevivesNoHandoffThatAMissedRecoveryRolledBack)
   recover_shard(first);
 
   EXPECT_EQ(run_command(*Cluster::find_primary(shard), {"GET", key}), "sold");
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(MissedRollbackTest, RecoveryOnAnEmptiedMemberRevivesNoHandoff) {
+  first.start_process();
+  restart_with_empty_disk(second);
+  restart_with_empty_disk(third);
+
+  recover_shard(second);
+
+  const std::string reply = run_command(*Cluster::find_primary(shard), {"GET", key});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "sold"), "MOVED");
+  EXPECT_NE(run_command(neighbor, {"GET", key}), "sold");
 }
 
 class RecoveredRetirementTest : public RecoveredShardTest {

@@ -42,15 +42,18 @@ TEST_F(SlotStreamTest, CopyOfALargeStringTakesNoMoreMemory) {
   writer.set_string(make_key("string"), std::string(kMiB, 'v'), kNoDeadline);
   commit_batch(keyspace);
 
-  Keyspace receiver(/*hash_seed=*/1);
-  for (SlotStream stream(keyspace, kMiB, kLatestFormatVersion); !stream.is_caught_up();) {
-    ASSERT_TRUE(is_ok(receiver.apply_effects(read_chunk(stream, 4096))));
-    ASSERT_LE(receiver.get_served_counters().memory_bytes,
-              keyspace.get_served_counters().memory_bytes);
+  const uint64_t expected_bytes = keyspace.get_served_counters().memory_bytes;
+  for (const FormatVersion version : {kFormatVersion1, kLatestFormatVersion}) {
+    Keyspace receiver(/*hash_seed=*/1);
+    for (SlotStream stream(keyspace, kMiB, version); !stream.is_caught_up();) {
+      ASSERT_TRUE(is_ok(receiver.apply_effects(read_chunk(stream, 4096))));
+      if (version >= kFormatVersion3) {
+        ASSERT_LE(receiver.get_served_counters().memory_bytes, expected_bytes);
+      }
+    }
+    EXPECT_EQ(receiver.compute_digest(), keyspace.compute_digest());
+    EXPECT_EQ(receiver.get_served_counters().memory_bytes, expected_bytes);
   }
-  EXPECT_EQ(receiver.compute_digest(), keyspace.compute_digest());
-  EXPECT_EQ(receiver.get_served_counters().memory_bytes,
-            keyspace.get_served_counters().memory_bytes);
 }
 
 TEST_F(SlotStreamTest, CopiesKeyThatIsEmptiedAndChangesTypeWhileItIsCopied) {

@@ -146,7 +146,13 @@ TEST_F(MigrationTest, StartsNoJobIfOneRequestIsInvalid) {
   EXPECT_EQ(start_migration(0, 1), "I am already migrating slot 1.");
 }
 
-TEST_F(MigrationTest, StopsWritesForOneRoundTripUnderContinuousWrites) {
+class FreezeTest : public MigrationTest, public testing::WithParamInterface<FormatVersion> {};
+
+INSTANTIATE_TEST_SUITE_P(FormatVersions, FreezeTest,
+                         testing::Values(kFormatVersion2, kFormatVersion3));
+
+TEST_P(FreezeTest, StopsWritesForOneRoundTripUnderContinuousWrites) {
+  source.format_version = GetParam();
   fill_slot(0, 50'000);
   ASSERT_EQ(start_migration(0, 0), "OK");
   size_t write_count = 0;
@@ -163,9 +169,11 @@ TEST_F(MigrationTest, StopsWritesForOneRoundTripUnderContinuousWrites) {
 
   EXPECT_EQ(target.find_string(make_key(0, "counter")), std::to_string(write_count));
   EXPECT_GT(write_count, 20);
-  // One round trip to the target, and one commit of the approval.
-  EXPECT_EQ(frozen_step_counts,
-            (std::map<std::string, size_t>{{"failover-paused", 2}, {"failover-granted", 2}}));
+  std::map<std::string, size_t> expected_counts{{"failover-paused", 2}};
+  if (GetParam() >= kFormatVersion3) {
+    expected_counts["failover-granted"] = 2;  // The commit of the approval.
+  }
+  EXPECT_EQ(frozen_step_counts, expected_counts);
 }
 
 TEST_F(MigrationTest, KeepsKeysUntilTheApprovalCommits) {

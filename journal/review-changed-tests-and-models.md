@@ -1,0 +1,38 @@
+# Review of the tests, models and arguments that the later fixes changed
+
+An independent reviewer (a model) read every test line that the commits after 90abfe1 changed or deleted, except the import CLI's.
+
+## Changed tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `StopsWritesForOneRoundTripUnderContinuousWrites` | Four frozen steps instead of two | Weaker in this harness, whose commits take no time. `WritesWaitForFourConsecutiveCommits` checks the promise. The old bound is **restored** for format 2 |
+| The transfer harness | It delivers the early sealed chunk, and reports log indexes | As strict. But the randomized test ceased to cover the handoff without an approval. **Restored** with two shards of format 2 |
+| `..._that_it_has_never_heard_of` | Two shards instead of one | As strict together with `test_no_slot_migrates_to_a_shard_of_which_a_survivor_could_not_hear`, which has the old scenario |
+| `EpochExceedsThoseOfSeventeenMissedRecoveries` | The same faults through a helper, and a check of the discard | Stricter |
+| The abandoned handoffs | Each runs in formats 2 and 3 | Stricter. The open case of format 3 had no test: **added** |
+| `test_recreate_finishes_with_the_nodes_of_a_fenced_substitute` | An expected failure was deleted | Accepted. It sent the fence itself. Its replacement runs the two commands of the README's row |
+| `test_recreate_replaces_two_lost_shards_in_turn` | No assertion on "may still be running" | As strict: that delay was removed |
+| The tests of `add-shard` | `get_shard_values` instead of `cluster check`, and longer timeouts | Stricter: it runs that check too. The short timeouts only ended expected failures |
+| `TimeNeverGoesBackwardOnOneConnection`, and the cut-off replica's TTL | A cut-off replica may refuse | As strict on results. The refusal is a recorded cost, and the tolerance is still 100 ms |
+| `test_checkout_after_a_missed_pause_has_no_effect` | Up to three runs, instead of a non-strict expected failure | Stricter, but it tolerates the open case. `WriteAfterAMissedPauseHasNoEffect` is deterministic |
+| Secret rotation | It asserts that no link closes | As strict: a new test has the close for a peer without the new secret |
+| `CopyOfALargeStringTakesNoMoreMemory` | Format 3, with a bound after each chunk | Stricter, but the earlier format was dropped. **Restored** |
+
+## Arguments that no fix exists
+
+| Bug | Verdict |
+|---|---|
+| [Recovering a discarded node](bug-recovery-epoch-reused.md) | Sound, and the guarantees already excluded it. Its README row had been deleted without a fix, and is restored with an expected failure |
+| [A lagging survivor](bug-lagging-survivor.md) | Sound only for a sustained load above the replica's rate, and for the total wait. Pacing each connection could keep small writes fast, and a window that scales with the rate would cover heavy writers below 70 Mbit/s. Neither was tried |
+| [A missed pause](bug-pause-with-stopped-clocks.md) | Sound for rules of the successor alone. It names two full fixes, which were rejected for their cost without a measurement |
+
+Each known issue has an expected failure that fails for its stated reason, and the reverse. Of the client libraries' row, go-redis, ioredis and node-redis have none.
+
+## Models
+
+No unseeded check has a counterexample.
+
+- `handoff.pml` had the approval, but no property needed it. It now asserts that the target keeps its copy once any log has held the handoff.
+  All chunks leave early, and format 2 is a check of its own. `BUG_ADOPTS_SEAL_OF_FORMER_PRIMARY` fails only with early chunks.
+- `restart.pml` has the truncation after a missed pause. It is unsafe if a term may lie in between.
