@@ -19,4 +19,4 @@ Those errors say only that this one request was not applied.
 the same for the cluster client, but 38% of its commands then failed during migrations. Other error codes in the proxy would avoid the
 resend, but both codes are released, and a lost connection to the proxy would still cause it.
 
-**Test.** None in the project, because CI has only go-redis 5.
+**Test.** CI has only go-redis 5, so `test_retry_rule_of_go_redis_applies_each_write_once` (expected to fail) imitates the rule of version 9.

@@ -96,7 +96,8 @@ MonotonicTime WaitQueue::select_retry_time(ClientConnection& connection) const {
     return MonotonicTime::max();
   }
   if (wait.reason == WaitReason::kImportRate) {
-    return node_.transfers.find_import_resume_time().value_or(now);
+    const std::optional<MonotonicTime> resume_time = node_.transfers.find_import_resume_time();
+    return resume_time ? node_.log.compute_wakeup(*resume_time) : now;
   }
   if (wait.condition.event == WaitEvent::kReplication) {
     return std::min(

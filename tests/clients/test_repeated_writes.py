@@ -1,10 +1,10 @@
-"""A client library must not apply a write twice while no node or link fails."""
+"""A client library must not apply a write twice while its own connection works."""
 
 import subprocess
 
 import pytest
 
-from harness import find_optional_program
+from harness import Client, ReplyError, find_optional_program
 from harness.transfers import migrate_slots
 
 COUNTER_COUNT = 8
@@ -47,3 +47,21 @@ def test_asyncio_client_applies_each_write_once_during_migrations(start_cluster)
             source, target = target, source
         output, _ = application.communicate(b"\n", timeout=60)
     assert sum(int(cluster.execute("GET", key) or 0) for key in keys) <= int(output)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="go-redis 9 resends the whole pipeline"
+)
+def test_retry_rule_of_go_redis_applies_each_write_once(start_cluster, start_proxy):
+    """Debian lacks go-redis 9, so this client follows its rule for a pipeline's first reply."""
+    cluster = start_cluster(2)
+    proxy = start_proxy(cluster)
+    with Client(proxy.address) as client:
+        client.execute("DBSIZE")
+        for node in cluster.shards[0].nodes:
+            node.kill()
+        pipeline = [["GET", "{b}seat"], ["INCR", "{a}counter"]]
+        replies = client.execute_pipeline(pipeline)
+        if isinstance(replies[0], ReplyError) and replies[0].code in ("TRYAGAIN", "CLUSTERDOWN"):
+            replies = client.execute_pipeline(pipeline)
+    assert replies[1] != 2

@@ -52,13 +52,14 @@ bool FaultScheduler::has_recovered() {
   const auto has_serving_voters = [this](const Shard& shard) {
     const Machine* primary = Cluster::find_primary(shard);
     return primary != nullptr &&
-           std::ranges::all_of(primary->get_services().log.list_member_progress(),
-                               [&](const MemberProgress& progress) {
-                                 const Member& member = progress.member;
-                                 return !member.is_voter ||
-                                        (progress.is_serving &&
-                                         cluster_.get_machine_at(member.address.host).is_serving());
-                               });
+           std::ranges::all_of(
+               primary->get_services().log.list_member_progress(),
+               [&](const MemberProgress& progress) {
+                 const Member& member = progress.member;
+                 const Machine& machine = cluster_.get_machine_at(member.address.host);
+                 return !member.is_voter || (progress.is_serving && machine.is_serving() &&
+                                             machine.get_services().log.is_disk_healthy());
+               });
   };
   return probe_->has_served_since(injector_.get_last_end_time()) &&
          std::ranges::all_of(cluster_.get_shards(), has_serving_voters);

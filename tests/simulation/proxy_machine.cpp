@@ -133,6 +133,13 @@ void ProxyMachine::set_client_reading(ClientId id, bool is_enabled) {
   process_->sockets.at(id)->set_server_reading(is_enabled);
 }
 
+bool ProxyMachine::has_unanswered_requests() const {
+  ClientTable& clients = get_services().clients;
+  return std::ranges::any_of(clients.list_clients(), [&](const ClientSummary& client) {
+    return !clients.get_connection(client.session->id).input.empty();
+  });
+}
+
 bool ProxyMachine::has_unread_input(ClientId id) {
   return process_->sockets.at(id)->count_unread_bytes() > 0;
 }

@@ -156,6 +156,9 @@ class Auditor {
           clients_.try_emplace(owner->get_index(), cluster_.get_world(), *owner).first->second;
       client.send_command(command);
       reply = client.receive_reply();
+      if (reply.has_error_code("MOVED") && cluster_.find_owner(slot) != owner) {
+        return run_read(command);
+      }
     }
     if (reply.is_error() && !reply.has_error_code("WRONGTYPE")) {
       cluster_.get_world().report_violation(
@@ -349,6 +352,10 @@ class Scenario {
     }
     if (features_.contains(Feature::kRepair)) {
       SLOTKV_RETURN_IF_ERROR(check_repairs_finished(cluster_));
+    }
+    // The write of a client that has timed out could otherwise apply between two final reads.
+    if (proxy_faults_ && proxy_faults_->get_proxy().has_unanswered_requests()) {
+      return make_error("the proxy has unanswered requests");
     }
     return injector_->check_forced_recoveries();
   }

@@ -44,6 +44,35 @@ class ImportSourceTest : public ShardTest {
   const Command begin_command = {"IMPORT", "BEGIN", "job", "SLOTSRANGE", "0", "9"};
 };
 
+TEST(ImportRateTest, NodeThatWasPausedSleepsWhileTheHostRateDelaysACommand) {
+  NodeSettings settings;
+  settings.transfer.host_bytes_per_second = 256 * kKiB;
+  Cluster cluster({.settings = settings, .host_count = 4});
+  World& world = cluster.get_world();
+  Machine& machine = cluster.get_machines()[1];
+  machine.pause_process(3s);
+  world.run_for(5s);
+  BlockingClient client = cluster.connect_to(machine);
+  ASSERT_EQ(client.run_command({"CLUSTER", "FAILOVER"}), "OK");
+  world.run_for(200ms);
+  ASSERT_EQ(client.run_command({"IMPORT", "BEGIN", "job", "SLOTSRANGE", "0", "16383"}), "OK");
+  const Duration start_time = world.get_elapsed();
+  BlockingClient reader = cluster.connect_to(machine);
+  for (int sequence = 1; sequence <= 20; ++sequence) {
+    client.send_command({"IMPORT", "APPLY", "job", "source", std::to_string(sequence), "SET", "key",
+                         std::string(32 * kKiB, 'v')});
+    while (!client.has_reply()) {  // The rate applies only to a busy node.
+      for (int index = 0; index < 1000; ++index) {
+        reader.send_command({"GET", "key"});
+      }
+      world.run_for(40ms);
+    }
+    ASSERT_THAT(world.get_violations(), testing::IsEmpty());
+    ASSERT_EQ(client.receive_text(), "OK");
+  }
+  EXPECT_GT(world.get_elapsed() - start_time, 2s);
+}
+
 TEST_F(ImportSourceTest, PartialRequestsTakeNoInputMemoryOfOtherClients) {
   BlockingClient owner = cluster.connect_to(primary);
   ASSERT_EQ(owner.run_command(begin_command), "OK");

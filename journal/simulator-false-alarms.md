@@ -1,0 +1,16 @@
+# Failures among 30,000 fresh seeds
+
+Ten of the seeds from 400000000 failed on 90abfe1. Four showed faults of the product: 400001818
+([a spin](bug-rate-limited-import-spins.md)), 400003353 and 400010108 (proxy subscribers), and 400000870 (a member without a membership).
+The other six were faults of the simulator. No bound or comparison changed for them.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 400000331, 400004287, 400017177, 400025945 | The final reads take 0.3 s and assume that no write runs. The proxy still had requests of clients that had timed out, and ran them as soon as a recovered shard served. Their outcome was unknown, so that is allowed | The final reads wait until the proxy has answered every request. With only this change, the four seeds pass on 90abfe1 |
+| 400016275 | A primary that had been slow handed over during a final read, which got `MOVED` | The read is repeated if the slot has another primary by then |
+| 400025424 | `single-fault` failed one replica's disk while the other's log writer was still waiting to retry after the previous fault | The next fault waits until every voter's disk is healthy |
+
+The last seed shows a limit under two faults. A replica that needs a snapshot did not finish it for 2.7 s, while the primary had uncommitted entries
+and the third member stored nothing. A primary steps down after 3 s of that.
+
+All 43 seeded bugs were detected on 90abfe1.
