@@ -29,3 +29,10 @@ promise or is of format version 2, which reports no age. If a host drops packets
 closed its subscriber, which the check for single faults reports. Delivering that message would need a node to retain and replay payloads.
 
 **Tests.** `LateFilterTest`, `FeedPrecedesTheRequestsOnANewLink` and `AwaitsEveryLinkOfAStartingProxy`.
+
+## A late reply closed all subscribers
+
+**Found by** the tester of this fix (a model). If the reply rather than the request was late, a message from before the subscription counted as lost.
+
+**Fix.** Only the subscribers that need the late filter are closed. Their close can still be needless: without a common clock, the proxy cannot tell
+a late request from a late reply. `LateReplyClosesNoEarlierSubscriber` shows both.

@@ -15,3 +15,6 @@ replicas still ran the script.
 
 **Test.** `ConfigSetWaitsForPausedAndUnlinkedMembers`, `BroadcastOmitsOnlyMembersThatAPrimaryReportsAsDown` and
 `ScriptFlushReachesReplicas` in `tests/unit/proxy/cluster_operation_test.cpp`.
+
+The tester of this fix found that `SCRIPT LOAD` also used the link to a seed with another name, and could so arrive after a later flush. It now
+omits such links: `ScriptLoadUsesNoSecondLinkThatAFlushCouldOvertake`.

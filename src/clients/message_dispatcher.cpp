@@ -133,13 +133,13 @@ void MessageDispatcher::end_slot_subscriptions(Slot slot) {
   }
 }
 
-void MessageDispatcher::close_subscribers(bool requires_pattern) {
+void MessageDispatcher::close_subscribers(bool requires_pattern, uint64_t min_filter_version) {
   if (!has_subscribers()) {
     return;
   }
   for (const ClientSummary& client : clients_.list_clients()) {
     const auto& subscriber = client.session->subscriber;
-    if (subscriber != nullptr &&
+    if (subscriber != nullptr && client.session->subscribed_filter_version >= min_filter_version &&
         (!requires_pattern || subscriber->count_subscriptions(SubscriptionKind::kPattern) > 0)) {
       clients_.abort_connection(client.session->id);
     }

@@ -30,7 +30,7 @@ class MessageDispatcher {
   // Unsubscribes every client from the shard channels of `slot`, and tells it so.
   void end_slot_subscriptions(Slot slot);
   // Tells every subscriber that it has missed messages, or would.
-  void close_subscribers(bool requires_pattern = false);
+  void close_subscribers(bool requires_pattern = false, uint64_t min_filter_version = 0);
   // Resumes the connections whose subscriptions the publishers know of, because they have
   // `confirmed_version` of the filter. Returns the time at which the next of the others times out.
   MonotonicTime confirm_subscriptions(uint64_t confirmed_version, MonotonicTime now,

@@ -40,6 +40,7 @@ struct Session {
   std::unique_ptr<Subscriber> subscriber;  // Null without subscriptions.
   // Unless it is zero, nothing is sent or read until the publishers have this ChannelFilter.
   uint64_t awaited_filter_version = 0;
+  uint64_t subscribed_filter_version = 0;  // The first that has all of its subscriptions.
   MonotonicTime connect_time;
   MonotonicTime last_request_time;
   UnixTime reported_time;  // The last shard time that TIME has returned.

@@ -67,6 +67,11 @@ void FeedMerger::update_feeds() {
                     format_endpoint(endpoint));
         close_subscribers();
       }
+      if (const std::optional<uint64_t> version = feed.take_first_late_version()) [[unlikely]] {
+        log_warning("closing new subscribers: their filter may have reached {} too late",
+                    format_endpoint(endpoint));
+        dispatcher_.close_subscribers(/*requires_pattern=*/false, *version);
+      }
     }
     update_draining_shards();
     for (const bool is_primary_pass : {true, false}) {

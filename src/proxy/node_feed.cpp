@@ -179,9 +179,10 @@ void NodeFeed::receive_reply(std::string_view reply) {
       std::exchange(link_id_, stream_->link.get_id()) == stream_->link.get_id();
   const bool has_published = std::exchange(unlogged_count_, unlogged_count) != unlogged_count;
   has_lost_messages_ |= confirmed_version_ == 0 && is_same_link && (has_published || !fields);
-  has_lost_messages_ |=
-      !promises_.empty() &&
-      (!fields || (omission_age && *omission_age <= now_ - promises_.front().time));
+  if (!promises_.empty() &&
+      (!fields || (omission_age && *omission_age <= now_ - promises_.front().time))) {
+    first_late_version_ = first_late_version_.value_or(confirmed_version_ + 1);
+  }
   while (!promises_.empty() && promises_.front().filter_version <= version) {
     promises_.pop_front();
   }

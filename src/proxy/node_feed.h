@@ -49,9 +49,13 @@ class NodeFeed final : private StreamReceiver {
     return requests_.empty() ? Duration{}
                              : now_ - std::max(requests_.front().send_time, last_batch_time_);
   }
-  // Whether, since the last call, unlogged messages may have been lost on a working link: they or
-  // the filter came too late, or the node has closed the feed.
+  // Whether, since the last call, unlogged messages may have been lost on a working link: they
+  // came too late, or the node has closed the feed.
   bool take_loss_flag() { return std::exchange(has_lost_messages_, false); }
+  // The first version of the filter that, since the last call, may have come too late for one.
+  std::optional<uint64_t> take_first_late_version() {
+    return std::exchange(first_late_version_, {});
+  }
   bool is_version2() const { return confirmed_version_ != 0 && !is_version3_; }
   // Whether the node has sent all messages of its removed shard, and their batches were popped.
   bool has_ended() const { return has_received_end_ && batches_.empty(); }
@@ -135,6 +139,7 @@ class NodeFeed final : private StreamReceiver {
   LinkId link_id_;
   uint64_t unlogged_count_ = 0;
   bool has_lost_messages_ = false;
+  std::optional<uint64_t> first_late_version_;
   LinkId opened_link_id_;
   MonotonicTime retry_time_;  // For another stream on that link.
   uint64_t promised_version_ = 0;

@@ -39,7 +39,8 @@ const Script* ScriptRegistry::add_script(std::string_view source) {
 void ScriptRegistry::broadcast_script(const Script& script, size_t credential_index) {
   const std::string request = encode_command({"SCRIPT", "LOAD", script.source});
   for (auto& [endpoint, link] : links_.get_links()) {
-    if (!link.is_usable() || link.count_unsent_bytes() >= kStreamWindowBytes) {
+    // SCRIPT FLUSH could overtake it on the node's other link.
+    if (link.is_alias() || !link.is_usable() || link.count_unsent_bytes() >= kStreamWindowBytes) {
       continue;
     }
     const LoadKey key{link.get_id(), script.id};

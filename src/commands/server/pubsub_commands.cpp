@@ -65,7 +65,8 @@ void execute_subscribe(ConnectionContext& context, ReplyWriter& reply) {
     write_subscription_reply(kSubscribeNames[static_cast<size_t>(kKind)], kKind, name,
                              session.subscriber.get(), reply);
   }
-  if (std::exchange(session.awaited_filter_version, table.get_filter().get_version()) == 0) {
+  session.subscribed_filter_version = table.get_filter().get_version();
+  if (std::exchange(session.awaited_filter_version, session.subscribed_filter_version) == 0) {
     table.get_unconfirmed_clients().push_back({session.id, context.now});
   }
 }

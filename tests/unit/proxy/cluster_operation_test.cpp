@@ -57,6 +57,15 @@ TEST_F(ProxyOperationTest, ScriptFlushReachesReplicas) {
   EXPECT_EQ(replica_client.run_command({"SCRIPT", "EXISTS", digest}), "[0]");
 }
 
+TEST_F(ProxyOperationTest, ScriptLoadUsesNoSecondLinkThatAFlushCouldOvertake) {
+  ProxyMachine new_proxy(cluster, {.seeds = {{shard.machines.back()->get_name(), 7000}}});
+  new_proxy.resolve_name(*shard.machines.back(), replica);
+  world.run_for(500ms);
+  ASSERT_THAT(new_proxy.connect().run_command({"SCRIPT", "LOAD", "return 1"}), testing::SizeIs(40));
+  world.run_for(50ms);
+  EXPECT_EQ(count_calls(replica, "script|load"), 1);
+}
+
 TEST_F(ProxyOperationTest, RequestWaitsForThePipelinedSubscriptionBeforeIt) {
   const auto output = std::make_shared<std::string>();
   Socket& socket = application.get_socket();

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/recording_subscriber.h"
 #include "unit/proxy/proxy_fixture.h"
 
@@ -340,6 +342,19 @@ TEST_F(LateFilterTest, OmissionThatTheNodeHasEvictedClosesTheSubscriber) {
   proxy.release_links();
   EXPECT_THAT(second_subscriber.take_texts(), ElementsAre());
   EXPECT_FALSE(second_subscriber.get_socket().is_open());
+}
+
+TEST_F(LateFilterTest, LateReplyClosesNoEarlierSubscriber) {
+  proxy.set_link_reading(primary, false);
+  client.run_command({"PUBLISH", "second", "a"});
+  subscribe_to_two_channels();
+  world.run_for(300ms);
+  client.run_command({"PUBLISH", "seats", "b"});
+  proxy.set_link_reading(primary, true);
+  EXPECT_THAT(subscriber.take_texts(), ElementsAre("[message, seats, b]"));
+  EXPECT_TRUE(subscriber.get_socket().is_open());
+  // Expected to fail: see the known issues in README.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(second_subscriber.get_socket().is_open()), "is_open");
 }
 
 TEST_F(LateFilterTest, MessagesThatWereNotPromisedCloseNoSubscriber) {
