@@ -479,7 +479,8 @@ std::string RaftNode::describe_unavailability() const {
     return "this node is stopping";
   }
   if (is_probing() && address_exchange_.is_refused()) {
-    return "the data directory is a copy of a member that still runs elsewhere";
+    return "the data directory is a copy of a member that still runs elsewhere; stop this node, "
+           "and empty its data directory to reuse it";
   }
   if (recovery_) {
     return "recovering: " + recovery_->get_status();

@@ -162,8 +162,11 @@ Result<RecoveryFloor> compute_recovery_floor(std::span<const RecoveryReport> rep
   const Membership possible{.members = list_possible_members(reports)};
   if (possible.find_member(reports.front().node_id) == nullptr) {
     return make_error(
-        "waiting for a membership that includes this node; if its shard has continued "
-        "without it, empty its data directory to reuse it");
+        "waiting for a membership that includes this node; {}if its shard has continued "
+        "without it, empty its data directory to reuse it",
+        possible.members.empty()
+            ? "it knows no member, so if it has moved, restart it at its former address; "
+            : "");
   }
   RecoveryFloor floor;
   for (const RecoveryReport& report : reports) {

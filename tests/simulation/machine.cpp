@@ -81,8 +81,13 @@ void Machine::lose_power() {
 }
 
 void Machine::change_address() {
+  highest_peer_port_ = std::max(highest_peer_port_, settings_.address.peer_port) + 100;
+  restore_address(highest_peer_port_);
+}
+
+void Machine::restore_address(uint16_t peer_port) {
   SLOTKV_CHECK(!is_running());
-  settings_.address.peer_port += 100;
+  settings_.address.peer_port = peer_port;
   marker_store_.lose_power();
   network_.add_machine(*this);
 }

@@ -72,6 +72,8 @@ class Machine final : public SocketServer,
   // Gives the machine a peer port that it has not had, so its marker no longer applies. Call it
   // only while no process runs.
   void change_address();
+  // The same with a `peer_port` that it has had before.
+  void restore_address(uint16_t peer_port);
   // A change applies to the next process.
   NodeSettings& get_settings() { return settings_; }
 
@@ -170,6 +172,7 @@ class Machine final : public SocketServer,
   Host* host_;
   size_t index_;
   NodeSettings settings_;
+  uint16_t highest_peer_port_ = 0;  // Of all calls of change_address.
   FormatVersion format_version_ = settings_.replication.initial_format_version;
   MachineClock clock_{world_};
   MemoryFileSystem disk_;

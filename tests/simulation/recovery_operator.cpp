@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "topology/cluster_map.h"
+#include "util/log.h"
 
 namespace slotkv::simulation {
 namespace {
@@ -16,6 +17,17 @@ bool has_present_address(const Machine& machine, const Machine& peer) {
   return machine.is_running() && peer.is_running() &&
          std::ranges::count(machine.get_services().cluster_map.list_members(), peer.get_address(),
                             &NodeRecord::address) > 0;
+}
+
+void restart_at_former_address(Machine& machine, const Membership& membership) {
+  const Member* member = membership.find_member(machine.get_services().log.get_node_id());
+  if (member != nullptr && member->address != machine.get_address()) {
+    const uint16_t peer_port = member->address.peer_port;
+    log_info("operator: restarting {} with peer-port={}", machine.get_name(), peer_port);
+    machine.kill_process();
+    machine.restore_address(peer_port);
+    machine.start_process();
+  }
 }
 
 }  // namespace
@@ -126,6 +138,8 @@ void RecoveryOperator::assist_node(Machine& machine) {
               !peer.get_services().log.find_removal_record());
     });
     send_admin_command(&machine, make_seed_command(seed));
+  } else if (has_reason("restart it at its former address")) {
+    restart_at_former_address(machine, newest);
   } else if (has_reason("wall clocks of two members") &&
              newest.count_voters() < Cluster::kFounderCount) {
     for (Machine* member : members) {

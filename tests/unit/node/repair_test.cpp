@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "node/spare_node.h"
+#include "simulation/recovery_operator.h"
 #include "unit/node/shard_fixture.h"
 #include "util/serialization.h"
 
@@ -453,6 +454,31 @@ TEST(MovedMemberTest, FindsAPrimaryThatHasJoinedMeanwhile) {
   world.run_for(1s);
 
   moved.start_process();
+
+  EXPECT_TRUE(world.run_until([&] { return moved.is_serving(); }, 5s));
+}
+
+TEST(MovedMemberTest, WithoutALogNamesTheStepThatRecoversIt) {
+  Cluster cluster({.shard_count = 1});
+  World& world = cluster.get_world();
+  Machine& primary = *cluster.get_shards()[0].machines[0];
+  Machine& moved = *cluster.get_shards()[0].machines[3];
+  moved.start_process();
+  cluster.get_network().cut_link(moved, primary);  // So it stores its identity, but no entry.
+  ASSERT_EQ(
+      cluster.connect_to(primary).run_command(append_identity({"CLUSTER", "ADDLEARNER"}, moved)),
+      "OK");
+  world.run_for(1s);
+  moved.kill_process();
+  moved.change_address();
+  moved.start_process();
+  cluster.get_network().restore_all_links();
+  world.run_for(5s);
+  ASSERT_THAT(moved.get_services().log.describe_unavailability(),
+              HasSubstr("restart it at its former address"));
+
+  RecoveryOperator recovery_operator(cluster);
+  recovery_operator.record_damage(cluster.get_shards()[0].id);
 
   EXPECT_TRUE(world.run_until([&] { return moved.is_serving(); }, 5s));
 }
