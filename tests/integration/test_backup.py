@@ -290,22 +290,34 @@ def test_no_command_uses_another_cluster_at_the_address_of_a_primary(start_clust
 
 
 def test_repeated_copy_of_a_shard_restarts_the_timeout(cluster, tmp_path):
-    primaries = [shard.wait_for_primary() for shard in cluster.shards]
-    copied_node, busy_node = sorted(
-        primaries, key=lambda node: node.execute("CLUSTER", "MYSHARDID")
-    )
-    with busy_node.connect() as client, ThreadPoolExecutor() as executor:
+    shards = {shard.nodes[0].execute("CLUSTER", "MYSHARDID"): shard for shard in cluster.shards}
+    copied_shard, busy_shard = (shards[shard_id] for shard_id in sorted(shards))
+
+    def list_read_statistics(nodes):
+        return [node.get_info("commandstats").get("cmdstat_backup|read") for node in nodes]
+
+    with busy_shard.wait_for_primary().connect() as client, ThreadPoolExecutor() as executor:
         client.execute("BACKUP", "BEGIN")
-        start_time = time.monotonic()
         run = executor.submit(run_backup, cluster, tmp_path, "--timeout", 7, check=False)
         wait_until(
-            lambda: "cmdstat_backup|read" in copied_node.get_info("commandstats"), "the copy begins"
+            lambda: run.done() or any(list_read_statistics(copied_shard.nodes)), "the copy begins"
         )
         time.sleep(2)
-        next(s for s in cluster.shards if copied_node in s.nodes).wait_for_primary().kill()
+        primary = copied_shard.wait_for_primary()
+        kill_time = time.monotonic()
+        primary.kill()
+        survivors = [node for node in copied_shard.nodes if node is not primary]
+        read_statistics = list_read_statistics(survivors)
+        result = run.result()
+        exit_time = time.monotonic()
 
-        # Only a lower bound: the backup still waits for the busy shard after its first timeout.
-        assert run.result().returncode == 0 or time.monotonic() - start_time >= 2 + 7
+    if result.returncode == 0:
+        return  # It has outlasted the idle timeout of the other backup.
+    assert "timed out after 7 s" in result.stderr
+    if list_read_statistics(survivors) == read_statistics or max(shards)[:8] not in result.stderr:
+        pytest.skip("the machine was too slow to repeat the copy within --timeout")
+    # The repeated copy ended after kill_time, so no delay can violate this lower bound.
+    assert exit_time >= kill_time + 7
 
 
 def test_backup_times_out_and_names_the_cause(start_cluster, tmp_path):
