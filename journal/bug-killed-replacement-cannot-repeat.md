@@ -16,5 +16,4 @@ The next tester found two faults of that fix:
 | After an upgrade, the repetition timed out | `REPLACEMEMBER` refuses a voter | If both nodes are voters, the command only removes the old one, in every format | The test's second case |
 | Two repetitions with different `--old` left two voters in 3 of 36 runs | Only format version 3 checks the count atomically | The command [locks](bug-concurrent-add-shard.md) an older primary, waits for its log to commit, counts the voters and removes. The other command then fails at once | `test_concurrently_resumed_replacements_keep_three_voters_in_version_1`, `test_removal_in_version_1_waits_for_the_lock_of_another_command` |
 
-**Limit.** The lock is on one node. A command that stalls between its count and its removal is not excluded if that node loses the primary's
-role, another command removes a voter, and the node regains the role. A released server offers no check against that.
+The lock was at first on the primary alone, which [a failover bypassed](bug-removal-lock-ends-at-failover.md).

@@ -411,7 +411,10 @@ def test_concurrently_resumed_replacements_keep_three_voters_in_version_1(start_
     assert len(get_node_state(shard.wait_for_primary(excluded=second_node))["members"]) == 3
 
 
-def test_removal_in_version_1_waits_for_the_lock_of_another_command(start_cluster):
+@pytest.mark.parametrize("is_primary_locked", [True, False], ids=["primary", "former_primary"])
+def test_removal_in_version_1_waits_for_the_lock_of_another_command(
+    start_cluster, is_primary_locked
+):
     cluster = start_cluster(1, program_directory=find_release_directory(1), host_count=None)
     [shard], [new_node] = cluster.shards, cluster.start_spare_nodes(1)
     primary, old_node = shard.wait_for_primary(), shard.get_replicas()[0]
@@ -420,7 +423,7 @@ def test_removal_in_version_1_waits_for_the_lock_of_another_command(start_cluste
     command += ["--old", old_node.address, "--new", new_node.address]
 
     with ExitStack() as clients:
-        for node in [*shard.nodes, new_node]:
+        for node in {*shard.nodes, new_node} - (set() if is_primary_locked else {primary}):
             clients.enter_context(node.connect()).execute("CLIENT", "SETNAME", "slotkv-lock-1")
         assert run_program(*command, "--timeout", 1, check=False).returncode == 1
         assert old_node.address in primary.execute("CLUSTER", "NODES")

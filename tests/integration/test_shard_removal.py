@@ -106,3 +106,15 @@ def test_remove_shard_moves_a_slot_that_an_import_has_added_meanwhile(cluster):
 
             assert run.wait(timeout=60) == 0
     assert cluster.execute("GET", make_key(0)) == "sold"
+
+
+def test_concurrent_removals_of_different_shards_succeed(start_cluster):
+    cluster = start_cluster(4)
+    command = ["cluster", "remove-shard", "--seed", cluster.shards[0].nodes[0].address]
+    first_id, second_id = (get_node_state(s.nodes[0])["shard_id"] for s in cluster.shards[2:])
+
+    with start_command(*command, first_id) as first_run:
+        run_program("slotkv", *command, second_id)
+
+        assert first_run.wait(timeout=120) == 0
+    assert len(cluster.shards[0].wait_for_primary().execute("CLUSTER", "SHARDS")) == 2

@@ -6,6 +6,9 @@
 
 namespace slotkv::cli {
 
+// Locks of different scopes do not exclude each other, so a long drain delays no repair.
+enum class LockScope : uint8_t { kMembership, kShardRemoval };
+
 // Excludes other `slotkv` commands from a set of nodes, for steps that no server makes atomic.
 //
 // The lock is the name of the pool's connection to each node. So every release supports it, and it
@@ -15,7 +18,8 @@ class NodeLock {
   // Locks all of `endpoints` or none. Fails if one does not answer or stays locked for `timeout`.
   // A pool holds one lock at a time.
   static Result<NodeLock> acquire_nodes(ConnectionPool& connections,
-                                        const std::vector<Endpoint>& endpoints, Duration timeout);
+                                        const std::vector<Endpoint>& endpoints, Duration timeout,
+                                        LockScope scope = LockScope::kMembership);
 
   NodeLock(NodeLock&&) = default;
   NodeLock& operator=(NodeLock&&) = delete;

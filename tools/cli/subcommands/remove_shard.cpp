@@ -1,4 +1,5 @@
 #include <limits>
+#include <optional>
 
 #include "cli/cluster/member_survey.h"
 #include "cli/cluster/node_lock.h"
@@ -157,7 +158,34 @@ Result<bool> retire_drained_shard(ClusterClient& cluster, ShardId id) {
   return !has_slots;
 }
 
+// Concurrent removals would each drain to the other's shard, which has the fewest slots. So all
+// lock the first two primaries, of which one remains if the other's shard is removed.
+Result<NodeLock> acquire_removal_lock(ClusterClient& cluster) {
+  constexpr size_t kLockedPrimaryCount = 2;
+  std::vector<Endpoint> endpoints;
+  for (const ShardId id : list_formed_shards(cluster.get_map())) {
+    if (const Result<NodeState> primary = cluster.fetch_primary_state(id)) {
+      endpoints.push_back(primary->address.get_client_endpoint());
+    }
+    if (endpoints.size() == kLockedPrimaryCount) {
+      break;
+    }
+  }
+  return NodeLock::acquire_nodes(cluster.get_connections(), endpoints, /*timeout=*/{},
+                                 LockScope::kShardRemoval);
+}
+
 Status drain_and_retire_shard(ClusterClient& cluster, ShardId id, RebalanceOptions options) {
+  std::optional<NodeLock> lock;
+  if (!options.is_dry_run) {
+    SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
+      Result<NodeLock> acquired_lock = acquire_removal_lock(cluster);
+      SLOTKV_RETURN_IF_ERROR(cluster.refresh_map());  // Also for the next attempt.
+      SLOTKV_RETURN_IF_ERROR(acquired_lock);
+      lock.emplace(std::move(*acquired_lock));
+      return {};
+    }));
+  }
   // No slot moves between the remaining shards for the sake of balance.
   options.tolerance_percent = std::numeric_limits<double>::max();
   for (int drain_count = 0; drain_count < kMaxDrainCount; ++drain_count) {

@@ -126,6 +126,17 @@ bool is_required_voter(const NodeState& primary, NodeId id, size_t min_voter_cou
   return voter_count <= min_voter_count && member != primary.members.end() && member->is_voter;
 }
 
+// Returns the primary, and each member that answers and could succeed it.
+std::vector<Endpoint> list_lockable_members(ClusterClient& cluster, const NodeState& primary) {
+  std::vector<Endpoint> endpoints{primary.address.get_client_endpoint()};
+  for (const MemberState& member : primary.members) {
+    if (member.id != primary.id && member.is_serving && cluster.fetch_node_state(member.endpoint)) {
+      endpoints.push_back(member.endpoint);
+    }
+  }
+  return endpoints;
+}
+
 // The map may be outdated, so the primary decides whether the shard can spare the member. One of
 // an older format version cannot, so a lock spans the check of its state and the removal.
 Status request_removal(ClusterClient& cluster, const NodeState& primary, NodeId id,
@@ -137,7 +148,7 @@ Status request_removal(ClusterClient& cluster, const NodeState& primary, NodeId 
   }
   SLOTKV_ASSIGN_OR_RETURN(
       const NodeLock lock,
-      NodeLock::acquire_nodes(cluster.get_connections(), {primary.address.get_client_endpoint()},
+      NodeLock::acquire_nodes(cluster.get_connections(), list_lockable_members(cluster, primary),
                               /*timeout=*/{}));
   // The state lacks an uncommitted removal. A read is answered once all earlier entries commit.
   SLOTKV_RETURN_IF_ERROR(cluster.run_on_primary(primary.shard_id, {"DBSIZE"}));
