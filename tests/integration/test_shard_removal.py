@@ -58,9 +58,8 @@ def test_planned_shard_is_not_removed_while_a_recovered_one_awaits_it(start_clus
     survivor = cluster.shards[0].wait_for_primary()
     for node in {*nodes, *cluster.shards[0].nodes} - {survivor}:
         node.kill()
-    recovery = ["slotkv", "shard", "recover", "--node", survivor.address]
     removal = ["slotkv", "cluster", "remove-shard", "--seed", survivor.address, shard_id]
-    run_program(*recovery, "--fenced")
+    run_program("slotkv", "shard", "recover", "--node", survivor.address, "--fenced")
     assert "--skip-other-shards" in get_node_state(survivor)["reason"]
 
     # The survivor would have the same state if it had missed the founding and a migration.
@@ -69,10 +68,10 @@ def test_planned_shard_is_not_removed_while_a_recovered_one_awaits_it(start_clus
     with pytest.raises(ReplyError, match="may have formed"):
         survivor.execute("CLUSTER", "CANCELSHARD", shard_id)
 
-    run_program(*recovery, "--skip-other-shards")
+    survivor.execute("CLUSTER", "RECOVER", "SKIPSHARDS")
+    wait_until(lambda: not get_node_state(survivor)["reason"], "the survivor serves")
     run_program(*removal, "--fenced")
 
-    wait_until(lambda: not get_node_state(survivor)["reason"], "the survivor serves")
     assert survivor.execute("GET", "seat") == "sold"
 
 
