@@ -18,6 +18,10 @@ An independent reviewer (a model) read every test line that the commits after 90
 | `test_checkout_after_a_missed_pause_has_no_effect` | Up to three runs, instead of a non-strict expected failure | Stricter, but it tolerates the open case. `WriteAfterAMissedPauseHasNoEffect` is deterministic |
 | Secret rotation | It asserts that no link closes | As strict: a new test has the close for a peer without the new secret |
 | `CopyOfALargeStringTakesNoMoreMemory` | Format 3, with a bound after each chunk | Stricter, but the earlier format was dropped. **Restored** |
+| `test_removal_of_a_planned_shard_ends_the_wait_of_a_recovered_one` | It expects a refusal before `--skip-other-shards` | Stricter: the former removal was unsafe |
+| [The simulator's](simulator-false-alarms.md) final state | It waits for the proxy's unanswered requests | Stricter: a request that stays unanswered fails the seed |
+| Its final reads | Repeated after a change of primary | Weaker, since any number of changes passed. Now **limited** to one for each read |
+| Its `single-fault` schedule | The next fault waits for healthy disks | Correct, but a disk that stayed unhealthy would have ended all faults unnoticed. A final check is **added** |
 
 ## Arguments that no fix exists
 
@@ -27,7 +31,7 @@ An independent reviewer (a model) read every test line that the commits after 90
 | [A lagging survivor](bug-lagging-survivor.md) | Sound only for a sustained load above the replica's rate, and for the total wait. Pacing each connection could keep small writes fast, and a window that scales with the rate would cover heavy writers below 70 Mbit/s. Neither was tried |
 | [A missed pause](bug-pause-with-stopped-clocks.md) | Sound for rules of the successor alone. It names two full fixes, which were rejected for their cost without a measurement |
 
-Each known issue has an expected failure that fails for its stated reason, and the reverse. Of the client libraries' row, go-redis, ioredis and node-redis have none.
+Each known issue has an expected failure that fails for its stated reason, and the reverse. Of the client libraries' row, ioredis and node-redis have none.
 
 ## Models
 

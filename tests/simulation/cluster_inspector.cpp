@@ -72,6 +72,9 @@ Status check_member(const Machine& machine, const Machine& primary) {
   if (node.log.get_shard_id() != primary.get_services().log.get_shard_id()) {
     return make_error("{} is a member of two shards", machine.get_name());
   }
+  if (!node.log.is_disk_healthy()) {
+    return make_error("{} reports an unhealthy disk", machine.get_name());
+  }
   if (node.is_membership_check_pending) {
     return make_error("{} has no proof of its membership", machine.get_name());
   }

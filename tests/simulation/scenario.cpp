@@ -145,7 +145,7 @@ class Auditor {
   }
 
  private:
-  Reply run_read(const Command& command) {
+  Reply run_read(const Command& command, bool may_retry = true) {
     // A primary whose stall has just ended can be judged slow, and then transfers leadership.
     const Slot slot = compute_slot(command[1]);
     cluster_.get_world().run_until([&] { return cluster_.find_owner(slot) != nullptr; }, 100ms);
@@ -156,8 +156,8 @@ class Auditor {
           clients_.try_emplace(owner->get_index(), cluster_.get_world(), *owner).first->second;
       client.send_command(command);
       reply = client.receive_reply();
-      if (reply.has_error_code("MOVED") && cluster_.find_owner(slot) != owner) {
-        return run_read(command);
+      if (may_retry && reply.has_error_code("MOVED") && cluster_.find_owner(slot) != owner) {
+        return run_read(command, /*may_retry=*/false);
       }
     }
     if (reply.is_error() && !reply.has_error_code("WRONGTYPE")) {
