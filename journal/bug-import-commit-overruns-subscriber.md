@@ -14,3 +14,5 @@ keys that arrive with pulled slots are still announced at once, because that han
 **Variant.** With expired fields of small hashes, the same loop took the primary to several times `maxmemory`, because each deletion keeps a
 copy of its hash for undo. A commit now also waits until its slots have no due fields (`CommitLeavesExpiredFieldsToThePacedReclaimer`). For pulled
 slots, the loop's limit of 128 MiB also applies to undo records.
+
+**Later.** [Most commits no longer wait](bug-expiry-backlog-delays-import.md), and leave the backlog of pulled slots to the reclaimer too.

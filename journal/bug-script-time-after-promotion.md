@@ -14,3 +14,4 @@ transaction or script reports its exact shard time, so it is exempt from [the co
 
 **Test.** `ReplicaExpiryTest.TimeInAScriptDoesNotGoBackwardAfterAPromotion`. It now steps both clocks, because a replica
 [detects a step of one](bug-replica-time-during-dispute.md).
+`TimeInAScriptIsRefusedWhileTheShardTimeIsFarBehindTheConnection` covers `TRYAGAIN`.

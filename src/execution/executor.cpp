@@ -333,6 +333,7 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
 
   const size_t reply_offset = attempt.output.size();
   unit.savepoint = keyspace_.get_savepoint();
+  const uint64_t old_padding_bytes = keyspace_.get_padding_bytes();
   work_limiter_.reset_steps();
   const bool may_write =
       writer_ && (unit.requirements.is_write || unit.requirements.is_transaction);
@@ -370,8 +371,8 @@ ExecutionResult Executor::execute_unit(Unit& unit, Attempt& attempt) {
     outcome = refuse_for_memory();
   } else if (keyspace_.is_stream_backlogged() && outcome.is_granted() && !reply.has_error() &&
              !flags.requires_primary &&
-             keyspace_.get_open_effects().size() >=
-                 unit.savepoint.effect_bytes + kMinHeavyWriteBytes) {
+             keyspace_.get_open_effects().size() + keyspace_.get_padding_bytes() >=
+                 unit.savepoint.effect_bytes + old_padding_bytes + kMinHeavyWriteBytes) {
     outcome = {WaitReason::kStreams};
   } else if (!writer_ && reader_->get_expiry_dependency().earliest_live <=
                              bound_request_time(attempt.progress)) {

@@ -158,6 +158,7 @@ size_t RequestRunner::run_charged_turn(const Turn& turn, size_t begin_index) {
   ClientConnection& connection = *turn.connection;
   const Duration start_time = executor_.get_last_batch_duration();
   const size_t old_effect_bytes = node_.keyspace.get_open_effects().size();
+  const uint64_t old_padding_bytes = node_.keyspace.get_padding_bytes();
   const size_t end_index =
       run_turn(turn, begin_index, start_time + scheduler_.get_credit(connection.account));
   executor_.start_timing();
@@ -168,8 +169,9 @@ size_t RequestRunner::run_charged_turn(const Turn& turn, size_t begin_index) {
   scheduler_.charge_connection(connection, duration);
   if (const size_t effect_bytes = node_.keyspace.get_open_effects().size();
       effect_bytes > old_effect_bytes) {
-    connection.write_meter.record_turn(effect_bytes - old_effect_bytes, end_index - begin_index,
-                                       duration, node_.now.monotonic);
+    const uint64_t padding_bytes = node_.keyspace.get_padding_bytes() - old_padding_bytes;
+    connection.write_meter.record_turn(effect_bytes - old_effect_bytes + padding_bytes,
+                                       end_index - begin_index, duration, node_.now.monotonic);
   }
   return end_index;
 }

@@ -2,6 +2,7 @@
 
 #include "storage/effects/mutation.h"
 #include "storage/memory_budget.h"
+#include "storage/publication_expiries.h"
 
 namespace slotkv {
 
@@ -22,6 +23,12 @@ KeyCounters Keyspace::get_slot_counters(Slot slot, StagingId staging_id) const {
 bool Keyspace::execute_key_effect(const Effect& effect, const SlotKey& key) {
   SLOTKV_CHECK(effect.staging_id || get_slot_state(key.get_slot()) == SlotState::kStable);
   encode_effect(effect, open_effects_);
+  if (effect.kind == EffectKind::kWriteStringRange && effect.index >= kKiB && !effect.staging_id)
+      [[unlikely]] {
+    const Entry* entry = state_.tables.find_entry({}, key);
+    padding_bytes_ +=
+        subtract_saturating(effect.index, uint64_t{entry ? entry->get_string().size() : 0});
+  }
   const uint64_t old_allocated_bytes = get_allocated_bytes();
   const MutationOutcome outcome = apply_key_effect(state_, effect, key);
   SLOTKV_CHECK(outcome != MutationOutcome::kInapplicable);
@@ -159,7 +166,6 @@ uint64_t Keyspace::count_unannounced_expiries(const SlotSet& slots, UnixTime now
 
 // The number of due fields is unknown, but the reclaimer leaves none at the end of a backlog.
 bool Keyspace::has_expiry_event_backlog(const SlotSet& slots, UnixTime now) const {
-  constexpr uint64_t kMaxAnnouncedKeyCount = 8192;
   const uint64_t key_count = count_unannounced_expiries(slots, now);
   return key_count > kMaxAnnouncedKeyCount ||
          (key_count > 0 && std::ranges::any_of(slots.list_slots(), [this](Slot slot) {
@@ -183,6 +189,36 @@ void Keyspace::suppress_staged_expiries(const SlotSet& slots, UnixTime now) {
   for (const Slot slot : slots.list_slots()) {
     import_times_[slot] = now;
   }
+}
+
+bool Keyspace::isolate_expiry_backlog(StagingId staging_id, const SlotSet& slots, UnixTime now) {
+  const auto expiries = find_publication_expiries(state_, staging_id, slots, now);
+  if (!expiries) {
+    return false;
+  }
+  for (const Entry* entry : expiries->served_entries) {
+    delete_expired_entry(*entry);
+  }
+  for (const Entry* entry : expiries->staged_entries) {
+    execute_key_effect(
+        {.kind = EffectKind::kDeleteKey, .staging_id = staging_id, .key = entry->get_key()},
+        get_hasher().make_key(entry->get_key()));
+  }
+  return true;
+}
+
+bool Keyspace::can_isolate_expiry_backlog(StagingId staging_id, const SlotSet& slots,
+                                          UnixTime now) const {
+  return find_publication_expiries(state_, staging_id, slots, now).has_value();
+}
+
+void Keyspace::delete_expired_entry(const Entry& entry) {
+  record_expiry(entry);
+  if (entry.get_deadline() != entry.get_key_deadline()) {
+    reclaimed_field_count_ += HashView(entry).count_fields();
+  }
+  execute_key_effect({.kind = EffectKind::kDeleteKey, .key = entry.get_key()},
+                     get_hasher().make_key(entry.get_key()));
 }
 
 bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count, const SlotSet* slots) {
@@ -220,12 +256,7 @@ bool Keyspace::reclaim_expired_keys(UnixTime now, size_t max_key_count, const Sl
       break;
     }
     SLOTKV_CHECK(entry->is_expired(now));
-    record_expiry(*entry);
-    if (entry->get_deadline() != entry->get_key_deadline()) {
-      reclaimed_field_count_ += HashView(*entry).count_fields();
-    }
-    execute_key_effect({.kind = EffectKind::kDeleteKey, .key = entry->get_key()},
-                       get_hasher().make_key(entry->get_key()));
+    delete_expired_entry(*entry);
   }
   if (!hashes.empty()) {
     reclaim_expired_fields(hashes, now, max_key_count + extra_field_count);

@@ -148,6 +148,11 @@ class Keyspace {
   // never visible, so their deletion is not announced. That of the served keys is announced first.
   // If those do not fit in the open batch, nothing is suppressed.
   void suppress_staged_expiries(const SlotSet& slots, UnixTime now);
+  // Replaces that call, and leaves a backlog to the reclaimer: it deletes the expired staged keys,
+  // and announces only the expired keys that staged ones replace. Changes nothing and returns false
+  // if those are too many, or if expired fields are involved.
+  bool isolate_expiry_backlog(StagingId staging_id, const SlotSet& slots, UnixTime now);
+  bool can_isolate_expiry_backlog(StagingId staging_id, const SlotSet& slots, UnixTime now) const;
   // Returns whether a notification was recorded or applied since the last call.
   bool take_notification_flag() { return std::exchange(state_.has_new_notifications, false); }
 
@@ -175,6 +180,9 @@ class Keyspace {
   }
   // Whether a stream here or on a replica has fallen behind, so that heavy writers should wait.
   bool is_stream_backlogged() const { return streams_.is_backlogged(); }
+  // The total of the zeros that writes have added beyond the end of a string. No effect holds them,
+  // but every receiver writes them. A rollback does not lower it.
+  uint64_t get_padding_bytes() const { return padding_bytes_; }
 
   // Applies committed effects or a chunk of a whole-keyspace stream, without undo records. There
   // must be no unconfirmed batch. Malformed input fails, possibly after a prefix was applied.
@@ -249,6 +257,7 @@ class Keyspace {
   void record_field_expiry(std::string_view key, UnixTime deadline);
   // Precedes the deletion or replacement of the served, expired `entry`.
   void record_expiry(const Entry& entry);
+  void delete_expired_entry(const Entry& entry);
   // The expired keys of `slots` whose deletion will record an event.
   uint64_t count_unannounced_expiries(const SlotSet& slots, UnixTime now) const;
   bool has_expired_while_staged(std::string_view key, UnixTime deadline) const;
@@ -288,6 +297,7 @@ class Keyspace {
   std::map<Slot, UnixTime> import_times_;        // See suppress_staged_expiries.
   std::vector<const Entry*> reclaimed_entries_;  // Kept for its capacity.
   uint64_t recent_write_count_ = 0;
+  uint64_t padding_bytes_ = 0;
   size_t new_field_deadline_count_ = 0;  // Since the last reclaim_expired_keys.
   uint64_t reclaimed_field_count_ = 0;
 };

@@ -59,7 +59,11 @@ void publish_import(TransferContext& context, const ImportJob& job) {
   if (job.policy == MergePolicy::kReplaceLiveKeys) {
     keyspace.delete_expired_replacements(staging_id, job.slots, context.environment.shard_time);
   }
-  keyspace.suppress_staged_expiries(job.slots, context.environment.shard_time);
+  if (const UnixTime now = context.environment.shard_time;
+      !keyspace.has_expiry_event_backlog(job.slots, now) ||
+      !keyspace.isolate_expiry_backlog(staging_id, job.slots, now)) {
+    keyspace.suppress_staged_expiries(job.slots, now);
+  }
   add_import_origin(keyspace, job);
   MergeConflicts conflicts;
   for (const Slot slot : job.slots.list_slots()) {

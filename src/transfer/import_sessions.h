@@ -21,6 +21,7 @@ struct ImportSession {
   std::optional<MonotonicTime> grace_deadline;  // Present while the job has no source.
   uint64_t refused_bytes = 0;        // What the budget refused, if nothing was staged since.
   uint64_t observed_used_bytes = 0;  // Of the budget, when a waiting commit last checked it.
+  bool awaits_expiry_backlog = false;
   BatchProgress batch;
 };
 

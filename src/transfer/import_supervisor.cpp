@@ -76,8 +76,14 @@ void ImportSupervisor::advance_commit(const ImportJob& job) {
     return roll_back_job(job, status.get_error().message);
   }
   if (foreign_slots.is_empty()) {
-    // The publication announces its slots' expired keys at once, at any pace of the subscribers.
-    if (context_.keyspace.has_expiry_event_backlog(job.slots, context_.environment.shard_time)) {
+    // A publication that cannot isolate the backlog announces it at once, at any pace of the
+    // subscribers. That check is too slow to repeat in each iteration.
+    const UnixTime now = context_.environment.shard_time;
+    bool& awaits_backlog = sessions_.get_session(job).awaits_expiry_backlog;
+    awaits_backlog = context_.keyspace.has_expiry_event_backlog(job.slots, now) &&
+                     (awaits_backlog || !context_.keyspace.can_isolate_expiry_backlog(
+                                            get_staging_id(job.number), job.slots, now));
+    if (awaits_backlog) {
       return context_.request_wakeup(context_.environment.now + 10ms);
     }
     if (advance_replacement_deletions(context_, job) == StepProgress::kPending) {

@@ -41,6 +41,22 @@ def test_every_copy_ends_at_its_first_attempt(cluster, cleanup, tmp_path, load):
     assert "read too slowly" not in primary.read_log()
 
 
+def test_migration_finishes_beside_temporary_bitmaps(cluster, cleanup):
+    source, target = cluster.shards
+    primary = source.wait_for_primary()
+    clients = [cleanup.enter_context(primary.connect(timeout=120)) for _ in range(4)]
+    values = make_strings(30_000, [1], value_size=1000)
+    write_strings(clients[0], values)
+    commands = [["SETBIT", RESULT_KEY, str(2**20), "1"], ["DEL", RESULT_KEY]] * 100
+
+    with repeat_in_background(
+        *(partial(client.execute_transaction, *commands) for client in clients)
+    ):
+        migrate_slots(source, target, range(2))
+
+    assert target.wait_for_primary().execute("DBSIZE") == len(values)
+
+
 def test_restarted_migration_logs_the_cause(start_cluster):
     cluster = start_cluster(2, {"migration-timeout-ms": 60_000}, fault_injection=True)
     source, target = cluster.shards

@@ -8,6 +8,7 @@ namespace {
 class DiscardedStringCounter {
  public:
   bool is_at_limit() const { return discarded_bytes_ >= 4 * kMiB; }
+  uint64_t get_discarded_bytes() const { return discarded_bytes_; }
 
   void record_effect(const Effect& effect) {
     if (effect.kind == EffectKind::kWriteStringRange && effect.index >= kKiB) {
@@ -98,6 +99,7 @@ void SlotStream::read_backlog(size_t target_bytes, ByteBuffer& chunk) {
         discarded_strings.record_effect(effect);
       }
     }
+    pacer_.record_write(discarded_strings.get_discarded_bytes());
   }
   chunk.append(backlog_.get_view().substr(0, byte_count));
   backlog_.consume_front(byte_count);

@@ -251,6 +251,13 @@ void EntryTable::visit_entries(const std::function<void(const Entry&)>& visitor)
 }
 
 void EntryTable::collect_expired_entries(UnixTime now, std::vector<const Entry*>& entries) const {
+  std::vector<const Entry*> due_entries;
+  collect_due_entries(now, due_entries);
+  std::ranges::copy_if(due_entries, std::back_inserter(entries),
+                       [now](const Entry* entry) { return entry->is_expired(now); });
+}
+
+void EntryTable::collect_due_entries(UnixTime now, std::vector<const Entry*>& entries) const {
   for (const TableSegment& segment : get_directory()) {
     if (!is_bound_due(segment.get_deadline_bound(), now) && segment.count_marked_entries() == 0) {
       continue;
@@ -259,7 +266,7 @@ void EntryTable::collect_expired_entries(UnixTime now, std::vector<const Entry*>
       for (const unsigned cell : is_bound_due(bucket.get_deadline_bound(), now)
                                      ? bucket.get_used_cells()
                                      : bucket.get_marked_cells()) {
-        if (const Entry* entry = bucket.get_entry(cell); entry->is_expired(now)) {
+        if (const Entry* entry = bucket.get_entry(cell); entry->get_next_deadline() <= now) {
           entries.push_back(entry);
         }
       }

@@ -90,6 +90,8 @@ class EntryTable {
   void visit_entries(const std::function<void(const Entry&)>& visitor) const;
   // Appends the entries that are expired at `now`, without marking them.
   void collect_expired_entries(UnixTime now, std::vector<const Entry*>& entries) const;
+  // Likewise, and also appends the live hashes that have expired fields.
+  void collect_due_entries(UnixTime now, std::vector<const Entry*>& entries) const;
   // Draws uniformly. There must be an unmarked entry.
   const Entry* sample_unmarked_entry(Random& random) const;
 

@@ -307,6 +307,35 @@ TEST_F(ReplicaExpiryTest, TimeInAScriptDoesNotGoBackwardAfterAPromotion) {
             std::to_string(primary_time_ms + 9000));
 }
 
+// A replica extrapolates its time over a few heartbeats at most, so a large error needs rare ones.
+class RareHeartbeatExpiryTest : public ReplicaExpiryTest {
+ protected:
+  RareHeartbeatExpiryTest()
+      : ReplicaExpiryTest({.replication = {.heartbeat_interval = 2s, .election_timeout = 7s}}) {}
+};
+
+TEST_F(RareHeartbeatExpiryTest, TimeInAScriptIsRefusedWhileTheShardTimeIsFarBehindTheConnection) {
+  const Command script{"EVAL", "redis.call('INCR', KEYS[1]) return redis.call('TIME')[1]", "1",
+                       key};
+  world.run_for(10'500ms);
+  replica.advance_monotonic_clock(2300ms);
+  replica.set_wall_clock_error(2300ms);
+  replica_client.send_command({"TIME"});
+  const int64_t reported_seconds = std::stoll(replica_client.receive_reply().elements.at(0).text);
+  ASSERT_GE(reported_seconds, to_unix_ms(primary.get_services().log.get_shard_time()) / 1000 + 2);
+  ASSERT_EQ(replica_client.run_command({"CLUSTER", "FAILOVER"}), "OK");
+  ASSERT_TRUE(world.run_until([&] { return replica.has_role(ServingRole::kPrimary); }, 1s, 1ms));
+
+  EXPECT_THAT(replica_client.run_command(script), StartsWith("-TRYAGAIN The shard time is"));
+  EXPECT_THAT(replica_client.run_transaction({{"INCR", key}, {"TIME"}}),
+              testing::HasSubstr("TRYAGAIN The shard time is"));
+  EXPECT_EQ(replica_client.run_command({"EXISTS", key}), "0");
+
+  world.run_for(1500ms);
+  EXPECT_GE(std::stoll(replica_client.run_command(script)), reported_seconds);
+  EXPECT_EQ(replica_client.run_command({"GET", key}), "1");
+}
+
 using PrimaryExpiryTest = ReplicaExpiryTest;
 
 TEST_F(PrimaryExpiryTest, RequestAtTheInstantOfAClockJumpSeesTheHold) {
