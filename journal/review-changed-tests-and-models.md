@@ -1,6 +1,6 @@
 # Review of the tests, models and arguments that the later fixes changed
 
-An independent reviewer (a model) read every test line that the commits after 90abfe1 changed or deleted, except the import CLI's.
+An independent reviewer (a model) read every test line that the commits from 19d825d through 179af65 changed or deleted, except the import CLI's.
 
 ## Changed tests
 
@@ -22,6 +22,9 @@ An independent reviewer (a model) read every test line that the commits after 90
 | [The simulator's](simulator-false-alarms.md) final state | It waits for the proxy's unanswered requests | Stricter: a request that stays unanswered fails the seed |
 | Its final reads | Repeated after a change of primary | Weaker, since any number of changes passed. Now **limited** to one for each read |
 | Its `single-fault` schedule | The next fault waits for healthy disks | Correct, but a disk that stayed unhealthy would have ended all faults unnoticed. A final check is **added** |
+| Its operator | Restarts a [moved member without a log](bug-moved-member-without-log.md) at its former address | Weaker: that wait now passes with an operator's step, although the product gained only a message. It needs two faults, and the manual had that limit |
+| `test_repeated_copy_of_a_shard_restarts_the_timeout` | Skips if no copy was repeated | As strict when it runs, but a slow machine checks nothing |
+| `CommitLeavesAnExpiryBacklogToThePacedReclaimer`, and that for fields | They stage an expired field, since other commits no longer wait | As strict for keys, with `CommitDoesNotWaitForTheBacklog` |
 
 ## Arguments that no fix exists
 
