@@ -8,11 +8,17 @@
 `sync_full`. A record on the target would miss dry runs and rehearsals into other clusters. If the remaining synchronizations, less those of backup tools,
 exceed the known replicas, a run without finished slots fails before the copy and names `--confirm-primary`.
 
+Another tester (a model) found that a dual-channel replica of Valkey counted as a backup tool, since it also sends `SYNC`. It is now recognized by its
+preceding `PSYNC`, which the source counts as neither full nor partial: `test_former_dual_channel_replica_requires_confirming_the_primary`.
+
 **Cost.** That flag is also needed after a replica has been retired or has synchronized twice, and after a snapshot by the CLI of 0.2.0. To the source,
 those are the same as a promotion. Each snapshot adds one error to the source's statistics.
 
 **Open.** The count lacks the replica after the former primary's restart or `CONFIG RESETSTAT`, or if it has only synchronized partially. After a restart, the
 server's state equals that of one which never had a replica. Only requiring the flag for every standalone source would cover that.
+
+A chained replica is missed too: `test_promotion_of_a_chained_replica_before_the_first_run_fails_it` is expected to fail. Left to try: read the count of each replica.
+That would also require the flag after every planned failover, since the former primary keeps its count.
 
 **Tests.** `test_failover_before_the_first_run_fails_it`, whose case with a restart is expected to fail, and the next one.
 

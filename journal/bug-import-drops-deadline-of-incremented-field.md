@@ -9,6 +9,8 @@
 upper-case `HSET` of one field. In a file, that command makes a field with a TTL uncertain until a later one sets or removes its TTL, so the usual
 `HSET` and `HEXPIRE` still imports. A hash whose final value has such a field is unsupported. Keeping the TTL instead would expire the result of a real `HSET`.
 
+Another tester (a model) found that `HEXPIRE` with `GT` or `XX` settled the field, although its replay had no effect. A condition now settles it only if it is `NX` or `LT`, for one field.
+
 **Cost.** Those hashes extend the pause, and count toward the 64 MiB of fetched names. A real `HSET` that removes a TTL needs `BGREWRITEAOF` if the
 file's RDB base is from such a version or an older one, or if it has none.
 

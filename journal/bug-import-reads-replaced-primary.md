@@ -13,3 +13,6 @@ answer, the primary must report `cluster_state:ok`. Requiring an answer from eve
 **Limit.** `CLUSTER FAILOVER TAKEOVER` on a replica that neither the CLI nor the primary's side of the partition reaches is not detected.
 
 **Tests.** `test_replaced_primary_is_not_imported_without_follow` and the next one.
+
+**Follow-up.** The first test failed in 3 of 200 runs under load, with exit status 0. The primary listed its new replica as `slave -`, without a primary's ID, so the CLI
+did not ask it. It now also asks such replicas: `test_promoted_replica_that_is_listed_without_its_primary_is_verified`.

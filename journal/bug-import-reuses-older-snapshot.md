@@ -10,4 +10,8 @@ Comparing the offset of `FULLRESYNC` was rejected, since it does not advance on 
 
 **Cost.** One `INFO` for each source shard. The source saves once more instead of sharing a snapshot.
 
-**Test.** `test_snapshot_that_began_before_the_import_is_not_used`.
+**Follow-up.** Another tester (a model) found that the wait ignored `--timeout`, and that a fork of the script debugger ended it, so the stale snapshot was
+used again. A fork now counts only if the last save's time has changed or the running save's age has fallen. The wait fails once `current_save_keys_processed` has not
+changed within the timeout. It still precedes a `PSYNC` that the source would refuse, so its error names `--scan`.
+
+**Tests.** `test_snapshot_that_began_before_the_import_is_not_used` and the next two.

@@ -18,3 +18,6 @@ the alias also contains the source's digest. It costs two `CONFIG GET` for each 
 **Open.** The file is not recognized at another path, or if the server forbids `CONFIG`. It then has nothing that an unrelated server with the same keys would not
 save, and a second source must import without `--restart`. Matching key names would refuse such a source. Creating a backlog needs the `PSYNC` that a scan
 avoids, and the server frees it after `repl-backlog-ttl`. `test_moved_snapshot_of_a_scanned_source_is_no_new_source` is expected to fail.
+
+Another tester (a model) showed the same for a file and then its server, and for append-only files in any order: `test_server_of_an_imported_snapshot_is_no_new_source`
+is expected to fail. Left to try: match the RDB and AOF paths of every server before planning. After one file at a default path, that would refuse each unrelated server with that default.

@@ -1,5 +1,6 @@
 """A cut-over verifies every node of the source, and ends no pause or fence of another run."""
 
+import os
 import signal
 
 import pytest
@@ -298,3 +299,43 @@ def test_unreachable_replica_fails_a_snapshot_only_if_the_cluster_is_down(cluste
 
     run_import(cluster, primary.url, "--slots", 0, "--allow-incomplete")
     assert cluster.execute("GET", KEY) == "10"
+
+
+def test_former_dual_channel_replica_requires_confirming_the_primary(cluster, start_reference):
+    flags = ["--dual-channel-replication-enabled", "yes"]
+    primary, replica = (start_reference("valkey", *flags) for _ in range(2))
+    replica.replicate_from(primary)
+    wait_until(lambda: "connected_slaves:1" in primary.execute("INFO"), "the RDB channel is closed")
+    run_import(cluster, primary.url, "--dry-run", "--follow")
+
+    promote_replica(primary, replica)
+
+    assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the primary's sync_full counts")
+def test_promotion_of_a_chained_replica_before_the_first_run_fails_it(cluster, start_reference):
+    primary, upstream = start_replicated_source(start_reference, is_cluster=False)
+    replica = start_reference("valkey")
+    replica.replicate_from(upstream)
+    promote_replica(upstream, replica)
+
+    assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")
+
+
+def test_promoted_replica_that_is_listed_without_its_primary_is_verified(cluster, start_reference):
+    primary, replica = start_replicated_source(start_reference, is_cluster=True)
+    role = f"slave {primary.execute('CLUSTER', 'MYID')}"
+    wait_until(lambda: role in primary.execute("CLUSTER", "NODES"), "the replica is listed")
+    replica_pid = int(replica.execute("INFO").split("process_id:")[1].split()[0])
+    os.kill(replica_pid, signal.SIGSTOP)
+    primary.execute("CLUSTER", "SAVECONFIG")
+    primary.kill()
+    path = primary.directory / "nodes.conf"
+    path.write_text(path.read_text().replace(role, "slave -"))
+    primary.restart()
+    primary.execute("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -2)
+    os.kill(replica_pid, signal.SIGCONT)
+    replica.execute("CLUSTER", "FAILOVER", "TAKEOVER")
+
+    assert "has failed over" in run_failing_import(cluster, primary.url)

@@ -545,3 +545,11 @@ def test_source_that_forbids_config_is_scanned(cluster, source):
     run_import(cluster, source.url, "--scan")
 
     assert cluster.execute("EXISTS", HOLD_KEY) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has no replication ID")
+def test_server_of_an_imported_snapshot_is_no_new_source(cluster, source):
+    run_import(cluster, source.save_snapshot())
+    sell_seat(cluster)
+
+    assert_repeat_revives_nothing(cluster, source.url)

@@ -22,6 +22,8 @@ LATER_SCRIPTS = {
     "renamed": "RENAME renamed new",
     "copied": "COPY copied copy",
     "renewed": "HEXPIRE renewed 9999 FIELDS 1 f",
+    "extended": f"HPEXPIREAT extended {DEADLINE_MS + 1} GT FIELDS 1 f",
+    "shortened": "HEXPIRE shortened 9999 LT FIELDS 1 f",
     "persisted": "HPERSIST persisted FIELDS 1 f",
     "deleted": "HDEL deleted f; HSET deleted f 1",
     "overwritten": "HSET overwritten f 1 g 2",
@@ -84,7 +86,7 @@ def test_logged_increment_is_unsupported_unless_the_deadline_is_set_later(cluste
     assert "HINCRBYFLOAT" in run_failing_import(cluster, old_source.directory)
 
     run_import(cluster, old_source.directory, "--skip-unsupported")
-    old_source.execute("DEL", "kept", "new", "copied", "copy")
+    old_source.execute("DEL", "kept", "extended", "new", "copied", "copy")
     assert read_cluster_contents(cluster) == read_contents(old_source)
 
 

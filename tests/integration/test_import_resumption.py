@@ -175,3 +175,37 @@ def test_slots_that_were_imported_after_a_restart_stay_finished(cluster, source)
 
     assert "nothing was copied" in run_failing_import(cluster, source.url)
     assert cluster.execute("GET", LARGE_KEY) is None
+
+
+def test_import_resumes_after_many_interruptions(start_cluster, source):
+    cluster = start_cluster(1)
+    add_holds(source, range(16384), "old")
+    set_import_budget(cluster, "2mb")
+    for slot in [*range(200, 1800, 200), 16000]:
+        source.execute("RPUSH", make_key(slot, "large"), *["x" * 1000] * 4000)
+        assert "does not fit" in run_failing_import(cluster, source.url)
+        source.execute("DEL", make_key(slot, "large"))
+    # Only the witnesses can now show that the finished slots have their keys.
+    source.execute("FLUSHALL")
+    add_holds(source, range(16384), "new")
+
+    assert "skipping 16000 slots" in run_import(cluster, source.url, "--slots", "0-16382").stderr
+
+    assert cluster.execute("DEL", make_key(9000, "old")) == 1
+    error = run_failing_import(cluster, source.url)
+    assert "whether slots 1600-15999 " in error and "keys in slots 9000." in error
+
+
+def test_import_resumes_after_new_keys_have_displaced_the_sample(cluster, source):
+    old_keys = [make_key(0, f"old{index}".ljust(600, "x")) for index in range(2)]
+    source.execute_all([["SET", key, 1] for key in old_keys])
+    run_import(cluster, source.url, "--slots", 0)
+    source.execute_all(
+        [["SET", make_key(0, f"new{index}".ljust(600, "x")), 1] for index in range(2000)]
+    )
+
+    assert "skipping 1 slots" in run_import(cluster, source.url, "--slots", "0-1").stderr
+
+    cluster.execute("DEL", *old_keys)
+    cluster.execute("SET", make_key(0, "client"), 1)
+    assert "lacks the source's keys in slots 0." in run_failing_import(cluster, source.url)

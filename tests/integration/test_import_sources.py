@@ -288,3 +288,35 @@ def test_snapshot_that_began_before_the_import_is_not_used(
     run_import(cluster, source.url)
 
     assert read_cluster_contents(cluster) == {"sold": ("string", "1", -1)}
+
+
+def start_stalled_save(source):
+    source.execute_script("CONFIG SET rdb-key-save-delay 600000000; SET hold cart; BGSAVE")
+
+
+def test_wait_for_a_stalled_save_times_out(cluster, start_reference, cleanup):
+    source = start_reference("valkey")
+    cleanup.callback(source.execute, "FLUSHALL")  # Ends the save.
+    start_stalled_save(source)
+
+    assert "has made no progress" in run_failing_import(cluster, source.url, "--timeout", 5)
+
+
+def test_fork_of_the_script_debugger_does_not_end_the_wait_for_a_save(
+    cluster, start_reference, start_import, cleanup
+):
+    source = start_reference("valkey")
+    cleanup.callback(source.execute, "FLUSHALL")  # Ends the save.
+    start_stalled_save(source)
+    start_import(cluster, source.url).wait_for_output("Waiting for the background save")
+
+    with source.connect() as client:
+        client.execute("SCRIPT", "DEBUG", "YES")
+        client.send_commands([["EVAL", "return 1", 0]])
+        wait_until(lambda: "total_forks:2" in source.execute("INFO"), "the debugger forks")
+
+    with source.connect() as monitor:
+        monitor.execute("MONITOR")
+        for _ in range(5):
+            assert '"INFO"' in monitor.read_reply()
+    assert "sync_full:0" in source.execute("INFO")

@@ -59,12 +59,8 @@ uint64_t CommandSpool::count_argument_bytes() const {
 
 uint64_t CommandSpool::estimate_staged_bytes(Slot slot) const {
   constexpr uint64_t kOverheadBytesPerArgument = 16;
-  return count_slot_bytes(slot, kOverheadBytesPerArgument);
-}
-
-uint64_t CommandSpool::count_slot_bytes(Slot slot, size_t argument_overhead_bytes) const {
   const SlotTotals& totals = totals_[slot.value];
-  return totals.argument_bytes + argument_overhead_bytes * totals.argument_count;
+  return totals.argument_bytes + kOverheadBytesPerArgument * totals.argument_count;
 }
 
 SpoolReader::SpoolReader(const CommandSpool& spool, const SlotSet& slots)

@@ -34,8 +34,6 @@ class CommandSpool {
   uint64_t count_argument_bytes() const;
   // Estimates the memory that the commands of `slot` occupy on a server.
   uint64_t estimate_staged_bytes(Slot slot) const;
-  // The size of the arguments of `slot`, plus `argument_overhead_bytes` for each.
-  uint64_t count_slot_bytes(Slot slot, size_t argument_overhead_bytes) const;
 
  private:
   friend class SpoolReader;

@@ -113,8 +113,12 @@ class SlotClassifier {
       if (identity_.replaces_keys && has_later_import(origin)) {
         add_uncertain_slots(origin.slots, "another import has published keys in them since");
       }
+      SlotWitnesses witnesses;
+      for (const std::string& bytes : origin.encoded_witnesses) {
+        witnesses.merge_witnesses(SlotWitnesses::decode_bytes(bytes));
+      }
       add_finished_slots(origin.slots, origin.populated_slots, parse_drained_offsets(origin.value),
-                         SlotWitnesses::decode_bytes(origin.encoded_witnesses));
+                         std::move(witnesses));
     }
   }
 

@@ -108,7 +108,7 @@ Result<int64_t> fetch_origins(ClusterClient& cluster, ShardId shard_id, SlotSet&
                      .sequence = element.get_field("sequence").integer,
                      .value = element.get_field("value").text,
                      .is_uncertain = element.get_field("state").text != "certain"};
-    run.encoded_witnesses = extract_encoded_witnesses(run.value);
+    std::string encoded_witnesses = extract_encoded_witnesses(run.value);
     SLOTKV_ASSIGN_OR_RETURN(const SlotSet slots, parse_slot_field(element, "slots"));
     SLOTKV_ASSIGN_OR_RETURN(const SlotSet populated_slots,
                             parse_slot_field(element, "populated_slots"));
@@ -117,6 +117,7 @@ Result<int64_t> fetch_origins(ClusterClient& cluster, ShardId shard_id, SlotSet&
              other.is_uncertain == run.is_uncertain;
     });
     StoredOrigin& origin = position == origins.end() ? origins.emplace_back(run) : *position;
+    origin.encoded_witnesses.insert(std::move(encoded_witnesses));
     origin.slots.insert_set(intersect_slots(slots, read_slots));
     origin.populated_slots.insert_set(intersect_slots(populated_slots, read_slots));
   }

@@ -12,7 +12,7 @@ struct StoredOrigin {
   std::string name;
   int64_t sequence = 0;
   std::string value;
-  std::string encoded_witnesses;
+  std::set<std::string> encoded_witnesses;  // Of each band.
   bool is_uncertain = false;
   SlotSet slots;
   SlotSet populated_slots;

@@ -114,9 +114,10 @@ Status JobSender::stage_commands() {
 Status JobSender::commit_job(int64_t origins_digest, const ReplicationOffsets& drained_offsets) {
   client::Command command{"IMPORT", "COMMIT", id_, std::to_string(command_count_)};
   if (const RunIdentity& identity = target_.get_identity(); identity.stores_origins) {
-    command.insert(command.end(),
-                   {"ORIGIN", identity.make_origin_name(), std::to_string(identity.origin_sequence),
-                    identity.make_origin_value(drained_offsets), std::to_string(origins_digest)});
+    command.insert(
+        command.end(),
+        {"ORIGIN", identity.make_origin_name(), std::to_string(identity.origin_sequence),
+         identity.make_origin_value(plan_.slots, drained_offsets), std::to_string(origins_digest)});
   }
   SLOTKV_RETURN_IF_ERROR(run_control_command(command));
   ++context_.counters.published_job_count;

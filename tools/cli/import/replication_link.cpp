@@ -38,10 +38,24 @@ int64_t count_replica_synchronizations(std::string_view info) {
   const int64_t import_count = parse_call_count(info, "sync", "rejected_calls") -
                                parse_call_count(info, "psync", "rejected_calls") -
                                parse_call_count(info, "psync", "failed_calls");
-  // Only tools such as `redis-cli --rdb` still send SYNC.
-  return parse_int64(client::find_info_field(info, "sync_full").value_or("")).value_or(0) -
-         std::max<int64_t>(import_count, 0) - parse_call_count(info, "sync", "calls") +
-         parse_call_count(info, "sync", "failed_calls");
+  const auto parse_counter = [&](std::string_view name) {
+    return parse_int64(client::find_info_field(info, name).value_or("")).value_or(0);
+  };
+  const auto count_successful_calls = [&](std::string_view command) {
+    return parse_call_count(info, command, "calls") -
+           parse_call_count(info, command, "failed_calls");
+  };
+  // Tools such as `redis-cli --rdb` send SYNC. So does a dual-channel replica, after a PSYNC that
+  // counts as neither a full nor a partial synchronization.
+  const int64_t sync_count = count_successful_calls("sync");
+  const int64_t full_psync_count = parse_counter("sync_full") - sync_count;
+  const int64_t dual_channel_count =
+      std::min(sync_count, count_successful_calls("psync") - full_psync_count -
+                               parse_counter("sync_partial_ok"));
+  // The second channel of a Redis replica also adds a PSYNC, but no SYNC.
+  const bool is_valkey = client::find_info_field(info, "valkey_version").has_value();
+  return full_psync_count + (is_valkey ? std::max<int64_t>(dual_channel_count, 0) : 0) -
+         std::max<int64_t>(import_count, 0);
 }
 
 Result<std::string> ReplicationLink::send_psync(const std::string& replication_id, int64_t offset) {

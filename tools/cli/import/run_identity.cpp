@@ -200,7 +200,18 @@ std::string RunIdentity::make_origin_name() const {
   return name;
 }
 
-std::string RunIdentity::make_origin_value(const ReplicationOffsets& drained_offsets) const {
+SlotSet RunIdentity::find_band_slots(const SlotSet& slots) const {
+  SlotSet band_slots;
+  for (const SlotSet& band : witness_bands) {
+    if (band.overlaps(slots)) {
+      band_slots.insert_set(band);
+    }
+  }
+  return band_slots;
+}
+
+std::string RunIdentity::make_origin_value(const SlotSet& job_slots,
+                                           const ReplicationOffsets& drained_offsets) const {
   std::string value = run_id_;
   if (!restart_slots_.is_empty()) {
     value += format_text("{}{}", kRestartAnnotation, format_slot_set(restart_slots_));
@@ -209,6 +220,8 @@ std::string RunIdentity::make_origin_value(const ReplicationOffsets& drained_off
   for (const auto& [replication_id, offset] : drained_offsets) {
     value += format_text(" @{}@{}", replication_id, offset);
   }
+  const std::string encoded_witnesses =
+      witnesses ? witnesses->select_slots(find_band_slots(job_slots)).encode_bytes() : "";
   // The absence of witnesses can only make a later run refuse.
   if (!encoded_witnesses.empty() &&
       value.size() + kWitnessesAnnotation.size() + encoded_witnesses.size() <=

@@ -4,6 +4,7 @@
 
 #include "cli/import/import_options.h"
 #include "cli/import/replication_offsets.h"
+#include "cli/import/slot_witnesses.h"
 #include "cli/import/source_identity.h"
 
 namespace slotkv::cli {
@@ -56,7 +57,10 @@ class RunIdentity {
   // Its aliases are digests of the source's names and hints.
   std::string make_origin_name() const;
   // The run ID in it keeps a shard from merging the origins of two runs.
-  std::string make_origin_value(const ReplicationOffsets& drained_offsets) const;
+  std::string make_origin_value(const SlotSet& job_slots,
+                                const ReplicationOffsets& drained_offsets) const;
+  // The union of the `witness_bands` that overlap `slots`.
+  SlotSet find_band_slots(const SlotSet& slots) const;
   const std::string& get_run_id() const { return run_id_; }
 
   bool replaces_keys = false;
@@ -72,7 +76,8 @@ class RunIdentity {
   int64_t origin_sequence = 1;  // Exceeds that of every origin that the run has read.
   int64_t generation = 0;       // Orders the runs that store no origin.
 
-  std::string encoded_witnesses;  // Of a source that can change between runs.
+  std::optional<SlotWitnesses> witnesses;  // Of a source that can change between runs.
+  std::vector<SlotSet> witness_bands{SlotSet{{kAllSlots}}};  // See plan_witness_bands.
 
  private:
   std::string format_job_id(std::string_view annotation) const;

@@ -14,6 +14,21 @@ constexpr Duration kSavePollInterval = 50ms;
 constexpr const char* kFailoverMessage =
     "the source has failed over or restarted during the import";
 
+int64_t compute_field_change(const std::string& previous_info, const std::string& info,
+                             const char* name) {
+  const auto parse_field = [&](const std::string& text) {
+    return parse_int64(client::find_info_field(text, name).value_or("")).value_or(0);
+  };
+  return parse_field(info) - parse_field(previous_info);
+}
+
+// A fork alone does not show that, since the script debugger forks beside a save.
+bool has_started_another_save(const std::string& previous_info, const std::string& info) {
+  return compute_field_change(previous_info, info, "total_forks") != 0 &&
+         (compute_field_change(previous_info, info, "rdb_last_save_time") != 0 ||
+          compute_field_change(previous_info, info, "rdb_current_bgsave_time_sec") < 0);
+}
+
 }  // namespace
 
 Status ShardReader::add_endpoint(Status status) const {
@@ -40,7 +55,7 @@ Status ShardReader::spool_snapshot() {
       return context_.options.follows_source ? Status{} : check_not_replaced();
     }
     const bool is_connected = is_scanning_ ? node_.is_connected() : link_.is_connected();
-    if (is_connected || attempt_count == kMaxSnapshotAttemptCount) {
+    if (is_connected || has_stalled_save_ || attempt_count == kMaxSnapshotAttemptCount) {
       return status;
     }
     print_line("Reading the shard again: {}", add_endpoint(status).get_error().message);
@@ -79,19 +94,25 @@ Status ShardReader::try_spool_snapshot() {
 // start only in the stream. Offsets cannot reveal that, since they do not advance without a
 // backlog.
 Status ShardReader::wait_for_earlier_save() {
-  for (std::optional<std::string> initial_fork_count;;
-       std::this_thread::sleep_for(kSavePollInterval)) {
+  MonotonicTime progress_time = read_monotonic_clock();
+  for (std::string previous_info;; std::this_thread::sleep_for(kSavePollInterval)) {
     SLOTKV_RETURN_IF_ERROR(context_.tasks.check_cancellation());
     SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_command({"INFO"}));
-    // A server runs one save at a time, so another fork also shows that the first has ended.
-    const std::string fork_count(client::find_info_field(info.text, "total_forks").value_or(""));
     if (client::find_info_field(info.text, "rdb_bgsave_in_progress") != "1" ||
-        initial_fork_count.value_or(fork_count) != fork_count) {
+        (!previous_info.empty() && has_started_another_save(previous_info, info.text))) {
       return {};
     }
-    if (!std::exchange(initial_fork_count, fork_count)) {
+    if (previous_info.empty()) {
       print_line("Waiting for the background save of {} to end", format_endpoint(shard_.endpoint));
+    } else if (compute_field_change(previous_info, info.text, "current_save_keys_processed") != 0) {
+      progress_time = read_monotonic_clock();
+    } else if (read_monotonic_clock() - progress_time > context_.timeout) {
+      has_stalled_save_ = true;
+      return Error{
+          "the source's background save has made no progress within --timeout. End that save, "
+          "raise --timeout, or add --scan"};
     }
+    previous_info = info.text;
   }
 }
 
@@ -112,6 +133,21 @@ Status ShardReader::scan_keyspace(std::string_view reason) {
         "or add --scan to accept a copy that is not a snapshot"};
   }
   return {};
+}
+
+bool ShardReader::has_persistent_key(std::span<const client::Reply> names) {
+  constexpr size_t kMaxNameCount = 1000;
+  std::vector<client::Command> commands;
+  for (const client::Reply& name : names.first(std::min(names.size(), kMaxNameCount))) {
+    commands.push_back({"PTTL", name.text});
+  }
+  const std::scoped_lock lock(node_mutex_);
+  const Result<client::Connection*> connection = node_.get_connection();
+  if (!connection) {
+    return false;
+  }
+  const auto replies = (*connection)->run_pipeline(commands);
+  return replies && std::ranges::count(*replies, -1, &client::Reply::integer) > 0;
 }
 
 std::string ShardReader::fetch_snapshot_path() {
@@ -156,7 +192,8 @@ Status ShardReader::check_not_replaced() {
   client::ConnectionOptions options = connection_options_;
   options.reply_timeout = kReplicaReplyTimeout;
   for (const SourceClusterNode& replica : nodes) {
-    if (replica.primary_id != shard_.primary_id) {
+    const bool has_unknown_primary = replica.is_replica && replica.primary_id.empty();
+    if (replica.primary_id != shard_.primary_id && !has_unknown_primary) {
       continue;
     }
     SLOTKV_RETURN_IF_ERROR(context_.tasks.check_cancellation());

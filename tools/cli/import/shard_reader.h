@@ -28,6 +28,9 @@ class ShardReader {
   // Prefixes an error with the shard's endpoint.
   Status add_endpoint(Status status) const;
 
+  // Whether one of `names` is a key without a deadline. False if the source does not answer.
+  bool has_persistent_key(std::span<const client::Reply> names);
+
   // Succeeds only if the source's backlog shows no write after its entry in `drained_offsets`.
   Status verify_no_writes_since(const ReplicationOffsets& drained_offsets);
 
@@ -75,6 +78,7 @@ class ShardReader {
   std::mutex node_mutex_;
   SourceNode node_;
   bool is_scanning_ = false;
+  bool has_stalled_save_ = false;
   std::string snapshot_path_;
   uint64_t final_write_count_ = 0;
   int64_t final_offset_ = 0;

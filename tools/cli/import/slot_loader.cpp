@@ -61,7 +61,13 @@ Result<JobPlan> SlotLoader::plan_job() {
       std::min(max_job_bytes_, precedes_cutover ? share_bytes * 3 / 4
                                                 : std::min(share_bytes / 2, kPreferredJobBytes));
   uint64_t deferred_bytes = 0;
+  SlotSet band_slots;
   for (const SlotSet& unit : context_.list_job_units(owned_slots)) {
+    if (plan.slots.is_empty()) {
+      band_slots = target_.get_identity().find_band_slots(unit);
+    } else if (!band_slots.overlaps(unit)) {
+      continue;
+    }
     uint64_t unit_bytes = 0;
     for (const Slot slot : unit.list_slots()) {
       const auto moved = moved_slots.find(slot);

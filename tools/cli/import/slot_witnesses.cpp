@@ -31,6 +31,20 @@ SlotWitnesses::SlotWitnesses(const std::map<Slot, SourceKey>& keys, UnixTime bas
   }
 }
 
+SlotWitnesses SlotWitnesses::select_slots(const SlotSet& slots) const {
+  SlotWitnesses selection = *this;
+  std::erase_if(selection.codes_, [&](const auto& entry) { return !slots.contains(entry.first); });
+  return selection;
+}
+
+void SlotWitnesses::merge_witnesses(SlotWitnesses other) {
+  if (codes_.empty()) {
+    *this = std::move(other);
+  } else {
+    codes_.merge(other.codes_);
+  }
+}
+
 uint64_t SlotWitnesses::compute_code(std::string_view name, UnixTime deadline) const {
   uint64_t ttl_code = get_ttl_mask();
   if (deadline != kNoDeadline) {
@@ -100,6 +114,19 @@ SlotWitnesses SlotWitnesses::decode_bytes(std::string_view bytes) {
     }
   }
   return reader.has_failed() ? SlotWitnesses{} : witnesses;
+}
+
+std::vector<SlotSet> plan_witness_bands(const std::vector<SlotSet>& loader_slots) {
+  constexpr size_t kBandCount = 5;
+  std::vector<SlotSet> bands(kBandCount);
+  for (const SlotSet& slots : loader_slots) {
+    const std::vector<Slot> slot_list = slots.list_slots();
+    for (size_t index = 0; index < slot_list.size(); ++index) {
+      bands[std::bit_width((index << (kBandCount - 1)) / slot_list.size())].insert_slot(
+          slot_list[index]);
+    }
+  }
+  return bands;
 }
 
 }  // namespace slotkv::cli

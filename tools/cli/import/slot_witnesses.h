@@ -6,6 +6,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "util/clock.h"
 #include "util/slot_set.h"
@@ -29,6 +30,10 @@ class SlotWitnesses {
   // Malformed `bytes` give no witnesses.
   static SlotWitnesses decode_bytes(std::string_view bytes);
 
+  SlotWitnesses select_slots(const SlotSet& slots) const;
+  // `other` must be empty or a selection from the same run's witnesses.
+  void merge_witnesses(SlotWitnesses other);
+
   bool has_witness(Slot slot) const { return codes_.contains(slot); }
   // For these two, `slot` must have a witness.
   bool matches_name(Slot slot, std::string_view name) const;
@@ -44,5 +49,11 @@ class SlotWitnesses {
   size_t code_bytes_ = 0;
   std::map<Slot, uint64_t> codes_;
 };
+
+// Partitions the slots into *bands*, whose jobs share one origin with only their witnesses. The
+// first band has the first sixteenth of each of `loader_slots`, and each later one doubles the
+// total. So an interrupted run stores few unused witnesses, and a run has five origins for any
+// number of shards.
+std::vector<SlotSet> plan_witness_bands(const std::vector<SlotSet>& loader_slots);
 
 }  // namespace slotkv::cli

@@ -134,6 +134,7 @@ Result<std::vector<SourceClusterNode>> SourceNode::fetch_cluster_nodes() {
     const Result<Endpoint> endpoint = parse_endpoint(address.substr(0, address.find('@')));
     SourceClusterNode node{id, endpoint ? *endpoint : Endpoint{id},
                            primary_id == "-" ? "" : primary_id};
+    node.is_replica = flags.find("slave") != std::string::npos;
     if (const size_t offset = rest.find('['); offset != std::string::npos) {
       node.migrating_slot = rest.substr(offset + 1, rest.find('-', offset) - offset - 1);
     }

@@ -22,6 +22,7 @@ struct SourceClusterNode {
   Endpoint endpoint;
   std::string primary_id;      // Empty for a primary.
   std::string migrating_slot;  // One that it moves key by key, if it is the node that was asked.
+  bool is_replica = false;     // `primary_id` is empty until the replica itself reports it.
 };
 
 // What one node of the source reports.

@@ -16,12 +16,6 @@ bool fits_in_request(Arguments arguments) {
          arguments.size() <= RequestLimits{}.max_argument_count / 2;
 }
 
-bool changes_unnamed_elements(std::string_view name, Arguments arguments) {
-  return name.ends_with("store") || name.starts_with("zremrange") ||
-         is_one_of(name, {"copy", "lrem", "zmpop"}) ||
-         (name.starts_with("zpop") && arguments.size() > 2);
-}
-
 // `row` of COMMAND INFO starts with: name, arity, flags, first key index, last key index.
 bool declares_single_key(const client::Reply& row) {
   const std::vector<client::Reply>& fields = row.elements;
@@ -118,7 +112,7 @@ Status StreamSpooler::handle_write(const std::string& name, Arguments arguments)
           spool_overwrite(arguments[index], {"SET", arguments[index], arguments[index + 1]}));
     }
   } else if (is_within_limits && !name.starts_with("restore") &&
-             can_replay_on_keys(name, arguments) && fits_in_log_entry(name, arguments) &&
+             can_replay_on_keys(name, arguments) && fits_in_log_entry(arguments) &&
              can_replay_arguments(name, arguments)) {
     // RESTORE is excluded because its payload may have an unsupported type.
     track_field_deadlines(name);
@@ -191,18 +185,14 @@ bool StreamSpooler::can_replay_on_keys(std::string_view name, Arguments argument
   });
 }
 
-// The target logs the key with each changed element. Those are among the command's arguments or,
-// if it copies or removes unnamed ones, among the spooled arguments of its slot.
-bool StreamSpooler::fits_in_log_entry(std::string_view name, Arguments arguments) const {
+// The target logs the key with each changed element. This counts only the elements that the command
+// names.
+bool StreamSpooler::fits_in_log_entry(Arguments arguments) const {
   size_t overhead_bytes = 0;
   for (const SlotKey& key : keys_) {
     overhead_bytes = std::max(overhead_bytes, key.get_name().size() + kEffectOverheadBytes);
   }
-  uint64_t max_bytes = count_request_bytes(arguments) + arguments.size() * overhead_bytes;
-  if (changes_unnamed_elements(name, arguments)) {
-    max_bytes += context_.spool.count_slot_bytes(keys_[0].get_slot(), overhead_bytes);
-  }
-  return max_bytes <= kMaxUnitEffectBytes;
+  return count_request_bytes(arguments) + arguments.size() * overhead_bytes <= kMaxUnitEffectBytes;
 }
 
 void StreamSpooler::track_field_deadlines(std::string_view name) {

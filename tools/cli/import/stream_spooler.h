@@ -36,7 +36,7 @@ class StreamSpooler {
   // Spools a command that determines the whole state of its only `key`.
   Status spool_overwrite(std::string_view key, std::initializer_list<std::string_view> command);
   bool can_replay_on_keys(std::string_view name, Arguments arguments) const;
-  bool fits_in_log_entry(std::string_view name, Arguments arguments) const;
+  bool fits_in_log_entry(Arguments arguments) const;
   void track_field_deadlines(std::string_view name);
   bool can_replay_arguments(const std::string& name, Arguments arguments);
   bool can_replay_offsets(Arguments arguments);

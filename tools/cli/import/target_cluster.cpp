@@ -39,12 +39,16 @@ Result<SlotSet> fetch_slots_without_keys(client::Connection& connection, const S
   return found_slots;
 }
 
-Result<SlotSet> fetch_slots_with_witness(client::Connection& connection, const SlotSet& slots,
-                                         const SlotWitnesses& witnesses) {
+Result<SlotSet> fetch_slots_with_imported_name(client::Connection& connection, const SlotSet& slots,
+                                               const SourceKeys& source_keys,
+                                               const SlotWitnesses& witnesses,
+                                               const PersistentKeyQuery& has_persistent_key) {
   constexpr size_t kPipelinedSlotCount = 16;
   constexpr const char* kMaxNameCount = "100000";
   const std::vector<Slot> slot_list =
-      filter_slots(slots, [&](Slot slot) { return witnesses.has_witness(slot); }).list_slots();
+      filter_slots(slots, [&](Slot slot) {
+        return witnesses.has_witness(slot) || source_keys.is_sample_final(slot);
+      }).list_slots();
   SlotSet found_slots;
   for (std::span remaining_slots(slot_list); !remaining_slots.empty();) {
     const auto batch = remaining_slots.first(std::min(remaining_slots.size(), kPipelinedSlotCount));
@@ -59,9 +63,11 @@ Result<SlotSet> fetch_slots_with_witness(client::Connection& connection, const S
         return make_error("CLUSTER GETKEYSINSLOT failed for the finished slot {}: {}", slot.value,
                           sanitize_text(names.text));
       }
-      if (std::ranges::any_of(names.elements, [&](const client::Reply& name) {
-            return witnesses.matches_name(slot, name.text);
-          })) {
+      const auto is_witness = [&](const client::Reply& name) {
+        return witnesses.matches_name(slot, name.text);
+      };
+      if (witnesses.has_witness(slot) ? std::ranges::any_of(names.elements, is_witness)
+                                      : has_persistent_key(slot, names.elements)) {
         found_slots.insert_slot(slot);
       }
     }
@@ -70,11 +76,13 @@ Result<SlotSet> fetch_slots_with_witness(client::Connection& connection, const S
 }
 
 Result<SlotSet> fetch_emptied_slots(client::Connection& connection, SlotSet slots,
-                                    const SourceKeys& source_keys, const SlotWitnesses& witnesses) {
+                                    const SourceKeys& source_keys, const SlotWitnesses& witnesses,
+                                    const PersistentKeyQuery& has_persistent_key) {
   SLOTKV_ASSIGN_OR_RETURN(slots, fetch_slots_without_keys(connection, slots, source_keys));
-  SLOTKV_ASSIGN_OR_RETURN(const SlotSet slots_with_witness,
-                          fetch_slots_with_witness(connection, slots, witnesses));
-  slots.erase_set(slots_with_witness);
+  SLOTKV_ASSIGN_OR_RETURN(const SlotSet imported_slots,
+                          fetch_slots_with_imported_name(connection, slots, source_keys, witnesses,
+                                                         has_persistent_key));
+  slots.erase_set(imported_slots);
   // Unlike GETKEYSINSLOT, this fails for a slot that has moved meanwhile.
   return fetch_slots_without_keys(connection, slots, source_keys);
 }
@@ -177,6 +185,7 @@ Result<SlotSet> TargetCluster::fetch_slots_with_imported_keys(const SlotSet& slo
 
 Result<SlotSet> TargetCluster::find_emptied_slots(const PublishedSlots& run,
                                                   const SourceKeys& source_keys,
+                                                  const PersistentKeyQuery& has_persistent_key,
                                                   const TaskGroup& tasks) {
   const auto expects_key = [&](Slot slot) { return source_keys.expects_key(slot, run.witnesses); };
   SlotSet unread_slots = filter_slots(run.populated_slots, expects_key);
@@ -188,9 +197,9 @@ Result<SlotSet> TargetCluster::find_emptied_slots(const PublishedSlots& run,
     SLOTKV_ASSIGN_OR_RETURN(const auto slots_by_owner, group_by_owner(unread_slots));
     for (const auto& [shard_id, owned_slots] : slots_by_owner) {
       SLOTKV_ASSIGN_OR_RETURN(client::Connection connection, connect_to_primary(shard_id));
-      SLOTKV_ASSIGN_OR_RETURN(
-          const SlotSet found_slots,
-          fetch_emptied_slots(connection, owned_slots, source_keys, run.witnesses));
+      SLOTKV_ASSIGN_OR_RETURN(const SlotSet found_slots,
+                              fetch_emptied_slots(connection, owned_slots, source_keys,
+                                                  run.witnesses, has_persistent_key));
       emptied_slots.insert_set(found_slots);
       unread_slots.erase_set(owned_slots);
     }

@@ -7,6 +7,9 @@ namespace slotkv::cli {
 
 std::map<ShardId, SlotSet> group_slots_by_owner(const ClusterMap& map, const SlotSet& slots);
 
+// Whether the source has one of the names, which are in the slot, as a key without a deadline.
+using PersistentKeyQuery = std::function<bool(Slot, const std::vector<client::Reply>&)>;
+
 // The cluster that receives an import. Thread-safe.
 //
 // Each commit stores an origin with digests of the source and the options. The slots' owners thus
@@ -26,8 +29,10 @@ class TargetCluster {
   // See the function in earlier_runs.h.
   Result<SlotSet> fetch_slots_with_imported_keys(const SlotSet& slots);
   // Returns the populated slots of `run` in which `source_keys` expects a key, and the target has
-  // neither one of its names nor the run's witness.
+  // neither one of its names nor the run's witness. In a slot with a final sample and no witness,
+  // any key for which `has_persistent_key` holds also counts.
   Result<SlotSet> find_emptied_slots(const PublishedSlots& run, const SourceKeys& source_keys,
+                                     const PersistentKeyQuery& has_persistent_key,
                                      const TaskGroup& tasks);
   // Precedes each commit, while its job is open. Fails if a conflicting run has published one of
   // `slots` since resolve_earlier_runs: see find_superseded_slots. Returns the digest of the
@@ -40,10 +45,9 @@ class TargetCluster {
   Status verify_origins();
 
   const RunIdentity& get_identity() const { return identity_; }
-  // Both precede the first job.
-  void set_witnesses(const SlotWitnesses& witnesses) {
-    identity_.encoded_witnesses = witnesses.encode_bytes();
-  }
+  // These precede the first job.
+  void set_witnesses(const SlotWitnesses& witnesses) { identity_.witnesses = witnesses; }
+  void set_witness_bands(std::vector<SlotSet> bands) { identity_.witness_bands = std::move(bands); }
   void add_source_hint(std::string_view hint) { identity_.add_hint(hint); }
   void add_snapshot_hint(std::string_view hint) { identity_.add_snapshot_hint(hint); }
   // As resolve_earlier_runs has read them.

@@ -23,6 +23,11 @@ std::vector<std::string_view> list_written_fields(std::string_view name, Argumen
 }
 
 bool may_keep_field_deadlines(std::string_view name, Arguments arguments) {
+  if (name == "hpexpireat" && arguments.size() > 3 && find_fields_keyword(arguments, 2) != 3) {
+    // A source logs a condition that held for a field. Without a deadline, only NX and LT hold.
+    const bool has_one_field = arguments.size() == 7;
+    return !has_one_field || !is_one_of(to_lower_case(arguments[3]), {"nx", "lt"});
+  }
   return may_be_logged_increment(arguments) ||
          (sets_field_values(name) && depends_on_written_fields(name, arguments));
 }

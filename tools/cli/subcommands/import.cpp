@@ -217,12 +217,17 @@ class Importer {
           "--replace would overwrite keys in slots that an import may already have "
           "published, possibly from this source";
     }
+    const auto has_persistent_key = [this](Slot slot, const std::vector<client::Reply>& names) {
+      return !options_.follows_source && std::ranges::any_of(readers_, [&](ShardReader& reader) {
+        return reader.get_shard().slots.contains(slot) && reader.has_persistent_key(names);
+      });
+    };
     // Clients and an operator who undoes a run both delete keys one by one. In the run's other
     // slots, a key with a name of the source may have been written since.
     for (const PublishedSlots& published : runs.published) {
-      SLOTKV_ASSIGN_OR_RETURN(
-          const SlotSet emptied_slots,
-          target_->find_emptied_slots(published, context_.source_keys, context_.tasks));
+      SLOTKV_ASSIGN_OR_RETURN(const SlotSet emptied_slots,
+                              target_->find_emptied_slots(published, context_.source_keys,
+                                                          has_persistent_key, context_.tasks));
       if (!emptied_slots.is_empty()) {
         runs.uncertain_slots.insert_set(published.slots);
         runs.uncertainty_cause = format_text("the target lacks the source's keys in slots {}",
@@ -397,6 +402,17 @@ class Importer {
     return {};
   }
 
+  void set_witnesses() {
+    constexpr size_t kMaxUndividedBytes = 4 * kKiB;
+    const SlotWitnesses witnesses = context_.source_keys.make_witnesses(context_.slots);
+    target_->set_witnesses(witnesses);
+    // Otherwise the origins of repeated resumptions would displace that of the first run.
+    if (context_.slots != options_.slots && witnesses.encode_bytes().size() > kMaxUndividedBytes) {
+      const auto loader_slots = slots_by_owner_ | std::views::values;
+      target_->set_witness_bands(plan_witness_bands({loader_slots.begin(), loader_slots.end()}));
+    }
+  }
+
   Status load_spool() {
     // The first PSYNC of a server changes its replication ID.
     for (const ShardReader& reader : readers_) {
@@ -411,7 +427,7 @@ class Importer {
     // No other source can change between runs: the content identifies files, and --follow verifies
     // offsets.
     if (!readers_.empty() && !options_.follows_source) {
-      target_->set_witnesses(context_.source_keys.make_witnesses(context_.slots));
+      set_witnesses();
     }
     SLOTKV_RETURN_IF_ERROR(restore_groups_before_keys());
     for (const auto& [owner_id, slots] : slots_by_owner_) {
