@@ -13,3 +13,16 @@ Builds 3ed6822 (0.2.0) and 7697a4a ran alternately, three times each, on one idl
 | Silent primary | 209 (202-214) | 347 (343-349) |
 
 Only the last row differs by more than the runs do. The default election timeout rose by 120 ms.
+
+The same comparison for the later build 34aa37e, with less noise:
+
+| | 0.2.0 | 34aa37e |
+|---|---|---|
+| Server CPU µs per operation, direct | 20.8 (20.3-21.1) | 23.1 (22.3-23.5) |
+| Through proxies | 14.2 (13.6-15.6) | 16.1 (16.0-16.7) |
+| Checkout p99 in ms, direct | 4.3 (4.3-5.1) | 4.9 (4.5-5.4) |
+| Through proxies | 8.0 (7.2-16.4) | 8.6 (8.3-9.6) |
+| Stall in ms, killed primary | 10 (10-11) | 11 (10-13) |
+| Silent primary | 200 (199-223) | 343 (322-358) |
+
+Here the CPU ranges do not overlap: the fixes cost about 11%, and 13% through proxies. Which fixes cause it was not measured.
