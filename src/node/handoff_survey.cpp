@@ -132,11 +132,28 @@ void HandoffSurvey::handle_message(const Endpoint& sender, const GossipMessage::
     relay_to_primary(sender, body);
   } else if (const auto* contents = std::get_if<GossipMessage::BucketContents>(&body);
              contents != nullptr && contents->digests.size() == kMapBucketCount) {
-    for (const auto& [id, shard] : map_.get_shards()) {
-      if (const NodeAddress& address = shard.get_primary().address;
-          address.get_peer_endpoint() == sender && has_earlier_release(address)) {
-        answers_.try_emplace(id);
-      }
+    record_map(sender);
+  }
+}
+
+// A deposed primary sends its map too. Any majority of the voters includes one that has elected its
+// successor.
+void HandoffSurvey::record_map(const Endpoint& sender) {
+  const auto is_answering_voter = [this](const NodeRecord& node) {
+    return node.is_voter && map_sender_ids_.contains(node.id);
+  };
+  for (const auto& [id, shard] : map_.get_shards()) {
+    const auto node = std::ranges::find(shard.nodes, sender, [](const NodeRecord& record) {
+      return record.address.get_peer_endpoint();
+    });
+    if (node == shard.nodes.end() || !has_earlier_release(shard.get_primary().address)) {
+      continue;
+    }
+    map_sender_ids_.insert(node->id);
+    if (map_sender_ids_.contains(shard.primary_id) &&
+        2 * std::ranges::count_if(shard.nodes, is_answering_voter) >
+            std::ranges::count_if(shard.nodes, &NodeRecord::is_voter)) {
+      answers_.try_emplace(id);
     }
   }
 }
@@ -221,6 +238,7 @@ void HandoffSurvey::run_timers(MonotonicTime now, bool is_confirmed_primary,
   if (std::exchange(query_term_, log_.get_term().value) != log_.get_term().value ||
       next_query_time_ == MonotonicTime::max()) {
     answers_.clear();
+    map_sender_ids_.clear();
     query_count_ = 0;
     next_query_time_ = now;
   }
@@ -247,11 +265,11 @@ void HandoffSurvey::run_timers(MonotonicTime now, bool is_confirmed_primary,
   const std::string message = encode_value(GossipMessage{
       map_.get_cluster_id(), GossipMessage::AssignmentQuery{log_.get_shard_id(), query_term_}});
   for (const ShardRecord* shard : shards) {
-    if (const NodeAddress& address = shard->get_primary().address; has_earlier_release(address)) {
-      peers_.send_message(address.get_peer_endpoint(), PeerChannel::kGossip,
-                          encode_map_request(map_.get_cluster_id()));
-    }
     for (const NodeRecord& node : shard->nodes) {
+      if (has_earlier_release(shard->get_primary().address)) {
+        peers_.send_message(node.address.get_peer_endpoint(), PeerChannel::kGossip,
+                            encode_map_request(map_.get_cluster_id()));
+      }
       confirmed_peers_.send_message(node.address.get_peer_endpoint(), PeerChannel::kGossip,
                                     message);
     }

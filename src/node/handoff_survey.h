@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -57,6 +58,7 @@ class HandoffSurvey {
   bool is_member(const Endpoint& endpoint) const;
   void relay_to_primary(const Endpoint& sender, const GossipMessage::Body& body);
   void answer_query(const Endpoint& sender, const GossipMessage::AssignmentQuery& query);
+  void record_map(const Endpoint& sender);
   void record_reply(const GossipMessage::AssignmentReply& reply);
   std::vector<const ShardRecord*> list_silent_shards() const;
 
@@ -69,6 +71,7 @@ class HandoffSurvey {
 
   std::vector<std::pair<Endpoint, GossipMessage::AssignmentQuery>> queries_;
   std::map<ShardId, SlotSet> answers_;  // The slots that were prepared in each reply of a shard.
+  std::set<NodeId> map_sender_ids_;     // In shards whose primary has an earlier release.
   uint64_t query_term_ = 0;             // Of `answers_` and `query_count_`.
   uint64_t query_count_ = 0;
   bool is_waiver_requested_ = false;

@@ -405,18 +405,21 @@ void MigrationTarget::run_job_timers(const IncomingMigration& job) {
 
 // A source that was lost may have committed the handoff. The map then assigns the slots to this
 // shard, and otherwise to the source's substitute. Both can arrive after the tombstone.
+// If a forced recovery has lost the activation, some slots may have moved on. They are disputed.
 void MigrationTarget::resolve_job_without_source(const IncomingMigration& job) {
   if (job.state == TargetState::kPrepared) {
     const SlotAssignment handoff{job.epoch, context_.environment.shard_id};
-    bool is_handed_off = true;
+    bool is_handed_off = false;
+    bool is_contradicted = false;
     for (const Slot slot : job.slots.list_slots()) {
       const SlotAssignment assignment = context_.cluster_map.get_assignment(slot);
       if (assignment.epoch < job.epoch && context_.cluster_map.is_shard_removed(assignment.owner)) {
         return context_.request_wakeup(context_.environment.now + 100ms);
       }
-      is_handed_off = is_handed_off && assignment == handoff;
+      is_handed_off = is_handed_off || assignment == handoff;
+      is_contradicted = is_contradicted || (assignment != handoff && assignment.epoch <= job.epoch);
     }
-    if (is_handed_off) {
+    if (is_handed_off && !is_contradicted) {
       return activate_slots(job);
     }
   }

@@ -9,10 +9,15 @@ from contextlib import ExitStack
 import pytest
 
 from faults.conftest import LOG_SETTINGS
-from harness import convert_to_dict, make_key, run_program, wait_until
+from harness import Shard, convert_to_dict, make_key, run_program, wait_until
 from harness.operations import get_node_state, run_restart, start_command
 from harness.programs import find_release_directory, get_program
-from harness.transfers import get_migration_states, set_slot_migrating, start_migration
+from harness.transfers import (
+    get_migration_states,
+    set_slot_migrating,
+    start_migration,
+    wait_for_migrations,
+)
 
 LATEST_VERSION = 3
 
@@ -318,6 +323,37 @@ def test_replica_awaits_no_survey_under_a_primary_of_version_2(start_cluster):
     old_node.execute("CLUSTER", "SETSLOT", 0, "STABLE")
 
     wait_until(lambda: not get_node_state(new_node)["reason"], "the replica serves slot 0")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no reachable node has a record of the target"
+)
+def test_survivor_serves_no_slot_of_a_shard_that_was_added_during_the_upgrade(start_cluster):
+    cluster = start_cluster(1, program_directory=find_release_directory(2), host_count=0)
+    [shard], target = cluster.shards, Shard(cluster.start_spare_nodes(3))
+    primary, (replica, survivor) = shard.wait_for_primary(), shard.get_replicas()
+    upgrade_node(shard, survivor)
+    cluster.execute("SET", make_key(0), "on-hold")
+    shard.wait_until_replicated()
+    survivor.kill()
+    addresses = [node.address for node in target.nodes]
+    run_program("slotkv", "cluster", "add-shard", "--seed", primary.address, *addresses)
+    source, target_id = Shard([primary, replica]), target.nodes[0].execute("CLUSTER", "MYID")
+    wait_until(
+        lambda: all(target_id in str(node.execute("CLUSTER", "SHARDS")) for node in source.nodes),
+        "the source knows the target",
+    )
+    start_migration(source, target, [0])
+    wait_for_migrations(source)
+    assert target.wait_for_primary().execute("SET", make_key(0), "sold") == "OK"
+    for node in [*source.nodes, *target.nodes]:
+        node.kill()
+    survivor.start()
+
+    run_program("slotkv", "shard", "recover", "--node", survivor.address, "--fenced")
+
+    with survivor.connect() as client:
+        assert client.try_execute("GET", make_key(0)) != "on-hold"
 
 
 def test_replacements_with_the_same_new_node_keep_three_voters_in_version_1(start_cluster):

@@ -422,6 +422,24 @@ def test_recovered_shard_serves_no_slot_of_a_shard_that_it_has_never_heard_of(st
         assert client.try_execute("GET", KEY) != "on-hold"
 
 
+def test_recovered_shard_serves_no_slot_of_a_shard_that_only_a_removed_one_knew(start_cluster):
+    cluster = start_cluster(2)
+    source, survivor, target = add_shard_beside_dead_replica(cluster)
+    migrate_slots(source, target, [SLOT])
+    target.wait_for_primary().execute("SET", KEY, "sold")
+    run_program(
+        *("slotkv", "cluster", "remove-shard", "--seed", source.nodes[0].address),
+        cluster.shards[0].nodes[0].execute("CLUSTER", "MYSHARDID"),
+    )
+    kill_nodes([*source.nodes, *target.nodes])
+    survivor.start()
+
+    run_recover(survivor, "--fenced")
+
+    with survivor.connect() as client:
+        assert client.try_execute("GET", KEY) != "on-hold"
+
+
 def test_shard_with_a_dead_member_permits_no_migration_to_a_new_shard(start_cluster):
     cluster = start_cluster(2, {"migration-timeout-ms": 2000})
     cluster.shards[0].get_replicas()[0].kill()

@@ -224,6 +224,30 @@ TEST_F(RecoveredShardTest, TargetThatLostAnActivationServesNoSlotThatHasMovedOn)
   EXPECT_EQ(run_command(other_neighbor, {"GET", get_hash_tag(slot)}), "sold");
 }
 
+TEST_F(RecoveredShardTest, TargetOfARemovedSourceKeepsThePreparedSlotsThatHaveNotMovedOn) {
+  const SlotRange slots = cluster.get_initial_slots(1);
+  ASSERT_EQ(run_command(neighbor, {"SET", get_hash_tag(slots.first), "sold"}), "OK");
+  drop_transfer_messages<DecisionNotice>();
+  ASSERT_EQ(run_command(neighbor,
+                        {"CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", std::to_string(slots.first.value),
+                         std::to_string(slots.last.value), "NODE", format_node_id(first)}),
+            "OK");
+  world.run_for(1s);
+  third.kill_process();
+  network.set_message_filter({});
+  world.run_for(2s);
+  ASSERT_EQ(run_command(neighbor, {"CLUSTER", "RETIRESHARD"}), "OK");
+  migrate_slot(std::to_string(slots.last.value), first, other_neighbor);
+  ASSERT_EQ(run_command(other_neighbor, {"SET", get_hash_tag(slots.last), "paid"}), "OK");
+
+  recover_from_third();
+
+  Machine& primary = *Cluster::find_primary(shard);
+  EXPECT_EQ(run_command(primary, {"GET", get_hash_tag(slots.first)}), "sold");
+  EXPECT_THAT(run_command(primary, {"GET", get_hash_tag(slots.last)}), StartsWith("-MOVED"));
+  EXPECT_EQ(run_command(other_neighbor, {"GET", get_hash_tag(slots.last)}), "paid");
+}
+
 class MissedRollbackTest : public RecoveredShardTest {
  protected:
   // The log of `first` ends with a handoff that a recovery without it has rolled back.
@@ -323,19 +347,62 @@ TEST_F(RecoveredRetirementTest, KeepsAShardThatHasReceivedASlotSince) {
 class EarlierTargetTest : public RecoveredShardTest {
  protected:
   EarlierTargetTest() : RecoveredShardTest(kFormatVersion2) {}
+
+  // Upgrades the source, and then stops `third`.
+  void SetUp() override {
+    for (Machine* machine : {&first, &second, &third}) {
+      machine->kill_process();
+      machine->set_format_version(kFormatVersion3);
+      machine->start_process();
+      world.run_for(3s);
+    }
+    ASSERT_EQ(run_command(*Cluster::find_primary(shard), {"SET", key, "on-hold"}), "OK");
+    world.run_for(1s);
+    third.kill_process();
+    world.run_for(2s);
+  }
 };
 
-TEST_F(EarlierTargetTest, SurveyFindsALostHandoffWithoutGossip) {
-  for (Machine* machine : {&first, &second, &third}) {
-    machine->kill_process();
-    machine->set_format_version(kFormatVersion3);
-    machine->start_process();
-    world.run_for(3s);
+TEST_F(EarlierTargetTest, MapOfADeposedPrimaryEndsNoSurvey) {
+  const Shard& target = cluster.get_shards()[1];
+  // The third shard answers the survey, but must not report the handoff.
+  for (Machine* machine : cluster.get_shards()[2].machines) {
+    network.isolate_machine(*machine);
   }
-  ASSERT_EQ(run_command(*Cluster::find_primary(shard), {"SET", key, "on-hold"}), "OK");
-  world.run_for(1s);
-  third.kill_process();
-  world.run_for(2s);
+  network.isolate_machine(neighbor);
+  network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string&) {
+    return channel != PeerChannel::kGossip;
+  });
+  world.run_for(3s);
+  Machine& successor = *Cluster::find_primary(target);
+  migrate_slot("1", *Cluster::find_primary(shard), successor);
+  ASSERT_EQ(run_command(successor, {"SET", key, "sold"}), "OK");
+  for (Machine* machine : {&first, &second, target.machines[1], target.machines[2]}) {
+    machine->kill_process();
+  }
+  network.set_message_filter({});
+  network.restore_all_links();
+  third.start_process();
+
+  recover_shard(third);
+
+  EXPECT_THAT(run_command(third, {"GET", key}), StartsWith("-CLUSTERDOWN"));
+  target.machines[1]->start_process();
+  target.machines[2]->start_process();
+  world.run_for(5s);
+  EXPECT_THAT(run_command(third, {"GET", key}), StartsWith("-"));
+  EXPECT_THAT(run_command(third, {"GET", get_hash_tag(Slot{2})}), testing::Not(StartsWith("-")));
+}
+
+TEST_F(EarlierTargetTest, SurveyEndsWithoutOneReplica) {
+  cluster.get_shards()[1].machines[2]->kill_process();
+
+  recover_from_third();
+
+  EXPECT_EQ(run_command(*Cluster::find_primary(shard), {"GET", key}), "on-hold");
+}
+
+TEST_F(EarlierTargetTest, SurveyFindsALostHandoffWithoutGossip) {
   migrate_slot("1", *Cluster::find_primary(shard), neighbor);
   ASSERT_EQ(run_command(neighbor, {"SET", key, "sold"}), "OK");
   network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string& bytes) {
