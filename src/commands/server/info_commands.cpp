@@ -337,9 +337,9 @@ void execute_time(ServerContext& context, ReplyWriter& reply) {
     }
     return;
   }
-  reported_time = std::max(reported_time, now);
-  const Duration time =
-      (reported_time > UnixTime{} ? reported_time : context.node.now.wall).time_since_epoch();
+  // A node that has learned no shard time has only its wall clock.
+  reported_time = std::max(reported_time, now > UnixTime{} ? now : context.node.now.wall);
+  const Duration time = reported_time.time_since_epoch();
   reply.write_array_header(2);
   reply.write_bulk_unsigned(time / 1s);
   reply.write_bulk_unsigned((time % 1s).count());

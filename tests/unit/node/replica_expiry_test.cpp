@@ -202,6 +202,26 @@ TEST_F(ReplicaExpiryTest, LongHoldNeedsNoBarrierWhateverTheReplicaClocksShow) {
   EXPECT_EQ(replica.get_services().statistics.barrier_wait_count, 0);
 }
 
+TEST_F(ReplicaExpiryTest, TimeOfAMemberWithAnEmptyDiskDoesNotGoBackward) {
+  replica.kill_process();
+  replica.get_disk() = MemoryFileSystem(/*random_seed=*/1);
+  network.isolate_machine(replica);
+  replica.set_wall_clock_error(1min);
+  replica.start_process();
+  world.run_for(1s);
+  BlockingClient reader = cluster.connect_to(replica);
+  const auto read_seconds = [&] {
+    reader.send_command({"TIME"});
+    return std::stoll(reader.receive_reply().elements.at(0).text);
+  };
+  const int64_t first_seconds = read_seconds();
+
+  network.restore_all_links();
+  replica.set_wall_clock_error({});
+  world.run_for(5s);
+  EXPECT_GE(read_seconds(), first_seconds);
+}
+
 TEST_F(ReplicaExpiryTest, TimeNeverGoesBackwardOnOneConnection) {
   Duration last_time{};
   const auto check_time_for = [&](Duration duration, bool may_refuse = false) {
