@@ -393,8 +393,11 @@ void MigrationSource::send_chunks() {
         backlog_bytes + std::min(pacer.get_iteration_bytes(session->is_target_busy),
                                  RateLimiter::compute_burst_bytes(
                                      bytes_per_second, context_.environment.host.tick_duration));
+    // A target of an earlier format version holds the undo records of a whole chunk at once.
+    const size_t max_extra_bytes =
+        session->target_format_version >= kFormatVersion3 ? context_.config.max_window_bytes : 0;
     const size_t max_chunk_bytes =
-        max_sent_bytes - sent_bytes + std::min(excess_bytes, context_.config.max_window_bytes);
+        max_sent_bytes - sent_bytes + std::min(excess_bytes, max_extra_bytes);
     if (send_next_chunk(*job, *session, std::min(paced_bytes, max_chunk_bytes),
                         handoffs.admits_handoff(job->peer_shard_id))) {
       handoffs.add_frozen_job();

@@ -139,7 +139,8 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
   }
   if (offer.attempt > job->attempt) {
     // The source has committed the new attempt, so it will never hand off an earlier one.
-    context_.keyspace.drop_staging(get_staging_id(job->number));
+    stager_.drop_staging(*job);
+    get_session(*job).deferred_chunks.clear();
     update_job(*job, [&](IncomingMigration& record) {
       record.state = TargetState::kQueued;
       record.attempt = offer.attempt;
@@ -150,8 +151,9 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
     update_job(*job, [&](IncomingMigration& record) { record.offered_bytes = offer.memory_bytes; });
   }
   renew_lease(*job);
+  const uint64_t received_count = job->chunk_count + get_session(*job).deferred_chunks.size();
   context_.messenger.send_to_primary(
-      sender.shard_id, make_progress(context_, *job, offer.chunk_count > job->chunk_count));
+      sender.shard_id, make_progress(context_, *job, offer.chunk_count > received_count));
 }
 
 const IncomingMigration* MigrationTarget::accept_offer(ShardId source,
@@ -254,10 +256,12 @@ Status MigrationTarget::check_capacity(const IncomingMigration& job) const {
 void MigrationTarget::handle_message(const TransferSender& sender, const MigrationData& data) {
   const IncomingMigration* job = context_.jobs.incoming.find_by_id(data.id);
   if (!job || job->state < TargetState::kReceiving || data.attempt != job->attempt ||
-      data.first_sequence > job->chunk_count) {
+      data.first_sequence > job->chunk_count + get_session(*job).deferred_chunks.size()) {
     return;
   }
-  for (size_t index = job->chunk_count - data.first_sequence; index < data.chunks.size(); ++index) {
+  std::deque<DeferredChunk>& deferred_chunks = get_session(*job).deferred_chunks;
+  for (size_t index = job->chunk_count + deferred_chunks.size() - data.first_sequence;
+       index < data.chunks.size(); ++index) {
     if (job->state == TargetState::kPrepared) {
       // A chunk after a seal shows that the source has committed to resuming writes.
       update_job(*job, [](IncomingMigration& record) { record.state = TargetState::kReceiving; });
@@ -265,12 +269,17 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
     if (const Status status = context_.check_clock_skew(sender); !status) {
       return abort_job(*job, status.get_error().message);
     }
-    const Result<StepProgress> progress = stage_chunk(*job, data.chunks[index]);
-    if (!progress) {
-      return abort_job(*job, progress.get_error().message);
+    const MigrationChunk& chunk = data.chunks[index];
+    const Result<ChunkOutcome> outcome =
+        deferred_chunks.empty() ? stage_chunk(*job, chunk) : ChunkOutcome::kAwaitsCommit;
+    if (!outcome) {
+      return abort_job(*job, outcome.get_error().message);
     }
-    if (*progress == StepProgress::kPending) {
-      break;  // The source sends the chunk again.
+    if (*outcome == ChunkOutcome::kAwaitsMemory) {
+      break;
+    }
+    if (*outcome == ChunkOutcome::kAwaitsCommit) {
+      deferred_chunks.push_back({std::string(chunk.effects), chunk.seal});
     }
   }
   renew_lease(*job);
@@ -283,18 +292,50 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
   }
 }
 
-Result<StepProgress> MigrationTarget::stage_chunk(const IncomingMigration& job,
-                                                  const MigrationChunk& chunk) {
+Status MigrationTarget::stage_deferred_chunks(const IncomingMigration& job) {
+  Session& session = get_session(job);
+  std::deque<DeferredChunk>& chunks = session.deferred_chunks;
+  while (!chunks.empty()) {
+    // A later chunk has revoked the seal.
+    const std::optional<ChunkSeal> seal = chunks.size() == 1 ? chunks.front().seal : std::nullopt;
+    const Result<ChunkOutcome> outcome = stage_chunk(job, {chunks.front().effects, seal});
+    if (!outcome) {
+      return outcome.get_error();
+    }
+    if (*outcome == ChunkOutcome::kAwaitsCommit) {
+      context_.request_wakeup(context_.environment.now + 1ms);
+      break;
+    }
+    if (*outcome == ChunkOutcome::kAwaitsMemory) {
+      chunks.clear();
+      break;
+    }
+    chunks.pop_front();
+    session.is_acknowledgement_delayed = job.state != TargetState::kPrepared;
+    if (!session.is_acknowledgement_delayed) {
+      context_.messenger.send_to_primary(job.peer_shard_id, make_progress(context_, job));
+    }
+  }
+  return {};
+}
+
+Result<MigrationTarget::ChunkOutcome> MigrationTarget::stage_chunk(const IncomingMigration& job,
+                                                                   const MigrationChunk& chunk) {
+  if (stager_.is_at_undo_limit()) {
+    return ChunkOutcome::kAwaitsCommit;
+  }
   Keyspace& keyspace = context_.keyspace;
   const StagingId staging_id = get_staging_id(job.number);
   const Savepoint savepoint = keyspace.get_savepoint();
   const bool is_freeing_memory = context_.budget.is_freeing_memory();
-  const Status status = keyspace.stage_effects(staging_id, job.slots, chunk.effects,
-                                               context_.budget.get_staging_limit());
-  if (!status && status.get_error().code == ErrorCode::kUnavailable && is_freeing_memory) {
-    return StepProgress::kPending;
+  const Result<StepProgress> progress = stager_.stage_effects(job, chunk.effects);
+  if (!progress) {
+    keyspace.roll_back_to(savepoint);
+    if (progress.get_error().code == ErrorCode::kUnavailable && is_freeing_memory) {
+      return ChunkOutcome::kAwaitsMemory;
+    }
+    return progress.get_error();
   }
-  SLOTKV_RETURN_IF_ERROR(status);
 
   const KeyCounters staged = keyspace.get_staging_counters(staging_id);
   TransferBudget& budget = context_.budget;
@@ -302,7 +343,7 @@ Result<StepProgress> MigrationTarget::stage_chunk(const IncomingMigration& job,
   if (staged.memory_bytes > job.reserved_bytes ? budget.is_overcommitted() : budget.is_exceeded()) {
     keyspace.roll_back_to(savepoint);
     if (is_freeing_memory) {
-      return StepProgress::kPending;
+      return ChunkOutcome::kAwaitsMemory;
     }
     return make_error(
         "the slots grew to {} bytes during the copy, beyond reserved_bytes={}, and "
@@ -311,6 +352,9 @@ Result<StepProgress> MigrationTarget::stage_chunk(const IncomingMigration& job,
         context_.environment.memory_limits.import_budget_bytes);
   }
   SLOTKV_RETURN_IF_ERROR(budget.check_serving_reservations());
+  if (*progress == StepProgress::kPending) {
+    return ChunkOutcome::kAwaitsCommit;
+  }
   const uint64_t digest = extend_chunk_digest(job.digest, chunk.effects);
   if (chunk.seal && (chunk.seal->key_count != staged.key_count || chunk.seal->digest != digest)) {
     return make_error("the copy has key_count={} and digest={:x}, but the source has {} and {:x}",
@@ -321,7 +365,7 @@ Result<StepProgress> MigrationTarget::stage_chunk(const IncomingMigration& job,
     record.digest = digest;
     record.state = chunk.seal ? TargetState::kPrepared : TargetState::kReceiving;
   });
-  return StepProgress::kDone;
+  return ChunkOutcome::kStaged;
 }
 
 void MigrationTarget::handle_message(const TransferSender& sender, const DecisionNotice& notice) {
@@ -388,6 +432,9 @@ void MigrationTarget::run_job_timers(const IncomingMigration& job) {
   const Duration timeout = context_.config.migration_timeout;
   if (is_leased(job) && context_.poll_deadline(session.last_contact_time + timeout)) {
     return abort_job(job, format_text("the source shard did not respond for {} ms", timeout / 1ms));
+  }
+  if (const Status status = stage_deferred_chunks(job); !status) {
+    return abort_job(job, status.get_error().message);
   }
   if (!context_.environment.has_lagging_member &&
       std::exchange(session.is_acknowledgement_delayed, false)) {
@@ -467,7 +514,7 @@ void MigrationTarget::end_job(const IncomingMigration& job, const MigrationDecis
       roll_back_import(context_, *import_job, decision.reason);
     }
   }
-  context_.keyspace.drop_staging(get_staging_id(job.number));
+  stager_.drop_staging(job);
   context_.jobs.add_to_history(EndedMigration{.id = job.id,
                                               .slots = job.slots,
                                               .peer_shard_id = job.peer_shard_id,

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
+#include "transfer/chunk_stager.h"
 #include "transfer/publication_preparer.h"
 #include "transfer/retry_timer.h"
 
@@ -23,7 +25,10 @@ class MigrationTarget {
   void abort_job(const IncomingMigration& job, const std::string& reason);
 
   // Forgets all volatile state, when the node's role or term changes.
-  void reset_sessions() { sessions_.clear(); }
+  void reset_sessions() {
+    sessions_.clear();
+    stager_.reset_batches();
+  }
   void run_timers();
   // Starts queued migrations, oldest first, while the budget has space for them. One that a
   // committing import awaits has that import's age. Returns kPending if one of them waits for a
@@ -38,12 +43,23 @@ class MigrationTarget {
   void handle_partial_message(const Endpoint& sender);
 
  private:
+  enum class ChunkOutcome : uint8_t {
+    kStaged,
+    kAwaitsCommit,  // A part of the chunk may be staged.
+    kAwaitsMemory,  // Nothing was staged. The source sends the chunk again.
+  };
+  struct DeferredChunk {
+    std::string effects;
+    std::optional<ChunkSeal> seal;
+  };
   struct Session {
     MonotonicTime last_contact_time;
     TransferRetryTimer retry_timer;
     bool is_acknowledgement_delayed = false;
     std::optional<UnixTime> handoff_time;  // Present once the source has handed the slots off.
     SlotRecords slot_records;              // Of that handoff.
+    // The job's next chunks, which wait for a commit. The source's window bounds them.
+    std::deque<DeferredChunk> deferred_chunks;
   };
 
   Session& get_session(const IncomingMigration& job);
@@ -56,9 +72,8 @@ class MigrationTarget {
   const IncomingMigration* accept_offer(ShardId source, const MigrationOffer& offer);
   Status check_offer(const MigrationOffer& offer) const;
   Status check_capacity(const IncomingMigration& job) const;
-  // Returns kPending, having staged nothing, if the chunk has to wait for memory that is being
-  // freed.
-  Result<StepProgress> stage_chunk(const IncomingMigration& job, const MigrationChunk& chunk);
+  Result<ChunkOutcome> stage_chunk(const IncomingMigration& job, const MigrationChunk& chunk);
+  Status stage_deferred_chunks(const IncomingMigration& job);
   void run_job_timers(const IncomingMigration& job);
   void resolve_job_without_source(const IncomingMigration& job);
   void activate_slots(const IncomingMigration& job);
@@ -68,6 +83,7 @@ class MigrationTarget {
 
   TransferContext& context_;
   PublicationPreparer& preparer_;
+  ChunkStager stager_{context_};
   std::map<JobNumber, Session> sessions_;
 };
 

@@ -89,6 +89,49 @@ TEST_F(StalledChunkTest, BacklogOfTemporaryBitmapsFitsTheBudget) {
   EXPECT_EQ(get_latest_migration(source).state, "success");
 }
 
+// Each effect of the backlog has a few bytes, and keeps a copy of the value for undo.
+class UndoCopyTest : public StalledChunkTest {
+ protected:
+  void SetUp() override {
+    StalledChunkTest::SetUp();
+    const std::string key = make_key(0, "cart");
+    source.set_string(key, std::string(4000, 'v'));
+    for (int index = 0; index < 20'000; ++index) {
+      KeyWriter(source.get_keyspace(), source.get_shard_time())
+          .set_deadline(source.get_keyspace().get_hasher().make_key(key),
+                        source.get_shard_time() + 1h + index * 1ms);
+    }
+    cluster.packet_filter = {};
+  }
+
+  bool has_partial_chunk() {
+    return std::ranges::any_of(target.get_replica_keyspace().get_records(), [](const auto& record) {
+      return record.first.starts_with("transfer/chunk-offset/");
+    });
+  }
+
+  void expect_success() {
+    ASSERT_TRUE(cluster.run_until_idle());
+    EXPECT_EQ(get_latest_migration(source).state, "success");
+    EXPECT_EQ(count_keys(target), 50'001);
+    EXPECT_FALSE(has_partial_chunk());
+  }
+};
+
+TEST_F(UndoCopyTest, BacklogFitsTheBudget) { expect_success(); }
+
+TEST_F(UndoCopyTest, NewTargetPrimaryContinuesInsideAChunk) {
+  ASSERT_TRUE(cluster.run_until([&] { return has_partial_chunk(); }));
+  target.fail_over();
+  expect_success();
+}
+
+TEST_F(UndoCopyTest, NewAttemptDiscardsAPartialChunk) {
+  ASSERT_TRUE(cluster.run_until([&] { return has_partial_chunk(); }));
+  source.fail_over();
+  expect_success();
+}
+
 TEST_F(MigrationTest, StagingStopsInsideAChunkThatExceedsTheLimit) {
   ByteBuffer effects;
   const std::string key = make_key(0, "bitmap");

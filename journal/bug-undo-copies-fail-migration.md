@@ -1,0 +1,15 @@
+# Undo copies of small effects failed a migration
+
+**Found by** an independent tester (a model). Beside `EXPIRE` and `PERSIST` of one string, or `HSET` and `HDEL` of a small hash, a migration
+of 5 MB used up the import budget, and its target reached 1.7 GB. The enlarged chunks of `bug-pooled-writers-fail-migration.md` made it likelier.
+
+**Cause.** The target applied each chunk at once. An effect of a few bytes can keep a copy of its whole entry until it commits.
+
+**Fix.** `ChunkStager` measures the undo records and the dropped data of every 32 effects. At half of the free staging limit or 64 MiB,
+it waits for a commit, also inside a chunk. A control record holds the offset, so a new primary continues there. Later chunks wait in the session.
+
+**Cost.** A control record in format 3, and the target decodes each effect twice. A target of an earlier format version can wait only between
+chunks, because a primary of an earlier release would ignore the offset. It gets no enlarged chunks, so until its upgrade is finished, large undo
+copies or many writers can fail a migration as they do in 0.2.0.
+
+**Tests.** `UndoCopyTest`.
