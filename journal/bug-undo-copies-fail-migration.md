@@ -12,4 +12,4 @@ it waits for a commit, also inside a chunk. A control record holds the offset, s
 chunks, because a primary of an earlier release would ignore the offset. It gets no enlarged chunks, so until its upgrade is finished, large undo
 copies or many writers can fail a migration as they do in 0.2.0.
 
-**Tests.** `UndoCopyTest`.
+**Tests.** `UndoCopyTest`. [Earlier formats remain open](bug-undo-copies-in-earlier-formats.md).

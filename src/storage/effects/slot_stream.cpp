@@ -3,6 +3,10 @@
 namespace slotkv {
 namespace {
 
+// The stream never carries the bytes of discarded strings, so only other keys repay their debt.
+// They raise it to at most this value, which is 4 MiB above the limit at which writers wait.
+constexpr uint64_t kMaxDiscardedStringDebtBytes = 20 * kMiB;
+
 // An effect of a few bytes can create a large string, and the receiver of slots keeps a deleted
 // value until its chunk commits. This estimates the memory of those that one chunk leaves behind.
 class DiscardedStringCounter {
@@ -99,7 +103,10 @@ void SlotStream::read_backlog(size_t target_bytes, ByteBuffer& chunk) {
         discarded_strings.record_effect(effect);
       }
     }
-    pacer_.record_write(discarded_strings.get_discarded_bytes());
+    const uint64_t max_charged_bytes =
+        subtract_saturating(kMaxDiscardedStringDebtBytes, pacer_.get_debt_bytes()) /
+        StreamPacer::kDebtPerWrittenByte;
+    pacer_.record_write(std::min(discarded_strings.get_discarded_bytes(), max_charged_bytes));
   }
   chunk.append(backlog_.get_view().substr(0, byte_count));
   backlog_.consume_front(byte_count);

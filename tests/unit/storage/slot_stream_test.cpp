@@ -1,5 +1,7 @@
 #include "storage/effects/slot_stream.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/storage/storage_test_support.h"
 
 namespace slotkv {
@@ -92,6 +94,48 @@ TEST_F(SlotStreamTest, ForwardsOnlyServedKeysOfItsSlotsBehindCursor) {
   const std::string second_write = commit_batch(keyspace);
   EXPECT_FALSE(stream.is_caught_up());
   EXPECT_EQ(read_chunk(stream), second_write);
+}
+
+TEST_F(SlotStreamTest, TemporaryBitmapDelaysWritersForABoundedNumberOfBytes) {
+  writer.set_string(make_key("a"), "v", kNoDeadline);
+  ASSERT_GT(compute_slot("x"), compute_slot("a"));
+  slots.insert_slot(compute_slot("x"));
+  writer.set_string(make_key("x"), std::string(8 * kMiB, 'v'), kNoDeadline);
+  commit_batch(keyspace);
+  SlotStream stream(keyspace, slots, kMiB, kLatestFormatVersion);
+  read_chunk(stream, 4096);
+  writer.set_string(make_key("{a}bitmap"), "", kNoDeadline);
+  writer.write_string_range(make_key("{a}bitmap"), 30 * kMiB, "x");
+  writer.delete_key(make_key("{a}bitmap"));
+  commit_batch(keyspace);
+
+  read_chunk(stream, 4096);
+  EXPECT_TRUE(stream.get_pacer().exceeds_debt_limit());
+  read_chunk(stream, 4 * kMiB);
+  ASSERT_FALSE(stream.is_caught_up());
+  EXPECT_FALSE(stream.get_pacer().exceeds_debt_limit());
+}
+
+// Expected to fail: see the known issues in README.md. Each write has under 64 KiB and stands for
+// another connection, so backpressure would delay none.
+TEST_F(SlotStreamTest, CopiesKeysBesideTemporaryBitmapsOfLightWriters) {
+  writer.set_string(make_key("a"), "v", kNoDeadline);
+  slots.insert_slot(compute_slot("x"));
+  writer.set_string(make_key("x"), std::string(kMiB, 'v'), kNoDeadline);
+  commit_batch(keyspace);
+  SlotStream stream(keyspace, slots, 128 * kMiB, kLatestFormatVersion);
+  read_chunk(stream, 4096);
+  for (int chunk_index = 0; chunk_index < 20; ++chunk_index) {
+    for (int writer_index = 0; writer_index < 100; ++writer_index) {
+      writer.set_string(make_key("{a}bitmap"), "", kNoDeadline);
+      writer.write_string_range(make_key("{a}bitmap"), 60'000, "x");
+      writer.delete_key(make_key("{a}bitmap"));
+    }
+    commit_batch(keyspace);
+    read_chunk(stream, 256 * kKiB + stream.get_catch_up_bytes());
+  }
+  ASSERT_FALSE(stream.is_broken());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stream.has_copied_all_keys()), "has_copied_all_keys");
 }
 
 TEST_F(SlotStreamTest, BreaksWhenBacklogExceedsLimit) {

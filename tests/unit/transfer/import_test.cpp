@@ -761,6 +761,31 @@ TEST_F(ImportBesideExpiryTest, PullWithAnExpiredStagedFieldLeavesTheBacklogToThe
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(key_count, kMinRemainingKeyCount), "key_count");
 }
 
+// Expected to fail: see the known issues in README.md.
+TEST_F(ImportBesideExpiryTest, CommitSpreadsTheSearchOfTheBacklogOverIterations) {
+  begin_import_beside_backlog(shard, 0);
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    shard.set_string(make_key(1, format_text("job{}", index)), "held");
+  }
+  ASSERT_TRUE(shard.get_imports().abort_import("job"));
+  const auto count_commit_iterations = [&](std::string_view id, size_t slot_index) {
+    EXPECT_EQ(begin_import(id, slot_index, slot_index), "OK");
+    EXPECT_TRUE(shard.get_imports().commit_import(id, stage_values(id, slot_index, 10'000)));
+    size_t iteration_count = 0;
+    for (; iteration_count < 1000 && get_summary(id).state != "committed"; ++iteration_count) {
+      cluster.run_step();
+    }
+    EXPECT_EQ(get_summary(id).state, "committed");
+    return iteration_count;
+  };
+  const size_t iterations_with_search = count_commit_iterations("beside expired keys", 0);
+  ASSERT_GT(shard.get_keyspace().get_slot_counters(make_slot(0), {}).key_count,
+            10'000 + kMinRemainingKeyCount);
+  const size_t iterations_without_search = count_commit_iterations("beside live keys", 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(iterations_with_search, iterations_without_search),
+                          "iterations_with_search");
+}
+
 TEST_F(ImportBesideExpiryTest, IsolationAnnouncesEachServedKeyOnceAndNoStagedKey) {
   constexpr StagingId kStagingId{1};
   const UnixTime deadline = make_unix_time(2);

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/transfer/test_cluster.h"
@@ -130,6 +131,22 @@ TEST_F(UndoCopyTest, NewAttemptDiscardsAPartialChunk) {
   ASSERT_TRUE(cluster.run_until([&] { return has_partial_chunk(); }));
   source.fail_over();
   expect_success();
+}
+
+class EarlierFormatUndoCopyTest : public UndoCopyTest,
+                                  public testing::WithParamInterface<FormatVersion> {
+ protected:
+  EarlierFormatUndoCopyTest() { source.format_version = target.format_version = GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(FormatVersions, EarlierFormatUndoCopyTest,
+                         testing::Values(kFormatVersion1, kFormatVersion2));
+
+// Expected to fail: see the known issues in README.md.
+TEST_P(EarlierFormatUndoCopyTest, BacklogFitsTheBudget) {
+  ASSERT_TRUE(cluster.run_until_idle());
+  const MigrationSummary migration = get_latest_migration(source);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(migration.state, "success") << migration.message, "budget");
 }
 
 TEST_F(MigrationTest, StagingStopsInsideAChunkThatExceedsTheLimit) {
