@@ -45,11 +45,7 @@ void write_elements(std::span<const std::string_view> elements, ReplyWriter& rep
 class FlushOperation final : public ClusterOperation {
  public:
   FlushOperation(const Request& request, const RoutingTable& routes)
-      : has_valid_options_(request.arguments.size() == 1 ||
-                           (request.arguments.size() == 2 &&
-                            (equals_ignoring_case(request.arguments[1], "async") ||
-                             equals_ignoring_case(request.arguments[1], "sync")))),
-        routes_(routes) {}
+      : has_valid_options_(has_valid_flush_options(request.arguments, 1)), routes_(routes) {}
 
   bool has_effects() const override { return true; }
 
@@ -313,6 +309,13 @@ class BroadcastOperation final : public ClusterOperation {
 };
 
 }  // namespace
+
+bool has_valid_flush_options(Arguments arguments, size_t option_index) {
+  return arguments.size() == option_index ||
+         (arguments.size() == option_index + 1 &&
+          (equals_ignoring_case(arguments[option_index], "async") ||
+           equals_ignoring_case(arguments[option_index], "sync")));
+}
 
 bool is_cluster_operation(const CommandSpec& command) {
   constexpr auto kNames = std::to_array<std::string_view>(

@@ -25,6 +25,9 @@ class ClusterOperation {
   virtual bool has_large_replies() const { return false; }
 };
 
+// Whether `arguments` has nothing, or only ASYNC or SYNC, from `option_index` on.
+bool has_valid_flush_options(Arguments arguments, size_t option_index);
+
 bool is_cluster_operation(const CommandSpec& command);
 std::unique_ptr<ClusterOperation> create_cluster_operation(const Request& request,
                                                            ProxyServices& proxy,

@@ -229,6 +229,10 @@ bool ProxyClient::run_broadcast(const Request& request, ReplyWriter& reply) {
   }
   if (!broadcast_) {
     if (is_script_flush) {
+      if (!has_valid_flush_options(request.arguments, 2)) {
+        reply.write_error("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
+        return true;
+      }
       proxy_.scripts.flush_scripts();
     }
     broadcast_ = std::make_unique<NodeBroadcast>(proxy_, connection_, request.arguments);
@@ -236,7 +240,12 @@ bool ProxyClient::run_broadcast(const Request& request, ReplyWriter& reply) {
   }
   const std::optional<std::string_view> node_reply = broadcast_->find_reply();
   if (node_reply) {
-    reply.write_encoded(*node_reply);
+    if (is_script_flush && node_reply->starts_with('-') && !node_reply->starts_with("-UNKNOWN")) {
+      reply.write_error(make_error("UNKNOWN Only the proxy has flushed its scripts: {}",
+                                   node_reply->substr(1, node_reply->find('\r') - 1)));
+    } else {
+      reply.write_encoded(*node_reply);
+    }
     broadcast_.reset();
     pipeline_.release_operation_bytes();
   }

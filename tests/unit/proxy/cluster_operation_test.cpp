@@ -49,6 +49,12 @@ TEST_F(ProxyOperationTest, BroadcastOmitsOnlyMembersThatAPrimaryReportsAsDown) {
   }
 }
 
+TEST_F(ProxyOperationTest, ScriptFlushThatOnlyTheProxyAppliesIsUnknown) {
+  replica.kill_process();
+  ProxyMachine new_proxy(cluster, {.seeds = {{replica.get_name(), 7000}}});
+  EXPECT_THAT(new_proxy.connect().run_command({"SCRIPT", "FLUSH"}), StartsWith("-UNKNOWN"));
+}
+
 TEST_F(ProxyOperationTest, ScriptFlushReachesReplicas) {
   const std::string digest = application.run_command({"SCRIPT", "LOAD", "return 1"});
   world.run_for(10ms);

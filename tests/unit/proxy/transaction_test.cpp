@@ -102,6 +102,19 @@ TEST_F(ProxyTransactionTest, EvalshaRunsOnEveryShard) {
   EXPECT_EQ(second_proxy.connect().run_command({"EVALSHA", digest, "1", foreign_key}), "3");
 }
 
+TEST_F(ProxyTransactionTest, RefusedScriptFlushKeepsTheScripts) {
+  const std::string digest = application.run_command({"SCRIPT", "LOAD", "return 1"});
+  world.run_for(10ms);
+  ASSERT_EQ(cluster.connect_to(foreign_primary).run_command({"SCRIPT", "FLUSH"}), "OK");
+
+  EXPECT_THAT(application.run_command({"SCRIPT", "FLUSH", "BAD"}), StartsWith("-ERR"));
+  EXPECT_THAT(application.run_command({"SCRIPT", "FLUSH", "SYNC", "SYNC"}), StartsWith("-ERR"));
+  EXPECT_EQ(application.run_command({"EVALSHA", digest, "1", foreign_key}), "1");
+
+  EXPECT_EQ(application.run_command({"SCRIPT", "FLUSH", "async"}), "OK");
+  EXPECT_THAT(application.run_command({"EVALSHA", digest, "1", key}), StartsWith("-NOSCRIPT"));
+}
+
 TEST_F(ProxyTransactionTest, RepeatedScriptLoadReachesEveryShard) {
   ProxyMachine second_proxy(cluster);
   BlockingClient second_application = second_proxy.connect();
