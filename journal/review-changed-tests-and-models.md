@@ -26,6 +26,13 @@ An independent reviewer (a model) read every test line that the commits from 19d
 | `test_repeated_copy_of_a_shard_restarts_the_timeout` | Skips if no copy was repeated | As strict when it runs, but a slow machine checks nothing |
 | `CommitLeavesAnExpiryBacklogToThePacedReclaimer`, and that for fields | They stage an expired field, since other commits no longer wait | As strict for keys, with `CommitDoesNotWaitForTheBacklog` |
 
+Another reviewer (a model), who did not write it, read the existing import tests that e2c5be0 changed. Its other test changes are additions.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_logged_increment_is_unsupported_unless_the_deadline_is_set_later` | Two more keys, of which `extended` must be skipped and `shortened` imported | Stricter: the former keys have the same expectations, and the whole contents are still compared |
+| `test_command_whose_changes_exceed_the_log_limit_is_followed`, `test_large_copy_of_a_snapshot_key_is_followed` | Five of six cases became strict expected failures | Weaker, but correct for [an undone fix](bug-follow-fails-on-large-command.md): the bodies are unchanged, and the README has the row. Any assertion satisfies the mark, so a successful import with wrong contents would also count as the expected failure |
+
 ## Arguments that no fix exists
 
 | Bug | Verdict |
