@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness import ReplyError, make_key, run_program, wait_until
+from harness.encoding import encode_varints
 from harness.operations import (
     assert_healthy,
     get_node_state,
@@ -40,16 +41,6 @@ def test_create_is_idempotent_and_reserves_slots(start_cluster):
     assert nodes[1].execute("CLUSTERSCAN", reserved_cursor) == ["0", [make_key(8194)]]
     result = run_operation(cluster, "remove-shard", nodes[0].address, check=False)
     assert "slot 8190 of shard" in result.stderr
-
-
-def encode_varints(*values):
-    encoded = bytearray()
-    for value in values:
-        while value >= 0x80:
-            encoded.append(value & 0x7F | 0x80)
-            value >>= 7
-        encoded.append(value)
-    return bytes(encoded)
 
 
 def encode_initial_map(nodes, cluster_id):
@@ -111,6 +102,33 @@ def test_create_finishes_a_founding_that_a_power_loss_has_interrupted(start_clus
     create_cluster(nodes)
 
     assert [len(members) for members in get_shard_values(cluster, "nodes")] == [3]
+
+
+@pytest.mark.parametrize("shard_count", [0, 1], ids=["create", "add-shard"])
+def test_founding_resumes_after_its_unreached_members_restart(start_cluster, shard_count):
+    cluster = start_cluster(shard_count, fault_injection=True)
+    command = ["add-shard", "--seed", cluster.get_seed().address] if shard_count else ["create"]
+    nodes = cluster.start_spare_nodes(3)
+    command += [node.address for node in nodes]
+
+    def find_founder():
+        return next((node for node in nodes if get_node_state(node)["commit_index"]), None)
+
+    cluster.network.cut_links(nodes, nodes)
+    interrupt_command("cluster", *command, condition=find_founder)
+    founder = find_founder()
+    members = [node for node in nodes if node is not founder]
+    for node in members:
+        node.restart()
+    cluster.network.heal_links()
+    wait_until(
+        lambda: all(get_node_state(node)["reason"].startswith("recovering") for node in members),
+        "the restarted nodes count as members with lost disks",
+    )
+
+    run_program("slotkv", "cluster", *command, "--timeout", 30)
+
+    assert [len(shard) for shard in get_shard_values(cluster, "nodes")] == [3] * (shard_count + 1)
 
 
 @pytest.mark.parametrize("shard_count", [1, 2])

@@ -117,3 +117,15 @@ def test_concurrent_removals_of_different_shards_succeed(start_cluster):
 
         assert first_run.wait(timeout=120) == 0
     assert len(cluster.shards[0].wait_for_primary().execute("CLUSTER", "SHARDS")) == 2
+
+
+def test_removal_waits_for_a_lock_on_a_former_primary(cluster):
+    replica = next(n for n in cluster.shards[0].nodes if get_node_state(n)["role"] == "replica")
+    removal = ["remove-shard", cluster.shards[1].nodes[0].address]
+    with replica.connect() as client:
+        client.execute("CLIENT", "SETNAME", "slotkv-removal-lock-other")
+        result = run_operation(cluster, *removal, "--timeout", 2, check=False)
+
+    assert f"has locked {replica.address}" in result.stderr
+    assert get_shard_values(cluster, "slots") == ["0-8191", "8192-16383"]
+    run_operation(cluster, *removal)

@@ -17,6 +17,20 @@ constexpr Duration kFirstAppendDelay = 2s;
 
 bool is_unconfigured(const NodeState& node) { return node.role == NodeRole::kUnconfigured; }
 
+bool is_recovering(const NodeState& node) {
+  return !node.has_primary && node.reason.starts_with("recovering");
+}
+
+// A planned member that restarts before the founder has reached it joins as if it had lost its
+// disk, and cannot vote.
+bool has_only_empty_replicas(const ShardRecord& shard, std::span<const NodeState> nodes) {
+  const size_t empty_count = std::ranges::count_if(nodes, [&](const NodeState& node) {
+    return is_unconfigured(node) && is_recovering(node) &&
+           std::ranges::count(shard.nodes, node.address, &NodeRecord::address) > 0;
+  });
+  return shard.term == 0 && empty_count + 1 == shard.nodes.size();
+}
+
 // An unconfigured node draws a new ID when it restarts, so a record from an interrupted run may be
 // out of date. Returns nullopt unless all members are in `unconfigured_ids`.
 std::optional<ShardRecord> update_node_ids(const ShardRecord& planned,
@@ -200,9 +214,6 @@ Status bootstrap_shards(ClusterClient& cluster, ClusterMap map, std::span<const 
 }
 
 Status resume_foundings(ClusterClient& cluster, std::span<const NodeState> nodes) {
-  const auto is_recovering = [](const NodeState& node) {
-    return node.cluster_id && !node.has_primary && node.reason.starts_with("recovering");
-  };
   if (std::ranges::none_of(nodes, is_recovering)) {
     return {};
   }
@@ -211,7 +222,8 @@ Status resume_foundings(ClusterClient& cluster, std::span<const NodeState> nodes
   for (const NodeState& node : nodes) {
     const ShardRecord* shard = cluster.get_map().find_shard(node.shard_id);
     // The slots of a substitute stay out of the map until other shards have confirmed it.
-    if (!is_recovering(node) || shard == nullptr ||
+    if (!node.cluster_id || node.has_primary || shard == nullptr ||
+        (!is_recovering(node) && !has_only_empty_replicas(*shard, nodes)) ||
         (shard->term != 0 && !node.owned_slots.is_empty()) || shard->primary_id != node.id ||
         node.owned_slots != slots_by_owner[shard->id]) {
       continue;

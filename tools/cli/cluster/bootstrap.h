@@ -39,7 +39,7 @@ Random derive_id_generator(std::span<const NodeRecord> nodes, const ClusterMap& 
 Status bootstrap_shards(ClusterClient& cluster, ClusterMap map, std::span<const NodeState> nodes,
                         const SlotSet& reserved_slots);
 
-// Recovers each shard among `nodes` whose founding a power loss has interrupted. Such a shard
+// Recovers each shard among `nodes` whose founding restarts have interrupted. Such a shard
 // cannot tell its empty disks from lost ones. No member is discarded.
 Status resume_foundings(ClusterClient& cluster, std::span<const NodeState> nodes);
 

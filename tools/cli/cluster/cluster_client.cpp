@@ -160,11 +160,8 @@ Status ClusterClient::check_secret(const NodeState& node) {
 
 Result<client::Reply> ClusterClient::run_on_primary(ShardId shard_id,
                                                     const client::Command& command) {
-  const ShardRecord* shard = map_.find_shard(shard_id);
-  if (shard == nullptr) {
-    return make_error("the cluster has no shard {}", abbreviate_id(shard_id));
-  }
-  const Endpoint endpoint = shard->get_primary().address.get_client_endpoint();
+  SLOTKV_ASSIGN_OR_RETURN(const ShardRecord shard, copy_shard_record(map_, shard_id));
+  const Endpoint endpoint = shard.get_primary().address.get_client_endpoint();
   if (command != make_state_command()) {
     SLOTKV_ASSIGN_OR_RETURN(const NodeState state, fetch_node_state(endpoint));
     SLOTKV_RETURN_IF_ERROR(check_member_of_shard(state, shard_id));
@@ -179,6 +176,14 @@ Result<NodeState> ClusterClient::fetch_primary_state(ShardId shard_id) {
                       format_address(state->address), abbreviate_id(shard_id));
   }
   return state;
+}
+
+Result<ShardRecord> copy_shard_record(const ClusterMap& map, ShardId shard_id) {
+  const ShardRecord* shard = map.find_shard(shard_id);
+  if (shard == nullptr) {
+    return make_error("the cluster has no shard {}", abbreviate_id(shard_id));
+  }
+  return *shard;
 }
 
 std::vector<Endpoint> list_endpoints(const ClusterMap& map) {

@@ -55,6 +55,10 @@ class ClusterClient {
   std::optional<NodeState> secret_reference_;  // The first node that reported a secret checksum.
 };
 
+// For an ID that was obtained before the latest fetch, which may have removed the shard. Returns a
+// copy, which later fetches do not invalidate.
+Result<ShardRecord> copy_shard_record(const ClusterMap& map, ShardId shard_id);
+
 // The client endpoints of all nodes, in the order of the shards and of their nodes.
 std::vector<Endpoint> list_endpoints(const ClusterMap& map);
 

@@ -262,7 +262,8 @@ Status wait_until_shard_healthy(ClusterClient& cluster, ShardId shard_id) {
     SLOTKV_RETURN_IF_ERROR(cluster.fetch_primary_state(shard_id));
     const ClusterSnapshot snapshot = fetch_snapshot(cluster);
     Problems problems;
-    check_members(snapshot, *snapshot.map.find_shard(shard_id), problems);
+    SLOTKV_ASSIGN_OR_RETURN(const ShardRecord shard, copy_shard_record(snapshot.map, shard_id));
+    check_members(snapshot, shard, problems);
     return to_status(problems);
   });
 }

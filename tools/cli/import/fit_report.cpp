@@ -45,7 +45,8 @@ Status measure_unit(const CommandSpool& spool, const SlotSet& unit, NodeCounters
 // The smallest member's limit applies to a shard.
 Result<uint64_t> fetch_serving_limit(ClusterClient& cluster, ShardId shard_id) {
   std::optional<uint64_t> limit;
-  for (const NodeRecord& node : cluster.get_map().find_shard(shard_id)->nodes) {
+  SLOTKV_ASSIGN_OR_RETURN(const ShardRecord shard, copy_shard_record(cluster.get_map(), shard_id));
+  for (const NodeRecord& node : shard.nodes) {
     const auto info = cluster.get_connections().run_command(node.address.get_client_endpoint(),
                                                             {"INFO", "memory"});
     const auto text =

@@ -172,9 +172,13 @@ class BackupWriter {
       if (running_count < options_.parallel_shard_count && !copies_.contains(shard_id) &&
           (!awaits_other_backup_ || shard_id == *required_shard_ids_.begin()) &&
           read_monotonic_clock() >= histories_[shard_id].backoff.get_retry_time()) {
-        const ShardRecord& shard = *cluster_.get_map().find_shard(shard_id);
+        const Result<ShardRecord> shard = copy_shard_record(cluster_.get_map(), shard_id);
+        if (!shard) {
+          needs_map_ = true;  // The next call drops it from `required_shard_ids_`.
+          return false;
+        }
         copies_.try_emplace(shard_id, cluster_.get_connections().get_options(), shard_id,
-                            shard.get_primary().address.get_client_endpoint(),
+                            shard->get_primary().address.get_client_endpoint(),
                             options_.output_directory,
                             std::min(cluster_.get_timeout(), kMaxChunkTimeout));
         ++running_count;

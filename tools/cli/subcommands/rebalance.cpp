@@ -86,14 +86,14 @@ std::string format_weight(BalanceMetric metric, uint64_t weight) {
   return format_text("{} {}", weight, metric == BalanceMetric::kSlots ? "slots" : "accesses/s");
 }
 
-void print_plan(const ClusterMap& map, const RebalanceOptions& options, const RebalanceInput& input,
-                const std::vector<MigrationJob>& jobs) {
+Status print_plan(const ClusterMap& map, const RebalanceOptions& options,
+                  const RebalanceInput& input, const std::vector<MigrationJob>& jobs) {
   const std::map<ShardId, uint64_t> planned_weights = compute_shard_weights(input, jobs);
   print_line("{:<9} {:<21} {:>20} {:>20}", "Shard", "Primary", "Before", "After");
   for (const auto& [id, weight] : compute_shard_weights(input, /*jobs=*/{})) {
+    SLOTKV_ASSIGN_OR_RETURN(const ShardRecord shard, copy_shard_record(map, id));
     print_line("{:<9} {:<21} {:>20} {:>20}", abbreviate_id(id),
-               format_address(map.find_shard(id)->get_primary().address),
-               format_weight(options.metric, weight),
+               format_address(shard.get_primary().address), format_weight(options.metric, weight),
                format_weight(options.metric, planned_weights.at(id)));
   }
   size_t slot_count = 0;
@@ -108,6 +108,7 @@ void print_plan(const ClusterMap& map, const RebalanceOptions& options, const Re
   }
   print_line("Plan: move {} slots ({}) in {} jobs.", slot_count, format_byte_size(memory_bytes),
              jobs.size());
+  return {};
 }
 
 }  // namespace
@@ -117,7 +118,7 @@ Status run_rebalance(ClusterClient& cluster, const RebalanceOptions& options,
   SLOTKV_ASSIGN_OR_RETURN(const RebalanceInput input,
                           prepare_input(cluster, options, drained_shard_id));
   const std::vector<MigrationJob> jobs = plan_rebalance(input);
-  print_plan(cluster.get_map(), options, input, jobs);
+  SLOTKV_RETURN_IF_ERROR(print_plan(cluster.get_map(), options, input, jobs));
   return options.is_dry_run ? Status() : run_migrations(cluster, jobs);
 }
 

@@ -90,8 +90,8 @@ Status check_planned_shard_stopped(ClusterClient& cluster, ShardId id, bool is_f
   if (!is_only_planned(cluster.get_map(), id)) {
     return make_error("shard {} has formed meanwhile; repeat the command", abbreviate_id(id));
   }
-  SLOTKV_ASSIGN_OR_RETURN(const MemberSurvey survey,
-                          survey_members(cluster, *cluster.get_map().find_shard(id)));
+  SLOTKV_ASSIGN_OR_RETURN(const ShardRecord shard, copy_shard_record(cluster.get_map(), id));
+  SLOTKV_ASSIGN_OR_RETURN(const MemberSurvey survey, survey_members(cluster, shard));
   if (!survey.running_members.empty()) {
     return make_error(
         "shard {} has not formed, but its member {} is running; stop its members, or repeat "
@@ -108,9 +108,10 @@ Status check_planned_shard_stopped(ClusterClient& cluster, ShardId id, bool is_f
 }
 
 Status cancel_planned_shard(ClusterClient& cluster, ShardId id, bool is_fenced) {
+  SLOTKV_ASSIGN_OR_RETURN(const ShardRecord shard, copy_shard_record(cluster.get_map(), id));
   // A concurrent `add-shard` could found the shard on empty nodes at its addresses.
   std::vector<Endpoint> endpoints;
-  for (const NodeRecord& node : cluster.get_map().find_shard(id)->nodes) {
+  for (const NodeRecord& node : shard.nodes) {
     if (cluster.fetch_node_state(node.address.get_client_endpoint())) {
       endpoints.push_back(node.address.get_client_endpoint());
     }
@@ -159,15 +160,24 @@ Result<bool> retire_drained_shard(ClusterClient& cluster, ShardId id) {
 }
 
 // Concurrent removals would each drain to the other's shard, which has the fewest slots. So all
-// lock the first two primaries, of which one remains if the other's shard is removed.
+// lock the first two shards, of which one remains if the other is removed. Replicas are included,
+// since a failover can make them primaries.
 Result<NodeLock> acquire_removal_lock(ClusterClient& cluster) {
-  constexpr size_t kLockedPrimaryCount = 2;
+  constexpr size_t kLockedShardCount = 2;
+  size_t shard_count = 0;
   std::vector<Endpoint> endpoints;
   for (const ShardId id : list_formed_shards(cluster.get_map())) {
-    if (const Result<NodeState> primary = cluster.fetch_primary_state(id)) {
-      endpoints.push_back(primary->address.get_client_endpoint());
+    if (cluster.fetch_primary_state(id)) {
+      SLOTKV_ASSIGN_OR_RETURN(const ShardRecord shard, copy_shard_record(cluster.get_map(), id));
+      for (const NodeRecord& node : shard.nodes) {
+        const Endpoint endpoint = node.address.get_client_endpoint();
+        if (node.id == shard.primary_id || (!node.is_down && cluster.fetch_node_state(endpoint))) {
+          endpoints.push_back(endpoint);
+        }
+      }
+      ++shard_count;
     }
-    if (endpoints.size() == kLockedPrimaryCount) {
+    if (shard_count == kLockedShardCount) {
       break;
     }
   }

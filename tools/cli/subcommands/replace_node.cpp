@@ -218,7 +218,8 @@ Status advance_replacement(ClusterClient& cluster, const Replacement& plan,
                       format_address(plan.new_node.address), plan.new_node.format_version,
                       primary.shard_format_version);
   }
-  const ShardRecord shard = *cluster.get_map().find_shard(plan.shard_id);
+  SLOTKV_ASSIGN_OR_RETURN(const ShardRecord shard,
+                          copy_shard_record(cluster.get_map(), plan.shard_id));
   const NodeId old_id = plan.old_member && !plan.reuses_address() ? plan.old_member->id : NodeId{};
   const NodeRecord* new_member = nullptr;
   const NodeRecord* other_learner = nullptr;
