@@ -5,7 +5,7 @@ of 5 MB used up the import budget, and its target reached 1.7 GB. The enlarged c
 
 **Cause.** The target applied each chunk at once. An effect of a few bytes can keep a copy of its whole entry until it commits.
 
-**Fix.** `ChunkStager` measures the undo records and the dropped data of every 32 effects. At half of the free staging limit or 64 MiB,
+**Fix.** `ChunkStager` measures the undo records and the dropped data of every 32 effects. At half of the free staging limit,
 it waits for a commit, also inside a chunk. A control record holds the offset, so a new primary continues there. Later chunks wait in the session.
 
 **Cost.** A control record in format 3, and the target decodes each effect twice. A target of an earlier format version can wait only between
@@ -13,3 +13,7 @@ chunks, because a primary of an earlier release would ignore the offset. It gets
 copies or many writers can fail a migration as they do in 0.2.0.
 
 **Tests.** `UndoCopyTest`. [Earlier formats remain open](bug-undo-copies-in-earlier-formats.md).
+
+The first version also stopped at 64 MiB. Its tester (a model) showed that with syncs of 45 ms, one pipelining client then outran the target, and
+starved that job and younger ones. `LargeBudgetSplitsNoChunk` covers that. A small budget and a slow disk can still have that effect, and the
+oldest job gets the limit first.

@@ -5,7 +5,6 @@
 namespace slotkv {
 namespace {
 
-constexpr uint64_t kMaxUndoBytes = 64 * kMiB;
 constexpr size_t kEffectsPerStep = 32;
 
 // The value is the number of staged bytes of the job's next chunk, unless that is zero.
@@ -37,7 +36,7 @@ bool ChunkStager::is_at_undo_limit() const {
   }
   const uint64_t free_bytes = subtract_saturating(
       context_.budget.get_staging_limit(), context_.keyspace.get_memory_usage().staged_bytes);
-  return undo_bytes > std::min(kMaxUndoBytes, free_bytes / 2);
+  return undo_bytes > free_bytes / 2;
 }
 
 Result<StepProgress> ChunkStager::stage_effects(const IncomingMigration& job,

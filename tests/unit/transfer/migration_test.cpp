@@ -121,6 +121,13 @@ class UndoCopyTest : public StalledChunkTest {
 
 TEST_F(UndoCopyTest, BacklogFitsTheBudget) { expect_success(); }
 
+TEST_F(UndoCopyTest, LargeBudgetSplitsNoChunk) {
+  target.memory_limits = {.max_memory_bytes = 8 * kGiB, .import_budget_bytes = kGiB};
+  ASSERT_TRUE(cluster.run_until([&] { return has_partial_chunk() || count_keys(target) > 0; }));
+  EXPECT_FALSE(has_partial_chunk());
+  expect_success();
+}
+
 TEST_F(UndoCopyTest, NewTargetPrimaryContinuesInsideAChunk) {
   ASSERT_TRUE(cluster.run_until([&] { return has_partial_chunk(); }));
   target.fail_over();
