@@ -15,5 +15,6 @@ copies or many writers can fail a migration as they do in 0.2.0.
 **Tests.** `UndoCopyTest`. [Earlier formats remain open](bug-undo-copies-in-earlier-formats.md).
 
 The first version also stopped at 64 MiB. Its tester (a model) showed that with syncs of 45 ms, one pipelining client then outran the target, and
-starved that job and younger ones. `LargeBudgetSplitsNoChunk` covers that. A small budget and a slow disk can still have that effect, and the
-oldest job gets the limit first.
+starved that job and younger ones. `LargeBudgetSplitsNoChunk` covers that. Little free budget can still have that effect, and the
+oldest job gets the limit first: `CopyThatNearlyFillsTheBudgetFinishesBesideAWriter` is expected to fail. Left to try: count undo bytes as the
+writer's backlog on the source, and share the limit between jobs.

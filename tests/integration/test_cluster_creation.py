@@ -131,6 +131,43 @@ def test_founding_resumes_after_its_unreached_members_restart(start_cluster, sha
     assert [len(shard) for shard in get_shard_values(cluster, "nodes")] == [3] * (shard_count + 1)
 
 
+@pytest.mark.parametrize("is_reboot", [False, True], ids=["restart", "reboot"])
+def test_create_does_not_recover_a_founder_that_has_been_elected(start_cluster, is_reboot):
+    cluster = start_cluster(0)
+    nodes = cluster.start_spare_nodes(3)
+    create_cluster(nodes)
+
+    def find_primary(candidates):
+        return next((n for n in candidates if get_node_state(n)["role"] == "primary"), None)
+
+    def try_write(node):
+        with node.connect() as client:
+            return client.try_execute("SET", "seat", "sold") == "OK"
+
+    founder = wait_until(lambda: find_primary(nodes), "the shard has a primary")
+    founder.kill()
+    members = [node for node in nodes if node is not founder]
+    wait_until(lambda: any(map(try_write, members)), "the other members acknowledge a write")
+    for node in members:
+        node.kill()
+    for node in members:
+        node.wipe_disk()
+    if is_reboot:
+        founder.discard_marker()
+    for node in nodes:
+        node.start()
+    wait_until(
+        lambda: all(get_node_state(node)["reason"].startswith("recovering") for node in members),
+        "the emptied nodes count as members with lost disks",
+    )
+
+    addresses = [node.address for node in nodes]
+    result = run_program("slotkv", "cluster", "create", *addresses, "--timeout", 5, check=False)
+
+    assert result.returncode == 1
+    assert find_primary(nodes) is None
+
+
 @pytest.mark.parametrize("shard_count", [1, 2])
 def test_power_loss_during_add_shard_stops_no_other_shard(start_cluster, shard_count):
     cluster = start_cluster(shard_count, fault_injection=True)

@@ -95,14 +95,26 @@ class UndoCopyTest : public StalledChunkTest {
  protected:
   void SetUp() override {
     StalledChunkTest::SetUp();
-    const std::string key = make_key(0, "cart");
     source.set_string(key, std::string(4000, 'v'));
-    for (int index = 0; index < 20'000; ++index) {
+    renew_deadline(20'000);
+    cluster.packet_filter = {};
+  }
+
+  void renew_deadline(int count) {
+    for (int index = 0; index < count; ++index) {
       KeyWriter(source.get_keyspace(), source.get_shard_time())
           .set_deadline(source.get_keyspace().get_hasher().make_key(key),
                         source.get_shard_time() + 1h + index * 1ms);
     }
-    cluster.packet_filter = {};
+  }
+
+  bool is_copy_finished_beside_writer() {
+    const auto is_copied = [&] { return get_latest_migration(source).state != "snapshotting"; };
+    for (int step = 0; step < 1500 && !is_copied(); ++step) {
+      renew_deadline(600);
+      cluster.run_step();
+    }
+    return is_copied() && get_latest_migration(source).state == "failover-paused";
   }
 
   bool has_partial_chunk() {
@@ -117,6 +129,8 @@ class UndoCopyTest : public StalledChunkTest {
     EXPECT_EQ(count_keys(target), 50'001);
     EXPECT_FALSE(has_partial_chunk());
   }
+
+  const std::string key = make_key(0, "cart");
 };
 
 TEST_F(UndoCopyTest, BacklogFitsTheBudget) { expect_success(); }
@@ -126,6 +140,16 @@ TEST_F(UndoCopyTest, LargeBudgetSplitsNoChunk) {
   ASSERT_TRUE(cluster.run_until([&] { return has_partial_chunk() || count_keys(target) > 0; }));
   EXPECT_FALSE(has_partial_chunk());
   expect_success();
+}
+
+TEST_F(UndoCopyTest, CopyFinishesBesideAWriter) { EXPECT_TRUE(is_copy_finished_beside_writer()); }
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(UndoCopyTest, CopyThatNearlyFillsTheBudgetFinishesBesideAWriter) {
+  target.memory_limits.import_budget_bytes = 8 * kMiB;
+  const bool is_finished = is_copy_finished_beside_writer();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_finished), "is_finished");
+  EXPECT_NE(get_latest_migration(source).state, "failed");
 }
 
 TEST_F(UndoCopyTest, NewTargetPrimaryContinuesInsideAChunk) {

@@ -94,6 +94,11 @@ Result<std::vector<NodeRecord>> find_members_without_founder(ClusterClient& clus
   return members;
 }
 
+// The stored map of a founder can lack the record that it has published, but its term is durable.
+bool may_have_served(const ShardRecord& shard, const NodeState& founder) {
+  return shard.term != 0 || founder.term > 1;
+}
+
 }  // namespace
 
 Result<std::vector<NodeState>> fetch_distinct_nodes(ClusterClient& cluster,
@@ -224,8 +229,8 @@ Status resume_foundings(ClusterClient& cluster, std::span<const NodeState> nodes
     // The slots of a substitute stay out of the map until other shards have confirmed it.
     if (!node.cluster_id || node.has_primary || shard == nullptr ||
         (!is_recovering(node) && !has_only_empty_replicas(*shard, nodes)) ||
-        (shard->term != 0 && !node.owned_slots.is_empty()) || shard->primary_id != node.id ||
-        node.owned_slots != slots_by_owner[shard->id]) {
+        (may_have_served(*shard, node) && !node.owned_slots.is_empty()) ||
+        shard->primary_id != node.id || node.owned_slots != slots_by_owner[shard->id]) {
       continue;
     }
     client::Command command{"CLUSTER", "RECOVER"};
