@@ -13,3 +13,6 @@ Matching the members by shard ID or node ID had no effect: they report neither o
 **Limit.** A repetition that starts before the founder has reached both nodes still times out. The next one succeeds.
 
 **Test.** `test_founding_resumes_after_its_unreached_members_restart`.
+
+**Open.** Its tester (a model) restarted both members again just after that recovery. They then have an identity, and no repetition resumes.
+The case `second-restart` is expected to fail. The trigger stays narrow, because [a wider one lost data](bug-repeated-create-recovers-stale-founder.md).

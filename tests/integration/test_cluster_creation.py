@@ -104,8 +104,17 @@ def test_create_finishes_a_founding_that_a_power_loss_has_interrupted(start_clus
     assert [len(members) for members in get_shard_values(cluster, "nodes")] == [3]
 
 
-@pytest.mark.parametrize("shard_count", [0, 1], ids=["create", "add-shard"])
-def test_founding_resumes_after_its_unreached_members_restart(start_cluster, shard_count):
+SECOND_RESTART = pytest.mark.xfail(reason="the members no longer count as unconfigured")
+
+
+@pytest.mark.parametrize(
+    ("shard_count", "restarts_twice"),
+    [(0, False), (1, False), pytest.param(0, True, marks=SECOND_RESTART)],
+    ids=["create", "add-shard", "second-restart"],
+)
+def test_founding_resumes_after_its_unreached_members_restart(
+    start_cluster, shard_count, restarts_twice
+):
     cluster = start_cluster(shard_count, fault_injection=True)
     command = ["add-shard", "--seed", cluster.get_seed().address] if shard_count else ["create"]
     nodes = cluster.start_spare_nodes(3)
@@ -125,8 +134,16 @@ def test_founding_resumes_after_its_unreached_members_restart(start_cluster, sha
         lambda: all(get_node_state(node)["reason"].startswith("recovering") for node in members),
         "the restarted nodes count as members with lost disks",
     )
+    if restarts_twice:
+        interrupt_command(
+            "cluster", *command, condition=lambda: get_node_state(founder)["term"] > 1
+        )
+        for node in members:
+            node.kill()
+        for node in members:
+            node.start()
 
-    run_program("slotkv", "cluster", *command, "--timeout", 30)
+    run_program("slotkv", "cluster", *command, "--timeout", 10 if restarts_twice else 30)
 
     assert [len(shard) for shard in get_shard_values(cluster, "nodes")] == [3] * (shard_count + 1)
 
