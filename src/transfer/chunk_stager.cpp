@@ -66,6 +66,17 @@ Result<StepProgress> ChunkStager::stage_effects(const IncomingMigration& job,
   return StepProgress::kDone;
 }
 
+ChunkStager::StagingSavepoint ChunkStager::get_savepoint() const {
+  const auto batch = undo_bytes_by_index_.find(context_.environment.next_log_index);
+  return {context_.keyspace.get_savepoint(),
+          batch != undo_bytes_by_index_.end() ? batch->second : 0};
+}
+
+void ChunkStager::roll_back_to(const StagingSavepoint& savepoint) {
+  context_.keyspace.roll_back_to(savepoint.keyspace_savepoint);
+  undo_bytes_by_index_[context_.environment.next_log_index] = savepoint.undo_bytes;
+}
+
 void ChunkStager::drop_staging(const IncomingMigration& job) {
   context_.keyspace.drop_staging(get_staging_id(job.number));
   context_.keyspace.delete_record(make_offset_record_name(job));

@@ -11,6 +11,11 @@ namespace slotkv {
 // several commits. The offset within it is replicated. Before format version 3, no chunk is split.
 class ChunkStager {
  public:
+  struct StagingSavepoint {
+    Savepoint keyspace_savepoint;
+    uint64_t undo_bytes = 0;  // Of the open batch.
+  };
+
   explicit ChunkStager(TransferContext& context) : context_(context) {}
 
   // Forgets the uncommitted batches, when the node's role or term changes.
@@ -20,6 +25,9 @@ class ChunkStager {
   // Continues the next chunk of `job`, which has `effects`. Returns kPending if the limit leaves a
   // part for a later call. After an error, the caller must roll back what this call has changed.
   Result<StepProgress> stage_effects(const IncomingMigration& job, std::string_view effects);
+  StagingSavepoint get_savepoint() const;
+  // Also uncounts the undo memory, because a batch that is left without effects never commits.
+  void roll_back_to(const StagingSavepoint& savepoint);
   // Drops the staged keys of `job`, and its offset.
   void drop_staging(const IncomingMigration& job);
 

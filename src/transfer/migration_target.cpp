@@ -326,11 +326,11 @@ Result<MigrationTarget::ChunkOutcome> MigrationTarget::stage_chunk(const Incomin
   }
   Keyspace& keyspace = context_.keyspace;
   const StagingId staging_id = get_staging_id(job.number);
-  const Savepoint savepoint = keyspace.get_savepoint();
+  const ChunkStager::StagingSavepoint savepoint = stager_.get_savepoint();
   const bool is_freeing_memory = context_.budget.is_freeing_memory();
   const Result<StepProgress> progress = stager_.stage_effects(job, chunk.effects);
   if (!progress) {
-    keyspace.roll_back_to(savepoint);
+    stager_.roll_back_to(savepoint);
     if (progress.get_error().code == ErrorCode::kUnavailable && is_freeing_memory) {
       return ChunkOutcome::kAwaitsMemory;
     }
@@ -341,7 +341,7 @@ Result<MigrationTarget::ChunkOutcome> MigrationTarget::stage_chunk(const Incomin
   TransferBudget& budget = context_.budget;
   budget.recompute_reservations();
   if (staged.memory_bytes > job.reserved_bytes ? budget.is_overcommitted() : budget.is_exceeded()) {
-    keyspace.roll_back_to(savepoint);
+    stager_.roll_back_to(savepoint);
     if (is_freeing_memory) {
       return ChunkOutcome::kAwaitsMemory;
     }
