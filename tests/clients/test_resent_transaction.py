@@ -1,12 +1,15 @@
 """A client library must not resend a watched transaction without its WATCH."""
 
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
 from clients.interpreters import find_interpreter
-from harness import find_optional_program
+from harness import compute_slot, find_optional_program
+from harness.cluster import Cluster
+from harness.proxy import Proxy
 from harness.transfers import migrate_slots
 
 BUYER_PROGRAM = """
@@ -58,3 +61,76 @@ def test_watched_transaction_fails_after_a_migration(start_cluster):
     if buyer.returncode != 0:
         raise subprocess.CalledProcessError(buyer.returncode, command)
     assert cluster.execute("GET", "seat") == "bob"
+
+
+class OverwrittenWriteError(AssertionError):
+    """The watched transaction has replaced the other buyer's value."""
+
+
+def check_node_buyer(
+    cluster: Cluster,
+    client_name: str,
+    port: int,
+    inject_fault: Callable[[], object],
+    input_line: bytes = b"\n",
+) -> None:
+    """Calls `inject_fault` and sells the seat between the WATCH and MULTI of node_buyer.mjs."""
+    program = Path(__file__).with_name("node_buyer.mjs")
+    command = [str(find_interpreter(program)), str(program), client_name, str(port)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as buyer:
+        try:
+            assert buyer.stdout is not None
+            assert buyer.stdout.readline() == b"null\n"
+            inject_fault()
+            assert cluster.execute("SET", "seat", "bob", "NX") == "OK"
+            buyer.communicate(input_line, timeout=60)
+        finally:
+            buyer.kill()
+    assert buyer.returncode == 0
+    owner = cluster.execute("GET", "seat")
+    if owner == "alice":
+        raise OverwrittenWriteError(f"{client_name} has applied EXEC after a change of 'seat'")
+    assert owner == "bob"
+
+
+@pytest.mark.parametrize("client_name", ["ioredis", "node-redis", "ioredis-plain"])
+def test_node_client_keeps_its_watch_without_a_fault(
+    start_cluster: Callable[..., Cluster], start_proxy: Callable[..., Proxy], client_name: str
+) -> None:
+    cluster = start_cluster(2)
+    server = start_proxy(cluster) if client_name == "ioredis-plain" else cluster.get_seed()
+    check_node_buyer(cluster, client_name, server.port, lambda: None)
+
+
+@pytest.mark.xfail(strict=True, raises=OverwrittenWriteError, reason="WATCH stays on the source")
+@pytest.mark.parametrize("client_name", ["ioredis", "node-redis"])
+@pytest.mark.parametrize("input_line", [b"\n", b"reload\n"], ids=["redirect", "new-slot-map"])
+def test_node_client_keeps_its_watch_after_a_migration(
+    start_cluster: Callable[..., Cluster], client_name: str, input_line: bytes
+) -> None:
+    cluster = start_cluster(2)
+    slot = compute_slot("seat")
+    target, source = sorted(cluster.shards, key=lambda shard: slot in shard.get_slots())
+    port = cluster.get_seed().port
+    check_node_buyer(
+        cluster, client_name, port, lambda: migrate_slots(source, target, [slot]), input_line
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=OverwrittenWriteError, reason="ioredis repeats no WATCH")
+def test_ioredis_keeps_its_watch_after_a_lost_connection(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(1)
+    primary = cluster.shards[0].wait_for_primary()
+    kill_command = ["CLIENT", "KILL", "TYPE", "normal"]
+    check_node_buyer(cluster, "ioredis", primary.port, lambda: primary.execute(*kill_command))
+
+
+@pytest.mark.xfail(strict=True, raises=OverwrittenWriteError, reason="ioredis repeats no WATCH")
+def test_ioredis_keeps_its_watch_after_a_proxy_restart(
+    start_cluster: Callable[..., Cluster], start_proxy: Callable[..., Proxy]
+) -> None:
+    cluster = start_cluster(1)
+    proxy = start_proxy(cluster)
+    check_node_buyer(cluster, "ioredis-plain", proxy.port, proxy.restart)
