@@ -8,6 +8,10 @@ address, and `rejoin-seed` has no effect.
 
 **Fix.** A node that knows no membership says to restart it at its former address. The simulator's operator does that.
 
+A [review](review-changed-tests-and-models.md) judged that step too wide: it followed the message alone, so it would also have repaired a node that had wrongly
+lost its log. The simulated machine now records its own disk writes and moves. The operator acts only if the node has never stored an entry or a checkpoint,
+and the membership has exactly the address from which it has moved (`WithAStoredLogIsNotEligibleForItsFormerAddress`).
+
 **Rejected.** Letting it contact a seed: without a membership it cannot tell that it has moved, so it would bypass the
 [rule for moved members](bug-two-displaced-members.md).
 

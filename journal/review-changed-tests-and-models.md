@@ -22,7 +22,7 @@ An independent reviewer (a model) read every test line that the commits from 19d
 | [The simulator's](simulator-false-alarms.md) final state | It waits for the proxy's unanswered requests | Stricter: a request that stays unanswered fails the seed |
 | Its final reads | Repeated after a change of primary | Weaker, since any number of changes passed. Now **limited** to one for each read |
 | Its `single-fault` schedule | The next fault waits for healthy disks | Correct, but a disk that stayed unhealthy would have ended all faults unnoticed. A final check is **added** |
-| Its operator | Restarts a [moved member without a log](bug-moved-member-without-log.md) at its former address | Weaker: that wait now passes with an operator's step, although the product gained only a message. It needs two faults, and the manual had that limit |
+| Its operator | Restarts a [moved member without a log](bug-moved-member-without-log.md) at its former address | Weaker: that wait now passes with an operator's step, although the product gained only a message. It needs two faults, and the manual had that limit. The step was later **limited** to the manual's conditions |
 | `test_repeated_copy_of_a_shard_restarts_the_timeout` | Skips if no copy was repeated | As strict when it runs, but a slow machine checks nothing |
 | `CommitLeavesAnExpiryBacklogToThePacedReclaimer`, and that for fields | They stage an expired field, since other commits no longer wait | As strict for keys, with `CommitDoesNotWaitForTheBacklog` |
 
@@ -41,7 +41,7 @@ Another reviewer (a model), who did not write it, read the existing import tests
 | [A lagging survivor](bug-lagging-survivor.md) | Sound only for a sustained load above the replica's rate, and for the total wait. Pacing each connection could keep small writes fast, and a window that scales with the rate would cover heavy writers below 70 Mbit/s. Neither was tried |
 | [A missed pause](bug-pause-with-stopped-clocks.md) | Sound for rules of the successor alone. It names two full fixes, which were rejected for their cost without a measurement |
 
-Each known issue has an expected failure that fails for its stated reason, and the reverse. Of the client libraries' row, ioredis and node-redis have none.
+Each known issue has an expected failure that fails for its stated reason, and the reverse. Of the client libraries' row, ioredis and node-redis had none, and got theirs later.
 
 ## Models
 

@@ -15,6 +15,12 @@ std::optional<SharedStreamId> find_stream_name(const DiskRequest& request) {
   return write != nullptr ? write->shared_stream_id : std::nullopt;
 }
 
+bool stores_log(const DiskRequest& request) {
+  const auto* write = std::get_if<WriteLog>(&request);
+  return write != nullptr ? !write->entries.empty()
+                          : std::holds_alternative<ActivateCheckpoint>(request);
+}
+
 }  // namespace
 
 Machine::Machine(World& world, Network& network, size_t index, NodeSettings settings, Host* host)
@@ -55,6 +61,12 @@ void Machine::start_process() {
     destroy_process();
     return;
   }
+  if (const ReplicatedLog& log = get_services().log; log.get_shard_id()) {
+    has_stored_log_ |= log.get_last_position().index != LogIndex{};
+  } else {
+    has_stored_log_ = false;
+    former_peer_port_.reset();
+  }
   process_->loop.emplace(*process_->node, *process_->agent, static_cast<LoopHost&>(*this));
   schedule_watchdog_sample(read_clocks().monotonic, settings_.replication.heartbeat_interval);
   schedule_iteration({});
@@ -81,6 +93,7 @@ void Machine::lose_power() {
 }
 
 void Machine::change_address() {
+  former_peer_port_ = settings_.address.peer_port;
   highest_peer_port_ = std::max(highest_peer_port_, settings_.address.peer_port) + 100;
   restore_address(highest_peer_port_);
 }
@@ -423,6 +436,7 @@ void Machine::run_disk_request(DiskLane lane) {
       find_stream_name(requests.front()) == SharedStreamId{}) {
     may_depend_on_shared_log_ = false;
   }
+  has_stored_log_ |= process_->completions.back().status && stores_log(requests.front());
   wake_event_loop();
   requests.pop_front();
   if (!requests.empty()) {

@@ -74,6 +74,10 @@ class Machine final : public SocketServer,
   void change_address();
   // The same with a `peer_port` that it has had before.
   void restore_address(uint16_t peer_port);
+  // The peer port before the last change_address, if the node has never stored any of the log.
+  std::optional<uint16_t> find_former_port_of_new_node() const {
+    return has_stored_log_ ? std::nullopt : former_peer_port_;
+  }
   // A change applies to the next process.
   NodeSettings& get_settings() { return settings_; }
 
@@ -173,6 +177,8 @@ class Machine final : public SocketServer,
   size_t index_;
   NodeSettings settings_;
   uint16_t highest_peer_port_ = 0;  // Of all calls of change_address.
+  std::optional<uint16_t> former_peer_port_;
+  bool has_stored_log_ = false;  // Since the last start without an identity.
   FormatVersion format_version_ = settings_.replication.initial_format_version;
   MachineClock clock_{world_};
   MemoryFileSystem disk_;

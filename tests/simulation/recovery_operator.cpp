@@ -19,9 +19,13 @@ bool has_present_address(const Machine& machine, const Machine& peer) {
                             &NodeRecord::address) > 0;
 }
 
+// docs/repair.md gives this step only to a new node that has moved before it stored any of the log.
+// The machine's own record decides that, because a node that has lost its log gives the same
+// advice.
 void restart_at_former_address(Machine& machine, const Membership& membership) {
   const Member* member = membership.find_member(machine.get_services().log.get_node_id());
-  if (member != nullptr && member->address != machine.get_address()) {
+  if (member != nullptr && member->address != machine.get_address() &&
+      member->address.peer_port == machine.find_former_port_of_new_node()) {
     const uint16_t peer_port = member->address.peer_port;
     log_info("operator: restarting {} with peer-port={}", machine.get_name(), peer_port);
     machine.kill_process();

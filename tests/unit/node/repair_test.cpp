@@ -435,6 +435,15 @@ TEST_F(AddressChangeTest, SeveralMovedMembersNeedOneSeed) {
 }
 
 // With fewer shards, the node's own would be among those that it tells of its move.
+TEST(MovedMemberTest, WithAStoredLogIsNotEligibleForItsFormerAddress) {
+  Cluster cluster({.shard_count = 1});
+  Machine& moved = *cluster.get_shards()[0].machines[1];
+  cluster.get_world().run_for(1s);
+  moved.kill_process();
+  moved.change_address();
+  EXPECT_EQ(moved.find_former_port_of_new_node(), std::nullopt);
+}
+
 TEST(MovedMemberTest, FindsAPrimaryThatHasJoinedMeanwhile) {
   Cluster cluster({.shard_count = 3});
   World& world = cluster.get_world();
