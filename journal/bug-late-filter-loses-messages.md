@@ -26,7 +26,7 @@
 promise or is of format version 2, which reports no age. If a host drops packets, subscriptions take 1 s in a proxy's first 5 s.
 
 **Limit.** In 1 of 3,000 simulator seeds, a node was paused across the subscription, and then published one batch before it ran the filter. The proxy
-closed its subscriber, which the check for single faults reports. Delivering that message would need a node to retain and replay payloads.
+closed its subscriber, which the check for single faults reports. That [remains open](bug-resumed-node-publishes-before-filter.md).
 
 **Tests.** `LateFilterTest`, `FeedPrecedesTheRequestsOnANewLink` and `AwaitsEveryLinkOfAStartingProxy`.
 

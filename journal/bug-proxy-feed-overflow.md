@@ -13,7 +13,9 @@ skipping entries. It now sends an empty batch with its new position instead.
 A second tester lost messages behind a slow script: a replica's copy had overtaken them in the primary's backlog, and the proxy dropped them to
 keep the order. It now closes its subscribers then.
 
-**Cost.** A slow link to a proxy slows the publishers of its channels. The count ignores the filter, so the close can be needless.
+**Cost.** A slow link to a proxy slows the publishers of its channels. The count ignores the filter, so the close can be needless. That is **open**
+(`OverflowingFeedThatHasLostNothingClosesNoSubscriber`, an expected failure). No fix was tried: the reply would have to say which messages the closed feed dropped,
+which changes the link format.
 
 **Tests.** `PublishersWaitForASlowFeed`, `UnloggedMessageOfAnUnreachablePrimaryIsNotDeliveredLate` and
  `SubscriberIsClosedIfAnOverflowingFeedHasLostUnloggedMessages`.

@@ -15,6 +15,5 @@ and the third member stored nothing. A primary steps down after 3 s of that.
 
 All 43 seeded bugs were detected on 90abfe1.
 
-One check still fails about once in 30,000 seeds: "a single fault has closed the proxy's subscriber" (410025040 on 570dcdb). A paused primary
-sends an unlogged message after a replica's later one was delivered, and the proxy reports that gap by closing. The check excuses this only
-for slow commands, and is unchanged.
+One check still fails about once in 30,000 seeds: "a single fault has closed the proxy's subscriber" (410025040 on 570dcdb). That is
+[a known issue](bug-resumed-node-publishes-before-filter.md) of the product, and the check is unchanged.

@@ -216,6 +216,20 @@ TEST_F(FeedMergerTest, SubscriberIsClosedIfAnOverflowingFeedHasLostUnloggedMessa
   EXPECT_FALSE(subscriber.get_socket().is_open());
 }
 
+TEST_F(FeedMergerTest, OverflowingFeedThatHasLostNothingClosesNoSubscriber) {
+  ASSERT_EQ(replica_client.run_command({"CONFIG", "SET", "max-subscriber-output", "1mb"}), "OK");
+  ASSERT_EQ(replica_client.run_command({"PUBLISH", "other", "a"}), "0");
+  proxy.set_link_reading(replica, false);
+  for (int count = 0; count < 4; ++count) {
+    publish_logged_message(std::string(600 * kKiB, 'x'));
+  }
+  ASSERT_EQ(subscriber.take_texts(200ms).size(), 4);
+  proxy.set_link_reading(replica, true);
+  world.run_for(1s);
+  // Expected to fail: see the known issues in README.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(subscriber.get_socket().is_open()), "is_open");
+}
+
 TEST_F(FeedMergerTest, SubscriptionIsConfirmedOnlyAfterTheBacklogOfAFeed) {
   const Command command{"PUBLISH", "seats", std::string(64 * kKiB, 'x')};
   RecordingSubscriber new_subscriber(world, proxy, "PING");
@@ -295,6 +309,20 @@ TEST_F(LateFilterTest, FilterAppliesToAllMessagesOfItsBatchOfRequests) {
   subscribe_to_two_channels();
   replica_client.send_command({"PUBLISH", "second", "a"});
   EXPECT_THAT(second_subscriber.take_texts(1s), ElementsAre("[message, second, a]"));
+}
+
+// The resumed node runs the PUBLISH in an earlier batch of requests than the filter.
+TEST_F(LateFilterTest, ResumedNodeSendsTheMessageThatPrecedesItsFilter) {
+  replica.pause_process(1s);
+  proxy.hold_link(replica);
+  subscribe_to_two_channels();
+  ASSERT_EQ(replica_client.run_command({"PUBLISH", "second", "a"}), "0");
+  proxy.release_links();
+  const bool is_delivered =
+      second_subscriber.take_texts() == std::vector<std::string>{"[message, second, a]"};
+  // Expected to fail: see the known issues in README.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
+  EXPECT_EQ(second_subscriber.get_socket().is_open(), is_delivered);
 }
 
 TEST_F(LateFilterTest, ReplyToAnOutdatedFilterCoversNoEntries) {
