@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/recording_subscriber.h"
 #include "unit/proxy/proxy_fixture.h"
 
@@ -97,6 +99,91 @@ TEST_F(MassExpiryTest, CurrentSubscriberKeepsTheFullRate) {
   subscribe_before_expiry(replica);
   world.run_for(400ms);
   EXPECT_EQ(byte_count, kKeyCount * kEventBytes);
+}
+
+// Each hash keeps a field without a deadline, so no key is deleted.
+class MassFieldExpiryTest : public MassExpiryTest {
+ protected:
+  // Returns shortly before one field of each hash expires.
+  void subscribe_before_field_expiry(SocketServer& server) {
+    const std::string clock_key = make_key(1, "clock");
+    const Duration start_time = world.get_elapsed();
+    ASSERT_EQ(client.run_command({"SET", clock_key, "1", "PX", "10000"}), "OK");
+    const std::string deadline = client.run_command({"PEXPIRETIME", clock_key});
+    const auto writer = Socket::connect_to(world, primary);
+    writer->set_byte_handler([](std::string_view) {});
+    std::string requests;
+    for (size_t index = 1; index <= kKeyCount; ++index) {
+      std::string name = make_key(1, std::to_string(index));
+      name.resize(43, '.');
+      requests += format_text("HSET {} owner 1\r\nHSETEX {} PXAT {} FIELDS 1 hold 1\r\n", name,
+                              name, deadline);
+      if (index % 1000 == 0) {
+        writer->send_bytes(std::exchange(requests, {}), 0, {});
+        world.run_for(20ms);
+      }
+    }
+    subscriber = Socket::connect_to(world, server);
+    subscriber->send_commands({{"SUBSCRIBE", "__keyevent@0__:hexpired"}}, [](const auto&) {});
+    world.run_for(start_time + 9980ms - world.get_elapsed());
+    subscriber->set_byte_handler([this](std::string_view bytes) { byte_count += bytes.size(); });
+  }
+};
+
+TEST_F(MassFieldExpiryTest, NodeSlowsDownBesideAnIdleSubscriberOfKeys) {
+  RecordingSubscriber idle_subscriber(world, primary, "SUBSCRIBE __keyevent@0__:expired");
+  subscribe_before_field_expiry(primary);
+  subscriber->set_client_reading(false);
+  world.run_for(1500ms);
+  expect_all_events();
+}
+
+TEST_F(MassFieldExpiryTest, StalledCommitReleasesNoBurst) {
+  subscribe_before_field_expiry(primary);
+  subscriber->set_client_reading(false);
+  replica.stall_disk(400ms);
+  other_replica.stall_disk(400ms);
+  world.run_for(800ms);
+  expect_all_events();
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(MassFieldExpiryTest, PausedReplicaReceivesNoBurst) {
+  subscribe_before_field_expiry(replica);
+  subscriber->set_client_reading(false);
+  replica.pause_process(400ms);
+  world.run_for(800ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(subscriber->is_open()), "is_open");
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(MassFieldExpiryTest, IdleSubscriberOfKeysOnAnotherMemberDoesNotSetThePace) {
+  RecordingSubscriber idle_subscriber(world, replica, "SUBSCRIBE __keyevent@0__:expired");
+  subscribe_before_field_expiry(primary);
+  subscriber->set_client_reading(false);
+  world.run_for(1500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(subscriber->is_open()), "is_open");
+}
+
+TEST_F(MassFieldExpiryTest, ProxySlowsDownToTheRateOfANode) {
+  subscribe_before_field_expiry(proxy);
+  subscriber->set_client_reading(false);
+  world.run_for(1500ms);
+  expect_all_events();
+}
+
+TEST_F(MassFieldExpiryTest, CurrentSubscriberKeepsTheFullRate) {
+  subscribe_before_field_expiry(replica);
+  world.run_for(800ms);
+  EXPECT_EQ(byte_count, kKeyCount * kEventBytes);
+}
+
+TEST_F(MassExpiryTest, IdleSubscriberOfFieldsDoesNotSetThePace) {
+  RecordingSubscriber idle_subscriber(world, replica, "SUBSCRIBE __keyevent@0__:hexpired");
+  subscribe_before_expiry(primary);
+  subscriber->set_client_reading(false);
+  world.run_for(800ms);
+  expect_all_events();
 }
 
 }  // namespace
