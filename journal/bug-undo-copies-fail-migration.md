@@ -18,3 +18,12 @@ The first version also stopped at 64 MiB. Its tester (a model) showed that with 
 starved that job and younger ones. `LargeBudgetSplitsNoChunk` covers that. Little free budget can still have that effect, and the
 oldest job gets the limit first: `CopyThatNearlyFillsTheBudgetFinishesBesideAWriter` is expected to fail. Left to try: count undo bytes as the
 writer's backlog on the source, and share the limit between jobs.
+
+A developer (a model) judged these from the code, and built none:
+
+| Option | Why not |
+|---|---|
+| Share the limit between jobs | The stuck job also fills the window that its source's jobs for that target share. If it nearly fills the budget, later jobs wait for its reservation anyway. Equal shares could starve two jobs that now finish in turn |
+| A lowest limit, whatever is free | The target would exceed its import budget again, which is how 0.2.0 finished |
+| Count undo bytes on the source | Only heavy writers wait, so the classification of every write would change |
+| Fail a job whose backlog grows | It would also fail migrations that finish after a burst of writes |

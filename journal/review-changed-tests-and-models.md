@@ -33,6 +33,21 @@ Another reviewer (a model), who did not write it, read the existing import tests
 | `test_logged_increment_is_unsupported_unless_the_deadline_is_set_later` | Two more keys, of which `extended` must be skipped and `shortened` imported | Stricter: the former keys have the same expectations, and the whole contents are still compared |
 | `test_command_whose_changes_exceed_the_log_limit_is_followed`, `test_large_copy_of_a_snapshot_key_is_followed` | Five of six cases became strict expected failures | Weaker, but correct for [an undone fix](bug-follow-fails-on-large-command.md): the bodies are unchanged, and the README has the row. Any assertion satisfies the mark, so a successful import with wrong contents would also count as the expected failure |
 
+A third reviewer (a model), who wrote none of them, read the changes from 90abfe1 to b204d86 to the existing tests of `handoff_survey_test.cpp`,
+`tests/unit/transfer/migration_test.cpp` and `test_cluster_creation.py`. Nothing had to be restored.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `PreparedSlotSurveyTest` | The fixture takes a format version | As strict: the default is still the latest |
+| `LearnerContributesNoAbandonedHandoff` | Formats 2 and 3 | Stricter |
+| `RecoveryBesideAnOldDiskCommitsNoAbandonedHandoff` | Both formats, and no longer an expected failure | Stricter |
+| `StopsWritesForOneRoundTripUnderContinuousWrites` | Both formats, with an exact count for each state | As strict for format 2. Format 3 allows two more steps, but only in the state of the approval, whose commit is required |
+| `test_add_shard_can_be_repeated_after_the_founder_has_lost_its_disk` | No longer an expected failure, a timeout of 20 s instead of 5, and a count of the shards | Stricter: the faults are the same, and `get_shard_values` runs the former check |
+| `encode_varints` | Moved to the harness | As strict |
+
+That reviewer also reverted two fixes. `MovedMemberTest.WithoutALogNamesTheStepThatRecoversIt` then failed at the missing advice.
+`test_repeated_copy_of_a_shard_restarts_the_timeout` failed in three of three runs, and skipped none.
+
 ## Arguments that no fix exists
 
 | Bug | Verdict |
