@@ -88,7 +88,7 @@ struct OutgoingMigration {
   MigrationId request_id;  // Nonzero if the target asked for the slots.
   bool is_manual = false;  // Stops in kPrepared.
   SlotEpoch epoch;         // Of all the slots after the handoff.
-  uint64_t attempt = 0;    // Counts the starts of the copy.
+  uint64_t attempt = 0;    // The pair (recovery epoch, starts of the copy in it), packed as a term.
   MigrationDecision decision;
   SlotRecords slot_records;  // Their only copy, from the handoff until the target activates.
 

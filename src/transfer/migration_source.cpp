@@ -173,19 +173,24 @@ const OutgoingMigration& MigrationSource::create_job(SlotSet slots, ShardId targ
 }
 
 void MigrationSource::restart_copy(const OutgoingMigration& job, const std::string& reason) {
-  log_warning("attempt {} to copy slots {} to shard {} failed: {}", job.attempt,
+  const uint64_t attempt_count = job.attempt - get_first_term(get_recovery_epoch(job.attempt));
+  log_warning("attempt {} to copy slots {} to shard {} failed: {}", attempt_count,
               format_slot_set(job.slots), format_identifier(job.peer_shard_id), reason);
-  if (job.attempt == kMaxAttemptCount) {
+  if (attempt_count >= kMaxAttemptCount) {
     return decide_job(
         job, MigrationOutcome::kFailed,
-        format_text("the copy was interrupted {} times, last because {}", job.attempt, reason));
+        format_text("the copy was interrupted {} times, last because {}", attempt_count, reason));
   }
   start_attempt(job);
 }
 
 void MigrationSource::start_attempt(const OutgoingMigration& job) {
   change_slot_states(job.slots, SlotState::kMigrating, SlotState::kStable);
-  context_.jobs.outgoing.modify_record(job, [](OutgoingMigration& record) { ++record.attempt; });
+  // The target may hold data of an attempt that a forced recovery has lost.
+  const uint64_t first_term = get_first_term(get_recovery_epoch(context_.environment.primary_term));
+  context_.jobs.outgoing.modify_record(job, [&](OutgoingMigration& record) {
+    record.attempt = std::max(record.attempt, first_term) + 1;
+  });
   set_state(job, SourceState::kCopying);
   replace_session(job);
 }

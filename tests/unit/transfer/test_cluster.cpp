@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "util/recovery_epoch.h"
 #include "util/serialization.h"
 
 namespace slotkv::transfer_test {
@@ -199,6 +200,15 @@ void TestShard::fail_over(size_t surviving_batch_count) {
   get_keyspace().roll_back_batches();
   std::swap(primary_, replica_);
   ++term_;
+  begin_batch();
+}
+
+void TestShard::begin_recovery_epoch() {
+  seal_batch();
+  while (!pending_batches_.empty()) {
+    commit_batch();
+  }
+  term_ = get_first_term(get_recovery_epoch(term_) + 1);
   begin_batch();
 }
 

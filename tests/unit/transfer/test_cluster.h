@@ -69,6 +69,9 @@ class TestShard : private PeerSender {
   // Commits the first `surviving_batch_count` pending batches without sending their messages, loses
   // the others, and swaps the roles. The cluster map keeps naming the first primary.
   void fail_over(size_t surviving_batch_count = 0);
+  // Commits all batches without sending their messages. The primary then continues in the first
+  // term of the next recovery epoch.
+  void begin_recovery_epoch();
   void receive_packet(const Packet& packet);
 
   MemoryLimits memory_limits;
