@@ -9,6 +9,8 @@
 
 namespace slotkv {
 
+KeyCounters sum_slot_counters(const Keyspace& keyspace, const SlotSet& slots);
+
 // The source's side of migrations: copies slots, freezes them, and alone decides the outcome. Only
 // a primary calls the non-const functions.
 class MigrationSource {

@@ -1,0 +1,221 @@
+// The functions of MigrationSource that pace and send the chunks, and freeze the copied slots.
+
+#include "storage/table/entry.h"
+#include "transfer/import_fingerprints.h"
+#include "transfer/migration_source.h"
+
+namespace slotkv {
+namespace {
+
+constexpr size_t kMaxBacklogBytes = 2 * kMaxValueBytes;
+// One full chunk of backlog restores half of the default window.
+constexpr size_t kWindowBytesPerBacklogByte = 8;
+// A backlog adds up to this many windows. The total is half of what the target queues.
+constexpr size_t kMaxExcessWindowCount = 3;
+// A target delays its acknowledgements while one of its members lags.
+constexpr Duration kTargetStallTimeout = 2s;
+constexpr unsigned kMaxFreezeTimeoutDoublings = 6;
+
+// Each handoff can carry all of the shard's import fingerprints, so many of those allow few at
+// once.
+class HandoffLimiter {
+ public:
+  explicit HandoffLimiter(const TransferContext& context) : keyspace_(context.keyspace) {
+    for (const OutgoingMigration& job : context.jobs.outgoing.get_records()) {
+      if (job.is_decided() && job.decision.is_handoff()) {
+        ++unconfirmed_counts_[job.peer_shard_id];
+      } else if (job.is_frozen() && !job.is_manual) {
+        add_frozen_job();
+      }
+    }
+  }
+
+  void add_frozen_job() { ++frozen_count_; }
+  bool admits_handoff(ShardId target_id) {
+    constexpr size_t kMaxFingerprintCount = kMiB / sizeof(uint64_t);
+    const size_t handoff_count = frozen_count_ + unconfirmed_counts_[target_id];
+    if (handoff_count > 0 && !fingerprint_count_) {
+      fingerprint_count_ = count_import_fingerprints(keyspace_);
+    }
+    return handoff_count * fingerprint_count_.value_or(0) < kMaxFingerprintCount;
+  }
+
+ private:
+  const Keyspace& keyspace_;
+  size_t frozen_count_ = 0;
+  std::map<ShardId, size_t> unconfirmed_counts_;  // A target that is down delays no other.
+  std::optional<size_t> fingerprint_count_;
+};
+
+// A small debt is left to the paced copy, so that ordinary writes do not widen its window.
+size_t count_unpaced_bytes(const SlotStream& stream) {
+  const StreamPacer& pacer = stream.get_pacer();
+  return pacer.exceeds_debt_limit() ? pacer.get_debt_bytes() : stream.get_backlog_bytes();
+}
+
+}  // namespace
+
+KeyCounters sum_slot_counters(const Keyspace& keyspace, const SlotSet& slots) {
+  KeyCounters total;
+  for (const Slot slot : slots.list_slots()) {
+    const KeyCounters counters = keyspace.get_slot_counters(slot);
+    total.key_count += counters.key_count;
+    total.memory_bytes += counters.memory_bytes;
+  }
+  return total;
+}
+
+uint64_t MigrationSource::get_pending_bytes(const OutgoingMigration& job) const {
+  const auto position = sessions_.find(job.number);
+  if (position == sessions_.end() || !position->second.stream) {
+    return 0;
+  }
+  const Session& session = position->second;
+  return session.window.get_unacknowledged_bytes() + session.stream->get_backlog_bytes();
+}
+
+void MigrationSource::send_chunks() {
+  // The jobs for one target share a window, which bounds the queue ahead of a sealed chunk.
+  std::map<ShardId, size_t> window_bytes_by_target;
+  std::vector<std::pair<const OutgoingMigration*, Session*>> copying_jobs;
+  for (auto& [number, session] : sessions_) {
+    if (session.is_accepted) {
+      const OutgoingMigration* job = context_.jobs.outgoing.find_by_number(number);
+      window_bytes_by_target[job->peer_shard_id] += session.window.get_unacknowledged_bytes();
+      if (job->state == SourceState::kCopying && !(session.stream && session.stream->is_broken())) {
+        copying_jobs.emplace_back(job, &session);
+      }
+    }
+  }
+
+  const size_t max_sent_bytes = context_.config.max_bytes_per_iteration;
+  size_t sent_bytes = 0;
+  std::vector<const OutgoingMigration*> sealed_jobs;
+  HandoffLimiter handoffs(context_);
+  for (const auto& [job, session] : copying_jobs) {
+    size_t& window_bytes = window_bytes_by_target[job->peer_shard_id];
+    // Pacing applies to the copy alone, so that the copy advances under any rate of forwarded
+    // writes.
+    const TransferPacer& pacer = context_.pacer;
+    const size_t backlog_bytes = session->stream ? count_unpaced_bytes(*session->stream) : 0;
+    // Many light writers can outrun both limits together, and nothing makes those wait.
+    const size_t forwarded_bytes = session->stream ? session->stream->get_backlog_bytes() : 0;
+    const size_t excess_bytes =
+        forwarded_bytes < max_sent_bytes
+            ? 0
+            : std::min(forwarded_bytes, kMaxExcessWindowCount * context_.config.max_window_bytes);
+    if (window_bytes >= std::min(context_.config.max_window_bytes + excess_bytes,
+                                 pacer.get_window_bytes(session->is_target_busy) +
+                                     kWindowBytesPerBacklogByte * backlog_bytes)) {
+      continue;
+    }
+    if (sent_bytes >= max_sent_bytes) {
+      context_.request_wakeup(context_.environment.now);
+      break;
+    }
+    const uint64_t bytes_per_second =
+        std::min(context_.get_bytes_per_second(), session->target_bytes_per_second);
+    if (const auto time = context_.find_resume_time(context_.migration_limiter, bytes_per_second);
+        time && backlog_bytes < max_sent_bytes) {
+      context_.request_wakeup(*time);
+      continue;
+    }
+    const size_t previous_bytes = session->window.get_unacknowledged_bytes();
+    const size_t paced_bytes =
+        backlog_bytes + std::min(pacer.get_iteration_bytes(session->is_target_busy),
+                                 RateLimiter::compute_burst_bytes(
+                                     bytes_per_second, context_.environment.host.tick_duration));
+    // A target of an earlier format version holds the undo records of a whole chunk at once.
+    const size_t max_extra_bytes =
+        session->target_format_version >= kFormatVersion3 ? context_.config.max_window_bytes : 0;
+    const size_t max_chunk_bytes =
+        max_sent_bytes - sent_bytes + std::min(excess_bytes, max_extra_bytes);
+    if (send_next_chunk(*job, *session, std::min(paced_bytes, max_chunk_bytes),
+                        handoffs.admits_handoff(job->peer_shard_id))) {
+      handoffs.add_frozen_job();
+      sealed_jobs.push_back(job);
+    }
+    const size_t chunk_bytes = session->window.get_unacknowledged_bytes() - previous_bytes;
+    context_.migration_limiter.charge_bytes(
+        context_.environment.now, subtract_saturating(chunk_bytes, backlog_bytes), bytes_per_second,
+        context_.environment.host.tick_duration);
+    window_bytes += chunk_bytes;
+    sent_bytes += chunk_bytes;
+  }
+  // Freezing comes last, because no stream can be read after a change.
+  for (const OutgoingMigration* job : sealed_jobs) {
+    freeze_slots(*job);
+  }
+}
+
+bool MigrationSource::send_next_chunk(const OutgoingMigration& job, Session& session,
+                                      size_t target_bytes, bool may_seal) {
+  if (!session.stream) {
+    session.stream = std::make_unique<SlotStream>(context_.keyspace, job.slots, kMaxBacklogBytes,
+                                                  session.target_format_version);
+    session.stream->get_pacer().set_min_stall_timeout(kTargetStallTimeout);
+  }
+  ByteBuffer effects;
+  session.stream->read_chunk(target_bytes, effects);
+
+  const ChunkWindow& window = session.window;
+  std::optional<uint64_t> sealed_key_count;
+  if (session.stream->is_caught_up()) {
+    if (!session.catch_up_chunk_count) {
+      session.catch_up_chunk_count = window.get_sent_count();
+    }
+    if (may_seal && window.get_acknowledged_count() >= *session.catch_up_chunk_count) {
+      session.stream->delete_aliases(effects);
+      sealed_key_count = sum_slot_counters(context_.keyspace, job.slots).key_count;
+    }
+  } else {
+    context_.request_wakeup(context_.environment.now);
+  }
+  if (!effects.empty() || sealed_key_count) {
+    send_new_chunk(job, session, std::move(effects), sealed_key_count);
+  }
+  return sealed_key_count.has_value();
+}
+
+void MigrationSource::send_new_chunk(const OutgoingMigration& job, Session& session,
+                                     ByteBuffer effects, std::optional<uint64_t> sealed_key_count) {
+  if (session.window.is_empty()) {
+    session.retry_timer.restart_timer(context_.environment.now, kMinTransferRetryInterval);
+  }
+  session.window.append_chunk(std::move(effects), sealed_key_count);
+  if (!sealed_key_count || context_.environment.format_version < kFormatVersion3) {
+    return send_data(job, session, session.window.get_sent_count() - 1);
+  }
+  // The target prepares while the freeze commits. Its copy is served only after the approval, which
+  // follows in the same term. Earlier chunks may still be waiting for their commit.
+  const uint64_t sequence = session.window.get_acknowledged_count();
+  context_.messenger.send_speculatively(
+      job.peer_shard_id,
+      MigrationData{job.id, job.attempt, sequence, session.window.list_chunks(sequence)});
+}
+
+void MigrationSource::send_data(const OutgoingMigration& job, const Session& session,
+                                uint64_t first_sequence) {
+  context_.messenger.send_to_primary(job.peer_shard_id,
+                                     MigrationData{job.id, job.attempt, first_sequence,
+                                                   session.window.list_chunks(first_sequence)});
+}
+
+void MigrationSource::freeze_slots(const OutgoingMigration& job) {
+  change_slot_states(job.slots, SlotState::kStable, SlotState::kMigrating);
+  set_state(job, SourceState::kFrozen);
+  Session& session = get_session(job);
+  const int factor = 1 << std::min(session.freeze_timeout_count, kMaxFreezeTimeoutDoublings);
+  session.freeze_deadline = context_.environment.now + factor * context_.config.freeze_timeout;
+}
+
+void MigrationSource::resume_writes(const OutgoingMigration& job, Session& session) {
+  change_slot_states(job.slots, SlotState::kMigrating, SlotState::kStable);
+  set_state(job, SourceState::kCopying);
+  // An unsealed chunk revokes the seal, and its acknowledgement shows that the target is back.
+  send_new_chunk(job, session, {}, std::nullopt);
+  session.catch_up_chunk_count = session.window.get_sent_count();
+  ++session.freeze_timeout_count;
+}
+
+}  // namespace slotkv
