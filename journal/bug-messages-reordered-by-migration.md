@@ -29,4 +29,9 @@ source's primary, all messages of the target are up to 2 s late, once for each h
 
 The limit of one minute was [removed later](bug-message-dependencies-expire.md).
 
+**Open in format version 2.** In simulator seed 610016365 on b204d86, the proxy delivered a source's messages 1.3 s late after two of its links had closed.
+The slot migrated meanwhile, and three messages of the target came first. Both shards still had format 2, whose handoff has no position and whose feeds report
+none, so a recipient can neither wait nor detect the inversion. Nodes of 0.2.0 would have to send those. The simulator's check is unchanged, so that seed still
+fails. `EarlierFormatHandoffOrderTest` is expected to fail.
+
 **Tests.** `tests/unit/proxy/handoff_order_test.cpp` and `test_messages_of_a_proxy_connection_keep_their_order_across_a_migration`.

@@ -1,6 +1,6 @@
 # A rolled-back chunk stalled a migration to an idle shard
 
-**Found by** simulator seed 610002551 on b204d86. The migration neither ended nor failed. It is a regression of the
+**Found by** simulator seeds 610002551 and 610026739 on b204d86. The migration neither ended nor failed. It is a regression of the
 [undo limit](bug-undo-copies-fail-migration.md), and no release had it.
 
 **Cause.** A chunk that exceeds the budget while memory is being freed is rolled back, and the source resends it. `ChunkStager` still counted its undo
