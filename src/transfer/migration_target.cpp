@@ -134,7 +134,8 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Migrati
   if (!job) {
     job = accept_offer(sender.shard_id, offer);
   }
-  if (!job || offer.attempt < job->attempt) {
+  // A source whose forced recovery has lost the handoff must not drop the copy to be activated.
+  if (!job || offer.attempt < job->attempt || get_session(*job).handoff_time) {
     return;
   }
   if (offer.attempt > job->attempt) {

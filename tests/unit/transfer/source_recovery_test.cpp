@@ -119,5 +119,23 @@ TEST_F(SourceRecoveryTest, CopyStartsAtMostSixteenTimesAfterARecovery) {
             "the copy was interrupted 16 times, last because the source shard has a new primary");
 }
 
+TEST_F(SourceRecoveryTest, NewAttemptDropsNoCopyThatAwaitsItsActivation) {
+  delay_packets<DecisionNotice>();
+  ASSERT_TRUE(cluster.run_until([&] { return !delayed_packets.empty(); }));
+  recover_source();
+  write_keys("free");  // The survivor has not deleted them.
+  delay_packets<MigrationOffer>();
+  cluster.run_for(5ms);
+
+  cluster.packet_filter = {};
+  for (const Packet& packet : delayed_packets) {
+    cluster.deliver_packet(packet);
+  }
+
+  ASSERT_TRUE(cluster.run_until_idle());
+  ASSERT_EQ(target.get_slot_state(0), SlotState::kStable);
+  EXPECT_EQ(count_target_keys("free"), kKeyCount);
+}
+
 }  // namespace
 }  // namespace slotkv::transfer_test
