@@ -17,4 +17,7 @@ releases the spare capacity, so the migration rolled back. From format version 3
 original's capacity, which is what the source has offered. The length stays that of the sent prefix, as forwarded partial writes assume. The effect is repeated
 because the original can grow meanwhile (`test_large_string_that_fits_the_import_budget_migrates`).
 
+**Open.** A target of format version 1 or 2 does not know that effect, so its migration still rolls back. No fix was attempted.
+`LargeStringMigrationTest.FitsTheBudgetOfAnEarlierFormat` is expected to fail.
+
 **Cost.** Each rolled-back write that enlarges a string's buffer copies the string twice: 30 ms at 32 MiB.

@@ -205,6 +205,27 @@ TEST_F(MigrationTest, OutrunsWritesOfMoreThanOneBatchPerIteration) {
   EXPECT_EQ(source.get_slot_state(0), SlotState::kMigrating);
 }
 
+class LargeStringMigrationTest : public MigrationTest {
+ protected:
+  // The staging limit is 56 MiB.
+  MigrationSummary migrate_string() {
+    target.memory_limits.import_budget_bytes = 64 * kMiB;
+    fill_slot(0, 1, 51 * kMiB);
+    EXPECT_EQ(start_migration(0, 0), "OK");
+    EXPECT_TRUE(cluster.run_until_idle());
+    return get_latest_migration(source);
+  }
+};
+
+TEST_F(LargeStringMigrationTest, FitsTheBudget) { EXPECT_EQ(migrate_string().state, "success"); }
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(LargeStringMigrationTest, FitsTheBudgetOfAnEarlierFormat) {
+  target.format_version = kFormatVersion2;
+  const MigrationSummary migration = migrate_string();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(migration.state, "success") << migration.message, "grew");
+}
+
 TEST_F(MigrationTest, MovesKeysAndRaisesEpoch) {
   fill_slot(0, 5000);
   fill_slot(2, 7);
