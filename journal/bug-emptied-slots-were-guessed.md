@@ -23,7 +23,7 @@ has done so, and names the `--slots` with which it continues. A client's key wit
 with only its slots: each job would need its own origin, with a name of up to 8 KiB. Exact deadlines and 64-bit hashes need 256 KiB.
 
 **Cost.** Witnesses add up to 51 KiB to an origin, so a shard keeps four or five such runs certain instead of sixteen or more. An older one needs `--slots` or
-`--restart` to resume. Slots with about 20 persistent keys store none. With over 4,096 witnesses, each other key of an emptied slot hides that slot
+`--restart` to resume. Slots with about 20 persistent keys stored none [at first](bug-recreated-key-hides-emptied-slot.md). With over 4,096 witnesses, each other key of an emptied slot hides that slot
 with probability 2^-15, and deadlines are rounded down by up to 4% of the TTL. A run without witnesses, as before format version 3, does not resume
 without `--slots` once the source has replaced all sampled keys of one slot.
 

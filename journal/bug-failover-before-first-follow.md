@@ -14,11 +14,15 @@ preceding `PSYNC`, which the source counts as neither full nor partial: `test_fo
 **Cost.** That flag is also needed after a replica has been retired or has synchronized twice, and after a snapshot by the CLI of 0.2.0. To the source,
 those are the same as a promotion. Each snapshot adds one error to the source's statistics.
 
-**Open.** The count lacks the replica after the former primary's restart or `CONFIG RESETSTAT`, or if it has only synchronized partially. After a restart, the
+**Open.** The count lacks the replica after the former primary's restart or `CONFIG RESETSTAT`. After a restart, the
 server's state equals that of one which never had a replica. Only requiring the flag for every standalone source would cover that.
 
-A chained replica is missed too: `test_promotion_of_a_chained_replica_before_the_first_run_fails_it` is expected to fail. Left to try: read the count of each replica.
-That would also require the flag after every planned failover, since the former primary keeps its count.
+**Chained replicas** were missed too, since only the primary's count was read. Each member's count is now compared with its own replicas:
+`test_promotion_of_a_chained_replica_before_the_first_run_fails_it`. That requires the flag after a planned failover, since the former primary keeps its count.
+
+**Failback.** After a failover, the former primary synchronizes only partially, so its second promotion was missed. `sync_partial_ok` now counts on a server with
+a second replication ID: `test_promotion_of_a_partially_synchronized_replica_fails_the_first_run`. Counting it everywhere would require the flag after each reconnection.
+A server without replicas clears that ID after `repl-backlog-ttl`, and such a failback is then missed again.
 
 **Tests.** `test_failover_before_the_first_run_fails_it`, whose case with a restart is expected to fail, and the next one.
 

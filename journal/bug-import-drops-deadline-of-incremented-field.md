@@ -14,7 +14,10 @@ Another tester (a model) found that `HEXPIRE` with `GT` or `XX` settled the fiel
 **Cost.** Those hashes extend the pause, and count toward the 64 MiB of fetched names. A real `HSET` that removes a TTL needs `BGREWRITEAOF` if the
 file's RDB base is from such a version or an older one, or if it has none.
 
-**Limit.** A log has no version of its own: a base from a corrected version is trusted, also after a change from 7.4.6 to 8.0.0. An `HEXPIRE` or `HPERSIST`
-of several fields settles the incremented one, although the source may have skipped it in the 100 ms between its deadline and its active expiry.
+**Several fields.** An `HEXPIRE` or `HPERSIST` of several fields settled the incremented one, although the source may have skipped it between its deadline and its active
+expiry. The import then revived it. Such a command now settles no field, so its file needs `BGREWRITEAOF`: `test_ttl_change_of_several_fields_does_not_revive_an_incremented_one`.
+
+**Open.** A log has no version of its own: a base from a corrected version is trusted, also after a downgrade or a change from 7.4.6 to 8.0.0. Trusting no base would refuse
+the ordinary `HSET` of every current server. `test_increment_that_was_logged_after_a_downgrade_is_unsupported` is expected to fail.
 
 **Tests.** `tests/integration/test_import_float_increments.py`, which emulates the log record. Its cases also ran with `HINCRBYFLOAT` on Redis 7.4.0.

@@ -10,7 +10,9 @@ answer, the primary must report `cluster_state:ok`. Requiring an answer from eve
 
 **Cost.** A silent replica delays the import by about 10 s. Importing from a cluster that is down and has an unreachable replica needs `--allow-incomplete`.
 
-**Limit.** `CLUSTER FAILOVER TAKEOVER` on a replica that neither the CLI nor the primary's side of the partition reaches is not detected.
+**Forced promotion.** That rule missed `CLUSTER FAILOVER TAKEOVER` on a replica that neither the CLI nor the primary reaches: the import exited 0 without its writes.
+The primary's state equals that beside a failed replica, so any silent replica of an imported shard now needs `--allow-incomplete` or `CLUSTER FORGET`.
+`test_unreachable_replica_fails_a_snapshot_unless_that_is_allowed` replaces the test that required such an import to succeed.
 
 **Tests.** `test_replaced_primary_is_not_imported_without_follow` and the next one.
 

@@ -19,5 +19,7 @@ the alias also contains the source's digest. It costs two `CONFIG GET` for each 
 save, and a second source must import without `--restart`. Matching key names would refuse such a source. Creating a backlog needs the `PSYNC` that a scan
 avoids, and the server frees it after `repl-backlog-ttl`. `test_moved_snapshot_of_a_scanned_source_is_no_new_source` is expected to fail.
 
-Another tester (a model) showed the same for a file and then its server, and for append-only files in any order: `test_server_of_an_imported_snapshot_is_no_new_source`
-is expected to fail. Left to try: match the RDB and AOF paths of every server before planning. After one file at a default path, that would refuse each unrelated server with that default.
+**Other orders and append-only files.** Another tester (a model) showed the revival for a file and then its server, and for append-only files in any order. Every run
+of a server now reads the RDB and AOF paths of its primaries before planning, stores them, and matches them with the paths of earlier files. The tests are
+`test_server_of_an_imported_snapshot_is_no_new_source` and the next four. It costs up to five `CONFIG GET` for each shard, and 43 bytes of the origin's name for each distinct path.
+After a file at a default path, an unrelated server with that default needs `--restart`. A moved file, or a replica's at another path, stays open as above.

@@ -10,7 +10,11 @@ with the 8 KiB name of a source of over 100 shards. The test is `test_import_res
 
 **A growing source.** A slot whose sample is full of keys without a TTL has no witness, and new keys could fill that sample. The CLI now asks the source for the `PTTL`
 of the target's keys in such a slot. Storing those witnesses was rejected: a shard would keep only four imports of large sources resumable. The test is
-`test_import_resumes_after_new_keys_have_displaced_the_sample`.
+`test_import_resumes_after_new_keys_have_displaced_the_sample`. That query hid emptied slots, and [those witnesses are now stored](bug-recreated-key-hides-emptied-slot.md).
 
-**Limit.** A TTL that the source extends by under 4% can keep its code, so a run fails between the old deadline and the new one. Always using the code's lower
+**Open.** A TTL that the source extends by under 4% can keep its code, so a run fails between the old deadline and the new one. Always using the code's lower
 bound would avoid that temporary refusal, but would skip a slot that was emptied in the last 4% of an unchanged TTL.
+`SlotWitnessesTest.SmallRenewalDoesNotExtendTheStoredDeadline` is expected to fail.
+
+The limit on interruptions is open too: `test_import_resumes_after_other_imports_and_dozens_of_interruptions` is expected to fail. More bands would only move the limit, and
+add names. A fix needs the shard to merge the origins of one import, which changes their format, and was not attempted. Both refusals name the `--slots` that continues the import.

@@ -7,7 +7,7 @@ import pytest
 from faults.test_upgrade import upgrade_node, wait_for_shard_version
 from harness import make_key, run_program
 from harness.datasets import read_cluster_contents
-from harness.imports import run_failing_import, run_import
+from harness.imports import mark_known_issue, run_failing_import, run_import
 from harness.operations import run_operation
 from harness.programs import find_release_directory, get_program
 from harness.transfers import (
@@ -250,9 +250,7 @@ def test_later_import_does_not_hide_the_lost_jobs_of_format_version_2(
     assert_seat_is_sold(cluster)
 
 
-NO_RECORD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no record of format version 1 remains"
-)
+NO_RECORD = mark_known_issue("no record of format version 1 remains")
 
 
 @pytest.mark.parametrize(
@@ -278,8 +276,15 @@ def test_import_is_not_repeated_if_format_version_1_has_lost_its_jobs(
     elif loss == "all_jobs":
         evict_jobs(cluster.shards[0], first_index=1000)
 
-    assert "Add --restart" in run_failing_import(cluster, source.url, "--slots", 16383)
+    error = run_failing_import(
+        cluster,
+        source.url,
+        "--slots",
+        16383,
+        has_known_effect=lambda: cluster.execute("GET", HOLD_KEY) == "cart",
+    )
 
+    assert "Add --restart" in error
     assert_seat_is_sold(cluster)
     run_import(cluster, source.url, "--slots", 16383, "--restart")
     assert cluster.execute("GET", HOLD_KEY) == "cart"

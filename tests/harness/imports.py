@@ -1,12 +1,24 @@
 """Runs `slotkv import`."""
 
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
+
+import pytest
 
 from harness.cluster import Cluster
 from harness.programs import get_program, run_program
 from harness.reference_servers import ReferenceServer
 from harness.waiting import wait_until
+
+
+class KnownIssueError(Exception):
+    """A test has observed the exact effect of a known issue in README.md."""
+
+
+def mark_known_issue(reason: str, *, strict: bool = True) -> pytest.MarkDecorator:
+    """Expects KnownIssueError. Any other exception, including AssertionError, fails the test."""
+    return pytest.mark.xfail(strict=strict, raises=KnownIssueError, reason=reason)
 
 
 def _make_arguments(cluster: Cluster, source: object, *flags: object) -> list[str]:
@@ -19,9 +31,19 @@ def run_import(
     return run_program("slotkv", *_make_arguments(cluster, source, *flags), check=check)
 
 
-def run_failing_import(cluster: Cluster, source: object, *flags: object) -> str:
-    """Returns the standard error of an import, which must fail."""
+def run_failing_import(
+    cluster: Cluster,
+    source: object,
+    *flags: object,
+    has_known_effect: Callable[[], bool] | None = None,
+) -> str:
+    """Returns the standard error of an import, which must fail.
+
+    Raises KnownIssueError if its exit status is 0 and `has_known_effect` then returns True.
+    """
     result = run_import(cluster, source, *flags, check=False)
+    if result.returncode == 0 and has_known_effect and has_known_effect():
+        raise KnownIssueError(result)
     assert result.returncode == 1, result
     return result.stderr
 

@@ -2,16 +2,17 @@
 
 import os
 import signal
+from collections.abc import Callable
 
 import pytest
 
 from harness import get_error_code, has_reply, make_key, wait_until
-from harness.cluster import Shard
+from harness.cluster import Cluster, Shard
 from harness.datasets import read_cluster_contents
-from harness.imports import run_failing_import, run_import, unfence_source
+from harness.imports import mark_known_issue, run_failing_import, run_import, unfence_source
 from harness.operations import run_operation
 from harness.ports import HOST
-from harness.reference_servers import REFERENCE_NAMES, form_reference_cluster
+from harness.reference_servers import REFERENCE_NAMES, ReferenceServer, form_reference_cluster
 from harness.transfers import wait_until_transfers_released
 
 CLUSTER_FLAGS = ["--cluster-enabled", "yes"]
@@ -159,9 +160,7 @@ def test_chained_replica_that_connects_during_the_run_is_verified(
     assert "the source has failed over" in run.wait_for_exit(1)
 
 
-NO_COUNTER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a restart resets sync_full"
-)
+NO_COUNTER = mark_known_issue("a restart resets sync_full")
 
 
 @pytest.mark.parametrize("restarts_primary", [False, pytest.param(True, marks=NO_COUNTER)])
@@ -171,8 +170,16 @@ def test_failover_before_the_first_run_fails_it(cluster, start_reference, restar
     promote_replica(primary, replica)
     if restarts_primary:
         primary.restart()
+        assert "sync_full:0" in primary.execute("INFO")
 
-    assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")
+    error = run_failing_import(
+        cluster,
+        primary.url,
+        "--follow",
+        has_known_effect=lambda: cluster.execute("GET", KEY) != replica.execute("GET", KEY),
+    )
+
+    assert "--confirm-primary" in error
 
 
 @pytest.mark.parametrize("name", [*REFERENCE_NAMES, "redis6"])
@@ -287,13 +294,21 @@ def test_replaced_primary_is_not_imported_without_follow(cluster, start_referenc
     assert read_cluster_contents(cluster) == {}
 
 
-def test_unreachable_replica_fails_a_snapshot_only_if_the_cluster_is_down(cluster, start_reference):
+@pytest.mark.parametrize("state", ["ok", "fail"])
+def test_unreachable_replica_fails_a_snapshot_unless_that_is_allowed(
+    cluster: Cluster, start_reference: Callable[..., ReferenceServer], state: str
+) -> None:
     primary, replica = start_replicated_source(start_reference, is_cluster=True)
-    wait_until(lambda: "slave" in primary.execute("CLUSTER", "NODES"), "the replica is listed")
+    wait_until(lambda: "slave" in str(primary.execute("CLUSTER", "NODES")), "the replica is listed")
+    if state == "ok":
+        primary.execute("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -2)
+        replica.execute("CLUSTER", "FAILOVER", "TAKEOVER")
+        wait_until(lambda: replica.execute("INCR", KEY), "the new primary acknowledges a write")
+    else:
+        primary.execute("CLUSTER", "DELSLOTS", 16383)
     replica.kill()
-    run_import(cluster, primary.url, "--slots", 1)
-    primary.execute("CLUSTER", "DELSLOTS", 16383)
-    wait_until(lambda: "state:fail" in primary.execute("CLUSTER", "INFO"), "the cluster is down")
+    expected_field = f"cluster_state:{state}"
+    wait_until(lambda: expected_field in str(primary.execute("CLUSTER", "INFO")), expected_field)
 
     assert "may have failed over" in run_failing_import(cluster, primary.url, "--slots", 0)
 
@@ -313,12 +328,37 @@ def test_former_dual_channel_replica_requires_confirming_the_primary(cluster, st
     assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the primary's sync_full counts")
 def test_promotion_of_a_chained_replica_before_the_first_run_fails_it(cluster, start_reference):
     primary, upstream = start_replicated_source(start_reference, is_cluster=False)
     replica = start_reference("valkey")
     replica.replicate_from(upstream)
+    run_import(cluster, primary.url, "--follow", "--dry-run")
     promote_replica(upstream, replica)
+
+    error = run_failing_import(cluster, primary.url, "--follow")
+
+    assert f"{upstream.address} has served" in error and "--confirm-primary" in error
+    run_import(cluster, primary.url, "--follow", "--confirm-primary")
+
+
+@pytest.mark.parametrize("name", [*REFERENCE_NAMES, "redis6"])
+def test_promotion_of_a_partially_synchronized_replica_fails_the_first_run(
+    cluster: Cluster, start_reference: Callable[..., ReferenceServer], name: str
+) -> None:
+    primary, replica = (
+        start_reference(name, "--repl-ping-replica-period", 3600, "--repl-timeout", 7200)
+        for _ in range(2)
+    )
+    primary.replicate_from(replica)
+    replica.execute("SET", KEY, 10)
+    wait_until(lambda: primary.execute("GET", KEY) == "10", "the replication offsets are equal")
+    primary.execute("REPLICAOF", "NO", "ONE")
+    replica.replicate_from(primary)
+    assert "sync_full:0" in str(primary.execute("INFO"))
+    replica.execute("CONFIG", "RESETSTAT")  # It has counted the present primary as its replica.
+    run_import(cluster, primary.url, "--follow", "--dry-run")
+
+    promote_replica(primary, replica)
 
     assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")
 

@@ -3,7 +3,7 @@
 import pytest
 
 from harness import get_error_code, has_reply, wait_until
-from harness.imports import run_import, unfence_source
+from harness.imports import KnownIssueError, mark_known_issue, run_import, unfence_source
 from harness.reference_servers import REFERENCE_NAMES, form_reference_cluster
 
 FOLLOW_FLAGS = ["--follow", "--pause-seconds", 1]
@@ -126,7 +126,7 @@ def test_source_without_a_fence_accepts_writes_after_the_pause(cluster, start_re
     assert source.execute("SET", "late", 1) == "OK"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a flag overrides the saved fence")
+@mark_known_issue("a flag overrides the saved fence")
 def test_fence_survives_a_restart_with_its_setting_as_a_flag(cluster, start_reference, tmp_path):
     config_path = tmp_path / "source.conf"
     config_path.touch()
@@ -135,4 +135,8 @@ def test_fence_survives_a_restart_with_its_setting_as_a_flag(cluster, start_refe
 
     source.restart()
 
+    assert "min-replicas-to-write 1000000000" in config_path.read_text()
+    with source.connect() as client:
+        if client.try_execute("SET", "late", 1) == "OK":
+            raise KnownIssueError("the source accepts SET despite its saved fence")
     assert_refuses_writes(source)

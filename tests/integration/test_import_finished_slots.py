@@ -4,15 +4,17 @@ import os
 import shutil
 import signal
 import subprocess
+from collections.abc import Callable
 
 import pytest
 
 from harness import encode_command, make_key, run_program, wait_until
+from harness.cluster import Cluster
 from harness.datasets import read_cluster_contents, read_contents
-from harness.imports import run_failing_import, run_import
+from harness.imports import mark_known_issue, run_failing_import, run_import
 from harness.operations import run_operation
 from harness.programs import get_program
-from harness.reference_servers import form_reference_cluster
+from harness.reference_servers import ReferenceServer, form_reference_cluster
 from harness.transfers import migrate_slots
 
 HOLD_KEY, COUNTER_KEY = make_key(16383, "hold"), make_key(16383, "sold")
@@ -348,7 +350,10 @@ def test_slots_that_restart_has_refilled_do_not_hide_the_emptied_ones(cluster, t
 
 
 def assert_repeat_revives_nothing(cluster, location):
-    assert "nothing was copied" in run_failing_import(cluster, location)
+    error = run_failing_import(
+        cluster, location, has_known_effect=lambda: cluster.execute("GET", HOLD_KEY) == "cart"
+    )
+    assert "nothing was copied" in error
     assert cluster.execute("GET", HOLD_KEY) is None
 
 
@@ -521,7 +526,7 @@ def test_restarted_snapshot_of_a_scanned_source_resumes(cluster, source):
     assert "skipping 16383 slots" in run_import(cluster, path).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has no replication ID")
+@mark_known_issue("the file has no replication ID")
 def test_moved_snapshot_of_a_scanned_source_is_no_new_source(cluster, source, tmp_path):
     run_import(cluster, source.url, "--scan")
     sell_seat(cluster)
@@ -547,9 +552,57 @@ def test_source_that_forbids_config_is_scanned(cluster, source):
     assert cluster.execute("EXISTS", HOLD_KEY) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file has no replication ID")
 def test_server_of_an_imported_snapshot_is_no_new_source(cluster, source):
     run_import(cluster, source.save_snapshot())
     sell_seat(cluster)
 
     assert_repeat_revives_nothing(cluster, source.url)
+
+
+def test_snapshot_from_before_the_import_of_its_server_is_no_new_source(
+    cluster: Cluster, source: ReferenceServer
+) -> None:
+    path = source.save_snapshot()
+    run_import(cluster, source.url)
+    sell_seat(cluster)
+
+    assert_repeat_revives_nothing(cluster, path)
+
+
+@pytest.mark.parametrize("name", ["valkey", "redis", "redis6"])
+@pytest.mark.parametrize("first_mode", ["file", "snapshot", "follow"])
+def test_server_and_its_append_only_file_are_one_source(
+    cluster: Cluster, start_reference: Callable[..., ReferenceServer], name: str, first_mode: str
+) -> None:
+    source = start_reference(
+        name, "--appendonly", "yes", "--appendfsync", "always", "--repl-diskless-sync", "yes"
+    )
+    source.execute("MSET", HOLD_KEY, "cart", COUNTER_KEY, 10)
+    flags = ["--follow"] if first_mode == "follow" else []
+    run_import(cluster, source.directory if first_mode == "file" else source.url, *flags)
+    sell_seat(cluster)
+
+    assert_repeat_revives_nothing(cluster, source.url if first_mode == "file" else source.directory)
+
+
+def test_cluster_is_recognized_by_the_snapshot_path_of_a_primary(
+    cluster: Cluster, start_reference: Callable[..., ReferenceServer]
+) -> None:
+    seed, owner = (start_reference("valkey", "--cluster-enabled", "yes") for _ in range(2))
+    form_reference_cluster([seed, owner])
+    owner.execute("MSET", HOLD_KEY, "cart", COUNTER_KEY, 10)
+    run_import(cluster, owner.save_snapshot())
+    sell_seat(cluster)
+
+    assert_repeat_revives_nothing(cluster, seed.url)
+
+
+def test_restarted_import_of_a_server_resumes_after_its_snapshot(
+    cluster: Cluster, source: ReferenceServer
+) -> None:
+    run_import(cluster, source.save_snapshot(), "--slots", "1-16383")
+    run_import(cluster, source.url, "--restart", "--slots", "1-16383")
+
+    assert "skipping 16383 slots" in run_import(cluster, source.url).stderr
+
+    assert read_cluster_contents(cluster) == read_contents(source)

@@ -1,13 +1,17 @@
 """Some sources log HINCRBYFLOAT, which keeps a field's TTL, as an HSET, which removes it."""
 
 import re
+from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
-from harness import reference_servers
+from harness import encode_command, reference_servers, wait_until
+from harness.cluster import Cluster
 from harness.datasets import read_cluster_contents, read_contents
-from harness.imports import run_failing_import, run_import
+from harness.imports import mark_known_issue, run_failing_import, run_import
 from harness.programs import find_optional_program, run_program
+from harness.reference_servers import ReferenceServer
 
 DEADLINE_MS = 4_000_000_000_000
 # Has the effect and the log record of HINCRBYFLOAT on such a source.
@@ -99,3 +103,42 @@ def test_logged_hset_of_a_later_version_removes_the_field_deadline(cluster, star
     run_import(cluster, source.directory)
 
     assert read_cluster_contents(cluster) == read_contents(source)
+
+
+@pytest.mark.parametrize("command", ["HPERSIST key", f"HPEXPIREAT key {DEADLINE_MS}"])
+def test_ttl_change_of_several_fields_does_not_revive_an_incremented_one(
+    cluster: Cluster, tmp_path: Path, command: str
+) -> None:
+    # The source logs both fields, even if it has skipped f as expired.
+    script = (
+        "HSET key f 1 g 1; HPEXPIREAT key 1000 FIELDS 1 f;"
+        f"HPEXPIREAT key {DEADLINE_MS} FIELDS 1 g; HSET key f 2.5; {command} FIELDS 2 f g"
+    )
+    path = tmp_path / "source.aof"
+    path.write_bytes(b"".join(encode_command(line.split()) for line in script.split(";")))
+
+    assert "HINCRBYFLOAT" in run_failing_import(cluster, path)
+
+
+@mark_known_issue("only the base of an append-only file has a version")
+def test_increment_that_was_logged_after_a_downgrade_is_unsupported(
+    cluster: Cluster,
+    start_reference: Callable[..., ReferenceServer],
+    request: pytest.FixtureRequest,
+) -> None:
+    flags = ["--appendonly", "yes", "--appendfsync", "always"]
+    source = start_reference("valkey", *flags)
+    create_hashes(source)
+    source.kill()
+    request.getfixturevalue("old_source")  # start_reference now starts version 9.0.1.
+    downgraded_source = start_reference("valkey", *flags, "--dir", source.directory)
+    wait_until(lambda: downgraded_source.execute("EXISTS", "kept"), "the AOF is loaded")
+    downgraded_source.execute("EVAL", INCREMENT_SCRIPT, 1, "kept")
+
+    error = run_failing_import(
+        cluster,
+        source.directory,
+        has_known_effect=lambda: cluster.execute("HTTL", "kept", "FIELDS", 1, "f") == [-1],
+    )
+
+    assert "HINCRBYFLOAT" in error

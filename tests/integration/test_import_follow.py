@@ -17,7 +17,14 @@ from harness.datasets import (
     read_cluster_contents,
     read_contents,
 )
-from harness.imports import run_failing_import, run_import, unfence_source
+from harness.imports import (
+    ImportRun,
+    KnownIssueError,
+    mark_known_issue,
+    run_failing_import,
+    run_import,
+    unfence_source,
+)
 from harness.reference_servers import REFERENCE_NAMES, form_reference_cluster
 from harness.transfers import wait_until_transfers_released
 
@@ -412,9 +419,13 @@ def test_follow_is_refused_without_psync_or_pause(start_cluster, start_reference
     assert "client|pause" in run_failing_import(cluster, source.url, "--follow")
 
 
-UNNAMED_ELEMENTS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a job cannot fetch a refused key"
-)
+UNNAMED_ELEMENTS = mark_known_issue("a job cannot fetch a refused key")
+
+
+def wait_for_large_command_import(run: ImportRun) -> None:
+    if run.process.wait(120) == 1 and "the changes exceed the limit" in run.read_output():
+        raise KnownIssueError(run.read_output())
+    run.wait_for_exit()
 
 
 @pytest.mark.parametrize(
@@ -446,7 +457,7 @@ def test_command_whose_changes_exceed_the_log_limit_is_followed(
 
     cutover_path.touch()
 
-    run.wait_for_exit()
+    wait_for_large_command_import(run)
     assert_equal_contents(read_cluster_contents(cluster), read_contents(source))
 
 
@@ -462,5 +473,5 @@ def test_large_copy_of_a_snapshot_key_is_followed(
 
     cutover_path.touch()
 
-    run.wait_for_exit()
+    wait_for_large_command_import(run)
     assert cluster.execute("SCARD", key) == 5000

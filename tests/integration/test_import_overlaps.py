@@ -6,7 +6,7 @@ import pytest
 
 from harness import ReplyError, convert_to_dict, encode_command, make_key, wait_until
 from harness.datasets import read_cluster_contents
-from harness.imports import run_failing_import, run_import
+from harness.imports import KnownIssueError, mark_known_issue, run_failing_import, run_import
 from harness.operations import run_operation
 
 HOLD_KEY, COUNTER_KEY = make_key(16383, "hold"), make_key(16383, "sold")
@@ -133,7 +133,7 @@ def test_independent_sources_are_imported_concurrently(
     assert set(read_cluster_contents(cluster)) == set(keys)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="each run can be the first on another shard")
+@mark_known_issue("each run can be the first on another shard", strict=False)
 def test_one_of_concurrent_replacing_runs_succeeds(
     start_cluster, start_reference, start_stopped_import
 ):
@@ -147,4 +147,8 @@ def test_one_of_concurrent_replacing_runs_succeeds(
     for run in runs:
         run.process.send_signal(signal.SIGCONT)
 
-    assert 0 in [run.process.wait(120) for run in runs]
+    failed_runs = [run for run in runs if run.process.wait(120) != 0]
+    for run in failed_runs:
+        assert "another run has finished slots" in run.wait_for_exit(1)
+    if failed_runs == runs:
+        raise KnownIssueError("each run has been superseded by another")

@@ -1,13 +1,22 @@
 """An interrupted `slotkv import` resumes despite expiry, a changing source and a rehearsal."""
 
 import time
+from collections.abc import Callable
 
 import pytest
 
 from harness import make_key, wait_until
+from harness.cluster import Cluster
 from harness.datasets import read_cluster_contents, read_contents
-from harness.imports import run_failing_import, run_import, unfence_source
+from harness.imports import (
+    KnownIssueError,
+    mark_known_issue,
+    run_failing_import,
+    run_import,
+    unfence_source,
+)
 from harness.operations import run_operation
+from harness.reference_servers import ReferenceServer
 from harness.transfers import migrate_slots
 
 SMALL_KEY, LARGE_KEY = make_key(0), make_key(16383)
@@ -209,3 +218,63 @@ def test_import_resumes_after_new_keys_have_displaced_the_sample(cluster, source
     cluster.execute("DEL", *old_keys)
     cluster.execute("SET", make_key(0, "client"), 1)
     assert "lacks the source's keys in slots 0." in run_failing_import(cluster, source.url)
+
+
+@pytest.mark.parametrize("flags", [[], ["--scan"]], ids=["snapshot", "scan"])
+def test_recreated_key_outside_the_sample_hides_no_emptied_slot(
+    cluster: Cluster, source: ReferenceServer, flags: list[str]
+) -> None:
+    # A sample has capacity for one of these names. The source's iteration order selects it.
+    keys = [make_key(0, str(index).ljust(600, "x")) for index in range(3)]
+    source.execute_all([["SET", key, 10] for key in keys])
+    run_import(cluster, source.url, *flags, "--slots", 0)
+    errors = []
+
+    for key in keys:
+        cluster.execute("DEL", *keys)
+        cluster.execute("INCR", key)
+        errors.append(run_import(cluster, source.url, *flags, "--dry-run", check=False).stderr)
+
+    # At least one key is neither the witness nor the sample.
+    assert any("lacks the source's keys in slots 0." in error for error in errors), errors
+
+
+@mark_known_issue("a client's key with a sampled name counts as imported")
+def test_recreated_key_of_the_sample_hides_no_emptied_slot(
+    cluster: Cluster, source: ReferenceServer
+) -> None:
+    counter_key = make_key(0, "sold")
+    source.execute("MSET", SMALL_KEY, "cart", counter_key, 10)
+    run_import(cluster, source.url, "--slots", 0)
+    assert cluster.execute("DEL", SMALL_KEY, counter_key) == 2
+    cluster.execute("INCR", counter_key)
+
+    error = run_failing_import(
+        cluster, source.url, has_known_effect=lambda: cluster.execute("GET", SMALL_KEY) is None
+    )
+
+    assert "lacks the source's keys in slots 0." in error
+
+
+@mark_known_issue("the origins of later runs make the first one uncertain")
+def test_import_resumes_after_other_imports_and_dozens_of_interruptions(
+    start_cluster: Callable[..., Cluster], start_reference: Callable[..., ReferenceServer]
+) -> None:
+    cluster = start_cluster(1)
+    source, *other_sources = (start_reference("valkey") for _ in range(4))
+    for index, server in enumerate([source, *other_sources]):
+        server.execute_all([["SET", make_key(slot, str(index)), 1] for slot in range(16384)])
+    set_import_budget(cluster, "2mb")
+    source.execute("RPUSH", make_key(1, "large"), *["x" * 1000] * 4000)
+    assert "does not fit" in run_failing_import(cluster, source.url)
+    # Each of these origins is as large as those of 16 resumed runs.
+    for server in other_sources:
+        run_import(cluster, server.url)
+    assert "skipping 1 slots" in run_failing_import(cluster, source.url)
+
+    for slot in range(2, 30):
+        source.execute("RENAME", make_key(slot - 1, "large"), make_key(slot, "large"))
+        error = run_failing_import(cluster, source.url)
+        if "whether slots 0 " in error and "the target no longer has its details" in error:
+            raise KnownIssueError(error)
+        assert "does not fit" in error

@@ -1,5 +1,6 @@
 #include "cli/import/slot_witnesses.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "util/byte_size.h"
@@ -40,6 +41,18 @@ TEST(SlotWitnessesTest, ClampsExtremeDeadlines) {
   EXPECT_EQ(compute_stored_deadline(kNoDeadline), kNoDeadline);
   EXPECT_GT(compute_stored_deadline(kNoDeadline - Milliseconds(1)),
             kBaseTime + std::chrono::days(365));
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST(SlotWitnessesTest, SmallRenewalDoesNotExtendTheStoredDeadline) {
+  std::map<Slot, SourceKey> keys;
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    keys[make_slot(index)] = {"hold", kBaseTime + 590s};
+  }
+  const SourceKey renewed_key{"hold", kBaseTime + 600s};
+  const UnixTime deadline =
+      SlotWitnesses(keys, kBaseTime).compute_deadline(make_slot(0), renewed_key);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(deadline, renewed_key.deadline), "renewed_key.deadline");
 }
 
 TEST(SlotWitnessesTest, TruncatedBytesGiveNoWitness) {

@@ -257,7 +257,7 @@ SourceIdentity identify_file_sources(std::span<const FileSource> sources, bool r
          {std::filesystem::absolute(source.path, error).lexically_normal(),
           std::filesystem::canonical(source.path, error)}) {
       if ((!file.is_pipe() || replaces_keys) && !path.empty()) {
-        identity.hints.push_back("path " + path.string());
+        identity.hints.push_back(make_path_hint(path.string()));
       }
     }
     if (std::string id = file.read_auxiliary_fields()["repl-id"]; !id.empty()) {

@@ -54,7 +54,12 @@ int64_t count_replica_synchronizations(std::string_view info) {
                                parse_counter("sync_partial_ok"));
   // The second channel of a Redis replica also adds a PSYNC, but no SYNC.
   const bool is_valkey = client::find_info_field(info, "valkey_version").has_value();
-  return full_psync_count + (is_valkey ? std::max<int64_t>(dual_channel_count, 0) : 0) -
+  // After a promotion or a restart, a replica of the former replication ID needs no full
+  // synchronization.
+  const int64_t partial_count =
+      parse_counter("second_repl_offset") > 0 ? parse_counter("sync_partial_ok") : 0;
+  return full_psync_count + partial_count +
+         (is_valkey ? std::max<int64_t>(dual_channel_count, 0) : 0) -
          std::max<int64_t>(import_count, 0);
 }
 

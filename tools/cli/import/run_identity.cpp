@@ -21,7 +21,7 @@ static_assert((2 * kMaxStoredNameCount + kMaxStoredHintCount + 1) * (kCliAliasBy
                   kExclusiveAliasPrefix.size() <=
               kMaxOriginNameBytes);
 
-// Precedes the digest of a snapshot hint in an alias.
+// Precedes the digest of a file hint in an alias.
 constexpr std::string_view kSnapshotAliasPrefix = "+snapshot:";
 
 // In an origin's value, each precedes the words of a field.
@@ -123,14 +123,13 @@ RunIdentity::RunIdentity(const SourceIdentity& source, uint64_t destination_id,
   for (const std::string& hint : source.hints) {
     add_hint(hint);
   }
+  for (const std::string& hint : source.file_hints) {
+    file_hint_digests_.insert(compute_source_digest(hint, /*options=*/""));
+  }
 }
 
 void RunIdentity::add_hint(std::string_view hint) {
   hint_digests_.insert(compute_source_digest(hint, /*options=*/""));
-}
-
-void RunIdentity::add_snapshot_hint(std::string_view hint) {
-  snapshot_hint_digests_.insert(compute_source_digest(hint, /*options=*/""));
 }
 
 bool RunIdentity::is_same_import(const ParsedJobId& job) const {
@@ -155,6 +154,8 @@ bool RunIdentity::may_share_source(const std::string& origin_name) const {
   for (std::string word; words >> word;) {
     if (word.starts_with(kSnapshotAliasPrefix)) {
       word = word.substr(kSnapshotAliasPrefix.size(), kHexadecimalIdLength);
+    } else if (file_hint_digests_.contains(word)) {
+      return true;
     }
     if (name_digests_.contains(word) || source_digests_.contains(word) ||
         hint_digests_.contains(word) || word == former_job_digest_) {
@@ -189,7 +190,7 @@ std::string RunIdentity::make_origin_name() const {
     name += format_text("{}{} ", kExclusiveAliasPrefix, *name_digests_.begin());
   }
   // Unrelated servers save to equal paths, so these aliases also end with the source's digest.
-  for (const std::string& digest : snapshot_hint_digests_) {
+  for (const std::string& digest : file_hint_digests_) {
     const std::string alias =
         format_text("{}{}{} ", kSnapshotAliasPrefix, digest, *name_digests_.begin());
     if (name.size() + alias.size() <= kMaxOriginNameBytes) {

@@ -43,8 +43,6 @@ class RunIdentity {
   RunIdentity(const SourceIdentity& source, uint64_t destination_id, const ImportOptions& options);
 
   void add_hint(std::string_view hint);
-  // A later source with `hint` is a possible match. Runs that only share such a hint are unrelated.
-  void add_snapshot_hint(std::string_view hint);
 
   bool is_same_import(const ParsedJobId& job) const;
   OriginMatch match_origin(const std::string& origin_name) const;
@@ -90,7 +88,7 @@ class RunIdentity {
   // These two do not depend on the options.
   std::set<std::string> source_digests_;
   std::set<std::string> hint_digests_;
-  std::set<std::string> snapshot_hint_digests_;
+  std::set<std::string> file_hint_digests_;
 };
 
 }  // namespace slotkv::cli

@@ -122,7 +122,6 @@ Status ShardReader::scan_keyspace(std::string_view reason) {
       "reading {} with SCAN and DUMP ({}). This is not a snapshot: concurrent writes may be "
       "missed, and transactions may arrive in part",
       format_endpoint(shard_.endpoint), reason);
-  snapshot_path_ = fetch_snapshot_path();
   SLOTKV_ASSIGN_OR_RETURN(const std::string initial_counters, fetch_write_counters());
   SLOTKV_RETURN_IF_ERROR(KeyFetcher(context_, node_, shard_.slots).scan_keyspace());
   SLOTKV_ASSIGN_OR_RETURN(const std::string final_counters, fetch_write_counters());
@@ -150,18 +149,6 @@ bool ShardReader::has_persistent_key(std::span<const client::Reply> names) {
   return replies && std::ranges::count(*replies, -1, &client::Reply::integer) > 0;
 }
 
-std::string ShardReader::fetch_snapshot_path() {
-  std::filesystem::path path;
-  for (const char* name : {"dir", "dbfilename"}) {
-    const Result<client::Reply> reply = run_command({"CONFIG", "GET", name});
-    if (!reply || reply->get_field(name).text.empty()) {
-      return {};  // Managed servers forbid CONFIG.
-    }
-    path /= reply->get_field(name).text;
-  }
-  return path.string();
-}
-
 Result<std::string> ShardReader::fetch_write_counters() {
   SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, run_command({"INFO"}));
   if (client::find_info_field(info.text, "master_link_status") == "down") {
@@ -181,8 +168,8 @@ Status ShardReader::check_topology() {
   return topology.check_owners(source_shards_);
 }
 
-// A primary that is cut off does not know of its replica's promotion. Unless that was forced, the
-// primary reports the cluster as down by then, so an unreachable replica alone fails no import.
+// A primary that is cut off does not know of its replica's promotion. After CLUSTER FAILOVER
+// TAKEOVER it can even report cluster_state:ok, so each replica must answer.
 Status ShardReader::check_not_replaced() {
   if (shard_.primary_id.empty()) {
     return {};
@@ -199,13 +186,10 @@ Status ShardReader::check_not_replaced() {
     SLOTKV_RETURN_IF_ERROR(context_.tasks.check_cancellation());
     const auto topology = SourceNode(replica.endpoint, options).fetch_unchecked_topology();
     if (!topology || topology->nodes.empty() || topology->nodes.front().id != replica.id) {
-      SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, node_.run_command({"CLUSTER", "INFO"}));
-      if (client::find_info_field(info.text, "cluster_state") != "ok") {
-        SLOTKV_RETURN_IF_ERROR(context_.report_incomplete(format_text(
-            "the source may have failed over: its replica {} cannot be verified, and its primary "
-            "does not report cluster_state:ok",
-            sanitize_text(format_endpoint(replica.endpoint)))));
-      }
+      SLOTKV_RETURN_IF_ERROR(context_.report_incomplete(format_text(
+          "the source may have failed over: its replica {} cannot be verified. Repair it, or stop "
+          "it and remove it with CLUSTER FORGET",
+          sanitize_text(format_endpoint(replica.endpoint)))));
     } else if (topology->nodes.front().primary_id != shard_.primary_id) {
       SLOTKV_RETURN_IF_ERROR(topology->check_owners({shard_}));
     }

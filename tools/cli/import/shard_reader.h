@@ -23,8 +23,6 @@ class ShardReader {
   const SourceShard& get_shard() const { return shard_; }
   // Empty unless the source has accepted PSYNC.
   const std::string& get_replication_id() const { return link_.get_replication_id(); }
-  // The path at which a scanned source saves its RDB file, or empty if it is unknown.
-  const std::string& get_snapshot_path() const { return snapshot_path_; }
   // Prefixes an error with the shard's endpoint.
   Status add_endpoint(Status status) const;
 
@@ -59,7 +57,6 @@ class ShardReader {
   Status try_spool_snapshot();
   Status wait_for_earlier_save();
   Status scan_keyspace(std::string_view reason);
-  std::string fetch_snapshot_path();
   // Returns a text that every write changes, or an empty one if the source reports no counters.
   Result<std::string> fetch_write_counters();
   Status check_topology();
@@ -79,7 +76,6 @@ class ShardReader {
   SourceNode node_;
   bool is_scanning_ = false;
   bool has_stalled_save_ = false;
-  std::string snapshot_path_;
   uint64_t final_write_count_ = 0;
   int64_t final_offset_ = 0;
 };

@@ -66,10 +66,10 @@ UnixTime SlotWitnesses::compute_deadline(Slot slot, const SourceKey& source_key)
   if (code == compute_code(source_key.name, source_key.deadline)) {
     return source_key.deadline;
   }
-  const uint64_t ttl_code = code & get_ttl_mask();
-  if (ttl_code == get_ttl_mask()) {
+  if (is_persistent(slot)) {
     return kNoDeadline;
   }
+  const uint64_t ttl_code = code & get_ttl_mask();
   const double fraction = static_cast<double>(ttl_code) / static_cast<double>(get_ttl_mask());
   const FractionalSeconds ttl(std::exp2(fraction * kMaxTtlExponent) - 1);
   return base_time_ + std::chrono::floor<Milliseconds>(ttl);

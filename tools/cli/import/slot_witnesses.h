@@ -35,7 +35,10 @@ class SlotWitnesses {
   void merge_witnesses(SlotWitnesses other);
 
   bool has_witness(Slot slot) const { return codes_.contains(slot); }
-  // For these two, `slot` must have a witness.
+  // For these three, `slot` must have a witness.
+  bool is_persistent(Slot slot) const {
+    return (codes_.at(slot) & get_ttl_mask()) == get_ttl_mask();
+  }
   bool matches_name(Slot slot, std::string_view name) const;
   // Exact if `source_key` is the unchanged witness. Otherwise it can be early by 4% of the TTL, and
   // is at most about a year after the run.

@@ -12,6 +12,10 @@ struct SourceIdentity {
   std::vector<std::string> names;  // Sources that share one are the same. Not empty.
   std::vector<std::string> hints;  // Sources that share one may be the same.
   std::string former_job_name;     // That of release 0.2.0, if it differs.
+  // The hints of a server's files. Servers that share only one of these are unrelated.
+  std::vector<std::string> file_hints;
 };
+
+inline std::string make_path_hint(const std::string& path) { return "path " + path; }
 
 }  // namespace slotkv::cli

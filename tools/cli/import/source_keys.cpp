@@ -69,7 +69,7 @@ SlotWitnesses SourceKeys::make_witnesses(const SlotSet& slots) const {
   for (const Slot slot : slots.list_slots()) {
     const SlotKeys& keys = slots_[slot.value];
     const std::scoped_lock lock(keys.mutex);
-    if (keys.longest_lived_key && !keys.is_sample_final) {
+    if (keys.longest_lived_key) {
       witness_keys[slot] = *keys.longest_lived_key;
     }
   }

@@ -20,8 +20,6 @@ class SourceKeys {
   bool is_sample_final(Slot slot) const;
   std::vector<std::string> get_names(Slot slot) const;
 
-  // Omits the slots with a final sample, which expiry cannot remove from the target. That keeps the
-  // origins of large sources small.
   SlotWitnesses make_witnesses(const SlotSet& slots) const;
   // Whether the source has an unexpired key in `slot`, and an earlier run's `witnesses` do not show
   // that all keys which it has published there have expired.

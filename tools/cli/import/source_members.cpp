@@ -191,23 +191,35 @@ Status SourceMembers::check_no_unknown_replica() const {
   if (is_cluster_ || context_.options.is_primary_confirmed) {
     return {};
   }
-  const Endpoint& primary = followed_shards_.front().endpoint;
-  SLOTKV_ASSIGN_OR_RETURN(const client::Reply info,
-                          SourceNode(primary, options_).run_checked_command({"INFO", "ALL"}));
-  std::set<Endpoint> replicas = parse_connected_replicas(info.text);
   for (const auto& [endpoint, member] : members_) {
-    if (member.upstream == primary) {
+    if (!member.is_ignored) {
+      SLOTKV_RETURN_IF_ERROR(check_synchronization_count(endpoint));
+    }
+  }
+  return {};
+}
+
+Status SourceMembers::check_synchronization_count(const Endpoint& upstream) const {
+  const Result<client::Reply> info =
+      SourceNode(upstream, options_).run_checked_command({"INFO", "ALL"});
+  if (!info) {
+    return report_member_failure(upstream, "verify", info.get_error());
+  }
+  std::set<Endpoint> replicas = parse_connected_replicas(info->text);
+  for (const auto& [endpoint, member] : members_) {
+    if (member.upstream == upstream) {
       replicas.insert(endpoint);
     }
   }
-  const int64_t synchronization_count = count_replica_synchronizations(info.text);
+  const int64_t synchronization_count = count_replica_synchronizations(info->text);
   if (synchronization_count <= std::ssize(replicas)) {
     return {};
   }
   return context_.report_incomplete(format_text(
-      "{} has served {} full synchronizations, but only {} replicas are known, so a former one may "
-      "have been promoted. If it is the only server that accepts writes, add --confirm-primary",
-      format_endpoint(primary), synchronization_count, replicas.size()));
+      "{} has served {} synchronizations, but only {} replicas are known, so a former one may "
+      "have been promoted. If {} is the only server that accepts writes, add --confirm-primary",
+      sanitize_text(format_endpoint(upstream)), synchronization_count, replicas.size(),
+      format_endpoint(followed_shards_.front().endpoint)));
 }
 
 Status SourceMembers::discover_replicas() {

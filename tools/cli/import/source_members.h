@@ -21,8 +21,8 @@ class SourceMembers {
   // Finds new members. Fails if one reports another owner of a followed slot, a migration, or its
   // own promotion. Also fails if one cannot be asked, unless the options allow that.
   Status verify_topology();
-  // Follows verify_topology. Fails if a standalone server may have had a replica that is no member,
-  // unless the options allow that.
+  // Follows verify_topology. Fails if a server of a standalone source may have had a replica that
+  // is no member, unless the options allow that.
   Status check_no_unknown_replica() const;
   // Adds the present direct and chained replicas of a standalone server, which lists none after its
   // promotion.
@@ -51,6 +51,7 @@ class SourceMembers {
   // Fails if the server at the member's address may be an unrelated one.
   Status check_membership(const Member& member, const SourceTopology& topology) const;
   Status check_reported_topology(const Member& member, const Inspection& inspection) const;
+  Status check_synchronization_count(const Endpoint& upstream) const;
   bool has_left_primary(std::string_view info) const;
   bool is_followed_primary(std::string_view id) const;
   void add_cluster_nodes(const std::vector<SourceClusterNode>& nodes);

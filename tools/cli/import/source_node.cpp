@@ -1,5 +1,6 @@
 #include "cli/import/source_node.h"
 
+#include <filesystem>
 #include <sstream>
 
 #include "cli/import/source_commands.h"
@@ -179,6 +180,25 @@ Result<SourceVersion> SourceNode::fetch_version() {
     return *version;
   }
   return Error{"the reply to INFO has no valid redis_version"};
+}
+
+std::vector<std::string> SourceNode::fetch_file_paths() {
+  const auto fetch_setting = [this](const char* name) {
+    const Result<client::Reply> reply = run_checked_command({"CONFIG", "GET", name});
+    return reply ? reply->get_field(name).text : std::string();
+  };
+  const std::filesystem::path directory = fetch_setting("dir");
+  if (directory.empty()) {
+    return {};
+  }
+  std::vector<std::string> paths{directory / fetch_setting("dbfilename")};
+  if (fetch_setting("appendonly") == "yes") {
+    const std::string file_name = fetch_setting("appendfilename");
+    const std::string subdirectory = fetch_setting("appenddirname");  // From version 7.0.
+    paths.push_back(subdirectory.empty() ? directory / file_name
+                                         : directory / subdirectory / (file_name + ".manifest"));
+  }
+  return paths;
 }
 
 Status SourceNode::pause_writes(std::chrono::milliseconds duration) {

@@ -71,6 +71,9 @@ class SourceNode {
   // Whether this cluster node sends or receives slots in a way that CLUSTER NODES does not show.
   Result<bool> detect_atomic_migration();
   Result<SourceVersion> fetch_version();
+  // The paths of its RDB file and, if enabled, of its append-only file or that file's manifest.
+  // Returns none if CONFIG GET fails, as on managed servers.
+  std::vector<std::string> fetch_file_paths();
 
   // Starts or extends a pause. A server never shortens one.
   Status pause_writes(std::chrono::milliseconds duration);

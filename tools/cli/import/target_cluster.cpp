@@ -46,9 +46,7 @@ Result<SlotSet> fetch_slots_with_imported_name(client::Connection& connection, c
   constexpr size_t kPipelinedSlotCount = 16;
   constexpr const char* kMaxNameCount = "100000";
   const std::vector<Slot> slot_list =
-      filter_slots(slots, [&](Slot slot) {
-        return witnesses.has_witness(slot) || source_keys.is_sample_final(slot);
-      }).list_slots();
+      filter_slots(slots, [&](Slot slot) { return witnesses.has_witness(slot); }).list_slots();
   SlotSet found_slots;
   for (std::span remaining_slots(slot_list); !remaining_slots.empty();) {
     const auto batch = remaining_slots.first(std::min(remaining_slots.size(), kPipelinedSlotCount));
@@ -58,16 +56,19 @@ Result<SlotSet> fetch_slots_with_imported_name(client::Connection& connection, c
           {"CLUSTER", "GETKEYSINSLOT", std::to_string(slot.value), kMaxNameCount});
     }
     for (const Slot slot : batch) {
-      SLOTKV_ASSIGN_OR_RETURN(const client::Reply names, connection.read_reply());
+      SLOTKV_ASSIGN_OR_RETURN(client::Reply names, connection.read_reply());
       if (names.is_error()) {
         return make_error("CLUSTER GETKEYSINSLOT failed for the finished slot {}: {}", slot.value,
                           sanitize_text(names.text));
       }
-      const auto is_witness = [&](const client::Reply& name) {
-        return witnesses.matches_name(slot, name.text);
-      };
-      if (witnesses.has_witness(slot) ? std::ranges::any_of(names.elements, is_witness)
-                                      : has_persistent_key(slot, names.elements)) {
+      std::erase_if(names.elements, [&](const client::Reply& name) {
+        return !witnesses.matches_name(slot, name.text);
+      });
+      // In a slot with many keys, a client's key can have the hash of the witness.
+      const bool needs_source_key =
+          witnesses.is_persistent(slot) && source_keys.is_sample_final(slot);
+      if (!names.elements.empty() &&
+          (!needs_source_key || has_persistent_key(slot, names.elements))) {
         found_slots.insert_slot(slot);
       }
     }

@@ -29,8 +29,8 @@ class TargetCluster {
   // See the function in earlier_runs.h.
   Result<SlotSet> fetch_slots_with_imported_keys(const SlotSet& slots);
   // Returns the populated slots of `run` in which `source_keys` expects a key, and the target has
-  // neither one of its names nor the run's witness. In a slot with a final sample and no witness,
-  // any key for which `has_persistent_key` holds also counts.
+  // neither one of its names nor the run's witness. In a slot with a final sample, a persistent
+  // witness counts only if `has_persistent_key` holds for it.
   Result<SlotSet> find_emptied_slots(const PublishedSlots& run, const SourceKeys& source_keys,
                                      const PersistentKeyQuery& has_persistent_key,
                                      const TaskGroup& tasks);
@@ -49,7 +49,6 @@ class TargetCluster {
   void set_witnesses(const SlotWitnesses& witnesses) { identity_.witnesses = witnesses; }
   void set_witness_bands(std::vector<SlotSet> bands) { identity_.witness_bands = std::move(bands); }
   void add_source_hint(std::string_view hint) { identity_.add_hint(hint); }
-  void add_snapshot_hint(std::string_view hint) { identity_.add_snapshot_hint(hint); }
   // As resolve_earlier_runs has read them.
   const std::vector<std::string>& get_other_job_ids() const {
     return initial_history_.other_job_ids;

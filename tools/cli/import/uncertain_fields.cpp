@@ -60,7 +60,11 @@ Status UncertainFields::handle_command(std::string_view name, Arguments argument
       !has_certain_field(entry)) {
     return Error{kUncertainFieldsMessage};
   }
-  if (!incremented_names_.empty() && !may_keep_field_deadlines(name, arguments)) {
+  // A change of several TTLs also names the fields that the source has skipped as expired.
+  const bool may_skip_fields =
+      fields.size() > 1 && !sets_field_values(name) && !deletes_fields(name);
+  if (!incremented_names_.empty() && !may_skip_fields &&
+      !may_keep_field_deadlines(name, arguments)) {
     for (const std::string_view field : fields) {
       incremented_names_.erase(std::string(field));
     }

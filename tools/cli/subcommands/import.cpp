@@ -112,11 +112,17 @@ class Importer {
     SlotSet unowned_slots = options_.slots;
     for (const SourceShard& shard : topology_.shards) {
       unowned_slots.erase_set(shard.slots);
-      if (!topology_.nodes.empty() && shard.slots.overlaps(options_.slots)) {
-        SLOTKV_ASSIGN_OR_RETURN(
-            const client::Reply info,
-            SourceNode(shard.endpoint, source_options_).run_checked_command({"INFO"}));
+      if (!shard.slots.overlaps(options_.slots)) {
+        continue;
+      }
+      SourceNode primary(shard.endpoint, source_options_);
+      if (!topology_.nodes.empty()) {
+        SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, primary.run_checked_command({"INFO"}));
         add_replication_hints(info.text, topology_.identity);
+      }
+      // An append-only file has no replication ID, nor has an RDB file saved without a backlog.
+      for (const std::string& path : primary.fetch_file_paths()) {
+        topology_.identity.file_hints.push_back(make_path_hint(path));
       }
     }
     if (!unowned_slots.is_empty()) {
@@ -418,10 +424,6 @@ class Importer {
     for (const ShardReader& reader : readers_) {
       if (!reader.get_replication_id().empty()) {
         target_->add_source_hint(reader.get_replication_id());
-      }
-      // A scan creates no backlog, without which the source saves no replication ID.
-      if (!reader.get_snapshot_path().empty()) {
-        target_->add_snapshot_hint("path " + reader.get_snapshot_path());
       }
     }
     // No other source can change between runs: the content identifies files, and --follow verifies
