@@ -17,3 +17,8 @@ All 43 seeded bugs were detected on 90abfe1.
 
 One check still fails about once in 30,000 seeds: "a single fault has closed the proxy's subscriber" (410025040 on 570dcdb). That is
 [a known issue](bug-resumed-node-publishes-before-filter.md) of the product, and the check is unchanged.
+
+Seed 620001734 with `--with change-address,empty-disk,replace-node` fails on 987fc53 through a gap of the simulator's operator. One voter's wall clock is wrong,
+and another awaits `shard recover` after a power loss and a learner's lost disk. The elected primary waits for two clocks to agree and says so, as documented.
+The operator corrects clocks only in a shard of under three voters. With a patch that corrects them here too, the seed passes. The operator is unchanged,
+because that wider step could hide a shard that should decide by itself.
