@@ -15,4 +15,5 @@ Matching the members by shard ID or node ID had no effect: they report neither o
 **Test.** `test_founding_resumes_after_its_unreached_members_restart`.
 
 **Open.** Its tester (a model) restarted both members again just after that recovery. They then have an identity, and no repetition resumes.
-The case `second-restart` is expected to fail. The trigger stays narrow, because [a wider one lost data](bug-repeated-create-recovers-stale-founder.md).
+The case `second-restart` is expected to fail, but not strictly: it passes if a member gets the log before the kill.
+The trigger stays narrow, because [a wider one lost data](bug-repeated-create-recovers-stale-founder.md).

@@ -1,11 +1,12 @@
 """`slotkv cluster create`, `status` and `check`."""
 
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from harness import ReplyError, make_key, run_program, wait_until
+from harness import Cluster, ReplyError, Shard, make_key, run_program, wait_until
 from harness.encoding import encode_varints
 from harness.operations import (
     assert_healthy,
@@ -16,6 +17,7 @@ from harness.operations import (
     interrupt_operation,
     run_operation,
 )
+from harness.transfers import migrate_slots
 
 
 def create_cluster(nodes, *arguments, check=True):
@@ -104,7 +106,9 @@ def test_create_finishes_a_founding_that_a_power_loss_has_interrupted(start_clus
     assert [len(members) for members in get_shard_values(cluster, "nodes")] == [3]
 
 
-SECOND_RESTART = pytest.mark.xfail(reason="the members no longer count as unconfigured")
+SECOND_RESTART = pytest.mark.xfail(
+    raises=AssertionError, reason="the members no longer count as unconfigured"
+)
 
 
 @pytest.mark.parametrize(
@@ -183,6 +187,34 @@ def test_create_does_not_recover_a_founder_that_has_been_elected(start_cluster, 
 
     assert result.returncode == 1
     assert find_primary(nodes) is None
+
+
+def test_add_shard_does_not_recover_a_founder_that_has_missed_a_migration(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(1)
+    [source], target = cluster.shards, Shard(cluster.start_spare_nodes(3))
+    addresses = [node.address for node in target.nodes]
+    run_operation(cluster, "add-shard", *addresses)
+    founder = target.wait_for_primary()
+    founder.kill()
+    members = Shard([node for node in target.nodes if node is not founder])
+    migrate_slots(source, members, [0])
+    assert members.wait_for_primary().execute("SET", make_key(0), "sold") == "OK"
+    for node in [*source.nodes, *members.nodes]:
+        node.kill()
+    for node in members.nodes:
+        node.wipe_disk()
+    founder.discard_marker()
+    for node in target.nodes:
+        node.start()
+    wait_until(lambda: "lost data" in get_node_state(founder)["reason"], "the founder waits")
+
+    options = ["--seed", founder.address, "--timeout", 3]
+    result = run_program("slotkv", "cluster", "add-shard", *addresses, *options, check=False)
+
+    assert "recovery was forced" not in founder.read_log()
+    assert result.returncode == 1
 
 
 @pytest.mark.parametrize("shard_count", [1, 2])

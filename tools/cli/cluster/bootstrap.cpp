@@ -55,11 +55,13 @@ Result<NodeLock> wait_for_node_lock(ClusterClient& cluster,
   return NodeLock::acquire_nodes(cluster.get_connections(), endpoints, cluster.get_timeout());
 }
 
+bool has_shard_log(const NodeState& node, ShardId shard_id) {
+  return node.shard_id == shard_id && (node.cluster_id || node.commit_index > 0);
+}
+
 // Whether the shard has never published a record, and none of its known members can have a log.
 bool has_lost_founder(const ClusterMap& map, ShardId shard_id, std::span<const NodeState> nodes) {
-  const auto has_log = [&](const NodeState& node) {
-    return node.shard_id == shard_id && (node.cluster_id || node.commit_index > 0);
-  };
+  const auto has_log = [&](const NodeState& node) { return has_shard_log(node, shard_id); };
   const auto is_named = [&](const NodeRecord& member) {
     return std::ranges::count(nodes, member.address, &NodeState::address) > 0;
   };
@@ -97,6 +99,16 @@ Result<std::vector<NodeRecord>> find_members_without_founder(ClusterClient& clus
 // The stored map of a founder can lack the record that it has published, but its term is durable.
 bool may_have_served(const ShardRecord& shard, const NodeState& founder) {
   return shard.term != 0 || founder.term > 1;
+}
+
+// A founder without slots may have missed a migration, which only a second member's log would show.
+bool may_lack_writes(const ShardRecord& shard, const NodeState& founder,
+                     std::span<const NodeState> nodes) {
+  const auto has_second_log = [&](const NodeState& node) {
+    return node.id != founder.id && has_shard_log(node, shard.id);
+  };
+  return may_have_served(shard, founder) &&
+         (!founder.owned_slots.is_empty() || std::ranges::none_of(nodes, has_second_log));
 }
 
 }  // namespace
@@ -229,8 +241,8 @@ Status resume_foundings(ClusterClient& cluster, std::span<const NodeState> nodes
     // The slots of a substitute stay out of the map until other shards have confirmed it.
     if (!node.cluster_id || node.has_primary || shard == nullptr ||
         (!is_recovering(node) && !has_only_empty_replicas(*shard, nodes)) ||
-        (may_have_served(*shard, node) && !node.owned_slots.is_empty()) ||
-        shard->primary_id != node.id || node.owned_slots != slots_by_owner[shard->id]) {
+        may_lack_writes(*shard, node, nodes) || shard->primary_id != node.id ||
+        node.owned_slots != slots_by_owner[shard->id]) {
       continue;
     }
     client::Command command{"CLUSTER", "RECOVER"};
