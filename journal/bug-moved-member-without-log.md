@@ -19,3 +19,6 @@ An independent tester (a model) saw the same message, and "a copy of a member", 
 that member with a lost disk, and the two compete for the identity. The shard stays whole, and the node that loses must be emptied. Both messages now say so.
 
 **Test.** `MovedMemberTest.WithoutALogNamesTheStepThatRecoversIt`.
+
+**Open.** `test_member_and_spare_can_exchange_addresses` shows the spare's case, and is expected to fail. Left to try: a stored spare that
+adopts no other identity. It was not built: a member's emptied directory that was added as a spare relies on that adoption to complete its shard.

@@ -2,10 +2,11 @@
 
 import signal
 import time
+from collections.abc import Callable
 
 import pytest
 
-from harness import Shard, assert_shard_contents, run_program, wait_until
+from harness import Cluster, Shard, assert_shard_contents, run_program, wait_until
 from harness.operations import assert_healthy, get_node_state, run_operation
 
 
@@ -131,6 +132,35 @@ def test_shard_survives_a_clean_reboot_beside_a_dead_node(start_cluster):
     primary.start()
 
     assert cluster.execute("GETSET", "seat", "free") == "sold"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the spare takes the member's ID")
+def test_member_and_spare_can_exchange_addresses(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1, host_count=0)
+    primary, member = cluster.shards[0].wait_for_primary(), cluster.shards[0].get_replicas()[0]
+    [spare] = cluster.start_spare_nodes(1)
+    run_operation(cluster, "add-spare", spare.address)
+    member.kill()
+    spare.kill()
+    member_directory = member.data_directory.rename(member.directory / "moved_data")
+    spare.data_directory.rename(member.data_directory)
+    member_directory.rename(spare.data_directory)
+    moved_spare, moved_member = member, spare
+    moved_spare.start()
+    # Succeeds as soon as the spare serves under the member's ID.
+    run_program(
+        "slotkv", "cluster", "check", "--seed", primary.address, "--timeout", 60, check=False
+    )
+
+    moved_member.start()
+
+    def is_move_decided() -> bool:
+        state = get_node_state(moved_member)
+        return state["role"] == "replica" or "empty its data directory" in state["reason"]
+
+    wait_until(is_move_decided, "the shard accepts or refuses the moved member")
+    assert get_node_state(moved_spare)["role"] == "unconfigured"
+    assert get_node_state(moved_member)["role"] == "replica"
 
 
 def test_member_at_the_former_address_of_a_spare_does_not_remove_it(start_cluster):
