@@ -25,6 +25,7 @@ further entry would only move that window. Truncation covers both for a sole sur
 has a term that proves that disk old. That leaves a recovery on another member than the survivor, and a survivor without a current map
 (`RecoveryOnAnEmptiedMemberCommitsNoAbandonedHandoff` in format 2, expected to fail). Left to try: a forced probe that makes voters
 truncate, and keeping an approval if the survey finds the target prepared for the same attempt.
+`shard recover` [now refuses](bug-recover-on-old-disk-commits-handoff.md) most recoveries on another member.
 
 **Tests.** `AbandonedHandoffTest`, `SecondLogRecoveryTest`, `OldDiskRevivesNoHandoffThatAMissedRecoveryRolledBack`,
 `KeepsKeysUntilTheApprovalCommits`, `NewPrimaryCannotRollBackAHandoffThatItsPredecessorHasLogged` and `WritesWaitForFourConsecutiveCommits`.

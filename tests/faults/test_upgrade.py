@@ -3,14 +3,15 @@
 import shutil
 import signal
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
 
 from faults.conftest import LOG_SETTINGS
-from harness import Shard, convert_to_dict, make_key, run_program, wait_until
-from harness.operations import get_node_state, run_restart, start_command
+from harness import Cluster, Shard, convert_to_dict, make_key, run_program, wait_until
+from harness.operations import assert_healthy, get_node_state, run_restart, start_command
 from harness.programs import find_release_directory, get_program
 from harness.transfers import (
     get_migration_states,
@@ -337,7 +338,8 @@ def test_survivor_serves_no_slot_of_a_shard_that_was_added_during_the_upgrade(st
     shard.wait_until_replicated()
     survivor.kill()
     addresses = [node.address for node in target.nodes]
-    run_program("slotkv", "cluster", "add-shard", "--seed", primary.address, *addresses)
+    old_program = find_release_directory(2) / "slotkv"  # The present one refuses.
+    run_program(old_program, "cluster", "add-shard", "--seed", primary.address, *addresses)
     source, target_id = Shard([primary, replica]), target.nodes[0].execute("CLUSTER", "MYID")
     wait_until(
         lambda: all(target_id in str(node.execute("CLUSTER", "SHARDS")) for node in source.nodes),
@@ -354,6 +356,63 @@ def test_survivor_serves_no_slot_of_a_shard_that_was_added_during_the_upgrade(st
 
     with survivor.connect() as client:
         assert client.try_execute("GET", make_key(0)) != "on-hold"
+
+
+def test_add_shard_refuses_while_a_member_of_an_older_shard_is_down(old_cluster: Cluster) -> None:
+    shard = old_cluster.shards[0]
+    primary, replica = shard.wait_for_primary(), shard.get_replicas()[0]
+    new_nodes = old_cluster.start_spare_nodes(3)
+    command = ["slotkv", "cluster", "add-shard", "--seed", primary.address]
+    command += [node.address for node in new_nodes]
+    assert_healthy(old_cluster)
+    replica.kill()
+
+    result = run_program(*command, check=False)
+
+    assert result.returncode == 1 and f"{replica.address} would miss" in result.stderr
+    assert [get_node_state(node)["role"] for node in new_nodes] == ["unconfigured"] * 3
+    replica.start()
+    assert_healthy(old_cluster)
+    run_program(*command)
+
+
+def test_recover_refuses_an_old_disk_beside_a_survivor_with_a_handoff(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(
+        2, program_directory=find_release_directory(2), host_count=0, fault_injection=True
+    )
+    shard, target = cluster.shards
+    survivor, outdated_node, lost_node = shard.nodes
+    for node in (survivor, outdated_node):
+        upgrade_node(shard, node)
+    outdated_node.kill()
+    outdated_node.save_disk()
+    outdated_node.start()
+    shard.wait_until_replicated()
+    make_primary(shard, survivor)
+    cluster.execute("SET", make_key(0), "sold")
+    target_id = target.wait_for_primary().get_id()
+    set_slot_migrating(shard, target, 0)
+    cluster.execute("SET", make_key(1), "sold")
+    cluster.network.isolate_nodes(survivor)
+    with survivor.connect() as client:
+        assert client.try_execute("CLUSTER", "SETSLOT", 0, "NODE", target_id) != "OK"
+    Shard([outdated_node, lost_node]).wait_for_primary().execute("CLUSTER", "SETSLOT", 0, "STABLE")
+    for node in shard.nodes:
+        node.kill()
+    outdated_node.restore_disk()
+    cluster.network.heal_links()
+    for node in (survivor, outdated_node):
+        node.discard_marker()
+        node.start()
+    command = ["slotkv", "shard", "recover", "--fenced", "--node"]
+
+    result = run_program(*command, outdated_node.address, check=False)
+    run_program(*command, survivor.address)
+
+    assert Shard([survivor, outdated_node]).wait_for_primary().execute("GET", make_key(0)) == "sold"
+    assert result.returncode == 1 and f"--node {survivor.address}" in result.stderr
 
 
 def test_replacements_with_the_same_new_node_keep_three_voters_in_version_1(start_cluster):

@@ -27,6 +27,20 @@ Status check_present_member(const ClusterMap& map, const NodeState& node) {
   return {};
 }
 
+// A voter discards an uncommitted handoff from its log only if it forces the recovery itself.
+Status check_no_newer_handoff(const ClusterMap& map, const NodeState& node,
+                              const NodeState& member) {
+  if (member.migrating_slot_count > 0 && member.commit_index > node.commit_index &&
+      check_present_member(map, member)) {
+    return make_error(
+        "{} has a newer log than {}, which may end with a handoff that was rolled back. Repeat the "
+        "command with --node {}",
+        format_address(member.address), format_address(node.address),
+        format_address(member.address));
+  }
+  return {};
+}
+
 // Returns the command, which names the members that are running. A discarded member that kept
 // running could confirm a restarted one, and the two would be a quorum.
 Result<client::Command> plan_recovery(ClusterClient& cluster, const NodeState& node,
@@ -43,7 +57,8 @@ Result<client::Command> plan_recovery(ClusterClient& cluster, const NodeState& n
   SLOTKV_ASSIGN_OR_RETURN(const MemberSurvey survey, survey_members(cluster, *shard));
   ptrdiff_t answering_voter_count = 0;
   for (const NodeState& member : survey.running_members) {
-    answering_voter_count += shard->find_node(member.id)->is_voter ? 1 : 0;
+    const bool is_voter = shard->find_node(member.id)->is_voter;
+    answering_voter_count += is_voter ? 1 : 0;
     if (member.id == node.id) {
       continue;
     }
@@ -51,6 +66,9 @@ Result<client::Command> plan_recovery(ClusterClient& cluster, const NodeState& n
       return make_error(
           "{} is serving as the primary of this shard; restore the link to it from {}",
           format_address(member.address), format_address(node.address));
+    }
+    if (is_voter) {
+      SLOTKV_RETURN_IF_ERROR(check_no_newer_handoff(cluster.get_map(), node, member));
     }
     if (node.format_version >= kFormatVersion2) {
       command.push_back(format_identifier(member.id));
