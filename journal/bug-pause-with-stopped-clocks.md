@@ -31,8 +31,20 @@ receive and acknowledge the same entry afterwards, and the primary dies before i
 | Run | Just before the pause | Commits it, and answers | Keep it |
 
 The replicas' states are equal. So a full fix must forbid the second run: either a round trip precedes the execution of every write, or
-no entry that arrives late commits before a second exchange. Neither was built. Every write would pay for the first. Every slow command or
-link makes entries late, and the second also needs a durable mark on them that elections respect.
+no entry that arrives late commits before a second exchange. Every write would pay for the first, which was not built.
+
+**Attempt.** The second is `experiments/drop-late-entries.patch`. After a silence of its primary, a replica drops entries until the primary has echoed a
+later clock reading, which it does only at a confirmed time. A dropped entry is a lost message, so it needs no durable mark. All results are simulated:
+
+| Silence | Write after a pause of 1.5 s | Other unit tests | 300 simulator seeds |
+|---|---|---|---|
+| 250 ms | No effect | All three writes of `WriteRunsBetweenSlowRequestsAlthoughBothReplicasAreBusy` get no reply in 10 s. Seed 420 of `RandomFaultsTest` waits for an operator | Pass |
+| 1 s | No effect | With heartbeats of 2 s, a failover takes over 1 s. Seed 420 fails too | Not run |
+| 1 s, and at least 10 heartbeats (the patch) | No effect, but after pauses of 600 and 900 ms it still commits | Those of `node` and `replication` pass | Pass |
+
+With the patch, the first write after an ordinary pause of 1.1 s takes 52 ms instead of 2 ms. It was not adopted. The threshold that would cover short
+pauses starves writes. The longer one only narrows the trigger, and makes replication depend on the clock protocol: after one silence, a replica that
+gets no echo accepts nothing for the rest of the term. Left to try: that variant on real processes, with clock faults and overload.
 
 **Cost.** Requests wait for a round trip after a member's first pre-vote, and after a forward step of its wall clock.
 
