@@ -31,7 +31,12 @@ def test_clients_see_the_zones_of_a_local_cluster(start_cluster):
     assert node.get_info("server")["availability_zone"] == "zone-0"
     assert node.execute("HELLO")[-2:] == ["availability_zone", "zone-0"]
     expected = [["availability-zone", f"zone-{index}"] for index in range(3)]
-    assert sorted(member[3] for member in node.execute("CLUSTER", "SLOTS")[0][2:]) == expected
+
+    def list_member_zones() -> list[list[str]]:
+        return sorted(member[3] for member in node.execute("CLUSTER", "SLOTS")[0][2:])
+
+    # The primary publishes a member's stored zone until that member has reported its new one.
+    wait_until(lambda: list_member_zones() == expected, "CLUSTER SLOTS has the new zones")
     members = convert_to_dict(node.execute("CLUSTER", "SHARDS")[0])["nodes"]
     assert sorted(member[-2:] for member in members) == expected
 
