@@ -22,6 +22,7 @@ constexpr size_t kMaxQueuedFeedBytes = 8 * kMiB;
 // A batch of this size is part of a mass expiry, whose rate the node adapts to its feeds.
 constexpr size_t kMinExpiryBurstCount = 256;
 constexpr Duration kFeedTimerInterval = 4ms;
+constexpr size_t kMaxRememberedTermCount = 4;
 
 // Whether `batch` should have preceded the messages that depend on `position` of its shard. Of the
 // unlogged messages, only those of shard channels belong to a slot, which `may_have_moved` takes.
@@ -49,6 +50,11 @@ bool may_have_more_batches(const NodeFeed& feed, MonotonicTime start_time, Monot
 bool is_expiry_event(const PublishedMessage& message) {
   return message.channel.ends_with(":expired") || message.payload == "expired" ||
          message.channel.ends_with(":hexpired") || message.payload == "hexpired";
+}
+
+bool may_have_unlogged_batch_before(const NodeFeed& feed, LogPosition position) {
+  return feed.has_unlogged_batch_before(position) ||
+         (feed.get_confirmed_version() != 0 && feed.get_last_origin().position < position);
 }
 
 }  // namespace
@@ -163,6 +169,10 @@ void FeedMerger::end_removed_shards() {
     ShardProgress& progress = shard_progress_[shard_id];
     if (shard->primary != nullptr) {
       progress.primary_endpoint = shard->primary->get_endpoint();
+      progress.primaries_by_term.try_emplace(Term{shard->record.term}, *progress.primary_endpoint);
+      if (progress.primaries_by_term.size() > kMaxRememberedTermCount) {
+        progress.primaries_by_term.erase(progress.primaries_by_term.begin());
+      }
     }
     if (!shard->is_removed || progress.has_ended) {
       continue;
@@ -250,6 +260,21 @@ NodeFeed* FeedMerger::find_primary_feed(ShardId shard_id) {
   }
   const auto feed = feeds_.find(shard->second->primary->get_endpoint());
   return feed != feeds_.end() ? &feed->second : nullptr;
+}
+
+NodeFeed* FeedMerger::find_former_primary_feed(const MessageOrigin& origin) {
+  const auto& shards = links_.get_routes().get_shards();
+  const auto shard = shards.find(origin.shard_id);
+  if (shard == shards.end() || origin.position.term >= Term{shard->second->record.term})
+      [[likely]] {
+    return nullptr;
+  }
+  const auto& primaries = shard_progress_[origin.shard_id].primaries_by_term;
+  const auto primary = primaries.find(origin.position.term);
+  const auto feed = primary != primaries.end() ? feeds_.find(primary->second) : feeds_.end();
+  return feed != feeds_.end() && feed->second.get_last_origin().shard_id == origin.shard_id
+             ? &feed->second
+             : nullptr;
 }
 
 void FeedMerger::deliver_batches(NodeFeed& feed) {
@@ -343,8 +368,17 @@ FeedMerger::BatchAction FeedMerger::admit_logged_batch(NodeFeed& feed,
   const auto& [shard_id, position, is_logged] = batch.origin;
   const bool has_messages = !batch.effects.empty();
   NodeFeed* primary_feed = find_primary_feed(shard_id);
+  const bool is_full = feed.get_queued_bytes() >= kMaxQueuedFeedBytes;
+  // Only the node that has written an entry orders it among its unlogged messages.
+  NodeFeed* former_feed = has_messages ? find_former_primary_feed(batch.origin) : nullptr;
+  if (former_feed != nullptr && former_feed != &feed && !is_full &&
+      now_ - batch.receive_time < kPrimaryFeedTimeout &&
+      may_have_unlogged_batch_before(*former_feed, position)) [[unlikely]] {
+    former_feed->request_position();
+    return BatchAction::kWait;
+  }
   const bool is_replica_copy = has_messages && primary_feed != nullptr && primary_feed != &feed &&
-                               primary_feed->get_confirmed_version() != 0;
+                               former_feed != &feed && primary_feed->get_confirmed_version() != 0;
   if (const BatchAction action =
           is_replica_copy ? admit_replica_batch(feed, batch, *primary_feed) : BatchAction::kDeliver;
       action != BatchAction::kDeliver) {
@@ -352,7 +386,6 @@ FeedMerger::BatchAction FeedMerger::admit_logged_batch(NodeFeed& feed,
   }
   ShardProgress& progress = shard_progress_[shard_id];
   // The primary's batches cannot be discarded, because its unlogged ones would overtake them.
-  const bool is_full = feed.get_queued_bytes() >= kMaxQueuedFeedBytes;
   const bool can_wait = !is_full || primary_feed != &feed;
   if (!cover_entries(shard_id, std::min(feed.get_start_position(), position), can_wait)) {
     progress.gap_time = progress.gap_time.value_or(now_);

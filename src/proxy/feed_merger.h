@@ -58,8 +58,9 @@ class FeedMerger {
     bool is_required = false;  // A confirmed subscriber has been entitled to its messages.
     std::optional<MonotonicTime>
         gap_time;  // Since when a batch waits for covered_position to move.
-    SharedDependencies delivered_dependencies;  // The overtaken positions include them.
-    std::optional<Endpoint> primary_endpoint;   // It outlasts the shard's removal from the map.
+    SharedDependencies delivered_dependencies;   // The overtaken positions include them.
+    std::optional<Endpoint> primary_endpoint;    // It outlasts the shard's removal from the map.
+    std::map<Term, Endpoint> primaries_by_term;  // Of the latest terms.
     std::optional<MonotonicTime> removal_time;
     bool is_overtaken = false;  // Another shard's message was delivered while it was draining.
     bool has_ended = false;     // It is removed, and no subscriber awaits any of its messages.
@@ -103,6 +104,8 @@ class FeedMerger {
   bool cover_entries(ShardId shard_id, LogPosition position, bool can_wait);
   void deliver_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batch);
   NodeFeed* find_primary_feed(ShardId shard_id);
+  // The feed of the node that has written the entry at `origin`, if its term has ended.
+  NodeFeed* find_former_primary_feed(const MessageOrigin& origin);
 
   const ProxySettings& settings_;
   LinkTable& links_;

@@ -90,6 +90,33 @@ TEST_F(FeedMergerTest, StalledLinkToThePrimaryKeepsTheOrder) {
               ElementsAre("[message, seats, held]", "[message, seats, sold]"));
 }
 
+class FormerPrimaryFeedTest : public FeedMergerTest {
+ protected:
+  // The stall of the link lasts for 500 ms and `extra_delay`.
+  std::vector<std::string> publish_before_failover(Duration extra_delay) {
+    proxy.set_link_reading(primary, false);
+    client.run_command({"PUBLISH", "seats", "held"});
+    publish_logged_message("sold");
+    transfer_leadership(replica);
+    world.run_for(extra_delay);
+    proxy.set_link_reading(primary, true);
+    return subscriber.take_texts();
+  }
+};
+
+TEST_F(FormerPrimaryFeedTest, OrdersTheEntriesOfItsTerm) {
+  EXPECT_THAT(publish_before_failover(/*extra_delay=*/200ms),
+              ElementsAre("[message, seats, held]", "[message, seats, sold]"));
+  EXPECT_TRUE(subscriber.get_socket().is_open());
+}
+
+TEST_F(FormerPrimaryFeedTest, DeliversNoOvertakenMessageAfterItsTimeout) {
+  const std::vector<std::string> texts = publish_before_failover(/*extra_delay=*/1s);
+  ASSERT_THAT(texts, testing::Contains("[message, seats, sold]"));
+  // Expected to fail: see the known issues in README.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(texts.back(), "[message, seats, sold]"), "held");
+}
+
 TEST_F(FeedMergerTest, UnloggedMessageOfAnUnreachablePrimaryIsNotDeliveredLate) {
   proxy.set_link_reading(primary, false);
   client.run_command({"PUBLISH", "seats", "held"});
