@@ -18,3 +18,11 @@ By a model that wrote none of these changes. It did not review the second row.
 | The paused node | A wrong test, and as strict as before. Replacing a primary that stalls twelve times is documented behaviour. The setting is the only difference from the former fixture, and the pauses and replies are unchanged |
 | `redis-py-asyncio` | A fault of the library, confirmed in its source: `set_nodes` keeps the old node object, and `initialize` then indexes an empty list of primaries. No reply of a server could change those roles. But the exemption was too wide: a client without any node has no primary either, so it would have hidden an `IndexError` from a malformed first `CLUSTER SLOTS`. It now also requires known replicas |
 | The resumed import | A wrong test, and as strict as before. The manual promises a refusal for an emptied slot, and nothing is lost or revived by it. `test_deleted_holds_of_a_rehearsal_are_not_skipped[1-0]` asserts that refusal for a live source, so the old test contradicted it whenever it drew such a key |
+
+## The full-size `stalled_disk` scenario
+
+It exceeded pytest's limit of 300 s for a whole test, in the audit that follows the load. With 0.2.0 it took about 290 s too. A profile shows why:
+each stall doubles the node's hold-off, as documented, so 150 s pass in waits for its return to the map. The load makes 8.8 million operations
+meanwhile, and the Python audit then reads their keys from six nodes. No check had failed, and without the limit the test passes.
+
+That scenario now has the limit of the other long ones. Its faults, load, assertions and the timeout of each wait are unchanged.

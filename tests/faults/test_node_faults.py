@@ -9,19 +9,21 @@ from datetime import datetime
 
 import pytest
 
+from faults.checked_load import MAX_DURATION_SECONDS
 from faults.node_faults import NODE_FAULTS, FaultTarget, wait_for_write
 from harness import wait_until
 from harness.programs import BUILD_DIRECTORY
 
 LIBFAKETIME_PATH = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}/faketime/libfaketimeMT.so.1"
+MARKS_BY_FAULT = {
+    "empty_disk": [pytest.mark.sanitize],
+    # Each stall doubles the node's hold-off, so the full-size load runs for three minutes.
+    "stalled_disk": [pytest.mark.timeout(MAX_DURATION_SECONDS)],
+}
 
 
 @pytest.mark.parametrize(
-    "fault",
-    [
-        pytest.param(name, marks=[pytest.mark.sanitize] if name == "empty_disk" else [])
-        for name in NODE_FAULTS
-    ],
+    "fault", [pytest.param(name, marks=MARKS_BY_FAULT.get(name, [])) for name in NODE_FAULTS]
 )
 def test_shard_survives_a_fault_of_its_primary_or_a_replica(
     start_fault_cluster, start_load, choose_size, fault
