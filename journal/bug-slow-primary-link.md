@@ -25,4 +25,6 @@ Neither change reaches 2 s. The first deposes a primary for a large write on a u
 **Not tried.** Stepping down after 3 s without a commit, and resetting the links to drop their queues. `PeerSender` has no reset, and an agent's links carry other shards too.
 The rule would also apply on a uniformly slow network, where no primary could then commit a large write. A full fix must first measure the bandwidth between the replicas.
 
+**Way around it.** With the primary killed 3 s after the start of the burst, the outage was under 3 s in three of three runs.
+
 **Tests.** `SlowLinkTest.LargeBacklogOfThePrimaryStopsWritesForAtMostTwoSeconds` is expected to fail: 16 MiB stop writes for 13 simulated seconds. With a small backlog, the same check passes.

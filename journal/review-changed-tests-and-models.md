@@ -48,6 +48,21 @@ A third reviewer (a model), who wrote none of them, read the changes from 90abfe
 That reviewer also reverted two fixes. `MovedMemberTest.WithoutALogNamesTheStepThatRecoversIt` then failed at the missing advice.
 `test_repeated_copy_of_a_shard_restarts_the_timeout` failed in three of three runs, and skipped none.
 
+A fourth reviewer (a model), who wrote none of them, read all changes to existing tests from b204d86 through 9c49ba4. No data check was removed.
+Run without their marks, the strict expected failures below and `second-restart` each failed for the stated reason.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_unreachable_replica_fails_a_snapshot_only_if_the_cluster_is_down` | Replaced by `..._unless_that_is_allowed`, which expects a refusal in the state `ok` too | Stricter. The success that it required could lose a promoted replica's write. The refusal in the state `fail`, the override and the value check remain |
+| The imports' expected failures | Only `KnownIssueError` satisfies the mark | Stricter: a failed setup or wrong contents now fail the test. That of `test_failover_before_the_first_run_fails_it` took any value but the replica's, and is **narrowed** to the former primary's |
+| `test_one_of_concurrent_replacing_runs_succeeds` | Each failed run must name the other run as its cause | Stricter. The mark was not strict before either |
+| `test_promotion_of_a_chained_replica_before_the_first_run_fails_it`, `test_server_of_an_imported_snapshot_is_no_new_source` | No longer expected failures | Stricter |
+| `second-restart` of `test_founding_resumes_after_its_unreached_members_restart` | Only an assertion satisfies the mark | Stricter |
+| `..._added_during_the_upgrade` | It runs the `add-shard` of 0.2.0 | As strict: it still fails at the final read, and a new test has the present command's refusal. As before, a failed setup command would satisfy its mark too |
+| `test_clients_see_the_zones_of_a_local_cluster` | It waits for the changed zones after a restart | As strict on values. It tolerates a delay, which is correct: the primary learns a member's zone from that member |
+| The simulator's operator | It returns only a new node to its former address | Stricter: the conditions were only added to, and come from the machine's own record |
+| The full-size `stalled_disk` scenario | [1,200 s instead of 300](test-setup-corrections.md) for the whole test, at either size | Accepted, although that limit is looser. It checks no promise, and the faults, load, audit and each wait's timeout are unchanged. Judged by reading, without a run |
+
 ## Arguments that no fix exists
 
 | Bug | Verdict |

@@ -176,7 +176,7 @@ def test_failover_before_the_first_run_fails_it(cluster, start_reference, restar
         cluster,
         primary.url,
         "--follow",
-        has_known_effect=lambda: cluster.execute("GET", KEY) != replica.execute("GET", KEY),
+        has_known_effect=lambda: cluster.execute("GET", KEY) == primary.execute("GET", KEY),
     )
 
     assert "--confirm-primary" in error

@@ -434,7 +434,6 @@ TEST_F(AddressChangeTest, SeveralMovedMembersNeedOneSeed) {
   }
 }
 
-// With fewer shards, the node's own would be among those that it tells of its move.
 TEST(MovedMemberTest, WithAStoredLogIsNotEligibleForItsFormerAddress) {
   Cluster cluster({.shard_count = 1});
   Machine& moved = *cluster.get_shards()[0].machines[1];
@@ -444,6 +443,7 @@ TEST(MovedMemberTest, WithAStoredLogIsNotEligibleForItsFormerAddress) {
   EXPECT_EQ(moved.find_former_port_of_new_node(), std::nullopt);
 }
 
+// With fewer shards, the node's own would be among those that it tells of its move.
 TEST(MovedMemberTest, FindsAPrimaryThatHasJoinedMeanwhile) {
   Cluster cluster({.shard_count = 3});
   World& world = cluster.get_world();
