@@ -4,6 +4,7 @@
 
 #include "transfer/group_records.h"
 #include "util/log.h"
+#include "util/recovery_epoch.h"
 
 namespace slotkv {
 namespace {
@@ -232,7 +233,13 @@ Result<StepProgress> MigrationControl::set_slot_owner(Slot slot, ShardId owner, 
   // A source hands off only to a prepared target, which keeps its job until it owns the slot. So
   // only a forced recovery leaves a slot assigned to this shard without either.
   if (const SlotAssignment assignment = context_.cluster_map.get_assignment(slot);
-      !current_owner && owner == local_shard_id && assignment.owner == local_shard_id) {
+      !waited && !current_owner && owner == local_shard_id && assignment.owner == local_shard_id) {
+    if (may_source_have_keys(slot)) {
+      return make_error(
+          "Slot {} is not migrating: its source has had a forced recovery, and may still have the "
+          "keys",
+          slot.value);
+    }
     log_warning("slot {} is served empty: a forced recovery has lost its handoff", slot.value);
     context_.keyspace.set_slot_status(slot, {SlotState::kStable, assignment.epoch, local_shard_id});
     return StepProgress::kDone;
@@ -278,6 +285,15 @@ Result<StepProgress> MigrationControl::set_slot_stable(Slot slot, WaitTime waite
     return handed_off;
   }
   return StepProgress::kDone;
+}
+
+bool MigrationControl::may_source_have_keys(Slot slot) const {
+  if (const std::optional<MigrationSummary> latest = find_latest_migration(slot);
+      latest && context_.cluster_map.is_shard_removed(latest->source)) {
+    return false;
+  }
+  return get_recovery_epoch(context_.environment.primary_term) == RecoveryEpoch{} ||
+         target_.is_aborted_by_recovered_source(slot);
 }
 
 bool MigrationControl::serves_all_slots(const SlotSet& slots) const {

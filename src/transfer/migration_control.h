@@ -58,6 +58,9 @@ class MigrationControl {
   Result<StepProgress> set_slot_stable(Slot slot, WaitTime waited);
 
  private:
+  // For an absent `slot` that the cluster map assigns to this shard: whether the source, rather
+  // than this shard, may have lost the handoff. It deletes its keys once this shard serves `slot`.
+  bool may_source_have_keys(Slot slot) const;
   bool serves_all_slots(const SlotSet& slots) const;
   const OutgoingMigration* find_unconfirmed_decision(Slot slot) const;
   std::optional<MigrationSummary> find_latest_migration(Slot slot) const;

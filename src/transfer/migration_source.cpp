@@ -141,7 +141,10 @@ void MigrationSource::start_attempt(const OutgoingMigration& job) {
 
 void MigrationSource::allow_handoff(const OutgoingMigration& job) {
   if (job.state == SourceState::kPrepared) {
-    const Status status = check_preparation_current(context_, job);
+    Status status = check_preparation_current(context_, job);
+    if (status) {
+      status = check_target_prepared(job);
+    }
     if (status) {
       return approve_handoff(job);
     }
@@ -151,6 +154,17 @@ void MigrationSource::allow_handoff(const OutgoingMigration& job) {
     context_.jobs.outgoing.modify_record(
         job, [](OutgoingMigration& record) { record.is_manual = false; });
   }
+}
+
+Status MigrationSource::check_target_prepared(const OutgoingMigration& job) {
+  const Session& session = get_session(job);
+  // A target with one voter sends no progress, so only gossip reports its recovery.
+  const ShardRecord* target = context_.cluster_map.find_shard(job.peer_shard_id);
+  const RecoveryEpoch mapped_epoch = get_recovery_epoch(target != nullptr ? target->term : 0);
+  if (session.prepared_target_epoch < std::max(session.target_epoch, mapped_epoch)) {
+    return Error{"the target shard has had a forced recovery"};
+  }
+  return {};
 }
 
 void MigrationSource::approve_handoff(const OutgoingMigration& job) {
@@ -417,7 +431,18 @@ void MigrationSource::handle_message(const TransferSender& sender,
   if (const Status status = check_target(*job, sender); !status) {
     return decide_job(*job, MigrationOutcome::kFailed, status.get_error().message);
   }
-  get_session(*job).target_format_version = sender.format_version;
+  // kAnnounced has no timeout, and the slot is unavailable while the target is prepared.
+  if (job->state == SourceState::kAnnounced && progress.attempt > job->attempt) {
+    return decide_job(*job, MigrationOutcome::kFailed,
+                      "a forced recovery has lost CLUSTER SETSLOT MIGRATING");
+  }
+  Session& session = get_session(*job);
+  const RecoveryEpoch target_epoch = get_recovery_epoch(sender.term);
+  if (target_epoch < session.target_epoch) {
+    return;
+  }
+  session.target_epoch = target_epoch;
+  session.target_format_version = sender.format_version;
   handle_acknowledgement(*job, progress);
   if (progress.requested_step == RequestedStep::kCommit && job->can_roll_back()) {
     allow_handoff(*job);
@@ -477,7 +502,8 @@ void MigrationSource::handle_acknowledgement(const OutgoingMigration& job,
     }
     if (job.is_manual) {
       set_state(job, SourceState::kPrepared);
-      replace_session(job);
+      const RecoveryEpoch target_epoch = session.target_epoch;
+      replace_session(job).prepared_target_epoch = target_epoch;
     } else {
       approve_handoff(job);
     }

@@ -6,6 +6,7 @@
 #include "storage/effects/slot_stream.h"
 #include "transfer/chunk_window.h"
 #include "transfer/retry_timer.h"
+#include "util/recovery_epoch.h"
 
 namespace slotkv {
 
@@ -62,6 +63,8 @@ class MigrationSource {
     bool is_target_busy = false;
     uint64_t target_bytes_per_second = kUnlimitedRate;
     FormatVersion target_format_version = kFormatVersion1;
+    RecoveryEpoch target_epoch;           // The latest in the target's progress messages.
+    RecoveryEpoch prepared_target_epoch;  // In which the target has acknowledged the latest seal.
     std::unique_ptr<SlotStream> stream;
     ChunkWindow window;
     // Once this many chunks are acknowledged, the target is at most one round trip behind.
@@ -82,6 +85,8 @@ class MigrationSource {
   Status check_pull_request(const PullRequest& request) const;
   // Fails if the shard of `target` cannot take over the slots of `job`.
   Status check_target(const OutgoingMigration& job, const TransferSender& target) const;
+  // Fails if a forced recovery of the target may have lost the copy that it has prepared.
+  Status check_target_prepared(const OutgoingMigration& job);
   void set_state(const OutgoingMigration& job, SourceState state);
   void change_slot_states(const SlotSet& slots, SlotState from, SlotState to);
 

@@ -5,6 +5,7 @@
 #include "transfer/import_origins.h"
 #include "transfer/import_records.h"
 #include "util/log.h"
+#include "util/recovery_epoch.h"
 #include "util/serialization.h"
 
 namespace slotkv {
@@ -379,6 +380,10 @@ void MigrationTarget::handle_message(const TransferSender& sender, const Decisio
       }
       return;
     }
+    if (job->state == TargetState::kPrepared &&
+        get_recovery_epoch(sender.term) != RecoveryEpoch{}) {
+      aborted_slots_.insert_set(job->slots);
+    }
     end_job(*job, notice.decision);
   }
   context_.messenger.send_to_primary(sender.shard_id, DecisionConfirmation{notice.id});
@@ -429,6 +434,10 @@ void MigrationTarget::run_job_timers(const IncomingMigration& job) {
   }
   if (context_.cluster_map.is_shard_removed(job.peer_shard_id)) {
     return resolve_job_without_source(job);
+  }
+  if (job.state == TargetState::kRequested &&
+      context_.find_common_owner(job.slots) != job.peer_shard_id) {
+    return abort_job(job, "the source shard no longer owns the slot");
   }
   const Duration timeout = context_.config.migration_timeout;
   if (is_leased(job) && context_.poll_deadline(session.last_contact_time + timeout)) {

@@ -23,10 +23,13 @@ class MigrationTarget {
   void request_step(const IncomingMigration& job, RequestedStep step);
   // Rolls back without the source's decision, and erases `job`, which must not be prepared.
   void abort_job(const IncomingMigration& job, const std::string& reason);
+  // Whether, in this term, a source with a forced recovery has aborted a prepared copy of `slot`.
+  bool is_aborted_by_recovered_source(Slot slot) const { return aborted_slots_.contains(slot); }
 
   // Forgets all volatile state, when the node's role or term changes.
   void reset_sessions() {
     sessions_.clear();
+    aborted_slots_ = {};
     stager_.reset_batches();
   }
   void run_timers();
@@ -85,6 +88,7 @@ class MigrationTarget {
   PublicationPreparer& preparer_;
   ChunkStager stager_{context_};
   std::map<JobNumber, Session> sessions_;
+  SlotSet aborted_slots_;  // See is_aborted_by_recovered_source.
 };
 
 }  // namespace slotkv

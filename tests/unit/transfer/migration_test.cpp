@@ -77,6 +77,19 @@ TEST_F(StalledChunkTest, PartsOfALargeChunkKeepTheJobAlive) {
   EXPECT_EQ(get_latest_migration(source).state, "success");
 }
 
+TEST_F(StalledChunkTest, PartsOfALargeChunkKeepNoRequestForAMovedSlotAlive) {
+  const Slot slot{1};
+  ASSERT_TRUE(target.get_migrations().set_slot_importing(slot, source.get_id(), std::nullopt));
+  cluster.get_cluster_map().merge_assignment({slot, slot}, {{2}, cluster.get_shard(2).get_id()});
+  for (Duration elapsed{}; elapsed < 2 * cluster.config.migration_timeout; elapsed += 1s) {
+    target.get_transfers().handle_partial_message(source_endpoint);
+    cluster.run_for(1s);
+  }
+  EXPECT_THAT(
+      describe_result(target.get_migrations().set_slot_importing(slot, source.get_id(), 1s)),
+      HasSubstr("no longer owns"));
+}
+
 TEST_F(StalledChunkTest, BacklogOfTemporaryBitmapsFitsTheBudget) {
   for (int index = 0; index < 100; ++index, cluster.run_step()) {
     const std::string key = make_key(0, format_text("bitmap{}", index));
@@ -508,6 +521,7 @@ TEST_F(MigrationTest, SetSlotNodeAdoptsSlotWhosePreparedStateWasLost) {
     keyspace.delete_record(std::string(keyspace.get_records().begin()->first));
   }
   cluster.run_for(5ms);
+  target.begin_recovery_epoch();
   target.fail_over();
   cluster.packet_filter = {};
   ASSERT_TRUE(cluster.run_until_idle());

@@ -1,0 +1,145 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "unit/transfer/test_cluster.h"
+#include "util/recovery_epoch.h"
+
+namespace slotkv::transfer_test {
+namespace {
+
+constexpr Slot kSlot{0};
+
+// One side of a manual migration is recovered on a member that lacks its latest steps.
+class ManualRecoveryTest : public testing::Test {
+ protected:
+  void SetUp() override { source.set_string(key, "sold"); }
+
+  std::string set_importing() {
+    return cluster.run_waiting_command([&](auto waited) {
+      return target.get_migrations().set_slot_importing(kSlot, source.get_id(), waited);
+    });
+  }
+
+  std::string set_migrating() {
+    return cluster.run_waiting_command([&](auto waited) {
+      return source.get_migrations().set_slot_migrating(kSlot, target.get_id(), waited);
+    });
+  }
+
+  std::string set_owner(TestShard& shard) {
+    return cluster.run_waiting_command([&](auto waited) {
+      return shard.get_migrations().set_slot_owner(kSlot, target.get_id(), waited);
+    });
+  }
+
+  static void recover_shard(TestShard& shard, const RecordMap& survivor_records) {
+    Keyspace& keyspace = shard.get_keyspace();
+    while (!keyspace.get_records().empty()) {
+      keyspace.delete_record(std::string(keyspace.get_records().begin()->first));
+    }
+    for (const auto& [name, value] : survivor_records) {
+      keyspace.set_record(name, value);
+    }
+    shard.begin_recovery_epoch();
+  }
+
+  void lose_prepared_copy() {
+    ASSERT_EQ(set_importing(), "OK");
+    const RecordMap survivor_records = target.get_keyspace().get_records();
+    ASSERT_EQ(set_migrating(), "OK");
+    cluster.run_for(1s);
+    target.get_keyspace().drop_staging(StagingId{1});
+    recover_shard(target, survivor_records);
+  }
+
+  // The cluster map keeps the handoff, and the source aborts the job that it no longer knows.
+  void lose_handoff() {
+    ASSERT_EQ(set_migrating(), "OK");
+    cluster.get_cluster_map().merge_assignment({kSlot, kSlot}, {{2}, target.get_id()});
+    recover_shard(source, {});
+    ASSERT_TRUE(cluster.run_until([&] { return !target.get_transfers().has_unfinished_jobs(); }));
+  }
+
+  TestCluster cluster{2};
+  TestShard& source = cluster.get_shard(0);
+  TestShard& target = cluster.get_shard(1);
+  const std::string key = make_key(0, "seat");
+};
+
+TEST_F(ManualRecoveryTest, TargetAdoptsNoSlotThatItsRecoveredSourceHolds) {
+  lose_handoff();
+  target.fail_over();
+  cluster.run_for(1s);
+
+  EXPECT_NE(set_owner(target), "OK");
+  EXPECT_EQ(target.get_slot_state(0), SlotState::kAbsent);
+}
+
+TEST_F(ManualRecoveryTest, EarlierRecoveryOfTheTargetAllowsNoAdoption) {
+  target.begin_recovery_epoch();
+  lose_handoff();
+
+  EXPECT_FALSE(target.get_migrations().set_slot_owner(kSlot, target.get_id(), 1ms));
+  EXPECT_NE(set_owner(target), "OK");
+  EXPECT_EQ(target.get_slot_state(0), SlotState::kAbsent);
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(ManualRecoveryTest, NewPrimaryOfARecoveredTargetAllowsNoAdoption) {
+  target.begin_recovery_epoch();
+  lose_handoff();
+  cluster.run_for(1s);
+  target.fail_over();
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(set_owner(target), "OK"), "set_owner");
+}
+
+TEST_F(ManualRecoveryTest, TargetAdoptsTheSlotOfARemovedSource) {
+  lose_handoff();
+  cluster.get_cluster_map().merge_shard_removal(source.get_id());
+
+  EXPECT_EQ(set_owner(target), "OK");
+}
+
+TEST_F(ManualRecoveryTest, NodeStepOnARecoveredTargetRepeatsTheCopy) {
+  lose_prepared_copy();
+  cluster.run_for(1s);
+
+  EXPECT_EQ(set_owner(target), "OK");
+  EXPECT_EQ(target.find_string(key), "sold");
+}
+
+TEST_F(ManualRecoveryTest, NodeStepOnANewSourcePrimaryRepeatsTheCopy) {
+  lose_prepared_copy();
+  source.fail_over();
+  cluster.run_for(1s);
+
+  EXPECT_EQ(set_owner(source), "OK");
+  EXPECT_EQ(target.find_string(key), "sold");
+}
+
+TEST_F(ManualRecoveryTest, SourceKeepsTheSlotIfOnlyGossipReportsTheRecovery) {
+  lose_prepared_copy();
+  cluster.packet_filter = make_drop_filter<MigrationProgress>();
+  ShardRecord record = *cluster.get_cluster_map().find_shard(target.get_id());
+  record.term = get_first_term(RecoveryEpoch{1});
+  cluster.get_cluster_map().merge_shard(record);
+
+  EXPECT_NE(set_owner(source), "OK");
+  EXPECT_EQ(source.find_string(key), "sold");
+}
+
+TEST_F(ManualRecoveryTest, SourceThatHasLostTheMigratingStepRollsBack) {
+  ASSERT_EQ(set_importing(), "OK");
+  const RecordMap survivor_records = source.get_keyspace().get_records();
+  const SlotStatus survivor_status = source.get_keyspace().get_slot_status(kSlot);
+  ASSERT_EQ(set_migrating(), "OK");
+  source.get_keyspace().set_slot_status(kSlot, survivor_status);
+  recover_shard(source, survivor_records);
+
+  EXPECT_TRUE(cluster.run_until_idle());
+  EXPECT_EQ(source.find_string(key), "sold");
+}
+
+}  // namespace
+}  // namespace slotkv::transfer_test
