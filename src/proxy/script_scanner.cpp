@@ -58,7 +58,7 @@ bool may_library_use_publish(std::string_view& source) {
     return true;
   }
   if (const std::string_view field = take_token(source); field != "call" && field != "pcall") {
-    return false;
+    return field == ".";  // The operator `..` passes the library to a __concat metamethod.
   }
   const std::string_view literal = take_token(source) == "(" ? take_token(source) : "";
   const std::string_view next_token = take_token(source);

@@ -61,6 +61,10 @@ TEST_F(ProxyPubSubTest, MessageOfAScriptOrTransactionFollowsAWriteOnAnotherShard
            {{"EVAL", script, "1", foreign_key}},
            {{"EVAL", "return redis.call(ARGV[1], 'news', 'a')", "1", foreign_key, "PUBLISH"}},
            {{"EVAL", "return redis.call('PUB' .. 'LISH', 'news', 'a')", "1", foreign_key}},
+           {{"EVAL",
+             "local operand = setmetatable({}, {__concat = function(left) return left end}) "
+             "return (redis .. operand).call('PUBLISH', 'news', 'a')",
+             "1", foreign_key}},
            {{"MULTI"}, {"SET", foreign_key, "a"}, {"PUBLISH", "news", "a"}, {"EXEC"}}}) {
     replica.stall_disk(200ms);
     other_replica.stall_disk(200ms);

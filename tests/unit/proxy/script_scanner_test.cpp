@@ -20,6 +20,7 @@ TEST(ScriptScannerTest, ReportsPublicationsAndComputedCommandNames) {
            "redis['call'](ARGV[1], 'a', 'b')",
            "_G[ARGV[1]].call(ARGV[2], 'a', 'b')",
            "loadstring(ARGV[1])()",
+           "(redis .. setmetatable({}, {__concat = function(a) return a end})).call(ARGV[1])",
            "local text = '--' redis.call(ARGV[1])",
            "local text = '\\\\' redis.call(ARGV[1])",
            "local text = [=[ ]] ' ]=] redis.call(ARGV[1])",
