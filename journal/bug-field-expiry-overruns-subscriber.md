@@ -1,18 +1,16 @@
-# A mass expiry of hash fields overran its subscriber
+# A mass expiry of hash fields overruns its subscriber
 
 **Found by** a developer (a model), who reproduced a lead in the simulator. A subscriber of `hexpired` was disconnected in all four cases in which
 [one of `expired`](bug-mass-expiry-overruns-subscriber.md) is not: behind on a node, behind on a proxy, after a stalled commit, and on a paused replica.
 
-**Cause.** Nodes and proxies measured only the subscribers of `expired`, and `ExpiryWindow` counted only deleted keys.
+**Cause.** Nodes and proxies measure only the subscribers of `expired`, and `ExpiryWindow` counts only deleted keys.
 
-**Fix.** A node or proxy also reports a backlog while all its subscribers of `hexpired` are behind. The window counts each field as a key.
+**Open.** A fix made a node or proxy report a backlog while all its subscribers of `hexpired` were behind, and counted each field as a key. It was
+reverted, because it [made writes get `OOM`](bug-stalled-field-subscriber-causes-oom.md).
 
 **Rejected.** Reporting such a subscriber as current. The fastest subscriber sets the pace, so an idle one would end the pacing of `expired`
 (`IdleSubscriberOfFieldsDoesNotSetThePace`).
 
-**Cost.** A subscriber of `hexpired` that is over 2 MiB behind slows the deletion of keys too.
+**Left to try.** One state and one rate for each event, which changes the peer protocol.
 
-**Open.** A member reports one state for both events. So an idle subscriber of `expired` on another member overrides the backlog, and a member
-without such a subscriber reports no progress, so its pause is not noticed. Left to try: one state for each event, which changes the peer protocol.
-
-**Tests.** `MassFieldExpiryTest`, of which `PausedReplicaReceivesNoBurst` and `IdleSubscriberOfKeysOnAnotherMemberDoesNotSetThePace` are expected to fail.
+**Tests.** `MassFieldExpiryTest`, of which all but `CurrentSubscriberKeepsTheFullRate` are expected to fail.

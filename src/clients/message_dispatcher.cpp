@@ -168,16 +168,7 @@ MonotonicTime MessageDispatcher::confirm_subscriptions(uint64_t confirmed_versio
   return next_deadline;
 }
 
-// A subscriber of `hexpired` never counts as current: it may be idle during a mass expiry of keys.
 ExpiryConsumption MessageDispatcher::measure_expiry_consumption(bool includes_feeds) {
-  return measure_event_consumption(KeyEvent::kHexpired, includes_feeds) ==
-                 ExpiryConsumption::kBehind
-             ? ExpiryConsumption::kBehind
-             : measure_event_consumption(KeyEvent::kExpired, includes_feeds);
-}
-
-ExpiryConsumption MessageDispatcher::measure_event_consumption(KeyEvent key_event,
-                                                               bool includes_feeds) {
   constexpr size_t kBacklogBytes = 2 * kMiB;
   SubscriptionTable& subscriptions = clients_.get_subscriptions();
   std::string channel_buffer;
@@ -192,7 +183,8 @@ ExpiryConsumption MessageDispatcher::measure_event_consumption(KeyEvent key_even
         std::max(consumption, is_behind ? ExpiryConsumption::kBehind : ExpiryConsumption::kCurrent);
   };
   // Without a key, it finds the subscribers that receive the events of all keys.
-  const Effect event{.kind = EffectKind::kKeyEvent, .index = static_cast<uint64_t>(key_event)};
+  const Effect event{.kind = EffectKind::kKeyEvent,
+                     .index = static_cast<uint64_t>(KeyEvent::kExpired)};
   visit_effect_messages(event, kKeyspaceChannels | kKeyeventChannels | kExpiredEvents,
                         channel_buffer, [&](const PublishedMessage& message) {
                           subscriptions.visit_matching_topics(message, [&](const Topic& topic) {

@@ -38,8 +38,6 @@ class MessageDispatcher {
   ExpiryConsumption measure_expiry_consumption(bool includes_feeds = false);
 
  private:
-  // Returns the state of the fastest subscriber of `key_event`.
-  ExpiryConsumption measure_event_consumption(KeyEvent key_event, bool includes_feeds);
   bool needs_several_slices(const PublishedMessage& message) const;
   // Returns false if the next slice must continue with `message`.
   bool deliver_queued_message(const PublishedMessage& message);

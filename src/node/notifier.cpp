@@ -319,9 +319,8 @@ void Notifier::update_consumption() {
 }
 
 bool Notifier::are_expiry_subscribers_behind() {
-  expiry_window_.record_deletions(
-      node_.statistics.expired_key_count + node_.statistics.expired_field_count,
-      node_.log.get_last_position().index);
+  expiry_window_.record_deletions(node_.statistics.expired_key_count,
+                                  node_.log.get_last_position().index);
   const EventRequest request = node_.pubsub.get_shard_request();
   // The primary notices that a feed is behind only when it delivers events.
   expiry_window_.record_consumption(request.consumption == ExpiryConsumption::kCurrent

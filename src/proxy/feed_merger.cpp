@@ -47,11 +47,6 @@ bool may_have_more_batches(const NodeFeed& feed, MonotonicTime start_time, Monot
           now - std::max(start_time, feed.get_last_batch_time()) < kSilentFeedGapTimeout);
 }
 
-bool is_expiry_event(const PublishedMessage& message) {
-  return message.channel.ends_with(":expired") || message.payload == "expired" ||
-         message.channel.ends_with(":hexpired") || message.payload == "hexpired";
-}
-
 bool may_have_unlogged_batch_before(const NodeFeed& feed, LogPosition position) {
   return feed.has_unlogged_batch_before(position) ||
          (feed.get_confirmed_version() != 0 && feed.get_last_origin().position < position);
@@ -498,7 +493,7 @@ void FeedMerger::deliver_batch(NodeFeed& feed, const NodeFeed::QueuedBatch& batc
   visit_notifications(batch.effects, [&](const Effect& effect, std::string_view /*encoded*/) {
     if (is_message_effect(effect)) {
       const PublishedMessage message = get_effect_message(effect);
-      expiry_count += is_expiry_event(message) ? 1 : 0;
+      expiry_count += message.channel.ends_with(":expired") || message.payload == "expired" ? 1 : 0;
       dispatcher_.deliver_message(message);
     }
   });

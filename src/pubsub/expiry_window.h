@@ -7,8 +7,7 @@
 namespace slotkv {
 
 // Counts the keys of a mass expiry whose events are on their way to the fastest subscriber. Without
-// this bound, a stalled commit or a paused replica would deliver all of them at once. An expired
-// hash field counts as a key.
+// this bound, a stalled commit or a paused replica would deliver all of them at once.
 class ExpiryWindow {
  public:
   // The primary has deleted `total_key_count` expired keys so far, in entries through `last_index`.
