@@ -210,7 +210,8 @@ void FeedMerger::update_filters() {
     if (feed.is_version2()) [[unlikely]] {
       shard_progress_[link.get_shard_id()].has_had_version2_feed = true;
     }
-    const bool is_awaited = feed.get_confirmed_version() != filter.get_version() &&
+    const bool is_awaited = link.is_canonical() &&
+                            feed.get_confirmed_version() != filter.get_version() &&
                             (link.is_starting() ||
                              (link.is_ready() && link.get_silence() < kFilterConfirmationTimeout));
     if (is_awaited) {
@@ -236,7 +237,11 @@ void FeedMerger::send_filters() {
       feed.set_behind(dispatcher_.measure_expiry_consumption() == ExpiryConsumption::kBehind);
     }
     feed.record_promise(promised_version_);
-    feed.update_filter(link, subscriptions_.get_filter());
+    if (link.is_canonical()) {
+      feed.update_filter(link, subscriptions_.get_filter());
+    } else {
+      feed.close_feed();  // A second feed of a node would repeat its unlogged messages.
+    }
   }
 }
 

@@ -27,9 +27,11 @@ class NodeBroadcast {
     NodeCall& operator=(const NodeCall&) = delete;
     ~NodeCall();
 
-    void handle_stream_data(LinkStream& /*stream*/, std::string_view bytes,
+    void handle_stream_data(LinkStream& source, std::string_view bytes,
                             ReadPosition /*position*/) override {
-      reply += bytes;
+      if (!source.link.is_alias()) {  // Otherwise the reply may be from another node.
+        reply += bytes;
+      }
     }
     void handle_stream_closed(bool /*is_clean*/) override { stream = nullptr; }
     bool has_reply() const { return reply.ends_with("\r\n"); }

@@ -91,8 +91,12 @@ void NodeFeed::discard_batch() {
   pop_batch();
 }
 
-void NodeFeed::handle_stream_data(LinkStream& /*stream*/, std::string_view bytes,
+void NodeFeed::handle_stream_data(LinkStream& stream, std::string_view bytes,
                                   ReadPosition /*position*/) {
+  // The node may have announced its endpoint after the stream was opened.
+  if (!stream.link.is_canonical()) [[unlikely]] {
+    return close_feed();
+  }
   has_input_ = true;
   input_.append(bytes);
   Result<size_t> frame_bytes = receive_frame(input_.get_view());

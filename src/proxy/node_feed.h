@@ -36,6 +36,8 @@ class NodeFeed final : private StreamReceiver {
 
   // Opens the stream if necessary, and sends `filter` unless the node has it.
   void update_filter(NodeLink& link, const CountingFilter& filter);
+  // The queued batches remain.
+  void close_feed();
   // Zero unless the node sends the messages of that version of the filter.
   uint64_t get_confirmed_version() const { return confirmed_version_; }
   // Also counts a filter that was sent long ago to a node whose backlog delays the reply.
@@ -127,7 +129,6 @@ class NodeFeed final : private StreamReceiver {
   size_t count_credentials() const {
     return std::max<size_t>(settings_.common.credentials.size(), 1);
   }
-  void close_feed();
 
   const ProxySettings& settings_;
   const MonotonicTime& now_;

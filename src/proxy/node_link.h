@@ -109,6 +109,11 @@ class NodeLink {
   ShardId get_shard_id() const { return shard_id_; }
   // Whether the node has announced another endpoint than that of the link.
   bool is_alias() const { return is_alias_; }
+  // Whether this is the one link of a present or removed member. A seed or a member's former
+  // endpoint can be a second link to the same node.
+  bool is_canonical() const { return !member_ids_.empty() && !is_alias_; }
+  void add_member(NodeId id) { member_ids_.insert(id); }
+  void remove_member(NodeId id) { member_ids_.erase(id); }
   // For how much longer than two round trips a ping has gone unanswered.
   Duration get_silence() const;
   // What a healthy node needs for a request, with the waits for ticks.
@@ -233,6 +238,7 @@ class NodeLink {
   ByteBuffer handshake_output_;
   std::string input_error_;
   std::set<ShardId> removed_shard_ids_;  // That the node has named on this connection.
+  std::set<NodeId> member_ids_;          // That the map has last listed at `endpoint_`.
   int64_t requested_version_ = kLinkVersion;
   size_t missing_reply_count_ = 0;  // Of the handshake.
   RetryBackoff backoff_{10ms, 500ms};

@@ -61,6 +61,11 @@ void RoutingTable::merge_shard(const ShardRecord& record) {
   if (shard.is_removed || record <= shard.record) {
     return;
   }
+  for (const NodeRecord& node : shard.record.nodes) {
+    if (record.find_node(node.id) != nullptr) {
+      get_link_(node.address.get_client_endpoint()).remove_member(node.id);
+    }
+  }
   shard.record = record;
   shard.is_down = false;
   shard.replicas.clear();
@@ -75,6 +80,7 @@ void RoutingTable::merge_shard(const ShardRecord& record) {
   });
   for (const NodeRecord& node : nodes) {
     NodeLink& link = get_link_(node.address.get_client_endpoint());
+    link.add_member(node.id);
     if (node.id == record.primary_id) {
       shard.primary = &link;
       shard.is_primary_in_own_zone = is_in_own_zone(node);

@@ -72,6 +72,14 @@ TEST_F(ProxyOperationTest, ScriptLoadUsesNoSecondLinkThatAFlushCouldOvertake) {
   EXPECT_EQ(count_calls(replica, "script|load"), 1);
 }
 
+TEST_F(ProxyOperationTest, BroadcastAcceptsNoReplyOfAnotherNodeForAMember) {
+  proxy.resolve_name(replica, primary);
+  proxy.reset_link(replica);
+  world.run_for(100ms);
+  EXPECT_THAT(application.run_command({"CONFIG", "SET", "notify-keyspace-events", "Ex"}),
+              StartsWith("-UNKNOWN"));
+}
+
 TEST_F(ProxyOperationTest, RequestWaitsForThePipelinedSubscriptionBeforeIt) {
   const auto output = std::make_shared<std::string>();
   Socket& socket = application.get_socket();

@@ -40,6 +40,53 @@ TEST_F(FeedMergerTest, ReplicasSupplyTheMessagesBeforeThePrimarysNewFeed) {
   EXPECT_TRUE(subscriber.get_socket().is_open());
 }
 
+TEST_F(FeedMergerTest, SeedWithAnotherNameRepeatsNoMessage) {
+  ProxyMachine new_proxy(cluster, {.seeds = {{shard.machines.back()->get_name(), 7000}}});
+  new_proxy.resolve_name(*shard.machines.back(), primary);
+  RecordingSubscriber new_subscriber(world, new_proxy, "SUBSCRIBE seats");
+  world.run_for(1s);
+  client.run_command({"PUBLISH", "seats", "a"});
+  EXPECT_THAT(new_subscriber.take_texts(), ElementsAre("[message, seats, a]"));
+}
+
+TEST_F(FeedMergerTest, SubscriptionDoesNotWaitForALinkWithoutAFeed) {
+  ProxyMachine new_proxy(cluster, {.seeds = {{shard.machines.back()->get_name(), 7000}}});
+  new_proxy.resolve_name(*shard.machines.back(), primary);
+  world.run_for(1s);
+  const Duration start_time = world.get_elapsed();
+  ASSERT_EQ(new_proxy.connect().run_command({"SUBSCRIBE", "seats"}), "[subscribe, seats, 1]");
+  EXPECT_LT(world.get_elapsed() - start_time, kFilterConfirmationTimeout / 2);
+}
+
+TEST_F(FeedMergerTest, MemberNameThatResolvesToAnotherNodeRepeatsNoMessage) {
+  proxy.resolve_name(replica, primary);
+  proxy.reset_link(replica);
+  for (int index = 0; index < 20; ++index) {
+    client.run_command({"PUBLISH", "seats", "a"});
+    ASSERT_THAT(subscriber.take_texts(100ms), ElementsAre("[message, seats, a]"));
+  }
+}
+
+// A node of link version 1 announces no endpoint, so the map alone must end the former feed.
+TEST_F(FeedMergerTest, FormerEndpointOfAMemberHasNoFeed) {
+  RoutingTable& routes = proxy.get_services().routes;
+  const Endpoint endpoint = replica.get_address().get_client_endpoint();
+  const NodeLink& link = proxy.get_services().links.get_links().at(endpoint);
+  ShardRecord record = routes.get_shards().at(link.get_shard_id())->record;
+  ++record.sequence;
+  for (NodeRecord& node : record.nodes) {
+    if (node.address.get_client_endpoint() == endpoint) {
+      node.address = shard.machines.back()->get_address();
+    }
+  }
+  ASSERT_TRUE(
+      routes.merge_update({.cluster_id = primary.get_services().cluster_map.get_cluster_id(),
+                           .delta = {.shards = {record}}}));
+  world.run_for(200ms);
+  ASSERT_EQ(replica_client.run_command({"PUBLISH", "seats", "a"}), "0");
+  EXPECT_THAT(subscriber.take_texts(), testing::IsEmpty());
+}
+
 TEST_F(FeedMergerTest, DiscardedBatchLeavesNoGapInTheNextShardOfItsFeed) {
   const ProxyServices& services = proxy.get_services();
   bool has_input = false;
