@@ -3,6 +3,14 @@
 #include "proxy/resp_text.h"
 
 namespace slotkv {
+namespace {
+
+// On a second link to a node, SCRIPT FLUSH could overtake the script.
+bool is_broadcast_target(const NodeLink& link) {
+  return link.is_canonical() && (link.is_ready() || link.is_starting());
+}
+
+}  // namespace
 
 void ScriptRegistry::record_request(const Request& request, size_t credential_index,
                                     std::vector<std::string>& digests) {
@@ -37,18 +45,43 @@ const Script* ScriptRegistry::add_script(std::string_view source) {
 
 // For the clients of other proxies. Nobody waits for it, so a shard that is down delays nothing.
 void ScriptRegistry::broadcast_script(const Script& script, size_t credential_index) {
-  const std::string request = encode_command({"SCRIPT", "LOAD", script.source});
   for (auto& [endpoint, link] : links_.get_links()) {
-    // SCRIPT FLUSH could overtake it on the node's other link.
-    if (link.is_alias() || !link.is_usable() || link.count_unsent_bytes() >= kStreamWindowBytes) {
-      continue;
-    }
-    const LoadKey key{link.get_id(), script.id};
-    if (const auto [entry, is_new] = pending_loads_.try_emplace(key, *this, key); is_new) {
-      link.send_data(link.open_stream(entry->second),
-                     {.user_index = static_cast<uint16_t>(credential_index)}, request);
+    if (is_broadcast_target(link) && !try_send_script(script, credential_index, link)) {
+      deferred_loads_[endpoint][script.digest] = credential_index;
     }
   }
+}
+
+bool ScriptRegistry::try_send_script(const Script& script, size_t credential_index,
+                                     NodeLink& link) {
+  if (!link.is_usable() || link.count_unsent_bytes() >= kStreamWindowBytes) {
+    return false;
+  }
+  const LoadKey key{link.get_id(), script.id};
+  if (const auto [entry, is_new] = pending_loads_.try_emplace(key, *this, key); is_new) {
+    link.send_data(link.open_stream(entry->second),
+                   {.user_index = static_cast<uint16_t>(credential_index)},
+                   encode_command({"SCRIPT", "LOAD", script.source}));
+  }
+  return true;
+}
+
+void ScriptRegistry::send_deferred_loads() {
+  for (auto& [endpoint, loads] : deferred_loads_) {
+    const auto link = links_.get_links().find(endpoint);
+    if (link == links_.get_links().end() || !is_broadcast_target(link->second)) {
+      loads.clear();
+    }
+    while (!loads.empty()) {
+      const auto& [digest, credential_index] = *loads.begin();
+      const Script* script = cache_.find_by_digest(digest);
+      if (script != nullptr && !try_send_script(*script, credential_index, link->second)) {
+        break;
+      }
+      loads.erase(loads.begin());
+    }
+  }
+  std::erase_if(deferred_loads_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 std::vector<std::string> ScriptRegistry::encode_missing_scripts(

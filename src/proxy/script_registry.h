@@ -28,7 +28,13 @@ class ScriptRegistry {
   // into another node.
   std::string encode_existence_check(Arguments arguments);
   void mark_loaded(std::span<const std::string> digests, NodeLink& link);
-  void flush_scripts() { cache_ = {}; }
+  // Continues the broadcasts of SCRIPT LOAD on the links that were full, silent or starting.
+  void send_deferred_loads();
+  void cancel_deferred_loads() { deferred_loads_.clear(); }
+  void flush_scripts() {
+    cache_ = {};
+    cancel_deferred_loads();
+  }
 
  private:
   using LoadKey = std::pair<LinkId, uint64_t>;  // With the Script::id.
@@ -54,6 +60,8 @@ class ScriptRegistry {
 
   const Script* add_script(std::string_view source);
   void broadcast_script(const Script& script, size_t credential_index);
+  // Returns false if `link` cannot take the request yet.
+  bool try_send_script(const Script& script, size_t credential_index, NodeLink& link);
 
   const ScriptLimits& limits_;
   LinkTable& links_;
@@ -61,6 +69,8 @@ class ScriptRegistry {
   ScriptClassifier classifier_{links_};
   uint64_t last_script_id_ = 0;
   std::map<LoadKey, PendingLoad> pending_loads_;
+  // For each link, the credential index by digest.
+  std::map<Endpoint, std::map<std::string, size_t>> deferred_loads_;
 };
 
 }  // namespace slotkv

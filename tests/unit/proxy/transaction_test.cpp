@@ -128,6 +128,39 @@ TEST_F(ProxyTransactionTest, RepeatedScriptLoadReachesEveryShard) {
   }
 }
 
+class DeferredScriptLoadTest : public ProxyTest {
+ protected:
+  // Returns the digest of a script that was loaded while the link to `replica` was silent.
+  std::string load_script_beside_silent_link() {
+    proxy.set_link_reading(replica, false);
+    const NodeLink& link =
+        proxy.get_services().links.get_links().at(replica.get_address().get_client_endpoint());
+    EXPECT_TRUE(world.run_until([&] { return !link.is_usable(); }, 10s));
+    return application.run_command({"SCRIPT", "LOAD", "return 1"});
+  }
+  void resume_link() {
+    proxy.set_link_reading(replica, true);
+    world.run_for(200ms);
+  }
+};
+
+TEST_F(DeferredScriptLoadTest, ReachesANodeThatWasSilent) {
+  const std::string digest = load_script_beside_silent_link();
+  resume_link();
+  EXPECT_EQ(replica_client.run_command({"SCRIPT", "EXISTS", digest}), "[1]");
+  EXPECT_EQ(count_calls(replica, "script|load"), 1);
+}
+
+TEST_F(DeferredScriptLoadTest, DoesNotFollowALaterFlush) {
+  const std::string digest = load_script_beside_silent_link();
+  application.send_command({"SCRIPT", "FLUSH"});
+  world.run_for(50ms);
+  ASSERT_EQ(other_application.run_command({"EVAL", "return 1", "1", foreign_key}), "1");
+  resume_link();
+  ASSERT_EQ(application.receive_text(), "OK");
+  EXPECT_EQ(replica_client.run_command({"SCRIPT", "EXISTS", digest}), "[0]");
+}
+
 TEST_F(ProxyTransactionTest, ScriptWithUndeclaredKeysFollowsThem) {
   const std::string source = "for _, key in ipairs(ARGV) do redis.call('INCR', key) end return 1";
   EXPECT_EQ(application.run_command({"EVAL", source, "0", key}), "1");
