@@ -10,7 +10,7 @@ sends its map, also without a quorum.
 
 **Cost.** A map from each member of an older shard. A recovered shard waits while an older one has no majority, as it does for a current one.
 
-**Limit.** A map is no confirmed read, and 0.2.0 offers none to a peer. A voter that has just restarted may send a map that is older than
-its log. That was not reproduced, even in a simulated run in which one such voter restarted, reached the survivor, and could not reach the deposed primary.
+**Limit.** A map is no confirmed read, and 0.2.0 offers none to a peer. A voter that has just restarted can send
+[a map that is older than its log](bug-restarted-voters-end-survey.md).
 
 **Tests.** `EarlierTargetTest.MapOfADeposedPrimaryEndsNoSurvey` and `SurveyEndsWithoutOneReplica`.

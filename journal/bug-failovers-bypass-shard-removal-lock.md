@@ -7,6 +7,6 @@
 
 **Fix.** It also locks each replica of those shards that answers and is not reported as down.
 
-**Cost.** A few more requests to four replicas. A lock still ends with its connection, so the restart of all locked nodes during one drain releases it.
+**Cost.** A few more requests to four replicas. A lock still ends with its connection, so the restart of all locked nodes during one drain [releases it](bug-restart-ends-removal-lock.md).
 
 **Test.** `test_removal_waits_for_a_lock_on_a_former_primary`.

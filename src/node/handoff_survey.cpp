@@ -133,11 +133,15 @@ void HandoffSurvey::handle_message(const Endpoint& sender, const GossipMessage::
   } else if (const auto* contents = std::get_if<GossipMessage::BucketContents>(&body);
              contents != nullptr && contents->digests.size() == kMapBucketCount) {
     record_map(sender);
+  } else if (const auto* witness = std::get_if<GossipMessage::MembershipReply>(&body);
+             witness != nullptr && witness->nonce == query_term_) {
+    serving_ids_.insert(witness->sender_id);
   }
 }
 
 // A deposed primary sends its map too. Any majority of the voters includes one that has elected its
-// successor.
+// successor. The map of a restarted node can be older than its log until it serves, so a map counts
+// only after a MembershipReply, which needs a serving role. Version 1 has no such message.
 void HandoffSurvey::record_map(const Endpoint& sender) {
   const auto is_answering_voter = [this](const NodeRecord& node) {
     return node.is_voter && map_sender_ids_.contains(node.id);
@@ -149,7 +153,9 @@ void HandoffSurvey::record_map(const Endpoint& sender) {
     if (node == shard.nodes.end() || !has_earlier_release(shard.get_primary().address)) {
       continue;
     }
-    map_sender_ids_.insert(node->id);
+    if (serving_ids_.erase(node->id) > 0 || peers_.find_peer_version(sender) == kFormatVersion1) {
+      map_sender_ids_.insert(node->id);
+    }
     if (map_sender_ids_.contains(shard.primary_id) &&
         2 * std::ranges::count_if(shard.nodes, is_answering_voter) >
             std::ranges::count_if(shard.nodes, &NodeRecord::is_voter)) {
@@ -239,6 +245,7 @@ void HandoffSurvey::run_timers(MonotonicTime now, bool is_confirmed_primary,
       next_query_time_ == MonotonicTime::max()) {
     answers_.clear();
     map_sender_ids_.clear();
+    serving_ids_.clear();
     query_count_ = 0;
     next_query_time_ = now;
   }
@@ -264,9 +271,14 @@ void HandoffSurvey::run_timers(MonotonicTime now, bool is_confirmed_primary,
   }
   const std::string message = encode_value(GossipMessage{
       map_.get_cluster_id(), GossipMessage::AssignmentQuery{log_.get_shard_id(), query_term_}});
+  const std::string membership_query = encode_value(GossipMessage{
+      map_.get_cluster_id(), GossipMessage::MembershipQuery{log_.get_shard_id(), log_.get_node_id(),
+                                                            query_term_, /*nonce=*/query_term_}});
   for (const ShardRecord* shard : shards) {
     for (const NodeRecord& node : shard->nodes) {
       if (has_earlier_release(shard->get_primary().address)) {
+        peers_.send_message(node.address.get_peer_endpoint(), PeerChannel::kGossip,
+                            membership_query);
         peers_.send_message(node.address.get_peer_endpoint(), PeerChannel::kGossip,
                             encode_map_request(map_.get_cluster_id()));
       }

@@ -72,6 +72,7 @@ class HandoffSurvey {
   std::vector<std::pair<Endpoint, GossipMessage::AssignmentQuery>> queries_;
   std::map<ShardId, SlotSet> answers_;  // The slots that were prepared in each reply of a shard.
   std::set<NodeId> map_sender_ids_;     // In shards whose primary has an earlier release.
+  std::set<NodeId> serving_ids_;        // Sent a MembershipReply since their last map.
   uint64_t query_term_ = 0;             // Of `answers_` and `query_count_`.
   uint64_t query_count_ = 0;
   bool is_waiver_requested_ = false;

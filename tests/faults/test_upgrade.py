@@ -10,11 +10,21 @@ from contextlib import ExitStack
 import pytest
 
 from faults.conftest import LOG_SETTINGS
-from harness import Cluster, Shard, convert_to_dict, make_key, run_program, wait_until
+from harness import (
+    Cluster,
+    Node,
+    Shard,
+    convert_to_dict,
+    get_error_code,
+    make_key,
+    run_program,
+    wait_until,
+)
 from harness.operations import assert_healthy, get_node_state, run_restart, start_command
 from harness.programs import find_release_directory, get_program
 from harness.transfers import (
     get_migration_states,
+    migrate_slots,
     set_slot_migrating,
     start_migration,
     wait_for_migrations,
@@ -43,7 +53,7 @@ def get_shard_version(node):
     return convert_to_dict(node.execute("CLUSTER", "NODESTATE")).get("shard_format_version", 1)
 
 
-def upgrade_node(shard, node):
+def upgrade_node(shard: Shard, node: Node) -> None:
     node.terminate()
     node.program = get_program("slotkv-server")
     node.start()
@@ -59,7 +69,7 @@ def make_primary(shard, node):
     wait_until(request_failover, f"{node} is the primary")
 
 
-def wait_for_shard_version(shard):
+def wait_for_shard_version(shard: Shard) -> None:
     wait_until(
         lambda: set(map(get_shard_version, shard.nodes)) == {LATEST_VERSION},
         f"version {LATEST_VERSION} is enabled",
@@ -524,3 +534,91 @@ def test_removal_in_version_1_waits_for_the_lock_of_another_command(
         assert old_node.address in primary.execute("CLUSTER", "NODES")
 
     run_program(*command)
+
+
+# Not strict: the test passes if the target stores its map before it is killed.
+UNVERIFIED_MAP = pytest.mark.xfail(raises=AssertionError, reason="version 1 reports no role")
+
+
+@pytest.mark.parametrize("version", [pytest.param(1, marks=UNVERIFIED_MAP), 2])
+def test_outdated_maps_of_a_rebooted_shard_end_no_survey(
+    start_cluster: Callable[..., Cluster], version: int
+) -> None:
+    cluster = start_cluster(
+        2, program_directory=find_release_directory(version), host_count=None if version == 1 else 0
+    )
+    (source, target), key = cluster.shards, make_key(0)
+    # Version 2 stores a changed map after 1 ms per byte, and on a new primary at once.
+    migrate_slots(source, target, range(2, 8000, 2))
+    for node in target.nodes:
+        node.restart()
+    target.wait_until_replicated()
+    for node in source.nodes:
+        upgrade_node(source, node)
+    wait_for_shard_version(source)
+    cluster.execute("SET", key, "on-hold")
+    source.wait_until_replicated()
+    survivor = source.get_replicas()[0]
+    survivor.kill()
+    migrate_slots(source, target, [0])
+    cluster.execute("SET", key, "sold")
+    rebooted_nodes = [target.wait_for_primary(), target.get_replicas()[0], survivor]
+    for node in set(cluster.nodes) - {survivor}:
+        node.kill()
+    for node in rebooted_nodes:
+        node.discard_marker()
+        node.start()
+
+    run_program("slotkv", "shard", "recover", "--node", survivor.address, "--fenced")
+
+    with survivor.connect() as client:
+        assert get_error_code(client.try_execute("GET", key)) in (
+            "CLUSTERDOWN",
+            "MOVED",
+            "TRYAGAIN",
+        )
+    for node in set(target.nodes) - set(rebooted_nodes):
+        node.start()
+    target.wait_until_replicated()
+    for node in target.nodes:
+        upgrade_node(target, node)  # Version 2 does not confirm a lost handoff.
+    wait_until(lambda: survivor.execute("EXISTS", make_key(1)) == 0, "the survivor serves", 60)
+    with survivor.connect() as client:
+        assert client.try_execute("GET", key) != "on-hold"
+    assert (
+        wait_until(lambda: target.wait_for_primary().execute("GET", key), "the target serves")
+        == "sold"
+    )
+
+
+def test_survey_ends_beside_two_serving_members_of_an_earlier_version(old_cluster: Cluster) -> None:
+    shard, old_shard = old_cluster.shards
+    for node in shard.nodes:
+        upgrade_node(shard, node)
+    wait_for_shard_version(shard)
+    old_cluster.execute("SET", make_key(0), "sold")
+    survivor = shard.wait_for_primary()
+    for node in [*shard.get_replicas(), old_shard.get_replicas()[0]]:
+        node.kill()
+
+    run_program("slotkv", "shard", "recover", "--node", survivor.address, "--fenced")
+
+    assert wait_until(lambda: survivor.execute("GET", make_key(0)), "the survey ends") == "sold"
+
+
+# Not strict: the test passes if the primary stores its map before it is killed.
+@pytest.mark.xfail(raises=AssertionError, reason="the stored map lacks the new member")
+def test_recover_accepts_a_member_that_a_version_2_primary_has_just_added(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(1, program_directory=find_release_directory(2), host_count=0)
+    [shard], [new_node] = cluster.shards, cluster.start_spare_nodes(1)
+    new_node.program = get_program("slotkv-server")
+    new_node.restart()
+    command = ["slotkv", "cluster", "replace-node", "--seed", shard.wait_for_primary().address]
+    run_program(*command, "--old", shard.get_replicas()[0].address, "--new", new_node.address)
+    for node in cluster.nodes:
+        node.kill()
+    new_node.start()
+
+    run_program("slotkv", "shard", "recover", "--node", new_node.address, "--fenced")

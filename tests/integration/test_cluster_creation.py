@@ -69,7 +69,7 @@ def test_create_finishes_an_interrupted_creation_after_nodes_restart(start_clust
     assert get_shard_values(cluster, "key_count") == [1, 0]
 
 
-def reboot_cluster(cluster):
+def reboot_cluster(cluster: Cluster) -> None:
     for node in cluster.nodes:
         node.kill()
         node.discard_marker()
@@ -104,6 +104,26 @@ def test_create_finishes_a_founding_that_a_power_loss_has_interrupted(start_clus
     create_cluster(nodes)
 
     assert [len(members) for members in get_shard_values(cluster, "nodes")] == [3]
+
+
+# Not strict: the test passes if a replica gets the log before the links are cut.
+@pytest.mark.xfail(raises=AssertionError, reason="a candidate counts as an elected founder")
+def test_create_finishes_after_a_power_loss_in_the_first_election(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(0, fault_injection=True)
+    nodes = cluster.start_spare_nodes(3)
+    command = ["cluster", "create", *(node.address for node in nodes)]
+    cluster.network.delay_links(nodes, nodes, 0.1)
+    interrupt_command(
+        *command, condition=lambda: all(get_node_state(node)["term"] > 1 for node in nodes)
+    )
+    cluster.network.cut_links(nodes, nodes)
+    reboot_cluster(cluster)
+
+    result = run_program("slotkv", *command, "--timeout", 5, check=False)
+
+    assert result.returncode == 0, result.stderr
 
 
 SECOND_RESTART = pytest.mark.xfail(

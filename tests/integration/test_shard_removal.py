@@ -1,16 +1,20 @@
 """`slotkv cluster remove-shard` of a shard that has never formed, or that gets slots meanwhile."""
 
+import signal
+from collections.abc import Callable
+
 import pytest
 
-from harness import ReplyError, make_key, run_program, wait_until
+from harness import Cluster, ReplyError, make_key, run_program, wait_until
 from harness.operations import (
+    assert_healthy,
     get_node_state,
     get_shard_values,
     interrupt_operation,
     run_operation,
     start_command,
 )
-from harness.transfers import ImportSource
+from harness.transfers import ImportSource, get_migration_states
 
 
 def plan_shards(cluster, shard_count):
@@ -129,3 +133,25 @@ def test_removal_waits_for_a_lock_on_a_former_primary(cluster):
     assert f"has locked {replica.address}" in result.stderr
     assert get_shard_values(cluster, "slots") == ["0-8191", "8192-16383"]
     run_operation(cluster, *removal)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart ends a node's lock")
+def test_removal_lock_outlasts_a_restart_of_the_locked_nodes(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(3, fault_injection=True)
+    seed, first_node, second_node = (shard.nodes[0] for shard in cluster.shards)
+    command = ["cluster", "remove-shard", "--seed", seed.address]
+    cluster.network.isolate_nodes(*cluster.shards[1].nodes)
+
+    with start_command(*command, first_node.address) as first_run:
+        wait_until(lambda: get_migration_states(cluster.shards[1]), "the first drain starts")
+        first_run.send_signal(signal.SIGSTOP)
+        cluster.network.heal_links()
+        for node in cluster.nodes:
+            node.restart()
+        assert_healthy(cluster)
+
+        result = run_program("slotkv", *command, second_node.address, "--timeout", 5, check=False)
+
+    assert "has locked" in result.stderr

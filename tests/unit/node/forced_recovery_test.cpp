@@ -344,6 +344,25 @@ TEST_F(RecoveredRetirementTest, KeepsAShardThatHasReceivedASlotSince) {
   EXPECT_FALSE(map.is_shard_removed(shard.id));
 }
 
+TEST_F(RecoveredShardTest, DroppedRecoveryRequestLeavesTheQuorumIntact) {
+  third.kill_process();
+  world.run_for(1s);
+  second.kill_process();
+  network.set_message_filter([](const Endpoint&, PeerChannel, std::string&) { return false; });
+  second.start_process();
+  world.run_for(10ms);
+  ASSERT_EQ(run_command(second, {"CLUSTER", "RECOVER", "UNFENCED"}), "OK");
+  network.set_message_filter({});
+  world.run_for(5s);
+
+  // Expected to fail: see the known issues in README.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(Cluster::find_primary(shard), nullptr), "find_primary");
+
+  ASSERT_EQ(run_command(second, {"CLUSTER", "RECOVER", "UNFENCED"}), "OK");
+  world.run_for(5s);
+  EXPECT_NE(Cluster::find_primary(shard), nullptr);
+}
+
 class EarlierTargetTest : public RecoveredShardTest {
  protected:
   EarlierTargetTest() : RecoveredShardTest(kFormatVersion2) {}
