@@ -191,7 +191,8 @@ const IncomingMigration* MigrationTarget::accept_offer(ShardId source,
 
 Status MigrationTarget::check_offer(const MigrationOffer& offer) const {
   if (const EndedMigration* ended = context_.jobs.ended_migrations.find_by_id(offer.id)) {
-    return Error{ended->decision.reason};
+    return Error{ended->decision.is_handoff() ? "the target shard has already activated the slots"
+                                              : ended->decision.reason};
   }
   if (offer.request_id && !context_.jobs.incoming.find_by_id(offer.request_id)) {
     return Error{"the target shard has withdrawn its request"};

@@ -141,5 +141,18 @@ TEST_F(ManualRecoveryTest, SourceThatHasLostTheMigratingStepRollsBack) {
   EXPECT_EQ(source.find_string(key), "sold");
 }
 
+TEST_F(ManualRecoveryTest, RefusalOfAnActivatedJobHasAReason) {
+  ASSERT_EQ(set_migrating(), "OK");
+  const RecordMap survivor_records = source.get_keyspace().get_records();
+  const SlotStatus survivor_status = source.get_keyspace().get_slot_status(kSlot);
+  ASSERT_EQ(set_owner(source), "OK");
+  source.get_keyspace().set_slot_status(kSlot, survivor_status);
+  recover_shard(source, survivor_records);
+
+  ASSERT_TRUE(cluster.run_until_idle());
+  EXPECT_THAT(source.get_migrations().list_migrations().at(0).message,
+              testing::HasSubstr("already activated"));
+}
+
 }  // namespace
 }  // namespace slotkv::transfer_test
