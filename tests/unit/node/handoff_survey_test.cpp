@@ -1,4 +1,8 @@
+#include <gtest/gtest-spi.h>
+
+#include "topology/gossip_messages.h"
 #include "unit/node/shard_fixture.h"
+#include "util/serialization.h"
 
 namespace slotkv::simulation {
 namespace {
@@ -108,6 +112,36 @@ TEST_P(SecondLogRecoveryTest, RecoveryBesideAnOldDiskCommitsNoAbandonedHandoff) 
   const std::string reply = recover_shard().run_command({"GET", other_key});
 
   EXPECT_EQ(reply, "sold");
+}
+
+using EarlierReleaseSurveyTest = ShardTest;
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(EarlierReleaseSurveyTest, LostHandoffStopsNoOtherSlot) {
+  // A node of 0.2.0 drops an OwnershipQuery.
+  network.set_message_filter([](const Endpoint&, PeerChannel channel, std::string& bytes) {
+    const std::optional<GossipMessage> message =
+        channel == PeerChannel::kGossip ? decode_value<GossipMessage>(bytes) : std::nullopt;
+    return !message || !std::holds_alternative<GossipMessage::OwnershipQuery>(message->body);
+  });
+  ASSERT_EQ(client.run_command({"SET", key, "sold"}), "OK");
+  world.run_for(1s);
+  replica.kill_process();
+  for (const char* step : {"MIGRATING", "NODE"}) {
+    ASSERT_EQ(
+        client.run_command({"CLUSTER", "SETSLOT", "2", step, format_node_id(foreign_primary)}),
+        "OK");
+  }
+  primary.kill_process();
+  other_replica.kill_process();
+  replica.start_process();
+  world.run_for(2s);
+  ASSERT_EQ(cluster.connect_to(replica).run_command({"CLUSTER", "RECOVER"}), "OK");
+  world.run_for(5s);
+
+  const std::string reply = cluster.connect_to(replica).run_command({"GET", key});
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "sold"), "waits until every");
 }
 
 }  // namespace
