@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/topology_publisher.h"
 #include "placement/repair_planner.h"
 #include "util/log.h"
 #include "util/serialization.h"
@@ -44,12 +45,28 @@ void ShardRepairer::collect_problems(std::vector<HealthProblem>& problems) const
   }
 }
 
+// A primary of an earlier release stores its map seconds after a membership change. A record of
+// this node's removal would follow that removal in the log, so a stored one that omits a voter is
+// older.
+bool ShardRepairer::is_older_than_membership(const ShardRecord& shard) const {
+  const auto record = keyspace_.get_records().find(kMapRecordName);
+  ClusterMap stored_map;
+  if (log_.get_format_version() >= kFormatVersion3 ||
+      !log_.get_committed_membership().has_voter(log_.get_node_id()) ||
+      record == keyspace_.get_records().end() || !stored_map.merge_encoded(record->second)) {
+    return false;
+  }
+  const ShardRecord* stored_shard = stored_map.find_shard(shard.id);
+  return stored_shard != nullptr && stored_shard->term == shard.term &&
+         stored_shard->sequence == shard.sequence;
+}
+
 // A new learner can also be missing from the record, but it has a primary, or no committed log.
 void ShardRepairer::check_own_membership(const ShardRecord& shard) {
-  const bool is_replaced = shard.find_node(log_.get_node_id()) == nullptr &&
-                           log_.find_primary() == nullptr && !log_.find_removal_record() &&
-                           shard.term >= log_.get_last_position().term.value &&
-                           log_.get_commit_index() != LogIndex{};
+  const bool is_replaced =
+      shard.find_node(log_.get_node_id()) == nullptr && log_.find_primary() == nullptr &&
+      !log_.find_removal_record() && shard.term >= log_.get_last_position().term.value &&
+      log_.get_commit_index() != LogIndex{} && !is_older_than_membership(shard);
   if (!std::exchange(is_replaced_, is_replaced) && is_replaced) {
     log_warning("{}", kReplacedNodeDescription);
   }

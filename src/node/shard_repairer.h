@@ -17,8 +17,8 @@
 namespace slotkv {
 
 inline constexpr std::string_view kReplacedNodeDescription =
-    "this node was replaced and is not in its shard's membership; empty its data directory to "
-    "reuse it";
+    "this node was replaced and is not in its shard's membership; once the shard serves without "
+    "it, empty its data directory to reuse it";
 
 // On a primary, replaces a voter that has been down for the repair delay with a spare. It only
 // starts and cancels ordinary replacements, which need a quorum, so it cannot lose a write. Its
@@ -48,6 +48,7 @@ class ShardRepairer {
     MonotonicTime deadline;
   };
 
+  bool is_older_than_membership(const ShardRecord& shard) const;
   void check_own_membership(const ShardRecord& shard);
   void update_down_times(const ShardRecord& shard);
   // Zero unless this primary has itself missed `id` for a while.

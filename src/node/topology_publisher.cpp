@@ -9,8 +9,6 @@
 namespace slotkv {
 namespace {
 
-constexpr std::string_view kMapRecordName = "topology/map";
-
 constexpr Duration kPublishInterval = 10ms;
 constexpr Duration kMinDownSilence = 250ms;
 constexpr Duration kMaxFirstRecordDelay = 1s;

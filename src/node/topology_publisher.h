@@ -12,6 +12,8 @@
 
 namespace slotkv {
 
+inline constexpr std::string_view kMapRecordName = "topology/map";
+
 // Connects a shard's log with the cluster map, in both directions: the primary publishes the
 // shard's members in the map, and stores the map in the log. Replicas and restarted nodes get their
 // first map, and so their gossip peers, from there.

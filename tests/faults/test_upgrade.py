@@ -60,8 +60,8 @@ def upgrade_node(shard: Shard, node: Node) -> None:
     shard.wait_until_replicated()
 
 
-def make_primary(shard, node):
-    def request_failover():
+def make_primary(shard: Shard, node: Node) -> None:
+    def request_failover() -> bool:
         if shard.wait_for_primary() is not node:
             node.execute("CLUSTER", "FAILOVER")
         return shard.wait_for_primary() is node
@@ -606,19 +606,39 @@ def test_survey_ends_beside_two_serving_members_of_an_earlier_version(old_cluste
     assert wait_until(lambda: survivor.execute("GET", make_key(0)), "the survey ends") == "sold"
 
 
+@pytest.fixture
+def new_survivor(start_cluster: Callable[..., Cluster]) -> Node:
+    """The only running member of a shard, which a primary of version 2 has just added."""
+    cluster = start_cluster(1, program_directory=find_release_directory(2), host_count=0)
+    [shard], [new_node] = cluster.shards, cluster.start_spare_nodes(1)
+    cluster.execute("SET", "seat", "sold")
+    new_node.program = get_program("slotkv-server")
+    new_node.restart()
+    # A new primary stores the map at once, and further changes only after 2 s.
+    make_primary(shard, shard.get_replicas()[0])
+    command = ["slotkv", "cluster", "replace-node", "--seed", shard.wait_for_primary().address]
+    run_program(*command, "--old", shard.get_replicas()[0].address, "--new", new_node.address)
+    wait_until(lambda: new_node.execute("DBSIZE"), "the node has the committed membership")
+    shard.wait_for_primary().execute("SET", "cart", "stores-the-commit-index")
+    new_node.wait_until_stored(b"stores-the-commit-index")
+    for node in shard.nodes:
+        node.kill()
+    new_node.restart()
+    time.sleep(1)  # A node checks its membership every 200 ms.
+    return new_node
+
+
+def test_member_that_a_version_2_primary_has_just_added_can_recover(new_survivor: Node) -> None:
+    assert "was replaced" not in get_node_state(new_survivor)["reason"]
+
+    wait_until(lambda: new_survivor.execute("CLUSTER", "RECOVER"), "the node accepts the request")
+
+    assert wait_until(lambda: new_survivor.execute("GET", "seat"), "the node serves") == "sold"
+
+
 # Not strict: the test passes if the primary stores its map before it is killed.
 @pytest.mark.xfail(raises=AssertionError, reason="the stored map lacks the new member")
 def test_recover_accepts_a_member_that_a_version_2_primary_has_just_added(
-    start_cluster: Callable[..., Cluster],
+    new_survivor: Node,
 ) -> None:
-    cluster = start_cluster(1, program_directory=find_release_directory(2), host_count=0)
-    [shard], [new_node] = cluster.shards, cluster.start_spare_nodes(1)
-    new_node.program = get_program("slotkv-server")
-    new_node.restart()
-    command = ["slotkv", "cluster", "replace-node", "--seed", shard.wait_for_primary().address]
-    run_program(*command, "--old", shard.get_replicas()[0].address, "--new", new_node.address)
-    for node in cluster.nodes:
-        node.kill()
-    new_node.start()
-
-    run_program("slotkv", "shard", "recover", "--node", new_node.address, "--fenced")
+    run_program("slotkv", "shard", "recover", "--node", new_survivor.address, "--fenced")

@@ -21,8 +21,12 @@ Status check_present_member(const ClusterMap& map, const NodeState& node) {
   if (shard != nullptr && shard->find_node(node.id) == nullptr) {
     return make_error(
         "{} was replaced, and lacks the writes since then. Name a present member of the shard, "
-        "such as {}",
-        format_address(node.address), format_address(shard->get_primary().address));
+        "such as {}{}",
+        format_address(node.address), format_address(shard->get_primary().address),
+        node.shard_format_version < kFormatVersion3
+            ? ". If it has instead just joined, the map is outdated: keep its data directory, and "
+              "see the known issues in README.md"
+            : "");
   }
   return {};
 }
