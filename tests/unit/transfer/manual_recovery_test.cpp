@@ -1,36 +1,18 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "unit/transfer/test_cluster.h"
+#include "unit/transfer/migration_fixture.h"
 #include "util/recovery_epoch.h"
 
 namespace slotkv::transfer_test {
 namespace {
 
-constexpr Slot kSlot{0};
-
 // One side of a manual migration is recovered on a member that lacks its latest steps.
-class ManualRecoveryTest : public testing::Test {
+class ManualRecoveryTest : public MigrationFixture {
  protected:
+  ManualRecoveryTest() : MigrationFixture(/*shard_count=*/2) {}
+
   void SetUp() override { source.set_string(key, "sold"); }
-
-  std::string set_importing() {
-    return cluster.run_waiting_command([&](auto waited) {
-      return target.get_migrations().set_slot_importing(kSlot, source.get_id(), waited);
-    });
-  }
-
-  std::string set_migrating() {
-    return cluster.run_waiting_command([&](auto waited) {
-      return source.get_migrations().set_slot_migrating(kSlot, target.get_id(), waited);
-    });
-  }
-
-  std::string set_owner(TestShard& shard) {
-    return cluster.run_waiting_command([&](auto waited) {
-      return shard.get_migrations().set_slot_owner(kSlot, target.get_id(), waited);
-    });
-  }
 
   static void recover_shard(TestShard& shard, const RecordMap& survivor_records) {
     Keyspace& keyspace = shard.get_keyspace();
@@ -60,9 +42,6 @@ class ManualRecoveryTest : public testing::Test {
     ASSERT_TRUE(cluster.run_until([&] { return !target.get_transfers().has_unfinished_jobs(); }));
   }
 
-  TestCluster cluster{2};
-  TestShard& source = cluster.get_shard(0);
-  TestShard& target = cluster.get_shard(1);
   const std::string key = make_key(0, "seat");
 };
 

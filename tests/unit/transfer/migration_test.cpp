@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "unit/transfer/test_cluster.h"
+#include "unit/transfer/migration_fixture.h"
 
 namespace slotkv::transfer_test {
 namespace {
@@ -10,10 +10,10 @@ namespace {
 using testing::AllOf;
 using testing::HasSubstr;
 
-constexpr Slot kSlot{0};
-
-class MigrationTest : public testing::Test {
+class MigrationTest : public MigrationFixture {
  protected:
+  MigrationTest() : MigrationFixture(/*shard_count=*/3) {}
+
   void fill_slot(size_t slot_index, size_t key_count, size_t value_bytes = 100) {
     for (size_t index = 0; index < key_count; ++index) {
       source.set_string(make_key(slot_index, std::to_string(index)), std::string(value_bytes, 'v'));
@@ -40,10 +40,6 @@ class MigrationTest : public testing::Test {
   static uint64_t count_keys(TestShard& shard) {
     return shard.get_replica_keyspace().get_served_counters().key_count;
   }
-
-  TestCluster cluster{3};
-  TestShard& source = cluster.get_shard(0);
-  TestShard& target = cluster.get_shard(1);
 };
 
 class StalledChunkTest : public MigrationTest {
@@ -658,21 +654,6 @@ TEST_F(RemovedSourceTest, HandoffInTheMapActivatesPreparedTarget) {
 
 class ManualMigrationTest : public MigrationTest, public testing::WithParamInterface<size_t> {
  protected:
-  std::string set_importing() {
-    return cluster.run_waiting_command([&](auto waited) {
-      return target.get_migrations().set_slot_importing(kSlot, source.get_id(), waited);
-    });
-  }
-  std::string set_migrating() {
-    return cluster.run_waiting_command([&](auto waited) {
-      return source.get_migrations().set_slot_migrating(kSlot, target.get_id(), waited);
-    });
-  }
-  std::string set_owner(TestShard& shard) {
-    return cluster.run_waiting_command([&](auto waited) {
-      return shard.get_migrations().set_slot_owner(kSlot, target.get_id(), waited);
-    });
-  }
   std::string set_stable(TestShard& shard) {
     return cluster.run_waiting_command(
         [&](auto waited) { return shard.get_migrations().set_slot_stable(kSlot, waited); });
