@@ -13,5 +13,5 @@ any other import's new job, and other imports fail while its job is open.
 **Cost.** Two more requests to the job's shard for each commit, and one to every shard for an exclusive run. Both runs can fail. The
 open job of a killed run can fail another import until it rolls back.
 
-**Tests.** `test_slower_replace_does_not_overwrite_an_import_with_other_options`, `test_run_does_not_publish_while_a_replace_may_commit`
+**Tests.** `test_slower_replace_does_not_overwrite_an_import_with_other_options`, `test_run_does_not_publish_while_a_job_without_an_origin_may_commit`
 and `test_runs_before_and_after_the_upgrade_publish_once`.
