@@ -277,6 +277,26 @@ NodeFeed* FeedMerger::find_former_primary_feed(const MessageOrigin& origin) {
              : nullptr;
 }
 
+bool FeedMerger::awaits_unknown_primary(const NodeFeed& feed, const NodeFeed::QueuedBatch& batch) {
+  const MessageOrigin& origin = batch.origin;
+  const auto& shards = links_.get_routes().get_shards();
+  const auto shard = shards.find(origin.shard_id);
+  if (shard == shards.end() || origin.position.term >= Term{shard->second->record.term} ||
+      shard_progress_[origin.shard_id].primaries_by_term.contains(origin.position.term) ||
+      now_ - batch.receive_time >= kPrimaryFeedTimeout) [[likely]] {
+    return false;
+  }
+  bool is_awaited = false;
+  for (NodeFeed& other_feed : std::views::values(feeds_)) {
+    if (&other_feed != &feed && other_feed.get_last_origin().shard_id == origin.shard_id &&
+        may_have_unlogged_batch_before(other_feed, origin.position)) {
+      other_feed.request_position();
+      is_awaited = true;
+    }
+  }
+  return is_awaited;
+}
+
 void FeedMerger::deliver_batches(NodeFeed& feed) {
   while (const NodeFeed::QueuedBatch* batch = feed.find_first_batch()) {
     const MessageOrigin& origin = batch->origin;
@@ -375,6 +395,9 @@ FeedMerger::BatchAction FeedMerger::admit_logged_batch(NodeFeed& feed,
       now_ - batch.receive_time < kPrimaryFeedTimeout &&
       may_have_unlogged_batch_before(*former_feed, position)) [[unlikely]] {
     former_feed->request_position();
+    return BatchAction::kWait;
+  }
+  if (has_messages && !is_full && awaits_unknown_primary(feed, batch)) [[unlikely]] {
     return BatchAction::kWait;
   }
   const bool is_replica_copy = has_messages && primary_feed != nullptr && primary_feed != &feed &&

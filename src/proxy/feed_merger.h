@@ -106,6 +106,9 @@ class FeedMerger {
   NodeFeed* find_primary_feed(ShardId shard_id);
   // The feed of the node that has written the entry at `origin`, if its term has ended.
   NodeFeed* find_former_primary_feed(const MessageOrigin& origin);
+  // Whether the term of `batch` has ended without a recorded primary, and a member's feed other
+  // than `feed` may have an earlier unlogged message. Requests the position of each such feed.
+  bool awaits_unknown_primary(const NodeFeed& feed, const NodeFeed::QueuedBatch& batch);
 
   const ProxySettings& settings_;
   LinkTable& links_;

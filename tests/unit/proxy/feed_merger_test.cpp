@@ -164,6 +164,49 @@ TEST_F(FormerPrimaryFeedTest, DeliversNoOvertakenMessageAfterItsTimeout) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(texts.back(), "[message, seats, sold]"), "held");
 }
 
+class MissedTermTest : public FeedMergerTest {
+ protected:
+  // The proxy never sees `replica` as the primary. All links resume, except that to `stalled`.
+  void publish_in_missed_term(const Machine& stalled) {
+    const auto set_links_reading = [&](bool is_enabled) {
+      for (const auto& cluster_shard : cluster.get_shards()) {
+        for (const Machine* machine : cluster_shard.machines) {
+          proxy.set_link_reading(*machine, is_enabled && machine != &stalled);
+        }
+      }
+    };
+    const auto promote_member = [&](Machine& successor) {
+      ASSERT_EQ(cluster.connect_to(successor).run_command({"CLUSTER", "FAILOVER"}), "OK");
+      world.run_for(50ms);
+      ASSERT_EQ(Cluster::find_primary(shard), &successor);
+    };
+    set_links_reading(false);
+    promote_member(replica);
+    replica_client.run_command({"PUBLISH", "seats", "held"});
+    replica_client.run_transaction({{"SET", key, "sold"}, {"PUBLISH", "seats", "sold"}});
+    promote_member(other_replica);
+    set_links_reading(true);
+  }
+};
+
+TEST_F(MissedTermTest, EntryAwaitsTheUnloggedMessagesOfEveryMember) {
+  publish_in_missed_term(replica);
+  world.run_for(200ms);
+  proxy.set_link_reading(replica, true);
+  EXPECT_THAT(subscriber.take_texts(),
+              ElementsAre("[message, seats, held]", "[message, seats, sold]"));
+  EXPECT_TRUE(subscriber.get_socket().is_open());
+}
+
+TEST_F(MissedTermTest, WaitForASilentMemberTimesOut) {
+  publish_in_missed_term(primary);
+  EXPECT_THAT(subscriber.take_texts(1200ms),
+              ElementsAre("[message, seats, held]", "[message, seats, sold]"));
+  proxy.set_link_reading(primary, true);
+  EXPECT_THAT(subscriber.take_texts(), testing::IsEmpty());
+  EXPECT_TRUE(subscriber.get_socket().is_open());
+}
+
 TEST_F(FeedMergerTest, UnloggedMessageOfAnUnreachablePrimaryIsNotDeliveredLate) {
   proxy.set_link_reading(primary, false);
   client.run_command({"PUBLISH", "seats", "held"});
