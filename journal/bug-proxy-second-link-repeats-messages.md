@@ -10,7 +10,11 @@ The first condition suffices for seeds and former addresses, also with nodes of 
 canonical, because its last messages may still arrive.
 
 **Same mistake.** `CONFIG SET` and `SCRIPT FLUSH` took the reply of another node for that of a member whose name resolved to it. They now wait for the
-member, or answer `UNKNOWN`. A node of 0.2.0 at another member's name cannot be recognized.
+member, or answer `UNKNOWN`.
+
+**Open.** A node of 0.2.0 at another member's name is not recognized. An independent tester (a model) showed it with a replaced seed that rejoined as
+`localhost`: 20 messages arrived 40 times. No fix was attempted. The proxy would have to ask each such node for its ID, and select one of its links.
+`test_old_node_at_another_members_name_repeats_no_message` is expected to fail.
 
 **Tests.** `SeedWithAnotherNameRepeatsNoMessage`, `MemberNameThatResolvesToAnotherNodeRepeatsNoMessage`, `FormerEndpointOfAMemberHasNoFeed` and
 `BroadcastAcceptsNoReplyOfAnotherNodeForAMember`.

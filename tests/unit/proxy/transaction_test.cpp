@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/proxy/proxy_fixture.h"
 
 namespace slotkv::simulation {
@@ -159,6 +161,36 @@ TEST_F(DeferredScriptLoadTest, DoesNotFollowALaterFlush) {
   resume_link();
   ASSERT_EQ(application.receive_text(), "OK");
   EXPECT_EQ(replica_client.run_command({"SCRIPT", "EXISTS", digest}), "[0]");
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(DeferredScriptLoadTest, DoesNotFollowAFlushOfAnotherProxy) {
+  ProxyMachine other_proxy(cluster);
+  const std::string digest = load_script_beside_silent_link();
+  ASSERT_EQ(other_proxy.connect().run_command({"SCRIPT", "FLUSH"}), "OK");
+  resume_link();
+  const std::string reply = replica_client.run_command({"SCRIPT", "EXISTS", digest});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "[0]"), "[1]");
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(DeferredScriptLoadTest, ReachesANodeWhoseLinkHasFailed) {
+  const std::string digest = load_script_beside_silent_link();
+  proxy.reset_link(replica);
+  world.run_for(2s);
+  const std::string reply = replica_client.run_command({"SCRIPT", "EXISTS", digest});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "[1]"), "[0]");
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(DeferredScriptLoadTest, ReachesTheNodesOfALaterMap) {
+  proxy.kill_process();
+  proxy.start_process();
+  const std::string digest = proxy.connect().run_command({"SCRIPT", "LOAD", "return 1"});
+  ASSERT_THAT(digest, testing::MatchesRegex("[0-9a-f]{40}"));
+  world.run_for(2s);
+  const std::string reply = replica_client.run_command({"SCRIPT", "EXISTS", digest});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "[1]"), "[0]");
 }
 
 TEST_F(ProxyTransactionTest, ScriptWithUndeclaredKeysFollowsThem) {

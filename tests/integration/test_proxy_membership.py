@@ -1,0 +1,83 @@
+"""The messages that a proxy's subscribers get from a node that has been replaced."""
+
+from collections.abc import Callable
+
+from harness import Cluster, Node, run_program, wait_until
+from harness.imports import KnownIssueError, mark_known_issue
+from harness.programs import find_release_directory
+from harness.proxy import Proxy
+
+
+def replace_member(cluster: Cluster, old_address: str, new_address: str) -> None:
+    run_program(
+        *["slotkv", "cluster", "replace-node", "--seed", cluster.shards[1].nodes[0].address],
+        *["--old", old_address, "--new", new_address, "--allow-unsafe-placement"],
+    )
+
+
+def count_deliveries(proxy: Proxy, publisher: Node) -> int:
+    """Returns how often a subscriber of `proxy` gets one message of `publisher`, up to twice."""
+    with proxy.connect(timeout=5) as subscriber:
+        subscriber.execute("SUBSCRIBE", "seats")
+        publisher.execute("PUBLISH", "seats", "held")
+        for delivery_count in range(2):
+            try:
+                assert subscriber.read_reply() == ["message", "seats", "held"]
+            except TimeoutError:
+                return delivery_count
+    return 2
+
+
+def assert_single_delivery(proxy: Proxy, publisher: Node, known_count: int) -> None:
+    """Raises KnownIssueError if a message is delivered `known_count` times.
+
+    Retries after any other count but 1, or a closed subscriber: a link may still be connecting.
+    """
+
+    def check_delivery() -> bool:
+        delivery_count = count_deliveries(proxy, publisher)
+        if delivery_count == known_count:
+            raise KnownIssueError(f"delivery_count={delivery_count}")
+        return delivery_count == 1
+
+    wait_until(check_delivery, "a message is delivered once")
+
+
+# Not strict: the test passes if the proxy's first map is an outdated one of the replaced node.
+@mark_known_issue("only a member's link has a feed", strict=False)
+def test_message_of_a_replaced_node_reaches_a_new_proxy(
+    start_cluster: Callable[..., Cluster], start_proxy: Callable[..., Proxy]
+) -> None:
+    cluster = start_cluster(2)
+    node, [spare] = cluster.shards[0].get_replicas()[0], cluster.start_spare_nodes(1)
+    replace_member(cluster, node.address, spare.address)
+    wait_until(
+        lambda: all(
+            f"{node.address}@" not in member.execute("CLUSTER", "NODES")
+            for member in cluster.nodes
+            if member is not node
+        ),
+        "no member lists the replaced node",
+    )
+
+    assert_single_delivery(start_proxy(cluster), node, known_count=0)
+
+
+# Not strict: the test passes if only one of the two links has connected.
+@mark_known_issue("a node of 0.2.0 announces no endpoint", strict=False)
+def test_old_node_at_another_members_name_repeats_no_message(
+    start_cluster: Callable[..., Cluster], start_proxy: Callable[..., Proxy]
+) -> None:
+    cluster = start_cluster(2, program_directory=find_release_directory(2), host_count=0)
+    node, [spare] = cluster.shards[0].get_replicas()[0], cluster.start_spare_nodes(1)
+    proxy = start_proxy(cluster)
+    with proxy.connect() as client:
+        wait_until(lambda: client.execute("DBSIZE") == 0, "the proxy has the cluster map")
+    replace_member(cluster, node.address, spare.address)
+    node.kill()
+    node.wipe_disk()
+    node.update_config({"announce-host": "localhost"})
+    node.start()
+    replace_member(cluster, spare.address, f"localhost:{node.port}")
+
+    assert_single_delivery(proxy, node, known_count=2)
