@@ -7,7 +7,9 @@ member without the copy. `NODE` then made the healthy source delete the slot's k
 
 **Fix.** The source remembers the target's recovery epoch at the acknowledgement of the seal. If a progress message or the cluster map
 shows a later one, `NODE` copies the slot again. A fresh report of `kPrepared` is not enough, since it can describe a revoked seal.
-A source that has not heard of the recovery still hands off, as it does just before one.
+
+**Open.** A source that has not heard of the recovery still hands off, as it does just before one.
+`SourceKeepsTheSlotIfNothingReportsTheRecovery` is expected to fail.
 
 **Cost.** A new primary of the source does not know that epoch, so it copies again if the target has ever been recovered.
 

@@ -63,6 +63,34 @@ Run without their marks, the strict expected failures below and `second-restart`
 | The simulator's operator | It returns only a new node to its former address | Stricter: the conditions were only added to, and come from the machine's own record |
 | The full-size `stalled_disk` scenario | [1,200 s instead of 300](test-setup-corrections.md) for the whole test, at either size | Accepted, although that limit is looser. It checks no promise, and the faults, load, audit and each wait's timeout are unchanged. Judged by reading, without a run |
 
+A fifth reviewer (a model), who wrote none of them, read the changes to existing tests from 9c49ba4 through 5a25c8e.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_failover_before_the_first_run_fails_it` | The known effect is the former primary's value | Stricter: that value differs from the replica's, and any third one now fails the test |
+| `SetSlotNodeAdoptsSlotWhosePreparedStateWasLost` | The target begins a recovery epoch | As strict: the assertions are unchanged, and the setup already claimed a forced recovery. `TargetAdoptsNoSlotThatItsRecoveredSourceHolds` has the refusal without one |
+| Three cases of `MassFieldExpiryTest` | They became expected failures | Weaker, but correct for [an undone fix](bug-stalled-field-subscriber-causes-oom.md): the workloads are unchanged, and the README has the row. They check only the subscriber's close, so a later fix must restore `expect_all_events` |
+| The migration tests | They share a fixture | As strict: the steps and shard counts are the same |
+| Two lists of scripts that may publish | One more script each | Stricter |
+
+That reviewer also read the changes from b204d86 through 5a25c8e to the guarantees, and to the exceptions in `docs/operations.md`.
+
+| Change | Verdict |
+|---|---|
+| A primary's low bandwidth can stop writes for over 2 s | Weaker. It is a listed [open bug](bug-slow-primary-link.md), with an expected failure and two measured attempts |
+| `--follow` misses a promotion if the replicated server "no longer counts" the synchronization | As strict: it is the same listed open bug, and a counted partial synchronization is no longer exempt |
+| A recovery can lose a migration that its source "approves before it hears of the recovery", instead of "has already completed" | Weaker: it includes a handoff after the recovery. That [remainder](bug-handoff-to-recovered-target.md) was not listed. A row and an expected failure are **added** |
+| A recovered shard refuses all slots until the target of a lost handoff answers | Weaker. It is a listed [open bug](bug-lost-handoff-to-earlier-release.md) that loses no data. No fix was attempted |
+| New refusals of `add-shard`, `shard recover` and `SETSLOT NODE`, and the wait for serving voters of 0.2.0 | Stricter on data, at a cost in availability |
+| A lock ends with the restart of its node | Weaker in words, with unchanged behaviour. Its effect on `remove-shard` is a listed [open bug](bug-restart-ends-removal-lock.md) |
+
+It judged two attempts by reading, and repeated none of their measurements.
+
+| Bug | Verdict |
+|---|---|
+| [A missed pause](bug-pause-with-stopped-clocks.md) | A real attempt that failed. Its patch still applies. Two variants broke other tests, and the third leaves pauses under 1 s open. That one passed the tests that were run, and was rejected for its risk, without a run on real processes |
+| [A lagging survivor](bug-lagging-survivor.md) | A real attempt that failed. 1d2f48c added the pacing, and 93abb1d removed it after a tester had measured waits of 3.5 to 8.2 s without any failed member. The two alternatives named below are still untried |
+
 ## Arguments that no fix exists
 
 | Bug | Verdict |

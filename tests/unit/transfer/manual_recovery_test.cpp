@@ -108,6 +108,15 @@ TEST_F(ManualRecoveryTest, SourceKeepsTheSlotIfOnlyGossipReportsTheRecovery) {
   EXPECT_EQ(source.find_string(key), "sold");
 }
 
+// Expected to fail: see the known issues in README.md.
+TEST_F(ManualRecoveryTest, SourceKeepsTheSlotIfNothingReportsTheRecovery) {
+  lose_prepared_copy();
+  cluster.packet_filter = make_drop_filter<MigrationProgress>();
+
+  set_owner(source);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(source.find_string(key), "sold"), "sold");
+}
+
 TEST_F(ManualRecoveryTest, SourceThatHasLostTheMigratingStepRollsBack) {
   ASSERT_EQ(set_importing(), "OK");
   const RecordMap survivor_records = source.get_keyspace().get_records();
