@@ -6,7 +6,7 @@ replica of a shard of format 2 missed `add-shard` and a migration. After its rec
 **Cause.** Only a shard of format 3 waits until its target is discoverable. A primary of an earlier release cannot be made to wait, and
 the survivor's disk equals that of a cluster that never grew. Left to try: the same wait on an upgraded primary of an older shard.
 
-**Partial fix.** `add-shard` refuses to plan a shard while a member of a serving shard of format 1 or 2 is not serving. That leaves a member that fails
+**Partial fix.** `add-shard` refuses to plan a shard while a member of a [reachable](bug-add-shard-ignores-shard-without-quorum.md) shard of format 1 or 2 is not serving. That leaves a member that fails
 between this check and storing the new map, a shard that is wholly down at the check, and the command of an earlier release.
 
 **Cost.** Until the upgrade has finished, a dead member must be started or replaced before `add-shard`.

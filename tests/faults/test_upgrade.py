@@ -386,16 +386,53 @@ def test_add_shard_refuses_while_a_member_of_an_older_shard_is_down(old_cluster:
     run_program(*command)
 
 
-def test_recover_refuses_an_old_disk_beside_a_survivor_with_a_handoff(
-    start_cluster: Callable[..., Cluster],
+SILENT_SHARD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no member reports the shard's format version"
+)
+
+
+@pytest.mark.parametrize("stopped_count", [2, pytest.param(3, marks=SILENT_SHARD)])
+def test_add_shard_refuses_while_an_older_shard_has_no_quorum(
+    old_cluster: Cluster, stopped_count: int
 ) -> None:
+    nodes, seed = old_cluster.shards[0].nodes, old_cluster.shards[1].nodes[0]
+    new_nodes = old_cluster.start_spare_nodes(3)
+    assert_healthy(old_cluster)
+    for node in nodes[:stopped_count]:
+        node.kill()
+    wait_until(
+        lambda: all(get_node_state(node)["reason"] for node in nodes[stopped_count:]),
+        "no member serves",
+    )
+    command = ["slotkv", "cluster", "add-shard", "--seed", seed.address, "--timeout", "5"]
+
+    result = run_program(*command, *(node.address for node in new_nodes), check=False)
+
+    assert result.returncode == 1 and "would miss the new shard" in result.stderr
+    assert [get_node_state(node)["role"] for node in new_nodes] == ["unconfigured"] * 3
+
+
+def is_listed_as_replica(member: Node, observer: Node) -> bool:
+    with observer.connect() as client:
+        lines = str(client.try_execute("CLUSTER", "NODES")).splitlines()
+    return any(f"{member.address}@" in line and "slave" in line for line in lines)
+
+
+def start_shard_with_abandoned_handoff(
+    start_cluster: Callable[..., Cluster],
+    *,
+    upgrades_survivor: bool = True,
+    reaches_target: bool = True,
+) -> Shard:
+    """The nodes are a survivor with a rolled-back handoff, one with an old disk, and a dead one."""
     cluster = start_cluster(
         2, program_directory=find_release_directory(2), host_count=0, fault_injection=True
     )
     shard, target = cluster.shards
     survivor, outdated_node, lost_node = shard.nodes
-    for node in (survivor, outdated_node):
-        upgrade_node(shard, node)
+    if upgrades_survivor:
+        upgrade_node(shard, survivor)
+    upgrade_node(shard, outdated_node)
     outdated_node.kill()
     outdated_node.save_disk()
     outdated_node.start()
@@ -409,13 +446,27 @@ def test_recover_refuses_an_old_disk_beside_a_survivor_with_a_handoff(
     with survivor.connect() as client:
         assert client.try_execute("CLUSTER", "SETSLOT", 0, "NODE", target_id) != "OK"
     Shard([outdated_node, lost_node]).wait_for_primary().execute("CLUSTER", "SETSLOT", 0, "STABLE")
+    wait_until(
+        lambda: all(is_listed_as_replica(survivor, node) for node in target.nodes),
+        "the target's maps have the new primary",
+    )
     for node in shard.nodes:
         node.kill()
     outdated_node.restore_disk()
     cluster.network.heal_links()
+    if not reaches_target:
+        cluster.network.cut_links(shard.nodes, target.nodes)
     for node in (survivor, outdated_node):
         node.discard_marker()
         node.start()
+    return shard
+
+
+def test_recover_refuses_an_old_disk_beside_a_survivor_with_a_handoff(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    survivor, outdated_node, _ = start_shard_with_abandoned_handoff(start_cluster).nodes
+    wait_until(lambda: is_listed_as_replica(survivor, survivor), "the survivor's map is current")
     command = ["slotkv", "shard", "recover", "--fenced", "--node"]
 
     result = run_program(*command, outdated_node.address, check=False)
@@ -423,6 +474,57 @@ def test_recover_refuses_an_old_disk_beside_a_survivor_with_a_handoff(
 
     assert Shard([survivor, outdated_node]).wait_for_primary().execute("GET", make_key(0)) == "sold"
     assert result.returncode == 1 and f"--node {survivor.address}" in result.stderr
+
+
+def test_recover_refuses_a_migrating_survivor_until_it_is_upgraded(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    shard = start_shard_with_abandoned_handoff(start_cluster, upgrades_survivor=False)
+    survivor, outdated_node, _ = shard.nodes
+    wait_until(lambda: get_node_state(survivor)["migrating_slot_count"], "the log is loaded")
+    command = ["slotkv", "shard", "recover", "--fenced", "--node", survivor.address]
+
+    result = run_program(*command, check=False)
+
+    assert result.returncode == 1 and "runs an earlier release" in result.stderr
+    outdated_node.kill()
+    outdated_node.wipe_disk()
+    outdated_node.start()
+    survivor.terminate()
+    survivor.program = get_program("slotkv-server")
+    survivor.start()
+    run_program(*command)
+    recovered_shard = Shard([survivor, outdated_node])
+    recovered_shard.wait_until_readable()
+    assert recovered_shard.wait_for_primary().execute("GET", make_key(0)) == "sold"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a later term proves a disk old")
+def test_survivor_with_an_outdated_map_commits_no_abandoned_handoff(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    nodes = start_shard_with_abandoned_handoff(start_cluster, reaches_target=False).nodes[:2]
+    command = ["slotkv", "shard", "recover", "--fenced", "--skip-other-shards"]
+
+    run_program(*command, "--node", nodes[0].address)
+
+    with Shard(nodes).wait_for_primary().connect() as client:
+        assert client.try_execute("GET", make_key(0)) == "sold"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an old disk counts as a second log")
+def test_old_disk_and_empty_disk_commit_no_abandoned_handoff(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    shard = start_shard_with_abandoned_handoff(start_cluster)
+    lost_node = shard.nodes[2]
+
+    lost_node.wipe_disk()
+    lost_node.start()
+
+    shard.wait_until_replicated()
+    with shard.wait_for_primary().connect() as client:
+        assert client.try_execute("GET", make_key(0)) == "sold"
 
 
 def test_replacements_with_the_same_new_node_keep_three_voters_in_version_1(start_cluster):

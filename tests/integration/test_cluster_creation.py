@@ -108,12 +108,14 @@ def test_create_finishes_a_founding_that_a_power_loss_has_interrupted(start_clus
 
 # Not strict: the test passes if a replica gets the log before the links are cut.
 @pytest.mark.xfail(raises=AssertionError, reason="a candidate counts as an elected founder")
+@pytest.mark.parametrize("shard_count", [0, 1], ids=["create", "add-shard"])
 def test_create_finishes_after_a_power_loss_in_the_first_election(
-    start_cluster: Callable[..., Cluster],
+    start_cluster: Callable[..., Cluster], shard_count: int
 ) -> None:
-    cluster = start_cluster(0, fault_injection=True)
+    cluster = start_cluster(shard_count, fault_injection=True)
+    arguments = ["add-shard", "--seed", cluster.get_seed().address] if shard_count else ["create"]
     nodes = cluster.start_spare_nodes(3)
-    command = ["cluster", "create", *(node.address for node in nodes)]
+    command = ["cluster", *arguments, *(node.address for node in nodes)]
     cluster.network.delay_links(nodes, nodes, 0.1)
     interrupt_command(
         *command, condition=lambda: all(get_node_state(node)["term"] > 1 for node in nodes)
@@ -209,32 +211,80 @@ def test_create_does_not_recover_a_founder_that_has_been_elected(start_cluster, 
     assert find_primary(nodes) is None
 
 
+UNDETECTED_OLD_DISK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the founder reports lost data only if all answer"
+)
+
+
+@pytest.mark.parametrize(
+    ("has_old_disk", "is_partitioned"),
+    [(False, False), (True, False), pytest.param(True, True, marks=UNDETECTED_OLD_DISK)],
+    ids=["empty-disks", "old-disk", "old-disk-and-partition"],
+)
 def test_add_shard_does_not_recover_a_founder_that_has_missed_a_migration(
-    start_cluster: Callable[..., Cluster],
+    start_cluster: Callable[..., Cluster], has_old_disk: bool, is_partitioned: bool
 ) -> None:
-    cluster = start_cluster(1)
+    options = {"host_count": 0} if has_old_disk else {}  # An agent would keep the newer log.
+    cluster = start_cluster(1, fault_injection=is_partitioned, **options)
     [source], target = cluster.shards, Shard(cluster.start_spare_nodes(3))
     addresses = [node.address for node in target.nodes]
     run_operation(cluster, "add-shard", *addresses)
     founder = target.wait_for_primary()
-    founder.kill()
     members = Shard([node for node in target.nodes if node is not founder])
+    outdated_node, empty_node = members.nodes
+    if has_old_disk:
+        target.wait_until_replicated()
+        outdated_node.pause()
+        outdated_node.save_disk()
+        outdated_node.resume()
+    founder.kill()
     migrate_slots(source, members, [0])
     assert members.wait_for_primary().execute("SET", make_key(0), "sold") == "OK"
     for node in [*source.nodes, *members.nodes]:
         node.kill()
-    for node in members.nodes:
-        node.wipe_disk()
+    empty_node.wipe_disk()
+    if has_old_disk:
+        outdated_node.restore_disk()
+    else:
+        outdated_node.wipe_disk()
+    if is_partitioned:
+        cluster.network.isolate_nodes(empty_node)
     founder.discard_marker()
     for node in target.nodes:
         node.start()
-    wait_until(lambda: "lost data" in get_node_state(founder)["reason"], "the founder waits")
+    reason = "waiting for an answer" if is_partitioned else "lost data"
+    wait_until(lambda: reason in get_node_state(founder)["reason"], "the founder waits")
 
-    options = ["--seed", founder.address, "--timeout", 3]
-    result = run_program("slotkv", "cluster", "add-shard", *addresses, *options, check=False)
+    flags = ["--seed", founder.address, "--timeout", 3]
+    result = run_program("slotkv", "cluster", "add-shard", *addresses, *flags, check=False)
+    if is_partitioned:
+        cluster.network.heal_links()
+        wait_until(
+            lambda: (
+                (state := get_node_state(founder))["has_primary"] or "lost data" in state["reason"]
+            ),
+            "the founder has all answers",
+        )
 
     assert "recovery was forced" not in founder.read_log()
     assert result.returncode == 1
+
+
+def test_add_shard_timeout_gives_the_reason_of_the_primary(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(2, fault_injection=True)
+    seed, nodes = cluster.shards[0].nodes[0], cluster.shards[1].nodes
+    cluster.network.cut_links(nodes, nodes)
+    wait_until(
+        lambda: all("waiting for a quorum" in get_node_state(node)["reason"] for node in nodes),
+        "the shard has no primary",
+    )
+    command = ["slotkv", "cluster", "add-shard", "--seed", seed.address, "--timeout", "5"]
+
+    result = run_program(*command, *(node.address for node in nodes), check=False)
+
+    assert result.returncode == 1 and "waiting for a quorum" in result.stderr
 
 
 @pytest.mark.parametrize("shard_count", [1, 2])

@@ -102,13 +102,15 @@ bool may_have_served(const ShardRecord& shard, const NodeState& founder) {
 }
 
 // A founder without slots may have missed a migration, which only a second member's log would show.
+// That log proves nothing if the founder has detected that it is an old copy.
 bool may_lack_writes(const ShardRecord& shard, const NodeState& founder,
                      std::span<const NodeState> nodes) {
   const auto has_second_log = [&](const NodeState& node) {
     return node.id != founder.id && has_shard_log(node, shard.id);
   };
   return may_have_served(shard, founder) &&
-         (!founder.owned_slots.is_empty() || std::ranges::none_of(nodes, has_second_log));
+         (!founder.owned_slots.is_empty() || std::ranges::none_of(nodes, has_second_log) ||
+          founder.reason.starts_with("recovering: acknowledged writes may be missing"));
 }
 
 }  // namespace

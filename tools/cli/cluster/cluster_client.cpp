@@ -172,8 +172,9 @@ Result<client::Reply> ClusterClient::run_on_primary(ShardId shard_id,
 Result<NodeState> ClusterClient::fetch_primary_state(ShardId shard_id) {
   Result<NodeState> state = to_node_state(run_on_primary(shard_id, make_state_command()));
   if (state && (state->role != NodeRole::kPrimary || state->shard_id != shard_id)) {
-    return make_error("{} is not serving as the primary of shard {}",
-                      format_address(state->address), abbreviate_id(shard_id));
+    return make_error("{} is not serving as the primary of shard {}{}{}",
+                      format_address(state->address), abbreviate_id(shard_id),
+                      state->reason.empty() ? "" : ": ", state->reason);
   }
   return state;
 }

@@ -81,9 +81,11 @@ Status check_older_shards_complete(const ClusterSnapshot& snapshot) {
     const NodeState* state = snapshot.find_state(member.id);
     return state != nullptr && state->is_serving();
   };
+  // A node without a log reports version 1 in a shard of any version.
   const auto reports_older_format = [&](const NodeRecord& member) {
-    return is_serving(member) &&
-           snapshot.find_state(member.id)->shard_format_version < kFormatVersion3;
+    const NodeState* state = snapshot.find_state(member.id);
+    return state != nullptr && state->commit_index > 0 &&
+           state->shard_format_version < kFormatVersion3;
   };
   for (const auto& [id, shard] : snapshot.map.get_shards()) {
     const auto missing_member = std::ranges::find_if_not(shard.nodes, is_serving);
@@ -91,7 +93,7 @@ Status check_older_shards_complete(const ClusterSnapshot& snapshot) {
         std::ranges::any_of(shard.nodes, reports_older_format)) {
       return make_error(
           "{} would miss the new shard: it is not serving, and its shard {} has a format version "
-          "below 3. Start or replace that node first",
+          "below 3. First start or replace the members of that shard that are down",
           format_address(missing_member->address), abbreviate_id(id));
     }
   }

@@ -45,6 +45,20 @@ Status check_no_newer_handoff(const ClusterMap& map, const NodeState& node,
   return {};
 }
 
+// A server of an earlier release commits the last handoff in its log, even one that was rolled
+// back.
+Status check_can_discard_handoff(const NodeState& node) {
+  if (node.format_version < kFormatVersion3 && node.migrating_slot_count > 0) {
+    return make_error(
+        "{} is migrating slots and runs an earlier release, whose recovery could delete their "
+        "keys. If another member runs on an older copy of its disk, first restart that one with an "
+        "empty data directory. Then restart this node with this release's slotkv-server and the "
+        "same data directory, and repeat the command",
+        format_address(node.address));
+  }
+  return {};
+}
+
 // Returns the command, which names the members that are running. A discarded member that kept
 // running could confirm a restarted one, and the two would be a quorum.
 Result<client::Command> plan_recovery(ClusterClient& cluster, const NodeState& node,
@@ -162,6 +176,7 @@ Status run_recover(ClusterClient& cluster, const Endpoint& endpoint, bool is_fen
   SLOTKV_RETURN_IF_ERROR(check_present_member(cluster.get_map(), initial_state));
   SLOTKV_ASSIGN_OR_RETURN(const client::Command command,
                           plan_recovery(cluster, initial_state, is_fenced));
+  SLOTKV_RETURN_IF_ERROR(check_can_discard_handoff(initial_state));
   cancel_recreation(cluster, initial_state.shard_id);
   SLOTKV_RETURN_IF_ERROR(cluster.get_connections().run_command(endpoint, command));
   SLOTKV_RETURN_IF_ERROR(retry_until_success(cluster.get_timeout(), [&]() -> Status {
