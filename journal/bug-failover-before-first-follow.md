@@ -21,8 +21,7 @@ server's state equals that of one which never had a replica. Only requiring the 
 `test_promotion_of_a_chained_replica_before_the_first_run_fails_it`. That requires the flag after a planned failover, since the former primary keeps its count.
 
 **Failback.** After a failover, the former primary synchronizes only partially, so its second promotion was missed. `sync_partial_ok` now counts on a server with
-a second replication ID: `test_promotion_of_a_partially_synchronized_replica_fails_the_first_run`. Counting it everywhere would require the flag after each reconnection.
-A server without replicas clears that ID after `repl-backlog-ttl`, and such a failback is then missed again.
+a second replication ID: `test_promotion_of_a_partially_synchronized_replica_fails_the_first_run`. It has since been [counted everywhere](bug-partial-synchronization-hides-promotion.md).
 
 **Tests.** `test_failover_before_the_first_run_fails_it`, whose case with a restart is expected to fail, and the next one.
 

@@ -379,3 +379,18 @@ def test_promoted_replica_that_is_listed_without_its_primary_is_verified(cluster
     replica.execute("CLUSTER", "FAILOVER", "TAKEOVER")
 
     assert "has failed over" in run_failing_import(cluster, primary.url)
+
+
+@pytest.mark.parametrize("name", [*REFERENCE_NAMES, "redis6"])
+def test_partial_synchronization_of_another_replica_hides_no_promotion(
+    cluster: Cluster, start_reference: Callable[..., ReferenceServer], name: str
+) -> None:
+    primary, replica, chained_replica = (start_reference(name) for _ in range(3))
+    replica.replicate_from(primary)
+    chained_replica.replicate_from(replica)
+    chained_replica.replicate_from(primary)
+    assert "sync_partial_ok:1" in str(primary.execute("INFO"))
+
+    promote_replica(primary, replica)
+
+    assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")

@@ -16,7 +16,7 @@ constexpr Duration kSilenceTimeout = 60s;  // The default repl-timeout. A source
 constexpr size_t kMaxLineBytes = 4 * kKiB;
 
 // The source rejects this for its arity, and counts that for as long as it counts `sync_full`. One
-// accompanies each full synchronization of this program.
+// accompanies each synchronization of this program.
 client::Command make_sync_marker() { return {"SYNC", "slotkv-import"}; }
 
 // The field of a command in INFO is "calls=N,...,rejected_calls=N,failed_calls=N".
@@ -41,25 +41,11 @@ int64_t count_replica_synchronizations(std::string_view info) {
   const auto parse_counter = [&](std::string_view name) {
     return parse_int64(client::find_info_field(info, name).value_or("")).value_or(0);
   };
-  const auto count_successful_calls = [&](std::string_view command) {
-    return parse_call_count(info, command, "calls") -
-           parse_call_count(info, command, "failed_calls");
-  };
-  // Tools such as `redis-cli --rdb` send SYNC. So does a dual-channel replica, after a PSYNC that
-  // counts as neither a full nor a partial synchronization.
-  const int64_t sync_count = count_successful_calls("sync");
-  const int64_t full_psync_count = parse_counter("sync_full") - sync_count;
-  const int64_t dual_channel_count =
-      std::min(sync_count, count_successful_calls("psync") - full_psync_count -
-                               parse_counter("sync_partial_ok"));
-  // The second channel of a Redis replica also adds a PSYNC, but no SYNC.
-  const bool is_valkey = client::find_info_field(info, "valkey_version").has_value();
-  // After a promotion or a restart, a replica of the former replication ID needs no full
-  // synchronization.
-  const int64_t partial_count =
-      parse_counter("second_repl_offset") > 0 ? parse_counter("sync_partial_ok") : 0;
-  return full_psync_count + partial_count +
-         (is_valkey ? std::max<int64_t>(dual_channel_count, 0) : 0) -
+  // Tools such as `redis-cli --rdb` send SYNC. So does a dual-channel replica, which then counts
+  // through its partial synchronization.
+  const int64_t sync_count =
+      parse_call_count(info, "sync", "calls") - parse_call_count(info, "sync", "failed_calls");
+  return parse_counter("sync_full") - sync_count + parse_counter("sync_partial_ok") -
          std::max<int64_t>(import_count, 0);
 }
 
@@ -79,7 +65,14 @@ Result<std::string> ReplicationLink::send_psync(const std::string& replication_i
   connection_->queue_command({"PSYNC", replication_id, std::to_string(offset)});
   last_input_time_ = read_monotonic_clock();
   parser_.reset();
-  return read_line();
+  Result<std::string> line = read_line();
+  // The marker follows the reply, because one without a synchronization would hide a replica.
+  if (line && line->starts_with("+CONTINUE")) {
+    if (auto marker_connection = client::Connection::open(endpoint_, options_)) {
+      std::ignore = marker_connection->run_command(make_sync_marker());
+    }
+  }
+  return line;
 }
 
 Result<std::optional<std::string>> ReplicationLink::request_snapshot() {

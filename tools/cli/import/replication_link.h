@@ -8,9 +8,8 @@
 
 namespace slotkv::cli {
 
-// Returns the number of full synchronizations that `info`, a reply to INFO ALL, reports for
-// replicas. Those of this program and of backup tools do not count. Partial ones count if the
-// server has a second replication ID.
+// Returns the number of full and partial synchronizations that `info`, a reply to INFO ALL, reports
+// for replicas. Those of this program and of backup tools do not count.
 int64_t count_replica_synchronizations(std::string_view info);
 
 // The replica's side of the PSYNC protocol. Only get_offset is thread-safe.
