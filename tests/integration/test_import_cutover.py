@@ -394,3 +394,18 @@ def test_partial_synchronization_of_another_replica_hides_no_promotion(
     promote_replica(primary, replica)
 
     assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")
+
+
+@pytest.mark.parametrize("name", [*REFERENCE_NAMES, "redis6"])
+def test_rejected_sync_of_another_client_hides_no_promotion(
+    cluster: Cluster, start_reference: Callable[..., ReferenceServer], name: str
+) -> None:
+    primary, replica = (start_reference(name) for _ in range(2))
+    replica.replicate_from(primary)
+    primary.execute("ACL", "SETUSER", "default", "-sync")
+    with primary.connect() as backup_client:
+        assert get_error_code(backup_client.try_execute("SYNC")) == "NOPERM"
+
+    promote_replica(primary, replica)
+
+    assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")

@@ -16,8 +16,9 @@ constexpr Duration kSilenceTimeout = 60s;  // The default repl-timeout. A source
 constexpr size_t kMaxLineBytes = 4 * kKiB;
 
 // The source rejects this for its arity, and counts that for as long as it counts `sync_full`. One
-// accompanies each synchronization of this program.
-client::Command make_sync_marker() { return {"SYNC", "slotkv-import"}; }
+// accompanies each synchronization of this program. Other clients' rejected calls count too, so it
+// is an internal test command that they do not send.
+client::Command make_sync_marker() { return {"PFSELFTEST", "slotkv-import"}; }
 
 // The field of a command in INFO is "calls=N,...,rejected_calls=N,failed_calls=N".
 int64_t parse_call_count(std::string_view info, std::string_view command,
@@ -35,7 +36,7 @@ int64_t parse_call_count(std::string_view info, std::string_view command,
 }  // namespace
 
 int64_t count_replica_synchronizations(std::string_view info) {
-  const int64_t import_count = parse_call_count(info, "sync", "rejected_calls") -
+  const int64_t import_count = parse_call_count(info, "pfselftest", "rejected_calls") -
                                parse_call_count(info, "psync", "rejected_calls") -
                                parse_call_count(info, "psync", "failed_calls");
   const auto parse_counter = [&](std::string_view name) {
