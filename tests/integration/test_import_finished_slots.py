@@ -606,3 +606,18 @@ def test_restarted_import_of_a_server_resumes_after_its_snapshot(
     assert "skipping 16383 slots" in run_import(cluster, source.url).stderr
 
     assert read_cluster_contents(cluster) == read_contents(source)
+
+
+def test_cluster_is_recognized_by_the_snapshot_path_of_a_replica(
+    cluster: Cluster, source: ReferenceServer, start_reference: Callable[..., ReferenceServer]
+) -> None:
+    primary, replica = (start_reference("valkey", "--cluster-enabled", "yes") for _ in range(2))
+    form_reference_cluster([primary])
+    primary.execute("MSET", HOLD_KEY, "cart", COUNTER_KEY, 10)
+    replica.replicate_from(primary)
+    wait_until(lambda: "slave" in str(primary.execute("CLUSTER", "NODES")), "the replica is listed")
+    # This file has no replication ID, so only its path relates it to the cluster.
+    run_import(cluster, shutil.copy(source.save_snapshot(), replica.directory))
+    sell_seat(cluster)
+
+    assert_repeat_revives_nothing(cluster, primary.url)

@@ -124,7 +124,10 @@ RunIdentity::RunIdentity(const SourceIdentity& source, uint64_t destination_id,
     add_hint(hint);
   }
   for (const std::string& hint : source.file_hints) {
-    file_hint_digests_.insert(compute_source_digest(hint, /*options=*/""));
+    std::string digest = compute_source_digest(hint, /*options=*/"");
+    if (std::ranges::count(file_hint_digests_, digest) == 0) {
+      file_hint_digests_.push_back(std::move(digest));
+    }
   }
 }
 
@@ -154,7 +157,7 @@ bool RunIdentity::may_share_source(const std::string& origin_name) const {
   for (std::string word; words >> word;) {
     if (word.starts_with(kSnapshotAliasPrefix)) {
       word = word.substr(kSnapshotAliasPrefix.size(), kHexadecimalIdLength);
-    } else if (file_hint_digests_.contains(word)) {
+    } else if (std::ranges::count(file_hint_digests_, word) > 0) {
       return true;
     }
     if (name_digests_.contains(word) || source_digests_.contains(word) ||

@@ -88,7 +88,7 @@ class RunIdentity {
   // These two do not depend on the options.
   std::set<std::string> source_digests_;
   std::set<std::string> hint_digests_;
-  std::set<std::string> file_hint_digests_;
+  std::vector<std::string> file_hint_digests_;
 };
 
 }  // namespace slotkv::cli

@@ -9,7 +9,6 @@ namespace {
 
 // Each attempt makes the source fork.
 constexpr size_t kMaxSnapshotAttemptCount = 3;
-constexpr Duration kReplicaReplyTimeout = 5s;
 constexpr Duration kSavePollInterval = 50ms;
 constexpr const char* kFailoverMessage =
     "the source has failed over or restarted during the import";
@@ -179,8 +178,7 @@ Status ShardReader::check_not_replaced() {
   client::ConnectionOptions options = connection_options_;
   options.reply_timeout = kReplicaReplyTimeout;
   for (const SourceClusterNode& replica : nodes) {
-    const bool has_unknown_primary = replica.is_replica && replica.primary_id.empty();
-    if (replica.primary_id != shard_.primary_id && !has_unknown_primary) {
+    if (!replica.may_replicate(shard_)) {
       continue;
     }
     SLOTKV_RETURN_IF_ERROR(context_.tasks.check_cancellation());

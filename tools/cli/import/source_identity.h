@@ -13,6 +13,7 @@ struct SourceIdentity {
   std::vector<std::string> hints;  // Sources that share one may be the same.
   std::string former_job_name;     // That of release 0.2.0, if it differs.
   // The hints of a server's files. Servers that share only one of these are unrelated.
+  // Those of primaries come first, since an origin stores only as many as fit in its name.
   std::vector<std::string> file_hints;
 };
 

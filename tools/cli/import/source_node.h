@@ -8,6 +8,8 @@
 
 namespace slotkv::cli {
 
+inline constexpr Duration kReplicaReplyTimeout = 5s;
+
 struct SourceShard {
   Endpoint endpoint;  // Of its primary.
   SlotSet slots;
@@ -18,6 +20,10 @@ struct SourceShard {
 
 // A line of CLUSTER NODES.
 struct SourceClusterNode {
+  bool may_replicate(const SourceShard& shard) const {
+    return primary_id == shard.primary_id || (is_replica && primary_id.empty());
+  }
+
   std::string id;
   Endpoint endpoint;
   std::string primary_id;      // Empty for a primary.

@@ -120,16 +120,34 @@ class Importer {
         SLOTKV_ASSIGN_OR_RETURN(const client::Reply info, primary.run_checked_command({"INFO"}));
         add_replication_hints(info.text, topology_.identity);
       }
-      // An append-only file has no replication ID, nor has an RDB file saved without a backlog.
-      for (const std::string& path : primary.fetch_file_paths()) {
-        topology_.identity.file_hints.push_back(make_path_hint(path));
-      }
+      add_file_hints(primary);
     }
+    add_replica_file_hints();
     if (!unowned_slots.is_empty()) {
       return make_error("no node of the source owns slots {}. Select the others with --slots",
                         sanitize_text(format_slot_set(unowned_slots)));
     }
     return {};
+  }
+
+  // An append-only file has no replication ID, nor has an RDB file saved without a backlog.
+  void add_file_hints(SourceNode& node) {
+    for (const std::string& path : node.fetch_file_paths()) {
+      topology_.identity.file_hints.push_back(make_path_hint(path));
+    }
+  }
+
+  void add_replica_file_hints() {
+    client::ConnectionOptions replica_options = source_options_;
+    replica_options.reply_timeout = kReplicaReplyTimeout;
+    for (const SourceClusterNode& node : topology_.nodes) {
+      if (std::ranges::any_of(topology_.shards, [&](const SourceShard& shard) {
+            return node.may_replicate(shard) && shard.slots.overlaps(options_.slots);
+          })) {
+        SourceNode replica(node.endpoint, replica_options);
+        add_file_hints(replica);
+      }
+    }
   }
 
   // As with keys, the target's own groups win.
