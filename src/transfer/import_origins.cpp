@@ -69,8 +69,16 @@ void insert_origin(std::vector<SlotOrigin>& entries, const SlotOrigin& entry) {
 }
 
 void limit_certain_origins(std::vector<SlotOrigin>& entries) {
+  // A handoff appends older origins, so `sequence` takes precedence over the index.
+  std::vector<std::pair<uint64_t, size_t>> sequences_and_indexes;
+  sequences_and_indexes.reserve(entries.size());
+  for (size_t index = 0; index < entries.size(); ++index) {
+    sequences_and_indexes.emplace_back(entries[index].origin.sequence, index);
+  }
+  std::ranges::sort(sequences_and_indexes, std::greater());
   size_t byte_count = 0;
-  for (SlotOrigin& entry : entries | std::views::reverse) {
+  for (const auto& [sequence, index] : sequences_and_indexes) {
+    SlotOrigin& entry = entries[index];
     byte_count += entry.is_uncertain ? 0 : encode_value(entry).size();
     if (byte_count > kMaxOriginClassBytes) {
       entry = make_uncertain(entry);

@@ -156,6 +156,23 @@ TEST_F(ImportOriginsTest, OldestOriginsBecomeUncertain) {
               HasSubstr("at most 65536 bytes"));
 }
 
+TEST_F(ImportOriginsTest, MigratedOriginsDoNotMakeANewerOneUncertain) {
+  const std::string value(kMaxOriginValueBytes, 'v');
+  ASSERT_EQ(TestCluster::start_migration(shard, make_slots(1, 1), other), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  for (const uint64_t sequence : {1, 2, 3}) {
+    ASSERT_EQ(run_import(shard, make_slots(0, 0), {std::to_string(sequence), sequence, value}),
+              "OK");
+  }
+  ASSERT_EQ(run_import(other, make_slots(1, 1), {"4", 4, value}), "OK");
+
+  ASSERT_EQ(TestCluster::start_migration(shard, make_slots(0, 0), other), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+
+  EXPECT_THAT(describe_origins(other.get_keyspace()),
+              ElementsAre("4 4 1 1", "1 1 0 ?", "2 2 0 0", "3 3 0 0"));
+}
+
 TEST_F(ImportOriginsTest, BoundedRecordLosesAnAliasOnlyToTheEmptyName) {
   const auto make_alias = [](size_t index) { return format_text("{:01000}", index); };
   const auto has_empty_name = [&] {
