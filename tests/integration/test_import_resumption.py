@@ -278,3 +278,19 @@ def test_import_resumes_after_other_imports_and_dozens_of_interruptions(
         if "whether slots 0 " in error and "the target no longer has its details" in error:
             raise KnownIssueError(error)
         assert "does not fit" in error
+
+
+@mark_known_issue("a witness that the source has deleted does not count")
+def test_import_resumes_after_the_source_has_replaced_the_sample_and_the_witness(
+    cluster: Cluster, source: ReferenceServer
+) -> None:
+    source.execute("MSET", SMALL_KEY, 1, LARGE_KEY, 1)
+    run_import(cluster, source.url, "--slots", 0)
+    source.execute("DEL", SMALL_KEY)
+    source.execute_all([["SET", make_key(0, f"order{index}"), 1] for index in range(250)])
+
+    result = run_import(cluster, source.url, check=False)
+
+    if result.returncode == 1 and "lacks the source's keys in slots 0." in result.stderr:
+        raise KnownIssueError(result)
+    assert result.returncode == 0, result
