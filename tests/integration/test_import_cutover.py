@@ -409,3 +409,23 @@ def test_rejected_sync_of_another_client_hides_no_promotion(
     promote_replica(primary, replica)
 
     assert "--confirm-primary" in run_failing_import(cluster, primary.url, "--follow")
+
+
+@mark_known_issue("a marker without a synchronization lowers the replica count")
+def test_marker_without_a_snapshot_hides_no_promotion(
+    cluster: Cluster, start_reference: Callable[..., ReferenceServer]
+) -> None:
+    primary, replica = (start_reference("valkey") for _ in range(2))
+    replica.replicate_from(primary)
+    with primary.connect() as interrupted_run:
+        assert get_error_code(interrupted_run.try_execute("PFSELFTEST", "slotkv-import")) == "ERR"
+    promote_replica(primary, replica)
+
+    error = run_failing_import(
+        cluster,
+        primary.url,
+        "--follow",
+        has_known_effect=lambda: cluster.execute("GET", KEY) is None,
+    )
+
+    assert "--confirm-primary" in error
