@@ -456,6 +456,7 @@ def start_shard_with_abandoned_handoff(
     cluster.network.heal_links()
     if not reaches_target:
         cluster.network.cut_links(shard.nodes, target.nodes)
+        cluster.network.cut_links(target.nodes, shard.nodes)
     for node in (survivor, outdated_node):
         node.discard_marker()
         node.start()
