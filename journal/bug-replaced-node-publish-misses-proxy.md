@@ -1,4 +1,4 @@
-# `PUBLISH` on a replaced node misses a proxy's subscribers (open)
+# `PUBLISH` on a replaced node missed a proxy's subscribers
 
 **Found by** an independent tester (a model). After `replace-node`, the old node answered 100 `PUBLISH` commands. A node's subscriber got all, and a proxy's none.
 
@@ -6,6 +6,9 @@
 but has a feed only if this proxy process has [seen it as a member](bug-proxy-second-link-repeats-messages.md). That rule added the case of a seed and a restarted
 proxy. It stays, because without it a seed's host name repeats messages in plain use.
 
-**Open.** No fix was attempted, for lack of time. A replaced node could refuse `PUBLISH`, as it refuses `SUBSCRIBE`. How client libraries react to that is untested.
+**Fix.** A replica refuses to publish while its shard's record omits it, as it refuses `SUBSCRIBE`. A node that has not yet heard of its replacement
+still accepts a message, which is lost like that of any node that the proxy does not reach.
 
-**Test.** `test_message_of_a_replaced_node_reaches_a_new_proxy` is expected to fail.
+**Cost.** A client of a replaced node gets `CLUSTERDOWN`, and must publish on a member.
+
+**Test.** `test_replaced_node_refuses_a_message_that_no_proxy_would_get`.

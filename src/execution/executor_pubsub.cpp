@@ -84,6 +84,13 @@ Admission Executor::admit_message(const PublishedMessage& message, bool is_logge
                 Error{"CLUSTERDOWN This node's shard is removed, so it publishes no messages",
                       ErrorCode::kUnavailable}};
   }
+  // A proxy has no feed of a node that the map does not list.
+  if (const ShardRecord* shard = node_.cluster_map.find_shard(admission_state_.shard_id);
+      !writer_ && shard != nullptr && shard->find_node(node_.log.get_node_id()) == nullptr) {
+    return {.refusal = Error{
+                "CLUSTERDOWN This node is not a member of a shard, so it publishes no messages",
+                ErrorCode::kUnavailable}};
+  }
   if (const Status status = node_.control.get_subscriptions().check_matching_cost(message);
       !status) {
     return {.refusal = status.get_error()};

@@ -28,39 +28,34 @@ def count_deliveries(proxy: Proxy, publisher: Node) -> int:
     return 2
 
 
-def assert_single_delivery(proxy: Proxy, publisher: Node, known_count: int) -> None:
-    """Raises KnownIssueError if a message is delivered `known_count` times.
+def assert_single_delivery(proxy: Proxy, publisher: Node) -> None:
+    """Raises KnownIssueError if a message is delivered twice.
 
-    Retries after any other count but 1, or a closed subscriber: a link may still be connecting.
+    Retries after a missing message or a closed subscriber: a link may still be connecting.
     """
 
     def check_delivery() -> bool:
         delivery_count = count_deliveries(proxy, publisher)
-        if delivery_count == known_count:
+        if delivery_count == 2:
             raise KnownIssueError(f"delivery_count={delivery_count}")
         return delivery_count == 1
 
     wait_until(check_delivery, "a message is delivered once")
 
 
-# Not strict: the test passes if the proxy's first map is an outdated one of the replaced node.
-@mark_known_issue("only a member's link has a feed", strict=False)
-def test_message_of_a_replaced_node_reaches_a_new_proxy(
-    start_cluster: Callable[..., Cluster], start_proxy: Callable[..., Proxy]
+def test_replaced_node_refuses_a_message_that_no_proxy_would_get(
+    start_cluster: Callable[..., Cluster],
 ) -> None:
     cluster = start_cluster(2)
     node, [spare] = cluster.shards[0].get_replicas()[0], cluster.start_spare_nodes(1)
     replace_member(cluster, node.address, spare.address)
-    wait_until(
-        lambda: all(
-            f"{node.address}@" not in member.execute("CLUSTER", "NODES")
-            for member in cluster.nodes
-            if member is not node
-        ),
-        "no member lists the replaced node",
-    )
 
-    assert_single_delivery(start_proxy(cluster), node, known_count=0)
+    with node.connect() as publisher:
+        wait_until(
+            lambda: "not a member" in str(publisher.try_execute("PUBLISH", "seats", "held")),
+            "the replaced node refuses PUBLISH",
+        )
+    wait_until(lambda: spare.execute("PUBLISH", "seats", "held") == 0, "the new member publishes")
 
 
 # Not strict: the test passes if only one of the two links has connected.
@@ -80,4 +75,4 @@ def test_old_node_at_another_members_name_repeats_no_message(
     node.start()
     replace_member(cluster, spare.address, f"localhost:{node.port}")
 
-    assert_single_delivery(proxy, node, known_count=2)
+    assert_single_delivery(proxy, node)
