@@ -22,3 +22,7 @@ Seed 620001734 with `--with change-address,empty-disk,replace-node` fails on 987
 and another awaits `shard recover` after a power loss and a learner's lost disk. The elected primary waits for two clocks to agree and says so, as documented.
 The operator corrects clocks only in a shard of under three voters. With a patch that corrects them here too, the seed passes. The operator is unchanged,
 because that wider step could hide a shard that should decide by itself.
+
+Seed 640013833 failed on b0ac15b, as on b204d86. All three voters and a learner had moved. The manual gives `rejoin-seed` to every moved node, but the
+simulated operator gave it only to the voters, which ask for it. The shard then waited for the learner, which knew no present address.
+The operator now repeats the same command on a recovering learner whose address in the primary's membership is outdated, and the seed passes.

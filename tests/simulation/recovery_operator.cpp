@@ -19,6 +19,12 @@ bool has_present_address(const Machine& machine, const Machine& peer) {
                             &NodeRecord::address) > 0;
 }
 
+bool is_moved_learner(const Machine& machine, const Machine* primary) {
+  const NodeId id = machine.get_services().log.get_node_id();
+  const Member* member = primary != nullptr ? get_membership(*primary).find_member(id) : nullptr;
+  return member != nullptr && !member->is_voter && member->address != machine.get_address();
+}
+
 // docs/repair.md gives this step only to a new node that has moved before it stored any of the log.
 // The machine's own record decides that, because a node that has lost its log gives the same
 // advice.
@@ -141,7 +147,7 @@ void RecoveryOperator::assist_node(Machine& machine) {
              (peer.is_running() && peer.get_services().log.get_shard_id() &&
               !peer.get_services().log.find_removal_record());
     });
-    send_admin_command(&machine, make_seed_command(seed));
+    send_admin_command(&machine, seed_commands_[shard.id] = make_seed_command(seed));
   } else if (has_reason("restart it at its former address")) {
     restart_at_former_address(machine, newest);
   } else if (has_reason("wall clocks of two members") &&
@@ -149,6 +155,10 @@ void RecoveryOperator::assist_node(Machine& machine) {
     for (Machine* member : members) {
       member->set_wall_clock_error({});  // No third member can tell which is wrong.
     }
+  } else if (seed_commands_.contains(shard.id) && is_recovering(&machine) &&
+             is_moved_learner(machine, Cluster::find_primary(shard))) {
+    // docs/repair.md gives the seed to every moved node, but only a voter asks for it.
+    send_admin_command(&machine, seed_commands_.at(shard.id));
   }
 }
 

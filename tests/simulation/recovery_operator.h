@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "simulation/actor.h"
@@ -24,6 +25,7 @@ class RecoveryOperator final : public Actor {
   const Membership& find_newest_membership(const Machine& machine) const;
 
   std::set<ShardId> damaged_shard_ids_;
+  std::map<ShardId, Command> seed_commands_;
 };
 
 }  // namespace slotkv::simulation
