@@ -240,6 +240,12 @@ Result<StepProgress> MigrationControl::set_slot_owner(Slot slot, ShardId owner, 
           "keys",
           slot.value);
     }
+    if (context_.environment.may_have_lost_handoffs) {
+      return make_error(
+          "Slot {} is not migrating, and its source may still have the keys: retry once every "
+          "other shard has a primary that this shard reaches",
+          slot.value);
+    }
     log_warning("slot {} is served empty: a forced recovery has lost its handoff", slot.value);
     context_.keyspace.set_slot_status(slot, {SlotState::kStable, assignment.epoch, local_shard_id});
     return StepProgress::kDone;

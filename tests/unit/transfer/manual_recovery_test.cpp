@@ -73,6 +73,46 @@ TEST_F(ManualRecoveryTest, NewPrimaryOfARecoveredTargetAllowsNoAdoption) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(set_owner(target), "OK"), "set_owner");
 }
 
+TEST_F(ManualRecoveryTest, TargetAdoptsALostSlotOnlyAfterItsSurvey) {
+  ASSERT_EQ(set_migrating(), "OK");
+  ASSERT_EQ(set_owner(source), "OK");
+  ASSERT_TRUE(cluster.run_until_idle());
+  target.delete_key(key);
+  target.get_keyspace().set_slot_status(kSlot, {});
+  recover_shard(target, {});
+  target.may_have_lost_handoffs = true;
+  cluster.run_for(1s);
+
+  EXPECT_THAT(set_owner(target), testing::HasSubstr("every other shard"));
+  EXPECT_EQ(target.get_slot_state(0), SlotState::kAbsent);
+
+  target.may_have_lost_handoffs = false;
+  cluster.run_for(1s);
+  EXPECT_EQ(set_owner(target), "OK");
+  EXPECT_EQ(target.get_slot_state(0), SlotState::kStable);
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(ManualRecoveryTest, TargetWithoutAJobAdoptsNoSlotThatItsRecoveredSourceHolds) {
+  cluster.get_cluster_map().merge_assignment({kSlot, kSlot}, {{2}, target.get_id()});
+  recover_shard(source, {});
+  recover_shard(target, {});
+  cluster.run_for(1s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(set_owner(target), "OK"), "set_owner");
+}
+
+// Expected to fail: see the known issues in README.md.
+TEST_F(ManualRecoveryTest, TargetWithAnAnnouncedJobAdoptsALostSlot) {
+  lose_prepared_copy();
+  cluster.packet_filter = make_drop_filter<MigrationProgress>();
+  set_owner(source);
+  cluster.packet_filter = {};
+  cluster.run_for(1s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(set_owner(target), "OK"), "is not migrating");
+}
+
 TEST_F(ManualRecoveryTest, TargetAdoptsTheSlotOfARemovedSource) {
   lose_handoff();
   cluster.get_cluster_map().merge_shard_removal(source.get_id());
