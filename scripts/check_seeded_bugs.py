@@ -10,6 +10,8 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 WORK_DIRECTORY = REPOSITORY / "build" / "seeded-bugs"
+# Some seeds fail with this message without a seeded bug, so it counts as no detection.
+KNOWN_ISSUE_MESSAGE = "a single fault has closed the proxy's subscriber"
 
 
 @dataclass(frozen=True)
@@ -318,6 +320,25 @@ def build_checks() -> Path:
     return build_directory
 
 
+def list_failures(
+    command: list[str], build_directory: Path, line_prefixes: tuple[str, ...]
+) -> list[str]:
+    """Runs `command`. If it fails, returns its output lines that have one of `line_prefixes`."""
+    result = subprocess.run(
+        command,
+        cwd=build_directory,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        errors="replace",
+        check=False,
+    )
+    if result.returncode == 0:
+        return []
+    lines = [line for line in result.stdout.splitlines() if line.startswith(line_prefixes)]
+    return lines or [f"{command[0]} exited with {result.returncode}"]
+
+
 def find_first_violation(bug: SeededBug, seed_count: int) -> str | None:
     source_path = WORK_DIRECTORY / bug.path
     source = source_path.read_text()
@@ -328,28 +349,22 @@ def find_first_violation(bug: SeededBug, seed_count: int) -> str | None:
         build_directory = build_checks()
     finally:
         source_path.write_text(source)
-    simulator = ["bin/slotkv-simulate", "--count", str(seed_count), "--max-failures", "1"]
+    simulator = ["bin/slotkv-simulate", "--count", str(seed_count)]
     if bug.features:
         simulator += ["--only", bug.features]
-    for command, line_prefix in (
-        (simulator, ""),
-        (["tests/bin/agent_test"], "[  FAILED  ]"),
-        (["tests/bin/node_test"], "[  FAILED  ]"),
-        (["tests/bin/proxy_test"], "[  FAILED  ]"),
-        (["tests/bin/replication_test"], "[  FAILED  ]"),
-    ):
-        result = subprocess.run(
-            command,
-            cwd=build_directory,
-            stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT,
-            text=True,
-            errors="replace",
-            check=False,
-        )
-        if result.returncode != 0:
-            lines = (line for line in result.stdout.splitlines() if line.startswith(line_prefix))
-            return next(lines, f"{command[0]} exited with {result.returncode}")
+    max_failure_count = 1
+    while True:
+        command = [*simulator, "--max-failures", str(max_failure_count)]
+        failures = list_failures(command, build_directory, ("seed ", "../"))
+        for failure in failures:
+            if KNOWN_ISSUE_MESSAGE not in failure:
+                return failure
+        if len(failures) < max_failure_count:
+            break
+        max_failure_count = len(failures) + 1
+    for name in ("agent_test", "node_test", "proxy_test", "replication_test"):
+        if failures := list_failures([f"tests/bin/{name}"], build_directory, ("[  FAILED  ]",)):
+            return failures[0]
     return None
 
 
