@@ -12,5 +12,6 @@ The first message did not mention old disks. Repeating the command at once after
 if its map has the later term, which it gets by gossip. With a delay of 3 s, or with that disk emptied, 12 of 12 runs kept it. The message now says to empty it, and the known issue names the race.
 
 **Cost.** Such a survivor must be upgraded first, even if its log has no handoff. The command sees only applied state, and neither `CLUSTER RECOVER` nor an earlier command has the check.
+A second tester (a model) showed that a sole survivor then commits format version 3, so `replace-node` needs nodes of this release.
 
 **Tests.** `test_recover_refuses_a_migrating_survivor_until_it_is_upgraded`. `test_survivor_with_an_outdated_map_commits_no_abandoned_handoff` is expected to fail.

@@ -6,6 +6,8 @@
 
 **Fix.** The marker is a malformed `PFSELFTEST`, an internal command that replicas and backup tools do not send. The source never executes it.
 
+**Cost.** If the source has renamed `PFSELFTEST`, an earlier run or dry run makes `--follow` ask for `--confirm-primary`, as a second tester (a model) showed.
+
 **Open.** A run that ends in the round trip between a snapshot's marker and its `PSYNC` still hides one replica. Sending that marker after the reply
 was not tried: the reply can wait for a background save, and each interruption there would require `--confirm-primary`. `test_marker_without_a_snapshot_hides_no_promotion` is expected to fail.
 

@@ -26,3 +26,18 @@ The same comparison for the later build 34aa37e, with less noise:
 | Silent primary | 200 (199-223) | 343 (322-358) |
 
 Here the CPU ranges do not overlap: the fixes cost about 11%, and 13% through proxies. Which fixes cause it was not measured.
+
+The same comparison for af4971b, which has all fixes:
+
+| | 0.2.0 | af4971b |
+|---|---|---|
+| Server CPU µs per operation, direct | 20.4 (19.0-20.4) | 22.5 (20.8-24.0) |
+| Through proxies | 15.0 (14.3-16.1) | 16.3 (14.7-16.8) |
+| Checkout p99 in ms, direct | 4.1 (4.1-4.7) | 4.4 (4.2-14.8) |
+| Through proxies | 7.7 (7.6-8.6) | 7.8 (7.1-9.5) |
+| Disk bytes per operation, direct | 213 (212-217) | 215 (215-890) |
+| Through proxies | 214 (212-262) | 359 (355-402) |
+| Stall in ms, killed primary | 11 (9-13) | 11 (9-14) |
+| Silent primary | 214 (197-222) | 345 (323-358) |
+
+That is 10% more CPU time, and 9% through proxies, where the ranges overlap. The cause of the additional disk bytes was not measured.
