@@ -9,4 +9,7 @@ in a transaction, and the shard failed over again. The subscriber got `sold` fir
 
 **Cost.** Any silent member delays those entries, and the shard's messages behind them, for 1 s.
 
-**Tests.** `MissedTermTest`.
+**Open.** A second tester (a model) showed that the timeout still reorders messages: with over about 450 pairs, because the feeds wait for each other, or with a few
+beside a silent member. No further fix was attempted. One could keep waiting while another feed has already queued an earlier unlogged message.
+
+**Tests.** `MissedTermTest`, of which `SeveralEntriesKeepTheirOrderBesideASilentMember` is expected to fail.

@@ -11,4 +11,7 @@ still accepts a message, which is lost like that of any node that the proxy does
 
 **Cost.** A client of a replaced node gets `CLUSTERDOWN`, and must publish on a member.
 
+**Open.** A second tester (a model) showed that a spare still accepts such a message. No fix was attempted.
+`test_spare_refuses_a_message_that_no_proxy_would_get` is expected to fail.
+
 **Test.** `test_replaced_node_refuses_a_message_that_no_proxy_would_get`.

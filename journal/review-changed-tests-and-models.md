@@ -108,3 +108,13 @@ No unseeded check has a counterexample.
 - `handoff.pml` had the approval, but no property needed it. It now asserts that the target keeps its copy once any log has held the handoff.
   All chunks leave early, and format 2 is a check of its own. `BUG_ADOPTS_SEAL_OF_FORMER_PRIMARY` fails only with early chunks.
 - `restart.pml` has the truncation after a missed pause. It is unsafe if a term may lie in between.
+
+## The last changes
+
+By an independent tester (a model).
+
+| Change | Verdict |
+|---|---|
+| e5aac43: the simulated operator gives a moved learner the seed | As strict: no checker changed, and the step is the manual's |
+| 0deaf93: `test_recover_refuses_an_old_disk_beside_a_survivor_with_a_handoff` waits for current maps | Narrower: it excludes a real window of key deletion, which is a known issue. The expected failure for an outdated map does not name the old disk |
+| 3f704b8: an expected failure gets a complete partition | As strict: it fails at its intended assertion |

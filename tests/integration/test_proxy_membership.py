@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from harness import Cluster, Node, run_program, wait_until
 from harness.imports import KnownIssueError, mark_known_issue
+from harness.operations import run_operation
 from harness.programs import find_release_directory
 from harness.proxy import Proxy
 
@@ -56,6 +57,21 @@ def test_replaced_node_refuses_a_message_that_no_proxy_would_get(
             "the replaced node refuses PUBLISH",
         )
     wait_until(lambda: spare.execute("PUBLISH", "seats", "held") == 0, "the new member publishes")
+
+
+@mark_known_issue("a node without a shard accepts PUBLISH, and no proxy has its feed")
+def test_spare_refuses_a_message_that_no_proxy_would_get(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(1)
+    [spare] = cluster.start_spare_nodes(1)
+    run_operation(cluster, "add-spare", spare.address)
+
+    with spare.connect() as publisher:
+        reply = publisher.try_execute("PUBLISH", "seats", "held")
+    if reply == 0:
+        raise KnownIssueError("the spare has acknowledged PUBLISH")
+    assert "not a member" in str(reply)
 
 
 # Not strict: the test passes if only one of the two links has connected.

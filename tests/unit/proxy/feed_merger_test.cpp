@@ -167,7 +167,7 @@ TEST_F(FormerPrimaryFeedTest, DeliversNoOvertakenMessageAfterItsTimeout) {
 class MissedTermTest : public FeedMergerTest {
  protected:
   // The proxy never sees `replica` as the primary. All links resume, except that to `stalled`.
-  void publish_in_missed_term(const Machine& stalled) {
+  void publish_in_missed_term(const Machine& stalled, int pair_count = 1) {
     const auto set_links_reading = [&](bool is_enabled) {
       for (const auto& cluster_shard : cluster.get_shards()) {
         for (const Machine* machine : cluster_shard.machines) {
@@ -182,8 +182,10 @@ class MissedTermTest : public FeedMergerTest {
     };
     set_links_reading(false);
     promote_member(replica);
-    replica_client.run_command({"PUBLISH", "seats", "held"});
-    replica_client.run_transaction({{"SET", key, "sold"}, {"PUBLISH", "seats", "sold"}});
+    for (int index = 0; index < pair_count; ++index) {
+      replica_client.run_command({"PUBLISH", "seats", "held"});
+      replica_client.run_transaction({{"SET", key, "sold"}, {"PUBLISH", "seats", "sold"}});
+    }
     promote_member(other_replica);
     set_links_reading(true);
   }
@@ -205,6 +207,15 @@ TEST_F(MissedTermTest, WaitForASilentMemberTimesOut) {
   proxy.set_link_reading(primary, true);
   EXPECT_THAT(subscriber.take_texts(), testing::IsEmpty());
   EXPECT_TRUE(subscriber.get_socket().is_open());
+}
+
+TEST_F(MissedTermTest, SeveralEntriesKeepTheirOrderBesideASilentMember) {
+  publish_in_missed_term(primary, /*pair_count=*/5);
+  const std::vector<std::string> texts = subscriber.take_texts(1200ms);
+  ASSERT_EQ(texts.size(), 10);
+  const bool is_alternating = std::ranges::adjacent_find(texts) == texts.end();
+  // Expected to fail: see the known issues in README.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_alternating), "is_alternating");
 }
 
 TEST_F(FeedMergerTest, UnloggedMessageOfAnUnreachablePrimaryIsNotDeliveredLate) {
